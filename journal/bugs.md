@@ -53,7 +53,7 @@ was stored, rounded up to a power of two, and followed the peak. It is now a 64t
 
 ## Found by the simulator
 
-Unless it says otherwise, each has a test that fails without its fix, in `crates/sim/src/regressions.rs` or beside the fix. The rates are from the run that found it.
+Unless it says otherwise, each has a test that fails without its fix, in `testing/sim/src/scenarios/regressions.rs` or beside the fix. The rates are from the run that found it.
 
 **A mark that outlived its file brought a record back.** A member polled its peers about a record, the file's
 tombstone arrived meanwhile, and the member then marked the record. It wanted a fragment that nobody had, for ever, so
@@ -76,7 +76,7 @@ It decides once in an epoch, so it now asks for another epoch. 1 in 1,500.
 **A move plus one real loss made a group unavailable for good.** The replacement was blank, and so was whatever took
 the lost seat; or it was fenced, with too few members left to lift that. Yet the former was up, with everything. The
 design had made it a source of fragments, but not a witness. Now a replacement that is stuck reads its former's book
-(`store/src/chores/succeed.rs`). 7 in 2,000. The first fix treated every header that the former knew as one that it
+(`store/src/workers/handoff.rs`). 7 in 2,000. The first fix treated every header that the former knew as one that it
 might have acknowledged, which left a few records undecidable: 2 in 5,000.
 
 **With no spare but a former, a lost member was never replaced.** The former was kept until the group was whole, and the
@@ -113,7 +113,7 @@ the directory was open again; redb reads as it closes. A vault that has stopped 
 
 **An old disk while a seat changed hands lost an acknowledged write.** 43 in 100,000, and long excused. A replacement counted
 as blank, and so as the group's one loss, though its former was alive. See [handovers.md](handovers.md). Pinned by the two
-`an_old_disk_loses_no_write_while_*` tests in `crates/sim/src/handovers.rs`.
+`an_old_disk_loses_no_write_while_*` tests in `testing/sim/src/scenarios/handovers.rs`.
 
 **The service freed the book of a live former** to reuse it as a spare, when its successor had been out of reach for seconds.
 One real loss then counted as two. `a_former_keeps_its_book_while_its_replacement_is_only_out_of_reach`.
@@ -151,7 +151,7 @@ divided by a layout's chunk of zero, and indexed fragments by the seats of a gro
 of their own: the seeds of `clients_and_servers_outlive_forged_replies` are what found them.
 
 **openraft panics at a letter that breaks Raft's rules**: a vote in the receiver's own name, the last term, a snapshot that
-contradicts the log. Five kinds, in 11 inputs of 30. `consensus/src/scrutiny.rs` now refuses them. It also took a commit
+contradicts the log. Five kinds, in 11 inputs of 30. `consensus/src/validate.rs` now refuses them. It also took a commit
 far beyond the log on trust, and later built snapshots in a busy loop: 2 inputs in 300. That figure is now clamped.
 
 **A heartbeat's counter that leapt and fell back overflowed the leader's total.** libFuzzer found it in about 1,000 inputs,
@@ -441,7 +441,7 @@ when no read quorum has agreed for 3 s: `a_client_finds_a_group_though_an_old_me
 
 *Seed 10046457 on `15c9c99`.* The leader met a rotten page of its index and wiped its voter. The others waited out its silence, about
 2 s, which was the client's deadline. A leader that stops cleanly or has a slow disk hands over through Raft, but here Raft had stopped with
-the vault. So the leader now asks the others for their logs and tells the best to take over (`consensus/src/abdication.rs`). The
+the vault. So the leader now asks the others for their logs and tells the best to take over (`consensus/src/transfer.rs`). The
 seed's call then took 0.2 s. One that has restarted refuses unless its log is as good as the best that it saw, as it would refuse a vote.
 `a_leader_whose_vault_fails_names_a_successor_so_that_no_call_waits_for_an_election` fails the disk instead, since a leader
 that has long run has its pages cached, and meets rot only at its hourly scrub.
@@ -595,7 +595,7 @@ the record was reclaimed between the lookup and the fetch. A record is now lost 
 
 ## A slow read could miss a write that was dropped under an unseen cover
 
-*Found by `model/check walks-succession-2+2`, and not seen outside the model.* It needs no loss. At 2+2:
+*Found by `testing/model/check walks-succession-2+2`, and not seen outside the model.* It needs no loss. At 2+2:
 
 1. A write v1 has returned. Nobody has marked it, and a new epoch has begun.
 2. A reader hears B and D, who hold v1.
@@ -606,7 +606,7 @@ the record was reclaimed between the lookup and the fetch. A record is now lost 
 The chunk did not even have to be crowded: the records of a poll shared one budget, which left a full page four rows each. The model had the short scan in every configuration,
 but no exhaustive one combined two writers, a slow reader and a new epoch at 2+2. `slow-read-2+2` and `without-poll-sees-cover` now do, and `--quick` runs both.
 
-A member now says what it has of a record only in a step in which it sees a byte of it uncovered. Otherwise it abstains, and the record waits (`store/src/book/votes.rs`).
+A member now says what it has of a record only in a step in which it sees a byte of it uncovered. Otherwise it abstains, and the record waits (`store/src/shard/votes.rs`).
 
 | Option | Why not |
 |---|---|

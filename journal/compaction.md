@@ -12,7 +12,7 @@ writer, but a settler could still fill it in from a holder that the compaction n
   compaction's record already is such a seal, and the settler its judge.
 
 **What was built.** The compaction's record needs all n members, so it is enough that no member counts toward both. Each
-rule has a switch in [the model](../model/README.md). Three came from counter-examples to my first version.
+rule has a switch in [the model](../testing/model/README.md). Three came from counter-examples to my first version.
 
 1. Dropping the unmarked records under a compaction lost a write that had returned, if only its holders had its mark. So a
    compaction goes on only if every member has every mark.

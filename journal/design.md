@@ -40,7 +40,7 @@ which must heal what was skipped and settle what a dead writer left.
 
 | first design | as built | why |
 |---|---|---|
-| Readers test for absent, then for complete | Complete first | A member's mark then needs no tracking byte by byte. `model/` checks it (`markFirst`). |
+| Readers test for absent, then for complete | Complete first | A member's mark then needs no tracking byte by byte. `testing/model/` checks it (`markFirst`). |
 | A truncate is a record that must be complete | It is a fact wherever it is seen | It is committed before it is sent, so it can never be withdrawn. One is in flight for each file, so a generation implies that all earlier cuts are complete, which is what compaction needs. |
 | Tombstones are sent, and inherited | Pulled from the service, as merged runs of ids | One row for each run instead of ten for each file on each server, for ever. |
 | Unmarked records of the current epoch are healed | Only marked ones are; the rest are counted or settled | One path fewer. It costs an epoch when a writer dies. |

@@ -19,7 +19,7 @@ It costs one more copy of the log, one more acknowledgement for each change, and
 
 ## What else an old disk does
 
-`model/voters.cc` takes 100,000 random walks for each set of rules. Four and six voters pass. Each of these fails:
+`testing/model/voters.cc` takes 100,000 random walks for each set of rules. Four and six voters pass. Each of these fails:
 
 - **A ballot is granted twice.** A leader whose disk went back wins its own term again, and writes other entries under the same indexes.
 - **A leader resumes** after a restart, with the same result.
@@ -47,6 +47,6 @@ They now have five.
 
 ## In the simulator
 
-`sim/src/voters.rs` aims an old disk at a voter that was part of a bare majority, and keeps the others who remember down for 45 s. Its first form was caught in only 5 seeds
+`sim/src/scenarios/voters.rs` aims an old disk at a voter that was part of a bare majority, and keeps the others who remember down for 45 s. Its first form was caught in only 5 seeds
 of 20 with the `OddVoters` switch on. It created the same name before and after, and the lost file's id was handed out again, so the loss looked like no change at all.
 With two names it is caught in 20 seeds of 24.

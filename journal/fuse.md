@@ -164,7 +164,7 @@ The seek's own is dropped too, so this is done only where the mount can both low
 
 While a thread is in `ftruncate` or `fallocate`, the kernel answers `stat` with its own size. We refreshed that before each resize, and listed the writes
 that return during one as a narrow race. It is not narrow, for a truncate takes as long as several writes. Now a `stat` that finds a resize under way, and the
-kernel's size wrong, repeats the refresh until it takes (`fuse/src/resizes.rs`). Writes missed of 500, with one resizing thread and with three:
+kernel's size wrong, repeats the refresh until it takes (`fuse/src/kernel/size/resizes.rs`). Writes missed of 500, with one resizing thread and with three:
 
 | | before | after |
 |---|---|---|

@@ -106,7 +106,7 @@ cannot be left out, and is still waited for. **Tried and dropped:** sharing Raft
 0.4 to 0.9 s without, apart from one first run of 2.3 s. A `stat` of an open file still measures twice, in its lookup and after it.
 
 A review looked for a size that a power cut could take back, and found none. A mark, cut, spill or tombstone is true before it is on this disk.
-Every count of holders that leads to a mark, the member's own vote included, waits for the disk, and so does every lookup. `sim/src/sizes.rs` cuts the power
+Every count of holders that leads to a mark, the member's own vote included, waits for the disk, and so does every lookup. `sim/src/scenarios/sizes.rs` cuts the power
 under slow disks, and sees a size fall at its first seed if nothing is left out. The model does not cover this. `mtime` does count a write that is left out,
 so it can go back if that write is lost, as it always could when a failed write had reached only a few members.
 

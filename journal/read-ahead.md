@@ -9,7 +9,7 @@ and writes do not ask the metadata service). Fortran opens files for reading and
 ## The choice: short leases at the storage servers
 
 A lookup may ask for a lease on its range. The member then refuses changes to that range for 2.2 s, and the reader trusts the bytes for 2 s.
-`model/leases.cc` checks the rules. The first design had more of them, and these were left out:
+`testing/model/leases.cc` checks the rules. The first design had more of them, and these were left out:
 
 | left out | instead |
 |---|---|

@@ -56,7 +56,7 @@ Records of 8 KiB waste room, so their chunks are compacted once the writers stop
 about 46 CPU-s/GiB in the servers, which is 0.4 of what writing them had cost there. The file then read at 0.50 of the 1 MiB rate (one run). A file that was written in 1 MiB calls reads at 0.65 in 8 KiB calls there.
 Compaction moves about 2.4 times the file's bytes into the servers. So by arithmetic, 8 GiB a server on links of 200 Mbit/s would take 14 minutes, if the clients are quiet. That was not run.
 
-**Compaction can also run during the checkpoint.** A server takes its clients for quiet below 1/32 of the highest rate that it has lately seen (`store/src/pace.rs`), and a checkpoint in 8 KiB calls
+**Compaction can also run during the checkpoint.** A server takes its clients for quiet below 1/32 of the highest rate that it has lately seen (`store/src/qos/pace.rs`), and a checkpoint in 8 KiB calls
 can be that slow beside an earlier one in 1 MiB calls. Three such runs wrote at 18 to 28 MiB/s, a little over half the usual rate of their builds, and their restarts took only 116 to 254 disk reads
 for each MiB. Compaction is inferred from that: its counter was not read.
 Each request of a client now counts as at least 8 KiB. The gain was not measured by itself.

@@ -41,7 +41,7 @@ A later sitting had the mount's changes too, without link-time optimisation. All
 0.74 for interleaved records, 1.00 for large writes and 0.95 for large reads. One further run of each small size was read back and compared. A server
 peaked at 61 MiB there, and at 177 MiB when it alone was flooded with fragments of 512 KiB.
 
-- **A pause before each commit** (`vault/src/coalescing.rs`) is nearly all of the gain for small calls. It cuts commits to a third, and replies then share packets, which spares the mounts too.
+- **A pause before each commit** (`engine/src/wal/coalescing.rs`) is nearly all of the gain for small calls. It cuts commits to a third, and replies then share packets, which spares the mounts too.
 - **A mark scans nothing** if its chunk was written in sequence, and **a row that is inserted and deleted** between two checkpoints reaches neither the row log
   nor the index. Together they saved 4 to 8% of the servers' user time.
 - **A long read is sent from where the disk put it.** Copying fell from 6.9% to 2.1% of the samples, and checksumming, which now meets the cold bytes, rose by 1.5%.
@@ -101,4 +101,4 @@ On four cores, four processes wrote 2.2 times as much as one process with four t
 and four threads wrote no more than one, at half as much CPU again. So one process does not serve several disks, and the default stays at one thread.
 
 A second thread speeds up large reads by two thirds, but a server cannot tell from its cores whether it shares them with others. Moving connections to further threads only while the first is
-saturated would serve both cases. It was not built, because the division of a server's time among users (`store/src/shares.rs`) counts on one thread.
+saturated would serve both cases. It was not built, because the division of a server's time among users (`store/src/qos/shares.rs`) counts on one thread.

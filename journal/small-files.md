@@ -22,7 +22,7 @@ and each of these calls now takes d + 1. `mounted/walks.rs` pins that.
 ## One request for a call
 
 Whatever the service says after a system call has begun is fresh enough for that call. So the mount reads the path from
-the caller's memory, and fetches all its steps at once (`fuse/src/routes.rs`). These were weighed on paper, and not built:
+the caller's memory, and fetches all its steps at once (`fuse/src/kernel/dentry/prefetch.rs`). These were weighed on paper, and not built:
 
 | Option | Questions for a `stat` | Why not |
 |---|---|---|
@@ -37,7 +37,7 @@ The kernel does not say where one call ends. Three things that we first overlook
 - **A repeated call is alike in everything**, but it begins where it began before. That inode is always fetched afresh, even if
   the path comes back to it, as `../a` does from `a`. Each of these two rules has a test that fails without it.
 - **The kernel shares what one caller is told.** An old "no such name" would unhook a directory that another process has just
-  made. Hence `fuse/src/told.rs`. That race is from reading the kernel's rules: we have not seen it happen.
+  made. Hence `fuse/src/kernel/dentry/invalidation.rs`. That race is from reading the kernel's rules: we have not seen it happen.
 
 A fourth came later. A call may be repeated to the letter from another directory, which lay on its path the time before, with no
 request in between: that takes `dup2` or `chdir`. A user was let through a directory that had just been closed to them. So for a
@@ -52,7 +52,7 @@ requests do it at once. A mount that may not trace its callers takes two trips f
 ## A cheaper proof of leadership
 
 Raft's read-index sends a heartbeat to every voter, through the core task at each end. The leader now asks the two
-quickest of four for their stored votes, and falls back on Raft if that fails (`consensus/src/muster.rs`). No clock is trusted.
+quickest of four for their stored votes, and falls back on Raft if that fails (`consensus/src/read_index.rs`). No clock is trusted.
 With the count of answers broken on purpose, `a_leader_that_is_cut_off_answers_nothing` fails. The rule that a voter in doubt does
 not answer rests on argument: in our tests the old leader's tenure ends before it could matter.
 

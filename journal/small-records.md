@@ -33,11 +33,11 @@ The variants are in the commit "Make small records cheaper in the tables, and tr
 | C, with one worker that naps | 77 | 170 | 372 | 33.5 |
 
 - **Cheaper tables.** Each table has its own trees in the overlay. A snapshot of the index remembers where it has no rows
-  (`vault/src/gaps.rs`), and a member remembers a run of files without a tombstone. A record above its chunk's highest is not looked up.
+  (`engine/src/index/gaps.rs`), and a member remembers a run of files without a tombstone. A record above its chunk's highest is not looked up.
   Keys are encoded without allocating. A record's key had also outgrown the 56 bytes that lie inside the overlay's nodes, when writers' ids
   went to 128 bits. In profiles on a busy machine, redb and `memcmp` together fell from 6.3% to 2.1%. That only about paid for what had been
   added since `bee9bf8`. Later, a scan was bounded by the chunk's longest record.
-- **The server sleeps through commits** (`vault/src/commit.rs`). A write that arrives during a commit must wait for the next anyway, so it
+- **The server sleeps through commits** (`engine/src/wal/commit.rs`). A write that arrives during a commit must wait for the next anyway, so it
   loses almost nothing. A read would, so reads, size queries and competing users switch this off. It needs three waiters in a batch, so
   a lone writer never meets it.
 - **Batching across ranks** made a small write wait up to 3 ms for as many others as were lately under way in its mount. **A wrong guess:**

@@ -2,7 +2,7 @@
 
 A storage server must put a fragment and a handful of index rows on disk before it answers, thousands of times a
 second, with memory and restart time that do not grow with what it stores. A Raft voter needs the same without the
-fragments. Both use `crates/vault`.
+fragments. Both use `crates/engine`.
 
 Figures are from `cargo run --release -p stripeline-vault --example measure -- DIR [append|tables|access]`, on one
 32-core virtual machine with ext4 on a virtual disk. Other work shared it (load 1 to 13), so ranges are over three
@@ -53,7 +53,7 @@ directly too, so there is no read-ahead and no cache for them. [cpu.md](cpu.md) 
 A sync after an append must also record the file's length and blocks. In a bare loop of 4 KiB direct writes, at a load of about 80, it took a median of 373 to 470 us,
 against 161 to 280 over zeros that were written 256 KiB at a time. With ten such logs at once it was 937 to 1,021 us against 459 to 487.
 
-So after 16 small batches in a row the log is filled ahead (`vault/src/runway.rs`). Filling whole segments would write every byte of a checkpoint twice. As it is, a
+So after 16 small batches in a row the log is filled ahead (`engine/src/wal/prealloc.rs`). Filling whole segments would write every byte of a checkpoint twice. As it is, a
 checkpoint wrote 676 to 688 MiB to disk, against 671 to 689 before. We hoped for much of that factor of two in a small `write`, but on a busy machine it gained
 only 5 to 14% ([small-files.md](small-files.md#what-each-call-costs)).
 

@@ -58,7 +58,7 @@ the block had rotted a moment later: the next reader or the scrubber finds it.
 
 Two failures were seen once each, at a load average of 500, and their causes are not certain.
 
-- In `as_root_a_stat_sees_another_mounts_write_while_an_unseen_thread_resizes_the_file`, one `stat` beside a `fallocate` missed a write that had returned. By reading, `fuse/src/resizes.rs`
+- In `as_root_a_stat_sees_another_mounts_write_while_an_unseen_thread_resizes_the_file`, one `stat` beside a `fallocate` missed a write that had returned. By reading, `fuse/src/kernel/size/resizes.rs`
   let a `stat` through if it had failed to refresh the kernel's size within 5 s and no resize was being served. It now waits: see K1 in `bugs/`.
 - In `a_short_storm_…`, the author of the stream did not finish a step within 120 s, while `status` was healthy and every other actor went on. A step is a hundred calls in sequence, and the round before it had taken 83 s.
   A call's own deadline is 300 s, and the log does not show which call the author was in. So it cannot tell one stuck call from many slow ones.

@@ -30,7 +30,7 @@ A write can still be in doubt if a second disk is lost or old, and in the case t
 
 ## Test
 
-In `sim/src/overwrites.rs`: `a_first_write_that_a_loss_and_a_power_cut_interrupt_leaves_its_bytes_or_nothing`, and `a_power_cut_at_any_moment_of_a_stream_of_first_writes_needs_no_operator`.
+In `sim/src/scenarios/overwrites.rs`: `a_first_write_that_a_loss_and_a_power_cut_interrupt_leaves_its_bytes_or_nothing`, and `a_power_cut_at_any_moment_of_a_stream_of_first_writes_needs_no_operator`.
 In `node/tests/service/dead_writers.rs`: `a_buffer_that_its_process_left_behind_…`. In the model, `staged-*` and `dead-buffer-*` pass, and each of three weaker rules for buffers fails S8.
 The two in the simulator fail if members keep no staged fragment of a write to a vacant range.
 In a storm, the simulator's operator no longer forces a removal unless k = 1. The tests that need a write in doubt now add an old disk.

@@ -41,7 +41,7 @@ and to forget the loss for that would let a later `fsync` succeed. A truncate by
 
 ## Test
 
-In `node/tests/service/losses.rs`, `a_second_attempt_on_another_node_that_overwrites_the_file_can_be_read` and the five tests after it. The two `known_bug_a11_…` have the compaction and the truncate. `lapses` in `audit/runs` showed the bug.
+In `node/tests/service/losses.rs`, `a_second_attempt_on_another_node_that_overwrites_the_file_can_be_read` and the five tests after it. The two `known_bug_a11_…` have the compaction and the truncate. `lapses` in `testing/audit/runs` showed the bug.
 
 ## Cost
 

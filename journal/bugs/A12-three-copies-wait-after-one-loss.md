@@ -42,8 +42,8 @@ So the simulator's operator may still use force in a storm with three copies. Wi
 
 ## Test
 
-`three_copies_…` and `an_old_disk_does_not_pass_for_intact_…` in `sim/src/removals.rs`, beside O1's tests. `known_bug_a12_…` there shows what is left.
-The model has `pledges-*` and `*intact-*`. In `audit/runs`, `copies` draws a loss beside restarts at seed 1.
+`three_copies_…` and `an_old_disk_does_not_pass_for_intact_…` in `sim/src/scenarios/removals.rs`, beside O1's tests. `known_bug_a12_…` there shows what is left.
+The model has `pledges-*` and `*intact-*`. In `testing/audit/runs`, `copies` draws a loss beside restarts at seed 1.
 
 ## Cost
 

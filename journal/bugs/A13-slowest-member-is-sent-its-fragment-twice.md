@@ -12,7 +12,7 @@ The first round ends at its quorum. The second sent the bytes again to whoever h
 
 ## Fix
 
-The first round's calls run on. Such a member is sent the record once it has answered, and the bytes again only if it has not kept them (`offer_after` in `client/src/write.rs`).
+The first round's calls run on. Such a member is sent the record once it has answered, and the bytes again only if it has not kept them (`offer_after` in `client/src/data/write.rs`).
 
 At first that left out a deferred fragment that the first round had sent after all, as a hedge or in its turn. It was sent again, and its first copy stayed in memory outside the budget for trailing fragments. It is now treated like any other call that is under way, so the second round waits for it and counts it.
 

@@ -18,7 +18,7 @@ showed 170 MiB read from an `index` of 57 MiB, all 36 MiB of `rows`, and under 1
 ## Fix
 
 Only the first walk checks the sums. The others find the free pages, and each commit has a list of those, which the first walk checks too. So redb's repair is now abandoned
-once the sums have passed, and the index is then opened plainly (`verify` in `vault/src/index.rs`). E3's tests are unchanged.
+once the sums have passed, and the index is then opened plainly (`verify` in `engine/src/index/btree.rs`). E3's tests are unchanged.
 The server with a million records now reads 512 MiB of 2,856, which is within the limit.
 
 That one pass remains, and still grows with the data. Without it, an index that a backup copied in parts gives a wrong tree, which is worse. A page does not say which commit it belongs to,

@@ -20,8 +20,8 @@ It is not freed, because its other blocks may be needed to decode.
 
 ## Test
 
-`damage_that_is_found_in_a_staged_fragment_…` in `store/src/book/tests.rs`, for each way in which a record can come.
-`a_bad_sector_that_a_reader_met_…` in `sim/src/disks.rs` stages it in a cluster. Without the fix, the fragment is still damaged five seconds after its member has come back.
+`damage_that_is_found_in_a_staged_fragment_…` in `store/src/shard/tests.rs`, for each way in which a record can come.
+`a_bad_sector_that_a_reader_met_…` in `sim/src/scenarios/disks.rs` stages it in a cluster. Without the fix, the fragment is still damaged five seconds after its member has come back.
 
 ## Cost
 

@@ -65,7 +65,7 @@ It does nothing for a keeper that is frozen while it is sure.
 
 ## Test
 
-In `sim/src/removals.rs`: `a_copy_does_not_pass_for_intact_…`, `an_original_serves_no_old_bytes_…`, `two_old_disks_beside_a_silent_member_…` and `four_servers_go_on_…`. `a_leader_that_is_cut_off_…` and `a_keeper_is_not_sure_…` failed before their rules were added.
+In `sim/src/scenarios/removals.rs`: `a_copy_does_not_pass_for_intact_…`, `an_original_serves_no_old_bytes_…`, `two_old_disks_beside_a_silent_member_…` and `four_servers_go_on_…`. `a_leader_that_is_cut_off_…` and `a_keeper_is_not_sure_…` failed before their rules were added.
 `three_copies_go_on_long_after_…` stops the service and a server. The two `known_bug_a30_…` show what is left. `meta/src/cluster/tests/keepers.rs` checks the choice among failure domains.
 The model has `pledges-old-keeper*`, `pledges-two-old-keepers`, `pledges-without-sure-keepers` and `long-without-own-run`. No test stages an original that changes its keepers just after its copy has registered.
 

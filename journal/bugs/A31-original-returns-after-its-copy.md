@@ -18,7 +18,7 @@ from a peer, after epochs that it never saw.
 
 ## Test
 
-`an_original_catches_up_if_it_returns_after_its_copy_has_run` in `sim/src/removals.rs`. It does not stage the peer that is quicker than the service.
+`an_original_catches_up_if_it_returns_after_its_copy_has_run` in `sim/src/scenarios/removals.rs`. It does not stage the peer that is quicker than the service.
 
 ## Cost
 

@@ -12,7 +12,7 @@ The lease was timed by `CLOCK_MONOTONIC` alone. The fence did not help, because 
 
 ## Fix
 
-Every test of the lease is in `client/src/session/certainty.rs`, and needs `CLOCK_BOOTTIME` too. A write also needs the service's word in each new epoch (K2).
+Every test of the lease is in `client/src/session/validity.rs`, and needs `CLOCK_BOOTTIME` too. A write also needs the service's word in each new epoch (K2).
 
 ## Test
 

@@ -13,7 +13,7 @@ A call's capability lasts ten minutes, and a failure to renew it was ignored.
 
 ## Fix
 
-A call is tethered to its mount (`direct/src/tether.rs`). The calling thread asks the mount once a second. If that is gone the call fails with `ENOTCONN`, once its tasks have
+A call is tethered to its mount (`bypass/src/mount_liveness.rs`). The calling thread asks the mount once a second. If that is gone the call fails with `ENOTCONN`, once its tasks have
 let go of the buffer. And the tasks are polled only within 5 s, a third of a lease, of a question that was answered, by the clock that counts suspends. So a process
 that was stopped, or whose mount is, makes no new attempt. What it had already sent is stopped by the fence of C13, which also gives a lock's holder no capability.
 

@@ -13,10 +13,10 @@ With no fault, `LOCK_NB` on another node failed about one time in four just afte
 ## Fix
 
 At each FLUSH of a descriptor that still holds locks, the mount tells the service that they are *closing* before it replies. The mark stays for as long as the lock does, because a mapping
-may keep the file open, and `munmap` sends no FLUSH. The leader refuses a try that meets such a lock only after it has asked the holder, and the holder has declared its claim again (`client/src/session/doubts.rs`).
+may keep the file open, and `munmap` sends no FLUSH. The leader refuses a try that meets such a lock only after it has asked the holder, and the holder has declared its claim again (`client/src/session/flock_probe.rs`).
 
 Before it answers, the mount must have seen every RELEASE that the kernel has queued. It opens and closes its own root directory, whose RELEASEDIR goes through the same background queue in order. It then
-probes until each of its reader threads has come back for another request (`fuse/src/backlog.rs`).
+probes until each of its reader threads has come back for another request (`fuse/src/kernel/release_barrier.rs`).
 
 A mount that has been detached or covered cannot reach its root, and to keep a descriptor of that would make every `umount` fail as busy. So it waits until `poll` shows the kernel's queue empty, and then until `/proc` has shown each reader
 asleep in its next `read`. No release waits outside that queue, because the mount allows 65,535 background requests ([S8](S8-own-stuck-calls-block-the-node.md)). A try must not block for ever, so the mount gives up after 5,000 looks, a millisecond apart.
@@ -33,7 +33,7 @@ With the limit, such tries took 8 to 9 s, and those after a last close got the l
 ## Test
 
 In `crates/cli/tests/cluster`, `locks::a_flock_is_free_on_another_node_once_its_last_close_has_returned_and_not_before` and the two tests after it. In `meta/src/namespace/locks.rs`, the two tests of `try_closing_lock`.
-`as_root_a_flock_on_a_detached_mount_is_free_…` in `mounted/stalls.rs`, and the test in `fuse/src/backlog.rs`.
+`as_root_a_flock_on_a_detached_mount_is_free_…` in `mounted/stalls.rs`, and the test in `fuse/src/kernel/release_barrier.rs`.
 
 ## Cost
 

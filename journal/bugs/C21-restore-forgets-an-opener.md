@@ -17,7 +17,7 @@ A file records the era in which it was made, and gets no permit in a later one.
 
 ## Test
 
-`nobody_buffers_a_file_whose_opener_a_restore_may_have_forgotten` in `sim/src/restores.rs`.
+`nobody_buffers_a_file_whose_opener_a_restore_may_have_forgotten` in `sim/src/scenarios/restores.rs`.
 
 ## Cost
 

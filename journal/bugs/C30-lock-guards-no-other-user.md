@@ -15,7 +15,7 @@ A lost lock stopped only the user who had opened the lock file.
 
 Root's locks guard every user's changes on that mount (`client/src/session/eviction.rs`), because root can run a command as anyone.
 
-An ordinary user's lock must not guard everyone, or any user could stop the rest. It guards the callers who have that user among their *principals* (`fuse/src/principals.rs`): the
+An ordinary user's lock must not guard everyone, or any user could stop the rest. It guards the callers who have that user among their *principals* (`fuse/src/caller/principals.rs`): the
 uids of the caller's ancestors and of their sessions' leaders, its audit login uid, and the opener of any descriptor of a locked file that it or an ancestor has inherited. A user can leave these traces only
 on that user's own descendants. A descriptor keeps the principals of the open, and gains every user who writes through it, which covers `sudo -u USER flock LOCKFILE command > file`. The preload library asks for
 a capability at each call, and is refused by the same rule. A caller that the mount cannot trace counts as everyone's.

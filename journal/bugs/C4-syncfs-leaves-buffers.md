@@ -12,7 +12,7 @@ The kernel sends `FUSE_SYNCFS` only to a `fuseblk` or virtiofs mount, or from FU
 
 ## Fix
 
-Root mounts as `fuseblk`, on an empty loop device (`fuse/src/block_device.rs`), and also asks for `FUSE_HAS_SYNCFS`. The mount drains every buffer, and fails while a loss is unreported.
+Root mounts as `fuseblk`, on an empty loop device (`fuse/src/kernel/block_device.rs`), and also asks for `FUSE_HAS_SYNCFS`. The mount drains every buffer, and fails while a loss is unreported.
 The preload library does the same by an ioctl, on any mount.
 
 A first try, with a scratch file system, hung for good when its process was killed as the last in its mount namespace: the exit unmounts before it closes `/dev/fuse`, and waits for an answer to `FUSE_DESTROY`.

@@ -14,7 +14,7 @@ a write can fail before any request is sent.
 
 ## Fix
 
-A truncate through a descriptor now needs proof that a program asked for it (`fuse/src/rollbacks.rs`). Either `/proc` shows the caller in `ftruncate` of that file to that size, or the kernel has announced it:
+A truncate through a descriptor now needs proof that a program asked for it (`fuse/src/kernel/size/rollbacks.rs`). Either `/proc` shows the caller in `ftruncate` of that file to that size, or the kernel has announced it:
 to a probe from a caller that it cannot see, the mount answers that the file has capabilities, and the kernel then asks for their removal under the inode's lock, just before the change.
 
 The call's number alone was not proof. `io_uring` can make an `O_DIRECT` write on a thread that is leaving any call, and `/proc` still shows that call, even an `ftruncate` of the same file. So the probe must come just before.
@@ -26,7 +26,7 @@ An announcement alone was not proof either. For callers with no thread id it was
 So there are now two rules. A mount that can trace everyone (root's, in the outermost process namespace) needs the probe, the removal and the change from one thread in a row, and sees that the removal is not the program's own.
 
 Any other mount does the same where it can ([D42](D42-killed-write-outlives-a-truncate.md)), and otherwise goes by the size. `fuse_do_truncate` (`fs/fuse/file.c`) always names the size that the kernel keeps. At the announcement the mount waits for other nodes' buffers and for the changes that are under way, and has the kernel take a fresh size,
-by a `stat` through a hidden path of its own (`fuse/src/aliases.rs`). It then notes every size that it gives the kernel.
+by a `stat` through a hidden path of its own (`fuse/src/kernel/aliases.rs`). It then notes every size that it gives the kernel.
 
 - A truncate to any other size is a program's.
 - A truncate to one of those sizes changes no size, so a spare announcement does no harm. That is right for a program's too: the file had that size during its call, and the truncate counts as made then.

@@ -13,7 +13,7 @@ The kernel answers both from its own tree of names, which only a lookup corrects
 ## Fix
 
 Before each step from a directory, the kernel asks for its attributes. If the `ctime` has changed since the mount last saw the directory in the place that the kernel has, the mount checks that place.
-If it has moved, the mount finds the new path, and walks it from a thread of its own before it answers (`fuse/src/moves.rs`). The kernel moves a directory only while no call on that node holds the old parent's lock,
+If it has moved, the mount finds the new path, and walks it from a thread of its own before it answers (`fuse/src/kernel/dentry/moves.rs`). The kernel moves a directory only while no call on that node holds the old parent's lock,
 or the lock for renames, so the mount tries for up to 5 s. If that fails, the call gives `ESTALE`.
 
 The preload library's `getcwd`, `get_current_dir_name` and `realpath` first walk from the working directory to the top of the mount, so under `stripeline run` they are right.

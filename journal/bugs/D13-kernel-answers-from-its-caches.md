@@ -12,7 +12,7 @@ No request reaches the mount. `fuse_direct_IO`, `generic_copy_file_checks` and `
 
 ## Fix
 
-Each of those calls passes through `rw_verify_area` first, where `fanotify` can hold it. Root's mount now holds every read there (`fuse/src/gate.rs`, `fanotify.rs`). It lets a plain read go, sets `O_DIRECT` for a splice,
+Each of those calls passes through `rw_verify_area` first, where `fanotify` can hold it. Root's mount now holds every read there (`fuse/src/kernel/pages/read_gate.rs`, `fanotify.rs`). It lets a plain read go, sets `O_DIRECT` for a splice,
 and raises the kernel's size for the rest. The reader waits, so this is right even if its mount was paused through the write, and no writer waits for anyone.
 
 [An earlier attempt](../fuse.md#a-second-attempt) had dropped fanotify for three reasons, which are now met:
@@ -87,7 +87,7 @@ notice the zeros. So we took it out. It would also leave a mount that is cut off
 ## Test
 
 `cli/tests/cluster/mounted/gate.rs`. Its `as_root_…` tests fail without the gate, except that of `ETXTBSY`, which fails with the gate alone. The race of a copy showed once in 300 without `rises.rs`. `known_bug_d13_…` show a paused mount's mapping, and a mount with no gate.
-Mappings are in `cli/tests/cluster/mounted/mappings.rs`. `sim/src/watches.rs` has restarts, a replacement and a mount that is cut off. Watches are not in `model/`.
+Mappings are in `cli/tests/cluster/mounted/mappings.rs`. `sim/src/scenarios/watches.rs` has restarts, a replacement and a mount that is cut off. Watches are not in `testing/model/`.
 
 ## Cost
 

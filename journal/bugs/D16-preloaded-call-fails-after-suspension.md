@@ -12,7 +12,7 @@ The deadline's clock ran while the process was stopped, and fired on waking.
 
 ## Fix
 
-The client counts a deadline in ticks of a second (`client/src/deadline.rs`), so a suspension of any length uses up one tick. That holds for a paused mount too.
+The client counts a deadline in ticks of a second (`client/src/rpc/deadline.rs`), so a suspension of any length uses up one tick. That holds for a paused mount too.
 On waking, a preloaded call renews its capability before it goes on (see C10).
 
 ## Test

@@ -13,20 +13,20 @@ The calling thread waited with its signals open, while the library's threads hel
 
 ## Fix
 
-A read or write that goes straight to the servers blocks every signal before it first asks the mount, and unblocks them as its last step (`direct/src/signals.rs`).
+A read or write that goes straight to the servers blocks every signal before it first asks the mount, and unblocks them as its last step (`bypass/src/signals.rs`).
 
 The first form blocked only the signals that had a handler, and the rest only during the transfer. Another thread could install a handler later, and its jump left a `write` with the position moved and nothing written,
 or with a lock of the library taken. It also let `SIGTERM` through once a second, and a handler could be installed in that instant. The kernel has no mask that admits a signal's default action and holds back a later handler,
 so now none is let through. A call ends early instead:
 
 - Once a second, a transfer looks for a signal that has come, has no handler, and ends a program. It then fails with `EINTR`, gives its range of the position back, and unblocks the signal, which ends the program.
-- The mount does the same for the two questions that wait for the cluster: for buffered writes, and to announce that a file has grown (`fuse/src/signals.rs`). If the program itself keeps that signal blocked, the call goes on through the kernel.
+- The mount does the same for the two questions that wait for the cluster: for buffered writes, and to announce that a file has grown (`fuse/src/dispatch/interrupts.rs`). If the program itself keeps that signal blocked, the call goes on through the kernel.
 
 The C API's other functions, and its calls that go through the kernel, are plain system calls, which a jump cannot leave half done. They block only the signals that have a handler, so `SIGTERM` ends them at once.
 
 ## Test
 
-`a_signal_handler_that_never_returns_runs_only_after_the_write` and the two tests after it, and the unit test in `direct/src/signals.rs`. The two named `a_signal_with_no_handler_…` guard against a call that cannot be ended.
+`a_signal_handler_that_never_returns_runs_only_after_the_write` and the two tests after it, and the unit test in `bypass/src/signals.rs`. The two named `a_signal_with_no_handler_…` guard against a call that cannot be ended.
 
 ## Cost
 

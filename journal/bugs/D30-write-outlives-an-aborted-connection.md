@@ -13,7 +13,7 @@ The kernel fails every call by itself, and the mount lives on while it drains it
 
 ## Fix
 
-Wherever the client looks at its caller, it also polls `/dev/fuse`, which reports the end before any caller is told of it (`fuse/src/processes.rs`). So do writes that were buffered beside other nodes.
+Wherever the client looks at its caller, it also polls `/dev/fuse`, which reports the end before any caller is told of it (`fuse/src/caller/liveness.rs`). So do writes that were buffered beside other nodes.
 An exclusive buffer is still drained in full, because the next open waits for it.
 
 ## Test

@@ -12,7 +12,7 @@ A write request has the descriptor's flags, and of the call's only `O_SYNC` and 
 
 ## Fix
 
-The mount looks at the system call behind every write (`fuse/src/appends.rs`). That covers `pwritev2` and `libaio`. Looking only at writes that start at the kernel's size would need a true copy of
+The mount looks at the system call behind every write (`fuse/src/kernel/append/placement.rs`). That covers `pwritev2` and `libaio`. Looking only at writes that start at the kernel's size would need a true copy of
 that size, which the mount cannot keep, because it is not told which replies the kernel drops. Where one `io_submit` has both an append and a plain write to one file, the plain write is refused,
 and so is the append if the two could be confused.
 
@@ -24,7 +24,7 @@ A later piece of a call is let through. The thread's `write_bytes` in `/proc` te
 
 A 32-bit x86 program's calls are decoded too. The instruction before its return address tells it from a 64-bit program with a low stack, whose calls used to go unseen as well.
 
-On a descriptor with `O_APPEND`, an unseen write that is surely not at the kernel's size has `RWF_NOAPPEND`, and is refused (`fuse/src/kept_sizes.rs`).
+On a descriptor with `O_APPEND`, an unseen write that is surely not at the kernel's size has `RWF_NOAPPEND`, and is refused (`fuse/src/kernel/size/kept_sizes.rs`).
 
 **Still open** for callers that the mount may not trace: `RWF_APPEND` goes to the kernel's size, over whatever other nodes have written there. Through `io_uring` that takes a write at the same moment, or a kernel thread that does not poll:
 one that goes on from a linked request, such as an `fsync`, or that has a descriptor with `O_NONBLOCK` and `O_DIRECT`. `RWF_NOAPPEND` appends if its offset may be the kernel's size.

@@ -19,7 +19,7 @@ The sizes that the kernel may keep are now a range, which forgets none.
 
 ## Test
 
-`as_root_an_unseen_callers_appends_succeed_…` and `as_root_an_unseen_callers_append_is_not_cut_short_…` in `cli/tests/cluster/mounted/appends.rs`, and the unit test in `fuse/src/kept_sizes.rs`.
+`as_root_an_unseen_callers_appends_succeed_…` and `as_root_an_unseen_callers_append_is_not_cut_short_…` in `cli/tests/cluster/mounted/appends.rs`, and the unit test in `fuse/src/kernel/size/kept_sizes.rs`.
 With the fix reverted, the first failed in three runs of three, and the unit test's first assertion fails. The second guards the other side: it fails if no request counts as a later piece.
 
 ## Cost

@@ -17,7 +17,7 @@ But a write that had failed before the call must be cut off, and the mount canno
 Any mount now takes an announcement for proof if it knows the caller's thread, and that thread is in another call than `removexattr` or lacks `CAP_SETFCAP`. The truncate is then always carried out. That covers a user's own mount.
 
 That left callers in another process namespace, and a root that cannot be traced. For those, the mount now waits at the announcement, before it measures, until nothing that was over
-can move the size any more (`outlast_changes` in `client/src/file.rs`). Whatever moves it later is concurrent with the call, and may count as coming after it.
+can move the size any more (`outlast_changes` in `client/src/data/file.rs`). Whatever moves it later is concurrent with the call, and may count as coming after it.
 
 - A killed truncate can only land under its bar, so the mount waits for the bar to end. This was a second hole, which nobody had seen.
 - A write sends its record only after k + 1 members have staged it, while its caller lived. So the mount asks each group for the file's **frontier**: the furthest reach of any cut, record or staged fragment.

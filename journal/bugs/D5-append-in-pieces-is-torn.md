@@ -12,7 +12,7 @@ The kernel's limit on a request is in pages, and each buffer takes at least one.
 
 ## Fix
 
-At the first piece, the mount reads the rest of the call from the caller's memory and appends it all (`fuse/src/appends.rs`). It acknowledges the later pieces without writing them again.
+At the first piece, the mount reads the rest of the call from the caller's memory and appends it all (`fuse/src/kernel/append/placement.rs`). It acknowledges the later pieces without writing them again.
 No lock is held between requests, so no time-out is needed. That covers calls of up to 32 MiB.
 
 The first form of this had three faults:
@@ -23,7 +23,7 @@ The first form of this had three faults:
 
 That left `io_uring`, callers that the mount may not trace, larger calls, and an `io_submit` with several appends to one file. A request does not say whether another will follow, but `fuse_direct_write_iter`
 (`fs/fuse/file.c`) holds the inode's lock until the call is over. So after a piece that may not be the last, the mount keeps its turn to append, and a thread of its own queues for that lock
-with a `removexattr` (`fuse/src/turns.rs`). The turn ends when that request arrives.
+with a `removexattr` (`fuse/src/kernel/append/pieces.rs`). The turn ends when that request arrives.
 
 A notification that invalidates a name would wait for the same lock with no path. It was not used, because its thread holds `/dev/fuse` meanwhile, so a mount that was killed then could hang for good.
 
@@ -67,7 +67,7 @@ Two other fixes were built, and taken out:
 `cli/tests/cluster/mounted/appends.rs`: the five tests with `not_torn` in their names, which fail without the fix.
 `a_write_through_io_uring_takes_…` and two tests in `endings.rs` each showed one of the three faults.
 The two with `not_cut_short` and the one with `not_split` hold back the last piece of a 33 MiB append until another mount has changed the file. So does `a_later_piece_of_an_append_does_not_overwrite_…`.
-The unit test in `fuse/src/turns.rs` is of a thread's id that is used again. The three `known_bug_d5_…` show what is left.
+The unit test in `fuse/src/kernel/append/pieces.rs` is of a thread's id that is used again. The three `known_bug_d5_…` show what is left.
 
 ## Cost
 

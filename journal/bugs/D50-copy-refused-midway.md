@@ -14,7 +14,7 @@ The kernel cuts a copy that starts at its kept size to nothing, before the read 
 
 ## Fix
 
-When a copy reaches the kept size, the mount makes that one byte more than the file's (`fuse/src/copies.rs`). The next call then comes to the mount, which gives what there is, or 0 at the true end.
+When a copy reaches the kept size, the mount makes that one byte more than the file's (`fuse/src/kernel/size/copies.rs`). The next call then comes to the mount, which gives what there is, or 0 at the true end.
 It does so only while nothing else goes by that size: the kernel inode has no writer, no cached pages, and no seek to the end that may be under way. A later seek lowers the size, as it does after another node's truncate.
 
 ## What is left

@@ -12,7 +12,7 @@ The kernel starts an append at the size that it keeps, and adds the count in the
 
 ## Fix
 
-The mount remembers, for each open file, where its last append ended and where the kernel thinks it did (`fuse/src/seeks.rs`). After a `write`, `writev` or `pwritev2` that has appended at the position, the preload library asks
+The mount remembers, for each open file, where its last append ended and where the kernel thinks it did (`fuse/src/ops/seeks.rs`). After a `write`, `writev` or `pwritev2` that has appended at the position, the preload library asks
 whether the two differ. If so, it makes a seek that the mount answers with the true end, unless another who shares the position has moved it. Neither step allocates, since signal handlers append to logs.
 The C API refuses `O_APPEND`, and has no position.
 

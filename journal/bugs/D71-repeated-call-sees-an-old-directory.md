@@ -11,7 +11,7 @@ The first fix left absolute paths alone. The same was then staged with one: the 
 
 ## Cause
 
-The mount fetches all the steps of a call's path at once, and must tell when the next call begins (`fuse/src/routes.rs`). It went by the arguments, the path and the starting directory, as `/proc` showed them when the request was served.
+The mount fetches all the steps of a call's path at once, and must tell when the next call begins (`fuse/src/kernel/dentry/prefetch.rs`). It went by the arguments, the path and the starting directory, as `/proc` showed them when the request was served.
 Here all three matched the first call's, so the second call's first request was taken for a later step of the first.
 
 ## Fix

@@ -13,7 +13,7 @@ A call's records went out together, and a file reaches as far as its furthest re
 ## Fix
 
 A record waits for the one before it in its call, unless it can make no hole: the file is known to reach its start, or the call began beyond the end
-(`client/src/write_order.rs`). That is judged again if the record hears of a truncate. A call of four records or more asks for the size first, so a rank's slab in a
+(`client/src/data/write_order.rs`). That is judged again if the record hears of a truncate. A call of four records or more asks for the size first, so a rank's slab in a
 shared file still goes out in parallel. It asks again every 32 records while it waits, so the first rank's does too, once another has made the file longer. The mount, the preload library and the C API all share this.
 
 A file's only opener sends its buffered runs in the same order. Under `--disjoint` it does not: the user has promised that nobody reads before a sync, and
@@ -21,7 +21,7 @@ such a file is not written in order.
 
 ## Test
 
-`growth::` in `crates/sim`, and the sabotage `GrowOutOfOrder`. The checker's `check_growth` judges every unbuffered seed.
+`growth::` in `testing/sim`, and the sabotage `GrowOutOfOrder`. The checker's `check_growth` judges every unbuffered seed.
 
 ## Cost
 

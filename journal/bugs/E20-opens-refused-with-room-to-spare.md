@@ -12,7 +12,7 @@ The fix for E4 stopped holds at five eighths of the reserve. That share was foun
 
 ## Fix
 
-Holds stop at twice the largest ballast, which is 32 MiB, or at the old share if that is less (`vault/src/headroom.rs`). With 40 MiB free, 4,096 opens in bursts of 512 all succeed.
+Holds stop at twice the largest ballast, which is 32 MiB, or at the old share if that is less (`engine/src/space/headroom.rs`). With 40 MiB free, 4,096 opens in bursts of 512 all succeed.
 Below 32 MiB, E4's limit on opens still applies.
 
 ## Test

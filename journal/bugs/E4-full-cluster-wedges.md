@@ -27,7 +27,7 @@ Each kind of row that no fragment pays for:
 | Floors, tombstones; a voter's answers | Taken. There is at most one for each chunk, file, or request under way. |
 
 The ballast is spent in steps of 64 KiB and refilled after each checkpoint, and its last MiB is for the log alone. A vault with no room for its first checkpoint opens without it, commits deletes on that last
-ballast, and punches out the freed fragments before it checkpoints (`vault/src/starved.rs`).
+ballast, and punches out the freed fragments before it checkpoints (`engine/src/space/starved.rs`).
 
 At first only a file's first cut was held back. Shortening 600 files that had been cut before then stopped the servers, and they did not come back.
 
@@ -53,7 +53,7 @@ None of these loses data or gives a wrong answer.
 - **Shortening very many small files is refused in the end.** A cut must be in all of its file's groups, or a late write could land, and so it takes more room than such a file frees. Taking them all was tried, and is what
   wedged the cluster. To promise them room, every file would have to reserve its rows in all its groups when it is made.
   A trial held such room as more ballast, of a size that was set by hand. Of the test's 600 truncates, 419 are refused without it, 17 with 256 KiB, and none with 1 MiB. So each server needs about 650 bytes for every
-  file in the cluster, even with five servers. The *provision* (`vault/src/provision.rs`) is such room, and follows the number of files. It has limits (see Cost), and does not grow on a nearly full disk. To promise it for every file, creates would have to be refused while any one server is full.
+  file in the cluster, even with five servers. The *provision* (`engine/src/space/provision.rs`) is such room, and follows the number of files. It has limits (see Cost), and does not grow on a nearly full disk. To promise it for every file, creates would have to be refused while any one server is full.
   A voter's rows for a file's truncates are never refused, so on a full metadata node they too can use up the reserve. Refusing them, and refusing cuts
   whenever a server's ballast was spent, was built and taken out: a single `O_TRUNC` then failed beside a full disk (seed 770009).
   A second trial admitted a file's first cut like a hold. Without it, emptying 6,000 files spent the ballast of a metadata node that had nothing free. With it the node kept its ballast, but 2,265 of 2,500 truncates

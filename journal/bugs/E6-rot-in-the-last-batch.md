@@ -14,11 +14,11 @@ The first fix counted each batch's sectors of zeros, and took a batch for torn o
 a torn batch whose parity was garbled was kept as damaged, and 0.4% of the tears that had one block of garbage left their server blank.
 
 O1 did not close the rest. A destroyed server is now silent, but the second loss needs no operator: the batch may rot on two servers, or one may lose its `records` folder and keep its identity.
-No rule of the quorums helps. `model/check without-torn-counting` shows that an ordinary power cut leaves a group stuck for good if a member that may have dropped a batch does not count beside a blank one.
+No rule of the quorums helps. `testing/model/check without-torn-counting` shows that an ordinary power cut leaves a group stuck for good if a member that may have dropped a batch does not count beside a blank one.
 
 ## Fix
 
-After a batch is synced, its number is written to the file `receipts`, and that is synced too. Only then is the batch durable (`vault/src/receipts.rs`).
+After a batch is synced, its number is written to the file `receipts`, and that is synced too. Only then is the batch durable (`engine/src/wal/receipts.rs`).
 
 An end marker in the log could rot to zeros with its batch. A receipt cannot do so unnoticed, because it overwrites an older one in place. A tear leaves the older one, and damage leaves none.
 Each receipt is in two blocks, and even and odd batches have their own pairs. If a pair is gone, the batch after the other pair's counts as synced. If all four blocks are, whatever was begun does.
@@ -30,7 +30,7 @@ A disk that gives back the *earlier contents* of blocks that it has synced is an
 
 ## Test
 
-`a_write_that_rots_to_zeros_in_a_power_cut_is_not_denied_beside_a_second_loss` in `crates/sim/src/removals.rs`, and all of `vault/tests/vault/last_batch.rs`.
+`a_write_that_rots_to_zeros_in_a_power_cut_is_not_denied_beside_a_second_loss` in `testing/sim/src/scenarios/removals.rs`, and all of `vault/tests/vault/last_batch.rs`.
 
 ## Cost
 

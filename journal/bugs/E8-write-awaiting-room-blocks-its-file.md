@@ -18,7 +18,7 @@ unwritten ([L6](L6-failed-write-leaves-zeros.md)). That takes a few rows and no 
 
 ## Test
 
-`a_file_whose_last_write_awaits_room_can_be_measured_read_shortened_and_deleted`, in `sim/src/doubts.rs`.
+`a_file_whose_last_write_awaits_room_can_be_measured_read_shortened_and_deleted`, in `sim/src/scenarios/doubts.rs`.
 
 ## Cost
 

@@ -28,7 +28,7 @@ The fourth, a first splice that gives zeros, was staged later: one node cuts a f
 4. Fixed where the [read gate](D13-kernel-answers-from-its-caches.md) sees the call, because it sets `O_DIRECT` before any page is read. The gate alone does not cure it for an unseen caller, whose splice cannot be told from a page fault:
    the staged race still gave zeros there. An error is no answer either, because a mapping of the last page would get `SIGBUS`.
 
-A mount that may open no handle, such as a user's own, uses the file's alias (`fuse/src/aliases.rs`). At first only an open file had one, and 6 calls of `stat` in 1,000 missed a write beside unseen truncates by name.
+A mount that may open no handle, such as a user's own, uses the file's alias (`fuse/src/kernel/aliases.rs`). At first only an open file had one, and 6 calls of `stat` in 1,000 missed a write beside unseen truncates by name.
 A file now also has one once an unseen caller has prepared to resize it, and none of 3,000 missed. Its lookup gives true attributes, so that the kernel drops no other call's reply.
 
 Both ways start at the mount point, so a mount that has been detached, moved or covered has neither. There an unseen caller's seek to the end fails with `EIO` if the kernel has ever been given a size above the file's.
@@ -62,7 +62,7 @@ The mount now lowers the size by a `stat` before it answers an unseen caller's s
 This was found later, and is fixed. A write or a seek to the end makes the kernel drop the attributes that are on their way to that inode, and `fuse_permission` then goes by the mode that it had. After another node's
 `chmod`, 13 calls of `access` in 223 were wrong beside a writer, and 6 in 375 beside a seeker.
 
-When the mode or the owners of an open file have changed, the mount now has the kernel take them by a `stat` of its own before it answers (`fuse/src/rights.rs`). If that is dropped too, it holds back the answers to
+When the mode or the owners of an open file have changed, the mount now has the kernel take them by a `stat` of its own before it answers (`fuse/src/kernel/dentry/modes.rs`). If that is dropped too, it holds back the answers to
 that file's writes, for up to 2 s each, and tries again. It goes on until the kernel has them, and fails with `EIO` at the deadline. A mount that is detached or covered has no path for that `stat`, so there
 every call but a `stat` that needs the file's mode fails with `EIO`, until the file has been closed.
 The test is `a_permission_is_checked_…` in `mounted/mappings.rs`. It costs one more `stat` after each such change by another node.
@@ -76,7 +76,7 @@ On an overloaded machine, one `stat` beside a `fallocate` missed a write that ha
 it was serving the resize just then. But the kernel takes no size from a little before that until a little after. The `stat` now tries again until its deadline, and then fails. A resizer that cannot be looked at
 is no longer taken to have finished, and one that cannot be looked at when it begins counts as unseen. The cost is that such a `stat` waits.
 
-The mount's log of that run was not kept, so it is not certain that this was its cause. It was staged in a patched build that failed two refreshes in three, and left each `fallocate` unserved for a second. The old rule missed 15 writes of 15, and the new one none. The two tests in `fuse/src/resizes.rs` about failed looks cover the rule.
+The mount's log of that run was not kept, so it is not certain that this was its cause. It was staged in a patched build that failed two refreshes in three, and left each `fallocate` unserved for a second. The old rule missed 15 writes of 15, and the new one none. The two tests in `fuse/src/kernel/size/resizes.rs` about failed looks cover the rule.
 
 One case is left, which was found by reading and has not been staged. A `stat` that was answered before a resize began relies on the refresh at the kernel's probe. If that refresh fails too, and the `stat`'s thread
 gets no processor until the resize is under way, it gives the old size. The kernel ignores an error from the probe, so the mount cannot refuse the resize there,
@@ -87,7 +87,7 @@ A wait with none would keep the file's lock, and the resize beyond its deadline,
 
 This was found by reading, and is fixed. A file that keeps growing may never be measured twice at one size, so a waiting `stat` was let through once the kernel's size had risen above both its last value and the measured one.
 But the rise can come from the late answer to a resize that another node's truncate has since undone. If a second resize was under way by then, the `stat` gave that size, and missed the truncate.
-The mount now measures again after the rise, and lets the `stat` through only if the file is at least that long. `a_rise_lets_a_stat_through_…` in `fuse/src/resizes.rs` covers the rule.
+The mount now measures again after the rise, and lets the `stat` through only if the file is at least that long. `a_rise_lets_a_stat_through_…` in `fuse/src/kernel/size/resizes.rs` covers the rule.
 
 ## Test
 

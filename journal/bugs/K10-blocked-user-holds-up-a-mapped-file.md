@@ -9,7 +9,7 @@ Every other user's `stat` of that file then waited until her deadline.
 
 ## Cause
 
-One call at a time has the kernel take a mapped file's new size (`fuse/src/mappings.rs`). Hers took that turn, and kept it while it waited for a thread. A fault that lowers the size could do the same,
+One call at a time has the kernel take a mapped file's new size (`fuse/src/kernel/pages/mappings.rs`). Hers took that turn, and kept it while it waited for a thread. A fault that lowers the size could do the same,
 and so could a call that holds back writes for a new mode.
 
 ## Fix

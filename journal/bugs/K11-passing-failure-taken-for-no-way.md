@@ -8,7 +8,7 @@ It was found by reading. With the mount's limit on descriptors lowered to three,
 
 ## Cause
 
-When the mount failed to reach a kernel inode, it took every error but `EIO` to mean that there was no way, as on a detached mount (`fuse/src/descriptors.rs`). Likewise, a resizer whose call could not be read from `/proc`
+When the mount failed to reach a kernel inode, it took every error but `EIO` to mean that there was no way, as on a detached mount (`fuse/src/caller/descriptors.rs`). Likewise, a resizer whose call could not be read from `/proc`
 counted as finished, and a short read for the page cache was served if the mount had failed to lower the kernel's size.
 
 ## Fix

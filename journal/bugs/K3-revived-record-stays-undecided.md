@@ -42,11 +42,11 @@ Neither was kept. Nor would either close the bug: the service must bound what it
 
 ## Test
 
-`model/check 'lock-move|two-moves-[12]|vouching|copied-mark'`. A search from the very beginning with two moves did not finish, and 200,000 random walks from there did not reach the bug. So the new configurations
+`testing/model/check 'lock-move|two-moves-[12]|vouching|copied-mark'`. A search from the very beginning with two moves did not finish, and 200,000 random walks from there did not reach the bug. So the new configurations
 are random walks that begin once the lock has passed on. They fail S4 with the first fix, and S1 if the mark is not handed over. None of them needs the rule that the former has left.
 
-In `store/src/chores/decide.rs`, `a_revived_record_is_dropped_…` judge given votes, and `a_formers_mark_comes_…` in `store/src/book/tests.rs` has what a successor stores. The sequence has not been staged on simulated machines.
-`known_bug_k3_…` in `sim/src/late_calls.rs` shows what is left, and `a_write_that_returned_is_filled_in_though_two_old_disks_have_lost_its_marks` there is the scene that the first attempt broke.
+In `store/src/workers/decide.rs`, `a_revived_record_is_dropped_…` judge given votes, and `a_formers_mark_comes_…` in `store/src/shard/tests.rs` has what a successor stores. The sequence has not been staged on simulated machines.
+`known_bug_k3_…` in `sim/src/scenarios/late_calls.rs` shows what is left, and `a_write_that_returned_is_filled_in_though_two_old_disks_have_lost_its_marks` there is the scene that the first attempt broke.
 
 ## Cost
 

@@ -4,7 +4,7 @@ Status: fixed
 
 ## How it showed
 
-By reading. The excuses for buffered calls were wider than the contract. No test crashed while a spill was being announced. Three scenarios in `sim/src/regressions.rs`
+By reading. The excuses for buffered calls were wider than the contract. No test crashed while a spill was being announced. Three scenarios in `sim/src/scenarios/regressions.rs`
 restart a server on a schedule that is older than the wait of 2.2 s at a restart. And the model's last run had left out six configurations.
 
 ## Cause
@@ -24,7 +24,7 @@ The report did not name the three scenarios. These four restart a server in the 
 | `a_former_that_never_heard_of_its_seat_…` | Fails. |
 | `a_dropped_record_does_not_keep_coming_back_…` | Not tried: it was known to pass, and [another test](../bugs.md#dropped-records-came-back-from-a-former-every-second) pins the rule. It still inherits and drops records. |
 
-So none was changed. The model's configurations need no fix, only time. [Its README](../../model/README.md#the-last-results) says which have been run.
+So none was changed. The model's configurations need no fix, only time. [Its README](../../testing/model/README.md#the-last-results) says which have been run.
 
 A review then found four more that were too wide.
 
@@ -37,7 +37,7 @@ A review then found four more that were too wide.
 
 ## Test
 
-`a_crash_while_a_spill_is_announced_holds_up_nothing_and_hides_no_later_write`, in `sim/src/doubts.rs`, and the tests of `sim/src/excuses.rs`.
+`a_crash_while_a_spill_is_announced_holds_up_nothing_and_hides_no_later_write`, in `sim/src/scenarios/doubts.rs`, and the tests of `sim/src/excuses.rs`.
 
 ## Cost
 

@@ -17,7 +17,7 @@ network, in the log, queued behind another cut, or refused under a read lease.
 Bar, then commit: see "Size, truncate, delete" in ARCHITECTURE.md. Cuts are no longer queued or merged. Every acknowledgement names the
 file's newest cut. An append, and a `fallocate` that finds the file long enough, wait for a bar before they trust the size.
 
-The design that we began with had four gaps. `model/truncates.cc` found the first and the last, and shows each if its rule is taken out.
+The design that we began with had four gaps. `testing/model/truncates.cc` found the first and the last, and shows each if its rule is taken out.
 
 - A member can have a bar, miss its cut, and then get the lift of the next bar. It would acknowledge a write without naming the cut.
   So a lift brings the cut before it.
@@ -29,7 +29,7 @@ The design that we began with had four gaps. `model/truncates.cc` found the firs
 ## Test
 
 `node/tests/service/late_truncates.rs`, `meta/src/cluster/tests/truncates.rs`, the simulator's `a_killed_truncate_does_not_erase_the_next_jobs_write`
-with its sabotage `WriteUnderBar`, and `model/check truncates-`. Drawn seeds kill callers too.
+with its sabotage `WriteUnderBar`, and `testing/model/check truncates-`. Drawn seeds kill callers too.
 
 ## Cost
 

@@ -42,7 +42,7 @@ Neither breaks a promise. The first job's call has not returned and its process 
 
 ## Test
 
-`dead_writers::` in `crates/sim` (five codes) and in `crates/node/tests/service`. The sabotages `SkipIntent`, `ForgetIntents` and `WriteForDeadCaller` are caught.
+`dead_writers::` in `testing/sim` (five codes) and in `crates/node/tests/service`. The sabotages `SkipIntent`, `ForgetIntents` and `WriteForDeadCaller` are caught.
 On real mounts, `the_disjoint_buffer_of_a_dead_process_…` kills a process or lets it exit, and fails if either wait is taken out.
 In the model, `dead-writer-*` pass, and each weaker rule fails S8. An exhaustive run with a replacement and three epochs at 2+2 did not finish;
 random walks cover that.

@@ -21,7 +21,7 @@ Now the report that is judged must itself have the call's number.
 
 ## Test
 
-`a_server_is_not_removed_on_a_report_from_before_a_member_heard_of_a_write`, in `crates/sim/src/removals.rs`. `no_server_is_removed_on_a_report_that_was_made_before_the_roll_call`, in
+`a_server_is_not_removed_on_a_report_from_before_a_member_heard_of_a_write`, in `testing/sim/src/scenarios/removals.rs`. `no_server_is_removed_on_a_report_that_was_made_before_the_roll_call`, in
 `crates/meta/src/cluster/tests/groups.rs`, hands the service the reports in those orders. A report that is sent again was not staged.
 
 ## Cost

@@ -16,7 +16,7 @@ See O6.
 
 ## Test
 
-`the_last_copy_is_served_once_the_other_two_are_forced_out` in `crates/sim/src/removals.rs`.
+`the_last_copy_is_served_once_the_other_two_are_forced_out` in `testing/sim/src/scenarios/removals.rs`.
 
 ## Cost
 

@@ -28,7 +28,7 @@ in its epoch have one of their own, staged or held. One of them must hold it, an
 
 ## Test
 
-`sim/src/compactions.rs` has that scene at three codes with one parity and two with two, and one in which any members miss the record, a write goes above it, and any member is lost. Both tests of one parity fail if compactions are not staged.
+`sim/src/scenarios/compactions.rs` has that scene at three codes with one parity and two with two, and one in which any members miss the record, a write goes above it, and any member is lost. Both tests of one parity fail if compactions are not staged.
 In the model, `aside-*` pass, with an old disk and a change of hands too, and each of three weaker rules fails. Two changes of hands are covered by random walks only.
 
 ## Cost

@@ -21,7 +21,7 @@ A holder that stays away is a second silent server, and the compaction still wai
 
 ## Test
 
-`a_compaction_is_decided_though_its_compactor_is_lost_and_a_holder_is_replaced` in `sim/src/compactions.rs`, which was this bug's expected failure. In the model, `walks-raised-*` check that the rule is safe.
+`a_compaction_is_decided_though_its_compactor_is_lost_and_a_holder_is_replaced` in `sim/src/scenarios/compactions.rs`, which was this bug's expected failure. In the model, `walks-raised-*` check that the rule is safe.
 
 ## Cost
 

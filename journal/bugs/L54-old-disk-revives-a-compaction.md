@@ -26,8 +26,8 @@ does not wait, and can still read a mark in its former's book.
 
 ## Test
 
-`a_compaction_that_an_old_disk_brings_back_…` in `sim/src/compactions.rs` stages the scene at 1+2, with the write brought back by an earlier old disk. Without the fix, a second read loses bytes that the first had.
-Its namesake in `store/src/chores/decide.rs` has the settler's verdicts, at 2+2 too. In the model, `walks-raised-*` pass and `without-raised-floor` fails.
+`a_compaction_that_an_old_disk_brings_back_…` in `sim/src/scenarios/compactions.rs` stages the scene at 1+2, with the write brought back by an earlier old disk. Without the fix, a second read loses bytes that the first had.
+Its namesake in `store/src/workers/decide.rs` has the settler's verdicts, at 2+2 too. In the model, `walks-raised-*` pass and `without-raised-floor` fails.
 
 ## Cost
 

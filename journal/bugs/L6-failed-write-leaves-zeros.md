@@ -25,7 +25,7 @@ size is waited for, and no longer for a reader of the bytes. The checker's excus
 
 ## Test
 
-In `sim/src/doubts.rs`: `the_bytes_of_a_dropped_write_that_a_size_has_covered_never_read_as_zeros`, and `a_dropped_write_that_no_size_has_covered_leaves_nothing_behind`.
+In `sim/src/scenarios/doubts.rs`: `the_bytes_of_a_dropped_write_that_a_size_has_covered_never_read_as_zeros`, and `a_dropped_write_that_no_size_has_covered_leaves_nothing_behind`.
 On real mounts: `only_the_bytes_in_doubt_wait_until_a_dead_server_is_removed`.
 
 ## Cost

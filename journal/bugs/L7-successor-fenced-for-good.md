@@ -16,7 +16,7 @@ The formers of a silent member are let go only if the other members, less one, c
 
 ## Test
 
-`at_three_copies_a_successor_that_was_cut_off_is_unfenced_though_another_member_is_lost` in `crates/sim/src/removals.rs`, and
+`at_three_copies_a_successor_that_was_cut_off_is_unfenced_though_another_member_is_lost` in `testing/sim/src/scenarios/removals.rs`, and
 `at_three_copies_a_former_keeps_its_book_though_the_other_members_have_marked_everything` in `crates/meta/src/cluster/tests/groups.rs`. The model has `without-spare-needs-fence`.
 
 ## Cost

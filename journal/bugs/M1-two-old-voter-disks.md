@@ -21,7 +21,7 @@ had been forgotten. The real votes are therefore counted, by the candidate. For 
 ## Test
 
 `old_disks.rs` in the tests of `consensus`; `voters.rs` in those of `node`, for the wait and for `give-up`; `two_old_disks_lose_no_name_…` in the simulator, which the sabotage
-`TrustRestartedVoters` fails. Drawn seeds now roll back one voter or two. `model/check voters-` has two old disks throughout. The second round of a bare majority is checked only there.
+`TrustRestartedVoters` fails. Drawn seeds now roll back one voter or two. `testing/model/check voters-` has two old disks throughout. The second round of a bare majority is checked only there.
 
 ## Cost
 

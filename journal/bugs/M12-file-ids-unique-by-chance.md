@@ -18,7 +18,7 @@ The whole era is the top ten bits. Below that, a leader commits the reservation 
 With an even number of servers, two majorities share two, so one old disk changes nothing.
 
 With 2s + 1 they can share only one, and that one's disk may be old. Always waiting for one more server was built, and stopped all creates while three of seven servers were cut off. But a disk can go back only while its
-server is down. So the tables now note each restart, until a leader has heard from enough servers. A leader that finds such a note gives out no id until it has heard from s + 2 (`meta/src/cluster/restarts.rs`).
+server is down. So the tables now note each restart, until a leader has heard from enough servers. A leader that finds such a note gives out no id until it has heard from s + 2 (`meta/src/cluster/rollback/restarts.rs`).
 
 That first made a cluster that had shrunk to three servers wait for an operator, if it lost one and another restarted. One loss beside a restart must need none, so a leader never waits for the last server. There the service
 cannot tell such a day from a restore behind an old disk, which [M6](M6-old-majority-serves-after-recover.md) lists.

@@ -14,7 +14,7 @@ An `ftruncate` waited for its servers while the metadata was restored. It return
 
 It succeeds only if the tables show that cut to be complete, or the file to be buried. Otherwise it answers `Forgotten`, which is EIO. So does a
 truncate that names a bar of an earlier era, so that a retry never makes it a second time. The cut is spread to all the file's groups if any
-member has it, and its bar is lifted if none does (`meta/src/cluster/lost_bars.rs`).
+member has it, and its bar is lifted if none does (`meta/src/cluster/truncate/lost_bars.rs`).
 
 Members refuse a new bar for that file meanwhile. At first such a bar was sent together with those of other files, which then failed with it,
 again and again, for as long as one server was down. It now goes apart.

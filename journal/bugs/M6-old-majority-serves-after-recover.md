@@ -12,7 +12,7 @@ The two groups of voters have nobody in common, and the old one stopped only whe
 
 ## Fix
 
-The storage servers decide (`meta/src/witnesses.rs`). The answer to every request about names waits until half of the servers that the groups name have shown, after it arrived, a stamp that the leader's
+The storage servers decide (`meta/src/rollback/witnesses.rs`). The answer to every request about names waits until half of the servers that the groups name have shown, after it arrived, a stamp that the leader's
 history covers. A new era serves no names until three more of those servers have its stamp on disk than there are silent ones, or none is silent. That outvotes one that gets an old or empty disk and changes sides. So no lease or clock is needed, even for an old leader that never stopped, and a
 restore by hand is covered too. A cluster that has never been restored cannot skip the rule: it is the old side, and does not know it.
 
@@ -22,8 +22,8 @@ At first every server counted until it was removed, so losses that came one at a
 they could come back, and be the restored side's majority. So that side counts a server only if a read quorum of one of its groups has reported, which shows that it still has its seat.
 
 The old side could also make up its half from servers that the restored side had never heard of. So a server now joins only once half of the witnesses have stored a *testament* that lists it
-(`meta/src/cluster/testaments.rs`). Each server shows its testament to a restored service, which counts everyone in it as silent until they register or are removed. A drained server counts too.
-[witnesses.cc](../../model/witnesses.cc) checks the margin and both rules.
+(`meta/src/cluster/rollback/server_lists.rs`). Each server shows its testament to a restored service, which counts everyone in it as silent until they register or are removed. A drained server counts too.
+[witnesses.cc](../../testing/model/witnesses.cc) checks the margin and both rules.
 
 ## What cannot be told
 

@@ -20,7 +20,7 @@ no bytes, and the file is at least as long as its group says, or has been trunca
 
 ## Test
 
-`a_file_in_lost_and_found_keeps_the_size_that_fallocate_gave_it`, on real processes, and `fsck_finds_no_problem_in_a_fallocated_file_in_lost_and_found` in `sim/src/checking.rs`.
+`a_file_in_lost_and_found_keeps_the_size_that_fallocate_gave_it`, on real processes, and `fsck_finds_no_problem_in_a_fallocated_file_in_lost_and_found` in `sim/src/scenarios/checking.rs`.
 
 ## Cost
 

@@ -9,12 +9,12 @@ Two of those four then went back to old disks, and the former eight elected a le
 
 ## Cause
 
-`model/voters.cc` assumes that every change passes through a stage that needs majorities of both sets, and fails without one (`voters-without-joint`). But `openraft` leaves that stage out whenever
+`testing/model/voters.cc` assumes that every change passes through a stage that needs majorities of both sets, and fails without one (`voters-without-joint`). But `openraft` leaves that stage out whenever
 the two sets' majorities must meet. Five of eight and four of six of them do meet, but perhaps in a single voter.
 
 ## Fix
 
-The leader writes the joint entry and the final one itself (`consensus/src/roster.rs`).
+The leader writes the joint entry and the final one itself (`consensus/src/membership.rs`).
 
 ## Test
 

@@ -20,7 +20,7 @@ A successor now waits for each former that is not lost. Before, one lost former 
 
 ## Test
 
-`an_empty_directory_beside_an_old_disk_gives_no_old_bytes` and `a_server_is_not_removed_while_the_others_may_include_an_old_disk` in `crates/sim/src/removals.rs`.
+`an_empty_directory_beside_an_old_disk_gives_no_old_bytes` and `a_server_is_not_removed_while_the_others_may_include_an_old_disk` in `testing/sim/src/scenarios/removals.rs`.
 The model has `removal-*` and `without-removal-checks`. Drawn seeds have the fault `Unmounted`.
 
 ## Cost

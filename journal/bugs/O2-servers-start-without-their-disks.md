@@ -19,7 +19,7 @@ Once the real disk is back, `status` advises removing the stand-in only when tha
 
 ## Test
 
-`servers_that_start_without_their_disks_in_turn_lose_nothing_that_is_written_meanwhile` and `a_server_that_comes_back_keeps_its_shard_until_the_group_is_whole` in `crates/sim/src/removals.rs`.
+`servers_that_start_without_their_disks_in_turn_lose_nothing_that_is_written_meanwhile` and `a_server_that_comes_back_keeps_its_shard_until_the_group_is_whole` in `testing/sim/src/scenarios/removals.rs`.
 `twelve_servers_heal_three_wipes_unaided_and_a_fourth_once_it_is_confirmed` in the same file.
 `a_group_takes_a_second_stand_in_only_once_the_first_is_confirmed` and `force_is_not_advised_merely_to_take_a_stand_in_off_the_list` in `crates/meta/src/cluster/tests/groups.rs`.
 

@@ -16,7 +16,7 @@ It starts over once a read quorum has answered.
 
 ## Test
 
-`force_ends_the_wait_for_a_server_that_no_spare_can_replace` in `crates/sim/src/removals.rs`.
+`force_ends_the_wait_for_a_server_that_no_spare_can_replace` in `testing/sim/src/scenarios/removals.rs`.
 
 ## Cost
 

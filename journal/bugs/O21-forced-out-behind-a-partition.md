@@ -22,7 +22,7 @@ a partition can go on depends only on how many they are:
 ## Fix
 
 No promise needs the middle column. So a server that has had no answer from the service for 5 s serves a lookup or a size only if k members have said, within 2 s, that they are in
-its epoch (`store/src/chores/isolation.rs`). Force waits out the first time, and a replacement the second. Any stale read quorum includes a server that was forced out, because the fence leaves too few others.
+its epoch (`store/src/workers/isolation.rs`). Force waits out the first time, and a replacement the second. Any stale read quorum includes a server that was forced out, because the fence leaves too few others.
 Like read leases, this needs clocks that run at about the same rate. The 5 s count a suspend, but not a freeze that stops a virtual machine's clocks.
 
 As before, the command refuses a server that sends heartbeats or that it can reach itself. Any contact with the service or with another member ends the old epoch, and so does waking from a pause.
@@ -43,7 +43,7 @@ half of its voters: that gives up 1, and stops jobs for a fault, to guard agains
 
 ## Test
 
-`fewer_than_k_servers_that_are_forced_out_serve_no_old_bytes_behind_a_partition` and `known_bug_o21_servers_that_are_forced_out_serve_old_bytes_behind_a_partition` in `crates/sim/src/removals.rs`, and `known_bug_o21_two_of_three_copies_…` there for 1+2.
+`fewer_than_k_servers_that_are_forced_out_serve_no_old_bytes_behind_a_partition` and `known_bug_o21_servers_that_are_forced_out_serve_old_bytes_behind_a_partition` in `testing/sim/src/scenarios/removals.rs`, and `known_bug_o21_two_of_three_copies_…` there for 1+2.
 `drain_and_remove_refuse_with_the_reason` in `crates/cli/tests/cluster/admin/resizing.rs` sees the command refuse a server that it can reach.
 
 ## Cost

@@ -20,7 +20,7 @@ The first fix also went by each member's last report, which was a bug: see [L43]
 
 ## Test
 
-`a_server_is_not_removed_while_a_write_cannot_be_decoded_without_it` in `crates/sim/src/removals.rs`, as a member and as a former. The model has `removal-*`.
+`a_server_is_not_removed_while_a_write_cannot_be_decoded_without_it` in `testing/sim/src/scenarios/removals.rs`, as a member and as a former. The model has `removal-*`.
 `after_a_restore_no_server_is_removed_that_may_have_joined_a_group_since_the_copy` in `crates/meta/src/cluster/tests/groups.rs`.
 
 ## Cost

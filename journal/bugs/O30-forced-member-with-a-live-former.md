@@ -14,14 +14,14 @@ Only a successor could, and the steward seated none until the group could catch 
 
 ## Fix
 
-When the steward asks whether a group could take in a replacement, it counts the successors of such seats (`can_replace` in `meta/src/cluster/steward.rs`). The model lets a seat change hands at any time.
+When the steward asks whether a group could take in a replacement, it counts the successors of such seats (`can_replace` in `meta/src/cluster/reconciler.rs`). The model lets a seat change hands at any time.
 
 With two such seats and only k - 2 other members up, the group still waited, because a successor counted only its own seat toward its fence. Now a successor whose formers have left the earlier epochs says so
 to its peers, and each of them counts that seat too. It is the same fact that the successor relied on for itself. The model has the rule (`unfenced`).
 
 ## Test
 
-`a_forced_out_member_is_replaced_though_a_former_of_its_seat_lives` in `sim/src/removals.rs`, and the test after it.
+`a_forced_out_member_is_replaced_though_a_former_of_its_seat_lives` in `sim/src/scenarios/removals.rs`, and the test after it.
 
 ## Cost
 

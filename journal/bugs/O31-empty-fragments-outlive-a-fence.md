@@ -15,7 +15,7 @@ A member that restarted and inherited the header counted as a source, and the de
 ## Fix
 
 - A record with no bytes is staged like any other, and so is an extension over a write in doubt. The special rule of [L4](L4-one-loss-blocks-saved-bytes.md) for it is deleted.
-- Before the settler fills in a record that has an empty fragment, k seats must say that they keep theirs (`fill_in` in `store/src/chores/settle.rs`).
+- Before the settler fills in a record that has an empty fragment, k seats must say that they keep theirs (`fill_in` in `store/src/workers/settle.rs`).
 
 A second poll, to hear whether the epoch has been settled meanwhile, was tried in the model. It fails S6: the record can be filled in and read before the group is told, and then dropped because nobody has marked it.
 
@@ -23,7 +23,7 @@ A short write cannot replace a later one ([L3](L3-dead-write-replaces-later-one.
 
 ## Test
 
-`a_fallocate_is_not_filled_in_once_…` and `a_short_write_is_not_decoded_from_empty_fragments_…` in `sim/src/overwrites.rs`. They take the fence's first step by hand, and do not let the lock pass on.
+`a_fallocate_is_not_filled_in_once_…` and `a_short_write_is_not_decoded_from_empty_fragments_…` in `sim/src/scenarios/overwrites.rs`. They take the fence's first step by hand, and do not let the lock pass on.
 In the model, `without-staging-empty` and `without-counting-keepers` fail S7, and `staged-lock-wipe-2+2` passes.
 
 ## Cost

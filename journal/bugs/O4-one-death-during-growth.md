@@ -27,7 +27,7 @@ once the former is proved. A mistake in any of those would turn this wait into a
 
 ## Test
 
-`at_three_copies_a_death_just_before_seats_move_needs_no_operator` in `crates/sim/src/removals.rs`. The model has `one-death-*`, `without-passing-standing` and `without-passing-in-one-run`.
+`at_three_copies_a_death_just_before_seats_move_needs_no_operator` in `testing/sim/src/scenarios/removals.rs`. The model has `one-death-*`, `without-passing-standing` and `without-passing-in-one-run`.
 `known_bug_o4_…` in the same file shows what is left, with a restart of the successor.
 
 ## Cost

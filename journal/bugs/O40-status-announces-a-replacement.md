@@ -12,7 +12,7 @@ The sentence went by the grace alone.
 
 ## Fix
 
-It counts down only if each of the server's groups could take in a replacement now, and has a spare domain (`is_replaceable` in `meta/src/cluster/steward.rs`). Otherwise it says what a replacement needs.
+It counts down only if each of the server's groups could take in a replacement now, and has a spare domain (`is_replaceable` in `meta/src/cluster/reconciler.rs`). Otherwise it says what a replacement needs.
 Room is judged once the grace is over, as before.
 
 ## Test

@@ -26,7 +26,7 @@ The first fix had three holes, all for servers that are forced out and then retu
 ## Test
 
 `the_last_copy_is_served_once_the_other_two_are_forced_out`, `force_ends_the_wait_for_a_server_that_no_spare_can_replace` and
-`servers_that_are_forced_out_while_they_are_paused_serve_no_old_read_when_they_wake` in `crates/sim/src/removals.rs`. The model has `forced-*`.
+`servers_that_are_forced_out_while_they_are_paused_serve_no_old_read_when_they_wake` in `testing/sim/src/scenarios/removals.rs`. The model has `forced-*`.
 For those that return, the same file has `a_group_whose_members_were_all_forced_out_…`, `a_group_with_only_empty_successors_…`, `nobody_is_told_to_empty_…` and `servers_that_are_forced_out_at_any_moment_…`,
 and `crates/meta/src/cluster/tests/groups.rs` has `after_a_restore_a_group_does_not_wait_…`.
 

@@ -17,7 +17,7 @@ reader would, and gives one that can be filled in up to 30 s. So this covers any
 
 ## Test
 
-`fsck_names_an_acknowledged_write_that_cannot_be_read` in `sim/src/checking.rs`.
+`fsck_names_an_acknowledged_write_that_cannot_be_read` in `sim/src/scenarios/checking.rs`.
 
 ## Cost
 

@@ -17,7 +17,7 @@ epochs at once. A record is lost only if a lookup finds it live in the epoch in 
 
 ## Test
 
-`sim/src/checking.rs`: `fsck_finds_no_problem_while_the_servers_restart_one_by_one`, `fsck_calls_no_record_lost_that_was_overwritten_while_its_group_changed_epoch`. For a busy server,
+`sim/src/scenarios/checking.rs`: `fsck_finds_no_problem_while_the_servers_restart_one_by_one`, `fsck_calls_no_record_lost_that_was_overwritten_while_its_group_changed_epoch`. For a busy server,
 `fsck_waits_for_servers_that_are_only_slow_to_read`.
 
 ## Cost

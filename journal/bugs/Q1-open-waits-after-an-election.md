@@ -20,7 +20,7 @@ that found the leader, if enough have for opens to go on at all.
 
 ## Test
 
-`a_new_leader_holds_up_no_open_for_a_lost_server` in `sim/src/removals.rs`, with no loss, with one that has healed, and with a lost server that still has its seats.
+`a_new_leader_holds_up_no_open_for_a_lost_server` in `sim/src/scenarios/removals.rs`, with no loss, with one that has healed, and with a lost server that still has its seats.
 
 ## Cost
 

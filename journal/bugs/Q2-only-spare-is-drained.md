@@ -23,7 +23,7 @@ The simulator now cancels each drain by the server's id, and keeps trying while 
 
 ## Test
 
-`the_only_spare_is_not_drained_while_a_member_is_lost` and `status_names_a_drained_server_that_could_take_a_lost_ones_place`, in `sim/src/removals.rs`.
+`the_only_spare_is_not_drained_while_a_member_is_lost` and `status_names_a_drained_server_that_could_take_a_lost_ones_place`, in `sim/src/scenarios/removals.rs`.
 
 ## Cost
 

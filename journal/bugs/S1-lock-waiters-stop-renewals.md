@@ -14,7 +14,7 @@ leader's port kept each request charged to its budget of 16 MiB while it waited.
 
 ## Fix
 
-- A metadata request that has taken 100 ms is *parked*, and gives its room back (`meta/src/front.rs`). That holds for every small request,
+- A metadata request that has taken 100 ms is *parked*, and gives its room back (`meta/src/rpc.rs`). That holds for every small request,
   whatever it waits for, and for the four large ones that can wait. A connection with 65,536 parked requests is dropped, which ends the abandoned ones.
 - A client has one claim for a file on its way at a time, which serves all who called before it (`Session::declare`). Where a file has several waiters,
   each then waits with a small `AwaitVerdict`. Parking alone would have left gigabytes of claims queued ahead of a renewal after an election.

@@ -14,7 +14,7 @@ of the file under that lock. The search of a directory's tree in [S20](S20-direc
 
 ## Fix
 
-A rename or a link that has anything to wait for is answered with `ESTALE`. The kernel drops its locks and makes the call again, and the mount waits in the first request of that attempt, which holds no lock (`fuse/src/publishing.rs`).
+A rename or a link that has anything to wait for is answered with `ESTALE`. The kernel drops its locks and makes the call again, and the mount waits in the first request of that attempt, which holds no lock (`fuse/src/kernel/dentry/rename_flush.rs`).
 A caller that the mount cannot recognize waits under the lock, and fails after 2 s if other users are active.
 
 A stuck write that is not buffered holds its inode's lock, for which a rename waits under the mount's. So the rename of a user who is at a limit is given a fresh lane. The lookups of a call that the mount cannot trace count as a rename's while several users are active.

@@ -17,7 +17,7 @@ A long step in which the thread was preempted, and never waited of its own accor
 ## Test
 
 `a_user_with_many_connections_gets_no_more_of_a_server_than_a_user_with_one` in `crates/cli/tests/cluster`, which shows it only under load.
-`a_user_is_not_charged_for_the_time_in_which_the_server_was_preempted`, in `store/src/shares.rs`, gives a step's only processor to another thread, and fails without the fix.
+`a_user_is_not_charged_for_the_time_in_which_the_server_was_preempted`, in `store/src/qos/shares.rs`, gives a step's only processor to another thread, and fails without the fix.
 
 ## Cost
 

@@ -15,7 +15,7 @@ It retries once, and fails in the same way. Since [S21](S21-stuck-buffer-holds-t
 ## Fix
 
 The mount remembers the moved directory that each caller's last lookup has found. The second attempt begins with a request that holds no lock, and the mount then walks to the directory itself, until the
-kernel has moved it (`fuse/src/moves.rs`). A rename that may have used its retry, for this or for a directory that has gone, is not answered with `ESTALE`. It waits under the locks, as one that the mount cannot recognize does.
+kernel has moved it (`fuse/src/kernel/dentry/moves.rs`). A rename that may have used its retry, for this or for a directory that has gone, is not answered with `ESTALE`. It waits under the locks, as one that the mount cannot recognize does.
 
 A mount that cannot see its callers keeps every such directory of a user's, until a walk there has ended. A second attempt must ask about the new parent before its lookup, so all of that user's requests about that parent wait for the walk.
 One of them may be a rename that holds the lock which the walk needs. But a rename looks its names up first. So once the user has made another lookup in that parent, they wait only 250 ms.
@@ -33,7 +33,7 @@ Simultaneous renames from one parent fail more often than under the old rule: 35
 ## What is left
 
 On a mount that cannot see its callers, a second attempt and a rename that holds the lock can both ask about the same parent. The two requests are alike in every field. The first must wait for the walk, and the walk must wait for the second.
-If the mount guesses wrong, the call fails. It has then changed nothing, and gives `ESTALE` and no wrong answer. `known_bug_s30_…` in `fuse/src/moves.rs` shows the short wait, because the race on a real mount cannot be had every time.
+If the mount guesses wrong, the call fails. It has then changed nothing, and gives `ESTALE` and no wrong answer. `known_bug_s30_…` in `fuse/src/kernel/dentry/moves.rs` shows the short wait, because the race on a real mount cannot be had every time.
 So a longer wait would make that test pass without curing the bug: judge a fix by the scenes below.
 
 Three rules were built, and tried with four threads that each used 15 directories which another node had just moved. The table counts the calls that failed, in one run of each on a loaded machine.

@@ -12,7 +12,7 @@ A user's requests from guests and from mounts waited in one line. Those from mou
 
 ## Fix
 
-Guests wait in lines of their own, for a turn and for the disk, so a mount's request has at most one guest's ahead of it (`store/src/shares.rs`). Slow requests can still make
+Guests wait in lines of their own, for a turn and for the disk, so a mount's request has at most one guest's ahead of it (`store/src/qos/shares.rs`). Slow requests can still make
 turns rare. So while another user is active, only 2 MiB of one user's requests from mounts may wait for more than 0.5 s. The rest are refused, and wait in their mounts.
 
 ## Test

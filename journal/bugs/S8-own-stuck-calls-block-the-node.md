@@ -15,10 +15,10 @@ And her rename between directories waited 5 s for its file's size, while the ker
 
 - A write that cannot be parked waits only while its user's budget is moving, and then fails with `ENOBUFS`.
 - Asynchronous calls no longer use background requests: see [D2](D2-async-append-scrambled.md).
-- A rename's lookup waits 250 ms for a size. If that runs out, that user's renames do not wait at all for 5 s (`fuse/src/patience.rs`).
+- A rename's lookup waits 250 ms for a size. If that runs out, that user's renames do not wait at all for 5 s (`fuse/src/limits/lookup_timeout.rs`).
 - With `--shared-maps`, 64 stuck writes of mapped pages took the background requests too. That delayed other users' `msync`s and last closes, and so the release of their `flock`s. The kernel has one queue for both kinds of request,
-  so the mount must take in every page that is ahead of a close. It now allows 65,535 requests, which is the most that it can ask for. Only 64 of each user's writes go on at once, as before, and the rest wait in memory with no deadline (`fuse/src/intake.rs`).
-  Root's mount also lowers the kernel's limit on its dirty pages to 128 MiB, which bounds both that memory and the number of requests (`fuse/src/dirty_limit.rs`).
+  so the mount must take in every page that is ahead of a close. It now allows 65,535 requests, which is the most that it can ask for. Only 64 of each user's writes go on at once, as before, and the rest wait in memory with no deadline (`fuse/src/limits/write_admission.rs`).
+  Root's mount also lowers the kernel's limit on its dirty pages to 128 MiB, which bounds both that memory and the number of requests (`fuse/src/limits/dirty_limit.rs`).
 
 With two of six servers stopped, a program tried to dirty 80,000 scattered pages. The kernel held it at 33,335, the mount grew from 25 to 114 MiB, and another file's `flock` passed to a second node in 2 ms.
 All the pages arrived once the servers were resumed. The kernel lets each thread go a little beyond its limit, and 300 processes reached 35,551 pages. So some thousands may still fill the queue, which was not staged.

@@ -22,7 +22,7 @@ That wait is needed, but `status` may not explain it: see [W3](W3-status-hides-a
 
 ## Test
 
-`a_forced_out_member_is_replaced_beside_a_successor_that_is_fenced_until_then` in `sim/src/removals.rs` forces the two out in turn. Without the fix, the second seat is not refilled.
+`a_forced_out_member_is_replaced_beside_a_successor_that_is_fenced_until_then` in `sim/src/scenarios/removals.rs` forces the two out in turn. Without the fix, the second seat is not refilled.
 
 ## Cost
 

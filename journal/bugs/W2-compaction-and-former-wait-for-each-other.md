@@ -41,7 +41,7 @@ failed in the model. A mistake there could lose data, while this wait loses none
 
 ## Test
 
-In `sim/src/compactions.rs`: `a_successor_compacts_only_once_it_takes_records` and `overwriting_the_bytes_ends_the_wait_…`. `known_bug_w2_…` shows what is left.
+In `sim/src/scenarios/compactions.rs`: `a_successor_compacts_only_once_it_takes_records` and `overwriting_the_bytes_ends_the_wait_…`. `known_bug_w2_…` shows what is left.
 `a_removed_former_that_returns_with_the_mark_…` fails with the attempt that was undone.
 
 ## Cost

@@ -20,4 +20,4 @@ The service counts a forced seat toward the fence whether or not the formers of 
 
 ## Test
 
-`known_bug_w3_…` in `sim/src/removals.rs`. Before it fails, it checks that writes wait, and that forcing the former out ends the wait.
+`known_bug_w3_…` in `sim/src/scenarios/removals.rs`. Before it fails, it checks that writes wait, and that forcing the former out ends the wait.

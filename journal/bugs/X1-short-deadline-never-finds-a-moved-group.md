@@ -18,7 +18,7 @@ Those waits shrink in proportion to a deadline of under 10 s (`Servers::fit_to_d
 
 ## Test
 
-The two `a_short_deadline_lets_…` tests in `sim/src/handovers.rs` destroy two or all three members while a client sleeps. Both fail without the fix.
+The two `a_short_deadline_lets_…` tests in `sim/src/scenarios/handovers.rs` destroy two or all three members while a client sleeps. Both fail without the fix.
 
 ## Cost
 

@@ -18,7 +18,7 @@ With two data fragments it may now force a server out, but only one that is real
 
 ## Test
 
-`a_destroyed_server_is_forced_out_after_a_restore_only_if_the_code_is_narrow` in `sim/src/restores.rs`. It also demands that 3+2 goes on unaided.
+`a_destroyed_server_is_forced_out_after_a_restore_only_if_the_code_is_narrow` in `sim/src/scenarios/restores.rs`. It also demands that 3+2 goes on unaided.
 
 ## Cost
 

@@ -14,7 +14,7 @@ use std::os::fd::{AsFd, IntoRawFd};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::{io, ptr, slice};
 
-use direct::Right;
+use bypass::Right;
 use libc::{mode_t, ssize_t};
 use ranges::Range;
 use rustix::fs::{Mode, OFlags, SeekFrom};
@@ -113,7 +113,7 @@ pub extern "C" fn stripeline_truncate(file: Option<&File>, size: u64) -> c_int {
 pub unsafe extern "C" fn stripeline_layout(file: Option<&File>, out: *mut Layout) -> c_int {
     on(file, -1, |file| {
         let out = ptr::NonNull::new(out).ok_or(Errno::FAULT)?;
-        let found = direct::layout_of(file.as_fd()).ok_or(Errno::NOTTY)?;
+        let found = bypass::layout_of(file.as_fd()).ok_or(Errno::NOTTY)?;
         let layout = Layout {
             data_columns: found.code.k() as u32,
             parity_columns: found.code.m() as u32,
@@ -142,8 +142,8 @@ fn on<T: Copy>(file: Option<&File>, failure: T, work: impl FnOnce(&File) -> io::
 
 /// Turns an error, or a panic, into `failure` and an `errno`.
 fn answer<T: Copy>(failure: T, work: impl FnOnce() -> io::Result<T>) -> T {
-    direct::deferring_handlers(|| {
-        let outcome = catch_unwind(AssertUnwindSafe(|| direct::uncancelled(work)));
+    bypass::deferring_handlers(|| {
+        let outcome = catch_unwind(AssertUnwindSafe(|| bypass::uncancelled(work)));
         outcome.unwrap_or(Err(Errno::IO.into())).unwrap_or_else(|error| {
             // SAFETY: `errno` is this thread's own.
             unsafe { *libc::__errno_location() = error.raw_os_error().unwrap_or(libc::EIO) };

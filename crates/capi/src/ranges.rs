@@ -6,7 +6,7 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::{io, slice};
 
-use direct::{Extent, HeldSignals, Right, Shortcut};
+use bypass::{Extent, HeldSignals, Right, Shortcut};
 use rustix::io::Errno;
 
 /// `struct stripeline_range`.
@@ -22,7 +22,7 @@ impl Range {
     }
 }
 
-/// Returns the bytes that were moved. It must run inside [`direct::deferring_handlers`], which unblocks the signals.
+/// Returns the bytes that were moved. It must run inside [`bypass::deferring_handlers`], which unblocks the signals.
 ///
 /// # Safety
 /// Each range's buffer must be there to be read, or for a read to be written.

@@ -6,9 +6,9 @@
 //! of leader that it has applied. With each reply it sends an [`Anchor`]. A candidate or leader whose own log does not lead
 //! to that anchor does not count the reply, and a leader has such a voter replaced.
 
+use engine::{Error, Tables};
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
-use vault::{Error, Tables};
 
 use crate::tables::{APPLIED, DIGESTS, INSTALLING, LOG};
 use crate::types::{Entry, Step};

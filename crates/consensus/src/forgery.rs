@@ -6,18 +6,18 @@ use protocol::wire;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::network::{Attested, Body, Letter, Reply};
+use crate::network::{Attested, Body, RaftMessage, Reply};
 use crate::summary::Summary;
 use crate::types::{Types, Vote, VoterId};
 
 /// Encodes a letter to a voter.
 pub fn forge_letter<'de, D: Deserializer<'de>>(to: VoterId, source: D) -> Result<Bytes, D::Error> {
-    Letter::deserialize(source).map(|letter| wire::encode(&Letter { to, ..letter }))
+    RaftMessage::deserialize(source).map(|letter| wire::encode(&RaftMessage { to, ..letter }))
 }
 
 /// Encodes a reply of the kind that a letter calls for.
 pub fn forge_reply<'de, D: Deserializer<'de>>(letter: &[u8], source: D) -> Result<Bytes, D::Error> {
-    match wire::decode::<Letter>(letter).map_err(D::Error::custom)?.body {
+    match wire::decode::<RaftMessage>(letter).map_err(D::Error::custom)?.body {
         Body::Summary => Summary::deserialize(source).map(reply),
         Body::Append(_) => StreamAppendResult::<Types>::deserialize(source).map(attested),
         Body::PreVote(_) | Body::Vote(_) => VoteResponse::<Types>::deserialize(source).map(attested),

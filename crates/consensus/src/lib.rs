@@ -1,11 +1,11 @@
-//! A replicated state machine: Raft, from `openraft`, over a vault and the transport.
+//! A replicated state machine: Raft, from `openraft`, over an engine and the transport.
 //!
 //! Every node has a [`Replica`], which stays vacant until a leader enlists it. The replica that leads has a
-//! [`Tenure`], through which commands are proposed, the tables are read and the voters are changed. The
+//! [`Leadership`], through which commands are proposed, the tables are read and the voters are changed. The
 //! commands are opaque here: an [`Apply`] function gives them meaning.
 //!
 //! Three things are added to Raft. A retried request takes effect once (`answers`). A voter's id lives and dies
-//! with its vault, so one that was wiped returns as a stranger (`replica`). And voters find one another by id, wherever
+//! with its engine, so one that was wiped returns as a stranger (`replica`). And voters find one another by id, wherever
 //! they have moved (`addresses`).
 //!
 //! # Two old disks lose nothing
@@ -19,37 +19,37 @@
 //!   leader with an old disk could write two different entries under one term and index.
 //! - A second old disk is outvoted because a voter that restarts must catch up before it counts in full (`proof`).
 //!
-//! `model/voters.cc` checks these rules, and fails without any one of them. If most disks go back, the log forks, and
+//! `testing/model/voters.cc` checks these rules, and fails without any one of them. If most disks go back, the log forks, and
 //! `ancestry` keeps the two branches apart.
 //!
 //! ```text
-//!  replica --> seat (one run of a voter) --> openraft --> log, machine, snapshot --> the vault
+//!  replica --> seat (one run of a voter) --> openraft --> log, machine, snapshot --> the engine
 //!                `--> tenure, roster, muster   `--> network --> scrutiny --> another seat
 //! ```
 
-mod abdication;
 mod addresses;
 mod ancestry;
-mod answers;
+mod disk_watchdog;
 mod forgery;
+mod instance;
+mod leadership;
 mod log;
 mod machine;
-mod muster;
+mod membership;
 mod network;
 mod proof;
-mod pulse;
+mod read_index;
 pub mod recovery;
 mod replica;
-mod roster;
+mod reply_cache;
 mod runtime;
-mod scrutiny;
-mod seat;
 mod snapshot;
 mod space;
 mod summary;
 mod tables;
-mod tenure;
+mod transfer;
 mod types;
+mod validate;
 
 use std::path::PathBuf;
 
@@ -57,19 +57,19 @@ use bytes::Bytes;
 use transport::ClusterKey;
 
 pub use forgery::{forge_letter, forge_reply};
+pub use leadership::{Leadership, NotLeader};
+pub use membership::{Member, may_be_seated};
 pub use replica::Replica;
-pub use roster::{Member, may_be_seated};
 pub use tables::FIRST_FREE_TABLE;
-pub use tenure::{Deposed, Tenure};
 pub use types::VoterId;
 
 /// Carries out one command, and gives its answer. It must depend on nothing but its arguments.
-pub type Apply = fn(&mut vault::Tables<'_>, &[u8]) -> Result<Bytes, vault::Error>;
+pub type Apply = fn(&mut engine::Tables<'_>, &[u8]) -> Result<Bytes, engine::Error>;
 
 /// What a replica needs.
 #[derive(Clone)]
 pub struct Config {
-    /// The directory of its vault.
+    /// The directory of its engine.
     pub dir: PathBuf,
     /// Where others reach its node.
     pub address: String,
@@ -86,8 +86,8 @@ pub struct Config {
 /// Sizes that tests and the simulator change.
 #[derive(Clone, Debug)]
 pub struct Tuning {
-    /// The vault's.
-    pub vault: vault::Options,
+    /// The engine's.
+    pub engine: engine::Options,
     /// About how many entries the log keeps. A voter that lags by more is sent a snapshot.
     pub snapshot_every: u64,
     /// About how many bytes of the log or of a snapshot go in one message.
@@ -96,6 +96,6 @@ pub struct Tuning {
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { vault: vault::Options::default(), snapshot_every: 20_000, message_bytes: 256 << 10 }
+        Self { engine: engine::Options::default(), snapshot_every: 20_000, message_bytes: 256 << 10 }
     }
 }

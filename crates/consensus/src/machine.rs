@@ -1,35 +1,35 @@
-//! Applies committed entries to the vault's tables. An entry's changes and the note that it was applied are
+//! Applies committed entries to the engine's tables. An entry's changes and the note that it was applied are
 //! atomic, so after a crash each is applied exactly once more or not at all.
 
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use engine::{Engine, Tables};
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
-use vault::{Tables, Vault};
 
 use crate::snapshot::{self, Image, Snapshot};
 use crate::tables::{APPLIED, MEMBERSHIP, TENURE};
 use crate::types::{Entry, LogId, Membership, SnapshotMeta, Step, Types};
-use crate::{Apply, ancestry, answers};
+use crate::{Apply, ancestry, reply_cache};
 
 #[derive(Clone)]
 pub(crate) struct Machine {
-    vault: Vault,
+    engine: Engine,
     apply: Apply,
     /// Each snapshot that is being sent holds a clone.
     sending: Arc<()>,
 }
 
 impl Machine {
-    pub fn new(vault: Vault, apply: Apply) -> Self {
-        Self { vault, apply, sending: Arc::default() }
+    pub fn new(engine: Engine, apply: Apply) -> Self {
+        Self { engine, apply, sending: Arc::default() }
     }
 
-    pub fn apply_entry(&self, entry: Entry) -> Result<Option<Bytes>, vault::Error> {
-        let tables = &mut self.vault.lock();
+    pub fn apply_entry(&self, entry: Entry) -> Result<Option<Bytes>, engine::Error> {
+        let tables = &mut self.engine.lock();
         let mut answer = None;
         ancestry::record(tables, &entry)?;
         match entry.payload {
@@ -39,12 +39,12 @@ impl Machine {
             }
             EntryPayload::Normal(step) => answer = self.take_step(tables, entry.log_id.index, step)?,
         }
-        answers::sweep(tables, entry.log_id.index)?;
+        reply_cache::sweep(tables, entry.log_id.index)?;
         tables.put(APPLIED, &(), &entry.log_id);
         Ok(answer)
     }
 
-    fn take_step(&self, tables: &mut Tables, index: u64, step: Step) -> Result<Option<Bytes>, vault::Error> {
+    fn take_step(&self, tables: &mut Tables, index: u64, step: Step) -> Result<Option<Bytes>, engine::Error> {
         let Step::Command { tenure, request, command } = step else {
             tables.put(TENURE, &(), &index);
             return Ok(None);
@@ -53,7 +53,9 @@ impl Machine {
             return Ok(None);
         }
         match request {
-            Some(request) => answers::once(tables, request, index, |tables| (self.apply)(tables, &command)),
+            Some(request) => {
+                reply_cache::once(tables, request, index, |tables| (self.apply)(tables, &command))
+            }
             None => (self.apply)(tables, &command).map(Some),
         }
     }
@@ -71,7 +73,7 @@ impl RaftStateMachine<Types> for Machine {
     type SnapshotBuilder = Mark;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
-        position(&self.vault.lock()).map(|meta| (meta.last_log_id, meta.last_membership))
+        position(&self.engine.lock()).map(|meta| (meta.last_log_id, meta.last_membership))
     }
 
     async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
@@ -79,7 +81,7 @@ impl RaftStateMachine<Types> for Machine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            self.vault.room().await;
+            self.engine.room().await;
             let answer = self.apply_entry(entry).map_err(io::Error::other)?;
             if let Some(responder) = responder {
                 responder.send(answer);
@@ -90,23 +92,23 @@ impl RaftStateMachine<Types> for Machine {
 
     /// The log is not cut while a snapshot is on its way, or its receiver might need another at once.
     async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Mark> {
-        (force || Arc::strong_count(&self.sending) == 1).then(|| Mark(self.vault.clone()))
+        (force || Arc::strong_count(&self.sending) == 1).then(|| Mark(self.engine.clone()))
     }
 
     async fn get_snapshot_builder(&mut self) -> Mark {
-        Mark(self.vault.clone())
+        Mark(self.engine.clone())
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, image: Image) -> io::Result<()> {
         let Image::Staged(staging) = image else {
             return Err(io::Error::other("only a snapshot that was received can be installed"));
         };
-        snapshot::install(&self.vault, meta, staging).await.map_err(io::Error::other)
+        snapshot::install(&self.engine, meta, staging).await.map_err(io::Error::other)
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        let total_bytes = self.vault.space().used;
-        let tables = self.vault.lock();
+        let total_bytes = self.engine.space().used;
+        let tables = self.engine.lock();
         let meta = position(&tables)?;
         let pages = snapshot::Pages::of(&tables, total_bytes, self.sending.clone());
         Ok(meta.last_log_id.is_some().then(|| Snapshot { meta, snapshot: Image::Frozen(pages) }))
@@ -114,7 +116,7 @@ impl RaftStateMachine<Types> for Machine {
 }
 
 /// The tables are their own snapshot, so to build one is only to say how far they have got.
-pub(crate) struct Mark(Vault);
+pub(crate) struct Mark(Engine);
 
 impl RaftSnapshotBuilder<Types> for Mark {
     type SnapshotData = Image;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use engine::Engine;
 use host::Host;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -23,15 +24,14 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use transport::{ClusterKey, Link, Message, Service};
-use vault::Vault;
 
-use crate::addresses::AddressBook;
+use crate::addresses::AddressShard;
 use crate::ancestry::{self, Anchor};
 use crate::proof::{self, Clearance, Doubt, Election, Proof};
-use crate::scrutiny::{fit_to, is_reachable};
 use crate::snapshot::{Image, Page, Snapshot};
 use crate::summary::Summary;
 use crate::types::{SnapshotMeta, Types, Vote, VoterId};
+use crate::validate::{fit_to, is_reachable};
 
 /// How long a voter has to answer. This bounds no failover: it only starts a lost exchange again.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
@@ -41,7 +41,7 @@ const INSTALL_PATIENCE: Duration = Duration::from_secs(600);
 const MAX_LINKS: usize = 32;
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Letter {
+pub(crate) struct RaftMessage {
     pub to: VoterId,
     pub from: VoterId,
     /// Where the sender is.
@@ -109,10 +109,10 @@ pub(crate) struct Network {
     key: ClusterKey,
     pub id: VoterId,
     address: String,
-    pub addresses: AddressBook,
+    pub addresses: AddressShard,
     message_bytes: usize,
     links: Arc<Mutex<BTreeMap<String, Link>>>,
-    vault: Vault,
+    engine: Engine,
     pub proof: Arc<Proof>,
     /// This voter's latest.
     election: Arc<Mutex<Option<Arc<Election>>>>,
@@ -124,9 +124,9 @@ impl Network {
     pub fn new(
         host: &Host,
         config: &crate::Config,
-        addresses: &AddressBook,
+        addresses: &AddressShard,
         id: VoterId,
-        vault: &Vault,
+        engine: &Engine,
         proof: Proof,
     ) -> Self {
         Self {
@@ -137,7 +137,7 @@ impl Network {
             addresses: addresses.clone(),
             message_bytes: config.tuning.message_bytes,
             links: Arc::default(),
-            vault: vault.clone(),
+            engine: engine.clone(),
             proof: Arc::new(proof),
             election: Arc::default(),
             diverged: Arc::default(),
@@ -145,17 +145,19 @@ impl Network {
     }
 
     pub fn summary(&self) -> Result<Summary, Silence> {
-        Summary::of(&self.vault.lock()).map_err(Silence::failed)
+        Summary::of(&self.engine.lock()).map_err(Silence::failed)
     }
 
     /// `None` if this voter is proven.
     pub fn doubt(&self) -> Result<Option<Doubt>, Silence> {
-        self.proof.doubt(|| Ok(Summary::of(&self.vault.lock())?.last)).map_err(Silence::failed)
+        self.proof.doubt(|| Ok(Summary::of(&self.engine.lock())?.last)).map_err(Silence::failed)
     }
 
     /// Whether this voter's log holds all that the voter with this anchor has applied.
     pub fn holds(&self, anchor: Option<Anchor>) -> Result<bool, Silence> {
-        anchor.map_or(Ok(true), |anchor| ancestry::holds(&self.vault.lock(), anchor)).map_err(Silence::failed)
+        anchor
+            .map_or(Ok(true), |anchor| ancestry::holds(&self.engine.lock(), anchor))
+            .map_err(Silence::failed)
     }
 
     /// Whether this voter has found, as the leader that won `vote`, that a member holds another history.
@@ -216,7 +218,7 @@ impl Peer {
         is_credible: impl FnOnce(&T) -> bool,
     ) -> Result<T, Silence> {
         let letter =
-            Letter { to: self.id, from: self.network.id, address: self.network.address.clone(), body };
+            RaftMessage { to: self.id, from: self.network.id, address: self.network.address.clone(), body };
         let link = self.network.link(&self.network.locate(self.id, &self.recorded));
         let call = link.call(Message::new(wire::encode(&letter)));
         let message = timeout(patience, call).await.map_err(Silence::failed)?.map_err(Silence::failed)?;

@@ -15,7 +15,7 @@
 //! | six answer, all unproven | after [`WAIT_FOR_ALL`] | a majority has three of these six, which outvotes two old disks |
 //! | five answer, all unproven | once an operator gives one up | two old disks and three silent voters are a majority |
 //!
-//! The waits only add slack for a third old disk. With two, safety needs no clock. `model/voters.cc` checks the rules.
+//! The waits only add slack for a third old disk. With two, safety needs no clock. `testing/model/voters.cc` checks the rules.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -90,8 +90,8 @@ impl Proof {
     /// `None` if the voter is proven. `last` reads the end of its log.
     pub fn doubt(
         &self,
-        last: impl FnOnce() -> Result<Option<LogId>, vault::Error>,
-    ) -> Result<Option<Doubt>, vault::Error> {
+        last: impl FnOnce() -> Result<Option<LogId>, engine::Error>,
+    ) -> Result<Option<Doubt>, engine::Error> {
         let target = self.0.lock().unproven.as_ref().and_then(|it| it.target);
         if target.is_some() && last()? >= target {
             self.prove();

@@ -1,7 +1,7 @@
 //! Starts a service again from one copy of its tables, when its quorum is gone for good.
 //!
 //! The copy becomes the only voter of a new Raft group, under a new voter id, and that voter then enlists the rest.
-//! No message passes between the new group and the old, because each names the voter that it is for. Each vault is
+//! No message passes between the new group and the old, because each names the voter that it is for. Each engine is
 //! tagged with the recovery that founded its group, and [`crate::Replica::supersede`] stops those of earlier ones.
 //!
 //! The lone voter is a quorum by itself, so a copy of its disk would be one too, whenever it was put back. Two rules
@@ -12,10 +12,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use engine::{Engine, Error, Frozen, Tables};
 use protocol::backup::Row;
 use protocol::history::RecoveryId;
 use protocol::meta::{Directory, Voter};
-use vault::{Error, Frozen, Tables, Vault};
 
 use crate::machine::Machine;
 use crate::summary::Summary;
@@ -106,25 +106,25 @@ pub fn rows(view: &Frozen, after: Option<(u8, &[u8])>, bytes: usize) -> Result<V
     Ok(rows)
 }
 
-/// Puts rows that [`rows`] gave into a new vault.
-pub async fn put_rows(vault: &Vault, rows: &[Row]) -> Result<(), Error> {
+/// Puts rows that [`rows`] gave into a new engine.
+pub async fn put_rows(engine: &Engine, rows: &[Row]) -> Result<(), Error> {
     if let Some(row) = rows.iter().find(|row| !REPLICATED.contains(&row.table)) {
         return Err(Error::Corrupt(format!("table {} is no part of the metadata", row.table)));
     }
-    vault.room().await;
-    let mut tables = vault.lock();
+    engine.room().await;
+    let mut tables = engine.lock();
     rows.iter().for_each(|row| tables.raw_put(row.table, &row.key, &row.value));
     Ok(())
 }
 
 /// Finishes whatever a stopped voter was in the middle of, so that its tables can be read.
-pub async fn settle(vault: &Vault) -> Result<(), Error> {
-    snapshot::recover(vault).await
+pub async fn settle(engine: &Engine) -> Result<(), Error> {
+    snapshot::recover(engine).await
 }
 
-/// Copies a stopped voter's tables into a new vault, and applies the rest of its log there. Those entries may have been
+/// Copies a stopped voter's tables into a new engine, and applies the rest of its log there. Those entries may have been
 /// committed and acknowledged without this voter's knowing, so they are all taken as committed.
-pub async fn copy_voter(old: &Vault, new: &Vault, apply: Apply) -> Result<(), Error> {
+pub async fn copy_voter(old: &Engine, new: &Engine, apply: Apply) -> Result<(), Error> {
     let (view, mut page) = (old.lock().freeze(), Vec::<Row>::new());
     loop {
         page = rows(&view, page.last().map(|row| (row.table, &row.key[..])), COPY_STEP)?;
@@ -143,7 +143,7 @@ pub async fn copy_voter(old: &Vault, new: &Vault, apply: Apply) -> Result<(), Er
     }
 }
 
-/// Makes a vault that has a copy of the tables the only voter of a new group. Its log starts after `last`, the term
+/// Makes an engine that has a copy of the tables the only voter of a new group. Its log starts after `last`, the term
 /// and index that the copy had reached, so every voter that joins is sent a snapshot.
 pub fn found(tables: &mut Tables, id: VoterId, recovery: RecoveryId, last: (u64, u64)) {
     let vote = Vote::new(last.0 + 1, id);
@@ -156,9 +156,9 @@ pub fn found(tables: &mut Tables, id: VoterId, recovery: RecoveryId, last: (u64,
     seat_alone(tables, Some(start), id, Voter::default());
 }
 
-/// Readies a vault for its voter to start.
+/// Readies an engine for its voter to start.
 ///
-/// A vault with no voter yet is tagged with `latest`. The voter that [`found`] made learns here where its node is, and
+/// An engine with no voter yet is tagged with `latest`. The voter that [`found`] made learns here where its node is, and
 /// takes `new_id` for as long as it is alone. Its learners are dropped, and are enlisted again.
 pub(crate) fn prepare(
     tables: &mut Tables,

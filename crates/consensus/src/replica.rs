@@ -1,15 +1,16 @@
 //! A node's place in the replicated service, whether or not it has a voter at the moment.
 //!
-//! One task owns the vault. It opens it again, after a pause, when the disk fails, and wipes it when the voter
+//! One task owns the engine. It opens it again, after a pause, when the disk fails, and wipes it when the voter
 //! is dismissed. The voter's id goes with it. A vacant replica holds nothing open.
 //!
-//! A vault that is damaged beyond repair stays as it is, and its voter stays silent, because the operator may yet
+//! An engine that is damaged beyond repair stays as it is, and its voter stays silent, because the operator may yet
 //! put a file back. Only when a leader asks for a new voter here are its files set aside. They are never deleted.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use engine::{Engine, Tables};
 use futures::future::BoxFuture;
 use host::{Host, Task};
 use openraft::async_runtime::WatchReceiver;
@@ -19,22 +20,21 @@ use protocol::wire;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use transport::{Caller, Handler, Message};
-use vault::{Tables, Vault};
 
-use crate::addresses::AddressBook;
-use crate::network::{Letter, Reply, Silence};
-use crate::pulse::Pulse;
+use crate::addresses::AddressShard;
+use crate::disk_watchdog::DiskWatchdog;
+use crate::instance::{Failure, Seat};
+use crate::network::{RaftMessage, Reply, Silence};
 use crate::recovery::Stage;
-use crate::seat::{Failure, Seat};
 use crate::summary::Summary;
 use crate::tables::VOTE;
-use crate::{Config, Tenure, VoterId, may_be_seated, recovery};
+use crate::{Config, Leadership, VoterId, may_be_seated, recovery};
 
-/// The least and the greatest pause before a failed vault is opened again.
+/// The least and the greatest pause before a failed engine is opened again.
 const BACK_OFF: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(15));
 /// How long a leader that is stopping waits for another to take over.
 const HAND_OVER: Duration = Duration::from_millis(500);
-/// How often the whole vault is read and checked.
+/// How often the whole engine is read and checked.
 const SCRUB_EVERY: Duration = Duration::from_secs(3600);
 
 /// A node's voter, or the place for one. Dropping it is a crash, and [`Replica::stop`] is a clean stop.
@@ -48,26 +48,26 @@ struct Shared {
     config: Config,
     wish: watch::Sender<Wish>,
     seat: watch::Sender<Option<Arc<Seat>>>,
-    tenure: watch::Sender<Option<Tenure>>,
-    pulse: Pulse,
-    addresses: AddressBook,
-    /// Why the voter failed, until its vault is open again.
+    tenure: watch::Sender<Option<Leadership>>,
+    pulse: DiskWatchdog,
+    addresses: AddressShard,
+    /// Why the voter failed, until its engine is open again.
     fault: watch::Sender<Option<String>>,
     /// The latest recovery that this node has heard of, and whether its group has grown.
     recovery: watch::Sender<Stage>,
-    /// The vault, while it is open. Its voter may be superseded, and so not running.
-    vault: Mutex<Option<Vault>>,
+    /// The engine, while it is open. Its voter may be superseded, and so not running.
+    engine: Mutex<Option<Engine>>,
     /// What the folder held when it was last listed.
     contents: Mutex<Contents>,
 }
 
 #[derive(Clone, Copy)]
 struct Contents {
-    has_vault: bool,
+    has_engine: bool,
     has_set_aside: bool,
 }
 
-/// What the keeper of the vault has been asked to do.
+/// What the keeper of the engine has been asked to do.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Wish {
     /// Run the voter if there is one.
@@ -89,12 +89,12 @@ impl Replica {
             wish: watch::Sender::new(Wish::Resume),
             seat: watch::Sender::new(None),
             tenure: watch::Sender::new(None),
-            pulse: Pulse::default(),
-            addresses: AddressBook::default(),
+            pulse: DiskWatchdog::default(),
+            addresses: AddressShard::default(),
             fault: watch::Sender::new(None),
             recovery: watch::Sender::default(),
-            vault: Mutex::default(),
-            contents: Mutex::new(Contents { has_vault: true, has_set_aside: false }),
+            engine: Mutex::default(),
+            contents: Mutex::new(Contents { has_engine: true, has_set_aside: false }),
         });
         let keeper = host.spawn(shared.clone().keep());
         Self { shared, keeper: tokio::sync::Mutex::new(Some(keeper)) }
@@ -160,12 +160,12 @@ impl Replica {
     }
 
     /// This node's tenure, if it leads.
-    pub fn tenure(&self) -> Option<Tenure> {
+    pub fn tenure(&self) -> Option<Leadership> {
         self.shared.tenure.borrow().clone().filter(|tenure| !tenure.is_over())
     }
 
     /// Waits until this node leads.
-    pub async fn next_tenure(&self) -> Tenure {
+    pub async fn next_tenure(&self) -> Leadership {
         let mut tenures = self.shared.tenure.subscribe();
         loop {
             if let Some(tenure) = self.tenure() {
@@ -183,7 +183,7 @@ impl Replica {
     /// The files here that no voter runs on. A folder counts as empty only once it has been listed and found so.
     pub fn leftovers(&self) -> Option<Leftovers> {
         let contents = *self.shared.contents.lock();
-        if contents.has_vault && self.peek(|tables| tables.get(VOTE, &())).is_none() {
+        if contents.has_engine && self.peek(|tables| tables.get(VOTE, &())).is_none() {
             let fault = self.shared.fault.borrow().clone();
             return Some(Leftovers::Unreadable(fault.unwrap_or_else(|| "it is still being opened".into())));
         }
@@ -191,7 +191,7 @@ impl Replica {
     }
 
     /// Stops the voter for good if its Raft group is older than this directory's, or if it is an old copy of the lone
-    /// voter that founded that group. Its vault stays as it is, until a leader asks for a new voter here.
+    /// voter that founded that group. Its engine stays as it is, until a leader asks for a new voter here.
     pub fn supersede(&self, directory: &Directory) {
         let recovery = Stage::of_directory(directory);
         self.shared
@@ -204,8 +204,8 @@ impl Replica {
         self.shared.recovery.send_modify(|latest| latest.has_grown = true);
     }
 
-    /// Reads the voter's tables, if its vault is open.
-    pub fn peek<T>(&self, read: impl FnOnce(&Tables) -> Result<T, vault::Error>) -> Option<T> {
+    /// Reads the voter's tables, if its engine is open.
+    pub fn peek<T>(&self, read: impl FnOnce(&Tables) -> Result<T, engine::Error>) -> Option<T> {
         self.shared.peek(read)
     }
 
@@ -250,7 +250,7 @@ impl Replica {
         }
     }
 
-    /// Hands over the lead if it has it, stops the voter, and closes its vault.
+    /// Hands over the lead if it has it, stops the voter, and closes its engine.
     pub async fn stop(&self) {
         if let Some(tenure) = self.tenure()
             && let Some(heir) = tenure.heir()
@@ -266,9 +266,11 @@ impl Replica {
 }
 
 impl Shared {
-    fn peek<T>(&self, read: impl FnOnce(&Tables) -> Result<T, vault::Error>) -> Option<T> {
-        let vault = self.vault.lock().clone()?;
-        read(&vault.lock()).inspect_err(|error| tracing::warn!(%error, "cannot read the voter's tables")).ok()
+    fn peek<T>(&self, read: impl FnOnce(&Tables) -> Result<T, engine::Error>) -> Option<T> {
+        let engine = self.engine.lock().clone()?;
+        read(&engine.lock())
+            .inspect_err(|error| tracing::warn!(%error, "cannot read the voter's tables"))
+            .ok()
     }
 
     fn ask_for(&self, new: Wish) {
@@ -316,7 +318,7 @@ impl Shared {
             tracing::error!(dir = %self.config.dir.display(), "the voter failed, and will start again: {failure}");
             self.fault.send_replace(Some(failure.to_string()));
             let is_damaged =
-                matches!(failure, Failure::Vault(vault::Error::Corrupt(_) | vault::Error::Unreadable(_)));
+                matches!(failure, Failure::Engine(engine::Error::Corrupt(_) | engine::Error::Unreadable(_)));
             // A metadata node that has stumbled does not ask to vote, so no leader would replace its damaged voter.
             if !is_damaged {
                 self.pulse.stumble();
@@ -333,7 +335,7 @@ impl Shared {
     /// Makes room for a new voter, and keeps the files of the damaged or superseded one.
     async fn set_aside(&self, why: &str) {
         let dir = &self.config.dir;
-        match Vault::set_aside(&self.host, dir).await {
+        match Engine::set_aside(&self.host, dir).await {
             Ok(prefix) => tracing::warn!(
                 "the leader wants a new voter here; the {why} one's files are kept as {}*",
                 dir.join(prefix).display()
@@ -347,21 +349,21 @@ impl Shared {
     }
 
     async fn open_and_run(&self) -> Result<(), Failure> {
-        if !self.list().await.has_vault && *self.wish.borrow() != Wish::Enlist {
+        if !self.list().await.has_engine && *self.wish.borrow() != Wish::Enlist {
             self.fault.send_replace(None);
             self.wished(|wish| matches!(wish, Wish::Enlist | Wish::Stop)).await;
             return Ok(());
         }
-        self.contents.lock().has_vault = true;
-        let vault = Vault::open(&self.host, &self.config.dir, self.config.tuning.vault.clone()).await?;
+        self.contents.lock().has_engine = true;
+        let engine = Engine::open(&self.host, &self.config.dir, self.config.tuning.engine.clone()).await?;
         self.fault.send_replace(None);
-        *self.vault.lock() = Some(vault.clone());
-        let outcome = self.occupy(&vault).await.map_err(|failure| match failure {
-            Failure::Vault(error) if vault.has_index_failed() => Failure::Index(error),
+        *self.engine.lock() = Some(engine.clone());
+        let outcome = self.occupy(&engine).await.map_err(|failure| match failure {
+            Failure::Engine(error) if engine.has_index_failed() => Failure::Index(error),
             failure => failure,
         });
-        *self.vault.lock() = None;
-        drop(vault.close().await);
+        *self.engine.lock() = None;
+        drop(engine.close().await);
         match outcome? {
             Wish::Stop | Wish::Resume => {}
             Wish::Enlist => self.set_aside("superseded").await,
@@ -371,7 +373,7 @@ impl Shared {
                 self.wished(|wish| matches!(wish, Wish::Enlist | Wish::Stop)).await;
             }
             Wish::Dismiss => {
-                Vault::wipe(&self.host, &self.config.dir).await?;
+                Engine::wipe(&self.host, &self.config.dir).await?;
                 self.list().await;
                 self.wished(|wish| matches!(wish, Wish::Enlist | Wish::Stop)).await;
             }
@@ -384,38 +386,38 @@ impl Shared {
         let (host, dir) = (self.host.clone(), self.config.dir.clone());
         let names = self.host.unblock(move || host.open_disk(&dir)?.list()).await;
         let contents = Contents {
-            has_vault: !names.as_ref().is_ok_and(|names| names.iter().all(|it| Vault::is_set_aside(it))),
-            has_set_aside: names.is_ok_and(|names| names.iter().any(|it| Vault::is_set_aside(it))),
+            has_engine: !names.as_ref().is_ok_and(|names| names.iter().all(|it| Engine::is_set_aside(it))),
+            has_set_aside: names.is_ok_and(|names| names.iter().any(|it| Engine::is_set_aside(it))),
         };
         *self.contents.lock() = contents;
         contents
     }
 
-    /// Runs the vault's voter until it fails, or until a wish ends it.
-    async fn occupy(&self, vault: &Vault) -> Result<Wish, Failure> {
+    /// Runs the engine's voter until it fails, or until a wish ends it.
+    async fn occupy(&self, engine: &Engine) -> Result<Wish, Failure> {
         let latest = self.recovery.borrow().recovery;
         let node = Voter { address: self.config.address.clone(), server: self.config.server };
-        recovery::prepare(&mut vault.lock(), latest, &node, || VoterId(self.host.random()))?;
+        recovery::prepare(&mut engine.lock(), latest, &node, || VoterId(self.host.random()))?;
         if self.is_superseded() {
             tracing::warn!(
                 "`stripeline recover` has superseded this node's voter, which stays stopped; its files are kept"
             );
             return Ok(self.wished(|wish| matches!(wish, Wish::Enlist | Wish::Stop)).await);
         }
-        let seat = match Seat::resume(&self.host, &self.config, &self.addresses, vault).await? {
+        let seat = match Seat::resume(&self.host, &self.config, &self.addresses, engine).await? {
             Some(seat) => Arc::new(seat),
             None if *self.wish.borrow() != Wish::Enlist => return Ok(Wish::Dismiss),
-            None => Arc::new(Seat::create(&self.host, &self.config, &self.addresses, vault).await?),
+            None => Arc::new(Seat::create(&self.host, &self.config, &self.addresses, engine).await?),
         };
         tracing::debug!(voter = %seat.id, "a voter starts");
         self.seat.send_replace(Some(seat.clone()));
         let outcome = tokio::select! {
             biased;
-            error = vault.failed() => Err(error.into()),
+            error = engine.failed() => Err(error.into()),
             wish = self.wished(|wish| matches!(wish, Wish::Dismiss | Wish::SetAside | Wish::Stop)) => Ok(wish),
             () = self.superseded() => Ok(Wish::Resume),
-            error = scrub(vault) => Err(error.into()),
-            never = self.pulse.watch(vault, &self.tenure) => match never {},
+            error = scrub(engine) => Err(error.into()),
+            never = self.pulse.watch(engine, &self.tenure) => match never {},
             failure = seat.run(&self.tenure) => Err(failure),
         };
         // A request for a voter that this one has answered is no request to replace it.
@@ -431,7 +433,7 @@ impl Shared {
     }
 
     async fn answer(&self, request: Message) -> Reply {
-        let letter: Letter = wire::decode(&request.head).map_err(Silence::failed)?;
+        let letter: RaftMessage = wire::decode(&request.head).map_err(Silence::failed)?;
         self.addresses.heard_from(letter.from, letter.address.clone());
         let seat = self.seat.borrow().clone().ok_or(Silence::Stranger)?;
         seat.proof().hear_from(letter.from);
@@ -440,10 +442,10 @@ impl Shared {
 }
 
 /// A follower reads little of its tables, so rot there would otherwise be found only when it came to lead.
-async fn scrub(vault: &Vault) -> vault::Error {
+async fn scrub(engine: &Engine) -> engine::Error {
     loop {
         sleep(SCRUB_EVERY).await;
-        if let Err(error) = vault.scrub().await {
+        if let Err(error) = engine.scrub().await {
             return error;
         }
     }

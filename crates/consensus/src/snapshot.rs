@@ -1,17 +1,17 @@
 //! Copies the replicated tables to a voter that is too far behind for the log.
 //!
 //! The sender reads pages from a frozen view, so it goes on serving and holds one page at a time. The receiver
-//! stages them in its vault. One small change then makes them the state, and the copying that follows is begun
+//! stages them in its engine. One small change then makes them the state, and the copying that follows is begun
 //! again after a crash: so an install is atomic, whatever its size.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+use engine::{Engine, Frozen, Tables};
 use openraft::type_config::alias::SnapshotOf;
 use protocol::wire;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedMutexGuard};
-use vault::{Frozen, Tables, Vault};
 
 use crate::network::Silence;
 use crate::tables::{APPLIED, INSTALLING, MEMBERSHIP, REPLICATED, STAGED};
@@ -71,7 +71,7 @@ impl Pages {
     }
 
     /// The next `bytes` or so of rows, encoded.
-    pub fn next(&mut self, bytes: usize) -> Result<Option<Bytes>, vault::Error> {
+    pub fn next(&mut self, bytes: usize) -> Result<Option<Bytes>, engine::Error> {
         let (mut rows, mut taken) = (Vec::new(), 0);
         while REPLICATED.contains(&self.table) {
             for row in self.view.raw_range(self.table, self.after.take().as_deref()) {
@@ -98,28 +98,28 @@ pub(crate) struct Transfer {
 
 /// Receives pages, of one transfer at a time.
 pub(crate) struct Stage {
-    vault: Vault,
+    engine: Engine,
     transfer: Arc<Mutex<Transfer>>,
 }
 
 impl Stage {
-    pub fn new(vault: Vault) -> Self {
-        Self { vault, transfer: Arc::default() }
+    pub fn new(engine: Engine) -> Self {
+        Self { engine, transfer: Arc::default() }
     }
 
     pub async fn receive(&self, page: Page) -> Result<(), Silence> {
         decode(&page.rows).map_err(Silence::failed)?;
         let mut transfer = self.claim(page.transfer, page.number).await?;
         // A disk that a snapshot had filled could not even record deletes, for this voter or for the store beside it.
-        if page.number == 0 && !self.vault.headroom().fits_copy(page.total_bytes) {
+        if page.number == 0 && !self.engine.headroom().fits_copy(page.total_bytes) {
             tracing::warn!(
                 bytes = page.total_bytes,
                 "this voter cannot catch up until its disk has room for the metadata"
             );
             return Err(Silence::failed("its disk has no room for a snapshot"));
         }
-        self.vault.room().await;
-        self.vault.lock().put(STAGED, &page.number, &page.rows);
+        self.engine.room().await;
+        self.engine.lock().put(STAGED, &page.number, &page.rows);
         transfer.pages += 1;
         Ok(())
     }
@@ -129,7 +129,7 @@ impl Stage {
         let mut transfer = self.transfer.clone().lock_owned().await;
         if pages == 0 {
             *transfer = Transfer { id, pages };
-            unstage(&self.vault).map_err(Silence::failed)?;
+            unstage(&self.engine).map_err(Silence::failed)?;
         }
         if *transfer != (Transfer { id, pages }) {
             return Err(Silence::failed("another snapshot has displaced this one"));
@@ -140,35 +140,35 @@ impl Stage {
 
 /// Makes the staged pages the state.
 pub(crate) async fn install(
-    vault: &Vault,
+    engine: &Engine,
     meta: &SnapshotMeta,
     mut transfer: OwnedMutexGuard<Transfer>,
-) -> Result<(), vault::Error> {
+) -> Result<(), engine::Error> {
     tracing::debug!(rare = "snapshot installed", pages = transfer.pages);
     *transfer = Transfer::default();
-    vault.lock().put(INSTALLING, &(), meta);
-    recover(vault).await?;
-    let lsn = vault.lock().lsn();
-    vault.durable(lsn).await
+    engine.lock().put(INSTALLING, &(), meta);
+    recover(engine).await?;
+    let lsn = engine.lock().lsn();
+    engine.durable(lsn).await
 }
 
 /// Finishes an install if one was begun, and throws away the staged pages.
-pub(crate) async fn recover(vault: &Vault) -> Result<(), vault::Error> {
-    let installing = vault.lock().get(INSTALLING, &())?;
+pub(crate) async fn recover(engine: &Engine) -> Result<(), engine::Error> {
+    let installing = engine.lock().get(INSTALLING, &())?;
     if let Some(meta) = installing {
         for table in REPLICATED {
-            while clear_some(&mut vault.lock(), table)? {
-                breathe(vault).await;
+            while clear_some(&mut engine.lock(), table)? {
+                breathe(engine).await;
             }
         }
         let mut page = 0;
-        while copy_page(&mut vault.lock(), page)? {
+        while copy_page(&mut engine.lock(), page)? {
             page += 1;
-            breathe(vault).await;
+            breathe(engine).await;
         }
-        conclude(&mut vault.lock(), &meta);
+        conclude(&mut engine.lock(), &meta);
     }
-    unstage(vault)
+    unstage(engine)
 }
 
 fn conclude(tables: &mut Tables, meta: &SnapshotMeta) {
@@ -179,12 +179,12 @@ fn conclude(tables: &mut Tables, meta: &SnapshotMeta) {
     tables.delete(INSTALLING, &());
 }
 
-async fn breathe(vault: &Vault) {
-    vault.room().await;
+async fn breathe(engine: &Engine) {
+    engine.room().await;
     tokio::task::yield_now().await;
 }
 
-fn clear_some(tables: &mut Tables, table: u8) -> Result<bool, vault::Error> {
+fn clear_some(tables: &mut Tables, table: u8) -> Result<bool, engine::Error> {
     let rows = tables.raw_range(table, None).take(CLEAR_STEP).collect::<Result<Vec<_>, _>>()?;
     for (key, _) in &rows {
         tables.raw_delete(table, key);
@@ -192,7 +192,7 @@ fn clear_some(tables: &mut Tables, table: u8) -> Result<bool, vault::Error> {
     Ok(!rows.is_empty())
 }
 
-fn copy_page(tables: &mut Tables, page: u64) -> Result<bool, vault::Error> {
+fn copy_page(tables: &mut Tables, page: u64) -> Result<bool, engine::Error> {
     let Some(rows) = tables.get(STAGED, &page)? else { return Ok(false) };
     for row in decode(&rows)? {
         tables.raw_put(row.table, &row.key, &row.value);
@@ -200,8 +200,8 @@ fn copy_page(tables: &mut Tables, page: u64) -> Result<bool, vault::Error> {
     Ok(true)
 }
 
-fn unstage(vault: &Vault) -> Result<(), vault::Error> {
-    let mut tables = vault.lock();
+fn unstage(engine: &Engine) -> Result<(), engine::Error> {
+    let mut tables = engine.lock();
     let last = tables.range(STAGED, ..).next_back().transpose()?;
     for page in 0..last.map_or(0, |(number, _)| number + 1) {
         tables.delete(STAGED, &page);
@@ -209,8 +209,8 @@ fn unstage(vault: &Vault) -> Result<(), vault::Error> {
     Ok(())
 }
 
-fn decode(rows: &[u8]) -> Result<Vec<Row>, vault::Error> {
+fn decode(rows: &[u8]) -> Result<Vec<Row>, engine::Error> {
     let rows = wire::decode::<Vec<Row>>(rows).ok();
     let rows = rows.filter(|rows| rows.iter().all(|row| REPLICATED.contains(&row.table)));
-    rows.ok_or_else(|| vault::Error::Corrupt("a page of a snapshot is malformed".into()))
+    rows.ok_or_else(|| engine::Error::Corrupt("a page of a snapshot is malformed".into()))
 }

@@ -3,17 +3,17 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use engine::{Engine, Tables};
 use futures::future::join_all;
 use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use protocol::meta::Voter;
 use tokio::time::sleep;
-use vault::{Tables, Vault};
 
 use crate::network::Body;
 use crate::tables::LOG;
 use crate::types::{Raft, VoterId};
-use crate::{Member, Tenure, log};
+use crate::{Leadership, Member, log};
 
 /// How long a voter has to say how much room it has. One that has been silent for longer is not asked.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -21,15 +21,15 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const TRIM_PERIOD: Duration = Duration::from_secs(1);
 /// Long enough for a voter to restart.
 const KEPT_FOR_SILENT_VOTER: Duration = Duration::from_secs(30);
-/// On a disk that is nearly full, the log may take this fraction of the vault's reserve.
+/// On a disk that is nearly full, the log may take this fraction of the engine's reserve.
 const LOG_SHARE: u64 = 16;
 /// About what an entry takes besides its command.
 const ENTRY_BYTES: u64 = 64;
 
-impl Tenure {
+impl Leadership {
     /// Whether the leader's own disk has no room for the pages that a frozen view of its tables would pin.
     pub fn is_out_of_room(&self) -> bool {
-        self.vault().headroom().is_spent()
+        self.engine().headroom().is_spent()
     }
 
     /// For each voter that answers, how many more bytes of its disk the tables may take: at least, and at most. The pairs are
@@ -38,7 +38,7 @@ impl Tenure {
         let answers = |member: &Member| member.votes && member.silence.is_some_and(|it| it < ANSWER_TIMEOUT);
         let ask = async |member: Member| {
             if member.leads {
-                return Some((member.node, room(self.vault())));
+                return Some((member.node, room(self.engine())));
             }
             let peer = self.network().peer(member.id, &member.node.address);
             let room = peer.ask(Body::Headroom, ANSWER_TIMEOUT, |_: &[(u64, u64); 2]| true).await;
@@ -50,24 +50,24 @@ impl Tenure {
     }
 }
 
-pub(crate) fn room(vault: &Vault) -> [(u64, u64); 2] {
-    let headroom = vault.headroom();
+pub(crate) fn room(engine: &Engine) -> [(u64, u64); 2] {
+    let headroom = engine.headroom();
     [headroom.for_rows(), headroom.for_passing_rows()]
 }
 
 /// The log is usually bounded by its number of entries. But 20,000 extended attributes are more than a gigabyte, which
 /// deleting their files would not give back. So on a disk that is nearly full it is bounded in bytes too.
-pub(crate) async fn trim_log(raft: &Raft, vault: &Vault) -> Infallible {
+pub(crate) async fn trim_log(raft: &Raft, engine: &Engine) -> Infallible {
     // The last entry when the log was last found short enough.
     let mut checked = None;
     loop {
         sleep(TRIM_PERIOD).await;
-        let headroom = vault.headroom();
-        let Ok(last) = log::last_id(&vault.lock()) else { continue };
+        let headroom = engine.headroom();
+        let Ok(last) = log::last_id(&engine.lock()) else { continue };
         if !headroom.is_tight() || last == checked {
             continue;
         }
-        let Some(excess) = last_beyond(&vault.lock(), headroom.reserve / LOG_SHARE) else {
+        let Some(excess) = last_beyond(&engine.lock(), headroom.reserve / LOG_SHARE) else {
             checked = last;
             continue;
         };
@@ -98,7 +98,7 @@ fn last_on_every_live_voter(raft: &Raft) -> u64 {
         .unwrap_or(u64::MAX)
 }
 
-/// The index of the latest entry that is not within `bytes` of the end. A failed read stops the vault by itself.
+/// The index of the latest entry that is not within `bytes` of the end. A failed read stops the engine by itself.
 fn last_beyond(tables: &Tables, bytes: u64) -> Option<u64> {
     let mut kept = 0;
     tables.range(LOG, ..).rev().map_while(Result::ok).find_map(|(index, entry)| {

@@ -1,8 +1,8 @@
 //! What one voter's disk says, in brief.
 
+use engine::Tables;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
-use vault::Tables;
 
 use crate::log;
 use crate::tables::{APPLIED, LOG, MEMBERSHIP, VOTE};
@@ -18,7 +18,7 @@ pub(crate) struct Summary {
 }
 
 impl Summary {
-    pub fn of(tables: &Tables) -> Result<Self, vault::Error> {
+    pub fn of(tables: &Tables) -> Result<Self, engine::Error> {
         let applied = tables.get(APPLIED, &())?;
         let mut membership = tables.get(MEMBERSHIP, &())?.unwrap_or_default();
         for row in tables.range(LOG, applied.map_or(0, |applied| applied.index + 1)..) {

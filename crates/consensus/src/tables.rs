@@ -1,15 +1,15 @@
-//! What a voter keeps in its vault.
+//! What a voter keeps in its engine.
 //!
-//! The log and the state machine share one vault, whose changes reach the disk in order. So the state is
+//! The log and the state machine share one engine, whose changes reach the disk in order. So the state is
 //! never ahead of the log that made it, the log is never cut ahead of the state, and only votes and appends
 //! wait for the disk.
 
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use vault::Table;
+use engine::Table;
 
-use crate::answers::Answer;
+use crate::reply_cache::Answer;
 use crate::types::{Entry, LogId, Membership, SnapshotMeta, Vote, VoterId};
 
 pub(crate) const ID: Table<(), VoterId> = Table::new(0);

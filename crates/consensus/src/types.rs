@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::machine::Machine;
 use crate::runtime::HostRuntime;
 
-/// A voter's vault, named at random when it is made. No id is ever given to a second one.
+/// A voter's engine, named at random when it is made. No id is ever given to a second one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct VoterId(pub u64);
 

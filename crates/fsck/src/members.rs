@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::{Client, Miss, Result, Servers};
+use client::{Client, Result, RpcError, Servers};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use protocol::cluster::{FetchGroups, GroupList, ListGroups};
@@ -162,10 +162,10 @@ impl Members {
         }
     }
 
-    fn answer_in<T>(&self, reply: std::result::Result<T, Miss>) -> Option<Answer<T>> {
+    fn answer_in<T>(&self, reply: std::result::Result<T, RpcError>) -> Option<Answer<T>> {
         match reply {
             Ok(reply) => Some(Ok(reply)),
-            Err(Miss::Refused(refusal)) => {
+            Err(RpcError::Refused(refusal)) => {
                 if let Refusal::Ahead(later) = &refusal {
                     self.learn((**later).clone());
                 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use client::{Client, Result};
 use futures::future::join_all;
 use layout::Piece;
-use protocol::quorum::{Standing, Tally};
+use protocol::quorum::{MemberState, Tally};
 use protocol::store::ListChunks;
 use protocol::{FileId, Group, Seat};
 use tokio::time::sleep;
@@ -93,8 +93,8 @@ async fn chunks_of(
     group: &Group,
     seat: Seat,
     tree: &Tree,
-) -> Option<(Standing, Vec<(FileId, u64)>)> {
-    let (mut standing, mut chunks) = (Standing::CaughtUp, Vec::new());
+) -> Option<(MemberState, Vec<(FileId, u64)>)> {
+    let (mut standing, mut chunks) = (MemberState::CaughtUp, Vec::new());
     let (mut next, mut pauses) = (Some((FileId(0), 0)), [].iter());
     while let Some(from) = next.and_then(|from| skip_to_wanted(tree, from)) {
         let call = ListChunks { group: group.id, from };

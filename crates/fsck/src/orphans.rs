@@ -21,7 +21,7 @@ use protocol::namespace::{LinkOrphan, PlanOrphan};
 use protocol::quorum::Tally;
 use protocol::size::Reach;
 use protocol::store::{Lookup, Measure};
-use protocol::{Fact, FileId, GroupId, Seats};
+use protocol::{FileEvent, FileId, GroupId, Seats};
 
 use crate::members::Members;
 use crate::{Problem, Report, restored};
@@ -82,7 +82,7 @@ async fn link_whole(
     };
     // The layout may differ from the original where the file has holes, so its groups may lack these facts.
     if chunks.iter().any(|(group, _)| *group != layout.first_group()) {
-        client.servers().announce(vec![(layout.first_group(), file, Fact::Spilled)]).await?;
+        client.servers().announce(vec![(layout.first_group(), file, FileEvent::Spilled)]).await?;
     }
     restored::spread_last_cut(client, members, file, &layout.groups).await?;
     if let Err(error) = keep_size(client, file, chunks, &layout).await {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use layout::Stripe;
-use protocol::quorum::{Doubt, Standing, is_stranded};
+use protocol::quorum::{Doubt, MemberState, is_stranded};
 use protocol::resolve::{Plan, Source, resolve};
 use protocol::store::{Decide, Fetch, Found, Lookup, Priority, Refusal};
 use protocol::{Epoch, Group, Header, Holding, Ranges, Seat, Sighting};
@@ -187,7 +187,7 @@ async fn look_up_in(
         if is_stranded(code, answers.len(), holders) {
             let range = chunk + u64::from(header.range().start)..header.end();
             let path = object.path.to_owned();
-            problems.push(match count(&answers, &header, Holding::Inherited(Standing::Waiting)) {
+            problems.push(match count(&answers, &header, Holding::Inherited(MemberState::Waiting)) {
                 0 => Problem::Stranded { path, range },
                 _ => Problem::InDoubt { path, range },
             });

@@ -11,7 +11,7 @@ use layout::MAX_FILE_SIZE;
 use protocol::history::Era;
 use protocol::namespace::UnlinkDeleted;
 use protocol::store::{Answer, Found, Lookup, Refusal};
-use protocol::{Fact, FileId, GroupId, Seats};
+use protocol::{FileEvent, FileId, GroupId, Seats};
 
 use crate::Report;
 use crate::members::Members;
@@ -61,7 +61,10 @@ pub async fn spread_last_cut(
         let lacks_it =
             |answer: &Answer<Found>| answer.as_ref().is_ok_and(|it| it.generation < last.generation);
         let behind = groups.iter().zip(&answers).filter(|(_, answer)| lacks_it(answer));
-        client.servers().announce(behind.map(|(&group, _)| (group, file, Fact::Cut(last))).collect()).await?;
+        client
+            .servers()
+            .announce(behind.map(|(&group, _)| (group, file, FileEvent::Truncation(last))).collect())
+            .await?;
     }
     Ok(true)
 }

@@ -3,7 +3,7 @@
 //! The kernel is allowed to cache nothing. Names and attributes expire at once and file data bypasses the
 //! page cache, so a call on one mount sees every call that has returned on another.
 //!
-//! A request comes in through `requests`, and `door` hands it to a task and goes back for the next. The task
+//! A request comes in through `requests`, and `dispatcher` hands it to a task and goes back for the next. The task
 //! calls a method of `volume::Volume`, in `names`, `attributes`, `files`, `data`, `locks`, `xattrs` or
 //! `guests`, and `replies` turns the result into the kernel's terms. These modules make up for what FUSE lacks:
 //!
@@ -34,58 +34,15 @@
 //! - `processes` tells whether a caller has died, so that the rest of its change is not sent;
 //! - `signals` lets a waiting caller be killed, and `patience` keeps a lookup from holding others up meanwhile.
 
-mod aliases;
-mod appends;
-mod attributes;
-mod backlog;
-mod block_device;
-mod budget;
-mod calls;
-mod copies;
-mod credentials;
-mod data;
-mod descriptors;
-mod dirty_limit;
-mod door;
-mod fanotify;
-mod files;
-mod gate;
-mod guests;
-mod intake;
-mod isolation;
-mod kept_sizes;
-mod lanes;
-mod locks;
-mod mappings;
+mod caller;
+mod dispatch;
+mod kernel;
+mod limits;
 mod mount;
-mod moves;
-mod names;
-mod page_limit;
-mod patience;
-mod principals;
-mod processes;
-mod programs;
-mod publishing;
-mod recent_users;
-mod replies;
-mod requests;
-mod resizes;
-mod rights;
-mod rises;
-mod rollbacks;
-mod routes;
-mod seeks;
-mod set_id;
-mod signals;
-mod sizes;
-mod splices;
+mod ops;
 pub mod striping;
-mod told;
-mod trails;
-mod turns;
 mod unmounted;
 mod volume;
-mod xattrs;
 
 use std::io;
 use std::path::PathBuf;

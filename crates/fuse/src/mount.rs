@@ -22,12 +22,14 @@ use rustix::io::Errno;
 use rustix::mount::UnmountFlags;
 use tokio::sync::watch;
 
-use crate::descriptors::{Kept, run_apart};
-use crate::door::Door;
-use crate::page_limit::RaisedLimit;
-use crate::processes::is_connected;
+use crate::caller::descriptors::{Kept, run_apart};
+use crate::caller::liveness::is_connected;
+use crate::dispatch::tasks::Dispatcher;
+use crate::kernel::block_device;
+use crate::limits::dirty_limit;
+use crate::limits::page_limit::RaisedLimit;
 use crate::volume::Volume;
-use crate::{Error, Options, block_device, dirty_limit};
+use crate::{Error, Options};
 
 /// Each reader encodes the writes that it takes, and keeps a buffer for the largest.
 const MAX_READERS: usize = 4;
@@ -57,7 +59,7 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
 
     let volume = Arc::new(Volume::new(client, directory.canonicalize().map_err(failed)?, options));
     let raised = if options.keep_page_limit { None } else { RaisedLimit::try_raise() };
-    let (door, config) = (Door::new(volume.clone()), config());
+    let (dispatcher, config) = (Dispatcher::new(volume.clone()), config());
     let on_device =
         (config.acl == SessionACL::All && !options.no_block_device).then(|| block_device::mount(directory));
     let refused = |error: &_| tracing::warn!("the mount has no loop device: {error}");
@@ -70,10 +72,9 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
         );
     }
     let session = match connection {
-        Some(connection) => {
-            Session::from_fd(door, connection, config.acl, config).inspect_err(|_| drop(unmount(directory)))
-        }
-        None => Session::new(door, directory, &config),
+        Some(connection) => Session::from_fd(dispatcher, connection, config.acl, config)
+            .inspect_err(|_| drop(unmount(directory))),
+        None => Session::new(dispatcher, directory, &config),
     };
     let mut session = session.map_err(failed)?;
     drop(raised);

@@ -17,7 +17,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::trails::Caller;
+use crate::caller::last_request::Caller;
 use crate::volume::{self, Failure, Volume};
 
 pub(crate) const LAYOUT: &str = "stripeline.layout";

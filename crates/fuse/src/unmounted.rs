@@ -6,8 +6,8 @@ use fuser::{FileHandle, INodeNo, IoctlFlags, OpenFlags};
 use protocol::FileId;
 
 use crate::Options;
-use crate::guests::Ioctl;
-use crate::trails::Caller;
+use crate::caller::last_request::Caller;
+use crate::ops::ioctl::Ioctl;
 use crate::volume::Volume;
 
 const USER: Caller = Caller { thread: None, uid: Unmounted::UID, gid: 1000, previous: None };

@@ -3,12 +3,14 @@
 //! Tables 12 to 15 are this crate's own, 16 to 47 are `cluster`'s, and 48 to 95 are `namespace`'s.
 
 use bytes::Bytes;
+use engine::Tables;
 use protocol::wire;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use vault::Tables;
 
-use crate::{cluster, format, history, namespace};
+use crate::bootstrap::format;
+use crate::rollback::history;
+use crate::{cluster, namespace};
 
 /// One module's commands.
 pub trait Proposal: Into<Command> {
@@ -31,7 +33,7 @@ macro_rules! commands {
         })*
 
         /// Applies a committed command, and encodes its outcome.
-        pub fn apply(tables: &mut Tables, command: &[u8]) -> Result<Bytes, vault::Error> {
+        pub fn apply(tables: &mut Tables, command: &[u8]) -> Result<Bytes, engine::Error> {
             let unknown = |error| std::io::Error::other(format!("the log holds a {error}"));
             history::advance(tables)?;
             match wire::decode(command).map_err(unknown)? {

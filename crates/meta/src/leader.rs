@@ -3,23 +3,23 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use consensus::{Deposed, Tenure};
+use consensus::{Leadership, NotLeader};
+use engine::Tables;
 use host::Host;
 use parking_lot::Mutex;
 use protocol::history::Era;
 use protocol::meta::{Answer, ClusterId, Directory, Question, RequestId, Volunteer, Voter};
 use protocol::wire;
 use transport::ClusterKey;
-use vault::Tables;
 
 use crate::context::Context;
-use crate::history::Present;
+use crate::rollback::history::Present;
 use crate::{Proposal, voters};
 
-/// A cheap handle on one tenure. Everything that it does fails with [`Deposed`] once that is over, and only then.
+/// A cheap handle on one tenure. Everything that it does fails with [`NotLeader`] once that is over, and only then.
 #[derive(Clone)]
 pub struct Leader {
-    pub(crate) tenure: Tenure,
+    pub(crate) tenure: Leadership,
     context: Arc<Context>,
     cluster: ClusterId,
     /// As of the start of the tenure.
@@ -29,7 +29,12 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub(crate) fn new(tenure: Tenure, context: Arc<Context>, cluster: ClusterId, present: Present) -> Self {
+    pub(crate) fn new(
+        tenure: Leadership,
+        context: Arc<Context>,
+        cluster: ClusterId,
+        present: Present,
+    ) -> Self {
         Self { tenure, context, cluster, present, metadata_builds: Arc::default() }
     }
 
@@ -56,27 +61,30 @@ impl Leader {
         &self,
         id: Option<RequestId>,
         command: P,
-    ) -> Result<P::Outcome, Deposed> {
+    ) -> Result<P::Outcome, NotLeader> {
         let outcome = self.tenure.propose(id, wire::encode(&command.into())).await?;
         wire::decode(&outcome).map_err(|error| {
             tracing::error!(%error, "cannot decode the outcome of a command");
-            Deposed
+            NotLeader
         })
     }
 
     /// Reads the tables as of some moment during the call.
-    pub async fn read<T>(&self, read: impl FnOnce(&Tables) -> Result<T, vault::Error>) -> Result<T, Deposed> {
+    pub async fn read<T>(
+        &self,
+        read: impl FnOnce(&Tables) -> Result<T, engine::Error>,
+    ) -> Result<T, NotLeader> {
         self.confirm().await?;
         self.peek(read)
     }
 
     /// Returns once it is known that this node led at some moment during the call.
-    pub async fn confirm(&self) -> Result<(), Deposed> {
+    pub async fn confirm(&self) -> Result<(), NotLeader> {
         self.tenure.confirm().await
     }
 
     /// Reads the tables at once. They hold all that this leader has committed, but it may have been replaced.
-    pub fn peek<T>(&self, read: impl FnOnce(&Tables) -> Result<T, vault::Error>) -> Result<T, Deposed> {
+    pub fn peek<T>(&self, read: impl FnOnce(&Tables) -> Result<T, engine::Error>) -> Result<T, NotLeader> {
         self.tenure.peek(read)
     }
 
@@ -106,12 +114,12 @@ impl Leader {
     }
 
     /// Has this voter stopped for good, because it is an old copy of the lone voter of a group that has grown.
-    pub(crate) fn stand_down(&self) -> Deposed {
+    pub(crate) fn stand_down(&self) -> NotLeader {
         tracing::warn!(
             "another voter has a later history than this lone one, which therefore does not serve"
         );
         self.context.outgrown.notify_one();
-        Deposed
+        NotLeader
     }
 
     /// Whether every voter answers and has caught up, and none is being replaced.

@@ -10,31 +10,26 @@
 //!                  `--> lobby <-- greeter                    (while the node belongs to no cluster)
 //! ```
 
-mod addresses;
 pub mod backup;
+mod bootstrap;
 mod cluster;
 mod command;
 mod context;
-mod format;
-mod front;
-mod greeter;
-mod history;
 mod leader;
-mod lobby;
+mod leader_services;
 mod namespace;
-mod office;
-mod rendezvous;
+mod rollback;
+mod rpc;
 mod service;
 mod voters;
-mod witnesses;
 
-pub use addresses::{check_vacant, is_running};
+pub use bootstrap::addresses::{check_vacant, is_running};
+pub use bootstrap::greeter::WrongCluster;
 pub use cluster::Tuning;
 pub use command::apply;
-pub use greeter::WrongCluster;
 pub use service::{Config, MetaService};
 
 use command::Proposal;
-use consensus::Deposed;
+use consensus::NotLeader;
 use leader::Leader;
-use voters::{Candidate, Standing};
+use voters::{Candidate, MemberState};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::MetaLink;
-use consensus::{Replica, Tenure};
+use consensus::{Leadership, Replica};
 use host::{Host, Task};
 use parking_lot::Mutex;
 use protocol::meta::{Process, Volunteer, Voter};
@@ -16,18 +16,21 @@ use tokio::time::{Instant, sleep};
 use transport::{ClusterKey, Handler};
 
 use crate::backup::Shelf;
+use crate::bootstrap::greeter;
+use crate::bootstrap::greeter::WrongCluster;
+use crate::bootstrap::lobby::Lobby;
+use crate::bootstrap::{format, rendezvous};
 use crate::context::Context;
-use crate::front::Front;
-use crate::greeter::{self, WrongCluster};
-use crate::lobby::Lobby;
-use crate::office::Office;
-use crate::{Deposed, Leader, cluster, command, format, history, rendezvous};
+use crate::leader_services::LeaderServices;
+use crate::rollback::history;
+use crate::rpc::RpcHandler;
+use crate::{Leader, NotLeader, cluster, command};
 
 /// How often a metadata node tells the leader that it is up, and fit to lead.
 const VOLUNTEER_EVERY: Duration = Duration::from_secs(1);
 /// How often a leader that has no charter yet looks for one.
 const CHARTER_POLL: Duration = Duration::from_secs(1);
-/// How long a voter that was left out hears from no leader before its vault is wiped.
+/// How long a voter that was left out hears from no leader before its engine is wiped.
 const RETIREMENT: Duration = Duration::from_secs(30);
 
 /// How often a node that hears from no leader finds out why, and says so.
@@ -61,7 +64,7 @@ pub struct Config {
 
 /// One node's part in the metadata service.
 pub struct MetaService {
-    front: Arc<Front>,
+    front: Arc<RpcHandler>,
     duties: Task<WrongCluster>,
 }
 
@@ -78,7 +81,7 @@ impl MetaService {
             apply: command::apply,
             tuning: voter,
         };
-        let front = Arc::new(Front {
+        let front = Arc::new(RpcHandler {
             replica: Replica::start(host, replica),
             lobby: Mutex::new(Lobby::new(node.clone())),
             context: Arc::new(Context {
@@ -132,7 +135,7 @@ impl MetaService {
     }
 }
 
-async fn run(front: Arc<Front>, seeds: Vec<String>, tuning: cluster::Tuning) -> WrongCluster {
+async fn run(front: Arc<RpcHandler>, seeds: Vec<String>, tuning: cluster::Tuning) -> WrongCluster {
     tokio::select! {
         biased;
         wrong = greeter::greet(&front, &seeds) => wrong,
@@ -147,7 +150,7 @@ async fn run(front: Arc<Front>, seeds: Vec<String>, tuning: cluster::Tuning) -> 
 }
 
 /// Stops this node's voter as soon as the node hears that `stripeline recover` has replaced its Raft group.
-async fn follow_recoveries(front: &Front) -> Infallible {
+async fn follow_recoveries(front: &RpcHandler) -> Infallible {
     let mut directories = front.context.link.directory();
     loop {
         directories.borrow_and_update().as_ref().inspect(|directory| front.replica.supersede(directory));
@@ -160,7 +163,7 @@ async fn follow_recoveries(front: &Front) -> Infallible {
 }
 
 /// Says in the log which voters are missing and what to do, for as long as the service has no leader.
-async fn report_outages(front: &Front) -> Infallible {
+async fn report_outages(front: &RpcHandler) -> Infallible {
     let (link, mut misses) = (&front.context.link, 0_u32);
     loop {
         sleep(OUTAGE_CHECK).await;
@@ -175,23 +178,23 @@ async fn report_outages(front: &Front) -> Infallible {
 }
 
 /// Keeps an office open during each tenure.
-async fn lead(front: &Front, tuning: &cluster::Tuning) -> Infallible {
+async fn lead(front: &RpcHandler, tuning: &cluster::Tuning) -> Infallible {
     loop {
         let tenure = front.replica.next_tenure().await;
         tokio::select! {
             biased;
             () = tenure.ended() => {}
-            Err(Deposed) = hold_office(front, &tenure, tuning) => tenure.ended().await,
+            Err(NotLeader) = hold_office(front, &tenure, tuning) => tenure.ended().await,
         }
         *front.office.lock() = None;
     }
 }
 
 async fn hold_office(
-    front: &Front,
-    tenure: &Tenure,
+    front: &RpcHandler,
+    tenure: &Leadership,
     tuning: &cluster::Tuning,
-) -> Result<Infallible, Deposed> {
+) -> Result<Infallible, NotLeader> {
     let charter = loop {
         match tenure.peek(format::charter)? {
             Some(charter) => break charter,
@@ -209,12 +212,12 @@ async fn hold_office(
     let present = history::take_over(&front.context, tenure).await?;
     let leader = Leader::new(tenure.clone(), front.context.clone(), charter.format.cluster, present);
     front.context.link.adopt(leader.directory());
-    let office = Arc::new(Office::open(leader, front.context.clone(), tuning.clone(), &charter)?);
+    let office = Arc::new(LeaderServices::open(leader, front.context.clone(), tuning.clone(), &charter)?);
     *front.office.lock() = Some(office.clone());
     office.work(charter.format).await
 }
 
-async fn volunteer(front: &Front) -> Infallible {
+async fn volunteer(front: &RpcHandler) -> Infallible {
     let context = &front.context;
     let link = context.link.with_deadline(None);
     loop {
@@ -233,7 +236,7 @@ async fn volunteer(front: &Front) -> Infallible {
 ///
 /// Only a leader in office can tell. While there is none, the others' logs may hold a change that seats this
 /// node, unknown to it and to its directory, and then no election might be won without its vote.
-async fn retire(front: &Front) -> Infallible {
+async fn retire(front: &RpcHandler) -> Infallible {
     loop {
         sleep(RETIREMENT / 2).await;
         // Addresses prove nothing, because this node may have moved. So any metadata node may be this one.

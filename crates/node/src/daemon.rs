@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::MetaLink;
+use engine::Engine;
 use futures::future::OptionFuture;
 use host::{Host, Task};
 use meta::MetaService;
@@ -12,12 +13,11 @@ use protocol::meta::{AddressError, Process, Voter};
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
 use transport::{Handler, Service};
-use vault::Vault;
 
 use crate::folders::Folders;
 use crate::identity::Home;
-use crate::keeper::{Door, Keeper};
 use crate::own_runtime::handle_on;
+use crate::supervisor::{Keeper, StoreHandler};
 use crate::{Config, Counters, Error, RECORDS, Role, VOTER, faults};
 
 /// The pause after the identity could not be written.
@@ -31,7 +31,7 @@ pub struct Daemon {
     /// Holds the directory, until it is told to stop.
     scribe: Task,
     stop_scribe: oneshot::Sender<()>,
-    door: Arc<Door>,
+    door: Arc<StoreHandler>,
     _fault_reports: Task,
     folders: Arc<Folders>,
     displaced: Task<Error>,
@@ -59,8 +59,8 @@ impl Daemon {
         let (refusals, refused) = watch::channel(None);
         // Fragments must leave the room that the voter's tables may yet take.
         let (mut config, claim) = (config, Arc::default());
-        config.tuning.voter.vault.claim = Some(vault::Claim::Made(Arc::clone(&claim)));
-        config.tuning.store.vault.claim = Some(vault::Claim::Honoured(claim));
+        config.tuning.voter.engine.claim = Some(engine::Claim::Made(Arc::clone(&claim)));
+        config.tuning.store.engine.claim = Some(engine::Claim::Honoured(claim));
         let store = store::Config {
             dir: config.dir.join(RECORDS),
             server: home.identity().server,
@@ -98,7 +98,7 @@ impl Daemon {
         // The voter and the store open later, by when the node would have changed its directory.
         for dir in [Some(VOTER), (role == Role::Storage).then_some(RECORDS)].into_iter().flatten() {
             let dir = config.dir.join(dir);
-            if let Some(found) = Vault::other_format(host, &dir).await {
+            if let Some(found) = Engine::other_format(host, &dir).await {
                 return Err(Error::OtherFormat { dir, found });
             }
         }
@@ -117,7 +117,7 @@ impl Daemon {
             home.process(),
         )
         .await?;
-        let door = Arc::new(Door::default());
+        let door = Arc::new(StoreHandler::default());
         let store = server.map(|_| (Service::Store, door.clone() as Arc<dyn Handler>));
         let handlers = meta.handlers().into_iter().map(|(service, handler)| match &voter_host {
             Some(host) => (service, handle_on(host, handler)),

@@ -8,11 +8,11 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use engine::DISK_VERSION;
 use host::{Access, Disk, Host};
 use protocol::meta::{Directory, Edition, Process};
 use protocol::{ProcessId, ServerId, wire};
 use serde::{Deserialize, Serialize};
-use vault::DISK_VERSION;
 
 use crate::folders::Owner;
 use crate::{Error, RECORDS};

@@ -17,9 +17,9 @@ mod daemon;
 mod faults;
 mod folders;
 mod identity;
-mod keeper;
 mod own_runtime;
 pub mod recovery;
+mod supervisor;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -29,8 +29,8 @@ use protocol::cluster::{Space, Traffic};
 use transport::ClusterKey;
 
 pub use daemon::Daemon;
+pub use engine::DISK_VERSION;
 pub use identity::Role;
-pub use vault::DISK_VERSION;
 
 const VOTER: &str = "voter";
 const BACKUPS: &str = "backups";
@@ -85,7 +85,7 @@ pub enum Error {
         "{} is in format {found}, and this build reads only format {}; nothing was changed, so run the build that \
          wrote it",
         dir.display(),
-        vault::DISK_VERSION
+        engine::DISK_VERSION
     )]
     OtherFormat {
         /// The directory.

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use client::{Inspection, MetaLink};
 use consensus::VoterId;
+use engine::Engine;
 use futures::StreamExt;
 use host::{Disk, Host};
 use meta::backup::{BackupError, LATEST, Reader};
@@ -20,7 +21,6 @@ use protocol::backup::CopyInfo;
 use protocol::history::RecoveryId;
 use protocol::meta::{ClusterId, Edition};
 use protocol::{ServerId, Timestamp};
-use vault::Vault;
 
 use crate::folders::Owner;
 use crate::{BACKUPS, RECORDS, VOTER, identity};
@@ -40,7 +40,7 @@ pub enum Refusal {
     #[error("cannot use {}: {error}", path.display())]
     Disk { path: PathBuf, error: io::Error },
     #[error("cannot use {}: {error}", path.display())]
-    Vault { path: PathBuf, error: vault::Error },
+    Engine { path: PathBuf, error: engine::Error },
     #[error("cannot use {}: {error}", path.display())]
     Backup { path: PathBuf, error: BackupError },
     #[error("{what} belongs to file system {theirs}, and the copy to {ours}; check --dir, --from and --meta")]
@@ -194,9 +194,9 @@ impl Recovery {
         }
         let owner = Owner { folder: VOTER.into(), node: self.node, cluster: Some(self.copy.cluster) };
         self.disk.folder(NEW_VOTER).and_then(|folder| owner.claim(&*folder)).map_err(at(&new))?;
-        let vault = open(&self.host, &new).await?;
-        let filled = self.fill(&vault, &new).await;
-        filled.and(vault.close().await.map_err(in_vault(&new)))?;
+        let engine = open(&self.host, &new).await?;
+        let filled = self.fill(&engine, &new).await;
+        filled.and(engine.close().await.map_err(in_engine(&new)))?;
 
         let mut names = (1..).map(|number| self.dir.join(format!("{OLD_VOTER}-{number}")));
         let kept = names.find(|path| !path.exists()).filter(|_| has_files(&voter));
@@ -212,17 +212,17 @@ impl Recovery {
         Ok(kept)
     }
 
-    async fn fill(&self, vault: &Vault, path: &Path) -> Result<(), Refusal> {
+    async fn fill(&self, engine: &Engine, path: &Path) -> Result<(), Refusal> {
         match &self.source {
             Source::Voter(_) => {
                 let old = open(&self.host, &self.dir.join(VOTER)).await?;
-                let copied = consensus::recovery::copy_voter(&old, vault, meta::apply).await;
-                copied.and(old.close().await).map_err(in_vault(&self.dir.join(VOTER)))?;
+                let copied = consensus::recovery::copy_voter(&old, engine, meta::apply).await;
+                copied.and(old.close().await).map_err(in_engine(&self.dir.join(VOTER)))?;
             }
-            Source::File(file) => load_backup(file, vault, path).await?,
-            Source::Server(_) => load_backup(&self.dir.join(FETCHED), vault, path).await?,
+            Source::File(file) => load_backup(file, engine, path).await?,
+            Source::Server(_) => load_backup(&self.dir.join(FETCHED), engine, path).await?,
         }
-        found(&self.host, vault, &self.copy, self.id);
+        found(&self.host, engine, &self.copy, self.id);
         Ok(())
     }
 }
@@ -240,10 +240,10 @@ pub async fn install_backup(
     let node = identity::last(&*disk).map_err(at(dir))?.map(|identity| identity.server);
     let owner = Owner { folder: VOTER.into(), node, cluster: Some(copy.cluster) };
     disk.folder(VOTER).and_then(|folder| owner.claim(&*folder)).map_err(at(&path))?;
-    let (vault, id) = (open(host, &path).await?, next_id(host, latest.max(copy.progress.recovery)));
-    load_pages(reader, dir, &vault, &path).await?;
-    found(host, &vault, &copy, id);
-    vault.close().await.map_err(in_vault(&path))?;
+    let (engine, id) = (open(host, &path).await?, next_id(host, latest.max(copy.progress.recovery)));
+    load_pages(reader, dir, &engine, &path).await?;
+    found(host, &engine, &copy, id);
+    engine.close().await.map_err(in_engine(&path))?;
     note_recovery(&*disk, &copy, id).map_err(at(dir))?;
     Ok(id)
 }
@@ -252,9 +252,9 @@ fn next_id(host: &Host, latest: RecoveryId) -> RecoveryId {
     latest.next(Duration::from_nanos(host.wall_nanos()).as_secs(), host.random() as u32)
 }
 
-fn found(host: &Host, vault: &Vault, copy: &CopyInfo, id: RecoveryId) {
+fn found(host: &Host, engine: &Engine, copy: &CopyInfo, id: RecoveryId) {
     let last = (copy.progress.term, copy.progress.index);
-    consensus::recovery::found(&mut vault.lock(), VoterId(host.random()), id, last);
+    consensus::recovery::found(&mut engine.lock(), VoterId(host.random()), id, last);
 }
 
 fn note_recovery(disk: &dyn Disk, copy: &CopyInfo, recovery: RecoveryId) -> io::Result<()> {
@@ -272,9 +272,9 @@ async fn read_directory(
 ) -> (Vec<(CopyInfo, Source)>, Vec<String>) {
     let now = Timestamp(host.wall_nanos());
     let path = dir.join(VOTER);
-    let voter = read_vault(host, &path, async |vault| {
-        consensus::recovery::settle(vault).await?;
-        meta::backup::voter_copy(&vault.lock(), now)
+    let voter = read_engine(host, &path, async |engine| {
+        consensus::recovery::settle(engine).await?;
+        meta::backup::voter_copy(&engine.lock(), now)
     });
     let voter = voter.await.map_err(|error| unreadable.push(error)).unwrap_or_default();
     let file = dir.join(BACKUPS).join(LATEST);
@@ -285,21 +285,21 @@ async fn read_directory(
     if !copies.is_empty() {
         return (copies, Vec::new());
     }
-    let peers = read_vault(host, &dir.join(RECORDS), async |vault| store::peers(&vault.lock())).await;
+    let peers = read_engine(host, &dir.join(RECORDS), async |engine| store::peers(&engine.lock())).await;
     (copies, peers.map_err(|error| unreadable.push(error)).unwrap_or_default())
 }
 
-async fn read_vault<T: Default>(
+async fn read_engine<T: Default>(
     host: &Host,
     path: &Path,
-    read: impl AsyncFnOnce(&Vault) -> Result<T, vault::Error>,
+    read: impl AsyncFnOnce(&Engine) -> Result<T, engine::Error>,
 ) -> Result<T, Refusal> {
     if !has_files(path) {
         return Ok(T::default());
     }
-    let vault = open(host, path).await?;
-    let value = read(&vault).await;
-    vault.close().await.and(value).map_err(in_vault(path))
+    let engine = open(host, path).await?;
+    let value = read(&engine).await;
+    engine.close().await.and(value).map_err(in_engine(path))
 }
 
 /// Refuses if the service runs, or would if this node were started.
@@ -383,27 +383,27 @@ fn open_backup(path: &Path) -> Result<(Reader<BufReader<File>>, CopyInfo), Backu
     Reader::open(BufReader::new(File::open(path)?))
 }
 
-async fn load_backup(file: &Path, vault: &Vault, vault_path: &Path) -> Result<(), Refusal> {
-    load_pages(open_backup(file).map_err(in_backup(file))?.0, file, vault, vault_path).await
+async fn load_backup(file: &Path, engine: &Engine, engine_path: &Path) -> Result<(), Refusal> {
+    load_pages(open_backup(file).map_err(in_backup(file))?.0, file, engine, engine_path).await
 }
 
 async fn load_pages(
     mut reader: Reader<impl io::Read>,
     file: &Path,
-    vault: &Vault,
-    vault_path: &Path,
+    engine: &Engine,
+    engine_path: &Path,
 ) -> Result<(), Refusal> {
     while let Some(rows) = reader.page().map_err(in_backup(file))? {
-        consensus::recovery::put_rows(vault, &rows).await.map_err(in_vault(vault_path))?;
+        consensus::recovery::put_rows(engine, &rows).await.map_err(in_engine(engine_path))?;
     }
     Ok(())
 }
 
-async fn open(host: &Host, path: &Path) -> Result<Vault, Refusal> {
-    Vault::open(host, path, vault::Options::default()).await.map_err(in_vault(path))
+async fn open(host: &Host, path: &Path) -> Result<Engine, Refusal> {
+    Engine::open(host, path, engine::Options::default()).await.map_err(in_engine(path))
 }
 
-/// Even to read a vault changes its files, so none may be another node's.
+/// Even to read an engine changes its files, so none may be another node's.
 fn check_owners(dir: &Path, node: Option<ServerId>, cluster: Option<ClusterId>) -> Result<(), Refusal> {
     for folder in [VOTER, BACKUPS, RECORDS] {
         let (path, owner) = (dir.join(folder), Owner { folder: folder.into(), node, cluster });
@@ -428,8 +428,8 @@ fn at(path: &Path) -> impl FnOnce(io::Error) -> Refusal {
     move |error| Refusal::Disk { path: path.into(), error }
 }
 
-fn in_vault(path: &Path) -> impl FnOnce(vault::Error) -> Refusal {
-    move |error| Refusal::Vault { path: path.into(), error }
+fn in_engine(path: &Path) -> impl FnOnce(engine::Error) -> Refusal {
+    move |error| Refusal::Engine { path: path.into(), error }
 }
 
 fn in_backup(path: &Path) -> impl FnOnce(BackupError) -> Refusal {

@@ -6,7 +6,7 @@ use std::os::fd::BorrowedFd;
 use std::panic::{UnwindSafe, catch_unwind};
 use std::{io, slice};
 
-use direct::{Extent, HeldSignals, LEAST_CALL, Right, Shortcut, may_be_on_mount, uncancelled};
+use bypass::{Extent, HeldSignals, LEAST_CALL, Right, Shortcut, may_be_on_mount, uncancelled};
 use libc::{iovec, ssize_t};
 
 use crate::position::{self, Outcome};

@@ -8,7 +8,7 @@ use std::os::fd::BorrowedFd;
 use std::panic::catch_unwind;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use direct::{DISJOINT_VARIABLE, declare_disjoint, uncancelled};
+use bypass::{DISJOINT_VARIABLE, declare_disjoint, uncancelled};
 use libc::FILE;
 
 use crate::Next;

@@ -8,7 +8,7 @@ use std::ffi::c_int;
 use std::io;
 use std::os::fd::BorrowedFd;
 
-use direct::Shortcut;
+use bypass::Shortcut;
 
 /// How many bytes were read or written, or `None` if the call is left to the kernel.
 pub(crate) type Outcome = Option<io::Result<i64>>;
@@ -41,7 +41,7 @@ pub(crate) fn after_kernel_write(fd: c_int, flags: c_int) {
         let errno = *libc::__errno_location();
         let has_append_flag = || libc::fcntl(fd, libc::F_GETFL) & libc::O_APPEND != 0;
         if flags & libc::RWF_APPEND != 0 || (flags & libc::RWF_NOAPPEND == 0 && has_append_flag()) {
-            direct::seek_past_append(BorrowedFd::borrow_raw(fd));
+            bypass::seek_past_append(BorrowedFd::borrow_raw(fd));
         }
         *libc::__errno_location() = errno;
     }

@@ -19,7 +19,7 @@ pub(crate) unsafe fn prepare(fd: c_int, start: *const off64_t) -> Option<ssize_t
     // SAFETY: the caller's promise, a number that is not open gives errors, and `errno` is this thread's own.
     unsafe {
         let start = start.as_ref().map(|&start| start as u64);
-        if fd < 0 || direct::catch_up_size(BorrowedFd::borrow_raw(fd), start) {
+        if fd < 0 || bypass::catch_up_size(BorrowedFd::borrow_raw(fd), start) {
             return None;
         }
         *libc::__errno_location() = libc::EIO;

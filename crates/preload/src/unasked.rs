@@ -34,13 +34,13 @@ macro_rules! prepared {
 }
 
 prepared! {
-    syncfs(fd) => direct::sync_mount;
+    syncfs(fd) => bypass::sync_mount;
     sync_file_range(fd, offset: off64_t, len: off64_t, flags: c_uint) => |fd| {
         let waits = flags & (libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WAIT_AFTER) != 0;
-        if waits { direct::sync_file(fd) } else { Ok(()) }
+        if waits { bypass::sync_file(fd) } else { Ok(()) }
     };
     // The kernel would grant it for this node alone.
-    flock(fd, operation: c_int) => |fd| match operation & libc::LOCK_UN == 0 && direct::is_directory_of_mount(fd) {
+    flock(fd, operation: c_int) => |fd| match operation & libc::LOCK_UN == 0 && bypass::is_directory_of_mount(fd) {
         true => Err(io::Error::from_raw_os_error(libc::ENOLCK)),
         false => Ok(()),
     };
@@ -58,7 +58,7 @@ macro_rules! located {
             // one's signature.
             unsafe {
                 let errno = *libc::__errno_location();
-                if $is_needed && let Err(error) = direct::follow_moves() {
+                if $is_needed && let Err(error) = bypass::follow_moves() {
                     *libc::__errno_location() = error.raw_os_error().unwrap_or(libc::EIO);
                     return std::ptr::null_mut();
                 }

@@ -33,7 +33,7 @@ pub struct CopyInfo {
     pub taken: Timestamp,
     /// How many files and directories it has.
     pub files: u64,
-    /// The voters that it lists, by the ids of their vaults.
+    /// The voters that it lists, by the ids of their engines.
     pub voters: Vec<(u64, Voter)>,
     /// The addresses of the storage servers that it lists.
     pub servers: Vec<String>,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::history::Stamp;
 use crate::meta::AddressError;
 use crate::pledge::{Account, Keepers, RaiseFloor};
-use crate::quorum::Standing;
+use crate::quorum::MemberState;
 use crate::status::Status;
 use crate::users::UserLoad;
 use crate::{At, Boot, FileId, Group, ProcessId, Seats, ServerId};
@@ -19,12 +19,12 @@ crate::calls! {
     /// Every request about servers and groups.
     pub enum Request {
         Register => Result<Option<Registered>, AddressError>,
-        Heartbeat => Option<Orders>,
+        Heartbeat => Option<HeartbeatReply>,
         NewEpoch => Option<Group>,
         FetchGroups => Vec<Group>,
         GetStatus => Status,
         ReportFaults => (),
-        Retire => Result<(), Objection>,
+        Retire => Result<(), DrainError>,
         Remind => Result<Stamp, FileId>,
         ListGroups => GroupList,
         SwitchCapabilities => (),
@@ -123,9 +123,9 @@ pub struct Remind {
     /// Its latest descriptor of each group that it is in or has left.
     pub groups: Vec<Group>,
     /// Its tombstones.
-    pub graves: Vec<Grave>,
+    pub tombstones: Vec<Tombstone>,
     /// The last that it was given.
-    pub testament: Option<crate::history::Testament>,
+    pub server_list: Option<crate::history::ServerList>,
 }
 
 /// Asks which groups there are. Their ids have gaps after a restore.
@@ -162,7 +162,7 @@ pub struct Heartbeat {
     pub server: ServerId,
     /// This run.
     pub boot: Boot,
-    /// The [`Orders::roll_call`] that it had before it made this report.
+    /// The [`HeartbeatReply::roll_call`] that it had before it made this report.
     pub roll_call: u64,
     /// Its disk.
     pub space: Space,
@@ -172,8 +172,8 @@ pub struct Heartbeat {
     pub seats: Vec<SeatReport>,
     /// The groups that it has left, and still keeps fragments for.
     pub former_seats: Vec<At>,
-    /// The graves that it has.
-    pub graves: GraveCursor,
+    /// The tombstones that it has.
+    pub tombstones: TombstoneCursor,
     /// Whether it has records of deleted files or of former seats still to free.
     pub freeing: bool,
     /// What it has done in this run.
@@ -186,13 +186,13 @@ pub struct Heartbeat {
     pub exhausted: bool,
     /// The last stamp that it was given.
     pub seen: Stamp,
-    /// The last testament that this run has put on disk.
-    pub stored: crate::history::TestamentId,
+    /// The last server list that this run has put on disk.
+    pub stored: crate::history::ServerListId,
     /// Some of the bars that stand here, so that the service can end those that it has forgotten.
     pub bars: Vec<(crate::FileId, crate::Generation)>,
     /// Other leaders' stamps, from the peers that it has caught up from. They may show a restore that its own does not.
     pub peer_stamps: Vec<Stamp>,
-    /// Truncated files that it wants to compact: see [`Orders::append_turns`].
+    /// Truncated files that it wants to compact: see [`HeartbeatReply::append_turns`].
     pub compacting: Vec<FileId>,
     /// The keepers whose addresses it needs.
     pub keepers: BTreeSet<ServerId>,
@@ -204,7 +204,7 @@ pub struct SeatReport {
     /// The group, and the epoch that the member is in.
     pub at: At,
     /// The member's standing.
-    pub standing: Standing,
+    pub standing: MemberState,
     /// Whether it is a replacement that may not acknowledge writes yet.
     pub fenced: bool,
     /// Complete records whose fragment it lacks.
@@ -251,7 +251,7 @@ impl SeatReport {
     /// Whether it has all but [withheld](Self::withheld) fragments. Its formers are then no longer needed, and another
     /// seat of its group can be drained. Each withheld record is on k + 1 other members, which a drain does not reduce.
     pub fn is_ready_for_handoff(&self) -> bool {
-        self.standing == Standing::CaughtUp
+        self.standing == MemberState::CaughtUp
             && self.undecided == 0
             && self.lacks_only_withheld()
             && !self.lacks_compaction
@@ -265,7 +265,7 @@ impl SeatReport {
     /// As [`Self::lacks_nothing`], but it may lack [withheld](Self::withheld) fragments.
     pub fn lacks_only_withheld(&self) -> bool {
         let has_the_rest = self.wanted == self.withheld && !self.leans_on_formers;
-        self.standing >= Standing::Joining && !self.fenced && has_the_rest
+        self.standing >= MemberState::Joining && !self.fenced && has_the_rest
     }
 }
 
@@ -315,14 +315,14 @@ impl AddAssign for Traffic {
 
 /// The reply to a heartbeat.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Orders {
+pub struct HeartbeatReply {
     /// Each reported group that is now in a later epoch, and each unreported one in which it has a seat.
     pub groups: Vec<Group>,
-    /// Graves that changed after its cursor, oldest change first; a bounded number.
-    pub graves: Vec<Grave>,
+    /// Tombstones that changed after its cursor, oldest change first; a bounded number.
+    pub tombstones: Vec<Tombstone>,
     /// Its cursor once it has those.
-    pub cursor: GraveCursor,
-    /// Whether more graves follow. Until none do, the cursor does not vouch for every earlier tombstone.
+    pub cursor: TombstoneCursor,
+    /// Whether more tombstones follow. Until none do, the cursor does not vouch for every earlier tombstone.
     pub more: bool,
     /// For it to keep.
     pub stamp: Stamp,
@@ -333,7 +333,7 @@ pub struct Orders {
     /// The latest roll call. Its next report repeats the number, which shows that it was made after that call.
     pub roll_call: u64,
     /// For it to put on disk at once, unless it has this one already.
-    pub testament: Option<crate::history::Testament>,
+    pub server_list: Option<crate::history::ServerList>,
     /// Who is appending to each file of [`Heartbeat::compacting`], if anyone. A file is left out if that is not known.
     pub append_turns: Vec<(FileId, Option<crate::namespace::AppendTurnId>)>,
     /// Whom it should pledge to.
@@ -344,16 +344,16 @@ pub struct Orders {
 
 /// The tombstones of a run of file ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Grave {
+pub struct Tombstone {
     /// The first of them.
     pub first: FileId,
     /// The last of them.
     pub last: FileId,
 }
 
-/// Counts the changes to the graves.
+/// Counts the changes to the tombstones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct GraveCursor(pub u64);
+pub struct TombstoneCursor(pub u64);
 
 /// Asks for an epoch after this one, with a settler that is up. If the group has moved on already, nothing
 /// changes. The reply is the group as it then is.
@@ -419,7 +419,7 @@ impl Retirement {
 
 /// Why a server cannot be retired.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Objection {
+pub enum DrainError {
     /// No such server has registered.
     #[error("there is no such server; `stripeline status` lists them")]
     Unknown,

@@ -41,27 +41,27 @@ pub struct Member {
     /// The epoch that it got when it last registered, or `since` if that is later.
     pub joined: Epoch,
     /// Those that had the seat before. They stay sources of its fragments until it is healed.
-    pub formers: Vec<Former>,
-    /// See [`Former::forced`]. Such a member never acts in the seat again, and waits to be replaced.
+    pub formers: Vec<FormerMember>,
+    /// See [`FormerMember::forced`]. Such a member never acts in the seat again, and waits to be replaced.
     pub forced: bool,
 }
 
 impl Member {
     /// Whether the seat is empty: an operator has removed the member and all its formers.
     pub fn is_vacant(&self) -> bool {
-        (self.forced || self.address.is_empty()) && self.formers.iter().all(Former::is_lost)
+        (self.forced || self.address.is_empty()) && self.formers.iter().all(FormerMember::is_lost)
     }
 
     /// Whether the operator's word stands in for that of the seat's earlier holders, who can no longer be asked
     /// whether they have left their epochs.
     pub fn follows_forced_removal(&self) -> bool {
-        self.formers.iter().all(Former::is_lost) && self.formers.iter().any(|former| former.forced)
+        self.formers.iter().all(FormerMember::is_lost) && self.formers.iter().any(|former| former.forced)
     }
 }
 
 /// A server that has left a seat, and keeps what it held there.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Former {
+pub struct FormerMember {
     /// Who it is.
     pub server: ServerId,
     /// Where it listens. Empty once an operator has removed it.
@@ -71,7 +71,7 @@ pub struct Former {
     pub forced: bool,
 }
 
-impl Former {
+impl FormerMember {
     /// Whether an operator has removed it. Nothing else is a loss: not silence, however long, and not an empty
     /// directory at its address, which may only mean that its disk is not mounted.
     pub fn is_lost(&self) -> bool {

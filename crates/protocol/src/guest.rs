@@ -99,7 +99,7 @@ pub enum Need {
 impl Need {
     /// What a request needs.
     pub fn of(request: &Request) -> Self {
-        use crate::Fact::Spilled;
+        use crate::FileEvent::Spilled;
         use crate::store::Priority::Client;
         match request {
             Request::Marks(_) | Request::Learn(_) => Self::Nothing,

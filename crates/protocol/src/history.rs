@@ -9,7 +9,7 @@ use std::fmt;
 use layout::GroupId;
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::GraveCursor;
+use crate::cluster::TombstoneCursor;
 use crate::{Epoch, Generation, ServerId};
 
 /// Counts the times that the service has gone back. (PostgreSQL calls this a timeline.)
@@ -59,8 +59,8 @@ impl Era {
     }
 
     /// The cursor of a server that has read none of this era's tombstones.
-    pub fn base_cursor(self) -> GraveCursor {
-        GraveCursor(self.base())
+    pub fn base_cursor(self) -> TombstoneCursor {
+        TombstoneCursor(self.base())
     }
 
     /// Where a 64-bit counter starts in this era.
@@ -122,18 +122,18 @@ impl Stamp {
 /// What a leader has each storage server put on disk, with its stamp, before it does something that a restored service
 /// must not be ignorant of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Testament {
+pub struct ServerList {
     /// Which one it is.
-    pub id: TestamentId,
+    pub id: ServerListId,
     /// Every storage server that has joined or is joining, with its address.
     pub servers: Vec<(ServerId, String)>,
     /// The recovery that founded the voters' group, once that is more than its one first voter.
     pub outgrown: Option<RecoveryId>,
 }
 
-/// Names a [`Testament`].
+/// Names a [`ServerList`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TestamentId {
+pub struct ServerListId {
     /// As in [`Stamp`].
     pub leadership: u64,
     /// Rises with each that this leader gives out.

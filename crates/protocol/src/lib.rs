@@ -29,9 +29,9 @@ mod sabotage;
 mod samples;
 mod sighting_list;
 
-pub use group::{At, Former, Group, Member, Seats};
+pub use group::{At, FormerMember, Group, Member, Seats};
 pub use ids::{Boot, Epoch, FileId, Generation, ProcessId, ServerId, Timestamp, WriterId};
 pub use layout::{GroupId, Seat};
 pub use ranges::{Ranges, overlap};
-pub use record::{Cut, Fact, Header, Holding, MAX_MARKS, Mark, Sighting, Unwritten, Version};
+pub use record::{FileEvent, Header, Holding, MAX_MARKS, Mark, Sighting, Truncation, Unwritten, Version};
 pub use sabotage::*;

@@ -1,4 +1,4 @@
-//! How a server with three copies shows that its disk has not gone back in time. `model/pledges.cc` checks these rules.
+//! How a server with three copies shows that its disk has not gone back in time. `testing/model/pledges.cc` checks these rules.
 //!
 //! A write returns on two copies. If one of those is silent and the other disk is old, the two members that answer know
 //! nothing of it. So a member makes no promise in such a group, such as an acknowledgement, until it has **pledged** its

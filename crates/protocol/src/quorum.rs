@@ -1,6 +1,6 @@
 //! The definitions that carry the protocol: complete, witness set, absent.
 //!
-//! Each counts only answers given in one and the same epoch; the caller sees to that. `model/` checks them.
+//! Each counts only answers given in one and the same epoch; the caller sees to that. `testing/model/` checks them.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use crate::{Group, Header, Holding, Sabotage, Seats, Sighting, Version, sabotage
 
 /// How far a member's word can be trusted, least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Standing {
+pub enum MemberState {
     /// It is new in its seat, and what the seat held is not lost: a former has it. It is no witness.
     Waiting,
     /// It is known to have lost what it held, and has not caught up since.
@@ -22,7 +22,7 @@ pub enum Standing {
     CaughtUp,
 }
 
-impl Standing {
+impl MemberState {
     /// Whether the member takes unmarked records. A blank one has forgotten its floors and compactions, so it
     /// takes none if the code would let blank members alone make a record complete.
     pub fn takes_records(self, code: Code) -> bool {
@@ -41,12 +41,12 @@ pub struct Tally {
 
 impl Tally {
     /// Counts one more.
-    pub fn add(&mut self, standing: Standing) {
+    pub fn add(&mut self, standing: MemberState) {
         match standing {
-            Standing::Waiting => self.waiting += 1,
-            Standing::Blank => self.blank += 1,
-            Standing::Joining => self.joining += 1,
-            Standing::CaughtUp => self.caught_up += 1,
+            MemberState::Waiting => self.waiting += 1,
+            MemberState::Blank => self.blank += 1,
+            MemberState::Joining => self.joining += 1,
+            MemberState::CaughtUp => self.caught_up += 1,
         }
     }
 
@@ -91,8 +91,8 @@ impl Tally {
     }
 }
 
-impl FromIterator<Standing> for Tally {
-    fn from_iter<I: IntoIterator<Item = Standing>>(standings: I) -> Self {
+impl FromIterator<MemberState> for Tally {
+    fn from_iter<I: IntoIterator<Item = MemberState>>(standings: I) -> Self {
         let mut tally = Self::default();
         standings.into_iter().for_each(|standing| tally.add(standing));
         tally
@@ -144,10 +144,10 @@ pub fn fence_quorum(code: Code) -> usize {
 /// decoded once they have freed what they staged. A seat with a former does not count, since the former may have a fragment. That does not matter if every
 /// member has caught up and none knows the record, because then nobody can ask for it to be settled.
 ///
-/// An old disk can bring a dropped fragment back. [`crate::Fact::Settled`] keeps that record from being filled in.
-pub fn are_settled(group: &Group, settled: &[(Seat, Standing)]) -> bool {
+/// An old disk can bring a dropped fragment back. [`crate::FileEvent::Settled`] keeps that record from being filled in.
+pub fn are_settled(group: &Group, settled: &[(Seat, MemberState)]) -> bool {
     let without_formers = settled.iter().filter(|(seat, _)| group.member(*seat).formers.is_empty());
-    let caught_up = settled.iter().filter(|(_, standing)| *standing == Standing::CaughtUp);
+    let caught_up = settled.iter().filter(|(_, standing)| *standing == MemberState::CaughtUp);
     without_formers.count() > group.code.m() || caught_up.count() == group.code.n()
 }
 
@@ -179,8 +179,8 @@ impl Evidence {
         self.marked |= marked;
         match holding {
             Holding::Fragment => self.holders.insert(seat),
-            Holding::Inherited(Standing::Waiting) => self.inherited_waiting.insert(seat),
-            Holding::Inherited(Standing::Blank) => self.inherited_blank.insert(seat),
+            Holding::Inherited(MemberState::Waiting) => self.inherited_waiting.insert(seat),
+            Holding::Inherited(MemberState::Blank) => self.inherited_blank.insert(seat),
             Holding::Inherited(_) => self.inherited.insert(seat),
         }
     }
@@ -210,7 +210,7 @@ impl Evidence {
     /// The evidence for [`Self::may_fill_compaction`], given the members that are entrusted with the record, if nobody knows
     /// of a floor above it.
     ///
-    /// One that no longer waits has read its formers' books, so it would know of such a floor had its seat taken a record
+    /// One that no longer waits has read its formers' shards, so it would know of such a floor had its seat taken a record
     /// beneath. It refuses those from now on, and so counts as a holder.
     pub fn of_fragments(mut self, entrusted: Seats) -> Self {
         for seat in entrusted.iter() {
@@ -231,7 +231,7 @@ impl Evidence {
     ///
     /// A member that has reclaimed the record is no evidence of absence. It reports the marks that cover
     /// it instead, so callers must go by those first.
-    pub fn verdict(&self, header: &Header, heard: &[(Seat, Standing)]) -> Verdict {
+    pub fn verdict(&self, header: &Header, heard: &[(Seat, MemberState)]) -> Verdict {
         let (code, holders) = (header.stripe.code, self.holders.len());
         if self.marked || header.is_complete_on(holders) || sabotaged(Sabotage::TrustAnyRecord) {
             return Verdict::Complete;
@@ -251,12 +251,12 @@ impl Evidence {
         if is_absent { Verdict::Absent } else { Verdict::Undecided }
     }
 
-    /// Whether an unmarked record to which a [`crate::Fact::Settled`] applies was never complete.
+    /// Whether an unmarked record to which a [`crate::FileEvent::Settled`] applies was never complete.
     ///
     /// The m + 1 members that were found settled included two holders of every complete record, and both had marked it.
     /// One loss spares one of those marks, but it may be on any member, so all must have answered.
-    pub fn was_never_marked(&self, code: Code, heard: &[(Seat, Standing)]) -> bool {
-        let word = |&(seat, standing): &_| self.lacks(seat, standing).unwrap_or(Standing::Joining);
+    pub fn was_never_marked(&self, code: Code, heard: &[(Seat, MemberState)]) -> bool {
+        let word = |&(seat, standing): &_| self.lacks(seat, standing).unwrap_or(MemberState::Joining);
         let unmarked: Tally = heard.iter().map(word).collect();
         !self.marked && heard.len() == code.n() && unmarked.has_witnesses(code.n() - 1)
     }
@@ -270,15 +270,15 @@ impl Evidence {
     }
 
     /// What a member counts as, if it lacks the record. One that inherited it counts as what it was then.
-    fn lacks(&self, seat: Seat, standing: Standing) -> Option<Standing> {
+    fn lacks(&self, seat: Seat, standing: MemberState) -> Option<MemberState> {
         if self.holders.contains(seat) {
             None
         } else if self.inherited_waiting.contains(seat) {
-            Some(Standing::Waiting)
+            Some(MemberState::Waiting)
         } else if self.inherited_blank.contains(seat) {
-            Some(Standing::Blank)
+            Some(MemberState::Blank)
         } else if self.inherited.contains(seat) {
-            Some(Standing::Joining)
+            Some(MemberState::Joining)
         } else {
             Some(standing)
         }
@@ -308,7 +308,7 @@ pub enum Doubt {
 
 #[cfg(test)]
 mod tests {
-    use super::Standing::{Blank, CaughtUp, Joining, Waiting};
+    use super::MemberState::{Blank, CaughtUp, Joining, Waiting};
     use super::*;
 
     fn code() -> Code {
@@ -335,7 +335,7 @@ mod tests {
 
     #[test]
     fn one_member_that_has_lost_nothing_shows_that_a_compacted_record_is_absent() {
-        let verdict = |lackers: &[Standing]| {
+        let verdict = |lackers: &[MemberState]| {
             Evidence::default().verdict(&header(true), &Vec::from_iter(code().seats().zip(lackers.to_vec())))
         };
         assert_eq!([verdict(&[CaughtUp]), verdict(&[Joining, Joining])], [Verdict::Absent; 2]);
@@ -377,7 +377,7 @@ mod tests {
 
     #[test]
     fn a_witness_set_is_m_caught_up_or_one_more_with_one_blank_at_most() {
-        let witness = |members: &[Standing]| Tally::from_iter(members.to_vec()).has_witness_set(code());
+        let witness = |members: &[MemberState]| Tally::from_iter(members.to_vec()).has_witness_set(code());
         assert!(witness(&[CaughtUp, CaughtUp]));
         assert!(witness(&[Joining, Joining, Blank]));
         assert!(!witness(&[CaughtUp, Joining]));

@@ -2,7 +2,7 @@
 //!
 //! A member grants a lease in the step that answers a lookup, and then refuses every change to that range until the
 //! lease ends. A record that the reader did not see is lacked by m of the members that answered, so the record cannot
-//! reach k + 1 holders meanwhile. `model/leases.cc` checks the rules. Only the rates of clocks matter.
+//! reach k + 1 holders meanwhile. `testing/model/leases.cc` checks the rules. Only the rates of clocks matter.
 
 use std::time::Duration;
 

@@ -6,7 +6,7 @@ use layout::{GroupId, Stripe};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::guest::Receipt;
-use crate::quorum::Standing;
+use crate::quorum::MemberState;
 use crate::{Epoch, FileId, Generation, Seats, Timestamp, WriterId};
 
 /// Orders records: each byte of a file is the byte of the highest complete record that covers it.
@@ -92,7 +92,7 @@ impl Header {
 ///
 /// The service commits a cut before it sends it, so a cut counts as complete wherever it is seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cut {
+pub struct Truncation {
     /// The generation that it begins.
     pub generation: Generation,
     /// The first offset that it covers.
@@ -101,7 +101,7 @@ pub struct Cut {
     pub size: u64,
 }
 
-impl Cut {
+impl Truncation {
     /// Below every record of its own generation, and above all earlier ones.
     pub fn version(&self) -> Version {
         Version { generation: self.generation, ..Version::default() }
@@ -129,7 +129,7 @@ pub struct Unwritten {
 
 impl Unwritten {
     /// Its bytes in the chunk that starts at file offset `chunk`, less those that `cuts` cover.
-    pub fn range_in<'a>(&self, chunk: u64, cuts: impl Iterator<Item = &'a Cut>) -> Range<u32> {
+    pub fn range_in<'a>(&self, chunk: u64, cuts: impl Iterator<Item = &'a Truncation>) -> Range<u32> {
         let later = cuts.filter(|cut| cut.generation > self.generation);
         let end = later.map(|cut| cut.from).fold(self.end, u64::min).max(self.start);
         let in_chunk = |offset: u64| u32::try_from(offset.saturating_sub(chunk)).unwrap_or(u32::MAX);
@@ -139,9 +139,9 @@ impl Unwritten {
 
 /// Something about a file in a group that is true for good once anyone says it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Fact {
+pub enum FileEvent {
     /// It was truncated.
-    Cut(Cut),
+    Truncation(Truncation),
     /// It may have records beyond this, its first group.
     Spilled,
     /// A compaction began: writes below this version must go round again.
@@ -155,18 +155,18 @@ pub enum Fact {
     /// marked or was never complete. No settler may fill one in, even if an old disk brings its fragment back.
     Settled(Epoch),
     /// A truncate may be about to begin this generation. A member takes none of the file's writes until it has that
-    /// cut, or a [`Fact::Lift`]. A bar never ends with time, because the cut may be committed and on its way.
-    Bar(Generation),
+    /// cut, or a [`FileEvent::Lift`]. A bar never ends with time, because the cut may be committed and on its way.
+    WriteBarrier(Generation),
     /// No truncate will ever begin this generation, so its bar is over. So are the earlier bars of its era.
     ///
     /// It brings the last cut before it. A member may have that cut's bar and not the cut, and would otherwise
     /// acknowledge a write without naming the cut that covers it.
-    Lift(Generation, Option<Cut>),
+    Lift(Generation, Option<Truncation>),
     /// The file is about to be extended over a write in doubt.
     Unwritten(Unwritten),
 }
 
-impl Fact {
+impl FileEvent {
     /// Changes nothing, because no bar has the generation that a new file begins with.
     pub const NOTHING: Self = Self::Lift(Generation(0), None);
 }
@@ -193,7 +193,7 @@ pub enum Holding {
     /// It has its fragment.
     Fragment,
     /// It has only the header, and may once have had more. For this record it has the standing given here.
-    Inherited(Standing),
+    Inherited(MemberState),
 }
 
 /// One member's word on one record.

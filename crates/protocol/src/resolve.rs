@@ -103,9 +103,9 @@ pub fn marked_by_all(range: Range<u32>, answers: &[Found]) -> Option<u32> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::quorum::Standing::{Blank, CaughtUp};
+    use crate::quorum::MemberState::{Blank, CaughtUp};
     use crate::samples::{CHUNK, code, header, held, marked};
-    use crate::{Cut, Sighting};
+    use crate::{Sighting, Truncation};
 
     fn found(records: &[Sighting]) -> Found {
         let (generation, cuts, sent, unwritten) = Default::default();
@@ -158,7 +158,7 @@ mod tests {
     #[test]
     fn a_cut_that_one_member_knows_hides_only_earlier_generations() {
         let records = found(&[marked(&header(0, 9, 0..100)), marked(&header(1, 1, 60..70))]);
-        let cut = |generation, from| Cut { generation: Generation(generation), from, size: from };
+        let cut = |generation, from| Truncation { generation: Generation(generation), from, size: from };
         let with = |cuts| spans(&[records.clone(), records.clone(), Found { cuts, ..found(&[]) }]);
         assert_eq!(with(vec![cut(1, CHUNK + 30)]), Ok(vec![(9, 0..30), (1, 60..70)]));
         assert_eq!(with(vec![cut(1, 0), cut(2, CHUNK + 65)]), Ok(vec![(1, 60..65)]));
@@ -169,12 +169,19 @@ mod tests {
     fn bytes_are_unwritten_until_a_record_or_a_later_cut_covers_them() {
         let fact = crate::Unwritten { generation: Generation(1), start: CHUNK + 20, end: CHUNK + 80 };
         let with = |generation, from| {
-            let cuts =
-                vec![Cut { generation: Generation(generation), from: CHUNK + from, size: CHUNK + from }];
+            let cuts = vec![Truncation {
+                generation: Generation(generation),
+                from: CHUNK + from,
+                size: CHUNK + from,
+            }];
             let (told, cut) = (Found { unwritten: vec![fact], ..found(&[]) }, Found { cuts, ..found(&[]) });
             let records = found(&[marked(&header(0, 1, 0..100)), marked(&header(1, 1, 30..40))]);
             let mut answers = [told, cut, records];
-            answers[2].cuts.push(Cut { generation: Generation(1), from: CHUNK + 20, size: CHUNK + 20 });
+            answers[2].cuts.push(Truncation {
+                generation: Generation(1),
+                from: CHUNK + 20,
+                size: CHUNK + 20,
+            });
             resolve(code(), CHUNK, 0..100, &Vec::from_iter(code().seats().zip(&answers))).unwrap().unwritten
         };
         assert_eq!(with(1, 20), [20..30, 40..80]);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::quorum::{Doubt, Tally, Verdict, weigh};
 use crate::store::Extent;
-use crate::{Cut, Generation, Header, Timestamp};
+use crate::{Generation, Header, Timestamp, Truncation};
 
 /// How far a file reaches, in one generation. Later generations outrank longer files.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -25,8 +25,8 @@ impl From<&Header> for Reach {
     }
 }
 
-impl From<&Cut> for Reach {
-    fn from(cut: &Cut) -> Self {
+impl From<&Truncation> for Reach {
+    fn from(cut: &Truncation) -> Self {
         Self { generation: cut.generation, end: cut.size }
     }
 }
@@ -98,7 +98,7 @@ pub fn outline(
 mod tests {
     use super::*;
     use crate::Sighting;
-    use crate::quorum::Standing::CaughtUp;
+    use crate::quorum::MemberState::CaughtUp;
     use crate::samples::{CHUNK, code, header, held};
 
     /// A member that has the cut of one generation, and is sure of a reach in that or another.

@@ -8,18 +8,18 @@ use std::ops::Range;
 use layout::{Code, GroupId, Seat};
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::GraveCursor;
+use crate::cluster::TombstoneCursor;
 use crate::guest::Receipt;
 use crate::history::Stamp;
 use crate::pledge::{Pledge, Recollection};
-use crate::quorum::Standing;
+use crate::quorum::MemberState;
 use crate::read_lease::HolderId;
 use crate::size::{Outline, Reach};
 use crate::users::Limit;
 use crate::watch::{Notice, Renew, WatchedLookup};
 use crate::{
-    At, Cut, Epoch, Fact, FileId, Generation, Group, Header, Holding, Mark, Seats, ServerId, Sighting,
-    Unwritten, Version,
+    At, Epoch, FileEvent, FileId, Generation, Group, Header, Holding, Mark, Seats, ServerId, Sighting,
+    Truncation, Unwritten, Version,
 };
 
 crate::calls! {
@@ -31,7 +31,7 @@ crate::calls! {
         Release => (),
         Fetch => (),
         Measure => Vec<Answer<Extent>>,
-        Announce => Vec<Answer<Standing>>,
+        Announce => Vec<Answer<MemberState>>,
         Learn => (),
         Decide => (),
         Follow => Page,
@@ -43,8 +43,8 @@ crate::calls! {
         ListChunks => Chunks,
         Survey => Outline,
         CheckSettled => Vec<Answer<Settlement>>,
-        Deliver => Vec<Answer<Standing>>,
-        FindCut => Vec<Answer<Option<Cut>>>,
+        Deliver => Vec<Answer<MemberState>>,
+        FindCut => Vec<Answer<Option<Truncation>>>,
         ReadClock => Clock,
         HandOver => bool,
         FindFrontier => Vec<Answer<Frontier>>,
@@ -121,7 +121,7 @@ pub enum Refusal {
     /// The request was for another server.
     #[error("another server is at its address")]
     Stranger,
-    /// A truncate of the file is under way: see [`Fact::Bar`]. Try again.
+    /// A truncate of the file is under way: see [`FileEvent::WriteBarrier`]. Try again.
     #[error("the file is being truncated")]
     Barred,
 }
@@ -183,7 +183,7 @@ pub struct Write {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Ack {
     /// The member's standing.
-    pub standing: Standing,
+    pub standing: MemberState,
     /// No cut that it knows, and no record that it knows to overlap this one, is above both this version and the record's own.
     /// For [`WriteMode::Stage`], intents count too. See also [`Version::highest_of`].
     pub highest: Version,
@@ -250,13 +250,13 @@ pub struct Clock {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Found {
     /// The member's standing.
-    pub standing: Standing,
+    pub standing: MemberState,
     /// The answer is for the range up to here.
     pub end: u32,
     /// The generation of the file's newest cut.
     pub generation: Generation,
     /// The cuts that matter to the range.
-    pub cuts: Vec<Cut>,
+    pub cuts: Vec<Truncation>,
     /// Every record that it knows to overlap the range.
     #[serde(with = "crate::sighting_list")]
     pub records: Vec<Sighting>,
@@ -323,12 +323,12 @@ pub struct Survey {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Extent {
     /// The member's standing.
-    pub standing: Standing,
+    pub standing: MemberState,
     /// What it knows for certain.
     pub outline: Outline,
     /// Its unmarked records that reach further.
     pub beyond: Vec<Sighting>,
-    /// Whether a [`Fact::Bar`] stands, so that a truncate may be about to change the size.
+    /// Whether a [`FileEvent::WriteBarrier`] stands, so that a truncate may be about to change the size.
     pub is_barred: bool,
 }
 
@@ -345,7 +345,7 @@ pub struct FindFrontier {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Frontier {
     /// The member's standing.
-    pub standing: Standing,
+    pub standing: MemberState,
     /// The highest reach of any cut, record or staged fragment. `None` if it has too many to look through.
     pub reach: Option<Reach>,
     /// Whether the file may have records beyond its first group.
@@ -354,7 +354,7 @@ pub struct Frontier {
 
 /// Stores facts. Each is acknowledged as a write would be.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Announce(pub Vec<(At, FileId, Fact)>);
+pub struct Announce(pub Vec<(At, FileId, FileEvent)>);
 
 /// From the metadata leader: stores bars, cuts and lifts, together with the leader's stamp.
 ///
@@ -393,7 +393,7 @@ pub struct CheckSettled {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Settlement {
     /// The member's standing.
-    pub standing: Standing,
+    pub standing: MemberState,
     /// It knows no such record, and has left that epoch.
     pub is_settled: bool,
 }
@@ -442,16 +442,16 @@ pub enum Start {
     /// For a joiner, then: the whole log after this place.
     Log(Cursor),
     /// For a member that is caught up: what it may lack, after this place. The answer waits a while for some.
-    News(Cursor),
+    LogEntry(Cursor),
 }
 
 /// An entry of a header log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum News {
+pub enum LogEntry {
     /// A record is complete.
     Marked(Header),
     /// A fact about a file.
-    Fact(FileId, Fact),
+    FileEvent(FileId, FileEvent),
     /// A record that may or may not be complete. These are kept apart from the log.
     Unmarked(Header, Holding),
 }
@@ -460,7 +460,7 @@ pub enum News {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Page {
     /// The member's standing. A former says `CaughtUp` only if it was so, and unfenced, when it left the seat in this run.
-    pub standing: Standing,
+    pub standing: MemberState,
     /// Whether it is joining, with a disk that is shown to have kept every promise: see [`crate::pledge`].
     pub is_intact: bool,
     /// Whether it is a replacement that may not acknowledge writes yet.
@@ -470,7 +470,7 @@ pub struct Page {
     /// Whether it is a replacement that has heard from its formers that they have left the earlier epochs.
     pub formers_left: bool,
     /// The entries.
-    pub news: Vec<News>,
+    pub news: Vec<LogEntry>,
     /// Where the next page of the log starts.
     pub next: Cursor,
     /// Whether this page reaches the end.
@@ -478,7 +478,7 @@ pub struct Page {
     /// How far it has read the asker's log. This shows the asker if its own disk went back.
     pub followed: Cursor,
     /// The tombstones that it has acted on. A joiner must have these too.
-    pub graves: GraveCursor,
+    pub tombstones: TombstoneCursor,
     /// Its server's stamp. A joiner may have lost one that was as late.
     pub stamp: Option<Stamp>,
 }
@@ -487,10 +487,10 @@ impl Page {
     /// Whether it could come from a group with this code.
     pub fn fits(&self, code: Code) -> bool {
         self.news.iter().all(|news| match news {
-            News::Marked(header) | News::Unmarked(header, _) => {
+            LogEntry::Marked(header) | LogEntry::Unmarked(header, _) => {
                 header.stripe.code == code && header.stripe.check().is_ok()
             }
-            News::Fact(..) => true,
+            LogEntry::FileEvent(..) => true,
         })
     }
 }
@@ -513,10 +513,10 @@ pub struct Poll {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Polled {
     /// The member's standing.
-    pub standing: Standing,
+    pub standing: MemberState,
     /// One for each record.
     pub votes: Vec<Vote>,
-    /// The records to which the member knows that a [`Fact::Settled`] applies.
+    /// The records to which the member knows that a [`FileEvent::Settled`] applies.
     pub settled: BTreeSet<Version>,
     /// The records of which it has a staged fragment: see [`WriteMode::Stage`].
     pub staged: BTreeSet<Version>,
@@ -607,7 +607,7 @@ pub struct ListChunks {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Chunks {
     /// The member's standing.
-    pub standing: Standing,
+    pub standing: MemberState,
     /// Each one's file and offset, in order.
     pub chunks: Vec<(FileId, u64)>,
     /// Where the next page starts, if there is one.

@@ -6,13 +6,14 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use engine::Blob;
 use futures::FutureExt;
 use protocol::store::{Answer, Refusal};
 use protocol::{Header, Sabotage, sabotaged};
-use vault::Blob;
 
-use crate::book::{self, Tenure};
 use crate::server::{Server, refusal};
+use crate::shard;
+use crate::shard::ShardId;
 
 /// A read lies in a buffer of whole disk blocks, but its user is charged only its length. So a short one is copied out.
 const COPIED_BELOW: usize = 16 << 10;
@@ -22,7 +23,7 @@ enum ReadError {
     /// The disk gave these bytes, and some fail their checksums.
     Checksum(Bytes),
     /// The disk gave an error.
-    Unreadable(vault::Error),
+    Unreadable(engine::Error),
     /// The trouble is the server's, and says nothing about the fragment.
     Unavailable,
 }
@@ -31,41 +32,43 @@ impl Server {
     /// Blocks of this server's fragment of a record, whether it is a member of the group or a former.
     pub(crate) async fn read_fragment(
         &self,
-        tenure: Tenure,
+        shard_id: ShardId,
         header: &Header,
         blocks: Range<u32>,
     ) -> Option<Bytes> {
-        let fragment = book::entry(&self.vault.lock(), tenure, header).map_err(refusal).ok()??.fragment?;
-        self.read_blocks(tenure, header, fragment, blocks).await
+        let fragment = shard::entry(&self.engine.lock(), shard_id, header).map_err(refusal).ok()??.fragment?;
+        self.read_blocks(shard_id, header, fragment, blocks).await
     }
 
     /// The blocks, if all of them are sound.
     pub(crate) async fn read_blocks(
         &self,
-        tenure: Tenure,
+        shard_id: ShardId,
         header: &Header,
         fragment: Blob,
         blocks: Range<u32>,
     ) -> Option<Bytes> {
-        self.read_and_report(tenure, header, fragment, blocks).await.ok()
+        self.read_and_report(shard_id, header, fragment, blocks).await.ok()
     }
 
     /// The blocks, with zeros in place of the bad ones. [`Refusal::Missing`] means that all are bad. A successor takes
     /// that as proof of a loss, so a trouble that may pass gets another refusal.
     pub(crate) async fn read_sound_part(
         &self,
-        tenure: Tenure,
+        shard_id: ShardId,
         header: &Header,
         fragment: Blob,
         blocks: Range<u32>,
     ) -> Answer<Bytes> {
-        let mut sealed = match self.read_and_report(tenure, header, fragment, blocks.clone()).await {
+        let mut sealed = match self.read_and_report(shard_id, header, fragment, blocks.clone()).await {
             Ok(sealed) => return Ok(sealed),
             Err(ReadError::Checksum(sealed)) => sealed.to_vec(),
-            Err(ReadError::Unreadable(_)) => self.read_singly(tenure, header, fragment, blocks.clone()).await,
+            Err(ReadError::Unreadable(_)) => {
+                self.read_singly(shard_id, header, fragment, blocks.clone()).await
+            }
             Err(ReadError::Unavailable) => return Err(Refusal::NotReady),
         };
-        let sound = header.stripe.blank_damaged_blocks(tenure.seat, blocks, &mut sealed);
+        let sound = header.stripe.blank_damaged_blocks(shard_id.seat, blocks, &mut sealed);
         if sound > 0 { Ok(sealed.into()) } else { Err(Refusal::Missing) }
     }
 
@@ -73,16 +76,16 @@ impl Server {
     /// more of them would touch the bad sector, and a drive may spend seconds on each of those.
     async fn read_singly(
         &self,
-        tenure: Tenure,
+        shard_id: ShardId,
         header: &Header,
         fragment: Blob,
         blocks: Range<u32>,
     ) -> Vec<u8> {
         let (stripe, mut sealed) = (&header.stripe, Vec::new());
-        for block in blocks.start..blocks.end.min(stripe.all_blocks(tenure.seat).end) {
-            let end = sealed.len() + stripe.sealed_range(tenure.seat, block..block + 1).len();
+        for block in blocks.start..blocks.end.min(stripe.all_blocks(shard_id.seat).end) {
+            let end = sealed.len() + stripe.sealed_range(shard_id.seat, block..block + 1).len();
             sealed.extend(
-                self.read_verified(tenure, header, fragment, block..block + 1).await.unwrap_or_default(),
+                self.read_verified(shard_id, header, fragment, block..block + 1).await.unwrap_or_default(),
             );
             sealed.resize(end, 0);
         }
@@ -91,38 +94,38 @@ impl Server {
 
     async fn read_and_report(
         &self,
-        tenure: Tenure,
+        shard_id: ShardId,
         header: &Header,
         fragment: Blob,
         blocks: Range<u32>,
     ) -> Result<Bytes, ReadError> {
-        let read = self.read_verified(tenure, header, fragment, blocks).await;
+        let read = self.read_verified(shard_id, header, fragment, blocks).await;
         match &read {
             Ok(_) | Err(ReadError::Unavailable) => {}
             Err(_) if sabotaged(Sabotage::KeepRot) => {}
-            Err(ReadError::Checksum(_)) => self.report_damage(tenure, header, fragment, None),
-            Err(ReadError::Unreadable(error)) => self.report_damage(tenure, header, fragment, Some(error)),
+            Err(ReadError::Checksum(_)) => self.report_damage(shard_id, header, fragment, None),
+            Err(ReadError::Unreadable(error)) => self.report_damage(shard_id, header, fragment, Some(error)),
         }
         read
     }
 
     async fn read_verified(
         &self,
-        tenure: Tenure,
+        shard_id: ShardId,
         header: &Header,
         fragment: Blob,
         blocks: Range<u32>,
     ) -> Result<Bytes, ReadError> {
         let turn = self.disk_reads.acquire().await;
         let read =
-            self.vault.read_blob(fragment, header.stripe.sealed_range(tenure.seat, blocks.clone())).await;
+            self.engine.read_blob(fragment, header.stripe.sealed_range(shard_id.seat, blocks.clone())).await;
         drop(turn);
         match read {
-            Ok(sealed) if header.stripe.verify(tenure.seat, blocks, &sealed).is_ok() => {
+            Ok(sealed) if header.stripe.verify(shard_id.seat, blocks, &sealed).is_ok() => {
                 Ok(if sealed.len() < COPIED_BELOW { Bytes::copy_from_slice(&sealed) } else { sealed })
             }
             Ok(sealed) => Err(ReadError::Checksum(sealed)),
-            Err(error) if is_about_the_bytes(&error) && self.vault.failed().now_or_never().is_none() => {
+            Err(error) if is_about_the_bytes(&error) && self.engine.failed().now_or_never().is_none() => {
                 Err(ReadError::Unreadable(error))
             }
             Err(error) => {
@@ -133,24 +136,24 @@ impl Server {
     }
 
     /// Whether a fragment was freed while it was being read, as happens when its seat has moved away.
-    fn is_freed(&self, tenure: Tenure, header: &Header, fragment: Blob) -> bool {
-        let entry = book::entry(&self.vault.lock(), tenure, header);
+    fn is_freed(&self, shard_id: ShardId, header: &Header, fragment: Blob) -> bool {
+        let entry = shard::entry(&self.engine.lock(), shard_id, header);
         entry.is_ok_and(|entry| entry.and_then(|entry| entry.fragment) != Some(fragment))
     }
 
     /// Marks the fragment for healing, unless that has been done, or it was freed while it was being read.
     fn report_damage(
         &self,
-        tenure: Tenure,
+        shard_id: ShardId,
         header: &Header,
         fragment: Blob,
-        unreadable: Option<&vault::Error>,
+        unreadable: Option<&engine::Error>,
     ) {
-        let (group, file) = (tenure.group, header.file);
-        match self.in_group(group, |_, book| book.lose(header, fragment)).map(|lost| lost.value) {
+        let (group, file) = (shard_id.group, header.file);
+        match self.in_group(group, |_, shard| shard.lose(header, fragment)).map(|lost| lost.value) {
             Ok(true) => {}
             Ok(false) => return,
-            Err(_) if self.is_freed(tenure, header, fragment) => return,
+            Err(_) if self.is_freed(shard_id, header, fragment) => return,
             Err(refusal) => {
                 return tracing::warn!(%group, %file, %refusal, "a fragment is damaged, in a group where this server has no seat now");
             }
@@ -170,10 +173,10 @@ impl Server {
 }
 
 /// File systems report a bad sector under many codes (EIO, ENODATA, EBADMSG, EUCLEAN), so this names the errors that
-/// are not one: the process has run out of memory, or the file could not even be opened ([`vault::Error::Open`]).
-fn is_about_the_bytes(error: &vault::Error) -> bool {
+/// are not one: the process has run out of memory, or the file could not even be opened ([`engine::Error::Open`]).
+fn is_about_the_bytes(error: &engine::Error) -> bool {
     match error {
-        vault::Error::Io(error) => error.raw_os_error() != Some(libc::ENOMEM),
-        error => matches!(error, vault::Error::Gone),
+        engine::Error::Io(error) => error.raw_os_error() != Some(libc::ENOMEM),
+        error => matches!(error, engine::Error::Gone),
     }
 }

@@ -60,7 +60,7 @@ impl Server {
         // A record in a generation that never begins could not be cut, and its file would have no size.
         let generation = header.version.generation;
         if generation > terms.generation
-            && generation > self.in_group(*group, |_, book| book.generation(header.file))?.value
+            && generation > self.in_group(*group, |_, shard| shard.generation(header.file))?.value
         {
             return Err(Refusal::NotReady);
         }

@@ -1,48 +1,44 @@
 //! The storage server.
 //!
-//! It has a seat in each of several groups, and keeps a `book` for each: the records and facts that it
-//! knows. `serve` answers requests from those books, and `seats` says which epoch each is in. Requests
+//! It has a seat in each of several groups, and keeps a `shard` for each: the records and facts that it
+//! knows. `serve` answers requests from those shards, and `seats` says which epoch each is in. Requests
 //! from users' processes pass through `guests` first. `shares` divides the server's time among users, and
 //! `unfinished` bounds the records that each may leave unmarked. `read_leases` holds writes back while a client has read
-//! ahead, and `pledges` holds answers back until other servers know how far the disk has got. Everything else is one of the `chores`, by which the
+//! ahead, and `pledges` holds answers back until other servers know how far the disk has got. Everything else is one of the `workers`, by which the
 //! members of a group keep one another whole.
 //!
-//! A request checks the epoch and changes the book under one lock, and is answered only when all that it
+//! A request checks the epoch and changes the shard under one lock, and is answered only when all that it
 //! saw or did is on disk.
 
 mod appends;
 mod arrivals;
-mod book;
-mod chores;
 mod fragments;
 mod guests;
 mod intents;
-mod meter;
-mod pace;
+mod leases;
+mod membership;
 mod pledges;
-mod read_leases;
-mod seats;
-mod serve;
+mod qos;
+mod rpc;
 mod server;
-mod shares;
-mod unfinished;
-mod watches;
+mod shard;
+mod workers;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use client::MetaLink;
+use engine::Engine;
+pub use engine::Error;
 use host::{Host, Task};
 use protocol::meta::AddressError;
 use protocol::{ProcessId, ServerId};
 use tokio::sync::watch;
 use transport::{ClusterKey, Handler};
-pub use vault::Error;
-use vault::Vault;
 
-pub use meter::Meter;
-pub use read_leases::LeaseHorizon;
+pub use leases::read_leases::LeaseHorizon;
+pub use qos::meter::Meter;
 use server::Server;
 
 /// Who a storage server is, and where.
@@ -76,7 +72,7 @@ pub struct Config {
 #[derive(Clone, Debug)]
 pub struct Tuning {
     /// Those of its disk.
-    pub vault: vault::Options,
+    pub engine: engine::Options,
     /// How long a record may stay incomplete, with no reader waiting, before its writer is fenced.
     pub settle_after: Duration,
     /// How long a wasteful chunk must be left alone before it is compacted.
@@ -103,9 +99,9 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            vault: vault::Options {
+            engine: engine::Options {
                 coalescing_period: Some(Duration::from_millis(1)),
-                ..vault::Options::default()
+                ..engine::Options::default()
             },
             settle_after: Duration::from_secs(15),
             compact_after: Duration::from_secs(5),
@@ -124,19 +120,19 @@ impl Default for Tuning {
 /// A running storage server. Dropping it without [`Store::close`] is like a crash.
 pub struct Store {
     server: Arc<Server>,
-    _chores: [Task; 9],
+    _workers: [Task; 9],
 }
 
 impl Store {
     /// Opens the records, and starts to register. Records that cannot be trusted are refused, and left as they are.
     pub async fn open(host: &Host, config: Config) -> Result<Self, Error> {
-        let vault = Vault::salvage(host, &config.dir, config.tuning.vault.clone()).await?;
-        let loaded = record_any_loss(&vault).await.and_then(|()| Server::new(host, config, vault.clone()));
+        let engine = Engine::salvage(host, &config.dir, config.tuning.engine.clone()).await?;
+        let loaded = record_any_loss(&engine).await.and_then(|()| Server::new(host, config, engine.clone()));
         if loaded.is_err() {
-            close(&vault).await;
+            close(&engine).await;
         }
         let server = Arc::new(loaded?);
-        Ok(Self { _chores: chores::start_for_server(&server), server })
+        Ok(Self { _workers: workers::start_for_server(&server), server })
     }
 
     /// Answers the requests of clients and peers.
@@ -151,20 +147,20 @@ impl Store {
 
     /// Resolves when its disk fails or is found corrupt. It must then be closed, and opened again.
     pub async fn failed(&self) -> Error {
-        self.server.vault.failed().await
+        self.server.engine.failed().await
     }
 
     /// Stops, and releases the directory.
     pub async fn close(self) {
-        let vault = self.server.vault.clone();
+        let engine = self.server.engine.clone();
         drop(self);
-        close(&vault).await;
+        close(&engine).await;
     }
 }
 
 /// The addresses of the servers that a stopped server has shared a group with, from its records.
-pub fn peers(tables: &vault::Tables) -> Result<Vec<String>, Error> {
-    Ok(book::descriptors(tables)?
+pub fn peers(tables: &engine::Tables) -> Result<Vec<String>, Error> {
+    Ok(shard::descriptors(tables)?
         .into_iter()
         .flat_map(|group| group.members)
         .map(|member| member.address)
@@ -172,17 +168,17 @@ pub fn peers(tables: &vault::Tables) -> Result<Vec<String>, Error> {
 }
 
 /// A server that has lost changes still serves the fragments that it has, but must not deny those that it lacks.
-async fn record_any_loss(vault: &Vault) -> Result<(), Error> {
-    if vault.is_incomplete().await? {
+async fn record_any_loss(engine: &Engine) -> Result<(), Error> {
+    if engine.is_incomplete().await? {
         tracing::warn!("some acknowledged writes were lost; rejoining every group as a blank member");
-        book::distrust_all(&mut vault.lock())?;
-        vault.accept_loss().await?;
+        shard::distrust_all(&mut engine.lock())?;
+        engine.accept_loss().await?;
     }
     Ok(())
 }
 
-async fn close(vault: &Vault) {
-    if let Err(error) = vault.close().await {
+async fn close(engine: &Engine) {
+    if let Err(error) = engine.close().await {
         tracing::debug!(%error, "the records were not closed cleanly");
     }
 }

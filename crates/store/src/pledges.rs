@@ -2,11 +2,12 @@
 //!
 //! A step that makes a promise in a group with three copies raises the position, in the same commit. No answer from such a
 //! group leaves before the promises that it could have seen are pledged. What a member does unasked, such as healing or
-//! marking, promises nothing. `chores/pledge.rs` talks to the keepers.
+//! marking, promises nothing. `workers/pledge.rs` talks to the keepers.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use engine::{Lsn, Tables};
 use protocol::ServerId;
 use protocol::cluster::Retirement;
 use protocol::history::Era;
@@ -15,9 +16,9 @@ use protocol::pledge::{
 };
 use tokio::sync::watch;
 use tokio::time::Instant;
-use vault::{Lsn, Tables};
 
-use crate::book::{self, Result, Tenure, Terms};
+use crate::shard;
+use crate::shard::{Result, ShardId, Terms};
 
 /// A server whose keepers have not stored a pledge within this time goes on without keepers.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -43,7 +44,7 @@ pub(crate) struct Pledges {
     /// The uptime at which it sent the last pledge that each server has taken. That server had then heard of no later run.
     accepted: BTreeMap<ServerId, Duration>,
     proof: Option<Proof>,
-    caught_up: BTreeSet<Tenure>,
+    caught_up: BTreeSet<ShardId>,
     /// As a keeper: for each server, the run from which on this process has seen all that it has stored.
     sure_since: BTreeMap<ServerId, u64>,
     /// The highest position that is on disk.
@@ -60,7 +61,7 @@ struct Proof {
     agreed: BTreeSet<ServerId>,
     /// Those of them that were sure.
     sure: BTreeSet<ServerId>,
-    seats: BTreeSet<Tenure>,
+    seats: BTreeSet<ShardId>,
 }
 
 impl Proof {
@@ -74,7 +75,7 @@ impl Proof {
 
 impl Pledges {
     pub(crate) fn load(tables: &Tables) -> Result<Self> {
-        let (position, terms) = book::own_pledge(tables)?;
+        let (position, terms) = shard::own_pledge(tables)?;
         Ok(Self {
             position,
             run: None,
@@ -141,7 +142,7 @@ impl Pledges {
     pub(crate) fn promise(&mut self, tables: &mut Tables) {
         let run = self.position.run.max(self.run.unwrap_or_default());
         self.position = Position { run, count: self.position.count.saturating_add(1) };
-        book::keep_position(tables, self.position);
+        shard::keep_position(tables, self.position);
         if !self.are_terms_kept {
             self.keep_terms(tables);
         }
@@ -153,9 +154,9 @@ impl Pledges {
         self.pending.iter().rev().find(|it| it.1 <= lsn).map(|it| it.0)
     }
 
-    pub(crate) fn note_caught_up(&mut self, tables: &mut Tables, tenure: Tenure) {
-        if self.caught_up.insert(tenure) {
-            self.caught_up.retain(|it| it.group != tenure.group || *it == tenure);
+    pub(crate) fn note_caught_up(&mut self, tables: &mut Tables, shard_id: ShardId) {
+        if self.caught_up.insert(shard_id) {
+            self.caught_up.retain(|it| it.group != shard_id.group || *it == shard_id);
             self.renew_terms(tables);
         }
     }
@@ -169,7 +170,7 @@ impl Pledges {
     fn keep_terms(&mut self, tables: &mut Tables) {
         let proved = self.proof.iter().filter(|proof| proof.holds()).flat_map(|proof| &proof.seats);
         self.terms.intact = proved.chain(&self.caught_up).copied().collect();
-        book::keep_terms(tables, &self.terms);
+        shard::keep_terms(tables, &self.terms);
         self.are_terms_kept = true;
     }
 
@@ -256,7 +257,7 @@ impl Pledges {
     }
 
     /// The seats in which the disk has been shown to have kept every promise. No keeper is asked about it after this.
-    pub(crate) fn use_proof(&mut self) -> BTreeSet<Tenure> {
+    pub(crate) fn use_proof(&mut self) -> BTreeSet<ShardId> {
         let seats = self.proof.take_if(|proof| proof.holds()).map(|proof| proof.seats).unwrap_or_default();
         self.caught_up.extend(&seats);
         seats

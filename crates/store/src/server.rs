@@ -1,31 +1,31 @@
-//! The state that requests and chores share, and the one way to reach a seat's book.
+//! The state that requests and workers share, and the one way to reach a seat's shard.
 
 use std::time::Duration;
 
 use client::{Proxy, Servers};
+use engine::{Engine, Lsn, Tables};
 use host::Host;
 use layout::Code;
 use parking_lot::Mutex;
 use protocol::cluster::Traffic;
 use protocol::pledge::Position;
-use protocol::quorum::Standing;
+use protocol::quorum::MemberState;
 use protocol::store::{Answer, Priority, Refusal};
 use protocol::{At, Boot, GroupId, Sabotage, sabotaged};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout};
-use vault::{Lsn, Tables, Vault};
 
 use crate::Config;
 use crate::appends::Appends;
 use crate::arrivals::Arrivals;
-use crate::book::{Book, Result};
-use crate::meter::Clients;
-use crate::pace::Pace;
+use crate::leases::read_leases::ReadLeases;
+use crate::leases::watches::Watches;
+use crate::membership::{Member, Seats};
 use crate::pledges::Pledges;
-use crate::read_leases::ReadLeases;
-use crate::seats::{Member, Seats};
-use crate::shares::Shares;
-use crate::watches::Watches;
+use crate::qos::meter::Clients;
+use crate::qos::pace::Pace;
+use crate::qos::shares::Shares;
+use crate::shard::{Result, Shard};
 
 /// How many reads the disk is given at a time.
 const DISK_READS: usize = 32;
@@ -39,16 +39,16 @@ pub(crate) struct Server {
     pub(crate) host: Host,
     pub(crate) config: Config,
     pub(crate) boot: Boot,
-    /// Locked before the vault.
+    /// Locked before the engine.
     pub(crate) seats: Mutex<Seats>,
-    pub(crate) vault: Vault,
-    /// Locked after the vault.
+    pub(crate) engine: Engine,
+    /// Locked after the engine.
     pub(crate) arrivals: Mutex<Arrivals>,
-    /// Locked after the vault.
+    /// Locked after the engine.
     pub(crate) leases: Mutex<ReadLeases>,
-    /// Locked after the vault.
+    /// Locked after the engine.
     pub(crate) watches: Mutex<Watches>,
-    /// Locked after the vault.
+    /// Locked after the engine.
     pub(crate) pledges: Mutex<Pledges>,
     /// Sent when there is a new promise, or a keeper has answered.
     pub(crate) pledge_news: watch::Sender<()>,
@@ -67,13 +67,13 @@ pub(crate) struct Server {
     pub(crate) decoding: Semaphore,
     /// Apart from `decoding`, which is held by the very work that gives way to a rescue.
     pub(crate) rescuing: Semaphore,
-    /// Wakes the chore that frees what was deleted or cut.
+    /// Wakes the worker that frees what was deleted or cut.
     pub(crate) garbage: Notify,
-    /// Wakes the chore that compacts.
+    /// Wakes the worker that compacts.
     pub(crate) untidy: Notify,
-    /// Locked after the vault.
+    /// Locked after the engine.
     pub(crate) appends: Mutex<Appends>,
-    /// Wakes the chore that reclaims in crowded chunks.
+    /// Wakes the worker that reclaims in crowded chunks.
     pub(crate) unreclaimed: Notify,
     /// When it last found that it had not been paused.
     pub(crate) awake: watch::Sender<Instant>,
@@ -82,17 +82,17 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    pub(crate) fn new(host: &Host, config: Config, vault: Vault) -> Result<Self> {
+    pub(crate) fn new(host: &Host, config: Config, engine: Engine) -> Result<Self> {
         let options = client::Options { priority: Priority::Background, ..Default::default() };
-        let seats = Seats::load(&vault.lock())?;
-        let pledges = Mutex::new(Pledges::load(&vault.lock())?);
-        config.meta.set_stamp(crate::book::stamp(&vault.lock())?);
-        crate::book::descriptors(&vault.lock())?.iter().for_each(|group| config.meta.note_peers(group));
+        let seats = Seats::load(&engine.lock())?;
+        let pledges = Mutex::new(Pledges::load(&engine.lock())?);
+        config.meta.set_stamp(crate::shard::stamp(&engine.lock())?);
+        crate::shard::descriptors(&engine.lock())?.iter().for_each(|group| config.meta.note_peers(group));
         Ok(Self {
             host: host.clone(),
             boot: Boot(host.random()),
             seats: Mutex::new(seats),
-            vault,
+            engine,
             arrivals: Mutex::default(),
             leases: Mutex::new(ReadLeases::new(config.lease_horizon.clone())),
             watches: Mutex::new(Watches::new(config.lease_horizon.clone())),
@@ -119,12 +119,12 @@ impl Server {
         })
     }
 
-    /// Checks the epoch and acts on the book in one step. Nobody may be told the result before it is
+    /// Checks the epoch and acts on the shard in one step. Nobody may be told the result before it is
     /// [`Self::durable`].
     pub(crate) fn in_epoch<T>(
         &self,
         at: At,
-        act: impl FnOnce(&mut Member, &mut Book) -> Result<T>,
+        act: impl FnOnce(&mut Member, &mut Shard) -> Result<T>,
     ) -> Answer<Seen<T>> {
         let mut seats = self.seats.lock();
         self.act(seats.member_at(at)?, act)
@@ -134,7 +134,7 @@ impl Server {
     pub(crate) fn in_group<T>(
         &self,
         group: GroupId,
-        act: impl FnOnce(&mut Member, &mut Book) -> Result<T>,
+        act: impl FnOnce(&mut Member, &mut Shard) -> Result<T>,
     ) -> Answer<Seen<T>> {
         let mut seats = self.seats.lock();
         self.act(seats.confirmed_member(group)?, act)
@@ -143,7 +143,7 @@ impl Server {
     /// Waits until all that a step saw or did is on disk, and pledged where that is called for.
     pub(crate) async fn durable<T>(&self, seen: Seen<T>) -> Answer<T> {
         if !sabotaged(Sabotage::AckBeforeDisk) {
-            self.vault.durable(seen.lsn).await.map_err(refusal)?;
+            self.engine.durable(seen.lsn).await.map_err(refusal)?;
         }
         if let Some(owed) = seen.owed {
             let mut pledged = self.pledges.lock().pledged.subscribe();
@@ -153,9 +153,9 @@ impl Server {
         Ok(seen.value)
     }
 
-    /// Changes the pledges, and wakes their chore if that has given it a commit to wait for.
+    /// Changes the pledges, and wakes their worker if that has given it a commit to wait for.
     pub(crate) fn with_pledges<T>(&self, change: impl FnOnce(&mut Pledges, &mut Tables) -> T) -> T {
-        self.change_pledges(&mut self.vault.lock(), change)
+        self.change_pledges(&mut self.engine.lock(), change)
     }
 
     fn change_pledges<T>(
@@ -174,25 +174,25 @@ impl Server {
 
     /// For a result that rests on no change after `lsn`, but may show whatever is on disk.
     pub(crate) fn resting_on<T>(&self, seen: Seen<T>, lsn: Lsn) -> Seen<T> {
-        let shown = lsn.max(self.vault.on_disk());
+        let shown = lsn.max(self.engine.on_disk());
         Seen { lsn, owed: seen.owed.min(self.pledges.lock().owed_for(shown)), ..seen }
     }
 
     fn act<T>(
         &self,
         member: &mut Member,
-        act: impl FnOnce(&mut Member, &mut Book) -> Result<T>,
+        act: impl FnOnce(&mut Member, &mut Shard) -> Result<T>,
     ) -> Answer<Seen<T>> {
-        let mut tables = self.vault.lock();
-        let mut book = Book::new(&mut tables, member.tenure, member.group.epoch, &self.config.tuning);
-        book.awaits_formers = member.awaits_formers();
-        book.live_files = member.live_files;
-        let value = act(member, &mut book);
-        member.live_files = book.live_files;
-        let effects = book.effects;
+        let mut tables = self.engine.lock();
+        let mut shard = Shard::new(&mut tables, member.shard_id, member.group.epoch, &self.config.tuning);
+        shard.awaits_formers = member.awaits_formers();
+        shard.live_files = member.live_files;
+        let value = act(member, &mut shard);
+        member.live_files = shard.live_files;
+        let effects = shard.effects;
         member.wake(&effects);
         if let Some(arrival) = effects.arrival {
-            self.arrivals.lock().note(arrival, member.standing, tables.lsn(), self.vault.on_disk());
+            self.arrivals.lock().note(arrival, member.standing, tables.lsn(), self.engine.on_disk());
         }
         if effects.garbage {
             self.garbage.notify_one();
@@ -204,8 +204,8 @@ impl Server {
             self.untidy.notify_one();
         }
         let pledge = |pledges: &mut Pledges, tables: &mut Tables| {
-            if member.standing == Standing::CaughtUp {
-                pledges.note_caught_up(tables, member.tenure);
+            if member.standing == MemberState::CaughtUp {
+                pledges.note_caught_up(tables, member.shard_id);
             }
             if effects.is_promise {
                 pledges.promise(tables);
@@ -226,14 +226,14 @@ pub(crate) struct Seen<T> {
     owed: Option<Position>,
 }
 
-/// Any failure but a full disk stops the vault, and with it the server, which will rejoin.
-pub(crate) fn refusal(error: vault::Error) -> Refusal {
+/// Any failure but a full disk stops the engine, and with it the server, which will rejoin.
+pub(crate) fn refusal(error: engine::Error) -> Refusal {
     match error {
-        vault::Error::Full => {
+        engine::Error::Full => {
             tracing::debug!("no room for a fragment");
             Refusal::Full
         }
-        vault::Error::Closed => Refusal::NotReady,
+        engine::Error::Closed => Refusal::NotReady,
         error => {
             tracing::warn!(%error, "cannot use the records");
             Refusal::NotReady

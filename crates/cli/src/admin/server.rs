@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use client::MetaLink;
 use host::Host;
 use protocol::ServerId;
-use protocol::cluster::{GetStatus, Objection, Retire, Retirement};
+use protocol::cluster::{DrainError, GetStatus, Retire, Retirement};
 use protocol::status::{ServerState, ServerStatus, Status};
 use serde_json::json;
 
@@ -141,9 +141,9 @@ async fn give_up(voters: &[String], force: bool, admin: &Admin) -> Result<()> {
 }
 
 /// What it may cost to override an objection. `None` if it cannot be overridden.
-fn risk_of_force(objection: &Objection) -> Option<String> {
+fn risk_of_force(objection: &DrainError) -> Option<String> {
     match *objection {
-        Objection::MayHoldLastCopy { groups, undecodable, .. } => {
+        DrainError::MayHoldLastCopy { groups, undecodable, .. } => {
             let mut risk = format!(
                 "In {groups} groups, acknowledged writes that the remaining servers never got may be lost: those \
                  ranges read as they were before, with no error."
@@ -155,7 +155,7 @@ fn risk_of_force(objection: &Objection) -> Option<String> {
             }
             Some(risk + " `stripeline fsck` names what cannot be read.")
         }
-        Objection::NoSpare { .. } | Objection::NoRoom { .. } => Some(
+        DrainError::NoSpare { .. } | DrainError::NoRoom { .. } => Some(
             "No write is lost, but its groups stay short of a member until there is a server with room."
                 .into(),
         ),

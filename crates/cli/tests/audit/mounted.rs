@@ -6,7 +6,7 @@ use std::{env, thread};
 
 use anyhow::{Context, Result, ensure};
 use harness::{Cluster, Node, Plan, wait_until};
-use soak::{Cut, Hardware};
+use soak::{Hardware, Partition};
 
 use crate::hearing::Hearing;
 use crate::storm::Storm;
@@ -123,7 +123,7 @@ fn a_leader_that_is_cut_off_during_a_drain_gives_no_stale_answer_as_root() -> Re
     await_voters(cluster, 8)?;
     let draining = hearing.hold(|| {
         let draining = drain(cluster, Node::Store(6))?;
-        for cut in [Cut::Both, Cut::Deaf] {
+        for cut in [Partition::Both, Partition::Deaf] {
             wiring.cut(leader(cluster)?, cut)?;
             hearing.await_progress()?;
             wiring.mend()?;

@@ -10,7 +10,7 @@ use harness::Node;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use soak::Cut;
+use soak::Partition;
 
 use crate::hearing::Hearing;
 use crate::mounted::{cancel_drain, drain, leader};
@@ -30,7 +30,7 @@ enum Upheaval {
 enum Blow {
     Kill,
     Freeze,
-    Cut(Cut),
+    Partition(Partition),
 }
 
 pub struct Storm<'a> {
@@ -97,7 +97,7 @@ impl Storm<'_> {
         }
         thread::scope(|scope| {
             let blows = victims.into_iter().map(|node| {
-                let cut = Blow::Cut(*Cut::ALL.choose(random).unwrap());
+                let cut = Blow::Partition(*Partition::ALL.choose(random).unwrap());
                 let blow = *[Blow::Kill, Blow::Freeze, cut].choose(random).unwrap();
                 let [delay, length] =
                     [2.0, 7.0].map(|most| Duration::from_secs_f64(random.random_range(0.0..most)));
@@ -117,13 +117,13 @@ impl Blow {
         match self {
             Blow::Kill => cluster.kill(node)?,
             Blow::Freeze => cluster.pause(node)?,
-            Blow::Cut(cut) => wiring.cut(node, cut)?,
+            Blow::Partition(cut) => wiring.cut(node, cut)?,
         }
         sleep(length);
         match self {
             Blow::Kill => cluster.start(node)?,
             Blow::Freeze => cluster.resume(node),
-            Blow::Cut(_) => wiring.mend()?,
+            Blow::Partition(_) => wiring.mend()?,
         }
         Ok(())
     }

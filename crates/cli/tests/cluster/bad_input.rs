@@ -133,7 +133,7 @@ fn a_directory_of_an_older_or_a_newer_format_is_refused_and_left_alone() {
     target.assert_unharmed();
 }
 
-/// A vault's `format` file is its magic, its version, more, and a checksum.
+/// An engine's `format` file is its magic, its version, more, and a checksum.
 fn with_version(format: &[u8], version: u32) -> Vec<u8> {
     let body = [&format[..8], &version.to_be_bytes(), &format[12..format.len() - 4]].concat();
     [&body[..], &crc_fast::crc32_iscsi(&body).to_be_bytes()].concat()

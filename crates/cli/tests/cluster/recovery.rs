@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use client::namespace::{OpenOptions, Striping};
-use client::{Client, Error, Miss};
+use client::{Client, Error, RpcError};
 use harness::{Cluster, Node, Plan, wait_until};
 use host::Host;
 use protocol::cluster::FetchGroups;
@@ -570,7 +570,7 @@ fn has_tombstone(cluster: &Cluster, node: Node, group: GroupId, file: FileId) ->
         let lookup = Lookup { at, file, chunk: 0, range: 0..1, columns, floor: None, lease: None };
         let answer =
             client.servers().ask_at(&group, &cluster.address(node), lookup, Default::default()).await;
-        matches!(answer, Err(Miss::Refused(Refusal::Deleted)))
+        matches!(answer, Err(RpcError::Refused(Refusal::Deleted)))
     })
 }
 

@@ -30,7 +30,7 @@ use search::{Leader, Map};
 use slots::Slots;
 
 use crate::PerUser;
-use crate::deadline::timeout_awake;
+use crate::rpc::deadline::timeout_awake;
 
 /// How long a call keeps trying, unless it is told otherwise.
 const DEADLINE: Duration = Duration::from_secs(60);

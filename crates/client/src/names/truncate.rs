@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use protocol::FileId;
-use protocol::namespace::{AwaitCut, BAR_REQUEST_HOLD, Bar, Body, Inode, RaiseBar, Refusal};
+use protocol::namespace::{AwaitCut, BAR_REQUEST_HOLD, Body, Inode, RaiseBar, Refusal, WriteBarrier};
 use tokio::time::{Instant, timeout};
 
 use super::Client;
@@ -52,7 +52,7 @@ impl Client {
     pub(super) async fn under_bar<T, F>(
         &self,
         truncate: Truncate,
-        request: impl Fn(Option<Bar>) -> F,
+        request: impl Fn(Option<WriteBarrier>) -> F,
     ) -> Result<(T, Option<Committed<'_>>)>
     where
         F: Future<Output = Result<T>>,
@@ -81,7 +81,7 @@ impl Client {
     }
 
     /// Like the wait for a cut, this waits for as long as one of the file's groups is down.
-    async fn raise_bar(&self, truncate: &Truncate, missed: u8) -> Result<Bar> {
+    async fn raise_bar(&self, truncate: &Truncate, missed: u8) -> Result<WriteBarrier> {
         let &Truncate { id, size, open_for_writing } = truncate;
         let meta = self.meta().with_deadline(Some(self.servers().options().deadline + BAR_REQUEST_HOLD));
         let mut shortens_by = None;

@@ -7,7 +7,7 @@ use protocol::size::Reach;
 
 use super::buffer::WHOLE_FILE;
 use super::{Change, Handle};
-use crate::file::Guard;
+use crate::data::file::Guard;
 use crate::{Liveness, Result};
 
 /// The right to append to a file, which no other append has until this is dropped.

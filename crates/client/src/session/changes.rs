@@ -25,10 +25,10 @@ use protocol::{FileId, GroupId, Sabotage, sabotaged};
 use tokio::time::sleep;
 
 use super::handle::Watch;
-use super::holdings::Holdings;
-use super::keeper::{MAX_HOLDS, PAUSE};
 use super::{Session, State};
 use crate::Result;
+use crate::session::keepalive::{MAX_HOLDS, PAUSE};
+use crate::session::lock_table::Holdings;
 
 /// The changes to one file that were made under a lock, and have no outcome yet.
 #[derive(Default)]

@@ -14,7 +14,7 @@ use protocol::{FileId, Timestamp, wire};
 use transport::Credential;
 
 use super::{Buffer, Change, Descriptor, Granted, OpenFile, Reservation, Sample, Session, State};
-use crate::file::Guard;
+use crate::data::file::Guard;
 use crate::names::Through;
 use crate::{Client, File, Movers, Principals, Result};
 

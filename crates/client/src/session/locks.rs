@@ -8,16 +8,16 @@ use std::ops::RangeInclusive;
 
 use futures::FutureExt;
 use protocol::namespace::{
-    AwaitVerdict, Claim, Declare, LeaseId, Lock, LockFamily, LockMode, LockOwner, Patience, Refusal, Setback,
-    Term, Ticket, Verdict, Wish,
+    AwaitVerdict, Claim, Declare, LeaseError, LeaseId, Lock, LockFamily, LockMode, LockOwner, Patience,
+    Refusal, Term, Ticket, Verdict, Wish,
 };
 
 use super::handle::Watch;
-use super::holdings::Holdings;
 use super::{Handle, State};
+use crate::session::lock_table::Holdings;
 use crate::{Error, MetaLink, Result};
 
-type Reply = std::result::Result<Option<Verdict>, Setback>;
+type Reply = std::result::Result<Option<Verdict>, LeaseError>;
 
 impl Handle {
     /// Takes a lock, waiting in turn for as long as it takes. Dropping the future gives up the wait.
@@ -74,7 +74,7 @@ impl Handle {
     }
 
     /// For a close that may be the last. If the descriptor still holds locks, the service learns that they may go at any
-    /// time: see [`super::doubts`]. If the caller stops waiting, the keeper tells it.
+    /// time: see [`crate::session::flock_probe`]. If the caller stops waiting, the keeper tells it.
     pub async fn announce_close(&self) -> Result<()> {
         let Watch { session, id, descriptor, .. } = &*self.0.watch;
         if !self.0.watch.holdings(&mut session.state.lock())?.begin_close(*descriptor) {
@@ -151,9 +151,9 @@ impl Watch {
                     return if weakened { self.declare().await.map(|()| verdict) } else { Ok(verdict) };
                 }
                 Ok(None) => {}
-                Err(Setback::NewTerm(term)) => self.session.enter(term),
-                Err(Setback::Lapsed) => self.session.note_lapse(lease),
-                Err(Setback::NotOpen) => return Err(Error::Stale),
+                Err(LeaseError::NewTerm(term)) => self.session.enter(term),
+                Err(LeaseError::Lapsed) => self.session.note_lapse(lease),
+                Err(LeaseError::NotOpen) => return Err(Error::Stale),
             }
         }
     }

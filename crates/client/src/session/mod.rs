@@ -5,16 +5,16 @@
 
 mod append;
 mod buffer;
-mod certainty;
 mod changes;
-mod doubts;
 mod eviction;
+mod flock_probe;
 mod handle;
-mod holdings;
-mod keeper;
+mod keepalive;
+mod lock_table;
 mod locks;
+mod lost_writes;
 mod permits;
-mod spoilt;
+mod validity;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -30,13 +30,13 @@ use tokio::time::timeout;
 pub use append::{AppendTurn, Sequel};
 pub use buffer::Buffering;
 use buffer::{Buffer, Bypass, Sample};
-use certainty::Moment;
 pub(crate) use changes::Change;
 use eviction::Evictions;
 pub use handle::Handle;
-use holdings::Holdings;
+use lock_table::Holdings;
 pub(crate) use permits::Granted;
 use permits::{FilePermit, Permits};
+use validity::Moment;
 
 use crate::{File, Liveness, MetaLink, PerUser, Result, Servers};
 
@@ -60,7 +60,7 @@ pub(crate) struct Session {
     claims_due: Notify,
     /// Raised when a lock begins to close: see [`doubts`].
     doubts_due: Notify,
-    pub releases: OnceLock<doubts::AwaitReleases>,
+    pub releases: OnceLock<flock_probe::AwaitReleases>,
     buffer_memory: Arc<buffer::Memory>,
     /// Raised when the request for notices lacks a file on which a permit is wanted.
     notices_due: Notify,
@@ -101,7 +101,7 @@ struct OpenFile {
     descriptors: BTreeSet<Descriptor>,
     holdings: Holdings,
     /// Locked while a claim is on its way. It has the last one that a leader took.
-    declared: Arc<tokio::sync::Mutex<Option<keeper::Declared>>>,
+    declared: Arc<tokio::sync::Mutex<Option<keepalive::Declared>>>,
     buffer: Arc<Buffer>,
     /// `None` unless the file or this client is buffered.
     permit: Option<FilePermit>,

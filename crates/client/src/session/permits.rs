@@ -17,8 +17,8 @@ use protocol::namespace::{
 use protocol::{FileId, Sabotage, sabotaged};
 use tokio::time::{sleep, timeout};
 
-use super::keeper::PAUSE;
 use super::{Buffer, Buffering, Descriptor, Handle, OpenFile, Session, State};
+use crate::session::keepalive::PAUSE;
 use crate::{Error, Options, Result};
 
 /// How many opens of one user wait at the leader at once. They may wait for a whole lease, and must not fill the connection

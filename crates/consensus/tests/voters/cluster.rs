@@ -5,19 +5,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use engine::{Table, Tables};
 use host::Task;
 use protocol::meta::{RequestId, Voter};
 use protocol::wire;
 use simhost::{Node, Tracing, World};
-use stripeline_consensus::{Config, Deposed, FIRST_FREE_TABLE, Replica, Tenure, Tuning, VoterId};
+use stripeline_consensus::{Config, FIRST_FREE_TABLE, Leadership, NotLeader, Replica, Tuning, VoterId};
 use tokio::time::{sleep, timeout};
 use transport::{ClusterKey, Service};
-use vault::{Table, Tables};
 
 const LIST: Table<u64, u64> = Table::new(FIRST_FREE_TABLE);
 
 /// Appends a number, and answers with its position.
-fn apply(tables: &mut Tables, command: &[u8]) -> Result<Bytes, vault::Error> {
+fn apply(tables: &mut Tables, command: &[u8]) -> Result<Bytes, engine::Error> {
     let position = tables.range(LIST, ..).next_back().transpose()?.map_or(0, |(last, _)| last + 1);
     tables.put(LIST, &position, &wire::decode(command).expect("a number"));
     Ok(wire::encode(&position))
@@ -50,7 +50,7 @@ pub struct Cluster {
 pub async fn boot(machine: &Node) -> Process {
     let host = machine.boot();
     let (key, address) = (ClusterKey::from_bytes([1; 32]), format!("{}:1", machine.name()));
-    let tuning = Tuning { vault: vault::Options::tiny(), snapshot_every: 32, message_bytes: 64 };
+    let tuning = Tuning { engine: engine::Options::tiny(), snapshot_every: 32, message_bytes: 64 };
     let config = Config {
         dir: "/voter".into(),
         address: address.clone(),
@@ -116,13 +116,13 @@ impl Cluster {
     }
 
     /// The latest tenure among the machines that run.
-    pub fn tenure(&self) -> Option<(usize, Tenure)> {
+    pub fn tenure(&self) -> Option<(usize, Leadership)> {
         let running = (0..self.machines.len()).filter(|&voter| self.machines[voter].is_running());
         let tenures = running.filter_map(|voter| Some((voter, self.processes[voter].replica.tenure()?)));
         tenures.max_by_key(|(_, tenure)| tenure.number())
     }
 
-    pub async fn leader(&self) -> (usize, Tenure) {
+    pub async fn leader(&self) -> (usize, Leadership) {
         loop {
             if let Some(leader) = self.tenure() {
                 return leader;
@@ -191,12 +191,12 @@ impl Cluster {
 }
 
 /// Each number is a request of its own, so appending it again is a retry.
-pub async fn append(tenure: &Tenure, number: u64) -> Result<u64, Deposed> {
+pub async fn append(tenure: &Leadership, number: u64) -> Result<u64, NotLeader> {
     let request = RequestId { client: number, slot: 0, sequence: 1 };
     Ok(wire::decode(&tenure.propose(Some(request), wire::encode(&number)).await?).expect("a position"))
 }
 
-pub async fn list(tenure: &Tenure) -> Result<Vec<u64>, Deposed> {
+pub async fn list(tenure: &Leadership) -> Result<Vec<u64>, NotLeader> {
     tenure.confirm().await?;
     tenure.peek(|tables| tables.range(LIST, ..).map(|row| Ok(row?.1)).collect())
 }

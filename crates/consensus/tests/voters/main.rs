@@ -9,7 +9,7 @@ use std::time::Duration;
 use protocol::meta::RequestId;
 use protocol::wire;
 use simhost::{Latency, Spoil, Stop, World};
-use stripeline_consensus::Deposed;
+use stripeline_consensus::NotLeader;
 use tokio::time::{Instant, sleep, timeout};
 
 use cluster::{append, list, scenario};
@@ -45,7 +45,7 @@ fn a_stray_copy_of_an_old_request_does_nothing() {
             tenure.propose(Some(RequestId { client: 1, slot: 0, sequence }), wire::encode(&sequence))
         };
         assert!(propose(1).await.is_ok() && propose(2).await.is_ok());
-        assert_eq!(propose(1).await, Err(Deposed));
+        assert_eq!(propose(1).await, Err(NotLeader));
         assert_eq!(cluster.list().await, [1, 2]);
     });
 }
@@ -73,7 +73,7 @@ fn a_leader_that_is_cut_off_answers_nothing() {
     scenario(6, async |cluster| {
         let (_, old) = cluster.leader().await;
         cluster.partition(&[0, 1], World::cut);
-        assert_eq!(tokio::join!(list(&old), append(&old, 99)), (Err(Deposed), Err(Deposed)));
+        assert_eq!(tokio::join!(list(&old), append(&old, 99)), (Err(NotLeader), Err(NotLeader)));
         cluster.append_all(0..3).await;
         cluster.partition(&[0, 1], World::mend);
         cluster.crown(0).await;
@@ -233,7 +233,7 @@ fn an_old_disk_catches_up_with_a_leader_that_saw_it_further_on() {
     });
 }
 
-/// Simulator seeds 21000490 and 21014046. The damage is met after the vault has opened, here by the hourly scrub.
+/// Simulator seeds 21000490 and 21014046. The damage is met after the engine has opened, here by the hourly scrub.
 #[test]
 fn a_voter_with_a_bad_page_in_its_index_is_repaired_even_if_it_is_enlisted_first() {
     let run = simhost::run(0, simhost::Tracing::Off, async |world| {

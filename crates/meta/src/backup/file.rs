@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const NAME: &[u8] = b"stripeline backup ";
 /// The rows are those of the tables on disk, so the two formats rise together.
-const FORMAT: u32 = vault::DISK_VERSION;
+const FORMAT: u32 = engine::DISK_VERSION;
 /// Far more than any page, so that a damaged length allocates little.
 const FRAME_MAX: usize = 64 << 20;
 

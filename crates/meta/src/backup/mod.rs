@@ -10,9 +10,9 @@ mod shelf;
 mod views;
 
 use consensus::recovery::{self, Position};
+use engine::{Error, Tables};
 use protocol::Timestamp;
 use protocol::backup::{CopyInfo, Progress};
-use vault::{Error, Tables};
 
 pub use file::{BackupError, Download, Reader};
 pub(crate) use schedule::Schedule;
@@ -20,7 +20,9 @@ pub use shelf::LATEST;
 pub(crate) use shelf::Shelf;
 pub(crate) use views::Views;
 
-use crate::{cluster, format, history, namespace};
+use crate::bootstrap::format;
+use crate::rollback::history;
+use crate::{cluster, namespace};
 
 /// The id and the copy of the voter in these tables, with all of its log. `None` if it has no file system yet.
 pub fn voter_copy(tables: &Tables, now: Timestamp) -> Result<Option<(u64, CopyInfo)>, Error> {

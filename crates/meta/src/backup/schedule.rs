@@ -12,7 +12,8 @@ use protocol::meta::{Question, Voter};
 use tokio::time::{Instant, sleep};
 
 use super::Views;
-use crate::{Candidate, Deposed, Leader, Standing, history};
+use crate::rollback::history;
+use crate::{Candidate, Leader, MemberState, NotLeader};
 
 /// How many storage servers keep each backup.
 const COPIES: usize = 3;
@@ -55,7 +56,7 @@ impl Schedule {
         leader: &Leader,
         views: &Views,
         candidates: impl Fn() -> Vec<Candidate>,
-    ) -> Result<std::convert::Infallible, Deposed> {
+    ) -> Result<std::convert::Infallible, NotLeader> {
         loop {
             sleep(TICK).await;
             views.expire();
@@ -86,7 +87,7 @@ impl Schedule {
         }
     }
 
-    pub fn status(&self, leader: &Leader) -> Result<Option<BackupStatus>, Deposed> {
+    pub fn status(&self, leader: &Leader) -> Result<Option<BackupStatus>, NotLeader> {
         let position = leader.peek(history::stamp)?.position;
         Ok(self.0.lock().kept.as_ref().map(|round| BackupStatus {
             age_seconds: round.began.elapsed().as_secs(),
@@ -125,7 +126,7 @@ impl Rounds {
     fn choose(&self, mut servers: Vec<Candidate>, voters: &[Voter]) -> Option<Vec<Candidate>> {
         let votes = |it: &Candidate| voters.iter().any(|voter| voter.server == Some(it.server));
         let voting: BTreeSet<_> = servers.iter().filter(|it| votes(it)).map(|it| it.domain.clone()).collect();
-        servers.retain(|it| it.standing == Standing::Up);
+        servers.retain(|it| it.standing == MemberState::Up);
         servers.sort_by_key(|it| {
             (self.failed.get(&it.server), voting.contains(&it.domain), votes(it), Reverse(it.server))
         });

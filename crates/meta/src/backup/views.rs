@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use engine::Frozen;
 use parking_lot::Mutex;
 use protocol::Timestamp;
 use protocol::backup::{BackupView, ReadBackup, Row};
 use tokio::time::Instant;
-use vault::Frozen;
 
-use crate::{Deposed, Leader};
+use crate::{Leader, NotLeader};
 
 const PAGE_BYTES: usize = 256 << 10;
 /// The index cannot reuse its pages while a view is held. So there are few, and one that nobody reads is dropped.
@@ -31,14 +31,14 @@ struct View {
 
 impl Views {
     /// Freezes everything that was committed before the call, for so many readers.
-    pub async fn open(&self, leader: &Leader, readers: usize) -> Result<BackupView, Deposed> {
+    pub async fn open(&self, leader: &Leader, readers: usize) -> Result<BackupView, NotLeader> {
         let now = Timestamp(leader.host().wall_nanos());
-        let freeze = |tables: &vault::Tables| {
+        let freeze = |tables: &engine::Tables| {
             Ok(super::describe(tables, now, |position| position.applied)?
                 .map(|(_, info)| (info, tables.freeze())))
         };
         // A leader serves only once it has a file system.
-        let (info, tables) = leader.read(freeze).await?.ok_or(Deposed)?;
+        let (info, tables) = leader.read(freeze).await?.ok_or(NotLeader)?;
         let (id, mut views) = (leader.host().random(), self.0.lock());
         let oldest = views.iter().min_by_key(|(_, view)| view.used).map(|(&id, _)| id);
         oldest.filter(|_| views.len() >= VIEWS_MAX).and_then(|oldest| views.remove(&oldest));

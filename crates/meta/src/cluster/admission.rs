@@ -16,9 +16,9 @@ use protocol::meta::Voter;
 use tokio::time::{Instant, sleep};
 
 use super::Service;
-use super::survey::Survey;
 use super::tables::Server;
-use crate::Deposed;
+use crate::NotLeader;
+use crate::cluster::snapshot::ClusterSnapshot;
 
 const POLL_PERIOD: Duration = Duration::from_secs(1);
 /// If it is only earlier changes, not yet in the voters' indexes, that may leave no room for a change, then it asks
@@ -27,7 +27,7 @@ const RETRY: Duration = Duration::from_millis(50);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A command's bytes take at most about this many times their size: they are in Raft's log and in a table, and the
-/// vault writes each of those to several files.
+/// engine writes each of those to several files.
 const COPIES: u64 = 12;
 /// What a new name or inode takes besides.
 const OVERHEAD_BYTES: u64 = 2 << 10;
@@ -96,7 +96,7 @@ impl Admission {
 
 impl Service {
     /// Sets room aside for a command of this many bytes, if the voters have it.
-    pub async fn admit(&self, bytes: usize, need: Need) -> Result<Option<Grant<'_>>, Deposed> {
+    pub async fn admit(&self, bytes: usize, need: Need) -> Result<Option<Grant<'_>>, NotLeader> {
         let (admission, cost) = (&self.admission, bytes as u64 * COPIES + OVERHEAD_BYTES);
         if let Some(grant) = admission.try_admit(cost, need) {
             return Ok(Some(grant));
@@ -115,7 +115,7 @@ impl Service {
         }
     }
 
-    pub(super) async fn watch_voters_room(&self) -> Result<(), Deposed> {
+    pub(super) async fn watch_voters_room(&self) -> Result<(), NotLeader> {
         loop {
             self.poll_voters().await?;
             sleep(POLL_PERIOD).await;
@@ -123,7 +123,7 @@ impl Service {
     }
 
     /// Sets the budget from what the voters say after this call begins. Callers that wait together share one poll.
-    async fn poll_voters(&self) -> Result<(), Deposed> {
+    async fn poll_voters(&self) -> Result<(), NotLeader> {
         let too_early = self.admission.budget.lock().polls_begun;
         let _turn = self.admission.polling.lock().await;
         let (number, finished) = {
@@ -161,13 +161,13 @@ impl Service {
     }
 
     /// Whether a server should not vote, because its disk is full and enough other servers have room.
-    pub(super) fn is_too_full_to_vote(&self, survey: &Survey, server: ServerId) -> bool {
+    pub(super) fn is_too_full_to_vote(&self, survey: &ClusterSnapshot, server: ServerId) -> bool {
         let is_full = survey.live(server).is_some_and(|pulse| pulse.report.space.free == 0)
             || self.admission.budget.lock().short.iter().any(|voter| voter.server == Some(server));
         is_full && self.can_move_vote(survey, server)
     }
 
-    fn can_move_vote(&self, survey: &Survey, from: ServerId) -> bool {
+    fn can_move_vote(&self, survey: &ClusterSnapshot, from: ServerId) -> bool {
         let has_room = |server: &&Server| {
             let space = survey.live(server.id).map(|pulse| pulse.report.space);
             server.id != from

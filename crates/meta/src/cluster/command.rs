@@ -4,18 +4,19 @@
 //! a group's members are distinct servers, none of them is also its former, and a change of member never
 //! makes the loss of one failure domain cost the group more than it did, nor seats a stand-in too many.
 
+use engine::{Error, Tables};
 use layout::{Code, GroupId, Seat};
-use protocol::cluster::{Objection, Register};
+use protocol::cluster::{DrainError, Register};
 use protocol::history::{Era, Lineage};
 use protocol::pledge::RaiseFloor;
-use protocol::{At, Epoch, FileId, Former, Generation, Group, Member, Seats, ServerId};
+use protocol::{At, Epoch, FileId, FormerMember, Generation, Group, Member, Seats, ServerId};
 use serde::{Deserialize, Serialize};
-use vault::{Error, Tables};
 
 use super::placement::most_in_one_domain;
-use super::tables::{self, CHARTER, Charter, Duty, SERVERS, STAND_INS_MAX, Server};
-use super::{cuts, keepers, restarts, restore};
-use crate::history;
+use super::tables::{self, AdminState, CHARTER, Charter, SERVERS, STAND_INS_MAX, Server};
+use crate::cluster::rollback::{keepers, restarts, restore};
+use crate::cluster::truncate::cuts;
+use crate::rollback::history;
 
 /// The address of a server whose place another server has taken, until it registers again. It has no port, so
 /// a call to it fails at once.
@@ -33,15 +34,15 @@ pub enum Command {
     /// Gives new files these codes, if both have groups.
     SetCode { code: Code, first_code: Option<Code> },
     /// Gives groups new epochs.
-    Amend(Vec<Amendment>),
+    Amend(Vec<GroupChange>),
     /// Changes what is expected of a server.
-    Assign(ServerId, Duty),
+    Assign(ServerId, AdminState),
     /// Deletes servers that are gone, unless a group still names them.
     Forget(Vec<ServerId>),
     /// These cuts and lifts are complete in all their files' groups.
     Delivered(Vec<(FileId, Generation)>),
     /// Changes nothing. It refuses an administrator's request, unless that has had an answer already.
-    Object(Objection),
+    Object(DrainError),
     /// After a restore, these groups have the latest members, if that is still their last change.
     Confirm(Vec<(GroupId, (Era, Epoch))>),
     /// See [`protocol::cluster::SwitchCapabilities`].
@@ -65,12 +66,12 @@ pub type NewGroup = (Code, Vec<ServerId>);
 
 /// Only [`Command::Object`] tells anything. Whoever proposes another reads the tables afterwards.
 impl crate::Proposal for Command {
-    type Outcome = Option<Objection>;
+    type Outcome = Option<DrainError>;
 }
 
 /// A group's next epoch. It has no effect unless the group is still in the epoch that it was decided in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Amendment {
+pub struct GroupChange {
     pub at: At,
     pub settler: Seat,
     /// Seats whose formers are no longer needed.
@@ -80,7 +81,7 @@ pub struct Amendment {
 }
 
 /// Applies a committed command.
-pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<Objection>, Error> {
+pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<DrainError>, Error> {
     match command {
         Command::Object(objection) => return Ok(Some(objection)),
         Command::Delivered(delivered) => return cuts::complete(tables, &delivered).map(|()| None),
@@ -116,7 +117,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<Objection>,
         }
         Command::Amend(amendments) => amendments.iter().try_for_each(|amendment| amend(tables, amendment))?,
         Command::Assign(id, duty) => assign(tables, id, duty, &[])?,
-        Command::Force(id, groups) => assign(tables, id, Duty::Gone, &groups)?,
+        Command::Force(id, groups) => assign(tables, id, AdminState::Gone, &groups)?,
         Command::SwitchCapabilities { off: true } => tables.put(tables::CAPABILITIES_OFF, &(), &()),
         Command::SwitchCapabilities { off: false } => tables.delete(tables::CAPABILITIES_OFF, &()),
         Command::Forget(ids) => forget(tables, &ids)?,
@@ -173,16 +174,16 @@ fn register(tables: &mut Tables, request: Register, settlers: &[(GroupId, Seat)]
 }
 
 /// The server's new row. Its domain is the one that it reports, even if that puts two members of a group in one
-/// domain: the steward then moves one of them.
+/// domain: the reconciler then moves one of them.
 fn admit(tables: &Tables, request: Register) -> Result<Server, Error> {
     let Register { server: id, boot, build, address, domain, space, .. } = request;
     let known = tables.get(SERVERS, &id.0)?;
-    let draining = known.as_ref().is_some_and(|known| known.duty == Duty::Drain);
-    let duty = if draining { Duty::Drain } else { Duty::Serve };
+    let draining = known.as_ref().is_some_and(|known| known.duty == AdminState::Drain);
+    let duty = if draining { AdminState::Drain } else { AdminState::Serve };
     Ok(Server {
         id,
         boot,
-        era: crate::history::era(tables)?,
+        era: crate::rollback::history::era(tables)?,
         build,
         address,
         domain,
@@ -209,10 +210,10 @@ fn readdress(group: &mut Group, server: &Server) {
     }
 }
 
-fn assign(tables: &mut Tables, id: ServerId, duty: Duty, forced: &[GroupId]) -> Result<(), Error> {
+fn assign(tables: &mut Tables, id: ServerId, duty: AdminState, forced: &[GroupId]) -> Result<(), Error> {
     let Some(server) = tables.get(SERVERS, &id.0)? else { return Ok(()) };
     tables.put(SERVERS, &id.0, &Server { duty, ..server });
-    if duty == Duty::Gone { declare_lost(tables, id, forced) } else { Ok(()) }
+    if duty == AdminState::Gone { declare_lost(tables, id, forced) } else { Ok(()) }
 }
 
 /// Tells a server's groups that it is gone for good, so that its successors stop waiting for it.
@@ -264,7 +265,7 @@ fn add_groups(tables: &mut Tables, charter: Charter, lists: &[NewGroup]) -> Resu
     Ok(())
 }
 
-fn amend(tables: &mut Tables, amendment: &Amendment) -> Result<(), Error> {
+fn amend(tables: &mut Tables, amendment: &GroupChange) -> Result<(), Error> {
     let current = tables::groups(tables, &[amendment.at.group])?.pop();
     let Some(mut group) = current.filter(|group| group.at() == amendment.at) else { return Ok(()) };
     group.epoch = group.epoch.next();
@@ -290,7 +291,7 @@ fn amend(tables: &mut Tables, amendment: &Amendment) -> Result<(), Error> {
             return Ok(());
         }
         let Member { server: leaver, address, mut formers, forced, .. } = group.member(seat).clone();
-        formers.push(Former { server: leaver, address, forced });
+        formers.push(FormerMember { server: leaver, address, forced });
         group.members[seat.index()] = seated(&server, group.epoch, formers);
         if seats_a_stand_in_too_many(tables, &group, &server)? {
             return Ok(());
@@ -304,7 +305,7 @@ fn forget(tables: &mut Tables, ids: &[ServerId]) -> Result<(), Error> {
     let groups = tables::all_groups(tables)?;
     for &id in ids {
         let named = groups.iter().any(|group| group.seat_of(id).is_some() || group.has_former(id));
-        if !named && tables.get(SERVERS, &id.0)?.is_some_and(|server| server.duty == Duty::Gone) {
+        if !named && tables.get(SERVERS, &id.0)?.is_some_and(|server| server.duty == AdminState::Gone) {
             tables.delete(SERVERS, &id.0);
         }
     }
@@ -334,10 +335,10 @@ fn seats_a_stand_in_too_many(tables: &Tables, group: &Group, newcomer: &Server) 
 }
 
 fn serving(tables: &Tables, id: ServerId) -> Result<Option<Server>, Error> {
-    Ok(tables.get(SERVERS, &id.0)?.filter(|server| server.duty == Duty::Serve))
+    Ok(tables.get(SERVERS, &id.0)?.filter(|server| server.duty == AdminState::Serve))
 }
 
-fn seated(server: &Server, since: Epoch, formers: Vec<Former>) -> Member {
+fn seated(server: &Server, since: Epoch, formers: Vec<FormerMember>) -> Member {
     Member {
         server: server.id,
         address: server.address.clone(),

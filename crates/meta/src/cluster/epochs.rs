@@ -10,10 +10,10 @@ use protocol::cluster::NewEpoch;
 use protocol::{Epoch, FileId, Group, Sabotage, sabotaged};
 use tokio::time::{Instant, sleep};
 
-use super::command::Amendment;
-use super::survey::Survey;
+use super::command::GroupChange;
 use super::{Command, Service};
-use crate::Deposed;
+use crate::NotLeader;
+use crate::cluster::snapshot::ClusterSnapshot;
 
 /// The pause between two waits for records to be settled. Each starts from the groups as they then are.
 const RETRY: Duration = Duration::from_millis(200);
@@ -58,7 +58,7 @@ impl Service {
     ///
     /// That takes two rounds. While the first waits for a write in doubt, a member may extend the file over it, with a
     /// record of the new epoch. No member begins that once the first round is over, so the second settles them all.
-    pub async fn fence(&self, files: &[(FileId, GroupId)]) -> Result<(), Deposed> {
+    pub async fn fence(&self, files: &[(FileId, GroupId)]) -> Result<(), NotLeader> {
         self.end_epochs(files, self.survey()?).await?;
         let before = self.survey()?;
         sleep(GATHERING).await;
@@ -66,7 +66,7 @@ impl Service {
     }
 
     /// Those of the files that [`Self::fence`] would have to wait for, as far as one question to each server shows.
-    pub async fn unsettled_files(&self, files: &[(FileId, GroupId)]) -> Result<BTreeSet<FileId>, Deposed> {
+    pub async fn unsettled_files(&self, files: &[(FileId, GroupId)]) -> Result<BTreeSet<FileId>, NotLeader> {
         let roster = self.roster()?;
         let ids = BTreeSet::from_iter(files.iter().map(|&(_, group)| group));
         ids.iter().filter_map(|&id| roster.group(id)).for_each(|group| self.servers.learn(group.clone()));
@@ -75,7 +75,11 @@ impl Service {
     }
 
     /// Ends the epochs that the groups were in `before`, unless they have ended, and waits until they are settled.
-    async fn end_epochs(&self, files: &[(FileId, GroupId)], before: Survey) -> Result<(), Deposed> {
+    async fn end_epochs(
+        &self,
+        files: &[(FileId, GroupId)],
+        before: ClusterSnapshot,
+    ) -> Result<(), NotLeader> {
         let ids = BTreeSet::from_iter(files.iter().map(|&(_, group)| group));
         tracing::debug!(rare = "groups fenced for a lock", groups = ids.len());
         let mut old: Vec<&Group> = ids.iter().filter_map(|&id| before.roster.group(id)).collect();
@@ -105,15 +109,15 @@ impl Service {
         }
     }
 
-    pub(super) async fn new_epoch(&self, request: NewEpoch) -> Result<Option<Group>, Deposed> {
+    pub(super) async fn new_epoch(&self, request: NewEpoch) -> Result<Option<Group>, NotLeader> {
         let survey = self.survey()?;
         let Some(group) = survey.roster.group(request.at.group) else { return Ok(None) };
         if request.blocking {
-            self.steward.lock().note_blocked(group.id, survey.now);
+            self.reconciler.lock().note_blocked(group.id, survey.now);
         }
         if group.at() == request.at {
             let settler = survey.settler(group, request.silent);
-            let amendment = Amendment { settler, ..survey.amendment(group, Vec::new()) };
+            let amendment = GroupChange { settler, ..survey.amendment(group, Vec::new()) };
             self.propose(None, Command::Amend(vec![amendment])).await?;
         }
         Ok(self.roster()?.group(group.id).cloned())

@@ -11,16 +11,16 @@ use protocol::meta::RequestId;
 
 use super::command::NewGroup;
 use super::placement::Appetite;
-use super::survey::Survey;
 use super::tables::Charter;
 use super::{Command, Service, Tuning, layouts, placement};
-use crate::Deposed;
+use crate::NotLeader;
+use crate::cluster::snapshot::ClusterSnapshot;
 
 impl Service {
     /// Waits until this many servers are up, and makes the groups, unless there are some already.
-    pub async fn format(&self, servers: usize, code: Option<Code>) -> Result<Result<(), String>, Deposed> {
+    pub async fn format(&self, servers: usize, code: Option<Code>) -> Result<Result<(), String>, NotLeader> {
         let are_ready =
-            |survey: &Survey| survey.serving().count() >= servers && !survey.awaits_a_first_report();
+            |survey: &ClusterSnapshot| survey.serving().count() >= servers && !survey.awaits_a_first_report();
         loop {
             let survey = self.await_survey(|it| it.roster.charter.is_some() || are_ready(it)).await?;
             if survey.roster.charter.is_some() {
@@ -33,7 +33,7 @@ impl Service {
         }
     }
 
-    pub(super) async fn add_codes(&self, codes: &[Code]) -> Result<Result<(), CodeError>, Deposed> {
+    pub(super) async fn add_codes(&self, codes: &[Code]) -> Result<Result<(), CodeError>, NotLeader> {
         loop {
             match growth(&self.call_the_roll().await?, codes) {
                 Ok(Some(command)) => self.propose(None, command).await?,
@@ -46,7 +46,7 @@ impl Service {
         &self,
         id: RequestId,
         request: SetCode,
-    ) -> Result<Result<(), CodeError>, Deposed> {
+    ) -> Result<Result<(), CodeError>, NotLeader> {
         let (code, first_code) = (request.code, request.first_code.filter(|&first| first != request.code));
         let added = self.add_codes(&Vec::from_iter(std::iter::once(code).chain(first_code))).await?;
         if added.is_ok() {
@@ -58,7 +58,7 @@ impl Service {
 }
 
 /// The command that makes the first groups.
-pub fn command(survey: &Survey, code: Option<Code>) -> Result<Command, String> {
+pub fn command(survey: &ClusterSnapshot, code: Option<Code>) -> Result<Command, String> {
     let domains = survey.serving().map(|server| &server.domain).collect::<BTreeSet<_>>().len();
     let code = code
         .map_or_else(|| Code::default_for(survey.serving().count(), domains), Ok)
@@ -70,7 +70,7 @@ pub fn command(survey: &Survey, code: Option<Code>) -> Result<Command, String> {
 }
 
 /// The command that gives each of these codes as many groups as there are servers, unless they have that many.
-pub fn growth(survey: &Survey, codes: &[Code]) -> Result<Option<Command>, CodeError> {
+pub fn growth(survey: &ClusterSnapshot, codes: &[Code]) -> Result<Option<Command>, CodeError> {
     let charter =
         survey.roster.charter.ok_or(CodeError::Impossible("the cluster is not formatted".into()))?;
     if codes.iter().all(|&code| shortfall(survey, code) == 0 && survey.roster.by_code.contains_key(&code)) {
@@ -87,12 +87,16 @@ pub fn growth(survey: &Survey, codes: &[Code]) -> Result<Option<Command>, CodeEr
 }
 
 /// How many groups a code lacks. After a restore, those that no server has reported yet may have any code.
-fn shortfall(survey: &Survey, code: Code) -> usize {
+fn shortfall(survey: &ClusterSnapshot, code: Code) -> usize {
     let known = survey.roster.by_code.get(&code).map_or(0, Vec::len);
     survey.serving().count().saturating_sub(known + survey.roster.unreported as usize)
 }
 
-fn missing_groups(survey: &Survey, charter: &Charter, codes: &[Code]) -> Result<Vec<NewGroup>, CodeError> {
+fn missing_groups(
+    survey: &ClusterSnapshot,
+    charter: &Charter,
+    codes: &[Code],
+) -> Result<Vec<NewGroup>, CodeError> {
     let (mut sites, mut groups) = (survey.sites(), Vec::new());
     let stand_ins = sites.iter_mut().filter(|it| it.appetite == Appetite::Share && survey.is_stand_in(it.id));
     stand_ins.skip(super::tables::STAND_INS_MAX).for_each(|site| site.appetite = Appetite::Sated);

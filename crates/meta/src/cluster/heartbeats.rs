@@ -8,20 +8,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use layout::Code;
-use protocol::cluster::{Heartbeat, Orders, Register, Registered, SeatReport};
+use protocol::cluster::{Heartbeat, HeartbeatReply, Register, Registered, SeatReport};
 use protocol::meta::{AddressError, Process, RequestId};
 use protocol::pledge::Keepers;
-use protocol::quorum::Standing;
+use protocol::quorum::MemberState;
 use protocol::{At, Group, Seats, ServerId};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::pulse::Pulse;
-use super::roster::Roster;
-use super::survey::Survey;
-use super::tables::Duty;
-use super::{Command, Service, Tuning, graves, keepers, restore};
-use crate::addresses::check_registration;
-use crate::{Deposed, history};
+use super::tables::AdminState;
+use super::{Command, Service, Tuning};
+use crate::NotLeader;
+use crate::bootstrap::addresses::check_registration;
+use crate::cluster::health::ServerHealth;
+use crate::cluster::map::ClusterMap;
+use crate::cluster::rollback::{keepers, restore};
+use crate::cluster::snapshot::ClusterSnapshot;
+use crate::cluster::tombstones;
+use crate::rollback::history;
 
 /// The longest that a heartbeat's reply is held.
 pub const HOLD: Duration = Duration::from_secs(1);
@@ -32,7 +35,7 @@ const ROLL_CALL_WAIT: Duration = Duration::from_millis(1500);
 /// What the leader has heard from each server, and said to it.
 #[derive(Default)]
 pub struct Attendance {
-    pub pulses: BTreeMap<ServerId, Pulse>,
+    pub pulses: BTreeMap<ServerId, ServerHealth>,
     /// When each server last said that its disk hangs, unless it has since said otherwise.
     pub hung: BTreeMap<ServerId, Instant>,
     exchanges: BTreeMap<ServerId, Exchange>,
@@ -68,7 +71,8 @@ impl Attendance {
         if self.hung.remove(&report.server).is_some() {
             tracing::info!(server = %report.server, "a storage server's disk answers again");
         }
-        let pulse = self.pulses.entry(report.server).or_insert_with(|| Pulse::new(report.clone(), now));
+        let pulse =
+            self.pulses.entry(report.server).or_insert_with(|| ServerHealth::new(report.clone(), now));
         let gist = |seat: &SeatReport| (seat.at, seat.is_healed(), seat.is_ready_for_handoff());
         let news = pulse.starting || !pulse.report.seats.iter().map(gist).eq(report.seats.iter().map(gist));
         pulse.update(report, now, tuning);
@@ -76,7 +80,7 @@ impl Attendance {
     }
 
     /// Forgets the servers that the roster has forgotten.
-    pub fn prune(&mut self, roster: &Roster) {
+    pub fn prune(&mut self, roster: &ClusterMap) {
         self.pulses.retain(|id, pulse| pulse.starting || roster.servers.contains_key(id));
         self.hung.retain(|id, _| roster.servers.contains_key(id));
         self.exchanges.retain(|id, _| roster.servers.contains_key(id));
@@ -108,7 +112,7 @@ impl Service {
         &self,
         id: RequestId,
         request: Register,
-    ) -> Result<Result<Option<Registered>, AddressError>, Deposed> {
+    ) -> Result<Result<Option<Registered>, AddressError>, NotLeader> {
         if self.leader.peek(|tables| restore::must_remind(tables, &request))? {
             return Ok(Ok(None));
         }
@@ -145,7 +149,7 @@ impl Service {
     }
 
     /// Checks that a server is the only one with its directory and its address, and notes a refusal for `status`.
-    async fn check_address(&self, request: &Register) -> Result<Result<(), AddressError>, Deposed> {
+    async fn check_address(&self, request: &Register) -> Result<Result<(), AddressError>, NotLeader> {
         let (roster, address) = (self.roster()?, &request.address);
         let previous = roster.servers.get(&request.server).map_or(address, |known| &known.address);
         let process = Process { node: request.server, id: request.process };
@@ -155,7 +159,7 @@ impl Service {
         Ok(checked)
     }
 
-    pub(crate) async fn heartbeat(&self, report: Heartbeat) -> Result<Option<Orders>, Deposed> {
+    pub(crate) async fn heartbeat(&self, report: Heartbeat) -> Result<Option<HeartbeatReply>, NotLeader> {
         let (report, deadline) = (Arc::new(report), Instant::now() + HOLD);
         let mut summons = self.summons.subscribe();
         if !is_current(&*self.roster()?, &report)
@@ -173,7 +177,7 @@ impl Service {
             }
         }
         if self.attendance.lock().hear(report.clone(), Instant::now(), &self.tuning) {
-            self.steward_bell.notify_one();
+            self.reconciler_bell.notify_one();
         }
         self.reports.send_replace(());
         if !report.keepers.is_empty() {
@@ -181,29 +185,29 @@ impl Service {
             self.leader.confirm().await?;
         }
 
-        // Graves wait for the end of the hold, or every unlink would wake every server. But a joiner needs them.
-        let joining = report.seats.iter().any(|seat| seat.standing != Standing::CaughtUp);
-        let behind = self.leader.peek(graves::latest)?.0.saturating_sub(report.graves.0);
-        let mut overdue = behind > if joining { 0 } else { graves::PAGE as u64 };
+        // Tombstones wait for the end of the hold, or every unlink would wake every server. But a joiner needs them.
+        let joining = report.seats.iter().any(|seat| seat.standing != MemberState::CaughtUp);
+        let behind = self.leader.peek(tombstones::latest)?.0.saturating_sub(report.tombstones.0);
+        let mut overdue = behind > if joining { 0 } else { tombstones::PAGE as u64 };
         // A server takes bars and cuts only from the leader whose stamp it has.
         overdue |=
             !self.leader.peek(history::stamp)?.has_leader_of(&report.seen) || !report.peer_stamps.is_empty();
         loop {
             let groups = news_for(&*self.roster()?, &report);
-            let testament = self.testament_after(report.stored)?;
+            let server_list = self.server_list_after(report.stored)?;
             let reply =
-                self.attendance.lock().may_reply(report.server, &groups, overdue || testament.is_some());
+                self.attendance.lock().may_reply(report.server, &groups, overdue || server_list.is_some());
             if let Some(roll_call) = reply {
-                let free = self.steward.lock().dispensable(&report.former_seats);
-                return Ok(Some(Orders {
+                let free = self.reconciler.lock().dispensable(&report.former_seats);
+                return Ok(Some(HeartbeatReply {
                     groups,
                     free,
                     roll_call,
-                    testament,
+                    server_list,
                     keepers: self.advise_on_keepers(&report)?,
                     capabilities_off: self.roster()?.capabilities_off,
                     inodes: self.leader.peek(crate::namespace::count_files)?,
-                    ..self.leader.peek(|tables| graves::after(tables, report.graves))?
+                    ..self.leader.peek(|tables| tombstones::after(tables, report.tombstones))?
                 }));
             }
             tokio::select! { biased;
@@ -214,7 +218,7 @@ impl Service {
     }
 
     /// Most clusters have no group with three copies, and their heartbeats are spared the survey.
-    fn advise_on_keepers(&self, report: &Heartbeat) -> Result<Keepers, Deposed> {
+    fn advise_on_keepers(&self, report: &Heartbeat) -> Result<Keepers, NotLeader> {
         if !self.roster()?.by_code.contains_key(&Code::COPIES) {
             return Ok(Keepers::default());
         }
@@ -222,7 +226,7 @@ impl Service {
     }
 
     /// A survey in which every server that is up has reported since this was called.
-    pub(super) async fn call_the_roll(&self) -> Result<Survey, Deposed> {
+    pub(super) async fn call_the_roll(&self) -> Result<ClusterSnapshot, NotLeader> {
         let mut reports = self.reports.subscribe();
         let survey = self.survey()?;
         let expected = |&id: &ServerId| {
@@ -244,19 +248,18 @@ impl Service {
             }
         };
         _ = timeout(ROLL_CALL_WAIT, answers).await;
-        Ok(Survey { absent, ..self.survey()? })
+        Ok(ClusterSnapshot { absent, ..self.survey()? })
     }
 }
 
-fn is_current(roster: &Roster, report: &Heartbeat) -> bool {
-    roster
-        .servers
-        .get(&report.server)
-        .is_some_and(|known| known.boot == report.boot && known.duty != Duty::Gone && !known.is_displaced())
+fn is_current(roster: &ClusterMap, report: &Heartbeat) -> bool {
+    roster.servers.get(&report.server).is_some_and(|known| {
+        known.boot == report.boot && known.duty != AdminState::Gone && !known.is_displaced()
+    })
 }
 
 /// The groups that a server reports in an old epoch, and those that it has yet to hear that it is in.
-fn news_for(roster: &Roster, report: &Heartbeat) -> Vec<Group> {
+fn news_for(roster: &ClusterMap, report: &Heartbeat) -> Vec<Group> {
     let reported = report.seats.iter().map(|seat| seat.at).chain(report.former_seats.iter().copied());
     let known: BTreeMap<_, _> = reported.map(|at| (at.group, at.epoch)).collect();
     let outdated =

@@ -3,10 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use engine::{Error, Tables};
 use layout::{Code, GroupId, Layout, MAX_GROUPS};
 use protocol::namespace::Striping;
 use protocol::{Group, ServerId};
-use vault::{Error, Tables};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::tables::{self, CHARTER, Charter};

@@ -1,9 +1,9 @@
 //! Servers and groups: who holds what, who is alive, and what to do about it.
 //!
 //! ```text
-//!  replicated   tables <-- command (servers, groups), cuts, graves          layouts reads them
+//!  replicated   tables <-- command (servers, groups), cuts, tombstones          layouts reads them
 //!                  |                                    `--> bars, delivery, lost_bars
-//!  the leader's  roster + pulses (from heartbeats) = survey --> steward (sites, placement) --> commands
+//!  the leader's  roster + pulses (from heartbeats) = survey --> reconciler (sites, placement) --> commands
 //!  memory                                               |-----> founding, epochs, retire ----> commands
 //!                                                       `-----> status, findings, capacity
 //! ```
@@ -15,54 +15,46 @@
 //!   server's grace afresh.
 
 mod admission;
-mod bars;
-mod capacity;
 mod command;
-mod cuts;
-mod delivery;
 mod epochs;
-mod faults;
-mod findings;
 mod founding;
-mod graves;
+mod health;
 mod heartbeats;
-mod keepers;
 mod layouts;
-mod lost_bars;
-mod misconfiguration;
+mod map;
 mod past_epochs;
 mod placement;
-mod pulse;
-mod restarts;
-mod restore;
+mod reconciler;
+mod report;
 mod retire;
-mod roster;
+mod rollback;
 mod service;
 mod sites;
-mod status;
-mod steward;
-mod survey;
+mod snapshot;
 mod tables;
-mod testaments;
 #[cfg(test)]
 pub(crate) mod tests;
-mod users;
-mod witnesses;
+mod tombstones;
+mod truncate;
 
 use std::time::Duration;
 
 pub use admission::Need;
-pub use capacity::Capacity;
 pub use command::{Command, apply};
-pub use cuts::{generation, replaces_last_cut, shared_cut, truncate, under_way as truncate_under_way};
-pub use graves::{bury, has_grave, is_buried};
 pub use layouts::{choose_layout, groups_fit_layout};
-pub use restarts::Doubt;
-pub use restore::{addresses, begin_era, forget_hearsay, forgotten_era, hear_of, in_use_again, learn};
+pub use report::capacity::Capacity;
+pub use rollback::restarts::Doubt;
+pub use rollback::restore::{
+    addresses, begin_era, forget_hearsay, forgotten_era, hear_of, in_use_again, learn,
+};
+pub use rollback::server_lists::Quorum;
+pub use rollback::witnesses::Turnout;
 pub use service::Service;
 pub use tables::most_parity;
-pub use testaments::Quorum;
-pub use witnesses::Turnout;
+pub use tombstones::{bury, has_tombstone, is_buried};
+pub use truncate::cuts::{
+    generation, replaces_last_cut, shared_cut, truncate, under_way as truncate_under_way,
+};
 
 /// Settings that take effect while this node leads.
 #[derive(Clone, Debug)]

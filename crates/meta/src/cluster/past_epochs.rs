@@ -16,9 +16,9 @@ use protocol::namespace::{LeaseId, PastEpochs};
 use protocol::{At, Epoch};
 use tokio::time::Instant;
 
-use super::roster::Roster;
 use super::{Command, Service};
-use crate::Deposed;
+use crate::NotLeader;
+use crate::cluster::map::ClusterMap;
 
 /// How many ended epochs of each group are remembered.
 const EPOCHS_MAX: usize = 64;
@@ -55,7 +55,7 @@ impl Past {
         is_due
     }
 
-    pub(super) fn note_change(&mut self, old: &Roster, new: &Roster) {
+    pub(super) fn note_change(&mut self, old: &ClusterMap, new: &ClusterMap) {
         let Some(current_at) = self.current_at else { return };
         for group in &old.groups {
             if new.group(group.id).is_some_and(|now| now.epoch > group.epoch) {
@@ -78,7 +78,7 @@ impl Service {
     }
 
     /// Answers a [`PastEpochs`]. `has_lapsed` may be true only if its lease is of this era, and its end was committed.
-    pub async fn past_epochs(&self, call: PastEpochs, has_lapsed: bool) -> Result<Vec<At>, Deposed> {
+    pub async fn past_epochs(&self, call: PastEpochs, has_lapsed: bool) -> Result<Vec<At>, NotLeader> {
         let (epochs, survey) = (self.look_back(call, has_lapsed).await?, self.survey()?);
         let current =
             epochs.iter().filter_map(|&at| survey.roster.group(at.group).filter(|it| it.at() == at));
@@ -90,7 +90,7 @@ impl Service {
         Ok(epochs)
     }
 
-    async fn look_back(&self, call: PastEpochs, has_lapsed: bool) -> Result<Vec<At>, Deposed> {
+    async fn look_back(&self, call: PastEpochs, has_lapsed: bool) -> Result<Vec<At>, NotLeader> {
         let (PastEpochs { groups, ago, lease }, arrival) = (call, self.leader.host().uptime());
         // No later leader may have begun epochs that this one has not seen.
         self.leader.read(|_| Ok(())).await?;

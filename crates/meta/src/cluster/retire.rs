@@ -1,4 +1,4 @@
-//! `server drain` and `server remove`: the checks that come first. The steward does the work.
+//! `server drain` and `server remove`: the checks that come first. The reconciler does the work.
 //!
 //! An objection is committed just as a new duty is. A retry is checked against a cluster that its first attempt
 //! may have changed, so only the log can say which answer came first.
@@ -8,16 +8,17 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::cluster::{Objection, Retire, Retirement, SeatReport};
+use protocol::cluster::{DrainError, Retire, Retirement, SeatReport};
 use protocol::meta::{MIN_DOMAINS, RequestId};
-use protocol::quorum::{Standing, fence_quorum};
+use protocol::quorum::{MemberState, fence_quorum};
 use protocol::{Group, GroupId, Seat, ServerId};
 use tokio::time::{Instant, sleep};
 
-use super::survey::Survey;
-use super::tables::{Duty, Server};
-use super::{Command, Service, restore};
-use crate::Deposed;
+use super::tables::{AdminState, Server};
+use super::{Command, Service};
+use crate::NotLeader;
+use crate::cluster::rollback::restore;
+use crate::cluster::snapshot::ClusterSnapshot;
 
 /// How long members that are up get to show that they can do without a server, before its removal is refused.
 const PROOF_WAIT: Duration = Duration::from_secs(6);
@@ -28,7 +29,7 @@ impl Service {
         &self,
         id: RequestId,
         request: Retire,
-    ) -> Result<Result<(), Objection>, Deposed> {
+    ) -> Result<Result<(), DrainError>, NotLeader> {
         let mut survey = self.call_the_roll().await?;
         if request.how == Retirement::Remove && !survey.is_up(request.server) {
             survey = self.await_proof(survey, request.server).await?;
@@ -43,14 +44,18 @@ impl Service {
             Err(objection) => tracing::info!(server = %request.server, %objection, "a server keeps its duty"),
         }
         let objection = self.leader.propose(Some(id), command.unwrap_or_else(Command::Object)).await?;
-        self.renew_testament()?;
-        self.steward_bell.notify_one();
+        self.renew_server_list()?;
+        self.reconciler_bell.notify_one();
         Ok(objection.map_or(Ok(()), Err))
     }
 
     /// Ends the epochs of a server's groups, so that the other members decide every write that it may have taken part
     /// in. Returns a survey of later epochs, once that shows the server to be needless or has had time to.
-    async fn await_proof(&self, before: Survey, leaver: ServerId) -> Result<Survey, Deposed> {
+    async fn await_proof(
+        &self,
+        before: ClusterSnapshot,
+        leaver: ServerId,
+    ) -> Result<ClusterSnapshot, NotLeader> {
         let amendments: Vec<_> =
             groups_naming(&before, leaver).map(|group| before.amendment(group, Vec::new())).collect();
         if amendments.is_empty() {
@@ -82,7 +87,11 @@ impl Service {
 /// A member may report that it lacks nothing, and then hear of a write, and its peer then report that it has told it
 /// everything. So the member's word counts only if it follows the peer's. The report that arrived last need not
 /// be the one that was made last, so it must itself answer one of those calls.
-pub fn confirmed(earlier: &Survey, mut later: Survey, rolls: RangeInclusive<u64>) -> Survey {
+pub fn confirmed(
+    earlier: &ClusterSnapshot,
+    mut later: ClusterSnapshot,
+    rolls: RangeInclusive<u64>,
+) -> ClusterSnapshot {
     for (&server, pulse) in &mut later.pulses {
         let is_fresh = rolls.contains(&pulse.report.roll_call);
         for report in &mut Arc::make_mut(&mut pulse.report).seats {
@@ -97,73 +106,74 @@ pub fn confirmed(earlier: &Survey, mut later: Survey, rolls: RangeInclusive<u64>
 }
 
 fn is_witness(report: &SeatReport) -> bool {
-    report.standing == Standing::CaughtUp && !report.fenced && report.has_marked_earlier
+    report.standing == MemberState::CaughtUp && !report.fenced && report.has_marked_earlier
 }
 
 /// The command for a request, unless that would lose data or could never finish.
-pub fn decide(survey: &Survey, request: &Retire) -> Result<Command, Objection> {
-    let server = survey.roster.servers.get(&request.server).ok_or(Objection::Unknown)?;
+pub fn decide(survey: &ClusterSnapshot, request: &Retire) -> Result<Command, DrainError> {
+    let server = survey.roster.servers.get(&request.server).ok_or(DrainError::Unknown)?;
     let duty = match (request.how, survey.is_up(server.id)) {
-        (Retirement::Cancel | Retirement::Drain, false) => return Err(Objection::Down),
-        (Retirement::Remove | Retirement::Force, true) => return Err(Objection::Running),
-        (Retirement::Cancel, true) => return Ok(Command::Assign(server.id, Duty::Serve)),
+        (Retirement::Cancel | Retirement::Drain, false) => return Err(DrainError::Down),
+        (Retirement::Remove | Retirement::Force, true) => return Err(DrainError::Running),
+        (Retirement::Cancel, true) => return Ok(Command::Assign(server.id, AdminState::Serve)),
         (Retirement::Force, false) => {
             let needy = groups_naming(survey, server.id).filter(|it| {
                 shortfall(survey, it, server.id).is_some() && has_survivor(survey, it, server.id)
             });
             return Ok(Command::Force(server.id, needy.map(|group| group.id).collect()));
         }
-        (Retirement::Drain, true) => Duty::Drain,
-        (Retirement::Remove, false) => Duty::Gone,
+        (Retirement::Drain, true) => AdminState::Drain,
+        (Retirement::Remove, false) => AdminState::Gone,
     };
     // Even on a repeat, because the answer tells the operator that the disk can be thrown away.
-    if duty == Duty::Gone {
+    if duty == AdminState::Gone {
         check_needless(survey, server.id)?;
     }
     if duty != server.duty {
         for group in survey.roster.groups_of(server.id) {
-            if duty == Duty::Drain {
+            if duty == AdminState::Drain {
                 check_sources(survey, group, server.id)?;
             }
             check_spare(survey, group, server)?;
         }
-        if let Some(group) = needs_as_spare(survey, server).filter(|_| duty == Duty::Drain) {
-            return Err(Objection::NoSpare { group: group.id, width: group.code.n() });
+        if let Some(group) = needs_as_spare(survey, server).filter(|_| duty == AdminState::Drain) {
+            return Err(DrainError::NoSpare { group: group.id, width: group.code.n() });
         }
         check_room(survey, server.id)?;
-        let others = survey.roster.servers.values().filter(|it| it.id != server.id && it.duty == Duty::Serve);
-        if duty == Duty::Drain && others.filter(|it| !it.is_displaced()).count() < MIN_DOMAINS {
-            return Err(Objection::TooFewVoters);
+        let others =
+            survey.roster.servers.values().filter(|it| it.id != server.id && it.duty == AdminState::Serve);
+        if duty == AdminState::Drain && others.filter(|it| !it.is_displaced()).count() < MIN_DOMAINS {
+            return Err(DrainError::TooFewVoters);
         }
     }
     Ok(Command::Assign(server.id, duty))
 }
 
 /// The command that `status` may advise for a server that is down: one that would be accepted now.
-pub fn advice(survey: &Survey, server: ServerId) -> String {
+pub fn advice(survey: &ClusterSnapshot, server: ServerId) -> String {
     match decide(survey, &Retire { server, how: Retirement::Remove }) {
         Ok(_) => format!("`stripeline server remove {server}`"),
         Err(_) => format!("`stripeline server remove {server} --force`"),
     }
 }
 
-fn groups_naming(survey: &Survey, server: ServerId) -> impl Iterator<Item = &Group> {
+fn groups_naming(survey: &ClusterSnapshot, server: ServerId) -> impl Iterator<Item = &Group> {
     survey.roster.groups_of(server).chain(survey.roster.former_groups_of(server))
 }
 
 /// Whether a group may have another member to go on from. If not, force would gain nothing, and would keep the group
 /// from going on with the leaver, should that return.
-fn has_survivor(survey: &Survey, group: &Group, leaver: ServerId) -> bool {
+fn has_survivor(survey: &ClusterSnapshot, group: &Group, leaver: ServerId) -> bool {
     group.code.seats().any(|seat| {
         let member = group.member(seat);
-        let is_empty = survey.report(group, seat).is_some_and(|report| report.standing <= Standing::Blank);
+        let is_empty = survey.report(group, seat).is_some_and(|report| report.standing <= MemberState::Blank);
         let is_out = member.server == leaver || member.forced || survey.is_gone(member.server);
         !is_out && !is_empty || member.formers.iter().any(|it| it.server != leaver && !it.is_lost())
     })
 }
 
 /// After a restore, the leaver may have a seat that the service has yet to hear of.
-fn check_groups_known(survey: &Survey) -> Result<(), Objection> {
+fn check_groups_known(survey: &ClusterSnapshot) -> Result<(), DrainError> {
     let roster = &survey.roster;
     let unconfirmed =
         Vec::from_iter(roster.groups.iter().filter(|it| !restore::is_confirmed(it, roster.era)));
@@ -174,11 +184,11 @@ fn check_groups_known(survey: &Survey) -> Result<(), Objection> {
     let unreported = || (0..).map(GroupId).find(|&id| roster.group(id).is_none());
     let group = unconfirmed.first().map(|group| group.id).or_else(unreported).unwrap_or_default();
     let needed = roster.charter.map_or(1, |charter| charter.code.m());
-    Err(Objection::MayHoldLastCopy { groups, undecodable: 0, group, sound: 0, needed })
+    Err(DrainError::MayHoldLastCopy { groups, undecodable: 0, group, sound: 0, needed })
 }
 
 /// Whether the other servers have shown that they have every write that this one may have acknowledged.
-pub fn check_needless(survey: &Survey, leaver: ServerId) -> Result<(), Objection> {
+pub fn check_needless(survey: &ClusterSnapshot, leaver: ServerId) -> Result<(), DrainError> {
     let needy = groups_naming(survey, leaver).filter_map(|it| Some((it, shortfall(survey, it, leaver)?)));
     let needy: Vec<_> = needy.collect();
     let Some(&(group, (sound, needed))) = needy.first() else { return check_groups_known(survey) };
@@ -186,12 +196,12 @@ pub fn check_needless(survey: &Survey, leaver: ServerId) -> Result<(), Objection
         // A replacement has the headers long before it has the fragments.
         let has_shard = |&seat: &Seat| {
             let is_filled = |report: &SeatReport| group.member(seat).formers.is_empty() || report.wanted == 0;
-            survey.report(group, seat).is_some_and(|it| it.standing >= Standing::Joining && is_filled(it))
+            survey.report(group, seat).is_some_and(|it| it.standing >= MemberState::Joining && is_filled(it))
         };
         group.code.seats().filter(has_shard).count() < group.code.k()
     };
     let undecodable = needy.iter().filter(|(group, _)| is_undecodable(group)).count();
-    Err(Objection::MayHoldLastCopy { groups: needy.len(), undecodable, group: group.id, sound, needed })
+    Err(DrainError::MayHoldLastCopy { groups: needy.len(), undecodable, group: group.id, sound, needed })
 }
 
 /// How many members vouch that a group can do without a server, and how many it takes, if they are too few.
@@ -199,7 +209,7 @@ pub fn check_needless(survey: &Survey, leaver: ServerId) -> Result<(), Objection
 /// A *witness* has caught up, and has marked every write of an earlier epoch that it knows of. Any m of them know of
 /// every acknowledged write between them. If k of those have all their fragments, and have heard all that the other
 /// witnesses have to tell, then each such write can be decoded from those k.
-fn shortfall(survey: &Survey, group: &Group, leaver: ServerId) -> Option<(usize, usize)> {
+fn shortfall(survey: &ClusterSnapshot, group: &Group, leaver: ServerId) -> Option<(usize, usize)> {
     let is_witness = |report: &&SeatReport| report.at == group.at() && is_witness(report);
     let others = group.code.seats().filter(|&seat| group.member(seat).server != leaver);
     let witnesses: Vec<_> =
@@ -211,32 +221,32 @@ fn shortfall(survey: &Survey, group: &Group, leaver: ServerId) -> Option<(usize,
     [(witnesses.len(), group.code.m()), (whole, group.code.k())].into_iter().find(|(have, need)| have < need)
 }
 
-fn check_sources(survey: &Survey, group: &Group, leaver: ServerId) -> Result<(), Objection> {
+fn check_sources(survey: &ClusterSnapshot, group: &Group, leaver: ServerId) -> Result<(), DrainError> {
     let others = group.code.seats().filter(|&seat| group.member(seat).server != leaver);
-    let sound = others.filter(|&seat| survey.standing(group, seat) == Some(Standing::CaughtUp)).count();
+    let sound = others.filter(|&seat| survey.standing(group, seat) == Some(MemberState::CaughtUp)).count();
     let needed = fence_quorum(group.code);
-    if sound < needed { Err(Objection::WouldLoseData { group: group.id, sound, needed }) } else { Ok(()) }
+    if sound < needed { Err(DrainError::WouldLoseData { group: group.id, sound, needed }) } else { Ok(()) }
 }
 
 /// Servers that are being drained count for nothing, or two drains could each rely on the same spare.
-fn check_spare(survey: &Survey, group: &Group, leaver: &Server) -> Result<(), Objection> {
+fn check_spare(survey: &ClusterSnapshot, group: &Group, leaver: &Server) -> Result<(), DrainError> {
     let staying = survey.serving().filter(|server| server.id != leaver.id);
     let domains: BTreeSet<&String> = staying.map(|server| &server.domain).collect();
     let others = group.members.iter().filter_map(|member| survey.roster.servers.get(&member.server));
     let kept: BTreeSet<&String> = others
-        .filter(|other| other.id != leaver.id && other.duty == Duty::Serve)
+        .filter(|other| other.id != leaver.id && other.duty == AdminState::Serve)
         .map(|server| &server.domain)
         .collect();
     let width = group.code.n();
     if domains.union(&kept).count() < width {
-        Err(Objection::NoSpare { group: group.id, width })
+        Err(DrainError::NoSpare { group: group.id, width })
     } else {
         Ok(())
     }
 }
 
 /// A group with a member that is down, and too few failure domains to rebuild it in unless this server takes a seat.
-pub fn needs_as_spare<'a>(survey: &'a Survey, spare: &Server) -> Option<&'a Group> {
+pub fn needs_as_spare<'a>(survey: &'a ClusterSnapshot, spare: &Server) -> Option<&'a Group> {
     let others = survey.serving().filter(|server| server.id != spare.id);
     let domains: BTreeSet<&String> = others.map(|server| &server.domain).collect();
     let needs_it = |group: &&Group| {
@@ -251,10 +261,10 @@ pub fn needs_as_spare<'a>(survey: &'a Survey, spare: &Server) -> Option<&'a Grou
     survey.roster.groups.iter().find(needs_it).filter(|_| !domains.contains(&spare.domain))
 }
 
-fn check_room(survey: &Survey, leaver: ServerId) -> Result<(), Objection> {
+fn check_room(survey: &ClusterSnapshot, leaver: ServerId) -> Result<(), DrainError> {
     let space = |id| survey.pulses.get(&id).map(|pulse| pulse.report.space);
     let needed = space(leaver).filter(|_| survey.roster.is_seated(leaver)).map_or(0, |space| space.used);
     let others = survey.serving().filter(|server| server.id != leaver).filter_map(|server| space(server.id));
     let room = others.map(|space| space.free).fold(0, u64::saturating_add);
-    if needed > room { Err(Objection::NoRoom { needed, room }) } else { Ok(()) }
+    if needed > room { Err(DrainError::NoRoom { needed, room }) } else { Ok(()) }
 }

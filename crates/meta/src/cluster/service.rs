@@ -19,17 +19,18 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::admission::Admission;
-use super::command::{Amendment, UNKNOWN_ADDRESS};
+use super::command::{GroupChange, UNKNOWN_ADDRESS};
 use super::heartbeats::Attendance;
-use super::roster::Roster;
-use super::status::Chronicle;
-use super::steward::Steward;
-use super::survey::Survey;
-use super::tables::{self, Duty};
-use super::{Command, Tuning, delivery};
-use crate::{Candidate, Deposed, Leader, Standing};
+use super::tables::{self, AdminState};
+use super::{Command, Tuning};
+use crate::cluster::map::ClusterMap;
+use crate::cluster::reconciler::Reconciler;
+use crate::cluster::report::status::Chronicle;
+use crate::cluster::snapshot::ClusterSnapshot;
+use crate::cluster::truncate::delivery;
+use crate::{Candidate, Leader, MemberState, NotLeader};
 
-/// The steward looks at the cluster at least this often, and when reports change, but not without a rest.
+/// The reconciler looks at the cluster at least this often, and when reports change, but not without a rest.
 const TICK: Duration = Duration::from_secs(1);
 const REST: Duration = Duration::from_millis(100);
 /// How often whoever waits for the servers' reports looks at them.
@@ -41,10 +42,10 @@ pub struct Service {
     pub(super) tuning: Tuning,
     pub(super) servers: Servers,
     started: Instant,
-    roster: Mutex<Arc<Roster>>,
+    roster: Mutex<Arc<ClusterMap>>,
     pub(super) admission: Admission,
     pub(super) attendance: Mutex<Attendance>,
-    pub(super) steward: Mutex<Steward>,
+    pub(super) reconciler: Mutex<Reconciler>,
     pub(super) fence_pacer: Mutex<super::epochs::FencePacer>,
     pub(super) past: Mutex<super::past_epochs::Past>,
     pub(super) chronicle: Mutex<Chronicle>,
@@ -54,8 +55,8 @@ pub struct Service {
     pub(super) reports: watch::Sender<()>,
     /// Sent after bars, cuts and lifts become complete.
     pub(super) deliveries: watch::Sender<()>,
-    pub(super) bars: Mutex<super::bars::Bars>,
-    pub(super) testaments: Mutex<super::testaments::Testaments>,
+    pub(super) bars: Mutex<crate::cluster::truncate::bars::Bars>,
+    pub(super) server_lists: Mutex<crate::cluster::rollback::server_lists::ServerLists>,
     /// For each [`super::Doubt`].
     pub(super) is_sure: [AtomicBool; 2],
     /// When this tenure began.
@@ -68,23 +69,23 @@ pub struct Service {
     pub(super) raising: client::PerUser,
     /// Held by each truncate that must go slowly, because a server is full.
     pub(super) cramped_truncates: tokio::sync::Mutex<()>,
-    pub(super) steward_bell: Notify,
+    pub(super) reconciler_bell: Notify,
     pub(super) delivery_bell: Notify,
 }
 
 impl Service {
     /// Takes over as leader. The caller must then drive [`Service::run`].
-    pub fn start(leader: Leader, tuning: Tuning) -> Result<Arc<Self>, Deposed> {
+    pub fn start(leader: Leader, tuning: Tuning) -> Result<Arc<Self>, NotLeader> {
         let options = client::Options { deadline: delivery::ATTEMPT, ..client::Options::default() };
         Ok(Arc::new(Self {
-            roster: Mutex::new(Arc::new(leader.peek(Roster::load)?)),
+            roster: Mutex::new(Arc::new(leader.peek(ClusterMap::load)?)),
             servers: Servers::new(leader.host(), leader.key().clone().into(), options),
             leader,
             tuning,
             started: Instant::now(),
             admission: Admission::default(),
             attendance: Mutex::default(),
-            steward: Mutex::default(),
+            reconciler: Mutex::default(),
             fence_pacer: Mutex::default(),
             past: Mutex::default(),
             chronicle: Mutex::default(),
@@ -92,14 +93,14 @@ impl Service {
             reports: watch::Sender::new(()),
             deliveries: watch::Sender::new(()),
             bars: Mutex::default(),
-            testaments: Mutex::default(),
+            server_lists: Mutex::default(),
             is_sure: Default::default(),
             began: tokio::time::Instant::now(),
             doubting: Default::default(),
             testifying: Default::default(),
             raising: client::PerUser::new(protocol::namespace::MAX_REQUESTS_PER_USER),
             cramped_truncates: Default::default(),
-            steward_bell: Notify::new(),
+            reconciler_bell: Notify::new(),
             delivery_bell: Notify::new(),
         }))
     }
@@ -115,7 +116,7 @@ impl Service {
     }
 
     /// Answers a request with its encoded reply.
-    pub async fn handle(&self, id: RequestId, request: Request) -> Result<Bytes, Deposed> {
+    pub async fn handle(&self, id: RequestId, request: Request) -> Result<Bytes, NotLeader> {
         Ok(match request {
             Request::Register(request) => encode(&self.register(id, request).await?),
             Request::Heartbeat(report) => encode(&self.heartbeat(report).await?),
@@ -138,10 +139,14 @@ impl Service {
             Request::RaiseFloor(request) => {
                 let server = request.server;
                 self.propose(None, Command::RaiseFloor(request)).await?;
-                encode(&self.leader.peek(|tables| super::keepers::account(tables, server))?)
+                encode(
+                    &self.leader.peek(|tables| crate::cluster::rollback::keepers::account(tables, server))?,
+                )
             }
             Request::Remind(request) => encode(&self.remind(request).await?),
-            Request::ListGroups(_) => encode(&self.leader.read(super::restore::list_groups).await?),
+            Request::ListGroups(_) => {
+                encode(&self.leader.read(crate::cluster::rollback::restore::list_groups).await?)
+            }
         })
     }
 
@@ -156,12 +161,12 @@ impl Service {
         let surplus = stand_ins.get(tables::STAND_INS_MAX..).unwrap_or_default();
         let candidate = |server: &tables::Server| {
             let standing = match server.duty {
-                _ if self.is_too_full_to_vote(&survey, server.id) => Standing::Leaving,
-                _ if server.is_displaced() || surplus.contains(&server.id) => Standing::Gone,
-                Duty::Serve if survey.is_up(server.id) => Standing::Up,
-                Duty::Serve if !survey.is_overdue(server.id, self.tuning.grace) => Standing::Silent,
-                Duty::Gone => Standing::Gone,
-                _ => Standing::Leaving,
+                _ if self.is_too_full_to_vote(&survey, server.id) => MemberState::Leaving,
+                _ if server.is_displaced() || surplus.contains(&server.id) => MemberState::Gone,
+                AdminState::Serve if survey.is_up(server.id) => MemberState::Up,
+                AdminState::Serve if !survey.is_overdue(server.id, self.tuning.grace) => MemberState::Silent,
+                AdminState::Gone => MemberState::Gone,
+                _ => MemberState::Leaving,
             };
             Candidate {
                 server: server.id,
@@ -182,39 +187,39 @@ impl Service {
         self.survey().is_ok_and(|survey| survey.roster.servers.keys().any(|&server| survey.is_up(server)))
     }
 
-    async fn keep_house(&self) -> Result<(), Deposed> {
+    async fn keep_house(&self) -> Result<(), NotLeader> {
         let mut awaited = BTreeSet::new();
         loop {
             let survey = self.survey()?;
             self.attendance.lock().prune(&survey.roster);
             log_awaited(&survey, &mut awaited);
-            let balanced = self.steward.lock().plan(&survey).is_empty();
+            let balanced = self.reconciler.lock().plan(&survey).is_empty();
             self.chronicle.lock().record(&survey, balanced);
             self.chronicle.lock().users.count_requests(survey.now, || self.leader.requests_by_user());
-            let commands = self.steward.lock().decide(&survey);
+            let commands = self.reconciler.lock().decide(&survey);
             for command in commands {
                 narrate(&survey, &command);
                 self.propose(None, command).await?;
             }
             self.clear_restarts().await?;
             sleep(REST).await;
-            _ = timeout(TICK - REST, self.steward_bell.notified()).await;
+            _ = timeout(TICK - REST, self.reconciler_bell.notified()).await;
         }
     }
 
     /// Commits a change, and tells the servers.
-    pub(super) async fn propose(&self, id: Option<RequestId>, command: Command) -> Result<(), Deposed> {
+    pub(super) async fn propose(&self, id: Option<RequestId>, command: Command) -> Result<(), NotLeader> {
         self.leader.propose(id, command).await?;
         self.summons.send_replace(());
         Ok(())
     }
 
     /// The servers and groups as committed.
-    pub(super) fn roster(&self) -> Result<Arc<Roster>, Deposed> {
+    pub(super) fn roster(&self) -> Result<Arc<ClusterMap>, NotLeader> {
         let mut roster = self.roster.lock();
         let (known, mut past, now) = (roster.revision, self.past.lock(), self.leader.host().uptime());
-        let reload = |tables: &vault::Tables| {
-            (tables::revision(tables)? != known).then(|| Roster::load(tables)).transpose()
+        let reload = |tables: &engine::Tables| {
+            (tables::revision(tables)? != known).then(|| ClusterMap::load(tables)).transpose()
         };
         if let Some(newer) = self.leader.peek(reload)? {
             past.note_change(&roster, &newer);
@@ -224,15 +229,18 @@ impl Service {
         Ok(roster.clone())
     }
 
-    pub(super) fn survey(&self) -> Result<Survey, Deposed> {
+    pub(super) fn survey(&self) -> Result<ClusterSnapshot, NotLeader> {
         let (roster, pulses) = (self.roster()?, self.attendance.lock().pulses.clone());
         let hung = self.attendance.lock().hung.clone();
         let (tuning, started, now) = (self.tuning.clone(), self.started, Instant::now());
-        Ok(Survey { roster, pulses, absent: Vec::new(), hung, tuning, started, now })
+        Ok(ClusterSnapshot { roster, pulses, absent: Vec::new(), hung, tuning, started, now })
     }
 
     /// The first survey that will do.
-    pub(super) async fn await_survey(&self, will_do: impl Fn(&Survey) -> bool) -> Result<Survey, Deposed> {
+    pub(super) async fn await_survey(
+        &self,
+        will_do: impl Fn(&ClusterSnapshot) -> bool,
+    ) -> Result<ClusterSnapshot, NotLeader> {
         loop {
             let survey = self.survey()?;
             if will_do(&survey) {
@@ -244,8 +252,8 @@ impl Service {
 }
 
 /// Logs each server that has come to be awaited, or has ceased to be.
-fn log_awaited(survey: &Survey, logged: &mut BTreeSet<ServerId>) {
-    let awaited = super::steward::awaited(survey);
+fn log_awaited(survey: &ClusterSnapshot, logged: &mut BTreeSet<ServerId>) {
+    let awaited = crate::cluster::reconciler::awaited(survey);
     for server in awaited.difference(logged).filter_map(|id| survey.roster.servers.get(id)) {
         tracing::warn!("{}", awaited_advice(server.id, &server.address));
     }
@@ -253,7 +261,7 @@ fn log_awaited(survey: &Survey, logged: &mut BTreeSet<ServerId>) {
     *logged = awaited;
 }
 
-fn narrate(survey: &Survey, command: &Command) {
+fn narrate(survey: &ClusterSnapshot, command: &Command) {
     match command {
         Command::Grow { first, groups } => {
             tracing::info!(%first, count = groups.len(), "making groups for new servers")
@@ -265,7 +273,7 @@ fn narrate(survey: &Survey, command: &Command) {
     }
 }
 
-fn narrate_amendment(survey: &Survey, Amendment { at, released, successors, .. }: &Amendment) {
+fn narrate_amendment(survey: &ClusterSnapshot, GroupChange { at, released, successors, .. }: &GroupChange) {
     let Some(group) = survey.roster.group(at.group) else { return };
     for seat in released.iter() {
         tracing::debug!(rare = "formers released", group = %group.id, epoch = %at.epoch.next(), %seat);

@@ -2,12 +2,12 @@
 
 use layout::Code;
 use protocol::cluster::Space;
-use protocol::quorum::Standing;
+use protocol::quorum::MemberState;
 use protocol::{Group, Member, ServerId};
 
 use super::placement::{Appetite, Seating, Site};
-use super::survey::{Survey, median};
-use super::tables::{Duty, Server};
+use super::tables::{AdminState, Server};
+use crate::cluster::snapshot::{ClusterSnapshot, median};
 
 /// A server this full, in percent, gives up seats, if the median server has room.
 pub const NEARLY_FULL: u64 = 90;
@@ -25,7 +25,7 @@ struct Typical {
     fullness_with_seat: u64,
 }
 
-impl Survey {
+impl ClusterSnapshot {
     /// The servers that are up or seated, for placement.
     pub fn sites(&self) -> Vec<Site> {
         let typical = self.typical_disk();
@@ -39,7 +39,7 @@ impl Survey {
         self.roster.servers.values().filter(present).map(site).collect()
     }
 
-    /// The groups of one code, for placement, in the order of `Roster::by_code`.
+    /// The groups of one code, for placement, in the order of `ClusterMap::by_code`.
     ///
     /// Each code is placed by itself. A file uses the groups of one code, so those alone must load the servers evenly.
     pub fn seatings(&self, code: Code) -> Vec<Seating> {
@@ -74,7 +74,7 @@ impl Survey {
         let is_uncounted = |group: &&Group| {
             group.seat_of(server).is_some_and(|seat| {
                 let standing = self.standing(group, seat);
-                !group.member(seat).formers.is_empty() && standing != Some(Standing::CaughtUp)
+                !group.member(seat).formers.is_empty() && standing != Some(MemberState::CaughtUp)
             })
         };
         let uncounted = self.roster.groups_of(server).filter(is_uncounted).map(|it| self.seat_bytes(it));
@@ -95,7 +95,7 @@ impl Survey {
     }
 
     fn appetite(&self, server: &Server, typical: &Typical) -> Appetite {
-        let Some(pulse) = self.live(server.id).filter(|_| server.duty == Duty::Serve) else {
+        let Some(pulse) = self.live(server.id).filter(|_| server.duty == AdminState::Serve) else {
             return Appetite::Nothing;
         };
         let (space, failing) = (pulse.report.space, self.is_failing(server.id));

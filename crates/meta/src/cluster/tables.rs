@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use engine::{Error, Table, Tables};
 use layout::{Code, GroupId};
-use protocol::cluster::Grave;
+use protocol::cluster::Tombstone;
 use protocol::{Boot, Generation, Group, ServerId};
 use serde::{Deserialize, Serialize};
-use vault::{Error, Table, Tables};
 
-use super::cuts::{Numbers, Pending};
-use crate::history;
+use crate::cluster::truncate::cuts::{Numbers, Pending};
+use crate::rollback::history;
 
 /// Written by format, and again when the cluster grows or changes its code.
 pub const CHARTER: Table<(), Charter> = Table::new(16);
@@ -23,10 +23,10 @@ const GROUPS: Table<u32, Group> = Table::new(19);
 pub const GENERATIONS: Table<u64, Generation> = Table::new(20);
 /// By file: the bar, cut or lift that is under way.
 pub const CUTS: Table<u64, Pending> = Table::new(21);
-/// By first file id: the last file id, and the grave's key in [`GRAVE_LOG`].
-pub const GRAVES: Table<u64, (u64, u64)> = Table::new(22);
-/// The same graves, by the count of their last change.
-pub const GRAVE_LOG: Table<u64, Grave> = Table::new(23);
+/// By first file id: the last file id, and the tombstone's key in [`TOMBSTONE_LOG`].
+pub const TOMBSTONES: Table<u64, (u64, u64)> = Table::new(22);
+/// The same tombstones, by the count of their last change.
+pub const TOMBSTONE_LOG: Table<u64, Tombstone> = Table::new(23);
 /// The keys of [`GROUPS`] by code, so that a create need not read every group. Each era counts from a base of its own.
 const GROUP_IDS: Table<(), BTreeMap<Code, Vec<GroupId>>> = Table::new(40);
 /// Present while an administrator has switched capabilities off.
@@ -71,7 +71,7 @@ pub struct Server {
     pub address: String,
     pub domain: String,
     pub capacity: u64,
-    pub duty: Duty,
+    pub duty: AdminState,
     /// The address that it had, while another directory runs there in its place. Its own disk may only be unmounted.
     pub displaced_from: Option<String>,
     /// The servers that it displaced when it first registered. See [`Server::is_stand_in`].
@@ -80,7 +80,7 @@ pub struct Server {
 
 /// What is expected of a server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Duty {
+pub enum AdminState {
     /// To hold its share.
     Serve,
     /// To hand over all that it holds. This outlasts a restart.
@@ -96,7 +96,7 @@ pub const STAND_INS_MAX: usize = 1;
 impl Server {
     /// Whether it is displaced, and no operator has said that its disk is lost.
     pub fn is_displaced(&self) -> bool {
-        self.displaced_from.is_some() && self.duty != Duty::Gone
+        self.displaced_from.is_some() && self.duty != AdminState::Gone
     }
 
     /// Whether it may be nothing but the empty mount point of another server's disk. That is so until the other server

@@ -1,12 +1,12 @@
 //! Changes to an inode: chmod, chown, utimens, truncate, and a directory's default striping.
 
+use engine::Tables;
 use layout::{GroupId, MAX_FILE_SIZE};
 use protocol::namespace::{
     Body, Changes, Inode, Permissions, RaiseBar, Refusal, SetAttributes, SetStriping, SetTime, SetUnderLock,
     Time,
 };
 use protocol::{Generation, Sabotage, Timestamp, sabotaged};
-use vault::Tables;
 
 use super::schema::{Detail, Directory, Node};
 use super::{Edit, Stop, holds, make, permits, require};

@@ -2,9 +2,9 @@
 //!
 //! Every entry is in both `ENTRIES` and `LISTINGS`, and a directory's links count its subdirectories.
 
+use engine::Tables;
 use protocol::FileId;
 use protocol::namespace::{Access, Cookie, Entry, Kind, MAX_DEPTH, MAX_NAME, Place, ROOT, Refusal};
-use vault::Tables;
 
 use super::schema::{Child, Detail, Directory, ENTRIES, LISTINGS, Node};
 use super::{Edit, Stop, require};

@@ -2,11 +2,11 @@
 
 use std::ops::Bound;
 
+use engine::Tables;
 use protocol::FileId;
 use protocol::namespace::{
     Cookie, Entry, Inode, Kind, List, MAX_PAGE, MAX_WALK, Place, Refusal, Walk, Walked,
 };
-use vault::Tables;
 
 use super::schema::{Detail, LISTINGS, Node};
 use super::{Stop, answer, entries};

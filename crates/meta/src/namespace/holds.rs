@@ -6,12 +6,12 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use engine::Tables;
 use protocol::namespace::{
     Access, BeginLease, Body, Changes, Close, Hold, HoldId, LeaseId, Open, Opened, Refusal, Retake,
     SetAttributes,
 };
 use protocol::{FileId, Timestamp};
-use vault::Tables;
 
 use super::schema::{HOLDERS, HOLDS, INODES, LEASES, Node};
 use super::{Edit, Stop, attributes, limbo, permits, remove, reopened, require};
@@ -73,7 +73,7 @@ pub fn lapse_in_part(
 }
 
 /// The holds on a deleted file, if it would be buried without them. Otherwise none.
-pub fn last_holds(tables: &Tables, file: FileId) -> Result<Vec<Hold>, vault::Error> {
+pub fn last_holds(tables: &Tables, file: FileId) -> Result<Vec<Hold>, engine::Error> {
     let is_deleted = tables.get(INODES, &file.0)?.is_some_and(|node| node.attributes.links == 0);
     if !is_deleted || limbo::contains(tables, file)? {
         return Ok(Vec::new());
@@ -152,7 +152,7 @@ pub fn check(tables: &Tables, hold: Hold) -> Result<(), Stop> {
 }
 
 /// Whether the lease has neither ended nor lapsed in part.
-pub fn exists(tables: &Tables, lease: LeaseId) -> Result<bool, vault::Error> {
+pub fn exists(tables: &Tables, lease: LeaseId) -> Result<bool, engine::Error> {
     Ok(tables.get(LEASES, &lease.0)? == Some(true))
 }
 
@@ -161,43 +161,43 @@ pub fn begin_era(tables: &mut Tables, era: protocol::history::Era) {
     tables.put(LEASES, &(era.base() - 1), &true);
 }
 
-pub fn has_lease_below(tables: &Tables, id: u64) -> Result<bool, vault::Error> {
+pub fn has_lease_below(tables: &Tables, id: u64) -> Result<bool, engine::Error> {
     Ok(tables.range(LEASES, ..id).next().transpose()?.is_some())
 }
 
-pub fn leases(tables: &Tables) -> Result<Vec<LeaseId>, vault::Error> {
+pub fn leases(tables: &Tables) -> Result<Vec<LeaseId>, engine::Error> {
     tables.range(LEASES, ..).map(|row| Ok(LeaseId(row?.0))).collect()
 }
 
 /// The files that a lease holds open.
-pub fn files_of(tables: &Tables, lease: LeaseId) -> Result<Vec<FileId>, vault::Error> {
+pub fn files_of(tables: &Tables, lease: LeaseId) -> Result<Vec<FileId>, engine::Error> {
     let rows = tables.range(HOLDS, (lease.0, 0)..=(lease.0, u64::MAX));
     rows.filter_map(|row| row.map(|(_, file)| file).transpose()).collect()
 }
 
 /// Whether a lease has at least so many holds.
-pub fn has_holds(tables: &Tables, lease: LeaseId, count: usize) -> Result<bool, vault::Error> {
+pub fn has_holds(tables: &Tables, lease: LeaseId, count: usize) -> Result<bool, engine::Error> {
     Ok(tables.range(HOLDS, (lease.0, 0)..=(lease.0, u64::MAX)).nth(count - 1).transpose()?.is_some())
 }
 
 /// Who has what open.
-pub fn all(tables: &Tables) -> Result<Vec<(FileId, LeaseId)>, vault::Error> {
+pub fn all(tables: &Tables) -> Result<Vec<(FileId, LeaseId)>, engine::Error> {
     tables
         .range(HOLDERS, ..)
         .map(|row| row.map(|((file, _, lease, _), ())| (FileId(file), LeaseId(lease))))
         .collect()
 }
 
-pub fn is_held(tables: &Tables, file: FileId) -> Result<bool, vault::Error> {
+pub fn is_held(tables: &Tables, file: FileId) -> Result<bool, engine::Error> {
     let mut holders = tables.range(HOLDERS, (file.0, false, 0, 0)..=(file.0, true, u64::MAX, u64::MAX));
     Ok(holders.next().transpose()?.is_some())
 }
 
-pub fn is_held_by(tables: &Tables, file: FileId, lease: LeaseId) -> Result<bool, vault::Error> {
+pub fn is_held_by(tables: &Tables, file: FileId, lease: LeaseId) -> Result<bool, engine::Error> {
     Ok(has_hold(tables, file, false, lease.0..=lease.0)? || has_hold(tables, file, true, lease.0..=lease.0)?)
 }
 
-pub fn is_held_by_another(tables: &Tables, file: FileId, lease: LeaseId) -> Result<bool, vault::Error> {
+pub fn is_held_by_another(tables: &Tables, file: FileId, lease: LeaseId) -> Result<bool, engine::Error> {
     let below = lease.0.checked_sub(1).map(|last| 0..=last);
     let above = lease.0.checked_add(1).map(|first| first..=u64::MAX);
     for others in below.into_iter().chain(above) {
@@ -209,7 +209,7 @@ pub fn is_held_by_another(tables: &Tables, file: FileId, lease: LeaseId) -> Resu
 }
 
 /// Whether any hold on the file is not write-only.
-pub fn has_reader(tables: &Tables, file: FileId) -> Result<bool, vault::Error> {
+pub fn has_reader(tables: &Tables, file: FileId) -> Result<bool, engine::Error> {
     has_hold(tables, file, false, 0..=u64::MAX)
 }
 
@@ -218,14 +218,14 @@ fn has_hold(
     file: FileId,
     write_only: bool,
     leases: RangeInclusive<u64>,
-) -> Result<bool, vault::Error> {
+) -> Result<bool, engine::Error> {
     let (first, last) = leases.into_inner();
     let mut holders =
         tables.range(HOLDERS, (file.0, write_only, first, 0)..=(file.0, write_only, last, u64::MAX));
     Ok(holders.next().transpose()?.is_some())
 }
 
-fn is_unused(tables: &Tables, hold: Hold) -> Result<bool, vault::Error> {
+fn is_unused(tables: &Tables, hold: Hold) -> Result<bool, engine::Error> {
     Ok(tables.get(HOLDS, &(hold.lease.0, hold.id.0))?.is_none())
 }
 
@@ -240,18 +240,18 @@ pub fn redeclare(
     hold: Hold,
     file: FileId,
     write_only: bool,
-) -> Result<(), vault::Error> {
+) -> Result<(), engine::Error> {
     delete_holder(tables, hold, file)?;
     take(tables, hold, file, write_only);
     Ok(())
 }
 
 /// For a hold that exists.
-pub fn is_write_only(tables: &Tables, hold: Hold, file: FileId) -> Result<bool, vault::Error> {
+pub fn is_write_only(tables: &Tables, hold: Hold, file: FileId) -> Result<bool, engine::Error> {
     Ok(tables.get(HOLDERS, &(file.0, false, hold.lease.0, hold.id.0))?.is_none())
 }
 
-fn delete_holder(tables: &mut Tables, hold: Hold, file: FileId) -> Result<(), vault::Error> {
+fn delete_holder(tables: &mut Tables, hold: Hold, file: FileId) -> Result<(), engine::Error> {
     let write_only = is_write_only(tables, hold, file)?;
     tables.delete(HOLDERS, &(file.0, write_only, hold.lease.0, hold.id.0));
     Ok(())

@@ -8,15 +8,16 @@
 //! Blocks lie at random places. That is slack, for when every server that had the stamp has lost it or is left out.
 //! Leases count from a random place in their era.
 
+use engine::{Error, Tables};
 use protocol::history::Era;
 use protocol::namespace::{LeaseId, ROOT, Refusal};
 use protocol::{FileId, Sabotage, sabotaged};
-use vault::{Error, Tables};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Stop;
 use super::schema::{self, COUNTS, Counts, INODES, LEASES, RESERVED};
-use crate::{cluster, history};
+use crate::cluster;
+use crate::rollback::history;
 
 /// A leadership's leases start in the lower half of its era's range, so that they never run out of it.
 const LEASE_START_MASK: u64 = (1 << 39) - 1;
@@ -41,7 +42,7 @@ pub fn reserve(tables: &mut Tables, mut draw: u64) -> Result<u64, Stop> {
         let last = first + BLOCK - 1;
         if tables.range(RESERVED, first + 1 - BLOCK..=last).next().transpose()?.is_none()
             && tables.range(INODES, first..=last).next().transpose()?.is_none()
-            && !cluster::has_grave(tables, FileId(first), FileId(last))?
+            && !cluster::has_tombstone(tables, FileId(first), FileId(last))?
         {
             tables.put(RESERVED, &first, &());
             return Ok(first);

@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use engine::Tables;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
@@ -27,16 +28,15 @@ use layout::GroupId;
 use parking_lot::Mutex;
 use protocol::FileId;
 use protocol::namespace::{
-    AppendTurnId, AwaitDoubts, AwaitVerdict, Claim, Declare, Doubt, LEASE_TIME, LeaseId, Patience,
-    RenewLease, Setback, Term, Ticket, Verdict,
+    AppendTurnId, AwaitDoubts, AwaitVerdict, Claim, Declare, Doubt, LEASE_TIME, LeaseError, LeaseId,
+    Patience, RenewLease, Term, Ticket, Verdict,
 };
 use tokio::sync::watch;
-use vault::Tables;
 
 use super::locks::{Decision, FileLocks};
 use super::schema::{Detail, INODES};
 use super::{Change, Command, holds, permits};
-use crate::{Deposed, Leader, cluster};
+use crate::{Leader, NotLeader, cluster};
 
 const TICK: Duration = Duration::from_secs(1);
 /// One more than a lease lasts, for the first tick after a renewal may come at once.
@@ -70,7 +70,7 @@ struct Memory {
 }
 
 impl Leases {
-    pub fn new(leader: Leader, cluster: Arc<cluster::Service>) -> Result<Self, Deposed> {
+    pub fn new(leader: Leader, cluster: Arc<cluster::Service>) -> Result<Self, NotLeader> {
         let mut memory = Memory::default();
         for (file, lease) in leader.peek(holds::all)? {
             memory.files.entry(file).or_default().await_claim(lease);
@@ -79,7 +79,7 @@ impl Leases {
         Ok(Self { leader, cluster, ticks, memory: Mutex::new(memory) })
     }
 
-    pub async fn renew(&self, call: RenewLease) -> Result<Result<(), Setback>, Deposed> {
+    pub async fn renew(&self, call: RenewLease) -> Result<Result<(), LeaseError>, NotLeader> {
         let RenewLease { lease, term, reclaim } = call;
         let mut ticks = self.ticks.subscribe();
         let now = *ticks.borrow();
@@ -96,14 +96,14 @@ impl Leases {
         });
         let admitted = admitted.await?;
         if admitted.is_ok() {
-            ticks.wait_for(|&tick| tick >= now + RENEWAL_TICKS).await.map_err(|_| Deposed)?;
+            ticks.wait_for(|&tick| tick >= now + RENEWAL_TICKS).await.map_err(|_| NotLeader)?;
         }
         Ok(admitted)
     }
 
     /// A grant needs no proof of leadership: a later leader grants nothing on the file before this client has
     /// declared its claim there, and from then on the client ignores this one.
-    pub async fn declare(&self, call: Declare) -> Result<Result<Option<Verdict>, Setback>, Deposed> {
+    pub async fn declare(&self, call: Declare) -> Result<Result<Option<Verdict>, LeaseError>, NotLeader> {
         let Declare { lease, term, claim, awaited } = call;
         self.decide(lease, term, claim.file, Some(claim), awaited).await
     }
@@ -111,7 +111,7 @@ impl Leases {
     pub async fn await_verdict(
         &self,
         call: AwaitVerdict,
-    ) -> Result<Result<Option<Verdict>, Setback>, Deposed> {
+    ) -> Result<Result<Option<Verdict>, LeaseError>, NotLeader> {
         self.decide(call.lease, call.term, call.file, None, Some(call.ticket)).await
     }
 
@@ -122,10 +122,10 @@ impl Leases {
         file: FileId,
         claim: Option<Claim>,
         awaited: Option<Ticket>,
-    ) -> Result<Result<Option<Verdict>, Setback>, Deposed> {
+    ) -> Result<Result<Option<Verdict>, LeaseError>, NotLeader> {
         let admitted = self.admit(lease, term, |memory, tables| {
             if !holds::is_held_by(tables, file, lease)? {
-                return Ok(Err(Setback::NotOpen));
+                return Ok(Err(LeaseError::NotOpen));
             }
             let locks = memory.files.entry(file).or_default();
             if let Some(claim) = claim {
@@ -151,7 +151,7 @@ impl Leases {
         file: FileId,
         mut decision: Decision,
         patience: Patience,
-    ) -> Result<Option<Verdict>, Deposed> {
+    ) -> Result<Option<Verdict>, NotLeader> {
         let mut ticks = self.ticks.subscribe();
         loop {
             let may_wait = patience != Patience::Wait && decision.borrow().is_none();
@@ -159,7 +159,7 @@ impl Leases {
             tokio::select! {
                 biased;
                 decided = decision.wait_for(Option::is_some) => return Ok(decided.ok().and_then(|it| it.clone())),
-                ticked = ticks.changed(), if may_wait => ticked.map_err(|_| Deposed)?,
+                ticked = ticks.changed(), if may_wait => ticked.map_err(|_| NotLeader)?,
             }
             if is_in_doubt {
                 return Ok(None);
@@ -167,7 +167,7 @@ impl Leases {
         }
     }
 
-    pub async fn await_doubts(&self, call: AwaitDoubts) -> Result<Result<Vec<Doubt>, Setback>, Deposed> {
+    pub async fn await_doubts(&self, call: AwaitDoubts) -> Result<Result<Vec<Doubt>, LeaseError>, NotLeader> {
         let AwaitDoubts { lease, term, answered } = call;
         let admitted = self.admit(lease, term, |memory, tables| {
             for Doubt { file, date } in answered {
@@ -197,16 +197,16 @@ impl Leases {
 
     /// After a restore, a client may believe in a lock under a lease that this service has never heard of. So nothing is
     /// granted until the leases of earlier eras have lapsed, of which `holds::begin_era` has made sure that there is one.
-    async fn await_earlier_eras(&self) -> Result<(), Deposed> {
+    async fn await_earlier_eras(&self) -> Result<(), NotLeader> {
         let (mut ticks, base) = (self.ticks.subscribe(), self.leader.era().base());
         while base > 0 && self.leader.peek(|tables| holds::has_lease_below(tables, base))? {
-            ticks.changed().await.map_err(|_| Deposed)?;
+            ticks.changed().await.map_err(|_| NotLeader)?;
         }
         Ok(())
     }
 
     /// Whether a lease stands. If so it has its full time again, as after a renewal.
-    pub async fn prolong(&self, lease: LeaseId) -> Result<bool, Deposed> {
+    pub async fn prolong(&self, lease: LeaseId) -> Result<bool, NotLeader> {
         let now = *self.ticks.borrow();
         let admitted = self.admit(lease, Term(self.leader.term()), |memory, _| {
             memory.heard.insert(lease, now);
@@ -216,7 +216,7 @@ impl Leases {
     }
 
     /// The same, with proof that no later leader had begun to end the lease.
-    pub async fn confirm(&self, lease: LeaseId) -> Result<bool, Deposed> {
+    pub async fn confirm(&self, lease: LeaseId) -> Result<bool, NotLeader> {
         let stands = self.prolong(lease).await?;
         self.leader.confirm().await.map(|_| stands)
     }
@@ -237,7 +237,7 @@ impl Leases {
     }
 
     /// Counts ticks and ends silent leases, for as long as this node leads.
-    pub async fn keep_time(&self) -> Result<(), Deposed> {
+    pub async fn keep_time(&self) -> Result<(), NotLeader> {
         let mut lapses = FuturesUnordered::new();
         let mut tick = Box::pin(self.tick());
         loop {
@@ -257,19 +257,19 @@ impl Leases {
         &self,
         lease: LeaseId,
         term: Term,
-        work: impl FnOnce(&mut Memory, &Tables) -> Result<Result<T, Setback>, vault::Error>,
-    ) -> Result<Result<T, Setback>, Deposed> {
+        work: impl FnOnce(&mut Memory, &Tables) -> Result<Result<T, LeaseError>, engine::Error>,
+    ) -> Result<Result<T, LeaseError>, NotLeader> {
         let ours = Term(self.leader.term());
         let admitted = {
             let mut memory = self.memory.lock();
             self.leader.peek(|tables| {
                 if term != ours {
-                    Ok(Err(Setback::NewTerm(ours)))
+                    Ok(Err(LeaseError::NewTerm(ours)))
                 } else if !self.leader.era().contains(lease.0) {
                     // The holds that a restored service has under this lease are out of date. Its client takes a new one.
-                    Ok(Err(Setback::Lapsed))
+                    Ok(Err(LeaseError::Lapsed))
                 } else if memory.lapsing.contains(&lease) || !holds::exists(tables, lease)? {
-                    Ok(Err(Setback::Lapsed))
+                    Ok(Err(LeaseError::Lapsed))
                 } else {
                     work(&mut memory, tables)
                 }
@@ -283,7 +283,7 @@ impl Leases {
     }
 
     /// Waits one tick. Returns the leases that begin to lapse.
-    async fn tick(&self) -> Result<Vec<LeaseId>, Deposed> {
+    async fn tick(&self) -> Result<Vec<LeaseId>, NotLeader> {
         tokio::time::sleep(TICK).await;
         self.leader.confirm().await?;
         self.ticks.send_modify(|tick| *tick += 1);
@@ -299,7 +299,7 @@ impl Leases {
 
     /// The files to fence are chosen only once the revocations are committed, because an open may be on its way until
     /// then. All the fences start from the same epochs, so a whole job's death costs each group one.
-    async fn lapse_all(&self, leases: Vec<LeaseId>) -> Result<(), Deposed> {
+    async fn lapse_all(&self, leases: Vec<LeaseId>) -> Result<(), NotLeader> {
         self.cluster.note_lapses(&leases);
         let revoke = |&lease| {
             let change = Change::LapseInPart { lease, settled: BTreeSet::new(), kept: BTreeSet::new() };
@@ -317,7 +317,7 @@ impl Leases {
         try_join_all(by_fence.into_iter().map(|(groups, leases)| self.lapse(groups, leases))).await.map(drop)
     }
 
-    async fn lapse(&self, groups: ToFence, leases: Vec<LeaseId>) -> Result<(), Deposed> {
+    async fn lapse(&self, groups: ToFence, leases: Vec<LeaseId>) -> Result<(), NotLeader> {
         tracing::debug!(rare = "lease lapsed", ?leases, fenced = ?groups);
         if !groups.is_empty() {
             tokio::select! {
@@ -335,7 +335,7 @@ impl Leases {
 
     /// Fences by themselves the files that look settled, and takes them from the leases. Returns only when this node has
     /// ceased to lead.
-    async fn release_settled(&self, mut waiting: ToFence, leases: &[LeaseId]) -> Result<(), Deposed> {
+    async fn release_settled(&self, mut waiting: ToFence, leases: &[LeaseId]) -> Result<(), NotLeader> {
         loop {
             tokio::time::sleep(PARTIAL_LAPSE_INTERVAL).await;
             let unsettled = self.cluster.unsettled_files(&waiting).await?;
@@ -362,7 +362,7 @@ impl Leases {
 
     /// A fence can wait for an operator, beside a write in doubt. Deleting the file must end that wait, though the leases
     /// that are lapsing still hold it open. Returns only when this node has ceased to lead.
-    async fn bury_deleted(&self, groups: &ToFence) -> Result<(), Deposed> {
+    async fn bury_deleted(&self, groups: &ToFence) -> Result<(), NotLeader> {
         let files = BTreeSet::from_iter(groups.iter().map(|&(file, _)| file));
         loop {
             tokio::time::sleep(LEASE_TIME).await;
@@ -401,7 +401,7 @@ impl Memory {
     }
 
     /// Also forgets the claims of clients that have closed the file.
-    fn tick_files(&mut self, tables: &Tables) -> Result<(), vault::Error> {
+    fn tick_files(&mut self, tables: &Tables) -> Result<(), engine::Error> {
         for (&file, locks) in &mut self.files {
             for lease in locks.clients().collect::<Vec<_>>() {
                 if !holds::is_held_by(tables, file, lease)? {
@@ -434,7 +434,7 @@ impl Memory {
     }
 
     /// The groups of the files that a lease may have locked or buffered, or that one of its locks may guard.
-    fn to_fence(&self, tables: &Tables, lease: LeaseId) -> Result<ToFence, vault::Error> {
+    fn to_fence(&self, tables: &Tables, lease: LeaseId) -> Result<ToFence, engine::Error> {
         let mut files = BTreeSet::from_iter(permits::files_of(tables, lease)?);
         for (&file, locks) in &self.files {
             files.extend(locks.may_be_held_by(lease).then_some(file));

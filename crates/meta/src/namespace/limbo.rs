@@ -1,16 +1,16 @@
-//! A short stay between a file's last name and its grave.
+//! A short stay between a file's last name and its tombstone.
 //!
 //! The kernel looks a name up in one request and opens the inode in the next. If a rename in between buried
 //! the file at once, opening a name that never ceased to exist would fail.
 
 use std::time::Duration;
 
+use engine::Tables;
 use protocol::FileId;
-use vault::Tables;
 
 use super::schema::LIMBO;
 use super::{Change, Command, Edit, Stop, remove};
-use crate::{Deposed, Leader};
+use crate::{Leader, NotLeader};
 
 /// A file stays for at least this long, and as a rule for less than twice that.
 const STAY: Duration = Duration::from_secs(2);
@@ -22,7 +22,7 @@ pub fn enter(tables: &mut Tables, id: FileId) {
     tables.put(LIMBO, &id.0, &());
 }
 
-pub fn contains(tables: &Tables, id: FileId) -> Result<bool, vault::Error> {
+pub fn contains(tables: &Tables, id: FileId) -> Result<bool, engine::Error> {
     Ok(tables.get(LIMBO, &id.0)?.is_some())
 }
 
@@ -37,7 +37,7 @@ pub fn leave(edit: &mut Edit, ids: Vec<FileId>) -> Result<(), Stop> {
 }
 
 /// Lets out those that have stayed long enough, for as long as this node leads.
-pub async fn keep(leader: &Leader) -> Result<(), Deposed> {
+pub async fn keep(leader: &Leader) -> Result<(), NotLeader> {
     loop {
         let present: Vec<FileId> = leader
             .peek(|tables| tables.range(LIMBO, ..).take(MOST).map(|row| Ok(FileId(row?.0))).collect())?;

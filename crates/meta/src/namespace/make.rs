@@ -1,11 +1,11 @@
 //! New inodes and new names: create, mknod, mkdir, symlink and link.
 
+use engine::Tables;
 use layout::Layout;
 use protocol::namespace::{
     Attributes, Blueprint, Cookie, Create, Inode, Kind, Link, MAX_LINKS, MAX_TARGET, MODE_BITS, Make, Open,
     Opened, Permissions, ROOT, Refusal, Striping,
 };
-use vault::Tables;
 
 use super::schema::{Detail, Directory, INODES, Node};
 use super::{Edit, Stop, entries, holds, permits, require};
@@ -103,7 +103,8 @@ fn build(edit: &Edit, parent: &Node, blueprint: Blueprint) -> Result<(Kind, u32,
         Blueprint::File(striping) => {
             let striping = striping.or(inherited);
             let (layout, buffered) = (choose_layout(edit.tables, striping)?, striping.buffered == Some(true));
-            let (disjoint, made_in) = (striping.disjoint == Some(true), crate::history::era(edit.tables)?);
+            let (disjoint, made_in) =
+                (striping.disjoint == Some(true), crate::rollback::history::era(edit.tables)?);
             let detail = Detail::File {
                 layout,
                 mtime_order: edit.now,

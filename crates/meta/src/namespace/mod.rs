@@ -29,13 +29,13 @@ mod xattr;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use engine::Tables;
 use protocol::namespace::{
     Access, Answer, BeginLease, Close, Create, Credentials, EndLease, Exchange, Link, Make, Open, Refusal,
     RemoveDirectory, RemoveXattr, Rename, Retake, SetAttributes, SetStriping, SetUnderLock, SetXattr, Unlink,
 };
 use protocol::{FileId, Sabotage, Timestamp, sabotaged, wire};
 use serde::{Deserialize, Serialize};
-use vault::Tables;
 
 pub use holds::begin_era;
 pub use reopened::reopened_after;
@@ -169,22 +169,22 @@ impl crate::Proposal for Command {
 }
 
 /// How many files and directories there are.
-pub fn count_files(tables: &Tables) -> Result<u64, vault::Error> {
+pub fn count_files(tables: &Tables) -> Result<u64, engine::Error> {
     Ok(tables.get(schema::COUNTS, &())?.unwrap_or_default().live_inodes)
 }
 
 /// The groups of a regular file, if the tables have it.
-pub fn groups_of(tables: &Tables, file: FileId) -> Result<Option<Vec<layout::GroupId>>, vault::Error> {
+pub fn groups_of(tables: &Tables, file: FileId) -> Result<Option<Vec<layout::GroupId>>, engine::Error> {
     Ok(tables.get(schema::INODES, &file.0)?.and_then(|node| Some(node.layout().ok()?.groups.clone())))
 }
 
 /// Whether a file's layout was inferred after a restore, so that it may have had other groups before.
-pub fn is_salvaged(tables: &Tables, file: FileId) -> Result<bool, vault::Error> {
+pub fn is_salvaged(tables: &Tables, file: FileId) -> Result<bool, engine::Error> {
     Ok(tables.get(schema::SALVAGED, &file.0)?.is_some())
 }
 
 /// Applies a committed command.
-pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Error> {
+pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::Error> {
     // A lease's end is committed before its locks pass on, so this orders the change before the next holder's.
     if let Some(lease) = command.caller.locks_under
         && !command.change.only_opens_to_read()
@@ -235,35 +235,35 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Er
 }
 
 /// One command at work on the tables.
-struct Edit<'a, 'vault> {
-    tables: &'a mut Tables<'vault>,
+struct Edit<'a, 'engine> {
+    tables: &'a mut Tables<'engine>,
     now: Timestamp,
     caller: Credentials,
     may_grow: bool,
     may_permit: bool,
 }
 
-/// Why an operation stopped short. A refusal is an answer for the client; a failed vault ends the voter.
+/// Why an operation stopped short. A refusal is an answer for the client; a failed engine ends the voter.
 #[derive(Debug, thiserror::Error)]
 enum Stop {
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(transparent)]
-    Vault(#[from] vault::Error),
+    Engine(#[from] engine::Error),
 }
 
 fn require(condition: bool, otherwise: Refusal) -> Result<(), Refusal> {
     if condition { Ok(()) } else { Err(otherwise) }
 }
 
-fn answer<T>(result: Result<T, Stop>) -> Result<Answer<T>, vault::Error> {
+fn answer<T>(result: Result<T, Stop>) -> Result<Answer<T>, engine::Error> {
     match result {
         Ok(value) => Ok(Ok(value)),
         Err(Stop::Refused(refusal)) => Ok(Err(refusal)),
-        Err(Stop::Vault(error)) => Err(error),
+        Err(Stop::Engine(error)) => Err(error),
     }
 }
 
-fn encode<T: Serialize>(result: Result<T, Stop>) -> Result<Bytes, vault::Error> {
+fn encode<T: Serialize>(result: Result<T, Stop>) -> Result<Bytes, engine::Error> {
     Ok(wire::encode(&answer(result)?))
 }

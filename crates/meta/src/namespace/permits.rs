@@ -7,14 +7,14 @@
 //! whenever a file has an exclusive permit, all its permits belong to one lease. That lets each question here read
 //! only a few rows, however many clients have the file open.
 
+use engine::{Error, Tables};
 use protocol::history::Era;
 use protocol::namespace::{Exchange, Grant, Hold, HoldId, Intent, LeaseId, Permit, PermitId, Refusal, Usage};
 use protocol::{FileId, Sabotage, sabotaged};
-use vault::{Error, Tables};
 
 use super::schema::{ABANDONED, Detail, HOLDS, INODES, Node, PERMITS};
 use super::{Edit, Stop, holds, require};
-use crate::history;
+use crate::rollback::history;
 
 /// A permit on some file.
 pub struct Issued {

@@ -7,15 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use engine::Tables;
 use parking_lot::Mutex;
 use protocol::FileId;
 use protocol::namespace::{AwaitNotices, Hold, HoldId, LeaseId, Notices, PermitId};
 use tokio::sync::watch;
 use tokio::time::timeout;
-use vault::Tables;
 
 use super::{holds, permits};
-use crate::{Deposed, Leader, cluster};
+use crate::{Leader, NotLeader, cluster};
 
 /// A client's wanted files are checked at intervals that double from the first of these to the second.
 const OFFER_INTERVAL_MIN: Duration = Duration::from_millis(20);
@@ -42,7 +42,7 @@ struct Inbox {
 
 impl Recalls {
     /// Takes over the recalls that an earlier leader did not finish.
-    pub fn new(leader: Leader) -> Result<Self, Deposed> {
+    pub fn new(leader: Leader) -> Result<Self, NotLeader> {
         let files = leader.peek(permits::files)?;
         let (inboxes, turns, permit_ended) = Default::default();
         let recalls = Self { leader, inboxes, turns, permit_ended };
@@ -51,7 +51,7 @@ impl Recalls {
     }
 
     /// Recalls the permits of those files that are in conflict. Returns whether any is.
-    pub fn start(&self, files: impl IntoIterator<Item = FileId>) -> Result<bool, Deposed> {
+    pub fn start(&self, files: impl IntoIterator<Item = FileId>) -> Result<bool, NotLeader> {
         let mut inboxes = self.inboxes.lock();
         self.leader.peek(|tables| {
             let mut any = false;
@@ -74,7 +74,7 @@ impl Recalls {
     }
 
     /// Returns once the file has been out of conflict at some moment during the call.
-    pub async fn finish(&self, file: FileId) -> Result<(), Deposed> {
+    pub async fn finish(&self, file: FileId) -> Result<(), NotLeader> {
         // A leader that has been replaced may not know of the caller's hold.
         self.leader.confirm().await?;
         let turn = self.turn(file);
@@ -97,7 +97,7 @@ impl Recalls {
         &self,
         call: AwaitNotices,
         cluster: &cluster::Service,
-    ) -> Result<Notices, Deposed> {
+    ) -> Result<Notices, NotLeader> {
         let AwaitNotices { lease, heard, mut wanted } = call;
         wanted.truncate(AwaitNotices::MAX_WANTED);
         let heard = BTreeSet::from_iter(heard);
@@ -125,7 +125,7 @@ impl Recalls {
     }
 
     /// Forgets the leases that have ended, and the files that nobody waits on, for as long as this node leads.
-    pub async fn keep_tidy(&self) -> Result<(), Deposed> {
+    pub async fn keep_tidy(&self) -> Result<(), NotLeader> {
         loop {
             tokio::time::sleep(protocol::namespace::LEASE_TIME).await;
             self.turns.lock().retain(|_, turn| turn.strong_count() > 0);
@@ -143,7 +143,7 @@ impl Recalls {
     }
 
     /// Begins a client's request, and drops its recalls of permits that have ended.
-    fn subscribe(&self, lease: LeaseId) -> Result<(watch::Receiver<Inbox>, u64), Deposed> {
+    fn subscribe(&self, lease: LeaseId) -> Result<(watch::Receiver<Inbox>, u64), NotLeader> {
         let mut inboxes = self.inboxes.lock();
         let sender = inboxes.entry(lease).or_default();
         let recalled = sender.borrow().recalled.clone();
@@ -163,7 +163,7 @@ fn notices(
     lease: LeaseId,
     recalled: BTreeMap<PermitId, (FileId, HoldId)>,
     wanted: &[FileId],
-) -> Result<Notices, vault::Error> {
+) -> Result<Notices, engine::Error> {
     let mut notices = Notices::default();
     for (id, (file, hold)) in recalled {
         if permits::id_of(tables, file, Hold { lease, id: hold })? == Some(id) {

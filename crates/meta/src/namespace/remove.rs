@@ -1,8 +1,8 @@
 //! The end of names and inodes: unlink, rmdir and burial.
 
+use engine::Tables;
 use protocol::namespace::{Place, Refusal};
 use protocol::{FileId, Sabotage, sabotaged};
-use vault::Tables;
 
 use super::schema::{self, ABANDONED, Child, INODES, LISTINGS, Node, REOPENED};
 use super::{Edit, Stop, holds, limbo, require, xattr};
@@ -40,7 +40,7 @@ pub fn take_name(edit: &mut Edit, place: &Place, child: Child) -> Result<(), Sto
     bury_if_dead(edit.tables, child.id)
 }
 
-/// Every id that dies gets a grave, even one that had no bytes, so that graves merge into few runs.
+/// Every id that dies gets a tombstone, even one that had no bytes, so that tombstones merge into few runs.
 pub fn bury_if_dead(tables: &mut Tables, id: FileId) -> Result<(), Stop> {
     if Node::load(tables, id)?.attributes.links > 0
         || limbo::contains(tables, id)?

@@ -4,14 +4,14 @@
 //! restore the file is back, and a job writes a new checkpoint into it. If one of those servers then turns up, its
 //! tombstone would free the new checkpoint everywhere.
 
+use engine::{Error, Tables};
 use layout::GroupId;
 use protocol::FileId;
-use protocol::cluster::Grave;
+use protocol::cluster::Tombstone;
 use protocol::history::Era;
-use vault::{Error, Tables};
 
 use super::schema::{INODES, REOPENED};
-use crate::history;
+use crate::rollback::history;
 
 /// Notes that a file is being opened. A service that was never restored keeps nothing.
 pub fn note(tables: &mut Tables, file: FileId) -> Result<(), Error> {
@@ -23,7 +23,11 @@ pub fn note(tables: &mut Tables, file: FileId) -> Result<(), Error> {
 }
 
 /// The files in a run of ids that have been opened in an era after `era`, with their groups.
-pub fn reopened_after(tables: &Tables, run: Grave, era: Era) -> Result<Vec<(FileId, Vec<GroupId>)>, Error> {
+pub fn reopened_after(
+    tables: &Tables,
+    run: Tombstone,
+    era: Era,
+) -> Result<Vec<(FileId, Vec<GroupId>)>, Error> {
     let mut files = Vec::new();
     for row in tables.range(REOPENED, run.first.0..=run.last.0.max(run.first.0)) {
         let (id, opened_in) = row?;

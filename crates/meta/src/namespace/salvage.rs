@@ -1,12 +1,12 @@
 //! What `fsck` asks for after a restore: names for the files that are newer than the restored metadata, and none for
 //! the files that were deleted since. Only root may ask.
 
+use engine::Tables;
 use layout::Layout;
 use protocol::FileId;
 use protocol::namespace::{
     Blueprint, Credentials, Kind, LinkOrphan, Make, Permissions, Place, PlanOrphan, ROOT, Refusal, Striping,
 };
-use vault::Tables;
 
 use super::schema::{self, Detail, Node};
 use super::{Edit, Stop, entries, ids, make, remove, require};

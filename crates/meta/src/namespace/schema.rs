@@ -1,5 +1,6 @@
 //! The namespace's tables, and the rows of inodes and directory entries.
 
+use engine::{Table, Tables};
 use layout::Layout;
 use protocol::history::Era;
 use protocol::namespace::{
@@ -7,7 +8,6 @@ use protocol::namespace::{
 };
 use protocol::{FileId, Timestamp};
 use serde::{Deserialize, Serialize};
-use vault::{Table, Tables};
 
 use super::{Edit, Stop};
 use crate::cluster;
@@ -56,7 +56,7 @@ pub struct Counts {
 const TRUNCATE_ROW_BYTES: u64 = 64;
 
 /// Changes the counts, and returns them as they then are.
-pub fn count(tables: &mut Tables, change: impl FnOnce(&mut Counts)) -> Result<Counts, vault::Error> {
+pub fn count(tables: &mut Tables, change: impl FnOnce(&mut Counts)) -> Result<Counts, engine::Error> {
     let mut counts = tables.get(COUNTS, &())?.unwrap_or_default();
     change(&mut counts);
     tables.put(COUNTS, &(), &counts);

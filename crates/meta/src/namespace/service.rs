@@ -9,23 +9,23 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use client::PerUser;
+use engine::Tables;
 use host::Task;
 use protocol::meta::RequestId;
 use protocol::namespace::{
-    Answer, AppendTurnId, Bar, Capacity, Credentials, Exchange, Fence, HoldId, MAX_REQUESTS_PER_USER,
-    RaiseBar, Refusal, Request,
+    Answer, AppendTurnId, Capacity, Credentials, Exchange, Fence, HoldId, MAX_REQUESTS_PER_USER, RaiseBar,
+    Refusal, Request, WriteBarrier,
 };
 use protocol::{FileId, Sabotage, Timestamp, sabotaged, wire};
 use serde::Serialize;
 use tokio::sync::oneshot;
-use vault::Tables;
 
 use super::leases::Leases;
 use super::recalls::Recalls;
 use super::schema::COUNTS;
 use super::{Change, Command, Stop, answer, attributes, find, holds, ids, limbo, xattr};
 use crate::cluster::Need;
-use crate::{Deposed, Leader, cluster};
+use crate::{Leader, NotLeader, cluster};
 
 /// A client can open this many files however full the voters are, and whatever others hold open.
 const ASSURED_HOLDS: usize = 64;
@@ -39,7 +39,7 @@ pub struct Service {
     in_progress: PerUser,
     /// How many more changes that can take a file id may be proposed, before a new block is needed.
     ids_left: tokio::sync::Mutex<u64>,
-    _timekeeper: Task<Result<(), Deposed>>,
+    _timekeeper: Task<Result<(), NotLeader>>,
 }
 
 impl Command {
@@ -55,13 +55,13 @@ impl Command {
     }
 }
 
-async fn keep_time(leader: Leader, leases: Arc<Leases>, recalls: Arc<Recalls>) -> Result<(), Deposed> {
+async fn keep_time(leader: Leader, leases: Arc<Leases>, recalls: Arc<Recalls>) -> Result<(), NotLeader> {
     futures::try_join!(leases.keep_time(), limbo::keep(&leader), recalls.keep_tidy()).map(drop)
 }
 
 impl Service {
     /// Takes over, once everything that earlier leaders committed has been applied.
-    pub fn start(leader: Leader, cluster: Arc<cluster::Service>) -> Result<Arc<Self>, Deposed> {
+    pub fn start(leader: Leader, cluster: Arc<cluster::Service>) -> Result<Arc<Self>, NotLeader> {
         let leases = Arc::new(Leases::new(leader.clone(), cluster.clone())?);
         let recalls = Arc::new(Recalls::new(leader.clone())?);
         let _timekeeper = leader.host().spawn(keep_time(leader.clone(), leases.clone(), recalls.clone()));
@@ -78,11 +78,11 @@ impl Service {
     }
 
     /// Makes the root directory, unless there is one.
-    pub async fn format(&self) -> Result<(), Deposed> {
+    pub async fn format(&self) -> Result<(), NotLeader> {
         self.leader.propose(None, Command::new(&self.leader, Change::MakeRoot)).await.map(drop)
     }
 
-    /// See [`protocol::cluster::Orders::append_turns`].
+    /// See [`protocol::cluster::HeartbeatReply::append_turns`].
     pub fn append_turns(&self, files: &[FileId]) -> Vec<(FileId, Option<AppendTurnId>)> {
         self.leases.append_turns(files)
     }
@@ -93,7 +93,7 @@ impl Service {
         id: RequestId,
         caller: Credentials,
         request: Request,
-    ) -> Result<Bytes, Deposed> {
+    ) -> Result<Bytes, NotLeader> {
         // Root has no limit, because leases, locks and closes are sent as root, and some of those wait for long.
         let _permit = if caller.is_root() { None } else { Some(self.in_progress.acquire(caller.uid).await) };
         let change = match request {
@@ -178,7 +178,11 @@ impl Service {
 
     /// A file's first cut, and each that lies beyond the last, leaves a row on every member. A member cannot refuse a cut
     /// that is committed, so this is where full servers stop those that free nothing.
-    async fn raise_bar(&self, sender: &Credentials, call: RaiseBar) -> Result<Answer<Option<Bar>>, Deposed> {
+    async fn raise_bar(
+        &self,
+        sender: &Credentials,
+        call: RaiseBar,
+    ) -> Result<Answer<Option<WriteBarrier>>, NotLeader> {
         if !sender.is_root() {
             return Ok(Err(Refusal::NotPermitted));
         }
@@ -195,7 +199,7 @@ impl Service {
     }
 
     /// The reply waits for the file's truncate, because the holder of an exclusive permit believes that it knows the size.
-    async fn exchange(&self, id: RequestId, caller: Credentials, call: Exchange) -> Result<Bytes, Deposed> {
+    async fn exchange(&self, id: RequestId, caller: Credentials, call: Exchange) -> Result<Bytes, NotLeader> {
         let (file, wants_permit) = (call.file, call.usage.wanted.is_some());
         let outcome = self.commit(id, caller, Change::Exchange(call)).await?;
         self.recalls.wake_waiters();
@@ -213,7 +217,7 @@ impl Service {
         caller: Credentials,
         holds: &[(HoldId, FileId)],
         change: Change,
-    ) -> Result<Bytes, Deposed> {
+    ) -> Result<Bytes, NotLeader> {
         let outcome = self.commit(id, caller, change).await?;
         self.recalls.start(holds.iter().map(|&(_, file)| file))?;
         Ok(outcome)
@@ -222,11 +226,11 @@ impl Service {
     async fn ask<T: Serialize + Send>(
         &self,
         question: impl FnOnce(&Tables) -> Result<T, Stop> + Send,
-    ) -> Result<Bytes, Deposed> {
+    ) -> Result<Bytes, NotLeader> {
         Ok(wire::encode(&self.leader.read(|tables| answer(question(tables))).await?))
     }
 
-    async fn commit(&self, id: RequestId, caller: Credentials, change: Change) -> Result<Bytes, Deposed> {
+    async fn commit(&self, id: RequestId, caller: Credentials, change: Change) -> Result<Bytes, NotLeader> {
         if change.can_take_an_id() {
             self.provide_an_id().await?;
         }
@@ -264,7 +268,7 @@ impl Service {
     }
 
     /// Sees to it that the block in use has an id for one more change.
-    async fn provide_an_id(&self) -> Result<(), Deposed> {
+    async fn provide_an_id(&self) -> Result<(), NotLeader> {
         let mut left = self.ids_left.lock().await;
         if *left == 0 || self.leader.peek(|tables| answer(ids::next_file(tables)))?.is_err() {
             let propose = |change| self.leader.propose(None, Command::new(&self.leader, change));
@@ -288,17 +292,17 @@ impl Service {
         id: RequestId,
         caller: Credentials,
         change: Change,
-    ) -> Result<Bytes, Deposed> {
+    ) -> Result<Bytes, NotLeader> {
         let (service, (reply, replied)) = (self.clone(), oneshot::channel());
         self.leader.host().detach(async move {
             let outcome = service.commit(id, caller, change).await;
             service.cluster.hasten_cuts();
             let _caller_is_gone = reply.send(outcome);
         });
-        replied.await.map_err(|_| Deposed)?
+        replied.await.map_err(|_| NotLeader)?
     }
 
-    async fn capacity(&self) -> Result<Capacity, Deposed> {
+    async fn capacity(&self) -> Result<Capacity, NotLeader> {
         let cluster::Capacity { total, free } = self.cluster.capacity().await?;
         let counts = self.leader.peek(|tables| tables.get(COUNTS, &()))?.unwrap_or_default();
         Ok(Capacity { total, free, files: counts.live_inodes })

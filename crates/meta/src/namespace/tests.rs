@@ -1,5 +1,6 @@
 //! The state machine, driven by commands as the log would deliver them.
 
+use engine::Engine;
 use host::Host;
 use layout::Code;
 use protocol::cluster::{Register, Space};
@@ -7,13 +8,12 @@ use protocol::namespace::*;
 use protocol::{Boot, FileId, ServerId, Timestamp, wire};
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
-use vault::Vault;
 
 use super::{Change, Command, answer, apply, find, xattr};
 use crate::cluster;
 
 struct Tree {
-    vault: Vault,
+    engine: Engine,
     clock: u64,
     caller: Credentials,
     _directory: TempDir,
@@ -26,7 +26,7 @@ fn at(parent: FileId, name: &str) -> Place {
 impl Tree {
     async fn new() -> Self {
         let directory = TempDir::new().unwrap();
-        let vault = Vault::open(&Host::real(), directory.path(), vault::Options::default()).await.unwrap();
+        let engine = Engine::open(&Host::real(), directory.path(), engine::Options::default()).await.unwrap();
         let servers: Vec<_> = (1..=3).map(ServerId).collect();
         for &server in &servers {
             let address = server.to_string();
@@ -41,7 +41,7 @@ impl Tree {
                 seen: None,
                 shards: Vec::new(),
             };
-            cluster::apply(&mut vault.lock(), cluster::Command::Register { request, settlers: Vec::new() })
+            cluster::apply(&mut engine.lock(), cluster::Command::Register { request, settlers: Vec::new() })
                 .unwrap();
         }
         let found = cluster::Command::Found {
@@ -51,8 +51,8 @@ impl Tree {
             chunk: None,
             groups: vec![(Code::COPIES, servers)],
         };
-        cluster::apply(&mut vault.lock(), found).unwrap();
-        let mut tree = Self { vault, clock: 0, caller: Credentials::ROOT, _directory: directory };
+        cluster::apply(&mut engine.lock(), found).unwrap();
+        let mut tree = Self { engine, clock: 0, caller: Credentials::ROOT, _directory: directory };
         tree.change::<()>(Change::MakeRoot).unwrap();
         tree.take_block();
         tree
@@ -66,10 +66,10 @@ impl Tree {
 
     /// Also checks that a refusal changes nothing.
     fn change<T: DeserializeOwned>(&mut self, change: Change) -> Answer<T> {
-        let before = self.vault.lock().lsn();
+        let before = self.engine.lock().lsn();
         self.clock += 1;
         let outcome = apply(
-            &mut self.vault.lock(),
+            &mut self.engine.lock(),
             Command {
                 now: Timestamp(self.clock),
                 caller: self.caller.clone(),
@@ -79,7 +79,7 @@ impl Tree {
             },
         );
         let reply: Answer<T> = wire::decode(&outcome.unwrap()).unwrap();
-        assert!(reply.is_ok() || self.vault.lock().lsn() == before);
+        assert!(reply.is_ok() || self.engine.lock().lsn() == before);
         reply
     }
 
@@ -120,8 +120,8 @@ impl Tree {
     }
 
     /// Completes the file's last cut, and gives a bar for the next.
-    fn bar(&mut self, file: FileId, size: u64) -> Option<Bar> {
-        cluster::tests::next_bar(&mut self.vault.lock(), file, size)
+    fn bar(&mut self, file: FileId, size: u64) -> Option<WriteBarrier> {
+        cluster::tests::next_bar(&mut self.engine.lock(), file, size)
     }
 
     fn lease(&mut self) -> LeaseId {
@@ -144,7 +144,7 @@ impl Tree {
     }
 
     fn inode(&self, id: FileId) -> Answer<Inode> {
-        answer(find::describe(&self.vault.lock(), id)).unwrap()
+        answer(find::describe(&self.engine.lock(), id)).unwrap()
     }
 
     fn links(&self, id: FileId) -> Answer<u32> {
@@ -152,11 +152,11 @@ impl Tree {
     }
 
     fn find(&self, place: Place) -> Answer<FileId> {
-        answer(find::find(&self.vault.lock(), &place)).unwrap().map(|inode| inode.attributes.id)
+        answer(find::find(&self.engine.lock(), &place)).unwrap().map(|inode| inode.attributes.id)
     }
 
     fn list(&self, directory: FileId, after: Cookie, limit: u32) -> Vec<Entry> {
-        find::list(&self.vault.lock(), &List { directory, after, limit }).unwrap()
+        find::list(&self.engine.lock(), &List { directory, after, limit }).unwrap()
     }
 }
 
@@ -462,13 +462,13 @@ async fn extended_attributes_obey_their_modes_and_die_with_the_inode() {
     assert_eq!(tree.change::<()>(set(MAX_XATTR + 1, XattrMode::Any)), Err(Refusal::XattrTooLong));
     assert_eq!(tree.change(set(3, XattrMode::Replace)), Ok(()));
     assert_eq!(
-        xattr::get(&tree.vault.lock(), &tree.caller, GetXattr { id, name: b"user.x".to_vec() }).unwrap(),
+        xattr::get(&tree.engine.lock(), &tree.caller, GetXattr { id, name: b"user.x".to_vec() }).unwrap(),
         [7; 3]
     );
-    assert_eq!(xattr::list(&tree.vault.lock(), id).unwrap(), [b"user.x"]);
+    assert_eq!(xattr::list(&tree.engine.lock(), id).unwrap(), [b"user.x"]);
 
     tree.unlink(at(ROOT, "a")).unwrap();
-    assert_eq!(tree.vault.lock().range(super::schema::XATTRS, ..).count(), 0);
+    assert_eq!(tree.engine.lock().range(super::schema::XATTRS, ..).count(), 0);
 }
 
 #[tokio::test]
@@ -498,12 +498,16 @@ async fn a_restored_leader_repeats_no_file_id_even_if_it_draws_the_same_number()
         let mut tree = Tree::new().await;
         for leadership in 1..=leaderships {
             let (recovery, stamps) = Default::default();
-            let command =
-                crate::history::Command::TakeOver { leadership, recovery, stamps, announced: Era(era) };
-            crate::history::apply(&mut tree.vault.lock(), command).unwrap();
+            let command = crate::rollback::history::Command::TakeOver {
+                leadership,
+                recovery,
+                stamps,
+                announced: Era(era),
+            };
+            crate::rollback::history::apply(&mut tree.engine.lock(), command).unwrap();
             assert_eq!(tree.make(at(ROOT, "early"), Blueprint::Directory), Err(Refusal::Invalid));
             tree.take_block();
-            firsts.push(super::ids::next_file(&tree.vault.lock()).ok().unwrap().0);
+            firsts.push(super::ids::next_file(&tree.engine.lock()).ok().unwrap().0);
         }
     }
     firsts.sort();

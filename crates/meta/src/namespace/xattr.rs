@@ -1,10 +1,10 @@
 //! Extended attributes.
 
+use engine::Tables;
 use protocol::FileId;
 use protocol::namespace::{
     Access, Credentials, GetXattr, MAX_NAME, MAX_XATTR, Refusal, RemoveXattr, SetXattr, XattrMode,
 };
-use vault::Tables;
 
 use super::schema::{Node, XATTRS};
 use super::{Edit, Stop, require};
@@ -54,7 +54,7 @@ pub fn remove(edit: &mut Edit, call: RemoveXattr) -> Result<(), Stop> {
     Ok(())
 }
 
-pub fn remove_all(tables: &mut Tables, id: FileId) -> Result<(), vault::Error> {
+pub fn remove_all(tables: &mut Tables, id: FileId) -> Result<(), engine::Error> {
     for (name, _) in sizes(tables, id)? {
         tables.delete(XATTRS, &(id.0, name));
     }
@@ -62,7 +62,7 @@ pub fn remove_all(tables: &mut Tables, id: FileId) -> Result<(), vault::Error> {
 }
 
 /// Each attribute's name, and the size of its value.
-fn sizes(tables: &Tables, id: FileId) -> Result<Vec<(Vec<u8>, usize)>, vault::Error> {
+fn sizes(tables: &Tables, id: FileId) -> Result<Vec<(Vec<u8>, usize)>, engine::Error> {
     let rows = tables.range(XATTRS, (id.0, Vec::new())..(id.0 + 1, Vec::new()));
     rows.map(|row| row.map(|((_, name), value)| (name, value.len()))).collect()
 }

@@ -29,12 +29,12 @@ pub struct Candidate {
     /// Its failure domain.
     pub domain: String,
     /// How it is doing.
-    pub standing: Standing,
+    pub standing: MemberState,
 }
 
 /// How a storage server is doing, by its heartbeats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum MemberState {
     /// They arrive.
     Up,
     /// They do not, but it is expected back.
@@ -116,7 +116,7 @@ impl Field {
 
     /// Whether a node is running, whatever has become of its voter.
     pub fn is_up(&self, node: &Voter) -> bool {
-        let beats = |it: &Candidate| it.standing == Standing::Up && it.node() == *node;
+        let beats = |it: &Candidate| it.standing == MemberState::Up && it.node() == *node;
         !self.shunned.contains(&node.address)
             && (self.volunteers.contains(node) || self.candidates.iter().any(beats))
     }
@@ -133,7 +133,7 @@ impl Field {
     fn storage_servers(&self) -> impl Iterator<Item = Voter> {
         let sitting = self.answering.iter().filter_map(|node| self.staying().find(|it| it.is(node)));
         let up =
-            self.staying().filter(|it| it.standing == Standing::Up && !self.shunned.contains(&it.address));
+            self.staying().filter(|it| it.standing == MemberState::Up && !self.shunned.contains(&it.address));
         let mut domains = BTreeSet::new();
         sitting.chain(up).filter(move |candidate| domains.insert(&candidate.domain)).map(Candidate::node)
     }
@@ -142,18 +142,18 @@ impl Field {
     /// it a fresh grace, so a dead one would otherwise change the voters, and with them the leader, for ever.
     fn domains(&self) -> usize {
         let sits = |it: &Candidate| self.answering.iter().chain(&self.silent).any(|node| it.is(node));
-        let present = self.staying().filter(|it| it.standing == Standing::Up || sits(it));
+        let present = self.staying().filter(|it| it.standing == MemberState::Up || sits(it));
         present.map(|candidate| &candidate.domain).collect::<BTreeSet<_>>().len()
     }
 
     fn staying(&self) -> impl Iterator<Item = &Candidate> {
         self.candidates
             .iter()
-            .filter(|candidate| matches!(candidate.standing, Standing::Up | Standing::Silent))
+            .filter(|candidate| matches!(candidate.standing, MemberState::Up | MemberState::Silent))
     }
 
     fn remaining(&self) -> impl Iterator<Item = &Candidate> {
-        self.candidates.iter().filter(|candidate| candidate.standing != Standing::Gone)
+        self.candidates.iter().filter(|candidate| candidate.standing != MemberState::Gone)
     }
 
     fn stays(&self, node: &Voter) -> bool {
@@ -193,7 +193,7 @@ mod tests {
         let candidate = |number| {
             let address = format!("s{number}");
             let up = !silent.iter().any(|node| node.address == address);
-            let standing = if up { Standing::Up } else { Standing::Silent };
+            let standing = if up { MemberState::Up } else { MemberState::Silent };
             Candidate { server: ServerId(number), domain: address.clone(), address, standing }
         };
         let candidates = (1..=servers).map(candidate).collect();
@@ -256,7 +256,7 @@ mod tests {
     #[test]
     fn a_new_leaders_fresh_grace_for_a_dead_server_does_not_change_the_voters() {
         let mut field = field(5, "s1 s2 s3 s4", "");
-        field.candidates[4].standing = Standing::Silent;
+        field.candidates[4].standing = MemberState::Silent;
         field.volunteers = nodes("m1");
         assert_eq!(field.choose(), nodes("s1 s2 s3 s4"));
     }
@@ -278,7 +278,7 @@ mod tests {
     #[test]
     fn a_leaving_server_gives_up_its_vote_unless_nobody_can_be_the_fourth_voter() {
         let leaving = |mut field: Field, volunteers| {
-            field.candidates[0].standing = Standing::Leaving;
+            field.candidates[0].standing = MemberState::Leaving;
             field.volunteers = nodes(volunteers);
             field.choose()
         };
@@ -290,7 +290,7 @@ mod tests {
     #[test]
     fn a_metadata_node_is_one_of_four_voters_only_when_three_servers_are_all_that_is_left() {
         let mut field = field(4, "s2 s3 s4", "s1");
-        field.candidates[0].standing = Standing::Gone;
+        field.candidates[0].standing = MemberState::Gone;
         assert_eq!(field.choose(), nodes("s2 s3 s4 s1"));
         field.volunteers = nodes("m1");
         assert_eq!(field.choose(), nodes("s2 s3 s4 m1"));
@@ -304,8 +304,8 @@ mod tests {
             field.volunteers = nodes(volunteers);
             for (candidate, place) in field.candidates.iter_mut().zip(0..) {
                 match fates / FATES.pow(place) % FATES {
-                    0 => candidate.standing = Standing::Silent,
-                    1 => candidate.standing = Standing::Leaving,
+                    0 => candidate.standing = MemberState::Silent,
+                    1 => candidate.standing = MemberState::Leaving,
                     2 => drop(field.shunned.insert(candidate.address.clone())),
                     _ => {}
                 }

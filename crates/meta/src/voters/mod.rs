@@ -17,9 +17,9 @@ use protocol::wire;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::{Deposed, Leader, cluster};
+use crate::{Leader, NotLeader, cluster};
 use choice::Field;
-pub use choice::{Candidate, Standing};
+pub use choice::{Candidate, MemberState};
 
 /// How long a voter may be silent before its seat is offered to another. A restart takes less.
 const GRACE: Duration = Duration::from_secs(10);
@@ -58,7 +58,7 @@ pub(crate) struct Recruit {
 }
 
 /// The leader's care of the voters, for one tenure.
-pub(crate) struct Whip {
+pub(crate) struct VoterReconciler {
     leader: Leader,
     volunteers: Arc<Volunteers>,
     /// When each member was first seen in this tenure.
@@ -69,13 +69,13 @@ pub(crate) struct Whip {
     began: Instant,
 }
 
-impl Whip {
+impl VoterReconciler {
     pub fn new(leader: Leader, volunteers: Arc<Volunteers>) -> Self {
         Self { leader, volunteers, met: BTreeMap::new(), shunned: BTreeMap::new(), began: Instant::now() }
     }
 
     /// Takes one step toward the right voters, and says whether they were right already.
-    pub async fn step(&mut self, candidates: Vec<Candidate>) -> Result<bool, Deposed> {
+    pub async fn step(&mut self, candidates: Vec<Candidate>) -> Result<bool, NotLeader> {
         let members = self.leader.tenure.members();
         if let Some(moved) = members.iter().find(|member| member.has_moved && is_fresh(member)) {
             tracing::info!(voter = %moved.id, address = moved.node.address, "a voter has moved");
@@ -122,7 +122,7 @@ impl Whip {
         for candidate in &mut candidates {
             let on_server = members.iter().filter(|member| member.node.server == Some(candidate.server));
             if let Some(member) = on_server.min_by_key(|member| member.silence.unwrap_or(Duration::MAX))
-                && (is_fresh(member) || candidate.standing != Standing::Up)
+                && (is_fresh(member) || candidate.standing != MemberState::Up)
             {
                 candidate.address.clone_from(&member.node.address);
             }
@@ -150,7 +150,7 @@ impl Whip {
 
     /// Has each node start a voter, or name the one it has, and admits those that are new or have moved.
     /// Returns whether any was.
-    async fn recruit(&mut self, nodes: Vec<&Voter>, members: &[Member]) -> Result<bool, Deposed> {
+    async fn recruit(&mut self, nodes: Vec<&Voter>, members: &[Member]) -> Result<bool, NotLeader> {
         let recruits = join_all(nodes.iter().map(|node| self.ask_for_voter(node, Question::Enlist))).await;
         // A group never shrinks to one voter. So a lone leader that does not know such a voter is the one that is out of date.
         let is_later = |it: &Recruit| {
@@ -205,7 +205,12 @@ impl Whip {
     }
 
     /// Makes `holders` the voters if that is safe, and says whether they were already.
-    async fn appoint(&self, holders: &[&Member], seats: usize, members: &[Member]) -> Result<bool, Deposed> {
+    async fn appoint(
+        &self,
+        holders: &[&Member],
+        seats: usize,
+        members: &[Member],
+    ) -> Result<bool, NotLeader> {
         let ids: BTreeSet<_> = holders.iter().map(|member| member.id).collect();
         let sitting: BTreeSet<_> =
             members.iter().filter(|member| member.votes).map(|member| member.id).collect();
@@ -223,7 +228,7 @@ impl Whip {
     }
 
     /// Lets go of learners that are not wanted or do not answer.
-    async fn release(&mut self, holders: &[&Member], members: &[Member]) -> Result<(), Deposed> {
+    async fn release(&mut self, holders: &[&Member], members: &[Member]) -> Result<(), NotLeader> {
         let idle = members.iter().filter(|it| !it.votes && !holders.iter().any(|holder| holder.id == it.id));
         let mut ids = BTreeSet::new();
         for learner in idle {

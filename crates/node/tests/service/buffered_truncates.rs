@@ -5,7 +5,7 @@ use client::{Buffering, Client, Options};
 use futures::future::join;
 use protocol::FileId;
 use protocol::namespace::{
-    AwaitCut, Bar, BeginLease, Changes, Credentials, LeaseId, RaiseBar, SetAttributes,
+    AwaitCut, BeginLease, Changes, Credentials, LeaseId, RaiseBar, SetAttributes, WriteBarrier,
 };
 use tokio::time::sleep;
 
@@ -97,7 +97,7 @@ fn a_buffered_append_leaves_no_hole_if_this_clients_dead_truncate_arrives_after_
             let caller = Credentials::ROOT;
             let raise =
                 RaiseBar { id, size: 0, caller, open_for_writing: true, lease, missed: 0, shortens_by: None };
-            let bar: Option<Bar> = client.meta().call(raise).await.unwrap().unwrap();
+            let bar: Option<WriteBarrier> = client.meta().call(raise).await.unwrap().unwrap();
             let arrive_late = async {
                 sleep(seconds(1) / 4).await;
                 let (changes, written) =

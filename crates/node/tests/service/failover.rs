@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use futures::future::join_all;
-use protocol::cluster::{GetStatus, Objection, Retire, Retirement};
+use protocol::cluster::{DrainError, GetStatus, Retire, Retirement};
 use protocol::meta::Counters;
 use protocol::namespace::{ROOT, StatFs};
 use protocol::status::Health;
@@ -119,7 +119,7 @@ fn a_wiped_server_that_was_told_only_of_a_lost_metadata_node_is_found_and_votes_
 }
 
 #[test]
-fn a_voter_whose_vault_rots_returns_as_a_new_one() {
+fn a_voter_whose_engine_rots_returns_as_a_new_one() {
     scenario(async |site| {
         let link = site.cluster(4).await;
         make_all(&link, 0..50).await;
@@ -149,7 +149,7 @@ fn a_metadata_node_with_an_old_disk_leads_only_with_every_name() {
 }
 
 #[test]
-fn a_drained_server_hands_over_its_vote_and_frees_its_vault() {
+fn a_drained_server_hands_over_its_vote_and_frees_its_engine() {
     scenario(async |site| {
         let link = site.cluster(6).await;
         let leaver = voters(&link).await.remove(1);
@@ -170,7 +170,7 @@ fn one_of_only_four_servers_is_not_drained() {
             sleep(seconds(1)).await;
         }
         let drain = Retire { server: site.nodes["s0"].id(), how: Retirement::Drain };
-        assert_eq!(link.call(drain).await, Ok(Err(Objection::TooFewVoters)));
+        assert_eq!(link.call(drain).await, Ok(Err(DrainError::TooFewVoters)));
     });
 }
 
@@ -269,12 +269,12 @@ fn a_removal_whose_reply_is_lost_gets_the_same_answer_after_the_server_is_forgot
         site.world.mend(&leader, &machine);
         assert_eq!(removal.await, Ok(Ok(())));
         let again = link.call(Retire { server, how: Retirement::Remove }).await;
-        assert_eq!(again, Ok(Err(Objection::Unknown)));
+        assert_eq!(again, Ok(Err(DrainError::Unknown)));
     });
 }
 
 #[test]
-fn learners_keep_their_vaults_through_an_outage_for_they_may_have_been_made_voters_unawares() {
+fn learners_keep_their_engines_through_an_outage_for_they_may_have_been_made_voters_unawares() {
     scenario(async |site| {
         let link = site.cluster(4).await;
         make_all(&link, 0..100).await;
@@ -308,10 +308,10 @@ fn a_voter_that_a_leader_has_left_out_gives_back_its_disk() {
         let link = site.cluster(4).await;
         await_voters(&link, |voters| voters == ["s0", "s1", "s2", "s3"]).await;
         let founder = site.world.node("m0");
-        let has_vault = || has_voter_files(&founder);
-        assert!(has_vault(), "{:?}", founder.files());
+        let has_engine = || has_voter_files(&founder);
+        assert!(has_engine(), "{:?}", founder.files());
         sleep(seconds(60)).await;
-        assert!(!has_vault(), "{:?}", founder.files());
+        assert!(!has_engine(), "{:?}", founder.files());
     });
 }
 

@@ -38,7 +38,7 @@ async fn fill(site: &Site, client: &Client, servers: &str, pieces: u64) {
 fn assert_reserve_is_kept(site: &Site, servers: &str) {
     for name in servers.split_whitespace() {
         let free = DISK_BYTES - site.world.node(name).used();
-        assert!(free > vault::Options::tiny().reserve_bytes / 4, "{name} has only {free} bytes left");
+        assert!(free > engine::Options::tiny().reserve_bytes / 4, "{name} has only {free} bytes left");
     }
     assert_eq!(site.world.count_rare("store reopened"), 0);
 }
@@ -176,7 +176,7 @@ fn shortening_many_small_files_that_have_been_cut_before_stops_no_node() {
     scenario(async |site| {
         site.cluster(5).await;
         let client = site.client("a").await;
-        let room = vault::Options::tiny().reserve_bytes / 2;
+        let room = engine::Options::tiny().reserve_bytes / 2;
         shorten_small_files(site, &client, room, true, 1).await;
         sleep(seconds(30)).await;
         assert_eq!(site.world.count_rare("store reopened"), 0);
@@ -192,7 +192,7 @@ fn shortening_many_small_files_that_have_been_cut_before_stops_no_node() {
 fn very_many_small_files_can_be_emptied_on_full_servers() {
     scenario(async |site| {
         site.cluster(5).await;
-        let room = vault::Options::tiny().reserve_bytes / 2;
+        let room = engine::Options::tiny().reserve_bytes / 2;
         let refused = shorten_small_files(site, &site.client("a").await, room, false, 0).await;
         assert_eq!(refused, 0);
         assert_eq!(site.world.count_rare("store reopened"), 0);
@@ -206,7 +206,7 @@ fn known_bug_e4_emptying_more_small_files_than_full_servers_have_provided_for_fa
     scenario(async |site| {
         site.cluster(5).await;
         SERVERS.split_whitespace().for_each(|name| site.world.node(name).set_capacity(DISK_BYTES));
-        let room = vault::Options::tiny().reserve_bytes / 2;
+        let room = engine::Options::tiny().reserve_bytes / 2;
         let refused = shorten_small_files(site, &site.client("a").await, room, false, 0).await;
         assert!(refused == 0, "E4: full servers refuse to shorten a file");
     });
@@ -274,7 +274,8 @@ fn a_client_that_dies_with_very_many_locks_does_not_eat_the_reserve() {
             Some(file)
         };
         let is_kept = |name| {
-            DISK_BYTES.saturating_sub(site.world.node(name).used()) > vault::Options::tiny().reserve_bytes / 4
+            DISK_BYTES.saturating_sub(site.world.node(name).used())
+                > engine::Options::tiny().reserve_bytes / 4
         };
         let check = || {
             assert!(
@@ -322,8 +323,8 @@ async fn crowd_every_node(site: &mut Site, files: u32, free: u64) -> (Client, Ve
 #[test]
 fn a_client_opens_many_files_on_voters_that_have_half_of_the_shipped_reserve() {
     scenario(async |site| {
-        site.vault = vault::Options::default();
-        let (client, names) = crowd_every_node(site, 1536, site.vault.reserve_bytes / 2).await;
+        site.engine = engine::Options::default();
+        let (client, names) = crowd_every_node(site, 1536, site.engine.reserve_bytes / 2).await;
         let mut held = Vec::new();
         for some in names.chunks(512) {
             held.extend(join_all(some.iter().map(|name| create(&client, name))).await);
@@ -334,7 +335,7 @@ fn a_client_opens_many_files_on_voters_that_have_half_of_the_shipped_reserve() {
 #[test]
 fn backups_do_not_take_the_room_for_deletes_on_voters_that_have_none_free() {
     scenario(async |site| {
-        site.vault = vault::Options::default();
+        site.engine = engine::Options::default();
         let (client, names) = crowd_every_node(site, 5000, 0).await;
         for name in &names {
             client.unlink(ROOT, name.as_bytes()).await.unwrap();
@@ -343,7 +344,7 @@ fn backups_do_not_take_the_room_for_deletes_on_voters_that_have_none_free() {
     });
 }
 
-/// Each open has the servers store a testament, which takes a block of their logs.
+/// Each open has the servers store a server list, which takes a block of their logs.
 #[test]
 fn opens_go_on_when_the_servers_are_down_to_half_of_their_reserve_but_write_there_only_once_a_second() {
     scenario(async |site| {
@@ -353,7 +354,7 @@ fn opens_go_on_when_the_servers_are_down_to_half_of_their_reserve_but_write_ther
         sleep(seconds(5)).await;
         for node in SERVERS.split_whitespace().map(|name| site.world.node(name)) {
             node.set_capacity(DISK_BYTES);
-            node.set_foreign_bytes(DISK_BYTES - node.used() - vault::Options::tiny().reserve_bytes / 2);
+            node.set_foreign_bytes(DISK_BYTES - node.used() - engine::Options::tiny().reserve_bytes / 2);
         }
         sleep(seconds(5)).await;
         let began = site.world.elapsed();

@@ -41,7 +41,7 @@ fn meet_full_disks(users: u32, page_limit: usize) {
         let full = ["s4", "s5"].map(|name| site.world.node(name));
         // Three quarters of the reserve stay free, which no fragment may have. With nothing free a store can stop (E4),
         // and then finds room for a fragment as it opens again.
-        let left = |used: u64| site.vault.reserve_bytes.min(used / 8) / 4 * 3;
+        let left = |used: u64| site.engine.reserve_bytes.min(used / 8) / 4 * 3;
         // A full node frees some room of its own, as when it loses its vote or rewrites its log. That is taken at once.
         let keep_full = async {
             loop {

@@ -27,9 +27,9 @@ pub fn scenario(test: impl AsyncFn(&mut Site)) {
     for seed in seeds {
         println!("seed {seed}");
         let run = simhost::run(seed, tracing, async |world| {
-            let (store, vault) = (Tuning::default().store, vault::Options::tiny());
+            let (store, engine) = (Tuning::default().store, engine::Options::tiny());
             let (pile_limit, page_limit) = (store.pile_limit, store.page_limit);
-            let mut site = Site { world, nodes: BTreeMap::new(), clients: 0, pile_limit, page_limit, vault };
+            let mut site = Site { world, nodes: BTreeMap::new(), clients: 0, pile_limit, page_limit, engine };
             timeout(seconds(3600), test(&mut site)).await.expect("the scenario got stuck");
         });
         run.outcome.expect("the scenario ran to its end");
@@ -44,7 +44,7 @@ pub struct Site {
     pub pile_limit: usize,
     pub page_limit: usize,
     /// Likewise, for all nodes.
-    pub vault: vault::Options,
+    pub engine: engine::Options,
 }
 
 fn key() -> ClusterKey {
@@ -64,9 +64,9 @@ impl Site {
         for name in names.split_whitespace() {
             let (host, address) = (self.world.node(name).boot(), format!("{name}:1"));
             let mut tuning = Tuning::default();
-            tuning.voter.vault = self.vault.clone();
+            tuning.voter.engine = self.engine.clone();
             tuning.voter.snapshot_every = 32;
-            tuning.store.vault = self.vault.clone();
+            tuning.store.engine = self.engine.clone();
             tuning.store.pile_limit = self.pile_limit;
             tuning.store.page_limit = self.page_limit;
             let (listen, meta) = (address.clone(), addresses(known));

@@ -184,7 +184,7 @@ fn a_voter_whose_copy_still_exists_is_not_given_up_without_force() {
             let (disk, missing) = (s0.snapshot(), ["s0:1".to_owned()]);
             harm(site);
             if symptom == "damaged-N" {
-                vault::Vault::set_aside(&s0.boot(), FOLDER.as_ref()).await.unwrap();
+                engine::Engine::set_aside(&s0.boot(), FOLDER.as_ref()).await.unwrap();
                 s0.kill();
             }
             site.start_knowing("s0", "m0 s1").await;

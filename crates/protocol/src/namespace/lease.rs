@@ -72,7 +72,7 @@ pub struct ConfirmLease(pub LeaseId);
 
 /// What a client must put right before it can renew or lock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Setback {
+pub enum LeaseError {
     /// There is a new leader. From now on the client must ignore grants of earlier terms.
     NewTerm(Term),
     /// The lease is gone, and its locks with it.
@@ -95,7 +95,7 @@ pub struct Open {
     /// Whether it may be buffered.
     pub intent: Intent,
     /// Needed to empty it.
-    pub bar: Option<super::Bar>,
+    pub bar: Option<super::WriteBarrier>,
 }
 
 /// Lets go of holds, even ones whose open is still on its way.

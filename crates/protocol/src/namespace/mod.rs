@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 pub use inode::{Attributes, Body, Contents, Inode, Kind, Permissions, Striping, Time};
 pub use lease::{
-    BeginLease, Close, ConfirmLease, EndLease, Hold, HoldId, LEASE_TIME, LeaseId, Open, RenewLease, Retake,
-    Setback, Term,
+    BeginLease, Close, ConfirmLease, EndLease, Hold, HoldId, LEASE_TIME, LeaseError, LeaseId, Open,
+    RenewLease, Retake, Term,
 };
 pub use lock::{
     AppendTurnId, AwaitDoubts, AwaitVerdict, Claim, Declare, Doubt, Fence, Lock, LockFamily, LockMode,
@@ -77,8 +77,8 @@ crate::calls! {
         Close => Answer<()>,
         BeginLease => Answer<LeaseId>,
         EndLease => Answer<()>,
-        RenewLease => Result<(), Setback>,
-        Declare => Result<Option<Verdict>, Setback>,
+        RenewLease => Result<(), LeaseError>,
+        Declare => Result<Option<Verdict>, LeaseError>,
         AwaitCut => Answer<()>,
         Walk => Answer<Walked>,
         SetUnderLock => Answer<Inode>,
@@ -91,9 +91,9 @@ crate::calls! {
         AwaitRecall => (),
         AwaitNotices => Notices,
         ConfirmLease => bool,
-        AwaitVerdict => Result<Option<Verdict>, Setback>,
-        RaiseBar => Answer<Option<Bar>>,
-        AwaitDoubts => Result<Vec<Doubt>, Setback>,
+        AwaitVerdict => Result<Option<Verdict>, LeaseError>,
+        RaiseBar => Answer<Option<WriteBarrier>>,
+        AwaitDoubts => Result<Vec<Doubt>, LeaseError>,
         PastEpochs => Vec<crate::At>,
     }
 }
@@ -317,7 +317,7 @@ pub struct SetAttributes {
     /// The client, whose own permit to buffer does not stand in the way of its truncate.
     pub lease: Option<LeaseId>,
     /// Needed to change the size.
-    pub bar: Option<Bar>,
+    pub bar: Option<WriteBarrier>,
 }
 
 /// The first step of a truncate: has the file's groups hold back its writes.
@@ -348,7 +348,7 @@ pub struct RaiseBar {
 
 /// Shows that a file's writes were held back in all its groups.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Bar {
+pub struct WriteBarrier {
     /// The file.
     pub file: FileId,
     /// The generation that the truncate will begin.

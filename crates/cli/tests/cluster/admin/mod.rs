@@ -19,8 +19,8 @@ fn with_grace(servers: usize, grace: &str) -> Plan {
     Plan { daemon_flags: vec![format!("--grace={grace}")], ..Plan::servers(servers) }
 }
 
-/// Runs `chore` while checkpoints are written, read back and deleted. Any error or wrong byte fails the test.
-fn under_load(cluster: &Cluster, chore: impl FnOnce()) {
+/// Runs `worker` while checkpoints are written, read back and deleted. Any error or wrong byte fails the test.
+fn under_load(cluster: &Cluster, worker: impl FnOnce()) {
     struct Stop<'a>(&'a AtomicBool);
     impl Drop for Stop<'_> {
         fn drop(&mut self) {
@@ -37,7 +37,7 @@ fn under_load(cluster: &Cluster, chore: impl FnOnce()) {
         });
         let _stop = Stop(&stopped);
         wait_until("the job to run", || Ok(checkpoints.load(SeqCst) > 0 || job.is_finished())).unwrap();
-        chore();
+        worker();
     });
 }
 

@@ -119,7 +119,7 @@ fn a_node_that_is_cut_off_past_its_lease_reports_its_lost_writes_and_overwrites_
     let paths = [0, 1].map(|mount| trial.dir(mount).join("file"));
     let mut old = Writer::open(&paths[0])?;
     assert_eq!([old.write(2, b'a'), old.call("sync")], [0, 0]);
-    trial.wiring().cut(Node::Mount(0), soak::Cut::Both)?;
+    trial.wiring().cut(Node::Mount(0), soak::Partition::Both)?;
     assert_eq!(old.write(9, b'b'), 0, "the write is buffered");
 
     // This open returns once the lease has lapsed.

@@ -53,7 +53,7 @@ fn a_client_that_dies_with_records_half_sent_blocks_nobody_as_root() -> Result<(
     let (voters, others) = voters_and_others(&trial)?;
     trial.excusing_errors(|trial| {
         for silent in [others.clone(), [&others, &voters[4..]].concat()] {
-            silent.iter().try_for_each(|&node| trial.wiring().cut(node, soak::Cut::FromMounts))?;
+            silent.iter().try_for_each(|&node| trial.wiring().cut(node, soak::Partition::FromMounts))?;
             await_stalled(trial)?;
             trial.cluster.kill(MOUNTS[0])?;
             trial.wiring().mend()?;
@@ -101,7 +101,7 @@ fn a_client_that_is_cut_off_past_its_lease_harms_nothing_when_it_returns_as_root
     wait_until("the lock to be taken", || Ok(!is_free()))?;
 
     trial.excusing_errors(|trial| {
-        trial.wiring().cut(MOUNTS[0], soak::Cut::Both)?;
+        trial.wiring().cut(MOUNTS[0], soak::Partition::Both)?;
         wait_until("the lease to lapse", || Ok(is_free()))?;
         trial.await_progress_on([1])?;
         trial.wiring().mend()?;

@@ -13,7 +13,7 @@ use crate::scene::*;
 const BLOCK: usize = 4096;
 
 /// The directory of every node's records and of every voter.
-fn vaults(trial: &Trial) -> Vec<PathBuf> {
+fn engines(trial: &Trial) -> Vec<PathBuf> {
     let homes = trial.cluster.plan().daemons().map(|node| trial.cluster.home(node));
     let dirs = homes.flat_map(|home| [home.join("records"), home.join("voter")]);
     dirs.filter(|dir| dir.join("format").exists()).collect()
@@ -70,7 +70,7 @@ fn recover(trial: &mut Trial) -> Result<()> {
 }
 
 fn ensure_nothing_was_set_aside(trial: &Trial) -> Result<()> {
-    for dir in vaults(trial) {
+    for dir in engines(trial) {
         let aside = files_in(&dir, |name| name.starts_with("damaged-"))?;
         ensure!(aside.is_empty(), "{aside:?}");
     }
@@ -85,7 +85,7 @@ fn a_crash_that_spoils_a_sector_on_every_server_and_voter_loses_nothing() -> Res
         [("log", 0, 0), ("index", usize::MAX, 0), ("log", 0, 0xa5), ("rows", 1, 0xa5), ("format", 0, 0)]
     {
         crash_and(&mut trial, |trial| {
-            vaults(trial).iter().try_for_each(|dir| {
+            engines(trial).iter().try_for_each(|dir| {
                 let path = if name == "log" { last_segment(dir)? } else { dir.join(name) };
                 let blocks = used_blocks(&path)?;
                 let block = blocks.get(blocks.len().saturating_sub(1).saturating_sub(from_last));
@@ -103,7 +103,7 @@ fn every_index_may_be_moved_behind_a_link_or_deleted_or_swapped() -> Result<()> 
     let mut trial = loaded()?;
     let elsewhere = |dir: &Path| dir.with_extension("index");
     crash_and(&mut trial, |trial| {
-        vaults(trial).iter().try_for_each(|dir| {
+        engines(trial).iter().try_for_each(|dir| {
             fs::rename(dir.join("index"), elsewhere(dir))?;
             Ok(symlink(elsewhere(dir), dir.join("index"))?)
         })
@@ -113,14 +113,14 @@ fn every_index_may_be_moved_behind_a_link_or_deleted_or_swapped() -> Result<()> 
     ensure!(rebuilds(&trial) == 0, "an index behind a link was not used");
 
     crash_and(&mut trial, |trial| {
-        vaults(trial).iter().try_for_each(|dir| Ok(fs::remove_file(dir.join("index"))?))
+        engines(trial).iter().try_for_each(|dir| Ok(fs::remove_file(dir.join("index"))?))
     })?;
     recover(&mut trial)?;
     ensure!(rebuilds(&trial) > 0);
 
     // Every other one gets its own old copy, and the rest that of a neighbour.
     crash_and(&mut trial, |trial| {
-        let dirs = vaults(trial);
+        let dirs = engines(trial);
         (0..dirs.len())
             .try_for_each(|nth| Ok(fs::copy(elsewhere(&dirs[nth & !1]), dirs[nth].join("index")).map(drop)?))
     })?;

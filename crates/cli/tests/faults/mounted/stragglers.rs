@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use harness::Node;
-use soak::{Cut, Hardware, Trial};
+use soak::{Hardware, Partition, Trial};
 
 use crate::scene::*;
 
@@ -22,7 +22,7 @@ fn straggle(
     verify_without(&mut trial, [others[0], others[1]])
 }
 
-fn cut_off(cut: Cut) -> Result<()> {
+fn cut_off(cut: Partition) -> Result<()> {
     straggle(LINKS, |trial, node| trial.wiring().cut(node, cut), |trial, _| trial.wiring().mend())
 }
 
@@ -51,32 +51,32 @@ fn work_goes_on_past_a_server_that_is_ten_times_slower_as_root() -> Result<()> {
 
 #[test]
 fn work_goes_on_past_a_server_that_is_cut_off_both_ways_as_root() -> Result<()> {
-    cut_off(Cut::Both)
+    cut_off(Partition::Both)
 }
 
 #[test]
 fn work_goes_on_past_a_server_that_hears_nothing_as_root() -> Result<()> {
-    cut_off(Cut::Deaf)
+    cut_off(Partition::Deaf)
 }
 
 #[test]
 fn work_goes_on_past_a_server_that_is_not_heard_as_root() -> Result<()> {
-    cut_off(Cut::Mute)
+    cut_off(Partition::Mute)
 }
 
 #[test]
 fn work_goes_on_past_a_server_that_nobody_can_call_as_root() -> Result<()> {
-    cut_off(Cut::NoCallsIn)
+    cut_off(Partition::NoCallsIn)
 }
 
 #[test]
 fn work_goes_on_past_a_server_that_can_call_nobody_as_root() -> Result<()> {
-    cut_off(Cut::NoCallsOut)
+    cut_off(Partition::NoCallsOut)
 }
 
 #[test]
 fn work_goes_on_past_a_server_that_only_the_mounts_cannot_reach_as_root() -> Result<()> {
-    cut_off(Cut::FromMounts)
+    cut_off(Partition::FromMounts)
 }
 
 #[test]

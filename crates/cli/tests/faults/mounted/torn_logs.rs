@@ -35,7 +35,7 @@ impl Tail {
         let (log, format) = (fs::read(&path)?, fs::read(dir.join("format"))?);
         let end_before =
             |at: usize| log[..at].iter().rposition(|&byte| byte != 0).map_or(0, |at| at as u64 + 1);
-        // A header begins with the vault's identity, a segment and its batch's offset. The second copy begins a block.
+        // A header begins with the engine's identity, a segment and its batch's offset. The second copy begins a block.
         let is_second_copy = |&at: &usize| {
             log[at..].starts_with(&format[12..20]) && !log[at + 12..].starts_with(&(at as u64).to_be_bytes())
         };
@@ -60,7 +60,7 @@ impl Tail {
 
     /// As if the end of the last batch had not, nor anything after it that could repair it, nor its receipt.
     fn tear(&self) -> Result<()> {
-        // Each half has the vault's identity, and then the number of a batch.
+        // Each half has the engine's identity, and then the number of a batch.
         let receipts = fs::read(&self.receipts)?;
         let older = receipts.chunks(2 * BLOCK as usize).min().context("no receipt")?;
         fs::write(&self.receipts, older.repeat(2))?;

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::runs::{InFlight, Waiting};
 use super::{Buffer, Cache, Memory, State};
-use crate::file::Guard;
+use crate::data::file::Guard;
 use crate::session::{Change, Session};
 use crate::{Error, File, Liveness, Result};
 

@@ -24,7 +24,7 @@ impl Cluster {
     }
 
     fn layout(&self, seed: u64, code: Option<Code>) -> Result<Layout, BadLayout> {
-        choose_layout(&self.vault.lock(), seed, Striping { code, ..Striping::default() }).unwrap()
+        choose_layout(&self.engine.lock(), seed, Striping { code, ..Striping::default() }).unwrap()
     }
 
     /// The fewest and the most seats that a running server has in the groups of one code.
@@ -44,7 +44,7 @@ async fn first_chunks_spread_over_narrow_groups_unless_a_code_is_asked_for() {
             (layout.code, layout.first_code, layout.groups.len()),
             (code("16+4"), Some(code("5+4")), 33)
         );
-        assert!(groups_fit_layout(&cluster.vault.lock(), layout).unwrap());
+        assert!(groups_fit_layout(&cluster.engine.lock(), layout).unwrap());
     }
     assert!(BTreeSet::from_iter(layouts.iter().map(Layout::first_group)).len() > 28);
 

@@ -1,18 +1,19 @@
 use std::collections::BTreeSet;
 
 use protocol::FileId;
-use protocol::cluster::GraveCursor;
+use protocol::cluster::TombstoneCursor;
 use protocol::namespace::Striping;
 
 use super::super::layouts::BadLayout;
 use super::super::tables::groups;
-use super::super::{bury, choose_layout, graves};
+use super::super::{bury, choose_layout};
 use super::Cluster;
+use crate::cluster::tombstones;
 
 #[tokio::test]
 async fn a_layout_has_every_group_unless_a_count_asks_for_the_fewest_that_span_it() {
     let cluster = Cluster::formatted(64).await;
-    let tables = cluster.vault.lock();
+    let tables = cluster.engine.lock();
     let shape = |count| {
         let layout = choose_layout(&tables, 1, Striping { count, ..Striping::default() }).unwrap().unwrap();
         let members = groups(&tables, &layout.groups).unwrap().into_iter().flat_map(|group| group.members);
@@ -35,7 +36,7 @@ async fn an_impossible_unit_is_refused() {
     let cluster = Cluster::formatted(12).await;
     for unit in [0, 1 << 30, u32::MAX] {
         let chosen =
-            choose_layout(&cluster.vault.lock(), 1, Striping { unit: Some(unit), ..Striping::default() })
+            choose_layout(&cluster.engine.lock(), 1, Striping { unit: Some(unit), ..Striping::default() })
                 .unwrap();
         assert!(matches!(chosen, Err(BadLayout::Impossible(_))), "{unit}");
     }
@@ -45,24 +46,24 @@ async fn an_impossible_unit_is_refused() {
 async fn after_a_restore_a_group_may_be_written_as_soon_as_it_is_confirmed() {
     let mut cluster = Cluster::formatted(3).await;
     let (recovery, (stamps, announced)) = (protocol::history::RecoveryId(1), Default::default());
-    let restore = crate::history::Command::TakeOver { leadership: 7, recovery, stamps, announced };
-    crate::history::apply(&mut cluster.vault.lock(), restore).unwrap();
+    let restore = crate::rollback::history::Command::TakeOver { leadership: 7, recovery, stamps, announced };
+    crate::rollback::history::apply(&mut cluster.engine.lock(), restore).unwrap();
     (0..3).for_each(|server| cluster.start(server));
-    let (id, mut tables) = (layout::GroupId(0), cluster.vault.lock());
-    let group = |tables: &vault::Tables| super::super::tables::groups(tables, &[id]).unwrap().remove(0);
+    let (id, mut tables) = (layout::GroupId(0), cluster.engine.lock());
+    let group = |tables: &engine::Tables| super::super::tables::groups(tables, &[id]).unwrap().remove(0);
     let may_be_written =
-        |tables: &vault::Tables| super::super::restore::may_be_written(tables, &[id]).unwrap();
+        |tables: &engine::Tables| crate::cluster::rollback::restore::may_be_written(tables, &[id]).unwrap();
     assert!(group(&tables).unconfirmed && !may_be_written(&tables));
     let last_change = group(&tables).lineage.last();
-    super::super::restore::confirm(&mut tables, &[(id, last_change)]).unwrap();
+    crate::cluster::rollback::restore::confirm(&mut tables, &[(id, last_change)]).unwrap();
     assert!(!group(&tables).unconfirmed && may_be_written(&tables));
 }
 
 #[tokio::test]
-async fn a_server_that_follows_the_graves_learns_of_exactly_the_dead_ids_and_neighbours_merge() {
+async fn a_server_that_follows_the_tombstones_learns_of_exactly_the_dead_ids_and_neighbours_merge() {
     let cluster = Cluster::formatted(3).await;
-    let mut tables = cluster.vault.lock();
-    let (mut cursor, mut known, mut dead) = (GraveCursor::default(), BTreeSet::new(), BTreeSet::new());
+    let mut tables = cluster.engine.lock();
+    let (mut cursor, mut known, mut dead) = (TombstoneCursor::default(), BTreeSet::new(), BTreeSet::new());
     let evens_then_odds = [(0..10_000).step_by(2), (1..5000).step_by(2), (4001..10_000).step_by(2)];
     for ids in evens_then_odds {
         for id in ids {
@@ -70,8 +71,8 @@ async fn a_server_that_follows_the_graves_learns_of_exactly_the_dead_ids_and_nei
             dead.insert(id);
         }
         loop {
-            let orders = graves::after(&tables, cursor).unwrap();
-            known.extend(orders.graves.iter().flat_map(|grave| grave.first.0..=grave.last.0));
+            let orders = tombstones::after(&tables, cursor).unwrap();
+            known.extend(orders.tombstones.iter().flat_map(|tombstone| tombstone.first.0..=tombstone.last.0));
             cursor = orders.cursor;
             if !orders.more {
                 break;
@@ -79,5 +80,5 @@ async fn a_server_that_follows_the_graves_learns_of_exactly_the_dead_ids_and_nei
         }
         assert_eq!(known, dead);
     }
-    assert_eq!(graves::after(&tables, GraveCursor::default()).unwrap().graves.len(), 1);
+    assert_eq!(tombstones::after(&tables, TombstoneCursor::default()).unwrap().tombstones.len(), 1);
 }

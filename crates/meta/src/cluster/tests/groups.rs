@@ -2,17 +2,18 @@ use std::sync::Arc;
 
 use layout::{GroupId, Seat};
 use protocol::ServerId;
-use protocol::cluster::{Heartbeat, Objection, Retire, Retirement, Space};
+use protocol::cluster::{DrainError, Heartbeat, Retire, Retirement, Space};
 use protocol::history::Era;
 use protocol::status::{Health, ServerState};
 
-use super::super::roster::Roster;
-use super::super::survey::Survey;
-use super::super::{Command, Tuning, founding, restore, retire};
+use super::super::{Command, Tuning, founding, retire};
 use super::Cluster;
+use crate::cluster::map::ClusterMap;
+use crate::cluster::rollback::restore;
+use crate::cluster::snapshot::ClusterSnapshot;
 
 impl Cluster {
-    fn retire(&mut self, server: u64, how: Retirement) -> Result<(), Objection> {
+    fn retire(&mut self, server: u64, how: Retirement) -> Result<(), DrainError> {
         let server = ServerId(server);
         self.apply(retire::decide(&self.survey(), &Retire { server, how })?);
         Ok(())
@@ -122,7 +123,7 @@ async fn the_grace_is_cut_short_only_where_two_members_are_down_or_a_reader_is_b
     assert_eq!((cluster.seats(1), cluster.seats(2)), (10 - shared, 10 - shared));
 
     let blocked: GroupId = cluster.roster().groups_of(ServerId(1)).next().unwrap().id;
-    cluster.steward.note_blocked(blocked, cluster.now);
+    cluster.reconciler.note_blocked(blocked, cluster.now);
     cluster.pass(1);
     assert_eq!(cluster.seats(1), 9 - shared);
 }
@@ -138,7 +139,7 @@ async fn nobody_is_replaced_in_a_group_with_more_members_down_than_the_code_allo
     assert_eq!(cluster.status().health, Health::Unavailable);
     assert!(matches!(
         cluster.retire(down[0], Retirement::Remove),
-        Err(Objection::MayHoldLastCopy { sound: 7, .. })
+        Err(DrainError::MayHoldLastCopy { sound: 7, .. })
     ));
 }
 
@@ -226,7 +227,7 @@ async fn after_a_restore_the_removal_that_status_advises_is_accepted() {
     cluster.stop([0, 1]);
     cluster.pass(10);
     let mut survey = cluster.survey();
-    let mut restored = Roster::load(&cluster.vault.lock()).unwrap();
+    let mut restored = ClusterMap::load(&cluster.engine.lock()).unwrap();
     restored.era = Era(1);
     survey.roster = Arc::new(restored);
     let findings = restore::findings(&survey);
@@ -272,14 +273,14 @@ async fn after_a_restore_no_server_is_removed_that_may_have_joined_a_group_since
     cluster.pass(100);
     assert_eq!(cluster.seats(0) + cluster.former_seats(0), 0);
     let removal = |era, unreported| {
-        let mut restored = Roster::load(&cluster.vault.lock()).unwrap();
+        let mut restored = ClusterMap::load(&cluster.engine.lock()).unwrap();
         (restored.era, restored.unreported) = (Era(era), unreported);
-        let survey = Survey { roster: Arc::new(restored), ..cluster.survey() };
+        let survey = ClusterSnapshot { roster: Arc::new(restored), ..cluster.survey() };
         retire::decide(&survey, &Retire { server: ServerId(0), how: Retirement::Remove })
     };
     assert!(removal(0, 0).is_ok());
-    assert!(matches!(removal(1, 0), Err(Objection::MayHoldLastCopy { .. })));
-    assert!(matches!(removal(0, 1), Err(Objection::MayHoldLastCopy { .. })));
+    assert!(matches!(removal(1, 0), Err(DrainError::MayHoldLastCopy { .. })));
+    assert!(matches!(removal(0, 1), Err(DrainError::MayHoldLastCopy { .. })));
 }
 
 #[tokio::test]
@@ -349,27 +350,27 @@ async fn a_former_gets_the_seat_back_when_its_replacement_is_lost_and_nobody_els
 }
 
 #[tokio::test]
-async fn a_former_keeps_its_book_while_its_replacement_is_only_out_of_reach() {
+async fn a_former_keeps_its_shard_while_its_replacement_is_only_out_of_reach() {
     let (mut cluster, former) = former_back_and_successor_silent("2+2").await;
     cluster.unmarked.extend(0..5);
     assert_kept_until_its_successor_is_removed(cluster, former, Retirement::Force);
 }
 
 #[tokio::test]
-async fn at_three_copies_a_former_keeps_its_book_though_the_other_members_have_marked_everything() {
+async fn at_three_copies_a_former_keeps_its_shard_though_the_other_members_have_marked_everything() {
     let (cluster, former) = former_back_and_successor_silent("1+2").await;
     assert_kept_until_its_successor_is_removed(cluster, former, Retirement::Remove);
 }
 
 #[tokio::test]
-async fn with_one_parity_a_former_keeps_its_book_though_the_other_members_have_marked_everything() {
+async fn with_one_parity_a_former_keeps_its_shard_though_the_other_members_have_marked_everything() {
     let (cluster, former) = former_back_and_successor_silent("2+1").await;
     assert_kept_until_its_successor_is_removed(cluster, former, Retirement::Remove);
 }
 
 fn assert_kept_until_its_successor_is_removed(mut cluster: Cluster, former: ServerId, how: Retirement) {
     for _ in 0..600 {
-        cluster.steward.note_blocked(GroupId(0), cluster.now);
+        cluster.reconciler.note_blocked(GroupId(0), cluster.now);
         cluster.pass(1);
         assert!(cluster.roster().groups[0].has_former(former));
     }
@@ -440,13 +441,13 @@ async fn nothing_moves_in_a_group_that_awaits_healing() {
 #[tokio::test]
 async fn drain_and_remove_refuse_what_cannot_be_done() {
     let mut cluster = Cluster::formatted(11).await;
-    assert_eq!(cluster.retire(99, Retirement::Drain), Err(Objection::Unknown));
-    assert_eq!(cluster.retire(0, Retirement::Remove), Err(Objection::Running));
+    assert_eq!(cluster.retire(99, Retirement::Drain), Err(DrainError::Unknown));
+    assert_eq!(cluster.retire(0, Retirement::Remove), Err(DrainError::Running));
     assert_eq!(cluster.retire(0, Retirement::Drain), Ok(()));
-    assert!(matches!(cluster.retire(1, Retirement::Drain), Err(Objection::NoSpare { .. })));
+    assert!(matches!(cluster.retire(1, Retirement::Drain), Err(DrainError::NoSpare { .. })));
     cluster.stop([2]);
     cluster.pass(6);
-    assert_eq!(cluster.retire(2, Retirement::Drain), Err(Objection::Down));
+    assert_eq!(cluster.retire(2, Retirement::Drain), Err(DrainError::Down));
 }
 
 #[tokio::test]

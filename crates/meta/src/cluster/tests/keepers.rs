@@ -4,8 +4,8 @@ use std::sync::Arc;
 use layout::Code;
 use protocol::ServerId;
 
-use super::super::keepers::advise;
 use super::Cluster;
+use crate::cluster::rollback::keepers::advise;
 
 /// The domains of the first server's keepers, given one letter for each server's.
 async fn domains_of_keepers(domains: &str) -> String {

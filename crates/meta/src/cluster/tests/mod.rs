@@ -1,4 +1,4 @@
-//! The tables and the steward together, with servers whose reports the test dictates.
+//! The tables and the reconciler together, with servers whose reports the test dictates.
 
 mod codes;
 mod files;
@@ -13,28 +13,29 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use engine::Engine;
 use host::Host;
 use layout::Code;
 use protocol::cluster::{Heartbeat, Register, SeatReport, Space, Traffic};
-use protocol::quorum::Standing;
+use protocol::quorum::MemberState;
 use protocol::status::Status;
 use protocol::{Boot, Group, Seats, ServerId};
 use tokio::time::Instant;
-use vault::Vault;
 
 use super::heartbeats::Attendance;
-use super::roster::Roster;
-use super::status::{self, Chronicle};
-use super::steward::Steward;
-use super::survey::Survey;
 use super::{Command, Tuning, apply, founding};
+use crate::cluster::map::ClusterMap;
+use crate::cluster::reconciler::Reconciler;
+use crate::cluster::report::status;
+use crate::cluster::report::status::Chronicle;
+use crate::cluster::snapshot::ClusterSnapshot;
 
 const DISK: Space = Space { used: 100, free: 900, total: 1000 };
 
 struct Cluster {
-    vault: Vault,
+    engine: Engine,
     attendance: Attendance,
-    steward: Steward,
+    reconciler: Reconciler,
     chronicle: Chronicle,
     started: Instant,
     now: Instant,
@@ -61,9 +62,9 @@ impl Cluster {
     async fn with_code(servers: u64, code: Code) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let mut cluster = Self {
-            vault: Vault::open(&Host::real(), directory.path(), vault::Options::default()).await.unwrap(),
+            engine: Engine::open(&Host::real(), directory.path(), engine::Options::default()).await.unwrap(),
             attendance: Attendance::default(),
-            steward: Steward::default(),
+            reconciler: Reconciler::default(),
             chronicle: Chronicle::default(),
             started: Instant::now(),
             now: Instant::now(),
@@ -108,10 +109,11 @@ impl Cluster {
     }
 
     fn change_leader(&mut self) {
-        (self.attendance, self.steward, self.started) = (Attendance::default(), Steward::default(), self.now);
+        (self.attendance, self.reconciler, self.started) =
+            (Attendance::default(), Reconciler::default(), self.now);
     }
 
-    /// Each second, the running servers report and the steward acts.
+    /// Each second, the running servers report and the reconciler acts.
     fn pass(&mut self, seconds: u32) {
         for _ in 0..seconds {
             self.now += Duration::from_secs(1);
@@ -121,15 +123,15 @@ impl Cluster {
             }
             let survey = self.survey();
             self.chronicle.record(&survey, true);
-            self.steward.decide(&survey).into_iter().for_each(|command| self.apply(command));
+            self.reconciler.decide(&survey).into_iter().for_each(|command| self.apply(command));
         }
     }
 
-    fn heartbeat(&self, roster: &Roster, id: u64) -> Heartbeat {
+    fn heartbeat(&self, roster: &ClusterMap, id: u64) -> Heartbeat {
         let (server, wanted) = (ServerId(id), u64::from(self.lagging.contains(&id)));
         let seat = |group: &Group| SeatReport {
             at: group.at(),
-            standing: Standing::CaughtUp,
+            standing: MemberState::CaughtUp,
             fenced: false,
             wanted,
             withheld: 0,
@@ -159,16 +161,16 @@ impl Cluster {
     }
 
     fn apply(&self, command: Command) {
-        apply(&mut self.vault.lock(), command).unwrap();
+        apply(&mut self.engine.lock(), command).unwrap();
     }
 
-    fn roster(&self) -> Arc<Roster> {
-        Arc::new(Roster::load(&self.vault.lock()).unwrap())
+    fn roster(&self) -> Arc<ClusterMap> {
+        Arc::new(ClusterMap::load(&self.engine.lock()).unwrap())
     }
 
-    fn survey(&self) -> Survey {
+    fn survey(&self) -> ClusterSnapshot {
         let (roster, pulses) = (self.roster(), self.attendance.pulses.clone());
-        Survey {
+        ClusterSnapshot {
             roster,
             pulses,
             absent: Vec::new(),
@@ -181,7 +183,7 @@ impl Cluster {
 
     fn status(&mut self) -> Status {
         let survey = self.survey();
-        status::describe(&survey, &self.chronicle, self.steward.plan(&survey), &[])
+        status::describe(&survey, &self.chronicle, self.reconciler.plan(&survey), &[])
     }
 
     fn seats(&self, server: u64) -> usize {

@@ -2,20 +2,21 @@
 
 use std::time::Duration;
 
+use engine::Tables;
 use protocol::history::RecoveryId;
-use protocol::namespace::{Bar, Refusal};
-use protocol::{Cut, Fact, FileId, Generation};
-use vault::Tables;
+use protocol::namespace::{Refusal, WriteBarrier};
+use protocol::{FileEvent, FileId, Generation, Truncation};
 
+use super::super::bury;
 use super::super::tables::CUTS;
-use super::super::{bury, cuts};
 use super::Cluster;
-use crate::history;
+use crate::cluster::truncate::cuts;
+use crate::rollback::history;
 
 const FILE: FileId = FileId(7);
 
 /// Completes the file's last cut, and gives the bar that stands or a new one.
-pub(crate) fn next_bar(tables: &mut Tables, file: FileId, size: u64) -> Option<Bar> {
+pub(crate) fn next_bar(tables: &mut Tables, file: FileId, size: u64) -> Option<WriteBarrier> {
     if let Some(cut) = cuts::pending(tables, file).unwrap() {
         cuts::complete(tables, &[(file, cut)]).unwrap();
     }
@@ -23,7 +24,7 @@ pub(crate) fn next_bar(tables: &mut Tables, file: FileId, size: u64) -> Option<B
     tables.get(CUTS, &file.0).unwrap()?.bar(file)
 }
 
-fn fact(tables: &Tables) -> Option<Fact> {
+fn fact(tables: &Tables) -> Option<FileEvent> {
     tables.get(CUTS, &FILE.0).unwrap().map(|pending| pending.fact())
 }
 
@@ -35,7 +36,7 @@ fn take_over(tables: &mut Tables, leadership: u64, recovery: u64) {
 #[tokio::test]
 async fn a_cut_never_changes_and_only_callers_that_want_its_length_share_it() {
     let cluster = Cluster::formatted(3).await;
-    let tables = &mut cluster.vault.lock();
+    let tables = &mut cluster.engine.lock();
     let bar = next_bar(tables, FILE, 500);
     assert_eq!(cuts::truncate(tables, FILE, bar, 900).unwrap(), Err(Refusal::Unbarred(FILE)));
     assert_eq!(cuts::shared_cut(tables, FILE, bar, 500).unwrap(), None);
@@ -46,7 +47,10 @@ async fn a_cut_never_changes_and_only_callers_that_want_its_length_share_it() {
 
     cuts::lift(tables, &[(FILE, Generation(1))]).unwrap();
     cuts::raise(tables, FILE, Vec::new(), 100, Duration::ZERO).unwrap();
-    assert_eq!(fact(tables), Some(Fact::Cut(Cut { generation: Generation(1), from: 500, size: 500 })));
+    assert_eq!(
+        fact(tables),
+        Some(FileEvent::Truncation(Truncation { generation: Generation(1), from: 500, size: 500 }))
+    );
     assert!(!cuts::is_complete(tables, FILE, Generation(1)).unwrap());
 
     let next = next_bar(tables, FILE, 500);
@@ -62,7 +66,7 @@ async fn a_cut_never_changes_and_only_callers_that_want_its_length_share_it() {
 #[tokio::test]
 async fn a_bar_cannot_be_used_after_its_lift_or_an_election() {
     let cluster = Cluster::formatted(3).await;
-    let tables = &mut cluster.vault.lock();
+    let tables = &mut cluster.engine.lock();
     let lifted = next_bar(tables, FILE, 0);
     cuts::lift(tables, &[(FILE, Generation(1))]).unwrap();
     assert_eq!(cuts::truncate(tables, FILE, lifted, 0).unwrap(), Err(Refusal::Unbarred(FILE)));
@@ -78,7 +82,7 @@ async fn a_bar_cannot_be_used_after_its_lift_or_an_election() {
 #[tokio::test]
 async fn a_restore_repeats_no_truncate_that_was_under_way_and_calls_none_complete() {
     let cluster = Cluster::formatted(3).await;
-    let tables = &mut cluster.vault.lock();
+    let tables = &mut cluster.engine.lock();
     let bar = next_bar(tables, FILE, 0);
     let in_flight = cuts::truncate(tables, FILE, bar, 0).unwrap().unwrap();
     take_over(tables, 7, 1);
@@ -88,7 +92,7 @@ async fn a_restore_repeats_no_truncate_that_was_under_way_and_calls_none_complet
 
     let bar = next_bar(tables, FILE, 900);
     let generation = cuts::truncate(tables, FILE, bar, 900).unwrap().unwrap();
-    assert_eq!(fact(tables), Some(Fact::Cut(Cut { generation, from: 900, size: 900 })));
+    assert_eq!(fact(tables), Some(FileEvent::Truncation(Truncation { generation, from: 900, size: 900 })));
     cuts::complete(tables, &[(FILE, generation)]).unwrap();
     assert!(generation > in_flight && !cuts::is_complete(tables, FILE, in_flight).unwrap());
 }

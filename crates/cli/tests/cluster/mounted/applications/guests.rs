@@ -12,7 +12,9 @@ use layout::{Layout, Stripe};
 use protocol::guest::{self, Capability, LARGE_BUFFER, Pass, Question, Receipt, Right, Terms, Told, Visit};
 use protocol::store::*;
 use protocol::wire::{self, Call};
-use protocol::{Cut, Epoch, Fact, FileId, Generation, Group, Header, Mark, Seat, Timestamp, Version};
+use protocol::{
+    Epoch, FileEvent, FileId, Generation, Group, Header, Mark, Seat, Timestamp, Truncation, Version,
+};
 use transport::{Credential, Link, Message, Service};
 
 use super::super::odd_mounts::OddMount;
@@ -237,7 +239,10 @@ async fn a_reader_can_change_nothing() {
         guest.refusal(Lookup { floor: Some(header.version), ..guest.lookup(guest.file()) }).await,
         DENIED
     );
-    assert_eq!(guest.refusal(Announce(vec![(guest.group.at(), guest.file(), Fact::Spilled)])).await, DENIED);
+    assert_eq!(
+        guest.refusal(Announce(vec![(guest.group.at(), guest.file(), FileEvent::Spilled)])).await,
+        DENIED
+    );
     guest.pass.capability.terms.right = Right::Write;
     assert_eq!(guest.write(Seat(0), &header).await.err(), DENIED);
     guest.assert_harmless();
@@ -320,7 +325,7 @@ async fn a_guest_cannot_disturb_a_group() {
     usurped.members.rotate_left(1);
     assert_eq!(guest.refusal(Learn(usurped)).await, Some(Refusal::Behind));
 
-    let cut = Fact::Cut(Cut { generation: Generation(99), from: 0, size: 0 });
+    let cut = FileEvent::Truncation(Truncation { generation: Generation(99), from: 0, size: 0 });
     let headers = || vec![header.clone()];
     let refusals = [
         guest.refusal(Announce(vec![(at, guest.file(), cut)])).await,

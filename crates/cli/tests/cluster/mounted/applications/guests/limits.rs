@@ -636,7 +636,7 @@ async fn so_do_lookups_that_list_unwritten_ranges() {
     let seat = stripe.code.seats().find(|&seat| stripe.sealed_len(seat) > 0).unwrap();
     User::new(&site, ATTACKER, "pile", Right::Write).pile(seat, std::iter::repeat_n(0, 100)).await;
     let generation = user.pass.capability.terms.generation;
-    let unwritten = |end| Fact::Unwritten(protocol::Unwritten { generation, start: 0, end });
+    let unwritten = |end| FileEvent::Unwritten(protocol::Unwritten { generation, start: 0, end });
     let facts = Vec::from_iter((100..16_100).map(|end| (user.group.at(), user.id(), unwritten(end))));
     let client = connect(&site.cluster, &Host::real()).await;
     for facts in facts.chunks(MAX_ITEMS) {

@@ -1,0 +1,92 @@
+//! Compaction: rewriting what lies below a floor as one record at the floor, all in one epoch.
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use layout::{Piece, Stripe};
+use protocol::resolve::marked_by_all;
+use protocol::store::Lookup;
+use protocol::{FileId, Group, Header, Seats, Version};
+
+use crate::Servers;
+use crate::data::read::{ReadOptions, Reading};
+use crate::data::write;
+use crate::rpc::round::Stop;
+
+impl Servers {
+    /// Makes one attempt to compact a piece of a file, and tells whether it succeeded.
+    ///
+    /// `floor` must be unique, and of the generation of a cut that the caller has seen. The service
+    /// begins a generation only when all earlier cuts are complete, so no cut bytes can come back.
+    pub async fn compact(&self, file: FileId, piece: &Piece, floor: Version) -> bool {
+        let attempt = tokio::time::timeout(self.options().deadline, self.rewrite(file, piece, floor));
+        matches!(attempt.await, Ok(Ok(())))
+    }
+
+    /// Sets the floor on every member, and checks that they have all marked all that lies below it. Whatever is
+    /// later found unmarked under the new record was therefore not complete.
+    async fn lay_floor(
+        &self,
+        group: &Group,
+        file: FileId,
+        piece: &Piece,
+        floor: Version,
+    ) -> Result<(), Stop> {
+        let (chunk, mut range) = (piece.chunk.start, piece.range.clone());
+        while !range.is_empty() {
+            let lookup = Lookup {
+                at: group.at(),
+                file,
+                chunk,
+                range: range.clone(),
+                columns: Seats::default(),
+                floor: Some(floor),
+                lease: None,
+            };
+            let asked = group.code.seats().map(|seat| self.ask(group, seat, lookup.clone(), Bytes::new()));
+            let answers = try_join_all(asked).await.map_err(|_| Stop::Again)?;
+            let answers: Vec<_> = answers.into_iter().map(|(found, _)| found).collect();
+            range.start = marked_by_all(range.clone(), &answers).ok_or(Stop::Again)?;
+        }
+        Ok(())
+    }
+
+    async fn rewrite(&self, file: FileId, piece: &Piece, floor: Version) -> Result<(), Stop> {
+        let roster = self.roster(piece.group)?;
+        self.lay_floor(&roster.group, file, piece, floor).await?;
+        let mut bytes = vec![0; piece.range.len()];
+        let reading = Reading {
+            servers: self,
+            roster: &roster,
+            file,
+            piece,
+            floor: Some(floor),
+            options: ReadOptions::default(),
+            patience: u32::MAX,
+        };
+        let coverage = reading.read(&mut bytes).await?;
+        if coverage.oldest_generation != Some(floor.generation) {
+            // The cut that began the floor's generation has not reached the members that answered.
+            return Err(Stop::Again);
+        }
+        let Some(range) = coverage.live else { return Ok(()) };
+        if coverage.unwritten.is_some_and(|span| span.start < piece.chunk.start + u64::from(range.end)) {
+            // The new record would turn those bytes into zeros.
+            return Err(Stop::Again);
+        }
+        let live = &bytes[(range.start - piece.range.start) as usize..][..range.len()];
+        let stripe =
+            Stripe { code: roster.group.code, chunk: piece.chunk, range, salt: self.host().random() as u32 };
+        let fragments = stripe.encode(live);
+        drop(bytes);
+        let header = Header {
+            file,
+            user: protocol::users::ROOT,
+            version: floor,
+            epoch: roster.group.epoch,
+            time: coverage.written,
+            stripe,
+            compacted: true,
+        };
+        write::send_compaction(self, &roster, &header, &fragments).await
+    }
+}

@@ -1,0 +1,470 @@
+//! Putting one question to many groups: a file's size, facts to be stored, or whether old records are settled.
+//!
+//! First each server gets one message for all its groups. A group that this leaves open is asked again alone.
+//! Before all that, a few members are asked for the size of a small file that is at rest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use layout::Layout;
+use parking_lot::Mutex;
+use protocol::history::Stamp;
+use protocol::quorum::{Doubt, MemberState, Tally, are_settled, read_quorum};
+use protocol::size::{self, Outline, Reach};
+use protocol::store::{
+    Announce, Answer, CheckSettled, Deliver, Extent, FindCut, FindFrontier, Frontier, MAX_ITEMS, Measure,
+    Refusal, Request, Settlement,
+};
+use protocol::wire::Call;
+use protocol::{At, Epoch, FileEvent, FileId, FormerMember, Generation, Group, GroupId, Seat, Truncation};
+use tokio::time::{Instant, timeout};
+
+use crate::data::write::BAR_GRACE;
+use crate::rpc::peer::RpcError;
+use crate::rpc::round::{Attempts, Event, Round, Stop};
+use crate::rpc::servers::GroupConns;
+use crate::{Error, Servers};
+
+const RETRY: Duration = Duration::from_millis(50);
+/// A sweep waits this long for each answer until most servers have given theirs. They may have to be
+/// connected to first, and asking group by group costs ten times the messages.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Something to ask of each of a list of groups, which are named by their places in it.
+trait Question: Sync {
+    type Call: Call<Request = Request, Reply = Vec<Answer<Self::Answer>>>;
+    type Answer: Send + Sync;
+
+    fn call(&self, items: &[(usize, At)]) -> Self::Call;
+
+    /// Whether one group has said enough. That may change with what others have said since.
+    fn judge(&self, group: &Group, answers: &[(Seat, &Self::Answer)]) -> Result<(), Doubt>;
+
+    fn judge_all(&self, roster: &GroupConns, answers: &BTreeMap<Seat, Self::Answer>) -> Result<(), Doubt> {
+        let answers: Vec<_> = answers.iter().map(|(seat, answer)| (*seat, answer)).collect();
+        self.judge(&roster.group, &answers)
+    }
+}
+
+struct HowLong {
+    file: FileId,
+    /// What the groups that are decided know together.
+    known: Mutex<Outline>,
+    /// The reach of the record that has kept each of the others undecided.
+    doubted: Mutex<BTreeMap<GroupId, Reach>>,
+    /// Whether it is enough to hear that the file has spilled, since all its groups must then be asked.
+    stops_at_spill: bool,
+}
+
+impl HowLong {
+    fn of(file: FileId) -> Self {
+        Self { file, known: Mutex::default(), doubted: Mutex::default(), stops_at_spill: false }
+    }
+
+    /// Asks a read quorum and one spare. Returns whether that was enough, as it is once the last record is marked.
+    async fn sample(&self, roster: &GroupConns) -> bool {
+        let (code, call) = (roster.group.code, self.call(&[(0, roster.group.at())]));
+        let ask = |seat| roster.peer(seat).call(call.clone(), Bytes::new()).map(move |reply| (seat, reply));
+        let seats = code.seats().chain(code.seats()).skip(self.file.0 as usize % code.n());
+        let mut calls: FuturesUnordered<_> = seats.take(read_quorum(code) + 1).map(ask).collect();
+        let mut answers = BTreeMap::new();
+        while let Some((seat, reply)) = calls.next().await {
+            answers.extend(reply.ok().and_then(|(mut one, _)| one.pop()?.ok()).map(|extent| (seat, extent)));
+            match self.judge_all(roster, &answers) {
+                Err(Doubt::TooFew) => {}
+                verdict => return verdict.is_ok(),
+            }
+        }
+        false
+    }
+}
+
+impl Question for HowLong {
+    type Call = Measure;
+    type Answer = Extent;
+
+    fn call(&self, items: &[(usize, At)]) -> Measure {
+        Measure { file: self.file, groups: items.iter().map(|(_, at)| *at).collect() }
+    }
+
+    fn judge(&self, group: &Group, answers: &[(Seat, &Extent)]) -> Result<(), Doubt> {
+        let mut known = self.known.lock();
+        if self.stops_at_spill && answers.iter().any(|(_, extent)| extent.outline.spilled) {
+            known.spilled = true;
+            return Ok(());
+        }
+        let mut doubted = self.doubted.lock();
+        let outline = size::outline(group.code, answers, *known, doubted.get(&group.id).copied());
+        if let Err(Doubt::Undecided(header)) = &outline {
+            doubted.insert(group.id, Reach::from(header));
+        }
+        outline.map(|more| *known = more)
+    }
+}
+
+struct Remember<'a>(&'a [(GroupId, FileId, FileEvent)]);
+
+impl Question for Remember<'_> {
+    type Call = Announce;
+    type Answer = MemberState;
+
+    fn call(&self, items: &[(usize, At)]) -> Announce {
+        Announce(items.iter().map(|&(item, at)| (at, self.0[item].1, self.0[item].2)).collect())
+    }
+
+    fn judge(&self, group: &Group, answers: &[(Seat, &MemberState)]) -> Result<(), Doubt> {
+        let tally: Tally = answers.iter().map(|(_, standing)| **standing).collect();
+        if tally.completes_write(group.code) { Ok(()) } else { Err(Doubt::TooFew) }
+    }
+}
+
+/// The same, from the metadata leader.
+struct Obey<'a>(Remember<'a>, Stamp);
+
+impl Question for Obey<'_> {
+    type Call = Deliver;
+    type Answer = MemberState;
+
+    fn call(&self, items: &[(usize, At)]) -> Deliver {
+        Deliver { stamp: self.1, facts: self.0.call(items) }
+    }
+
+    fn judge(&self, group: &Group, answers: &[(Seat, &MemberState)]) -> Result<(), Doubt> {
+        self.0.judge(group, answers)
+    }
+}
+
+/// Whether a bar was used.
+struct WasCut {
+    stamp: Stamp,
+    file: FileId,
+    bar: Generation,
+    found: Mutex<Option<Truncation>>,
+}
+
+impl Question for WasCut {
+    type Call = FindCut;
+    type Answer = Option<Truncation>;
+
+    fn call(&self, items: &[(usize, At)]) -> FindCut {
+        FindCut { stamp: self.stamp, file: self.file, groups: items.iter().map(|(_, at)| *at).collect() }
+    }
+
+    /// A cut counts wherever it is seen, so no quorum can rule it out. Nor can a member whose former may yet hand it over.
+    fn judge(&self, group: &Group, answers: &[(Seat, &Option<Truncation>)]) -> Result<(), Doubt> {
+        let mut found = self.found.lock();
+        let cuts = answers.iter().filter_map(|(_, cut)| **cut);
+        *found = cuts.chain(*found).max_by_key(|cut| cut.generation);
+        let was_used = found.is_some_and(|cut| cut.generation >= self.bar);
+        let has_spoken = |seat: Seat| {
+            let member = group.member(seat);
+            (member.address.is_empty() || answers.iter().any(|(other, _)| *other == seat))
+                && member.formers.iter().all(FormerMember::is_lost)
+        };
+        if was_used || group.code.seats().all(has_spoken) { Ok(()) } else { Err(Doubt::TooFew) }
+    }
+}
+
+/// The generation of a file's newest cut, by members on which no bar stands.
+struct PastBars(FileId, Mutex<Generation>);
+
+impl Question for PastBars {
+    type Call = Measure;
+    type Answer = Extent;
+
+    fn call(&self, items: &[(usize, At)]) -> Measure {
+        Measure { file: self.0, groups: items.iter().map(|(_, at)| *at).collect() }
+    }
+
+    fn judge(&self, group: &Group, answers: &[(Seat, &Extent)]) -> Result<(), Doubt> {
+        let unbarred = || answers.iter().map(|(_, extent)| extent).filter(|extent| !extent.is_barred);
+        let mut newest = self.1.lock();
+        *newest = unbarred().map(|extent| extent.outline.generation).fold(*newest, Generation::max);
+        let tally: Tally = unbarred().map(|extent| extent.standing).collect();
+        if tally.serves_read(group.code) { Ok(()) } else { Err(Doubt::TooFew) }
+    }
+}
+
+/// How far a file can still grow by the writes of each group's present epoch, with no help from a caller that lives.
+///
+/// A record is sent only once k + 1 members have staged it, so any read quorum has one of those. Within an epoch no member
+/// restarts, no record is dropped, and no staged fragment is freed unless it is covered.
+struct HowFar {
+    file: FileId,
+    /// `None` once a group has left that unknown.
+    reach: Mutex<Option<Reach>>,
+    spilled: AtomicBool,
+}
+
+impl Question for HowFar {
+    type Call = FindFrontier;
+    type Answer = Frontier;
+
+    fn call(&self, items: &[(usize, At)]) -> FindFrontier {
+        FindFrontier { file: self.file, groups: items.iter().map(|(_, at)| *at).collect() }
+    }
+
+    fn judge(&self, group: &Group, answers: &[(Seat, &Frontier)]) -> Result<(), Doubt> {
+        let tally: Tally = answers.iter().map(|(_, answer)| answer.standing).collect();
+        if !tally.serves_read(group.code) {
+            return Err(Doubt::TooFew);
+        }
+        self.spilled.fetch_or(answers.iter().any(|(_, answer)| answer.spilled), SeqCst);
+        let mut reach = self.reach.lock();
+        *reach =
+            reach.and_then(|reach| answers.iter().try_fold(reach, |most, (_, it)| Some(most.max(it.reach?))));
+        Ok(())
+    }
+}
+
+struct AreSettled<'a> {
+    items: &'a [(GroupId, FileId, Epoch)],
+    frees_staged: bool,
+}
+
+impl Question for AreSettled<'_> {
+    type Call = CheckSettled;
+    type Answer = Settlement;
+
+    fn call(&self, items: &[(usize, At)]) -> CheckSettled {
+        let items = items.iter().map(|&(item, at)| (at, self.items[item].1, self.items[item].2)).collect();
+        CheckSettled { items, frees_staged: self.frees_staged }
+    }
+
+    fn judge(&self, group: &Group, answers: &[(Seat, &Settlement)]) -> Result<(), Doubt> {
+        let settled = answers.iter().filter(|(_, answer)| answer.is_settled);
+        let settled = Vec::from_iter(settled.map(|(seat, answer)| (*seat, answer.standing)));
+        if are_settled(group, &settled) { Ok(()) } else { Err(Doubt::TooFew) }
+    }
+}
+
+impl Servers {
+    /// Returns once every record that a file has in a group, from that epoch or an earlier one, is either complete or
+    /// never will be. The groups must have later epochs, in which their members settle such records by themselves.
+    ///
+    /// The first check frees no staged fragment, because a settler may need them until it passes. The second makes
+    /// [`FileEvent::Settled`] true. The third is for a disk that went back in time before that fact
+    /// was complete, when a settler could still decide to fill its record in.
+    pub async fn await_settled(&self, items: &[(GroupId, FileId, Epoch)]) -> Result<(), Error> {
+        for batch in items.chunks(MAX_ITEMS) {
+            let groups: Vec<_> = batch.iter().map(|(group, ..)| *group).collect();
+            let check = async |frees_staged| {
+                self.in_time(self.canvass(&AreSettled { items: batch, frees_staged }, &groups)).await
+            };
+            check(false).await?;
+            check(true).await?;
+            let facts = batch.iter().map(|&(group, file, epoch)| (group, file, FileEvent::Settled(epoch)));
+            self.announce(facts.collect()).await?;
+            check(true).await?;
+        }
+        Ok(())
+    }
+
+    /// The files for which [`Self::await_settled`] would have to wait now. This is only a hint, and changes nothing.
+    pub async fn unsettled_files(&self, items: &[(GroupId, FileId, Epoch)]) -> BTreeSet<FileId> {
+        let mut files = BTreeSet::new();
+        for batch in items.chunks(MAX_ITEMS) {
+            let open =
+                match batch.iter().map(|(group, ..)| self.roster(*group)).collect::<Result<Vec<_>, _>>() {
+                    Ok(rosters) => {
+                        self.sweep(&AreSettled { items: batch, frees_staged: false }, &rosters).await
+                    }
+                    Err(_) => (0..batch.len()).collect(),
+                };
+            files.extend(open.into_iter().map(|item| batch[item].1));
+        }
+        files
+    }
+
+    /// Returns once each fact is complete in its group.
+    pub async fn announce(&self, facts: Vec<(GroupId, FileId, FileEvent)>) -> Result<(), Error> {
+        for batch in facts.chunks(MAX_ITEMS) {
+            let groups: Vec<_> = batch.iter().map(|(group, ..)| *group).collect();
+            self.in_time(self.canvass(&Remember(batch), &groups)).await?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::announce`], for the metadata leader's bars, cuts and lifts.
+    pub async fn deliver(&self, stamp: Stamp, facts: Vec<(GroupId, FileId, FileEvent)>) -> Result<(), Error> {
+        for batch in facts.chunks(MAX_ITEMS) {
+            let groups: Vec<_> = batch.iter().map(|(group, ..)| *group).collect();
+            self.in_time(self.canvass(&Obey(Remember(batch), stamp), &groups)).await?;
+        }
+        Ok(())
+    }
+
+    /// For the metadata leader: the newest cut that members of these groups have. To say that it is older than the
+    /// bar takes an answer from every member that has not been given up for lost.
+    pub async fn find_cut(
+        &self,
+        stamp: Stamp,
+        file: FileId,
+        bar: Generation,
+        groups: &[GroupId],
+    ) -> Result<Option<Truncation>, Error> {
+        let question = WasCut { stamp, file, bar, found: Mutex::default() };
+        self.in_time(self.canvass(&question, groups)).await?;
+        Ok(question.found.into_inner())
+    }
+
+    /// Waits until every bar that was complete in a group has ended. Returns a generation that covers their cuts.
+    pub(crate) async fn outlast_bars(&self, file: FileId, group: GroupId) -> Result<Generation, Error> {
+        let question = PastBars(file, Mutex::default());
+        let (groups, deadline) = ([group], self.options().deadline + BAR_GRACE);
+        let asking = self.canvass(&question, &groups);
+        crate::rpc::deadline::timeout_awake(deadline, asking).await.map_err(|_| Error::Unavailable)??;
+        Ok(question.1.into_inner())
+    }
+
+    /// No write whose caller had gone before this call takes the file beyond the result, unless it is from an earlier epoch
+    /// than the one that comes with each group that may have records of the file. `None` if that cannot be told.
+    pub(crate) async fn frontier(
+        &self,
+        file: FileId,
+        layout: &Layout,
+    ) -> Result<(Option<Reach>, Vec<At>), Error> {
+        let question = HowFar { file, reach: Mutex::new(Some(Reach::default())), spilled: false.into() };
+        let mut groups = &[layout.first_group()][..];
+        self.canvass(&question, groups).await?;
+        if question.spilled.load(SeqCst) {
+            groups = &layout.groups;
+            self.canvass(&question, groups).await?;
+        }
+        // These are no earlier than the epochs in which the groups answered.
+        let epochs = groups.iter().map(|&group| Ok(self.roster(group)?.group.at()));
+        Ok((question.reach.into_inner(), epochs.collect::<Result<_, Error>>()?))
+    }
+
+    /// What these groups together know of a file's size.
+    pub async fn outline(&self, file: FileId, groups: &[GroupId]) -> Result<Outline, Error> {
+        let question = HowLong::of(file);
+        self.canvass(&question, groups).await?;
+        Ok(question.known.into_inner())
+    }
+
+    /// What a file's first group knows of its size. `None` as soon as one member says that it has spilled.
+    pub(crate) async fn outline_if_small(
+        &self,
+        file: FileId,
+        first: GroupId,
+    ) -> Result<Option<Outline>, Error> {
+        let question = HowLong { stops_at_spill: true, ..HowLong::of(file) };
+        let roster = self.roster(first)?;
+        let is_at_rest = !roster.group.code.seats().any(|seat| roster.peer(seat).may_lack_marks(file));
+        if !is_at_rest || !timeout(self.hedge(), question.sample(&roster)).await.unwrap_or(false) {
+            self.canvass(&question, &[first]).await?;
+        }
+        Ok(Some(question.known.into_inner()).filter(|outline| !outline.spilled))
+    }
+
+    async fn canvass<Q: Question>(&self, question: &Q, groups: &[GroupId]) -> Result<(), Error> {
+        let rosters = groups.iter().map(|&group| self.roster(group)).collect::<Result<Vec<_>, _>>()?;
+        let open = self.sweep(question, &rosters).await;
+        let insisting: Vec<_> =
+            open.into_iter().map(|item| self.insist(question, item, groups[item])).collect();
+        try_join_all(insisting).await.map(drop)
+    }
+
+    /// Asks every server once, until each group is decided or the answers stop coming. Returns the other groups.
+    async fn sweep<Q: Question>(&self, question: &Q, rosters: &[Arc<GroupConns>]) -> BTreeSet<usize> {
+        let mut by_server = BTreeMap::<_, Vec<(usize, Seat)>>::new();
+        for (item, roster) in rosters.iter().enumerate() {
+            for seat in roster.group.code.seats() {
+                let member = roster.group.member(seat);
+                by_server.entry((member.server, &member.address)).or_default().push((item, seat));
+            }
+        }
+        let mut calls = FuturesUnordered::new();
+        for seats in by_server.into_values() {
+            let items: Vec<_> = seats.iter().map(|&(item, _)| (item, rosters[item].group.at())).collect();
+            let peer = rosters[seats[0].0].peer(seats[0].1);
+            calls.push(peer.call(question.call(&items), Bytes::new()).map(|reply| (seats, reply)));
+        }
+
+        let mut answers: Vec<_> = rosters.iter().map(|_| BTreeMap::new()).collect();
+        let mut open: BTreeSet<_> = (0..rosters.len()).collect();
+        let (began, asked, longest) = (Instant::now(), calls.len(), self.fit_to_deadline(PATIENCE));
+        while let Some(&first) = open.first() {
+            if question.judge_all(&rosters[first], &answers[first]).is_ok() {
+                open.remove(&first);
+                continue;
+            }
+            let patience = if calls.len() * 2 > asked { longest } else { began.elapsed().min(longest) };
+            let Ok(Some((seats, reply))) = timeout(patience.max(self.hedge()), calls.next()).await else {
+                break;
+            };
+            for ((item, seat), answer) in seats.into_iter().zip(reply.map(|(all, _)| all).unwrap_or_default())
+            {
+                answers[item].extend(answer.map(|answer| (seat, answer)));
+                if open.contains(&item) && question.judge_all(&rosters[item], &answers[item]).is_ok() {
+                    open.remove(&item);
+                }
+            }
+        }
+        open
+    }
+
+    async fn insist<Q: Question>(&self, question: &Q, item: usize, group: GroupId) -> Result<(), Error> {
+        let mut attempts = Attempts::default();
+        loop {
+            let roster = self.roster(group)?;
+            match self.ask_group(question, item, &roster).await {
+                Ok(()) => return Ok(()),
+                Err(stop) => attempts.after(stop, self, &roster).await?,
+            }
+        }
+    }
+
+    async fn ask_group<Q: Question>(
+        &self,
+        question: &Q,
+        item: usize,
+        roster: &Arc<GroupConns>,
+    ) -> Result<(), Stop> {
+        let group = &roster.group;
+        let mut round = Round::new(self, roster, RETRY);
+        let ask = |round: &mut Round<Q::Call>, seat| {
+            round.ask(seat, question.call(&[(item, group.at())]), Bytes::new())
+        };
+        group.code.seats().for_each(|seat| ask(&mut round, seat));
+        let (mut answers, mut full) = (BTreeMap::new(), protocol::Seats::default());
+        loop {
+            let event = round.next().await?;
+            let impatient = matches!(event, Event::Tick);
+            match event {
+                Event::Answer(seat, mut one, _) => match one.pop() {
+                    Some(Ok(answer)) => drop(answers.insert(seat, answer)),
+                    Some(Err(refusal)) => {
+                        if refusal == Refusal::Full {
+                            full.insert(seat);
+                        }
+                        if full.len() >= group.code.m() {
+                            return Err(Error::Full.into());
+                        }
+                        round.refused(seat, RpcError::Refused(refusal))?;
+                    }
+                    None => {}
+                },
+                Event::Told(seat) => ask(&mut round, seat),
+                Event::Missed(..) | Event::Tick => {}
+            }
+            match question.judge_all(roster, &answers) {
+                Ok(()) => return Ok(()),
+                Err(Doubt::Undecided(header)) if impatient => return Err(Stop::SizeUndecided(header)),
+                Err(_) => {}
+            }
+            // Those that answered are asked again too, for they may have caught up since.
+            let waiting = round.waiting();
+            for seat in group.code.seats().filter(|&seat| impatient && !waiting.contains(seat)) {
+                ask(&mut round, seat);
+            }
+        }
+    }
+}

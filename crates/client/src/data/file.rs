@@ -1,0 +1,648 @@
+//! An open file: cuts calls into records, and knows where the file ends. Only its read-ahead holds data.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use futures::future::{BoxFuture, pending};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use layout::{Layout, MAX_FILE_SIZE, Piece, Stripe};
+use parking_lot::Mutex;
+use protocol::history::Era;
+use protocol::read_lease::HolderId;
+use protocol::size::{Outline, Reach};
+use protocol::users::ROOT;
+use protocol::{
+    At, Epoch, FileEvent, FileId, Generation, GroupId, Sabotage, Timestamp, Version, WriterId, sabotaged,
+};
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, timeout_at};
+
+use crate::data::read;
+use crate::data::read::{Coverage, ReadOptions};
+use crate::data::read_ahead::{ReadAhead, Reader};
+use crate::data::size_query::Surveys;
+use crate::data::write::{Draft, Pinned, Writer};
+use crate::rpc::peer::READER;
+use crate::rpc::round::Attempts;
+use crate::session::Change;
+use crate::{Error, LayoutCheck, Result, Sequel, Servers, Turn, Watch, WriteOrder};
+
+/// How many chunks of one large call are under way at a time.
+const PIPELINE: usize = 8;
+
+/// How long [`File::outlast_changes`] waits for a write that may never land, or never be settled. A seat that changes
+/// hands holds up a live write for about half as long.
+const LANDING_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Gives an empty buffer with room for so many bytes.
+type Allocate<'a> = &'a dyn Fn(usize) -> BytesMut;
+
+/// A file's size and the time of its last write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Measure {
+    /// Covers every write that had returned when it was asked for.
+    pub size: u64,
+    /// Zero if it was never written.
+    pub written: Timestamp,
+}
+
+impl From<Outline> for Measure {
+    fn from(outline: Outline) -> Self {
+        Self { size: outline.reach.end, written: outline.written }
+    }
+}
+
+/// A cheap handle on an open file. It sends nothing to the metadata service.
+#[derive(Clone)]
+pub struct File {
+    shared: Arc<Shared>,
+    guard: Option<Arc<dyn Guard>>,
+    /// Only a descriptor reads ahead. A guest has none.
+    reader: Option<Arc<Reader>>,
+    /// The uid whose share of the servers its calls count against.
+    user: u32,
+    /// What its reads are made under. It then has no `reader`.
+    watch: Option<Arc<Watch>>,
+}
+
+/// Decides whether one descriptor may still read and write.
+pub(crate) trait Guard: Send + Sync {
+    /// Asked at the start of a call that changes the file. `None` if the call is under no lock.
+    fn begin_change(&self) -> Result<Option<Change>>;
+
+    /// Asked at the end of a read.
+    fn admit_read(&self) -> BoxFuture<'_, Result<()>>;
+}
+
+struct Shared {
+    servers: Servers,
+    id: FileId,
+    layout: Layout,
+    layout_check: LayoutCheck,
+    writer: Writer,
+    /// Set once the first group knows that the file goes beyond it.
+    spill_noted: OnceCell<()>,
+    /// Whether the first group has ever said so.
+    spill_seen: AtomicBool,
+    /// See [`ReadOptions::expects_small_records`].
+    has_small_records: AtomicBool,
+    /// The latest size seen. Within its generation the file never gets shorter.
+    reach: Mutex<Reach>,
+    /// The reach of the last write that was waited for in vain. Its staged fragments can stay for long.
+    unreached: Mutex<Option<Reach>>,
+    /// The file's records from before these epochs are decided for good.
+    settled_before: Mutex<BTreeMap<GroupId, Epoch>>,
+    /// The epochs for which that was last waited for in vain.
+    unsettled: Mutex<Vec<At>>,
+    /// For each route, so that a read never waits for a proxy.
+    surveys: [Surveys; 2],
+    read_ahead: Arc<ReadAhead>,
+}
+
+/// How a survey reaches the groups.
+#[derive(Clone, Copy)]
+enum Route {
+    Direct,
+    ByProxy,
+}
+
+impl File {
+    /// Opens a file whose groups `servers` has learnt. Its writes will be dated later than `after`.
+    pub fn new(
+        servers: &Servers,
+        id: FileId,
+        layout: Layout,
+        layout_check: LayoutCheck,
+        generation: Generation,
+        after: Timestamp,
+    ) -> Self {
+        let shared = Shared {
+            servers: servers.clone(),
+            id,
+            layout,
+            layout_check,
+            writer: Writer::new(id, WriterId(servers.host().random().into()), generation, after),
+            spill_noted: OnceCell::new(),
+            spill_seen: AtomicBool::new(false),
+            has_small_records: AtomicBool::new(false),
+            reach: Mutex::default(),
+            unreached: Mutex::default(),
+            settled_before: Mutex::default(),
+            unsettled: Mutex::default(),
+            surveys: Default::default(),
+            read_ahead: Arc::default(),
+        };
+        Self { shared: Arc::new(shared), guard: None, reader: None, user: ROOT, watch: None }
+    }
+
+    /// The same file, with its calls counted against this user's share of the servers.
+    pub fn for_user(self, user: u32) -> Self {
+        Self { user, ..self }
+    }
+
+    /// The same file, for a descriptor whose I/O must stop when its locks are lost.
+    pub(crate) fn guarded(&self, guard: Arc<dyn Guard>) -> Self {
+        let reader = Some(Arc::new(self.shared.read_ahead.new_reader()));
+        Self { shared: self.shared.clone(), guard: Some(guard), reader, user: self.user, watch: None }
+    }
+
+    /// The same file and user, for background work that must not keep the descriptor open.
+    pub(crate) fn without_descriptor(&self) -> Self {
+        Self { shared: self.shared.clone(), guard: None, reader: None, user: self.user, watch: None }
+    }
+
+    /// The same descriptor, with every read made at the servers and under this watch.
+    pub fn watched(&self, watch: Arc<Watch>) -> Self {
+        Self { reader: None, watch: Some(watch), ..self.clone() }
+    }
+
+    pub(crate) fn read_ahead(&self) -> &ReadAhead {
+        &self.shared.read_ahead
+    }
+
+    pub(crate) fn servers(&self) -> &Servers {
+        &self.shared.servers
+    }
+
+    pub(crate) fn user(&self) -> u32 {
+        self.user
+    }
+
+    /// The latest size seen, which may be out of date.
+    pub(crate) fn known_size(&self) -> u64 {
+        self.shared.reach.lock().end
+    }
+
+    /// The file reaches at least this far, unless it has been truncated since. This counts its own writes too.
+    pub(crate) fn known_reach(&self) -> Reach {
+        let (reach, (generation, _)) = (self.shared.writer.reach(), self.learnt());
+        reach.max(Reach { generation, end: 0 })
+    }
+
+    /// Takes note of a truncate or a new mtime, which spares the next write its second round.
+    pub fn learn(&self, generation: Generation, after: Timestamp) {
+        self.shared.writer.learn(generation, after);
+    }
+
+    /// What it has learnt so far: see [`Self::learn`].
+    pub(crate) fn learnt(&self) -> (Generation, Timestamp) {
+        self.shared.writer.learnt()
+    }
+
+    /// The latest era in which its layout is known to be right. `None` from a restore until its next use.
+    pub fn era(&self) -> Option<Era> {
+        self.shared.layout_check.current_era()
+    }
+
+    /// The file's id.
+    pub fn id(&self) -> FileId {
+        self.shared.id
+    }
+
+    /// Where its bytes are.
+    pub fn layout(&self) -> &Layout {
+        &self.shared.layout
+    }
+
+    /// Writes `bytes`. When it returns they are on disk, and survive the loss of any one server.
+    ///
+    /// The bytes are encoded before this returns its future, which therefore does not borrow them.
+    pub fn write(&self, offset: u64, bytes: &[u8]) -> impl Future<Output = Result<()>> + Send + use<> {
+        let mut order = WriteOrder::default();
+        let draft = |piece: Piece| {
+            let turn = order.next(piece.in_file());
+            self.draft(&piece, part(bytes, offset, &piece), &BytesMut::with_capacity, turn)
+        };
+        self.store_all(
+            span(offset, bytes.len()).map(|span| self.shared.layout.pieces(span).map(draft).collect()),
+        )
+    }
+
+    /// Like [`Self::write`], for one record of a larger call, with its fragments in memory of the caller's.
+    /// The bytes must lie in one chunk, and there must be some.
+    pub fn write_in(
+        &self,
+        offset: u64,
+        bytes: &[u8],
+        allocate: Allocate,
+        turn: Turn,
+    ) -> impl Future<Output = Result<()>> + Send + use<> {
+        self.store_all(span(offset, bytes.len()).map(|span| {
+            let piece =
+                self.shared.layout.pieces(span.clone()).next().filter(|piece| piece.in_file() == span);
+            vec![self.draft(&piece.expect("the bytes are one record"), bytes, allocate, turn)]
+        }))
+    }
+
+    fn store_all(&self, drafts: Result<Vec<Draft>>) -> impl Future<Output = Result<()>> + Send + use<> {
+        let (file, change) = (self.clone(), self.begin_change());
+        async move {
+            let change = change?;
+            let stores = drafts?.into_iter().map(|draft| file.store(draft, change.as_ref()));
+            FuturesUnordered::from_iter(stores).try_collect::<()>().await?;
+            change.into_iter().for_each(Change::conclude);
+            Ok(())
+        }
+    }
+
+    /// Like [`Self::write`], for any number of bytes: they are encoded and sent a few chunks at a time.
+    pub async fn write_all(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.write_pinned(offset, bytes, None).await
+    }
+
+    /// Writes at the end of the file, and returns that offset. The caller must keep other appends out.
+    ///
+    /// The records stay in the generation that was measured. So a truncate that comes between the two steps is ordered
+    /// after the append, and cuts it off. If they moved on, they would lie beyond the new end, after a hole.
+    ///
+    /// `None` if nothing was written, because the end is not where [`Sequel::IfAtEnd`] has it, or because another's bytes are
+    /// where [`Sequel::Surely`] would put these.
+    pub(crate) async fn write_at_end(&self, bytes: &[u8], sequel: Sequel) -> Result<Option<Reach>> {
+        loop {
+            let now = self.reach_past_bars().await?;
+            let start @ Reach { generation, end } = match sequel {
+                Sequel::No => now,
+                Sequel::IfAtEnd(start) if start == now => start,
+                Sequel::Surely(start) if now.end <= start.end => start,
+                Sequel::Surely(start) if Box::pin(self.is_vacant(start, bytes.len())).await? => start,
+                Sequel::IfAtEnd(_) | Sequel::Surely(_) => return Ok(None),
+            };
+            let has_sent_record = AtomicBool::new(matches!(sequel, Sequel::Surely(_)));
+            let pinned = Arc::new(Pinned { generation, has_sent_record });
+            match self.write_pinned(end, bytes, Some(&pinned)).await {
+                Err(Error::Overtaken) if Box::pin(self.cut_off_in(end)).await? > generation => {
+                    return Ok(Some(start));
+                }
+                // What was only staged never takes effect, so the append can start over.
+                Err(Error::Overtaken) if !pinned.has_sent_record.load(SeqCst) => {}
+                outcome => return outcome.map(|()| Some(start)),
+            }
+        }
+    }
+
+    /// Whether this many bytes, written at `start` and in its generation, would replace none.
+    async fn is_vacant(&self, start: Reach, length: usize) -> Result<bool> {
+        let found = self.without_descriptor().read_pieces(start.end, &mut vec![0; length], None).await?;
+        Ok(found.records == 0 || self.cut_off_in(start.end).await? > start.generation)
+    }
+
+    async fn write_pinned(&self, offset: u64, bytes: &[u8], pinned: Option<&Arc<Pinned>>) -> Result<()> {
+        let span = span(offset, bytes.len())?;
+        let change = self.begin_change()?;
+        let pieces = Vec::from_iter(self.shared.layout.pieces(span)).into_iter();
+        let turns = stream::unfold((pieces, WriteOrder::default()), |(mut pieces, mut order)| async move {
+            let piece = pieces.next()?;
+            order.look(self, piece.in_file().start, pieces.len() + 1).await;
+            let turn = order.next(piece.in_file());
+            Some((Ok((piece, turn)), (pieces, order)))
+        });
+        turns
+            .try_for_each_concurrent(PIPELINE, |(piece, turn)| {
+                let draft = self.draft(&piece, part(bytes, offset, &piece), &BytesMut::with_capacity, turn);
+                self.store(Draft { pinned: pinned.cloned(), ..draft }, change.as_ref())
+            })
+            .await?;
+        change.into_iter().for_each(Change::conclude);
+        Ok(())
+    }
+
+    /// Makes the file at least `size` long, and changes no byte.
+    pub async fn extend(&self, size: u64) -> Result<()> {
+        if size > MAX_FILE_SIZE {
+            return Err(Error::TooLarge);
+        }
+        let change = self.begin_change()?;
+        if self.reach_past_bars().await?.end >= size {
+            return Ok(());
+        }
+        let mut piece = self.shared.layout.piece_at(size - 1);
+        piece.range = piece.range.end + 1..piece.range.end + 1;
+        let turn = WriteOrder::default().next(size..size);
+        self.store(self.draft(&piece, &[], &BytesMut::with_capacity, turn), change.as_ref()).await?;
+        change.into_iter().for_each(Change::conclude);
+        Ok(())
+    }
+
+    /// The size, for a change that depends on it. No truncate whose caller had gone before this call can still alter it.
+    async fn reach_past_bars(&self) -> Result<Reach> {
+        let Shared { servers, id, layout, .. } = &*self.shared;
+        let unbarred = READER.scope(self.user, servers.outlast_bars(*id, layout.first_group())).boxed();
+        let (generation, mut outline) = futures::try_join!(unbarred, self.survey(Route::Direct).boxed())?;
+        let catch_up = async {
+            let mut attempts = Attempts::default();
+            while outline.generation < generation {
+                attempts.pause().await;
+                outline = self.survey(Route::Direct).await?;
+            }
+            Ok(outline.reach)
+        };
+        servers.in_time(catch_up.boxed()).await
+    }
+
+    /// Waits for the changes that are under way, and could alter the size. If it returns true, the file has no bytes to
+    /// gain or lose beyond its end from any change that had failed, or whose caller had died, before this call.
+    pub(crate) async fn outlast_changes(&self) -> Result<bool> {
+        let Shared { servers, unreached, .. } = &*self.shared;
+        let finding = servers.in_time(READER.scope(self.user, self.settled_frontier()).boxed());
+        let (frontier, mut reach) = futures::try_join!(finding, self.reach_past_bars().boxed())?;
+        let Some(frontier) = frontier else { return Ok(false) };
+        let (began, mut attempts) = (Instant::now(), Attempts::default());
+        while reach < frontier {
+            if began.elapsed() > LANDING_TIMEOUT || *unreached.lock() == Some(frontier) {
+                *unreached.lock() = Some(frontier);
+                return Ok(false);
+            }
+            attempts.pause().await;
+            reach = self.survey(Route::Direct).await?.reach;
+        }
+        Ok(true)
+    }
+
+    /// No write whose caller had gone before this call takes the file beyond the result. `None` if that cannot be told.
+    ///
+    /// A record of an earlier epoch may have left no trace on the members that answer, and yet be filled in later. So those
+    /// epochs are settled first, as in a fence. That ends no epoch, and holds up no writer.
+    async fn settled_frontier(&self) -> Result<Option<Reach>> {
+        let Shared { servers, id, layout, settled_before, unsettled, .. } = &*self.shared;
+        let mut limit = None;
+        loop {
+            let settled = settled_before.lock().clone();
+            let (frontier, mut epochs) = servers.frontier(*id, layout).await?;
+            epochs.retain(|at| at.epoch > settled.get(&at.group).copied().unwrap_or(Epoch::FIRST));
+            if epochs.is_empty() {
+                return Ok(frontier);
+            }
+            let earlier = Vec::from_iter(epochs.iter().map(|at| (at.group, *id, Epoch(at.epoch.0 - 1))));
+            let limit = *limit.get_or_insert_with(|| Instant::now() + LANDING_TIMEOUT);
+            if *unsettled.lock() == epochs
+                || !matches!(timeout_at(limit, servers.await_settled(&earlier).boxed()).await, Ok(Ok(())))
+            {
+                *unsettled.lock() = epochs;
+                return Ok(None);
+            }
+            settled_before.lock().extend(epochs.iter().map(|at| (at.group, at.epoch)));
+        }
+    }
+
+    /// There is nothing to flush: every write that has returned is on disk.
+    pub async fn sync(&self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Reads up to `len` bytes. Fewer come only at the end of the file.
+    pub async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
+        self.read_parts(offset, len).await.map(concat)
+    }
+
+    /// The same bytes in consecutive parts, which spares a copy if they lie in several blocks of read-ahead.
+    pub async fn read_parts(&self, offset: u64, len: usize) -> Result<Vec<Bytes>> {
+        if let Some(parts) = self.read_prefetched(offset, len).await? {
+            return Ok(parts);
+        }
+        let mut bytes = vec![0; len];
+        let read = Box::pin(self.read_from_servers(offset, &mut bytes)).await?;
+        bytes.truncate(read);
+        Ok(vec![bytes.into()])
+    }
+
+    /// Fills `out`, unless the file ends first. Returns how much was read.
+    pub async fn read_into(&self, offset: u64, out: &mut [u8]) -> Result<usize> {
+        let Some(parts) = self.read_prefetched(offset, out.len()).await? else {
+            return self.read_from_servers(offset, out).await;
+        };
+        let mut rest = &mut *out;
+        parts.iter().for_each(|part| rest.put_slice(part));
+        Ok(out.len())
+    }
+
+    /// Exactly `len` bytes, if read-ahead has them.
+    async fn read_prefetched(&self, offset: u64, len: usize) -> Result<Option<Vec<Bytes>>> {
+        let Some(reader) = &self.reader else { return Ok(None) };
+        let parts = reader.read(self, offset, len).await;
+        if parts.is_some() {
+            self.check_layout().await?;
+        }
+        if let (Some(_), Some(guard)) = (&parts, &self.guard) {
+            guard.admit_read().await?;
+        }
+        Ok(parts)
+    }
+
+    async fn read_from_servers(&self, offset: u64, out: &mut [u8]) -> Result<usize> {
+        let mut end = offset.saturating_add(out.len() as u64).min(MAX_FILE_SIZE).max(offset);
+        let mut known = *self.shared.reach.lock();
+        let mut attempts = Attempts::default();
+        loop {
+            let len = (end - offset) as usize;
+            let survey = self.survey(Route::Direct).shared();
+            let reading = self.read_pieces(offset, &mut out[..len], None);
+            // A read that runs past the end of a small file will need its size, so it asks for both at once.
+            let overruns = (1..end).contains(&known.end) && !self.shared.spill_seen.load(SeqCst);
+            let coverage = if overruns { alongside(reading, survey.clone()).await? } else { reading.await? };
+            // A hole is zeros only below a size that was known before the lookup. Otherwise a write
+            // could fill it and a later one extend the file, both between the lookup and the size.
+            let is_inside =
+                |holes: &Range<u64>| holes.end <= known.end && coverage.generation <= known.generation;
+            if coverage.holes.as_ref().is_none_or(is_inside) {
+                return coverage.unwritten.map_or(Ok(len), |span| Err(Error::Unwritten(span)));
+            }
+            attempts.pause().await;
+            known = survey.await?.reach;
+            end = known.end.clamp(offset, end);
+            if coverage.reaches(known) || sabotaged(Sabotage::SizeAfterLookup) {
+                return Ok((end - offset) as usize);
+            }
+        }
+    }
+
+    /// The generation that was begun by the last truncate to `offset` bytes or fewer.
+    pub(crate) async fn cut_off_in(&self, offset: u64) -> Result<Generation> {
+        Ok(self.without_descriptor().read_pieces(offset, &mut [0], None).await?.cut_off_in)
+    }
+
+    /// Which writes a piece's bytes are from: see [`Coverage::origins`].
+    pub(crate) async fn origins(&self, piece: &Piece) -> Result<Vec<(Range<u64>, Version)>> {
+        let options = ReadOptions { lists_origins: true, ..ReadOptions::default() };
+        let mut bytes = vec![0; piece.range.len()];
+        let reading = read::read(self.servers(), self.id(), piece, options, &mut bytes);
+        let coverage = READER.scope(self.user, reading).await?;
+        self.check_layout().await.map(|()| coverage.origins)
+    }
+
+    /// What the versions of its records name as their writer.
+    pub(crate) fn writer(&self) -> WriterId {
+        self.shared.writer.id()
+    }
+
+    /// The size, as the storage servers have it now.
+    pub async fn measure(&self) -> Result<Measure> {
+        self.survey(Route::Direct).await.map(Measure::from)
+    }
+
+    /// The same, but cheaper when many nodes ask at once. It is not for reads and writes: a proxy may have to ask
+    /// the metadata service where the groups are.
+    pub async fn measure_by_proxy(&self) -> Result<Measure> {
+        let is_wide = self.shared.layout.groups.len() > self.shared.servers.options().proxy_above;
+        self.survey(if is_wide { Route::ByProxy } else { Route::Direct }).await.map(Measure::from)
+    }
+
+    fn draft(&self, piece: &Piece, bytes: &[u8], allocate: Allocate, turn: Turn) -> Draft {
+        let salt = self.shared.servers.host().random() as u32;
+        let code = self.shared.layout.code_at(piece.chunk.start);
+        let stripe = Stripe { code, chunk: piece.chunk, range: piece.range.clone(), salt };
+        let fragments = stripe.encode_in(bytes, allocate);
+        Draft {
+            user: self.user,
+            group: piece.group,
+            fragments,
+            stripe,
+            held_back: Default::default(),
+            pinned: None,
+            turn,
+        }
+    }
+
+    /// Has the first group note that the file goes beyond it, unless it has already.
+    pub async fn note_spill(&self) -> Result<()> {
+        let Shared { servers, id, layout, spill_noted, .. } = &*self.shared;
+        let note = || servers.announce(vec![(layout.first_group(), *id, FileEvent::Spilled)]);
+        spill_noted.get_or_try_init(note).await.map(drop)
+    }
+
+    pub(crate) fn is_spill_noted(&self) -> bool {
+        self.shared.spill_noted.initialized()
+    }
+
+    fn begin_change(&self) -> Result<Option<Change>> {
+        self.guard.as_ref().map_or(Ok(None), |guard| guard.begin_change())
+    }
+
+    async fn store(&self, draft: Draft, change: Option<&Change>) -> Result<()> {
+        let Shared { servers, id, layout, layout_check, writer, read_ahead, .. } = &*self.shared;
+        let (draft, _no_read_ahead) = (&draft, read_ahead.begin_write());
+        // Each record has a deadline of its own, which begins with its turn.
+        draft.turn.wait(writer.learnt().0, writer.reach()).await;
+        let write = async {
+            if !self.is_spill_noted() && draft.group != layout.first_group() {
+                self.note_spill().await?;
+            }
+            let admit = |epoch| async move {
+                layout_check.admit(*id, layout, epoch).await?;
+                match change {
+                    Some(change) => change.admit(draft.group).await,
+                    None => Ok(()),
+                }
+            };
+            writer.write(servers, draft, admit).await
+        };
+        draft.in_time(servers, write).await
+    }
+
+    pub(crate) async fn read_pieces(
+        &self,
+        offset: u64,
+        mut out: &mut [u8],
+        lease: Option<HolderId>,
+    ) -> Result<Coverage> {
+        let Shared { servers, id, layout, has_small_records, .. } = &*self.shared;
+        let expects_small_records = has_small_records.load(SeqCst);
+        let watch = self.watch.as_ref().map(|watch| watch.for_read(self));
+        let options = ReadOptions { watch, lease, expects_small_records, lists_origins: false };
+        let rows = out.len() / (layout.code.k() * layout.unit as usize);
+        let mut reads = Vec::new();
+        for piece in layout.pieces(offset..offset + out.len() as u64) {
+            let out = out.split_off_mut(..piece.range.len()).expect("the pieces make up the range");
+            reads.push(
+                READER.scope(self.user, async move { read::read(servers, *id, &piece, options, out).await }),
+            );
+        }
+        let mut reads = stream::iter(reads).buffer_unordered(PIPELINE);
+        let mut all = Coverage::default();
+        while let Some(coverage) = reads.try_next().await? {
+            all.include(coverage);
+        }
+        // Any read may straddle two records, however large they are.
+        has_small_records.store(all.records > rows + 2, SeqCst);
+        self.check_layout().await?;
+        if let Some(guard) = &self.guard {
+            guard.admit_read().await?;
+        }
+        Ok(all)
+    }
+
+    /// Fails if the answers that have just come may be from the wrong groups.
+    async fn check_layout(&self) -> Result<()> {
+        let Shared { servers, id, layout, layout_check, .. } = &*self.shared;
+        layout_check.admit_answer(*id, layout, servers.era()).await
+    }
+
+    async fn survey(&self, route: Route) -> Result<Outline> {
+        let Shared { servers, surveys, reach, .. } = &*self.shared;
+        let asking = READER.scope(self.user, self.ask_groups(route));
+        let outline = servers.in_time(surveys[route as usize].share(asking)).await?;
+        self.check_layout().await?;
+        self.shared.writer.note_reach(outline.reach);
+        let mut reach = reach.lock();
+        *reach = outline.reach.max(*reach);
+        Ok(outline)
+    }
+
+    /// Asks the first group alone, unless the file has gone beyond it.
+    async fn ask_groups(&self, route: Route) -> Result<Outline> {
+        let Shared { servers, id, layout, spill_seen, .. } = &*self.shared;
+        let mut attempts = Attempts::default();
+        loop {
+            let outline = if spill_seen.load(SeqCst) {
+                Some(self.ask_all(route).await?)
+            } else {
+                servers.outline_if_small(*id, layout.first_group()).await?
+            };
+            match outline {
+                None => spill_seen.store(true, SeqCst),
+                Some(outline) if outline.size().is_some() => return Ok(outline),
+                Some(_) => attempts.pause().await,
+            }
+        }
+    }
+
+    async fn ask_all(&self, route: Route) -> Result<Outline> {
+        let Shared { servers, id, layout, .. } = &*self.shared;
+        if let Route::ByProxy = route {
+            match servers.outline_by_proxy(*id, layout).await {
+                Some(outline) => return Ok(outline),
+                None => tracing::debug!(rare = "no proxy answered", file = %id),
+            }
+        }
+        servers.outline(*id, &layout.groups).await
+    }
+}
+
+/// The result of `work`. Until there is one, `other` runs too.
+async fn alongside<T>(work: impl Future<Output = T>, other: impl Future) -> T {
+    tokio::select! {
+        biased;
+        result = work => result,
+        never = other.then(|_| pending()) => never,
+    }
+}
+
+/// The parts in one piece. A single part is not copied.
+pub(crate) fn concat(mut parts: Vec<Bytes>) -> Bytes {
+    if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() }
+}
+
+/// The file offsets of `len` bytes at `offset`.
+fn span(offset: u64, len: usize) -> Result<Range<u64>> {
+    let end = offset.checked_add(len as u64).filter(|&end| end <= MAX_FILE_SIZE);
+    Ok(offset..end.ok_or(Error::TooLarge)?)
+}
+
+/// A piece's share of the bytes that start at `offset`.
+fn part<'a>(bytes: &'a [u8], offset: u64, piece: &Piece) -> &'a [u8] {
+    &bytes[(piece.in_file().start - offset) as usize..][..piece.range.len()]
+}

@@ -1,0 +1,13 @@
+//! The data path.
+
+pub(crate) mod compact;
+pub(crate) mod degraded_read;
+pub(crate) mod fan_out;
+pub(crate) mod file;
+pub(crate) mod layout_check;
+pub(crate) mod read;
+pub(crate) mod read_ahead;
+pub(crate) mod size_query;
+pub(crate) mod watches;
+pub(crate) mod write;
+pub(crate) mod write_order;

@@ -1,0 +1,399 @@
+//! Reading a range of one chunk: find the records that cover it, then put their bytes together.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use layout::{Piece, Stripe};
+use protocol::quorum::{Doubt, read_quorum};
+use protocol::read_lease::HolderId;
+use protocol::resolve::{Plan, Source, resolve};
+use protocol::size::Reach;
+use protocol::store::{Found, Lookup};
+use protocol::{FileId, Generation, Ranges, Seat, Seats, Timestamp, Version};
+use tokio::time::Instant;
+
+use crate::data::degraded_read::{Blocks, Gathering};
+use crate::data::watches::{Asked, Watching};
+use crate::rpc::health::Threshold;
+use crate::rpc::round::{Attempts, Event, Round, Stop};
+use crate::rpc::servers::GroupConns;
+use crate::{Error, Servers};
+
+/// How many fragments one read fetches or decodes at a time, when they did not come with the headers.
+const FETCHES: usize = 16;
+/// A read of this many bytes takes a parity fragment in place of a data fragment, if the wait for it is
+/// shorter by this factor and by this time.
+const DETOUR_BYTES: usize = 256 << 10;
+const DETOUR_FACTOR: f32 = 1.25;
+const DETOUR_TIME: Duration = Duration::from_millis(10);
+/// The factor for records that are shorter than a row of units. Their parity fragments are as long as their longest
+/// data fragment, and each record needs its own, so a detour fetches up to half as many bytes again.
+const DETOUR_FACTOR_FOR_SMALL_RECORDS: f32 = 4.0;
+
+/// What a read found, apart from the bytes.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Coverage {
+    /// The generation of the newest cut that any member knew.
+    pub(crate) generation: Generation,
+    /// The least that this was in any one lookup, if the range took several.
+    pub(crate) oldest_generation: Option<Generation>,
+    /// The generation of the newest cut that covers the first byte of some piece.
+    pub(crate) cut_off_in: Generation,
+    /// From the first hole's file offset to the last one's end. Holes were filled with zeros.
+    pub(crate) holes: Option<Range<u64>>,
+    /// The file offsets of the first of those holes that must not be given for zeros: see [`protocol::Unwritten`].
+    pub(crate) unwritten: Option<Range<u64>>,
+    /// From the first byte that a record covers to the last, in the chunk.
+    pub(crate) live: Option<Range<u32>>,
+    /// The latest time of those records.
+    pub(crate) written: Timestamp,
+    /// How many records supplied bytes.
+    pub(crate) records: usize,
+    /// If [`ReadOptions::lists_origins`], the file offsets that came from writes, each with its write's version. A
+    /// compaction's bytes are left out, because its version says nothing of when they were written.
+    pub(crate) origins: Vec<(Range<u64>, Version)>,
+}
+
+/// How a read is made.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ReadOptions<'a> {
+    /// Only answers that come with this watch are used.
+    pub(crate) watch: Option<Watching<'a>>,
+    /// Read-ahead gets a lease with every answer, or fails with [`Error::Denied`].
+    pub(crate) lease: Option<HolderId>,
+    /// Whether the file's last read met records that were shorter than a row of units, on average.
+    pub(crate) expects_small_records: bool,
+    /// See [`Coverage::origins`].
+    pub(crate) lists_origins: bool,
+}
+
+impl Coverage {
+    /// Takes in another piece's records, holes and generations.
+    pub(crate) fn include(&mut self, other: Self) {
+        self.records += other.records;
+        self.cut_off_in = self.cut_off_in.max(other.cut_off_in);
+        other.holes.into_iter().for_each(|holes| self.note_holes(holes));
+        other.unwritten.into_iter().for_each(|span| self.note_unwritten(span));
+        self.note_generation(other.generation);
+        other.oldest_generation.into_iter().for_each(|oldest| self.note_generation(oldest));
+    }
+
+    /// Whether records covered all that was read below the end of the file, and no truncate came between
+    /// any lookup and this measure, which was made during the read. No hole is then given for data.
+    pub(crate) fn reaches(&self, size: Reach) -> bool {
+        self.oldest_generation == Some(size.generation)
+            && self.generation == size.generation
+            && self.holes.as_ref().is_some_and(|holes| holes.start == size.end)
+    }
+
+    fn note_holes(&mut self, more: Range<u64>) {
+        let holes = self.holes.get_or_insert(more.clone());
+        *holes = holes.start.min(more.start)..holes.end.max(more.end);
+    }
+
+    fn note_unwritten(&mut self, span: Range<u64>) {
+        self.unwritten = self.unwritten.take().filter(|first| first.start < span.start).or(Some(span));
+    }
+
+    fn note_generation(&mut self, generation: Generation) {
+        self.generation = self.generation.max(generation);
+        self.oldest_generation = Some(self.oldest_generation.unwrap_or(generation).min(generation));
+    }
+}
+
+/// Reads a piece of a file into `out`, which is as long as the piece. Many small records take many lookups, so each
+/// page of them has a deadline of its own.
+pub(crate) async fn read(
+    servers: &Servers,
+    file: FileId,
+    piece: &Piece,
+    options: ReadOptions<'_>,
+    out: &mut [u8],
+) -> Result<Coverage, Error> {
+    let (mut coverage, mut start) = (Coverage::default(), piece.range.start);
+    while start < piece.range.end {
+        start = servers.in_time(read_page(servers, file, piece, options, start, out, &mut coverage)).await?;
+    }
+    Ok(coverage)
+}
+
+/// Tries [`Reading::read_page`] until it succeeds.
+async fn read_page(
+    servers: &Servers,
+    file: FileId,
+    piece: &Piece,
+    options: ReadOptions<'_>,
+    start: u32,
+    out: &mut [u8],
+    coverage: &mut Coverage,
+) -> Result<u32, Error> {
+    let mut attempts = Attempts::default();
+    loop {
+        let roster = servers.roster(piece.group)?;
+        let reading = Reading {
+            servers,
+            roster: &roster,
+            file,
+            piece,
+            floor: None,
+            options,
+            patience: attempts.patience(),
+        };
+        match reading.read_page(start, out, coverage).await {
+            Ok(end) => return Ok(end),
+            Err(stop) => attempts.after(stop, servers, &roster).await?,
+        }
+    }
+}
+
+/// One attempt, in one epoch.
+pub(crate) struct Reading<'a> {
+    pub(crate) servers: &'a Servers,
+    pub(crate) roster: &'a Arc<GroupConns>,
+    pub(crate) file: FileId,
+    pub(crate) piece: &'a Piece,
+    /// A compaction reads only what lies below its floor.
+    pub(crate) floor: Option<Version>,
+    pub(crate) options: ReadOptions<'a>,
+    /// See [`Attempts::patience`].
+    pub(crate) patience: u32,
+}
+
+/// The members' answers to one lookup.
+type Answers = BTreeMap<Seat, (Found, Bytes)>;
+
+impl Reading<'_> {
+    pub(crate) async fn read(&self, out: &mut [u8]) -> Result<Coverage, Stop> {
+        let (mut coverage, mut start) = (Coverage::default(), self.piece.range.start);
+        while start < self.piece.range.end {
+            start = self.read_page(start, out, &mut coverage).await?;
+        }
+        Ok(coverage)
+    }
+
+    /// Reads on from `start` as far as one lookup reaches, and says how far that was.
+    async fn read_page(&self, start: u32, out: &mut [u8], coverage: &mut Coverage) -> Result<u32, Stop> {
+        let (plan, answers) = self.look_up(start..self.piece.range.end).await?;
+        let out = &mut out[(start - self.piece.range.start) as usize..];
+        self.assemble(&plan, &answers, start, out).await?;
+        self.note_coverage(&plan, start, out, coverage);
+        let first_byte = self.piece.in_file().start;
+        let cuts = answers.values().flat_map(|(found, _)| &found.cuts).filter(|cut| cut.from <= first_byte);
+        coverage.cut_off_in = cuts.map(|cut| cut.generation).fold(coverage.cut_off_in, Generation::max);
+        Ok(plan.end)
+    }
+
+    /// Asks the fewest members that could be enough, and the rest if they are not.
+    async fn look_up(&self, range: Range<u32>) -> Result<(Plan, Answers), Stop> {
+        let began = Instant::now();
+        let code = self.roster.group.code;
+        let avoided = self.roster.outliers(Threshold::TO_AVOID);
+        let mut asked = self.first_wave(range.clone(), avoided);
+        let mut round = Round::new(self.servers, self.roster, self.servers.hedge());
+        let mut sessions = Asked::new();
+        let ask = |round: &mut Round<Lookup>, sessions: &mut Asked, seat, columns| {
+            let (at, chunk) = (self.roster.group.at(), self.piece.chunk.start);
+            let lookup = Lookup {
+                at,
+                file: self.file,
+                chunk,
+                range: range.clone(),
+                columns,
+                floor: self.floor,
+                lease: self.options.lease,
+            };
+            match self.options.watch {
+                None => round.ask(seat, lookup, Bytes::new()),
+                Some(watch) => {
+                    round.expect(seat, watch.look_up((self.servers, self.roster), seat, lookup, sessions))
+                }
+            }
+        };
+        asked.iter().for_each(|(&seat, &columns)| ask(&mut round, &mut sessions, seat, columns));
+
+        // The code cannot do without more than m, and asking them twice would only lengthen their queues.
+        let mut late = if avoided.len() > code.m() { Seats::default() } else { avoided };
+        let mut answers = Answers::new();
+        let outcome = loop {
+            let event = round.next().await?;
+            let impatient = matches!(event, Event::Tick) && round.is_overdue();
+            let is_watched =
+                |seat| self.options.watch.is_none_or(|it| it.rely_on(self.roster, seat, &sessions));
+            match event {
+                Event::Answer(seat, found, bulk) if found.fits(code, range.start) && is_watched(seat) => {
+                    drop(answers.insert(seat, (found, bulk)))
+                }
+                Event::Told(seat) => ask(&mut round, &mut sessions, seat, asked[&seat]),
+                Event::Answer(..) | Event::Missed(..) | Event::Tick => {}
+            }
+            let waiting = round.waiting();
+            if impatient {
+                late = waiting;
+            } else if waiting.iter().any(|seat| !late.contains(seat)) {
+                continue;
+            }
+            let found: Vec<_> = answers.iter().map(|(&seat, (found, _))| (seat, found)).collect();
+            let all_asked = asked.len() == code.n();
+            match resolve(code, self.piece.chunk.start, range.clone(), &found) {
+                Ok(plan) => break Ok(plan),
+                Err(Doubt::Undecided(header))
+                    if all_asked && (impatient || self.patience == 0 || waiting.is_empty()) =>
+                {
+                    break Err(Stop::Undecided(header));
+                }
+                // Enough have answered, but too few of them had caught up.
+                Err(Doubt::TooFew) if impatient && all_asked && answers.len() >= read_quorum(code) => {
+                    break Err(Stop::Again);
+                }
+                Err(_) => {}
+            }
+            for seat in code.seats().filter(|&seat| !answers.contains_key(&seat) && !waiting.contains(seat)) {
+                if impatient || !asked.contains_key(&seat) {
+                    ask(&mut round, &mut sessions, seat, *asked.entry(seat).or_default());
+                }
+            }
+        };
+        self.servers.abandon(round.into_stragglers());
+        let plan = outcome?;
+        // One that came to nothing lasted as long as the hedge, which would so feed on itself.
+        self.servers.note_read(began.elapsed());
+        Ok((plan, answers))
+    }
+
+    /// Whom to ask first, and for which columns.
+    ///
+    /// Any k fragments will do. So a read that needs most of them anyway goes around the members whose
+    /// answers it expects last, which evens out the load. A narrow read does that only for an outlier.
+    fn first_wave(&self, range: Range<u32>, avoided: Seats) -> BTreeMap<Seat, Seats> {
+        let (code, now) = (self.roster.group.code, Instant::now());
+        let stripe = Stripe { code, chunk: self.piece.chunk, range: range.clone(), salt: 0 };
+        let owners: Seats = stripe.seats_for(range.clone()).into_iter().collect();
+        let may_detour = owners.len() == code.k() && range.len() >= DETOUR_BYTES;
+        let factor =
+            if self.options.expects_small_records { DETOUR_FACTOR_FOR_SMALL_RECORDS } else { DETOUR_FACTOR };
+        let wait = |seat| match (may_detour, owners.contains(seat)) {
+            (true, true) => self.roster.peer(seat).reading(now).read_time,
+            (true, false) => self.roster.peer(seat).reading(now).read_time.mul_f32(factor) + DETOUR_TIME,
+            (false, true) => Duration::ZERO,
+            (false, false) => DETOUR_TIME,
+        };
+        let mut seats: Vec<_> = code.seats().collect();
+        seats.rotate_left(self.piece.chunk.rotation.into());
+        seats.sort_by_cached_key(|&seat| (avoided.contains(seat), wait(seat)));
+
+        let decoded: Seats =
+            seats[code.k()..].iter().copied().filter(|&seat| owners.contains(seat)).collect();
+        let senders = if decoded.is_empty() { owners.len() } else { code.k() };
+        let columns = |nth, seat| -> Seats {
+            let own = owners.contains(seat).then_some(seat);
+            if nth < senders || own.is_some() {
+                decoded.iter().chain(own).collect()
+            } else {
+                Seats::default()
+            }
+        };
+        let asked = seats.into_iter().take(senders.max(read_quorum(code)));
+        asked.enumerate().map(|(nth, seat)| (seat, columns(nth, seat))).collect()
+    }
+
+    /// Copies each source's live bytes to `out`, whose first byte is byte `start` of the chunk.
+    async fn assemble(&self, plan: &Plan, answers: &Answers, start: u32, out: &mut [u8]) -> Result<(), Stop> {
+        let at_hand = verified_blocks(plan, answers);
+        let heard: Seats = answers.keys().copied().collect();
+        let mut copy = |source: &Source, Blocks { seat, blocks, sealed }| {
+            for span in &source.spans {
+                let out = &mut out[(span.start - start) as usize..];
+                source.header.stripe.scatter(seat, blocks.clone(), &sealed, span.clone(), out);
+            }
+        };
+        let mut needs = Vec::new();
+        for source in &plan.sources {
+            let gathering = Gathering {
+                servers: self.servers,
+                roster: self.roster,
+                header: &source.header,
+                at_hand: at_hand.get(&source.header.version).map_or(&[], Vec::as_slice),
+                heard,
+                lacking: heard.iter().filter(|&seat| !source.holders.contains(seat)).collect(),
+                patience: self.patience,
+                priority: self.servers.options().priority,
+            };
+            for seat in source.header.stripe.seats_for(hull(source)) {
+                let blocks = source.header.stripe.blocks(seat, hull(source));
+                match gathering.without_asking(seat, &blocks) {
+                    Some(sealed) => copy(source, Blocks { seat, blocks, sealed }),
+                    None => needs.push(async move { (source, gathering.blocks(seat, blocks).await) }),
+                }
+            }
+        }
+        let mut gathered = stream::iter(needs).buffer_unordered(FETCHES);
+        while let Some((source, blocks)) = gathered.next().await {
+            // The record may have been reclaimed, so the next attempt looks it up afresh.
+            copy(source, blocks.ok_or(Stop::Again)?);
+        }
+        Ok(())
+    }
+
+    /// Fills the holes with zeros, and notes where they and the records are.
+    fn note_coverage(&self, plan: &Plan, start: u32, out: &mut [u8], coverage: &mut Coverage) {
+        let mut holes = Ranges::new(start..plan.end);
+        let in_file = |offset| self.piece.chunk.start + u64::from(offset);
+        for source in &plan.sources {
+            source.spans.iter().for_each(|span| drop(holes.take(span)));
+            let live = coverage.live.get_or_insert(hull(source));
+            *live = live.start.min(hull(source).start)..live.end.max(hull(source).end);
+            coverage.written = coverage.written.max(source.header.time);
+            if self.options.lists_origins && !source.header.compacted {
+                let spans = source.spans.iter().map(|span| in_file(span.start)..in_file(span.end));
+                coverage.origins.extend(spans.map(|span| (span, source.header.version)));
+            }
+        }
+        for hole in holes.take(&(start..plan.end)) {
+            out[(hole.start - start) as usize..(hole.end - start) as usize].fill(0);
+            coverage.note_holes(in_file(hole.start)..in_file(hole.end));
+        }
+        plan.unwritten
+            .iter()
+            .for_each(|span| coverage.note_unwritten(in_file(span.start)..in_file(span.end)));
+        coverage.records += plan.sources.len();
+        coverage.note_generation(plan.generation);
+    }
+}
+
+/// From a source's first live byte to its last.
+fn hull(source: &Source) -> Range<u32> {
+    source.spans[0].start..source.spans[source.spans.len() - 1].end
+}
+
+/// The blocks of the plan's records that came with the answers and pass their checksums.
+fn verified_blocks(plan: &Plan, answers: &Answers) -> BTreeMap<Version, Vec<Blocks>> {
+    let used: BTreeMap<_, _> =
+        plan.sources.iter().map(|source| (source.header.version, &source.header)).collect();
+    let mut verified = BTreeMap::<_, Vec<_>>::new();
+    for (&seat, (found, bulk)) in answers {
+        let mut bulk = bulk.clone();
+        for (index, blocks) in &found.sent {
+            let Some(header) = found.records.get(*index as usize).map(|record| &record.header) else { break };
+            let sealed =
+                bulk.split_to(header.stripe.sealed_range(seat, blocks.clone()).len().min(bulk.len()));
+            if used.get(&header.version) != Some(&header) {
+                continue;
+            }
+            match header.stripe.verify(seat, blocks.clone(), &sealed) {
+                Ok(()) => verified.entry(header.version).or_default().push(Blocks {
+                    seat,
+                    blocks: blocks.clone(),
+                    sealed,
+                }),
+                Err(error) => {
+                    tracing::warn!(%seat, file = %header.file, %error, "blocks were damaged on their way here")
+                }
+            }
+        }
+    }
+    verified
+}

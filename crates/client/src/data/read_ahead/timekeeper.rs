@@ -1,0 +1,94 @@
+//! Storage servers' clocks, by which a reader counts its leases as well as by its own.
+//!
+//! A virtual machine can be frozen with all its clocks stopped. When it wakes, nothing in it shows that its leases have run
+//! out. So each read asks servers for the time, and compares that with a reading from before its bytes were fetched.
+//!
+//! Servers may be frozen with the reader. So it asks a read quorum of each group that the bytes are in, and two members at
+//! least. With so many stopped, that group can neither complete a write nor replace them.
+//!
+//! Asking whether a server still has the lease would not do. A reader may be frozen between its questions to two
+//! members, so that one has the lease long after the others have let a write through.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use protocol::quorum::read_quorum;
+use protocol::read_lease::READER_TERM;
+use protocol::store::{Clock, ReadClock};
+use protocol::{GroupId, ServerId};
+use tokio::time::{Instant, timeout};
+
+use crate::Servers;
+use crate::rpc::peer::Peer;
+
+/// A fetch is dated by a reading of up to this age. The reader loses that much of its lease.
+const READING_AGE_MAX: Duration = Duration::from_millis(100);
+/// After this long without an answer the run ends, and the next one picks other servers.
+const ANSWER_TIME_MAX: Duration = Duration::from_millis(500);
+
+/// The time by each server's clock.
+pub(super) type Reading = Arc<[Clock]>;
+
+pub(super) struct Timekeeper {
+    group: GroupId,
+    ids: Vec<ServerId>,
+    servers: Vec<Arc<Peer>>,
+    /// The last reading, and when it was asked for.
+    latest: Mutex<Option<(Reading, Instant)>>,
+}
+
+impl Timekeeper {
+    /// Picks members of a group at random, but no slow ones.
+    pub(super) fn choose(servers: &Servers, group: GroupId) -> Option<Self> {
+        let roster = servers.roster(group).ok()?;
+        let (code, outliers) = (roster.group.code, servers.outliers(group));
+        let mut seats = Vec::from_iter(code.seats().filter(|&seat| !outliers.contains(seat)));
+        let first = (servers.host().random() as usize).checked_rem(seats.len())?;
+        seats.rotate_left(first);
+        let seats = seats.get(..read_quorum(code).max(2))?;
+        Some(Self {
+            group,
+            ids: seats.iter().map(|&seat| roster.group.member(seat).server).collect(),
+            servers: seats.iter().map(|&seat| roster.peer(seat).clone()).collect(),
+            latest: Mutex::default(),
+        })
+    }
+
+    pub(super) fn group(&self) -> GroupId {
+        self.group
+    }
+
+    /// Whether its servers are all members still, as far as this client knows. The group can go on without any other.
+    pub(super) fn is_seated(&self, servers: &Servers) -> bool {
+        servers.roster(self.group).is_ok_and(|it| self.ids.iter().all(|&id| it.group.seat_of(id).is_some()))
+    }
+
+    /// A reading that was taken during this call.
+    pub(super) async fn now(&self) -> Option<Reading> {
+        let asked = Instant::now();
+        let replies = try_join_all(self.servers.iter().map(|server| server.call(ReadClock, Bytes::new())));
+        let replies = timeout(ANSWER_TIME_MAX, replies).await.ok()?.ok()?;
+        let reading = Reading::from_iter(replies.into_iter().map(|(clock, _)| clock));
+        *self.latest.lock() = Some((reading.clone(), asked));
+        Some(reading)
+    }
+
+    /// A reading that was taken before this call returns.
+    pub(super) async fn lately(&self) -> Option<Reading> {
+        let latest = self.latest.lock().clone().filter(|(_, asked)| asked.elapsed() < READING_AGE_MAX);
+        match latest {
+            Some((reading, _)) => Some(reading),
+            None => self.now().await,
+        }
+    }
+}
+
+/// Whether a lease that was asked for after `began` still stood at `now`, by every clock.
+pub(super) fn is_within_term(began: &Reading, now: &Reading) -> bool {
+    began.iter().zip(now.iter()).all(|(began, now)| {
+        began.boot == now.boot && Duration::from_micros(now.micros.saturating_sub(began.micros)) < READER_TERM
+    })
+}

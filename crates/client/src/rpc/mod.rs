@@ -1,0 +1,9 @@
+//! Calls to storage servers.
+
+pub(crate) mod cap_cache;
+pub(crate) mod deadline;
+pub(crate) mod health;
+pub(crate) mod peer;
+pub(crate) mod round;
+pub(crate) mod servers;
+pub(crate) mod stragglers;

@@ -1,0 +1,387 @@
+//! The storage servers and groups that this process knows, shared by all its files.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use host::Host;
+use parking_lot::{Mutex, RwLock};
+use protocol::cluster::FetchGroups;
+use protocol::history::Era;
+use protocol::store::{Learn, Priority, Refusal, Request};
+use protocol::wire::Call;
+use protocol::{Group, GroupId, Seat, Seats, ServerId};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+use transport::{Credential, Link, Service};
+
+use crate::data::read_ahead::Memory;
+use crate::rpc::deadline::timeout_awake;
+use crate::rpc::health::{Reading, Threshold};
+use crate::rpc::peer::{Peer, RpcError};
+use crate::{CapCache, Error, MetaLink, Result};
+
+/// Ask others once a read has taken this many times the usual.
+const HEDGE_FACTOR: u32 = 3;
+const LEAST_HEDGE: Duration = Duration::from_millis(50);
+/// Background reads queue behind clients, so they are slow for good reason.
+const BACKGROUND_HEDGE: Duration = Duration::from_secs(2);
+/// How long [`Servers::drain`] waits, first for fragments and then for marks.
+const DRAIN: Duration = Duration::from_secs(1);
+const CONSULTATION: Duration = Duration::from_secs(5);
+/// The shortest deadline that leaves a call the usual times to find that its group has moved on.
+const AMPLE_DEADLINE: Duration = Duration::from_secs(10);
+const GROUPS_PER_FETCH: u32 = 256;
+
+/// How a client behaves.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// How long a call waits for enough servers before it fails.
+    pub deadline: Duration,
+    /// The bytes that may still be on their way to one server after their writes have returned.
+    pub trailing_budget: usize,
+    /// Whether its traffic queues behind that of applications.
+    pub priority: Priority,
+    /// A `stat` of a file in more groups than this goes through proxies: fewer messages, but more in a row.
+    pub proxy_above: usize,
+    /// Whether to buffer writes to all files, and not only to those that were made in a buffered directory.
+    pub buffered: bool,
+    /// Whether the user promises, of every buffered file, that no node reads or overwrites another's bytes before a sync.
+    pub disjoint: bool,
+    /// Read-ahead begins once a descriptor has read this many bytes in sequence. `None` switches it off.
+    pub read_ahead_after: Option<u64>,
+    /// Whether this machine is never frozen with its clocks stopped, as a virtual machine can be. Only then may a read be
+    /// answered from read-ahead or from the write buffer without a word from any server.
+    pub trusts_clocks: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            deadline: Duration::from_secs(300),
+            trailing_budget: 4 << 20,
+            priority: Priority::Client,
+            proxy_above: 64,
+            buffered: false,
+            disjoint: false,
+            read_ahead_after: Some(64 << 10),
+            trusts_clocks: false,
+        }
+    }
+}
+
+/// A cheap handle on the links to the storage servers.
+#[derive(Clone)]
+pub struct Servers(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    credential: Credential,
+    cap_cache: Option<Arc<CapCache>>,
+    options: Options,
+    /// By name and address. The rosters own the peers, so a server that has left every group is forgotten.
+    peers: Mutex<BTreeMap<(ServerId, String), Weak<Peer>>>,
+    rosters: RwLock<BTreeMap<GroupId, Arc<GroupConns>>>,
+    /// How often `rosters` has changed. It rises before the change can be seen.
+    epochs_learnt: AtomicU64,
+    /// Held while it is being consulted.
+    directory: Arc<tokio::sync::Mutex<Option<MetaLink>>>,
+    /// Held while groups are fetched, so that a burst of opens asks once.
+    fetching: tokio::sync::Mutex<()>,
+    /// A moving mean, in microseconds.
+    usual_read: AtomicU64,
+    /// The highest epoch that any group has been learnt in.
+    highest_epoch: AtomicU64,
+    skipped: AtomicU64,
+    /// When a server last refused each user's write at one of that user's limits.
+    held_back: Mutex<BTreeMap<u32, Instant>>,
+    read_ahead_memory: Arc<Memory>,
+    /// Each write that has returned, but is not yet marked, holds a receiver.
+    unfinished: watch::Sender<()>,
+}
+
+/// Keeps the link to one server open.
+pub struct Contact(Arc<Peer>);
+
+impl Contact {
+    /// Asks something that has no bulk either way.
+    pub async fn ask<C: Call<Request = Request>>(&self, call: C) -> std::result::Result<C::Reply, RpcError> {
+        Ok(self.0.call(call, Bytes::new()).await?.0)
+    }
+}
+
+/// A group in one epoch, with links to its servers.
+pub(crate) struct GroupConns {
+    pub(crate) group: Group,
+    members: Vec<Arc<Peer>>,
+    pub(crate) formers: Vec<(Seat, Arc<Peer>)>,
+}
+
+impl GroupConns {
+    pub(crate) fn peer(&self, seat: Seat) -> &Arc<Peer> {
+        &self.members[seat.index()]
+    }
+
+    pub(crate) fn readings(&self) -> Vec<Reading> {
+        let now = Instant::now();
+        self.members.iter().map(|peer| peer.reading(now)).collect()
+    }
+
+    /// The members that are down, or far slower than the rest.
+    pub(crate) fn outliers(&self, proof: Threshold) -> Seats {
+        let readings = self.readings();
+        let median = Reading::median(&readings);
+        self.group.code.seats().filter(|seat| readings[seat.index()].is_outlier(median, proof)).collect()
+    }
+}
+
+impl Servers {
+    /// Knows no group yet, and connects to a server when it first has something to send.
+    pub fn new(host: &Host, credential: Credential, options: Options) -> Self {
+        Self(Arc::new(Shared {
+            host: host.clone(),
+            cap_cache: credential.claim().map(|_| Arc::default()),
+            credential,
+            options,
+            peers: Mutex::default(),
+            rosters: RwLock::default(),
+            epochs_learnt: AtomicU64::new(0),
+            directory: Arc::default(),
+            fetching: Default::default(),
+            highest_epoch: AtomicU64::new(0),
+            usual_read: AtomicU64::new(100_000),
+            skipped: AtomicU64::new(0),
+            held_back: Mutex::default(),
+            read_ahead_memory: Arc::default(),
+            unfinished: watch::Sender::new(()),
+        }))
+    }
+
+    /// Remembers a group, unless it knows that epoch or a later one.
+    pub fn learn(&self, group: Group) {
+        let mut rosters = self.0.rosters.write();
+        let known = rosters.get(&group.id).is_some_and(|roster| roster.group.epoch >= group.epoch);
+        if known || !group.is_well_formed() {
+            return;
+        }
+        self.0.highest_epoch.fetch_max(group.epoch.0.into(), std::sync::atomic::Ordering::SeqCst);
+        let members = group.members.iter().map(|member| self.peer(member.server, &member.address)).collect();
+        let formers = group.code.seats().flat_map(|seat| {
+            group
+                .member(seat)
+                .formers
+                .iter()
+                .map(move |former| (seat, self.peer(former.server, &former.address)))
+        });
+        let formers = formers.collect();
+        self.0.epochs_learnt.fetch_add(1, Relaxed);
+        rosters.insert(group.id, Arc::new(GroupConns { group, members, formers }));
+    }
+
+    /// Counts the epochs of all groups that it has ever learnt.
+    pub(crate) fn epochs_learnt(&self) -> u64 {
+        self.0.epochs_learnt.load(Relaxed)
+    }
+
+    /// Names the service to ask for a group if too few of its members answer: they may have been replaced.
+    pub fn set_directory(&self, meta: MetaLink) {
+        let shared = Arc::downgrade(&self.0);
+        meta.fall_back_on(move || {
+            let Some(shared) = shared.upgrade() else { return Vec::new() };
+            shared.peers.lock().keys().map(|(_, address)| address.clone()).collect()
+        });
+        if let Ok(mut directory) = self.0.directory.try_lock() {
+            *directory = Some(meta);
+        }
+    }
+
+    /// Whether it has learnt a group, in any epoch.
+    pub fn knows(&self, group: GroupId) -> bool {
+        self.0.rosters.read().contains_key(&group)
+    }
+
+    /// Learns from the metadata service those of these groups that it does not know at all.
+    pub(crate) async fn fetch_unknown(&self, meta: &MetaLink, groups: &[GroupId]) -> Result<()> {
+        let unknown = || groups.iter().copied().filter(|&group| !self.knows(group));
+        if unknown().next().is_some() {
+            let _alone = self.0.fetching.lock().await;
+            let wanted: Vec<_> = unknown().collect();
+            if !wanted.is_empty() {
+                meta.call(FetchGroups(wanted)).await?.into_iter().for_each(|group| self.learn(group));
+            }
+        }
+        Ok(())
+    }
+
+    /// No server has answered in a later era than this.
+    pub fn era(&self) -> Era {
+        Era::of_epoch(protocol::Epoch(self.0.highest_epoch.load(std::sync::atomic::Ordering::SeqCst) as u32))
+    }
+
+    /// Learns every group ahead of need. Otherwise a job's nodes all ask for them at once, in its first open.
+    pub async fn fetch_all(&self, meta: &MetaLink) -> Result<()> {
+        for first in (0..).step_by(GROUPS_PER_FETCH as usize) {
+            let page = Vec::from_iter((first..first + GROUPS_PER_FETCH).map(GroupId));
+            self.fetch_unknown(meta, &page).await?;
+            // Their ids have no gaps, but for those made after a restore, which are fetched on demand.
+            if !page.iter().all(|&group| self.knows(group)) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// A group, in the latest epoch that it has learnt.
+    pub fn group(&self, group: GroupId) -> Option<Group> {
+        self.roster(group).ok().map(|roster| roster.group.clone())
+    }
+
+    /// Its capabilities, if its credential is a guest's.
+    pub fn cap_cache(&self) -> Option<&CapCache> {
+        self.0.cap_cache.as_deref()
+    }
+
+    /// Asks one member of a group, telling it of the epoch if it is behind.
+    pub async fn ask<C>(&self, group: &Group, seat: Seat, call: C, bulk: Bytes) -> crate::rpc::peer::Reply<C>
+    where
+        C: Call<Request = Request> + Clone,
+    {
+        self.ask_at(group, &group.member(seat).address, call, bulk).await
+    }
+
+    /// Like [`Self::ask`], for a member or a former.
+    pub async fn ask_at<C>(
+        &self,
+        group: &Group,
+        address: &str,
+        call: C,
+        bulk: Bytes,
+    ) -> crate::rpc::peer::Reply<C>
+    where
+        C: Call<Request = Request> + Clone,
+    {
+        let peer = self.peer(group.server_at(address).ok_or(Refusal::Stranger)?, address);
+        match peer.call(call.clone(), bulk.clone()).await {
+            Err(RpcError::Refused(Refusal::Behind)) => peer.call(Learn(group.clone()), Bytes::new()).await?,
+            reply => return reply,
+        };
+        peer.call(call, bulk).await
+    }
+
+    /// A link to a server that need not be in any group.
+    pub fn contact(&self, server: ServerId, address: &str) -> Contact {
+        Contact(self.peer(server, address))
+    }
+
+    /// The members of a group that have lately been down, or far slower than the rest.
+    pub fn outliers(&self, group: GroupId) -> Seats {
+        self.roster(group).map(|roster| roster.outliers(Threshold::TO_AVOID)).unwrap_or_default()
+    }
+
+    /// How many fragments were not stored by their member, and were left to healing.
+    pub fn skipped(&self) -> u64 {
+        self.0.skipped.load(Relaxed)
+    }
+
+    /// Gives trailing fragments and marks a short while to arrive. Every write that returned is safe
+    /// without it; a process that exits without it only leaves the servers more to heal.
+    pub async fn drain(&self) {
+        let _ = timeout(DRAIN, self.0.unfinished.closed()).await;
+        let now = Instant::now();
+        let peers: Vec<_> = self.0.peers.lock().values().filter_map(Weak::upgrade).collect();
+        let answering = peers.iter().filter(|peer| peer.trailing() == 0 && !peer.reading(now).down);
+        let _ = timeout(DRAIN, join_all(answering.map(|peer| peer.flush_marks()))).await;
+    }
+
+    /// How it behaves.
+    pub fn options(&self) -> &Options {
+        &self.0.options
+    }
+
+    pub(crate) fn host(&self) -> &Host {
+        &self.0.host
+    }
+
+    pub(crate) fn read_ahead_memory(&self) -> &Arc<Memory> {
+        &self.0.read_ahead_memory
+    }
+
+    pub(crate) fn roster(&self, group: GroupId) -> Result<Arc<GroupConns>> {
+        self.0.rosters.read().get(&group).cloned().ok_or(Error::UnknownGroup(group))
+    }
+
+    /// Whether a server has refused one of this user's writes within this time, because the user is at a limit.
+    pub fn was_held_back(&self, user: u32, within: Duration) -> bool {
+        self.0.held_back.lock().get(&user).is_some_and(|when| when.elapsed() < within)
+    }
+
+    pub(crate) fn note_held_back(&self, user: u32) {
+        self.0.held_back.lock().insert(user, Instant::now());
+    }
+
+    /// Starts to ask the metadata service for a group, unless it is being asked already. A guest cannot, and
+    /// leaves a note for whoever can ask its mount.
+    pub fn consult_directory(&self, group: GroupId) {
+        if let Some(cap_cache) = self.cap_cache() {
+            return cap_cache.note_deserted(group);
+        }
+        let Ok(directory) = self.0.directory.clone().try_lock_owned() else { return };
+        let servers = self.clone();
+        self.0.host.detach(async move {
+            let Some(meta) = &*directory else { return };
+            let groups = meta.with_deadline(Some(CONSULTATION)).call(FetchGroups(vec![group])).await;
+            groups.into_iter().flatten().for_each(|group| servers.learn(group));
+        });
+    }
+
+    /// Fails `call` if it takes longer than the deadline.
+    pub async fn in_time<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+        timeout_awake(self.0.options.deadline, call).await.unwrap_or(Err(Error::Unavailable))
+    }
+
+    /// Shortens a wait in proportion to a short deadline. Each call begins its waits anew, so a step that came after the
+    /// deadline would never be taken.
+    pub(crate) fn fit_to_deadline(&self, wait: Duration) -> Duration {
+        wait.mul_f64(self.0.options.deadline.div_duration_f64(AMPLE_DEADLINE).min(1.0))
+    }
+
+    /// How long to wait for a member before asking another.
+    pub(crate) fn hedge(&self) -> Duration {
+        match self.0.options.priority {
+            Priority::Client => {
+                (Duration::from_micros(self.0.usual_read.load(Relaxed)) * HEDGE_FACTOR).max(LEAST_HEDGE)
+            }
+            Priority::Rescue | Priority::Background => BACKGROUND_HEDGE,
+        }
+    }
+
+    pub(crate) fn note_read(&self, took: Duration) {
+        let usual = self.0.usual_read.load(Relaxed);
+        // One stall must not blunt the hedge, but queues that stay long must.
+        let took = (took.as_micros() as u64).min(usual.max(250_000) * 2);
+        self.0.usual_read.store(usual - usual / 16 + took / 16, Relaxed);
+    }
+
+    pub(crate) fn note_skipped(&self, fragments: usize) {
+        self.0.skipped.fetch_add(fragments as u64, Relaxed);
+    }
+
+    /// [`Self::drain`] waits until this is dropped.
+    pub(crate) fn unfinished(&self) -> impl Send + use<> {
+        self.0.unfinished.subscribe()
+    }
+
+    fn peer(&self, server: ServerId, address: &str) -> Arc<Peer> {
+        let (mut peers, name) = (self.0.peers.lock(), (server, address.to_owned()));
+        peers.get(&name).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let link = || Link::new(&self.0.host, address, Service::Store, self.0.credential.clone());
+            let peer = Arc::new(Peer::new(server, link, self.0.cap_cache.clone()));
+            peers.retain(|_, peer| peer.strong_count() > 0);
+            peers.insert(name, Arc::downgrade(&peer));
+            peer
+        })
+    }
+}

@@ -1,0 +1,81 @@
+//! Keeps the queues of slow servers short, by making their fragments wait in the client.
+//!
+//! A write needs k + 1 members, so it can do without m - 1. But a large cluster always has some slow servers, and a
+//! few groups have more than that. A write to such a group waits behind all that every client has sent to a slow
+//! server, and every rank passes through every group. So a fragment that its write can do without is *deferred* while
+//! its server misses a latency [`Target`]. It is sent when its turn comes, usually after the write has
+//! returned, or at once if the write turns out to need it.
+//!
+//! Deferring a fragment loses nothing, so it needs no proof that the server is slow, and it works from a mount's
+//! first writes. Giving a fragment up is a separate decision, which `write.rs` makes on much more evidence.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use protocol::Seat;
+
+use crate::rpc::health::{Reading, Threshold};
+use crate::rpc::servers::GroupConns;
+
+/// A client's calls to one server may queue for this many times the group's median write time.
+const QUEUE_FACTOR: u32 = 4;
+/// They may always queue for this long, so a cluster that answers in a few milliseconds defers nothing by chance.
+const QUEUE_TIME_MIN: Duration = Duration::from_millis(50);
+/// An outlier's latency is held to the group's median, or to this if that is more.
+const OUTLIER_LATENCY_MIN: Duration = Duration::from_millis(20);
+/// After an answer that missed the target, a client pauses for this many times the excess, up to the maximum.
+const PAUSE_FACTOR: u32 = 4;
+const PAUSE_MAX: Duration = Duration::from_secs(1);
+
+/// How much waiting a server may cause before its fragments are deferred.
+#[derive(Clone, Copy)]
+pub(crate) struct Target {
+    /// Bounds this client's own calls in flight.
+    queue_time: Duration,
+    /// Bounds the queue that all clients share. With many clients, even one fragment from each is a long queue, so each
+    /// must also pause between fragments.
+    latency: Duration,
+}
+
+/// The members whose fragments a write defers, the slowest first.
+pub(crate) fn choose(roster: &GroupConns) -> Vec<(Seat, Target)> {
+    let (code, readings) = (roster.group.code, roster.readings());
+    let (usual_time, usual_rate) = (median_write_time(&readings), Reading::median(&readings));
+    let straggler = |(seat, reading): (Seat, &Reading)| {
+        let target = Target::new(usual_time, reading.is_outlier(usual_rate, Threshold::TO_AVOID));
+        (roster.peer(seat).has_deferred() || !target.delay(reading).is_zero()).then_some((seat, target))
+    };
+    let mut stragglers: Vec<_> = code.seats().zip(&readings).filter_map(straggler).collect();
+    stragglers.sort_by_key(|(seat, _)| {
+        let reading = readings[seat.index()];
+        Reverse((reading.down, reading.write_time()))
+    });
+    stragglers.truncate(code.m() - 1);
+    stragglers
+}
+
+fn median_write_time(readings: &[Reading]) -> Duration {
+    let mut times: Vec<_> = readings.iter().map(Reading::write_time).collect();
+    *times.select_nth_unstable((readings.len() - 1) / 2).1
+}
+
+impl Target {
+    fn new(median: Duration, is_outlier: bool) -> Self {
+        let queue_time = (median * QUEUE_FACTOR).max(QUEUE_TIME_MIN);
+        let latency = if is_outlier { median.max(OUTLIER_LATENCY_MIN) } else { queue_time };
+        Self { queue_time, latency }
+    }
+
+    /// Zero if the server can take a deferred fragment now. Otherwise, look again after this long or its next answer.
+    pub(crate) fn delay(self, server: &Reading) -> Duration {
+        match server.queue_time {
+            _ if server.down => PAUSE_MAX,
+            Some(queue_time) if queue_time > self.queue_time => PAUSE_MAX,
+            Some(_) => Duration::ZERO,
+            None => {
+                let pause = server.write_latency.saturating_sub(self.latency) * PAUSE_FACTOR;
+                pause.min(PAUSE_MAX).saturating_sub(server.idle)
+            }
+        }
+    }
+}

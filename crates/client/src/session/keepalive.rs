@@ -1,0 +1,217 @@
+//! The session's work in the background: renewing the lease, and telling the service what was let go.
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use protocol::FileId;
+use protocol::namespace::{
+    BeginLease, Close, Declare, EndLease, LeaseError, LeaseId, RenewLease, Retake, Term,
+};
+use tokio::time::{sleep, timeout};
+
+use super::{Moment, Session, State};
+use crate::{MetaLink, Result};
+
+/// Closes are gathered for this long, so that a stream of small files shares a commit.
+const CLOSE_DELAY: Duration = Duration::from_millis(100);
+/// The most holds that one request takes or closes.
+pub(super) const MAX_HOLDS: usize = 4096;
+/// The pause after an error that the link does not retry by itself, such as a wrong key.
+pub(super) const PAUSE: Duration = Duration::from_secs(1);
+/// How long a client that is ending tries to give its lease back. It covers an election.
+const FAREWELL: Duration = Duration::from_secs(5);
+
+/// Which claim a leader has answered.
+#[derive(Clone, Copy)]
+pub(super) struct Declared {
+    lease: LeaseId,
+    term: Term,
+    serial: u64,
+}
+
+impl Session {
+    /// Runs for the life of the client.
+    pub async fn keep(self: &Arc<Self>) {
+        futures::join!(
+            self.keep_lease(),
+            self.send_confirmations(),
+            self.send_closes(),
+            self.send_claims(),
+            self.answer_doubts(),
+            self.date_losses(),
+            self.follow_notices()
+        );
+    }
+
+    /// Gives the lease back, so that nobody has to wait for it to lapse. [`Session::keep`] must have stopped.
+    ///
+    /// If a change under a lock has no outcome, the lease is left to lapse instead, because only a lapse fences.
+    pub async fn end(&self) -> Result<()> {
+        let lease = {
+            let state = &mut *self.state.lock();
+            let is_in_doubt = state.files.values().any(|open| open.holdings.must_wait());
+            self.lose_lease(state).filter(|_| !is_in_doubt)
+        };
+        let Some(lease) = lease else { return Ok(()) };
+        Ok(self.meta.with_deadline(Some(FAREWELL)).call(EndLease(lease)).await??)
+    }
+
+    /// Takes a new lease, with a hold on each file that is open here.
+    pub(super) async fn take_lease(&self, link: &MetaLink) -> Result<()> {
+        let holds: Vec<_> = {
+            let mut state = self.state.lock();
+            state.closed.clear();
+            state.files.iter().map(|(&id, open)| (open.hold, id)).collect()
+        };
+        let (sent, mut pages) = (Moment::now(&self.servers), holds.chunks(MAX_HOLDS).map(<[_]>::to_vec));
+        let lease = link.call(BeginLease { holds: pages.next().unwrap_or_default() }).await??;
+        for holds in pages {
+            link.call(Retake { lease, holds }).await??;
+        }
+        let state = &mut *self.state.lock();
+        state.lease = Some(lease);
+        self.note_vouched(state, lease, sent);
+        Ok(())
+    }
+
+    /// Takes note of a leader. From here on, grants by earlier ones are ignored.
+    pub(super) fn enter(&self, term: Term) {
+        let mut state = self.state.lock();
+        state.term = state.term.max(term);
+    }
+
+    /// Any call may be the first to hear of it, for the renewal can be stuck on a connection that has died.
+    pub(super) fn note_lapse(&self, lease: LeaseId) {
+        let mut state = self.state.lock();
+        if state.lease == Some(lease) {
+            tracing::warn!(rare = "client outlived its lease", "the lease lapsed; its locks are lost");
+            self.lose_lease(&mut state);
+        }
+    }
+
+    async fn keep_lease(&self) {
+        let mut reclaimed = None;
+        loop {
+            let lease = self.state.lock().lease;
+            let step = match lease {
+                Some(lease) => tokio::select! {
+                    biased;
+                    () = self.until(|state| state.lease.is_none().then_some(())) => Ok(()),
+                    renewed = self.renew(lease, &mut reclaimed) => renewed,
+                },
+                None => self.take_lease(&self.patient).await,
+            };
+            if let Err(error) = step {
+                tracing::warn!(%error, "cannot renew the lease");
+                sleep(PAUSE).await;
+            }
+        }
+    }
+
+    /// `reclaimed` is the term whose leader is known to have all this client's claims.
+    async fn renew(&self, lease: LeaseId, reclaimed: &mut Option<Term>) -> Result<()> {
+        let renewal = self.state.lock().renewal(lease, *reclaimed);
+        let (term, sent) = (renewal.term, Moment::now(&self.servers));
+        match self.patient.call(renewal).await? {
+            Ok(()) => {
+                *reclaimed = Some(term);
+                self.note_vouched(&mut self.state.lock(), lease, sent);
+            }
+            Err(LeaseError::NewTerm(term)) => self.enter(term),
+            Err(LeaseError::Lapsed | LeaseError::NotOpen) => self.note_lapse(lease),
+        }
+        Ok(())
+    }
+
+    fn lose_lease(&self, state: &mut State) -> Option<LeaseId> {
+        state.evict_holders();
+        state.files.values_mut().for_each(|open| open.holdings.lose());
+        let spoilt = state.files.iter().filter(|(_, open)| open.buffer.lose_lease());
+        Vec::from_iter(spoilt.map(|(&id, _)| id)).into_iter().for_each(|id| state.note_spoilt(id));
+        Self::lose_permits(state);
+        self.lease_news.notify_waiters();
+        state.lease.take()
+    }
+
+    async fn send_closes(&self) {
+        loop {
+            self.closes_due.notified().await;
+            let _delay_is_over = timeout(CLOSE_DELAY, self.closes_urgent.notified()).await;
+            let (lease, closed) =
+                self.until(|state| Some((state.lease?, mem::take(&mut state.closed)))).await;
+            for holds in closed.chunks(MAX_HOLDS) {
+                // A lease that has lapsed has no holds left to close.
+                if let Err(error) = self.patient.call(Close { lease, holds: holds.to_vec() }).await {
+                    tracing::warn!(%error, "cannot close files; they stay open until the lease ends");
+                }
+            }
+        }
+    }
+
+    async fn send_claims(&self) {
+        loop {
+            self.claims_due.notified().await;
+            let files = mem::take(&mut self.state.lock().undeclared);
+            for declared in join_all(files.into_iter().map(|file| self.declare(&self.patient, file))).await {
+                if let Err(error) = declared {
+                    tracing::warn!(%error, "cannot release locks; they stay until the file is closed");
+                }
+            }
+        }
+    }
+
+    /// Tells the leader this client's claim on a file. With no lease or no hold, there is nothing to tell.
+    ///
+    /// One claim is on its way at a time, and it serves all who called before it was made. A claim lists every wish, so
+    /// if each of n waiters sent its own, n² wishes would queue ahead of the lease's renewal.
+    pub(super) async fn declare(&self, link: &MetaLink, file: FileId) -> Result<()> {
+        let (called, declared) = {
+            let state = self.state.lock();
+            // After the last close the claim is empty, and the service must hear that too.
+            (state.counter, state.files.get(&file).map(|open| open.declared.clone()).unwrap_or_default())
+        };
+        let declare = async {
+            let mut declared = declared.lock().await;
+            loop {
+                let (declaration, sent) = {
+                    let mut state = self.state.lock();
+                    let is_told = |last: Declared| {
+                        (Some(last.lease), last.term) == (state.lease, state.term) && last.serial > called
+                    };
+                    if declared.is_some_and(is_told) {
+                        return Ok(());
+                    }
+                    let Some(declaration) = state.declaration(file) else { return Ok(()) };
+                    let (lease, term, serial) =
+                        (declaration.lease, declaration.term, declaration.claim.serial);
+                    (declaration, Declared { lease, term, serial })
+                };
+                match self.patient.call(declaration).await? {
+                    Err(LeaseError::NewTerm(term)) => self.enter(term),
+                    Ok(_) | Err(LeaseError::Lapsed | LeaseError::NotOpen) => {
+                        *declared = Some(sent);
+                        return Ok(());
+                    }
+                }
+            }
+        };
+        link.in_time(declare).await?
+    }
+}
+
+impl State {
+    pub(super) fn declaration(&mut self, file: FileId) -> Option<Declare> {
+        Some(Declare { lease: self.lease?, term: self.term, claim: self.claim(file), awaited: None })
+    }
+
+    fn renewal(&mut self, lease: LeaseId, reclaimed: Option<Term>) -> RenewLease {
+        let reclaim = (reclaimed != Some(self.term)).then(|| {
+            let locked = self.files.iter().filter(|(_, open)| open.holdings.len() > 0);
+            let locked: Vec<FileId> = locked.map(|(&id, _)| id).collect();
+            locked.into_iter().map(|file| self.claim(file)).collect()
+        });
+        RenewLease { lease, term: self.term, reclaim }
+    }
+}

@@ -1,0 +1,7 @@
+//! Files and blocks.
+
+pub(crate) mod aligned;
+pub(crate) mod blocks;
+pub(crate) mod directory;
+pub(crate) mod format;
+pub(crate) mod watchdog;

@@ -1,0 +1,231 @@
+//! Reading through the memtables to the index. The uppermost layer that knows a key decides it.
+
+use std::cmp::Ordering;
+use std::ops::{Bound, Deref};
+
+use crate::error::Result;
+use crate::index::btree::Snapshot;
+use crate::index::memtable::{Memtable, RawKey, Run};
+
+/// So many hidden rows in a row are worth remembering.
+const LONG_RUN: usize = 8;
+
+/// A key or a value, wherever it lies.
+pub(crate) enum Slice<'a> {
+    Memtable(&'a [u8]),
+    Index(redb::AccessGuard<'a, &'static [u8]>),
+}
+
+impl Deref for Slice<'_> {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Memtable(bytes) => bytes,
+            Self::Index(guard) => guard.value(),
+        }
+    }
+}
+
+pub(crate) type Row<'a> = (Slice<'a>, Slice<'a>);
+pub(crate) type Cursor<'a> = Box<dyn Iterator<Item = Result<Row<'a>>> + 'a>;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Direction {
+    Forward,
+    Backward,
+}
+
+impl Direction {
+    pub(crate) fn step<I: DoubleEndedIterator>(self, items: &mut I) -> Option<I::Item> {
+        match self {
+            Self::Forward => items.next(),
+            Self::Backward => items.next_back(),
+        }
+    }
+
+    /// `Less` if `a` is met before `b`.
+    fn order(self, a: &[u8], b: &[u8]) -> Ordering {
+        match self {
+            Self::Forward => a.cmp(b),
+            Self::Backward => b.cmp(a),
+        }
+    }
+}
+
+/// A range of keys, from `start` up to but not including `end`.
+#[derive(Clone)]
+pub(crate) struct Span {
+    pub start: RawKey,
+    pub end: RawKey,
+}
+
+impl Span {
+    pub(crate) fn new(start: &[u8], end: &[u8]) -> Self {
+        Self { start: RawKey::from_slice(start), end: RawKey::from_slice(end) }
+    }
+
+    pub(crate) fn bounds(&self) -> (Bound<&[u8]>, Bound<&[u8]>) {
+        (Bound::Included(&self.start[..]), Bound::Excluded(&self.end[..]))
+    }
+
+    fn contains(&self, key: &[u8]) -> bool {
+        self.start.as_slice() <= key && key < self.end.as_slice()
+    }
+
+    /// Leaves only what comes after `key` in that direction.
+    fn pass(&mut self, key: &[u8], direction: Direction) {
+        match direction {
+            Direction::Forward => {
+                self.start = RawKey::from_slice(key);
+                self.start.push(0);
+            }
+            Direction::Backward => self.end = RawKey::from_slice(key),
+        }
+    }
+}
+
+/// Up to two memtables, the newer first, and the index beneath them.
+#[derive(Clone, Copy)]
+pub(crate) struct View<'a> {
+    pub memtables: [Option<&'a Memtable>; 2],
+    pub index: &'a Snapshot,
+}
+
+impl<'a> View<'a> {
+    pub(crate) fn get(self, key: &[u8]) -> Result<Option<Slice<'a>>> {
+        match self.memtables.into_iter().flatten().find_map(|memtable| memtable.get(key)) {
+            Some(value) => Ok(value.map(Slice::Memtable)),
+            None => self.index.get(key),
+        }
+    }
+
+    pub(crate) fn scan(self, span: Span) -> Scan<'a> {
+        Scan { view: self, unseen: span, cursors: [None, None] }
+    }
+
+    fn cursor(self, span: &Span, direction: Direction) -> Cursor<'a> {
+        if span.start[..] >= span.end[..] {
+            return Box::new(std::iter::empty());
+        }
+        let [Some(memtable), lower] = self.memtables else { return self.index.cursor(span, direction) };
+        let view = Self { memtables: [lower, None], ..self };
+        let cursor = view.cursor(span, direction);
+        let mut rows = memtable.rows_in(span);
+        Box::new(Merge {
+            upper: direction.step(&mut rows),
+            rows,
+            lower: None,
+            beneath: Beneath { memtable, view, span: span.clone(), direction, cursor },
+        })
+    }
+}
+
+/// A scan from either end. Each end has its own cursor, made when it is first needed.
+pub(crate) struct Scan<'a> {
+    view: View<'a>,
+    unseen: Span,
+    cursors: [Option<Cursor<'a>>; 2],
+}
+
+impl<'a> Scan<'a> {
+    fn step(&mut self, direction: Direction) -> Option<Result<Row<'a>>> {
+        let cursor = &mut self.cursors[direction as usize];
+        let row = cursor.get_or_insert_with(|| self.view.cursor(&self.unseen, direction)).next()?;
+        match &row {
+            Ok((key, _)) if self.unseen.contains(key) => self.unseen.pass(key, direction),
+            Ok(_) => return None,
+            Err(_) => self.cursors.fill_with(|| Some(Box::new(std::iter::empty()))),
+        }
+        Some(row)
+    }
+}
+
+impl<'a> Iterator for Scan<'a> {
+    type Item = Result<Row<'a>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.step(Direction::Forward)
+    }
+}
+
+impl DoubleEndedIterator for Scan<'_> {
+    fn next_back(&mut self) -> Option<Self::Item> {
+        self.step(Direction::Backward)
+    }
+}
+
+/// A memtable's rows, merged with those that show through it.
+struct Merge<'a, R> {
+    rows: R,
+    beneath: Beneath<'a>,
+    /// The next row of each.
+    upper: Option<(&'a RawKey, &'a Vec<u8>)>,
+    lower: Option<Row<'a>>,
+}
+
+impl<'a, R: DoubleEndedIterator<Item = (&'a RawKey, &'a Vec<u8>)>> Iterator for Merge<'a, R> {
+    type Item = Result<Row<'a>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.lower.is_none() {
+            match self.beneath.next_visible() {
+                Ok(row) => self.lower = row,
+                Err(error) => return Some(Err(error)),
+            }
+        }
+        let direction = self.beneath.direction;
+        let Some((key, value)) = self.upper else { return self.lower.take().map(Ok) };
+        match self.lower.as_ref().map(|(lower, _)| direction.order(lower, key)) {
+            Some(Ordering::Less) => return self.lower.take().map(Ok),
+            Some(Ordering::Equal) => self.lower = None,
+            Some(Ordering::Greater) | None => {}
+        }
+        self.upper = direction.step(&mut self.rows);
+        Some(Ok((Slice::Memtable(key), Slice::Memtable(value))))
+    }
+}
+
+/// The rows beneath a memtable that it has not deleted.
+struct Beneath<'a> {
+    memtable: &'a Memtable,
+    view: View<'a>,
+    span: Span,
+    direction: Direction,
+    cursor: Cursor<'a>,
+}
+
+impl<'a> Beneath<'a> {
+    fn next_visible(&mut self) -> Result<Option<Row<'a>>> {
+        let mut hidden: Option<Run> = None;
+        let mut steps = 0;
+        let mut jumped = false;
+        let visible = loop {
+            let key = match self.cursor.next().transpose()? {
+                Some((key, _)) if self.memtable.is_deleted(&key) => key,
+                visible => break visible,
+            };
+            let known = self.memtable.run_around(&key).inspect(|run| self.jump(run));
+            jumped |= known.is_some();
+            steps += 1;
+            let (first, last) = known.unwrap_or_else(|| (key.to_vec(), key.to_vec()));
+            hidden = Some(match hidden {
+                Some((start, end)) => (start.min(first), end.max(last)),
+                None => (first, last),
+            });
+        };
+        if let Some(run) = hidden.filter(|_| steps >= LONG_RUN || jumped && steps > 1) {
+            self.memtable.note_run(run);
+        }
+        Ok(visible)
+    }
+
+    fn jump(&mut self, (first, last): &Run) {
+        let far_end = match self.direction {
+            Direction::Forward => last,
+            Direction::Backward => first,
+        };
+        self.span.pass(far_end, self.direction);
+        self.cursor = self.view.cursor(&self.span, self.direction);
+    }
+}

@@ -1,0 +1,245 @@
+//! Durable ordered tables and blobs, in one directory.
+//!
+//! A change takes effect in memory at once, under [`Engine::lock`], and reaches the disk in three steps,
+//! each made by a background task:
+//!
+//! 1. `commit` appends it to the log, in a `batch` with every other change that is waiting, and notes that in the `receipts`. It is now
+//!    durable, and blobs never move again. Small batches land on a `prealloc` of zeros.
+//! 2. `checkpoint` moves table changes from the `memtable` in memory to the `row_log` and the `index` on disk.
+//!    `shrink` copies the index afresh once it is mostly empty.
+//! 3. `sweep` gives back the parts of the log that hold no live blob and that `recover` no longer needs.
+//!
+//! After a crash the engine holds the changes of a prefix of the guards, which includes every durable one.
+//!
+//! All but blobs is on disk twice, so one bad sector anywhere costs at most the blob bytes in it. A change is in both
+//! copies of its batch until it is in both the row log and the index, either of which can be made from the other. Damage
+//! beyond that makes opening fail and say why. It never makes the engine delete anything.
+
+mod disk;
+mod error;
+mod index;
+mod key;
+mod options;
+mod raw;
+mod recover;
+mod signal;
+mod space;
+mod state;
+mod tables;
+mod wal;
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use host::{Host, Task};
+
+pub use disk::format::DISK_VERSION;
+pub use error::Error;
+pub use key::Key;
+pub use options::Options;
+pub use raw::Frozen;
+pub use space::headroom::{Claim, Growth, Headroom};
+pub use state::Usage;
+pub use tables::{Table, Tables};
+pub use wal::batch::{Blob, Lsn};
+
+use disk::directory::Directory;
+use recover::OnLoss;
+use state::Shared;
+
+/// A handle on an open engine. Dropping the last one without [`Engine::close`] is like a crash.
+#[derive(Clone)]
+pub struct Engine {
+    shared: Arc<Shared>,
+    workers: Arc<tokio::sync::Mutex<Option<Workers>>>,
+}
+
+struct Workers {
+    commit: Task,
+    checkpoint: Task,
+    sweep: Task,
+}
+
+impl Engine {
+    /// Opens the engine in `path`, or makes an empty one. All that it then holds is durable.
+    pub async fn open(host: &Host, path: &Path, options: Options) -> Result<Self, Error> {
+        Self::start(host, path, options, OnLoss::Refuse).await
+    }
+
+    /// Like [`Engine::open`], but if a batch is damaged beyond repair, opens with the changes before it. The rest of the
+    /// log is kept in other files. The owner must then ask [`Engine::is_incomplete`].
+    pub async fn salvage(host: &Host, path: &Path, options: Options) -> Result<Self, Error> {
+        Self::start(host, path, options, OnLoss::Salvage).await
+    }
+
+    /// Whether durable changes were lost, at this opening or any other since [`Engine::accept_loss`].
+    pub async fn is_incomplete(&self) -> Result<bool, Error> {
+        let directory = self.shared.directory.clone();
+        self.shared.host.unblock(move || directory.has(recover::INCOMPLETE)).await
+    }
+
+    /// Makes every change durable, among them the owner's record of the loss, and then stops reporting it.
+    pub async fn accept_loss(&self) -> Result<(), Error> {
+        let (lsn, directory) = (self.lock().lsn(), self.shared.directory.clone());
+        self.durable(lsn).await?;
+        self.shared
+            .host
+            .unblock(move || directory.remove(recover::INCOMPLETE).and_then(|()| directory.sync()))
+            .await
+    }
+
+    async fn start(host: &Host, path: &Path, options: Options, on_loss: OnLoss) -> Result<Self, Error> {
+        let (machine, path) = (host.clone(), path.to_owned());
+        let shared = Arc::new(host.unblock(move || recover::open(&machine, &path, &options, on_loss)).await?);
+        let workers = Workers {
+            commit: host.spawn(wal::commit::run(shared.clone())),
+            checkpoint: host.spawn(index::checkpoint::run(shared.clone())),
+            sweep: host.spawn(wal::gc::run(shared.clone())),
+        };
+        Ok(Self { shared, workers: Arc::new(Some(workers).into()) })
+    }
+
+    /// The format of the engine in `path`, if it is not this build's. Any other trouble is for `open` to find.
+    pub async fn other_format(host: &Host, path: &Path) -> Option<u32> {
+        let (machine, path) = (host.clone(), path.to_owned());
+        host.unblock(move || disk::format::other(&*Directory::open(&machine, &path).ok()?)).await
+    }
+
+    /// Erases the engine in `path`, which must not be open. A crash leaves all of it or none.
+    pub async fn wipe(host: &Host, path: &Path) -> Result<(), Error> {
+        let (machine, path) = (host.clone(), path.to_owned());
+        host.unblock(move || disk::format::wipe(&*Directory::open(&machine, &path)?)).await
+    }
+
+    /// Makes room for a new engine in `path` by renaming the files of the one that is there, which must not be
+    /// open. Returns the prefix of their new names.
+    pub async fn set_aside(host: &Host, path: &Path) -> Result<String, Error> {
+        let (machine, path) = (host.clone(), path.to_owned());
+        host.unblock(move || disk::format::set_aside(&*Directory::open(&machine, &path)?)).await
+    }
+
+    /// Whether this is the name of a file that was set aside.
+    pub fn is_set_aside(name: &str) -> bool {
+        name.starts_with("damaged-")
+    }
+
+    /// Locks the tables. All changes made under one guard are atomic across a crash.
+    pub fn lock(&self) -> Tables<'_> {
+        Tables::new(&self.shared)
+    }
+
+    /// Waits until every change up to `lsn` is on disk, and starts a commit if none runs.
+    pub async fn durable(&self, lsn: Lsn) -> Result<(), Error> {
+        self.shared.durable(lsn).await
+    }
+
+    /// Keeps the runtime's thread awake during the next few commits, because it has work that need not wait for them.
+    /// See [`Options::coalescing_period`].
+    pub fn stay_responsive(&self) {
+        self.shared.stay_responsive();
+    }
+
+    /// How far the changes are on disk.
+    pub fn on_disk(&self) -> Lsn {
+        self.shared.committed().lsn
+    }
+
+    /// Reads the part of `range` that lies within a blob. The bytes are not verified, and those of a
+    /// freed blob may be anything, or [`Error::Gone`].
+    pub async fn read_blob(&self, blob: Blob, range: Range<usize>) -> Result<Bytes, Error> {
+        self.shared.directory.check()?;
+        let end = range.end.min(blob.len());
+        if range.start >= end {
+            return Ok(Bytes::new());
+        }
+        if blob.at >= self.shared.committed().next {
+            let lsn = self.lock().lsn();
+            self.durable(lsn).await?;
+        }
+        self.shared.read_blob(blob, range.start..end).await
+    }
+
+    /// Waits while too much is uncommitted or not yet in the index. Those who make changes call this
+    /// first: it is what bounds the engine's memory.
+    pub async fn room(&self) {
+        let shared = &self.shared;
+        shared.progress.until(|| shared.directory.check().is_err() || !shared.is_crowded()).await;
+    }
+
+    /// Like [`Engine::room`], for changes that can wait. They leave the rest of the room to those that cannot.
+    pub async fn ample_room(&self) {
+        let shared = &self.shared;
+        let is_short =
+            |state: &state::State| state.is_starved || state.live.bytes() < shared.options.memtable_bytes;
+        let is_ample = || !shared.is_crowded() && is_short(&shared.state.lock());
+        shared.progress.until(|| shared.directory.check().is_err() || is_ample()).await;
+    }
+
+    /// Resolves at the first failed write or sync, or when the index or the log is found corrupt.
+    /// Nothing becomes durable after that. Closing and opening again repairs what can be repaired.
+    pub async fn failed(&self) -> Error {
+        match self.shared.directory.stopped().await {
+            Error::Closed => std::future::pending().await,
+            error => error,
+        }
+    }
+
+    /// Keeps trying the disk, so that [`Engine::is_hung`] works while the engine is idle, and logs when that changes.
+    pub async fn watch_disk(&self) -> std::convert::Infallible {
+        disk::watchdog::run(&self.shared.host, &self.shared.directory).await
+    }
+
+    /// Whether some call to the disk has been under way for so long that it may never return.
+    pub fn is_hung(&self) -> bool {
+        self.shared.directory.watchdog.hung_call().is_some()
+    }
+
+    /// How much is stored, and how much more would fit.
+    pub fn space(&self) -> Usage {
+        self.shared.directory.measure();
+        self.shared.usage(&self.shared.state.lock())
+    }
+
+    /// The room that so many more bytes of blobs would take in the end. The ballast grows with them, in steps.
+    pub fn room_needed_for(&self, bytes: u64) -> u64 {
+        bytes + self.shared.ballast_owed(&self.shared.state.lock(), bytes)
+    }
+
+    /// How much more the tables may grow.
+    pub fn headroom(&self) -> Headroom {
+        self.shared.directory.measure();
+        Headroom::of(&self.shared, &self.shared.state.lock())
+    }
+
+    /// Reads and checks all but the log, and repairs it. Damage to the index resolves [`Engine::failed`] instead, because
+    /// only opening rebuilds that.
+    pub async fn scrub(&self) -> Result<(), Error> {
+        index::scrub::run(&self.shared).await
+    }
+
+    /// Whether the index could not be read or written. If so, [`Engine::close`] has the next opening rebuild it.
+    pub fn has_index_failed(&self) -> bool {
+        self.shared.directory.has_index_failed()
+    }
+
+    /// Commits everything, stops, and releases the directory, even if the engine has failed.
+    pub async fn close(&self) -> Result<(), Error> {
+        let mut workers = self.workers.lock().await;
+        if let Some(Workers { commit, checkpoint, sweep }) = workers.take() {
+            self.shared.begin_closing();
+            checkpoint.await;
+            sweep.await;
+            self.shared.stop(Error::Closed);
+            commit.await;
+            let directory = self.shared.directory.clone();
+            self.shared.host.unblock(move || directory.request_rebuild()).await;
+        }
+        self.shared.directory.release();
+        match self.shared.directory.stop(Error::Closed) {
+            Error::Closed => Ok(()),
+            error => Err(error),
+        }
+    }
+}

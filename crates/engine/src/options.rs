@@ -1,0 +1,82 @@
+//! The sizes and delays of an engine. Any of them may change from one opening to the next.
+
+use std::time::Duration;
+
+use crate::space::headroom::Claim;
+
+const MIB: u64 = 1 << 20;
+
+/// How an engine is tuned.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The most bytes of blobs and rows to hold, if less than the file system has room for.
+    pub capacity: Option<u64>,
+    /// Room on the file system that blobs may not take, up to an eighth of its size.
+    pub reserve_bytes: u64,
+    /// The most room to hold in a file, against others who may fill the file system. Room for a copy of the tables comes on top.
+    pub ballast_bytes: u64,
+    /// Shared with another engine on the same file system, if there is one.
+    pub claim: Option<Claim>,
+    /// The length at which a segment of the log ends.
+    pub segment_bytes: u64,
+    /// The length at which a batch takes no more guards.
+    pub batch_bytes: u64,
+    /// How far the log is filled with zeros ahead of small batches.
+    pub prealloc_bytes: u64,
+    /// The table changes in memory that start a checkpoint.
+    pub memtable_bytes: u64,
+    /// The growth of the log that starts a checkpoint.
+    pub replay_bytes: u64,
+    /// Memory for pages of the index.
+    pub cache_bytes: u64,
+    /// How long a change that nobody waits for stays uncommitted.
+    pub commit_delay: Duration,
+    /// How long after a change a checkpoint starts, at the latest. Freed space comes back after it.
+    pub checkpoint_delay: Duration,
+    /// If set, the runtime's thread wakes only this often while a batch of many small writes is committed, and may
+    /// pause for up to 3 ms before each such commit. Its other tasks wait that long, unless they call [`crate::Engine::stay_responsive`].
+    pub coalescing_period: Option<Duration>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            capacity: None,
+            reserve_bytes: 256 * MIB,
+            ballast_bytes: 16 * MIB,
+            claim: None,
+            segment_bytes: 64 * MIB,
+            batch_bytes: 16 * MIB,
+            prealloc_bytes: 256 << 10,
+            memtable_bytes: 8 * MIB,
+            replay_bytes: 256 * MIB,
+            cache_bytes: 16 * MIB,
+            commit_delay: Duration::from_millis(200),
+            checkpoint_delay: Duration::from_secs(2),
+            coalescing_period: None,
+        }
+    }
+}
+
+impl Options {
+    /// The ballast that is held besides, for the log alone.
+    pub(crate) fn log_ballast_bytes(&self) -> u64 {
+        self.ballast_bytes / 16
+    }
+
+    /// Sizes so small that a short test meets every mechanism.
+    pub fn tiny() -> Self {
+        Self {
+            reserve_bytes: 512 << 10,
+            ballast_bytes: 256 << 10,
+            segment_bytes: 64 << 10,
+            batch_bytes: 32 << 10,
+            prealloc_bytes: 16 << 10,
+            memtable_bytes: 16 << 10,
+            replay_bytes: 256 << 10,
+            cache_bytes: 256 << 10,
+            coalescing_period: Some(Duration::from_millis(1)),
+            ..Self::default()
+        }
+    }
+}

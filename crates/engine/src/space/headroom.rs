@@ -1,0 +1,160 @@
+//! How the last of a disk is shared out, so that a full disk can always be emptied.
+//!
+//! Deleting takes room before it gives any back: for the log, and for the pages that the index copies on write. So
+//! each kind of growth stops at its own share of the *reserve* (`Options::reserve_bytes`):
+//!
+//! | what grows | stops when the free space is down to |
+//! |---|---|
+//! | blobs, and the rows of a write that has none | the reserve |
+//! | rows that the owner may refuse | three quarters of it |
+//! | such rows, into pages that deleted rows have left free | half of it |
+//! | rows that the owner may put off, such as word of writes that others have stored | five eighths of it |
+//! | urgent blobs, which finish a write that was begun | half of it |
+//! | a copy of another engine's tables | a quarter of it |
+//! | rows that are kept only for a while | twice the largest ballast, or five eighths of the reserve if that is less |
+//! | rows that the owner refuses last of all | five eighths of it, and then they have grown by what the provision and half of the ballast would hold |
+//! | all other changes | nothing, and then the ballast is spent |
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use crate::state::{Shared, State};
+
+/// About what a byte of rows takes in all: two in the index, whose pages are seldom full, and up to three in the row log.
+pub(crate) const ROW_FACTOR: u64 = 5;
+
+/// Half of the room that one engine's row log may yet take, and all the ballast that it has lent to a copy of that log, for another engine on the same file system to leave alone.
+/// The reserve covers the rest, and on a disk that is short of room the log is rewritten early.
+#[derive(Clone, Debug)]
+pub enum Claim {
+    /// This engine keeps the figure up to date.
+    Made(Arc<AtomicU64>),
+    /// This engine leaves that much free.
+    Honoured(Arc<AtomicU64>),
+}
+
+/// Rows that an owner can do without while its disk is full.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Growth {
+    /// Whoever asks for them can be told that there is no room.
+    Refusable,
+    /// They record what has happened elsewhere, and can be fetched again later.
+    Owed,
+    /// Somebody waits for them, and they come in great numbers. They get a quarter of what [`Growth::Last`] gets.
+    Awaited,
+    /// Users are promised them even on a full disk, but they free nothing. Their growth is counted from when the
+    /// disk was first found short, so the owner must keep asking.
+    Last,
+}
+
+impl Growth {
+    pub(crate) fn fits(self, shared: &Shared, state: &State) -> bool {
+        // A burst of rows takes no room until it is committed and indexed, and by then it is too late to refuse.
+        let room = Headroom::of(shared, state);
+        let has_room_for_owed = room.above_owed() > room.pending;
+        match self {
+            Self::Refusable => has_room_for_owed && shared.usage(state).free > 0,
+            Self::Owed => has_room_for_owed,
+            // The few rows that are always on their way must not count against a small ballast.
+            Self::Awaited => {
+                has_room_for_owed
+                    || room.overdraft > room.overdrawn * 3 + room.pending.saturating_sub(room.reserve / 16)
+            }
+            Self::Last => has_room_for_owed || room.unpaid <= shared.checkpoint_ballast(state) / 2,
+        }
+    }
+}
+
+/// The room that is left for an engine's tables, in bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Headroom {
+    /// The room on the file system that blobs may not take.
+    pub reserve: u64,
+    /// What the file system has free, less what the row log may yet take.
+    free: u64,
+    /// The most of that which the changes so far may yet take, on their way to the index.
+    pending: u64,
+    /// The rows in the index, and those that it once had room for and no longer has.
+    rows: u64,
+    deleted_rows: u64,
+    /// What is left of the allowance of [`Growth::Last`], as far as the disk still has that beside the room for deletes.
+    overdraft: u64,
+    /// What it has taken so far.
+    overdrawn: u64,
+    /// The part of that for which no [provision](crate::space::provision) has been released.
+    pub(crate) unpaid: u64,
+    /// The free space at which rows that are kept only for a while stop.
+    passing_floor: u64,
+}
+
+impl Headroom {
+    pub(crate) fn of(shared: &Shared, state: &State) -> Self {
+        let (space, summary) = (shared.directory.space(), &state.index.summary);
+        let unindexed = state.live.bytes() + state.frozen.as_ref().map_or(0, |frozen| frozen.bytes());
+        let reserve = shared.options.reserve_bytes.min(space.total / 8);
+        let mut room = Self {
+            reserve,
+            free: space.free.saturating_sub(shared.row_log_reserve(state)),
+            pending: unindexed * ROW_FACTOR,
+            rows: summary.row_bytes,
+            deleted_rows: summary.peak_row_bytes.saturating_sub(summary.row_bytes),
+            overdraft: 0,
+            overdrawn: 0,
+            unpaid: 0,
+            passing_floor: (reserve / 8 * 5).min(2 * shared.options.ballast_bytes),
+        };
+        if room.above_owed() > room.pending {
+            shared.rows_when_short.store(u64::MAX, Ordering::Relaxed);
+            shared.provision.paid.store(0, Ordering::Relaxed);
+        } else {
+            shared.rows_when_short.fetch_min(room.rows, Ordering::Relaxed);
+        }
+        let grown = room.rows.saturating_sub(shared.rows_when_short.load(Ordering::Relaxed));
+        let ballast = shared.checkpoint_ballast(state);
+        let spare = shared
+            .directory
+            .room()
+            .saturating_sub(ballast / 2 + shared.draft_ballast(state) + shared.provision.held());
+        room.overdrawn = grown * ROW_FACTOR;
+        room.unpaid = room.overdrawn.saturating_sub(shared.provision.paid.load(Ordering::Relaxed));
+        room.overdraft = (ballast / 2).saturating_sub(room.overdrawn).min(spare);
+        room
+    }
+
+    fn above_owed(&self) -> u64 {
+        self.free.saturating_sub(self.reserve / 8 * 5)
+    }
+
+    /// Like [`Self::for_rows`], for rows that are kept only for a while, such as those of open files.
+    pub fn for_passing_rows(&self) -> (u64, u64) {
+        self.less_pending(self.free.saturating_sub(self.passing_floor) + self.overdraft / 4)
+    }
+
+    fn less_pending(&self, most: u64) -> (u64, u64) {
+        (most.saturating_sub(self.pending), most)
+    }
+
+    /// How much of the disk new rows may take: at least and at most, depending on what the next checkpoint takes.
+    pub fn for_rows(&self) -> (u64, u64) {
+        let above = |quarters: u64| self.free.saturating_sub(self.reserve / 4 * quarters);
+        let most = above(3).max(above(2).min(self.deleted_rows));
+        self.less_pending(most)
+    }
+
+    /// Whether `bytes` of rows can be staged, and then copied over the present tables.
+    pub fn fits_copy(&self, bytes: u64) -> bool {
+        let available =
+            self.free.saturating_sub(self.reserve / 4 + self.pending) + self.rows + self.deleted_rows;
+        bytes.saturating_mul(1 + ROW_FACTOR) <= available
+    }
+
+    /// Whether the tables live on the ballast, or soon may. Nothing should then keep the index from reusing its pages.
+    pub fn is_spent(&self) -> bool {
+        self.free < self.passing_floor
+    }
+
+    /// Whether the disk is so nearly full that the owner should keep no row that it can do without.
+    pub fn is_tight(&self) -> bool {
+        self.free < 2 * self.reserve + self.pending + ROW_FACTOR * self.rows
+    }
+}

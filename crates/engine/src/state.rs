@@ -1,0 +1,410 @@
+//! What an engine's handles and tasks share, and the rules for when each task runs.
+//!
+//! The log's boundaries keep this order: indexed, committed, head. Batches are sealed and memtables frozen
+//! only between guards, and a memtable is frozen only where a batch ends.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use bytes::Bytes;
+use host::{BLOCK, Host};
+use parking_lot::Mutex;
+
+use crate::disk::aligned::AlignedBuffer;
+use crate::disk::directory::Directory;
+use crate::error::{Error, Result};
+use crate::index::btree::Snapshot;
+use crate::index::memtable::Memtable;
+use crate::index::row_log;
+use crate::index::row_log::RowLog;
+use crate::index::scan::View;
+use crate::options::Options;
+use crate::signal::{Signal, Urgency};
+use crate::space::headroom::Claim;
+use crate::space::provision::Provision;
+use crate::wal::batch::{Batch, Blob, Boundary, Identity, Lsn};
+use crate::wal::buffer::BatchBuffer;
+use crate::wal::gc::DeadRanges;
+use crate::wal::segments::Segments;
+
+/// Writers wait when this many batches' or checkpoints' worth of work is outstanding.
+const BACKLOG: u64 = 4;
+/// For how many batches [`crate::Engine::stay_responsive`] holds.
+const RESPONSIVE_BATCHES: u64 = 32;
+
+/// An engine's room, in bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// The live blobs, and the rows in the index.
+    pub used: u64,
+    /// How much more blobs may take.
+    pub free: u64,
+    /// The capacity, or the size of the file system.
+    pub total: u64,
+}
+
+/// What the lock on the tables guards.
+pub(crate) struct State {
+    /// The batch that takes changes, and those before it that wait to be written.
+    pub filling: Batch,
+    pub sealed: VecDeque<Batch>,
+    /// The memory of the last batch that was written, for the next that begins.
+    pub spare: BatchBuffer,
+    /// The memtable that takes changes, and the one that a checkpoint is moving into the index.
+    pub live: Memtable,
+    pub frozen: Option<Arc<Memtable>>,
+    pub index: Arc<Snapshot>,
+    /// What waits to be swept, and what is being swept.
+    pub dead_ranges: DeadRanges,
+    pub sweeping: DeadRanges,
+    pub closing: bool,
+    /// Whether there was no room for the checkpoint at opening, and has been none since. See [`crate::space::starved`].
+    pub is_starved: bool,
+    /// How often each table has changed since the engine was opened.
+    pub revisions: Box<[u64; 256]>,
+    /// Empty between two calls of `put`, which encodes its value here.
+    pub value_buffer: Vec<u8>,
+}
+
+impl State {
+    pub(crate) fn new(index: Snapshot, replayed: Memtable, head: Boundary) -> Self {
+        Self {
+            filling: Batch::after(head, BatchBuffer::default()),
+            sealed: VecDeque::new(),
+            spare: BatchBuffer::default(),
+            live: replayed,
+            frozen: None,
+            dead_ranges: index.summary.dead_ranges.clone(),
+            sweeping: DeadRanges::default(),
+            index: Arc::new(index),
+            closing: false,
+            is_starved: false,
+            revisions: Box::new([0; 256]),
+            value_buffer: Vec::new(),
+        }
+    }
+
+    pub(crate) fn view(&self) -> View<'_> {
+        View { memtables: [Some(&self.live), self.frozen.as_deref()], index: &self.index }
+    }
+
+    /// The boundary after every change so far.
+    pub(crate) fn head(&self) -> Boundary {
+        if self.filling.is_empty() { self.filling.outline.start } else { self.filling.outline.end() }
+    }
+
+    pub(crate) fn seal(&mut self, options: &Options) {
+        if !self.filling.is_empty() {
+            let outline = &mut self.filling.outline;
+            outline.ends_segment = outline.end_offset() >= options.segment_bytes;
+            let next = Batch::after(outline.end(), mem::take(&mut self.spare));
+            self.sealed.push_back(mem::replace(&mut self.filling, next));
+        }
+    }
+
+    /// Gives up the memory that no batch is using.
+    pub(crate) fn drop_batch_buffers(&mut self) {
+        self.spare = BatchBuffer::default();
+        if self.filling.is_empty() {
+            self.filling.batch_buffer = BatchBuffer::default();
+        }
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.head().live_bytes + self.index.summary.row_bytes
+    }
+
+    fn unindexed_bytes(&self) -> u64 {
+        self.head().logged_bytes - self.index.summary.boundary.logged_bytes
+    }
+}
+
+pub(crate) struct Shared {
+    pub host: Host,
+    pub options: Options,
+    pub identity: Identity,
+    pub directory: Arc<Directory>,
+    pub segments: Segments,
+    pub state: Mutex<State>,
+    /// Held while the row log or the index changes. Taken before `state`.
+    pub indexing: Mutex<RowLog>,
+    /// The row log's length, and whether it is waiting to be told that it is damaged.
+    pub row_log_bytes: AtomicU64,
+    pub row_log_suspect: AtomicBool,
+    /// The fewest bytes of rows since the disk became short of room, if it is. See [`crate::Growth::Last`].
+    pub rows_when_short: AtomicU64,
+    pub provision: Provision,
+    /// Apart from `state`, so that those who wait for a commit do not contend for the tables.
+    committed: Mutex<Boundary>,
+    /// The highest [`Lsn`] that anyone has waited for.
+    wanted: AtomicU64,
+    /// How many callers have asked for a commit since the last one began.
+    waiters: AtomicU64,
+    /// Wake-ups are not coalesced before the batch with this number is committed.
+    responsive_until: AtomicU64,
+    /// Raised after each commit and checkpoint.
+    pub progress: Signal,
+    pub commit_due: Signal,
+    pub checkpoint_due: Signal,
+    pub sweep_due: Signal,
+}
+
+impl Shared {
+    pub(crate) fn new(
+        host: Host,
+        options: Options,
+        identity: Identity,
+        directory: Arc<Directory>,
+        segments: Segments,
+        state: State,
+    ) -> Self {
+        Self {
+            host,
+            options,
+            identity,
+            directory,
+            segments,
+            committed: Mutex::new(state.head()),
+            state: Mutex::new(state),
+            indexing: Mutex::default(),
+            row_log_bytes: AtomicU64::default(),
+            row_log_suspect: AtomicBool::default(),
+            rows_when_short: AtomicU64::new(u64::MAX),
+            provision: Provision::default(),
+            wanted: AtomicU64::default(),
+            waiters: AtomicU64::default(),
+            responsive_until: AtomicU64::default(),
+            progress: Signal::default(),
+            commit_due: Signal::default(),
+            checkpoint_due: Signal::default(),
+            sweep_due: Signal::default(),
+        }
+    }
+
+    pub(crate) fn committed(&self) -> Boundary {
+        *self.committed.lock()
+    }
+
+    pub(crate) fn note_committed(&self, boundary: Boundary) {
+        let before = mem::replace(&mut *self.committed.lock(), boundary);
+        assert_eq!(boundary.lsn.0, before.lsn.0 + 1, "no batch is skipped");
+        self.progress.raise();
+    }
+
+    pub(crate) async fn durable(&self, lsn: Lsn) -> Result<()> {
+        self.waiters.fetch_add(u64::from(lsn > self.committed().lsn), Ordering::Relaxed);
+        if self.wanted.fetch_max(lsn.0, Ordering::SeqCst) < lsn.0 {
+            self.commit_due.raise();
+        }
+        let outcome = || match self.committed().lsn >= lsn {
+            true => Some(Ok(())),
+            false => self.directory.check().err().map(Err),
+        };
+        self.progress.until_some(outcome).await
+    }
+
+    pub(crate) fn take_waiters(&self) -> u64 {
+        self.waiters.swap(0, Ordering::Relaxed)
+    }
+
+    pub(crate) fn stay_responsive(&self) {
+        self.responsive_until.store(self.committed().lsn.0 + RESPONSIVE_BATCHES, Ordering::Relaxed);
+    }
+
+    pub(crate) fn may_coalesce(&self) -> bool {
+        self.committed().lsn.0 >= self.responsive_until.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn commit_urgency(&self, state: &State) -> Urgency {
+        let is_wanted = Lsn(self.wanted.load(Ordering::SeqCst)) > state.filling.outline.start.lsn;
+        if !state.sealed.is_empty() {
+            Urgency::Now
+        } else if state.filling.is_empty() {
+            Urgency::Idle
+        } else if is_wanted {
+            Urgency::Now
+        } else {
+            Urgency::Soon
+        }
+    }
+
+    pub(crate) fn checkpoint_urgency(&self, state: &State) -> Urgency {
+        // On a disk that is nearly full, the log must be given back before it takes what is left.
+        let affordable = (self.directory.space().free / BACKLOG).max(8 * BLOCK as u64);
+        let log_is_long = state.unindexed_bytes() >= self.options.replay_bytes.min(affordable);
+        if state.closing || self.row_log_suspect.load(Ordering::SeqCst) {
+            Urgency::Now
+        } else if state.live.bytes() == 0 {
+            Urgency::Idle
+        } else if log_is_long || state.live.bytes() >= self.options.memtable_bytes {
+            Urgency::Now
+        } else {
+            Urgency::Soon
+        }
+    }
+
+    pub(crate) fn is_crowded(&self) -> bool {
+        let state = self.state.lock();
+        let awaits_checkpoint = state.live.bytes() > BACKLOG * self.options.memtable_bytes
+            || state.unindexed_bytes() > BACKLOG * self.options.replay_bytes;
+        self.uncommitted_bytes(&state) > BACKLOG * self.options.batch_bytes.max(BLOCK as u64)
+            || awaits_checkpoint && !state.is_starved
+    }
+
+    fn uncommitted_bytes(&self, state: &State) -> u64 {
+        state.head().logged_bytes - self.committed().logged_bytes
+    }
+
+    pub(crate) fn usage(&self, state: &State) -> Usage {
+        self.usage_keeping(state, self.options.reserve_bytes.min(self.directory.space().total / 8))
+    }
+
+    /// The room for a blob without which a file could not be deleted. See [`crate::space::headroom`].
+    pub(crate) fn room_for_urgent_blobs(&self, state: &State) -> u64 {
+        self.usage_keeping(state, self.options.reserve_bytes.min(self.directory.space().total / 8) / 2).free
+    }
+
+    fn usage_keeping(&self, state: &State, reserve: u64) -> Usage {
+        let space = self.directory.space();
+        let used = state.used_bytes();
+        let total = self.options.capacity.map_or(space.total, |capacity| capacity.min(space.total));
+        // The next checkpoint has the first claim on any room that comes back.
+        let reserve = if state.is_starved { space.total } else { reserve };
+        let spoken_for = reserve + self.uncommitted_bytes(state) + self.row_log_reserve(state);
+        Usage { used, total, free: space.free.saturating_sub(spoken_for).min(total.saturating_sub(used)) }
+    }
+
+    /// The ballast to hold for checkpoints. It is in proportion to what is stored.
+    pub(crate) fn checkpoint_ballast(&self, state: &State) -> u64 {
+        self.checkpoint_ballast_with(state, 0)
+    }
+
+    /// How much the ballast has yet to grow, once so many more bytes are stored.
+    pub(crate) fn ballast_owed(&self, state: &State, more: u64) -> u64 {
+        let wanted = self.checkpoint_ballast_with(state, more)
+            + self.options.log_ballast_bytes()
+            + self.draft_ballast(state)
+            + self.provision.held();
+        wanted.saturating_sub(self.directory.ballast_held())
+    }
+
+    fn checkpoint_ballast_with(&self, state: &State, more: u64) -> u64 {
+        // Deleting rows appends to the row log, which gets shorter only by being copied.
+        let wanted = ((state.used_bytes() + more) / 64).max(2 * state.index.summary.row_bytes);
+        wanted.next_power_of_two().clamp(self.options.ballast_bytes / 16, self.options.ballast_bytes)
+    }
+
+    /// What to hold besides, for a copy of a row log that is too long to be made within the checkpoints' ballast.
+    pub(crate) fn draft_ballast(&self, state: &State) -> u64 {
+        let step = (self.options.ballast_bytes / 4).max(1);
+        match row_log::draft_bytes(state.index.summary.row_bytes, &self.options) {
+            small if small <= step => 0,
+            large => large.next_multiple_of(step),
+        }
+    }
+
+    /// Gives that to a copy which would otherwise eat into the reserve.
+    pub(crate) fn spend_draft_ballast(&self) -> Result<()> {
+        let (bytes, kept) = {
+            let state = self.state.lock();
+            let kept = self.checkpoint_ballast(&state) + self.options.log_ballast_bytes();
+            (self.draft_ballast(&state), kept + self.provision.held())
+        };
+        if bytes > 0 && self.directory.space().free < self.options.reserve_bytes + bytes {
+            self.directory.spend_ballast(bytes, kept)?;
+        }
+        self.row_log_reserve(&self.state.lock());
+        Ok(())
+    }
+
+    /// The engine can do without it.
+    pub(crate) fn trim_ballast(&self) {
+        if let Err(error) = self.try_trim_ballast() {
+            tracing::debug!(%error, "could not lay the ballast");
+        }
+        // The other engine must hear of this one's claim even if nobody asks this one for room.
+        self.row_log_reserve(&self.state.lock());
+    }
+
+    fn try_trim_ballast(&self) -> Result<()> {
+        let found = self.directory.measure_ballast()?;
+        let (length, released) = {
+            let state = self.state.lock();
+            let own = self.checkpoint_ballast(&state)
+                + self.draft_ballast(&state)
+                + self.options.log_ballast_bytes();
+            let released = self.provision.adjust(self, &state, found.saturating_sub(own));
+            (own + self.provision.held(), released)
+        };
+        if released > 0 {
+            self.directory.spend_ballast(released, length)?;
+        }
+        self.directory.trim_ballast(length)
+    }
+
+    pub(crate) async fn read_blob(self: &Arc<Self>, blob: Blob, range: Range<usize>) -> Result<Bytes> {
+        let offset = |within| blob.at.offset.saturating_add(within as u64);
+        let (segment, span) = (blob.at.segment, offset(range.start)..offset(range.end));
+        if let Some(bytes) = self.segments.try_read(segment, span.clone()).await {
+            return Ok(bytes);
+        }
+        // Allocators keep a heap for each thread, so the many disk threads must not allocate.
+        let (shared, buffer) = (self.clone(), AlignedBuffer::for_reading(range.len()));
+        let bytes = self.host.unblock(move || shared.segments.read_into(segment, span, buffer)).await?;
+        bytes.ok_or_else(|| self.stop(segment.corrupt("is cut short")))
+    }
+
+    pub(crate) fn request_row_log_rewrite(&self) {
+        self.row_log_suspect.store(true, Ordering::SeqCst);
+        self.checkpoint_due.raise();
+    }
+
+    /// The room that must stay free for the row log, besides its ballast, and for any [`Claim`] that it honours.
+    pub(crate) fn row_log_reserve(&self, state: &State) -> u64 {
+        let own = row_log::room_needed(
+            state.index.summary.row_bytes,
+            self.row_log_bytes.load(Ordering::Relaxed),
+            &self.options,
+        );
+        let held = self
+            .directory
+            .spare_ballast()
+            .saturating_sub(self.checkpoint_ballast(state) + self.provision.held())
+            .min(self.draft_ballast(state));
+        // Some is left free all the same, as slack for the other tables on the disk.
+        let own = own.saturating_sub(held) + held / 4;
+        // Ballast that was lent to a copy only looks free, so all of that is claimed.
+        let lent = self.draft_ballast(state) - held;
+        match &self.options.claim {
+            Some(Claim::Made(claim)) => claim.store((own + lent) / 2, Ordering::Relaxed),
+            Some(Claim::Honoured(claim)) => return own + claim.load(Ordering::Relaxed),
+            None => {}
+        }
+        own
+    }
+
+    pub(crate) fn begin_closing(&self) {
+        self.state.lock().closing = true;
+        self.checkpoint_due.raise();
+        self.sweep_due.raise();
+    }
+
+    /// Stops the engine for good. Returns the first reason that was given.
+    pub(crate) fn stop(&self, reason: Error) -> Error {
+        let first = self.directory.stop(reason);
+        self.progress.raise();
+        first
+    }
+
+    /// Waits for `event`, unless the engine stops first.
+    pub(crate) async fn unless_stopped<T>(&self, event: impl Future<Output = T>) -> Result<T> {
+        tokio::select! {
+            biased;
+            reason = self.directory.stopped() => Err(reason),
+            value = event => Ok(value),
+        }
+    }
+}

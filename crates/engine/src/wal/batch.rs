@@ -1,0 +1,293 @@
+//! A batch: what one write and one sync add to the log.
+//!
+//! ```text
+//! | header | blob | blob | ... | table changes | zeros, to a whole block | header | table changes |
+//! ```
+//!
+//! Blobs come first, so that each has its address as soon as it is appended. The header names the engine,
+//! its own position and its sequence number, so it is valid nowhere else. Blobs and changes have separate
+//! checksums, because damage to a blob is its owner's business.
+//!
+//! The header and the changes are stored twice, and the two copies never share a block, so one bad sector cannot
+//! take both. The next batch begins right after the second copy, and rewrites that block with the same first bytes.
+//! So the copy costs one more block of writing, but only its own length in space. A batch with blobs is followed by
+//! a block of their `parity`, which the next batch overwrites.
+
+use std::ops::Range;
+
+use crc_fast::{CrcAlgorithm, Digest};
+use serde::{Deserialize, Serialize};
+
+use crate::disk::blocks::{BLOCK_BYTES, block_ceiling, block_floor};
+use crate::key::Key;
+use crate::wal::buffer::BatchBuffer;
+use crate::wal::parity::Parity;
+use crate::wal::segments::{Position, SegmentId};
+
+pub(crate) const HEADER_BYTES: u64 = 73;
+/// Room for the changes of about eight fragments, so that most batches allocate it once.
+const CHANGE_BYTES_EXPECTED: usize = 8 << 10;
+
+/// A point in the order of changes: the sequence number of a batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Lsn(pub(crate) u64);
+
+/// The address of some bytes in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Blob {
+    pub(crate) at: Position,
+    pub(crate) len: u64,
+}
+
+impl Blob {
+    /// Its length in bytes.
+    pub fn len(&self) -> usize {
+        self.len as usize
+    }
+
+    /// Whether it has no bytes.
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+}
+
+/// The random number that tells one engine's files from another's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Identity(pub u64);
+
+/// The state of the log between two batches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Boundary {
+    /// The batch before.
+    pub lsn: Lsn,
+    /// Where the batch after begins. That segment exists once the batch before is durable.
+    pub next: Position,
+    /// The length of all batches so far.
+    pub logged_bytes: u64,
+    /// The length of the blobs that are live.
+    pub live_bytes: u64,
+}
+
+/// A put, or with no value a delete.
+pub(crate) type Change<'a> = (&'a [u8], Option<&'a [u8]>);
+
+pub(crate) fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, bytes) as u32
+}
+
+/// Where a batch lies and what its parts measure.
+#[derive(Clone, Copy)]
+pub(crate) struct Outline {
+    pub start: Boundary,
+    blob_bytes: u64,
+    change_bytes: u64,
+    /// The length of the blobs that are live after it.
+    pub live_bytes: u64,
+    pub ends_segment: bool,
+}
+
+impl Outline {
+    /// A batch that has nothing in it.
+    pub(crate) fn empty(start: Boundary) -> Self {
+        Self { start, blob_bytes: 0, change_bytes: 0, live_bytes: start.live_bytes, ends_segment: false }
+    }
+
+    pub(crate) fn segment(&self) -> SegmentId {
+        self.start.next.segment
+    }
+
+    pub(crate) fn blobs(&self) -> Range<u64> {
+        let start = self.start.next.offset + HEADER_BYTES;
+        start..start + self.blob_bytes
+    }
+
+    pub(crate) fn changes(&self) -> Range<u64> {
+        self.blobs().end..self.blobs().end + self.change_bytes
+    }
+
+    /// Where the second copy of the header begins.
+    pub(crate) fn copy_offset(&self) -> u64 {
+        block_ceiling(self.changes().end)
+    }
+
+    pub(crate) fn copied_changes(&self) -> Range<u64> {
+        let start = self.copy_offset() + HEADER_BYTES;
+        start..start + self.change_bytes
+    }
+
+    pub(crate) fn length(&self) -> u64 {
+        self.end_offset() - self.start.next.offset
+    }
+
+    pub(crate) fn end_offset(&self) -> u64 {
+        self.copied_changes().end
+    }
+
+    /// Where the blobs' parity lies: clear of an end marker, and within any next batch. Empty if there are no blobs.
+    pub(crate) fn parity(&self) -> Range<u64> {
+        match self.blob_bytes {
+            0 => block_ceiling(self.end_offset())..block_ceiling(self.end_offset()),
+            _ => {
+                let start = block_ceiling(self.end_offset() + HEADER_BYTES);
+                start..start + BLOCK_BYTES
+            }
+        }
+    }
+
+    /// Where an offset of the segment lies in a buffer that begins with the batch's first block.
+    fn in_buffer(&self, offset: u64) -> usize {
+        (offset - block_floor(self.start.next.offset)) as usize
+    }
+
+    pub(crate) fn end(&self) -> Boundary {
+        let segment = self.segment();
+        Boundary {
+            lsn: Lsn(self.start.lsn.0 + 1),
+            next: if self.ends_segment { segment.next().at(0) } else { segment.at(self.end_offset()) },
+            logged_bytes: self.start.logged_bytes + self.length(),
+            live_bytes: self.live_bytes,
+        }
+    }
+}
+
+pub(crate) struct Header {
+    pub outline: Outline,
+    /// The last checkpoint when this was written. The log before it may have been swept, so tables that are older
+    /// cannot be brought up to date.
+    pub indexed: Lsn,
+    pub blob_sum: u32,
+    pub change_sum: u32,
+}
+
+impl Header {
+    /// A header with no batch, which the next batch overwrites. It shows that the batch before was synced.
+    pub(crate) fn end_marker(end: Boundary, indexed: Lsn) -> Self {
+        Self { outline: Outline::empty(end), indexed, blob_sum: 0, change_sum: 0 }
+    }
+
+    pub(crate) fn is_end_marker(&self) -> bool {
+        self.outline.change_bytes == 0
+    }
+
+    pub(crate) fn encode(&self, identity: Identity) -> Vec<u8> {
+        let Outline { start, blob_bytes, change_bytes, live_bytes, ends_segment } = self.outline;
+        let mut bytes = Vec::with_capacity(HEADER_BYTES as usize);
+        (identity.0, start.next, start.lsn.0, self.indexed.0).encode(&mut bytes);
+        (blob_bytes, change_bytes, live_bytes, ends_segment).encode(&mut bytes);
+        (self.blob_sum, self.change_sum).encode(&mut bytes);
+        checksum(&bytes).encode(&mut bytes);
+        assert_eq!(bytes.len() as u64, HEADER_BYTES);
+        bytes
+    }
+
+    /// The header that `bytes` begin with, if this engine wrote either copy of it at `found_at`. A header does not
+    /// store the running totals of its `outline.start`: see [`Self::following`].
+    pub(crate) fn decode(bytes: &[u8], identity: Identity, found_at: Position) -> Option<Self> {
+        let (body, sum) = bytes.get(..HEADER_BYTES as usize)?.split_last_chunk()?;
+        let mut fields = body.strip_prefix(&identity.0.to_be_bytes())?;
+        let (next, lsn, indexed): (Position, _, _) = Key::decode(&mut fields)?;
+        let (blob_bytes, change_bytes, live_bytes, ends_segment, blob_sum, change_sum) =
+            Key::decode(&mut fields)?;
+        let start = Boundary { lsn: Lsn(lsn), next, ..Boundary::default() };
+        let outline = Outline { start, blob_bytes, change_bytes, live_bytes, ends_segment };
+        let is_valid = checksum(body) == u32::from_be_bytes(*sum)
+            && (next.offset | blob_bytes | change_bytes | live_bytes) < 1 << 60
+            && (found_at == next || found_at == next.segment.at(outline.copy_offset()));
+        is_valid.then_some(Self { outline, indexed: Lsn(indexed), blob_sum, change_sum })
+    }
+
+    /// This header, if it is that of the batch after `start`.
+    pub(crate) fn following(self, start: Boundary) -> Option<Self> {
+        let follows = (self.outline.start.lsn, self.outline.start.next) == (start.lsn, start.next);
+        (follows && !self.is_end_marker())
+            .then_some(Self { outline: Outline { start, ..self.outline }, ..self })
+    }
+}
+
+/// A batch in memory.
+pub(crate) struct Batch {
+    pub outline: Outline,
+    /// Holds the blobs, where they will lie on disk.
+    pub batch_buffer: BatchBuffer,
+    blob_sum: Digest,
+    parity: Parity,
+    changes: Vec<u8>,
+}
+
+impl Batch {
+    pub(crate) fn after(start: Boundary, batch_buffer: BatchBuffer) -> Self {
+        let outline = Outline::empty(start);
+        Self {
+            outline,
+            batch_buffer,
+            blob_sum: Digest::new(CrcAlgorithm::Crc32Iscsi),
+            parity: Parity::default(),
+            changes: Vec::with_capacity(CHANGE_BYTES_EXPECTED),
+        }
+    }
+
+    /// Every blob comes with a change, its row in the table of live blobs.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.changes.is_empty()
+    }
+
+    /// This is the one copy that is made of a blob. It is made now, while the bytes are still in this core's cache.
+    pub(crate) fn push_blob(&mut self, bytes: &[u8]) -> Blob {
+        let start = self.outline.in_buffer(self.outline.blobs().end);
+        self.batch_buffer.part(start..start + bytes.len()).copy_from_slice(bytes);
+        self.blob_sum.update(bytes);
+        self.parity.add(self.outline.blobs().end, bytes);
+        let blob = Blob { at: self.outline.segment().at(self.outline.blobs().end), len: bytes.len() as u64 };
+        self.outline.blob_bytes += blob.len;
+        self.outline.live_bytes += blob.len;
+        blob
+    }
+
+    pub(crate) fn push_change(&mut self, change: Change) {
+        put_change(&mut self.changes, change);
+        self.outline.change_bytes = self.changes.len() as u64;
+    }
+
+    /// Lays out the batch's whole blocks, as they go to disk. `lead` is what its first block holds before it.
+    pub(crate) fn render(&mut self, identity: Identity, indexed: Lsn, lead: &[u8]) -> &[u8] {
+        let (outline, changes) = (self.outline, &self.changes[..]);
+        assert_eq!(lead.len(), outline.in_buffer(outline.start.next.offset));
+        let (blob_sum, change_sum) = (self.blob_sum.finalize() as u32, checksum(changes));
+        let header = Header { outline, indexed, blob_sum, change_sum }.encode(identity);
+        let bytes = self.batch_buffer.part(0..outline.in_buffer(outline.parity().end));
+        let (batch, parity) = bytes.split_at_mut(outline.in_buffer(outline.parity().start));
+        parity.copy_from_slice(&self.parity.0[..parity.len()]);
+        let (front, rest) = batch.split_at_mut(outline.in_buffer(outline.blobs().start));
+        let (first, second) = rest[outline.blob_bytes as usize..]
+            .split_at_mut((outline.copy_offset() - outline.changes().start) as usize);
+        fill(front, &[lead, &header]);
+        fill(first, &[changes]);
+        fill(second, &[&header, changes]);
+        bytes
+    }
+}
+
+/// Writes `parts` one after another, and then zeros.
+pub(crate) fn fill(mut out: &mut [u8], parts: &[&[u8]]) {
+    parts.iter().for_each(|part| bytes::BufMut::put_slice(&mut out, part));
+    out.fill(0);
+}
+
+/// Appends a change: the length of its key, that of its value plus one (zero for a delete), and their bytes.
+pub(crate) fn put_change(out: &mut Vec<u8>, (key, value): Change) {
+    let lengths = (key.len() as u32, value.map_or(0, |value| value.len() as u32 + 1));
+    out.extend_from_slice(postcard::to_slice(&lengths, &mut [0; 10]).expect("two varints fit"));
+    out.extend_from_slice(key);
+    out.extend_from_slice(value.unwrap_or_default());
+}
+
+/// Takes a change off the front of a run of changes.
+pub(crate) fn take_change<'a>(input: &mut &'a [u8]) -> Option<Change<'a>> {
+    let (key_length, value_length): (u32, u32);
+    ((key_length, value_length), *input) = postcard::take_from_bytes(input).ok()?;
+    let key = input.split_off(..key_length as usize)?;
+    match value_length.checked_sub(1) {
+        Some(length) => Some((key, Some(input.split_off(..length as usize)?))),
+        None => Some((key, None)),
+    }
+}

@@ -1,0 +1,12 @@
+//! The write-ahead log, which also holds the blobs.
+
+pub(crate) mod batch;
+pub(crate) mod buffer;
+pub(crate) mod coalescing;
+pub(crate) mod commit;
+pub(crate) mod gc;
+pub(crate) mod parity;
+pub(crate) mod prealloc;
+pub(crate) mod receipts;
+pub(crate) mod replay;
+pub(crate) mod segments;

@@ -1,0 +1,389 @@
+//! Acts on a caller's descriptor or path, where FUSE has no message for what the kernel must do.
+//!
+//! The mount is then a caller of its own. So each act runs on a thread that has none of the mount's descriptors:
+//! if the mount were killed meanwhile, a thread that held `/dev/fuse` open would wait for its answer for ever.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use fuser::{Errno, INodeNo};
+use protocol::FileId;
+use rustix::fs::{AtFlags, CWD, Dev, Mode, OFlags, ResolveFlags, StatxFlags};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags};
+
+use crate::caller::blocking_pool;
+use crate::caller::blocking_pool::JOB_TIMEOUT;
+use crate::caller::last_request::{Caller, Thread};
+use crate::caller::syscall::Call;
+use crate::kernel::lanes::file_of;
+use crate::volume::{Failure, Result, Volume};
+
+/// How often an eviction is looked at while it gets ready, and for how long.
+const GLANCE: Duration = Duration::from_micros(100);
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// A descriptor of a thread that is waiting for the mount. Its acts block.
+#[derive(Clone, Copy)]
+pub(crate) struct Descriptor {
+    thread: Thread,
+    uid: u32,
+    number: RawFd,
+    /// What it led to when it was found.
+    pub kept: Kept,
+}
+
+/// A way in which the mount can reach a caller's file. Its acts block.
+pub(crate) struct Lead {
+    way: Way,
+    /// The user who controls the way.
+    pub uid: u32,
+    /// What it led to when it was found.
+    pub kept: Kept,
+}
+
+enum Way {
+    Path(PathBuf),
+    /// A file handle, which names a kernel inode by its node id. Only root may open one.
+    Handle {
+        mount_point: PathBuf,
+        device: Dev,
+        node: INodeNo,
+    },
+}
+
+/// What the kernel says of a file without asking its file system.
+#[derive(Clone, Copy)]
+pub(crate) struct Kept {
+    pub device: Dev,
+    pub file: FileId,
+    pub size: u64,
+}
+
+/// Which parts of a `stat` the kernel keeps.
+pub(crate) struct Taken {
+    pub size: bool,
+    /// The mode and the owners.
+    pub rights: bool,
+}
+
+impl Volume {
+    /// None unless it leads to this node's file.
+    pub(crate) async fn descriptor(
+        &self,
+        caller: &Caller,
+        number: RawFd,
+        node: INodeNo,
+    ) -> Result<Option<Descriptor>> {
+        let Some(thread) = caller.thread else { return Ok(None) };
+        let kept =
+            blocking_pool::require(caller.uid, JOB_TIMEOUT, move || Kept::behind(thread, number)).await?;
+        let kept = kept.ok().filter(|&kept| self.is_file_of(node, kept));
+        Ok(kept.map(|kept| Descriptor { thread, uid: caller.uid, number, kept }))
+    }
+
+    /// Whether the call that a thread is shown in is surely about another file, by its first argument. `io_uring` can make a
+    /// write on a thread that is on its way out of any call, and `/proc` then still shows that one.
+    pub(crate) async fn is_elsewhere(&self, caller: &Caller, call: Call, node: INodeNo) -> Result<bool> {
+        let (Some(thread), Some(_)) = (caller.thread, self.device.get()) else { return Ok(false) };
+        let look = move || Kept::behind(thread, call.descriptor(0));
+        Ok(blocking_pool::require(caller.uid, JOB_TIMEOUT, look)
+            .await?
+            .is_ok_and(|kept| !self.is_file_of(node, kept)))
+    }
+
+    /// Whether a descriptor leads to any file of this mount.
+    pub(crate) async fn is_in_mount(&self, caller: &Caller, number: RawFd) -> Result<bool> {
+        let Some(thread) = caller.thread else { return Ok(false) };
+        let kept =
+            blocking_pool::require(caller.uid, JOB_TIMEOUT, move || Kept::behind(thread, number)).await?;
+        Ok(kept.is_ok_and(|kept| self.device.get() == Some(&kept.device)))
+    }
+
+    /// Like [`Self::descriptor`] for a path, whose walk asks this mount.
+    pub(crate) async fn lead(&self, caller: &Caller, path: PathBuf, node: INodeNo) -> Result<Option<Lead>> {
+        let uid = caller.uid;
+        let walk =
+            move || finish(apart(move || Ok(Lead { kept: Kept::at(&path)?, way: Way::Path(path), uid }))?);
+        match blocking_pool::run(uid, JOB_TIMEOUT, walk).await.ok_or(Errno::EIO)? {
+            Err(error) if may_pass(&error) => Err(unreached(error)),
+            lead => Ok(lead.ok().filter(|lead| self.is_file_of(node, lead.kept))),
+        }
+    }
+
+    /// Reaches a node with no help from its caller: by a handle if the mount may open one, and otherwise by its alias.
+    /// None if the mount has been detached or covered, or if the node has no alias.
+    /// Any other failure shows nothing, and gives `EIO`.
+    pub(crate) async fn lead_by_node(&self, uid: u32, node: INodeNo) -> Result<Option<Lead>> {
+        // Passing through the mount point waits for the cluster.
+        let deadline = self.client.servers().options().deadline;
+        blocking_pool::require(uid, deadline, self.look_by_node(uid, node)).await?.map_err(unreached)
+    }
+
+    /// The same for whoever holds a lock that other users need, and so must not wait for one of this user's threads.
+    pub(crate) async fn try_lead_by_node(&self, uid: u32, node: INodeNo) -> Result<Option<Lead>> {
+        let deadline = self.client.servers().options().deadline;
+        blocking_pool::run(uid, deadline, self.look_by_node(uid, node))
+            .await
+            .ok_or(Errno::EIO)?
+            .map_err(unreached)
+    }
+
+    fn look_by_node(&self, uid: u32, node: INodeNo) -> impl FnOnce() -> io::Result<Option<Lead>> + use<> {
+        let (mount_point, device) = (self.routes.mount_point.clone(), self.device.get().copied());
+        let handle = device.filter(|_| rustix::process::geteuid().is_root());
+        let handle = handle.map(|device| Way::Handle { mount_point, device, node });
+        let alias = self.has_alias(node).then(|| Way::Path(self.hidden_directory().join(node.0.to_string())));
+        move || {
+            for way in handle.into_iter().chain(alias) {
+                match run_apart(move || Ok(Lead { kept: Kept::at(&path_of(&way.pin()?))?, way, uid })) {
+                    Ok(lead) => {
+                        let is_ours = Some(lead.kept.device) == device && lead.kept.file == file_of(node);
+                        return Ok(is_ours.then_some(lead));
+                    }
+                    Err(error) if may_pass(&error) => return Err(error),
+                    Err(error) => tracing::debug!("cannot reach a file by its node: {error}"),
+                }
+            }
+            Ok(None)
+        }
+    }
+
+    /// For a call that has found no way to tell the kernel `what`. It fails if the mount point no longer leads to this mount.
+    pub(crate) async fn refuse_if_displaced(&self, caller: &Caller, what: &str) -> Result<()> {
+        let (top, Some(&device)) = (self.routes.mount_point.clone(), self.device.get()) else {
+            return Ok(());
+        };
+        let look = move || run_apart(move || open_top(&top, Some(device)).map(drop));
+        blocking_pool::require(caller.uid, JOB_TIMEOUT, look).await?.map_err(|error| {
+            let top = self.routes.mount_point.display();
+            tracing::warn!(
+                "a call failed, because the mount cannot tell the kernel {what} through {top}: {error}; if the mount has been \
+                 moved, covered or detached, mount it again"
+            );
+            Errno::EIO.into()
+        })
+    }
+
+    fn is_file_of(&self, node: INodeNo, kept: Kept) -> bool {
+        self.device.get() == Some(&kept.device) && kept.file == file_of(node)
+    }
+}
+
+impl Descriptor {
+    pub(crate) fn lead(self) -> Lead {
+        Lead { way: Way::Path(link(self.thread, self.number)), uid: self.uid, kept: self.kept }
+    }
+
+    pub(crate) fn set_direct(self) -> io::Result<()> {
+        let shown = fs::read_to_string(format!("/proc/{}/fdinfo/{}", self.thread.0, self.number))?;
+        let flags =
+            shown.lines().find_map(|line| u32::from_str_radix(line.strip_prefix("flags:")?.trim(), 8).ok());
+        if flags.is_some_and(|flags| flags & OFlags::DIRECT.bits() != 0) {
+            return Ok(());
+        }
+        finish(apart(move || {
+            let file = borrow_descriptor(self.thread, self.number)?;
+            Ok(rustix::fs::fcntl_setfl(&file, rustix::fs::fcntl_getfl(&file)? | OFlags::DIRECT)?)
+        })?)
+    }
+
+    /// Opens the file once more, which empties its page cache. Returns when that is done, or is waiting for
+    /// a locked page.
+    pub(crate) fn queue_eviction(self) -> io::Result<()> {
+        let ((introduce, introduced), since) = (mpsc::sync_channel(1), Instant::now());
+        let opener = apart(move || {
+            let _ = introduce.send(fs::canonicalize("/proc/thread-self/status")?);
+            self.lead().pinned(|path| File::open(path).map(drop))
+        })?;
+        let status = introduced.recv().map_err(io::Error::other)?;
+        let is_queued = || fs::read_to_string(&status).is_ok_and(|status| status.contains("State:\tD"));
+        while !opener.is_finished() && !is_queued() && since.elapsed() < PATIENCE {
+            std::thread::sleep(GLANCE);
+        }
+        Ok(())
+    }
+}
+
+impl Lead {
+    /// Calls `stat` until the size that the kernel keeps is no more than the file's.
+    pub(crate) fn lower_size(self) -> io::Result<()> {
+        let lower = |path: &Path| {
+            while path.metadata()?.len() < Kept::at(path)?.size {}
+            Ok(())
+        };
+        finish(apart(move || self.pinned(lower))?)
+    }
+
+    /// Has the kernel keep a size that was measured after this began. If it drops the first answer, it has just taken
+    /// another, and from then on drops all that are older than that.
+    pub(crate) fn refresh_size(self) -> io::Result<()> {
+        let refresh = |path: &Path| match path.metadata()?.len() == Kept::at(path)?.size {
+            true => Ok(()),
+            false => path.metadata().map(drop),
+        };
+        finish(apart(move || self.pinned(refresh))?)
+    }
+
+    /// Calls `stat`, and compares what it gave with what the kernel then keeps.
+    pub(crate) fn takes_stat(self) -> io::Result<Taken> {
+        let look = |path: &Path, flags| {
+            let found = rustix::fs::statx(CWD, path, flags, StatxFlags::BASIC_STATS)?;
+            io::Result::Ok((found.stx_size, (found.stx_mode, found.stx_uid, found.stx_gid)))
+        };
+        let compare = move |path: &Path| {
+            let (given, kept) = (look(path, AtFlags::empty())?, look(path, AtFlags::STATX_DONT_SYNC)?);
+            Ok(Taken { size: given.0 == kept.0, rights: given.1 == kept.1 })
+        };
+        run_apart(move || self.pinned(compare))
+    }
+
+    /// Starts a `stat`, and returns the kernel's size once that has ended or the size has changed. A `stat` that changes it
+    /// goes on to wait for the pages that are being read.
+    pub(crate) fn size_after_stat(self) -> io::Result<u64> {
+        let watch = |path: &Path| {
+            let (before, own_path, since) = (Kept::at(path)?.size, path.to_owned(), Instant::now());
+            let stat = std::thread::Builder::new().spawn(move || own_path.metadata())?;
+            while !stat.is_finished() && Kept::at(path)?.size == before && since.elapsed() < JOB_TIMEOUT {
+                std::thread::sleep(GLANCE);
+            }
+            Ok(Kept::at(path)?.size)
+        };
+        run_apart(move || self.pinned(watch))
+    }
+
+    /// Lends a path to the file. The caller could swap it for a device, which root must not open.
+    fn pinned<T>(self, act: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+        let pin = self.way.pin()?;
+        let path = path_of(&pin);
+        let kept = Kept::at(&path)?;
+        if (kept.device, kept.file) != (self.kept.device, self.kept.file) {
+            return Err(io::Error::other("the caller's path or descriptor now leads to another file"));
+        }
+        act(&path)
+    }
+}
+
+impl Way {
+    /// Opens the file with `O_PATH`.
+    fn pin(&self) -> io::Result<OwnedFd> {
+        match self {
+            Self::Path(path) => Ok(rustix::fs::open(path, OFlags::PATH, Mode::empty())?),
+            Self::Handle { mount_point, device, node } => {
+                open_by_handle(&File::open(path_of(&open_top(mount_point, Some(*device))?))?, *node)
+            }
+        }
+    }
+}
+
+impl Kept {
+    pub(crate) fn behind(thread: Thread, descriptor: RawFd) -> io::Result<Self> {
+        Self::at(&link(thread, descriptor))
+    }
+
+    pub(crate) fn at(path: &Path) -> io::Result<Self> {
+        let kept =
+            rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO | StatxFlags::SIZE)?;
+        let device = rustix::fs::makedev(kept.stx_dev_major, kept.stx_dev_minor);
+        Ok(Self { device, file: file_of(INodeNo(kept.stx_ino)), size: kept.stx_size })
+    }
+}
+
+/// Whether a failure may be over at the next try, and so says nothing about what was looked for.
+pub(crate) fn may_pass(error: &io::Error) -> bool {
+    use libc::{EAGAIN, EDQUOT, EINTR, EIO, EMFILE, ENFILE, ENOMEM, ENOSPC};
+    matches!(error.raw_os_error(), Some(EAGAIN | EDQUOT | EINTR | EIO | EMFILE | ENFILE | ENOMEM | ENOSPC))
+}
+
+fn unreached(error: io::Error) -> Failure {
+    tracing::warn!("the mount cannot reach a file in the kernel just now: {error}");
+    Errno::EIO.into()
+}
+
+/// Has the kernel look up each name of a path below the mount point. It follows no link, and enters no other mount.
+pub(crate) fn walk_below(mount_point: PathBuf, device: Option<Dev>, path: PathBuf) -> io::Result<()> {
+    finish(apart(move || {
+        let top = open_top(&mount_point, device)?;
+        let only_here = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
+        let step =
+            |directory, name| rustix::fs::openat2(directory, name, OFlags::PATH, Mode::empty(), only_here);
+        Ok(path.iter().try_fold(top, step).map(drop)?)
+    })?)
+}
+
+/// Opens the mount point with `O_PATH`.
+pub(crate) fn open_top(mount_point: &Path, device: Option<Dev>) -> io::Result<OwnedFd> {
+    let top = rustix::fs::open(mount_point, OFlags::PATH, Mode::empty())?;
+    if Some(Kept::at(&path_of(&top))?.device) != device {
+        return Err(io::Error::other("the mount has been detached or covered"));
+    }
+    Ok(top)
+}
+
+/// The kernel finds an inode that it has in memory without asking the mount.
+#[allow(unsafe_code, reason = "no library of ours wraps this call")]
+fn open_by_handle(top: &File, node: INodeNo) -> io::Result<OwnedFd> {
+    const FILEID_INO64_GEN: u32 = 0x81;
+    // A `file_handle`: its length and type, the two halves of the node id, and the generation.
+    let handle: [u32; 5] = [12, FILEID_INO64_GEN, (node.0 >> 32) as u32, node.0 as u32, 0];
+    // SAFETY: the handle is as long as it says, and a descriptor that is returned is nobody else's.
+    unsafe {
+        match libc::syscall(libc::SYS_open_by_handle_at, top.as_raw_fd(), handle.as_ptr(), libc::O_PATH) {
+            -1 => Err(io::Error::last_os_error()),
+            number => Ok(OwnedFd::from_raw_fd(number as RawFd)),
+        }
+    }
+}
+
+pub(crate) fn path_of(file: &OwnedFd) -> PathBuf {
+    format!("/proc/thread-self/fd/{}", file.as_raw_fd()).into()
+}
+
+/// Runs work that may wait for this very mount. It must use no descriptor but those that it opens, and wake no task.
+pub(crate) fn run_apart<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    finish(apart(work)?)
+}
+
+/// A copy of a thread's descriptor. Closing it waits for this very mount: see [`run_apart`].
+pub(crate) fn borrow_descriptor(thread: Thread, number: RawFd) -> io::Result<OwnedFd> {
+    let status = thread.status()?;
+    let process = status.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok());
+    let process = process.and_then(Pid::from_raw).ok_or(io::ErrorKind::InvalidData)?;
+    let process = rustix::process::pidfd_open(process, PidfdFlags::empty())?;
+    Ok(rustix::process::pidfd_getfd(process, number, PidfdGetfdFlags::empty())?)
+}
+
+fn link(thread: Thread, number: RawFd) -> PathBuf {
+    format!("/proc/{}/fd/{number}", thread.0).into()
+}
+
+/// `work` must use no descriptor but those that it opens, so it must wake no task.
+pub(crate) fn apart<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<JoinHandle<io::Result<T>>> {
+    std::thread::Builder::new().spawn(|| leave_descriptors().and_then(|()| work()))
+}
+
+pub(crate) fn finish<T>(thread: JoinHandle<io::Result<T>>) -> io::Result<T> {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+#[allow(unsafe_code, reason = "no library of ours wraps this call")]
+fn leave_descriptors() -> io::Result<()> {
+    // A signal's handler writes to a descriptor, so the signal would be lost on this thread.
+    // SAFETY: a set of signals is plain integers.
+    unsafe {
+        let mut all = std::mem::zeroed();
+        libc::sigfillset(&raw mut all);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &raw const all, std::ptr::null_mut());
+    }
+    // SAFETY: they are closed for this thread alone, which is new and uses none but those that it opens.
+    let result = unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}

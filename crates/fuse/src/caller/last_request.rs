@@ -1,0 +1,151 @@
+//! What each calling thread asked last.
+//!
+//! One system call often becomes several requests, and some of them can be understood only from the one
+//! before. A step is remembered until that thread's very next request, and no longer.
+
+use std::collections::HashMap;
+use std::fs;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
+
+use fuser::{INodeNo, Request};
+use parking_lot::Mutex;
+use protocol::guest::Shift;
+
+/// Steps of threads that never came back are swept out at this many.
+const SWEEP_AT: usize = 65_536;
+
+/// A step this old is no part of a system call that is still running.
+const FORGOTTEN: Duration = Duration::from_secs(10);
+
+/// A thread that makes system calls on the mount.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Thread(pub u32);
+
+impl Thread {
+    /// Whether it belongs to the mount's own process.
+    #[allow(unsafe_code, reason = "no library of ours wraps this call")]
+    pub(crate) fn is_ours(self) -> bool {
+        // SAFETY: no signal is sent. `/proc` would not do, because it may be another process namespace's.
+        unsafe { libc::syscall(libc::SYS_tgkill, std::process::id(), self.0, 0) == 0 }
+    }
+
+    /// Its `status` file. The name in it is any 15 bytes, which need not be UTF-8.
+    pub(crate) fn status(self) -> io::Result<String> {
+        fs::read(format!("/proc/{}/status", self.0))
+            .map(|status| String::from_utf8_lossy(&status).into_owned())
+    }
+
+    /// Reading it can wait for a page fault.
+    pub(crate) fn memory(self) -> Option<fs::File> {
+        fs::File::open(format!("/proc/{}/mem", self.0)).ok()
+    }
+
+    /// How long it has run outside the kernel, in ticks of 10 ms. This can block: see [`crate::caller::blocking_pool`].
+    pub(crate) fn user_ticks(self) -> Option<u64> {
+        self.stat_field(11)
+    }
+
+    /// A recent kernel adds the whole length of a write to this before it sends the first piece. This can block too.
+    pub(crate) fn bytes_written(self) -> Option<u64> {
+        self.write_counter()?.read()
+    }
+
+    pub(crate) fn write_counter(self) -> Option<WriteCounter> {
+        fs::File::open(format!("/proc/{0}/task/{0}/io", self.0)).ok().map(WriteCounter)
+    }
+
+    /// Whether it is past the point of running its own code again. This can block too.
+    pub(crate) fn is_exiting(self) -> bool {
+        const PF_EXITING: u64 = 4;
+        self.stat_field(6).is_none_or(|flags| flags & PF_EXITING != 0)
+    }
+
+    /// A number from its `stat` file, counted from the field after its name.
+    fn stat_field(self, place: usize) -> Option<u64> {
+        let shown = fs::read(format!("/proc/{0}/task/{0}/stat", self.0)).ok()?;
+        let after_name = str::from_utf8(shown.rsplit(|&byte| byte == b')').next()?).ok()?;
+        after_name.split_whitespace().nth(place)?.parse().ok()
+    }
+}
+
+/// One thread's [`Thread::bytes_written`]. It cannot be read once that thread has gone, whoever has its id then.
+pub(crate) struct WriteCounter(fs::File);
+
+impl WriteCounter {
+    pub(crate) fn read(&self) -> Option<u64> {
+        let mut shown = [0; 512];
+        let length = self.0.read_at(&mut shown, 0).ok()?;
+        let mut lines = str::from_utf8(&shown[..length]).ok()?.lines();
+        lines.find_map(|line| line.strip_prefix("write_bytes:"))?.trim().parse().ok()
+    }
+}
+
+/// A request that gives the next one its meaning.
+#[derive(Clone, Copy)]
+pub(crate) enum Step {
+    /// A file was made and opened. The kernel will ask for its attributes before the descriptor can be used.
+    Created,
+    /// A file was opened with `O_TRUNC`. The kernel will probe for its capabilities, but send no truncate.
+    OpenedTruncated,
+    /// The kernel has asked whether this node has capabilities, as it does before a truncate.
+    Probed(INodeNo),
+    /// The kernel is about to change this node for a program: see [`crate::kernel::size::rollbacks`].
+    Announced(INodeNo),
+    /// Bytes were copied, and the program will probably ask for more.
+    Copied,
+    /// The size was asked for, to seek to the end.
+    Sought,
+    /// A guest said what its next seek is to do.
+    Proposed(Shift),
+}
+
+/// Who sent a request.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller {
+    /// None for the kernel itself, and for a thread outside the mount's process namespace.
+    pub thread: Option<Thread>,
+    pub uid: u32,
+    pub gid: u32,
+    /// The thread's request before this one, and when that was answered.
+    pub previous: Option<(Step, Instant)>,
+}
+
+impl Caller {
+    /// The caller of a request that does not depend on the one before.
+    pub(crate) fn of(request: &Request) -> Self {
+        Self {
+            thread: (request.pid() != 0).then_some(Thread(request.pid())),
+            uid: request.uid().unwrap_or(u32::MAX),
+            gid: request.gid().unwrap_or(u32::MAX),
+            previous: None,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Trails(Mutex<HashMap<Thread, (Step, Instant)>>);
+
+impl Trails {
+    /// Identifies a request's caller, and uses up its last step.
+    pub(crate) fn caller(&self, request: &Request) -> Caller {
+        let caller = Caller::of(request);
+        Caller { previous: caller.thread.and_then(|thread| self.0.lock().remove(&thread)), ..caller }
+    }
+
+    /// The step of a thread's last request, which is not used up.
+    pub(crate) fn last(&self, thread: Thread) -> Option<Step> {
+        self.0.lock().get(&thread).map(|&(step, _)| step)
+    }
+
+    /// Leaves a step for the caller's next request.
+    pub(crate) fn leave(&self, caller: &Caller, step: Step) {
+        let Some(thread) = caller.thread else { return };
+        let mut steps = self.0.lock();
+        if steps.len() >= SWEEP_AT {
+            steps.retain(|_, (_, at)| at.elapsed() < FORGOTTEN);
+        }
+        steps.insert(thread, (step, Instant::now()));
+    }
+}

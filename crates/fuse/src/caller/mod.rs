@@ -1,0 +1,9 @@
+//! What the mount finds out about the calling process.
+
+pub(crate) mod blocking_pool;
+pub(crate) mod credentials;
+pub(crate) mod descriptors;
+pub(crate) mod last_request;
+pub(crate) mod liveness;
+pub(crate) mod principals;
+pub(crate) mod syscall;

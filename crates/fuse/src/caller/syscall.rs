@@ -1,0 +1,319 @@
+//! Which system call a request comes from, and which path that was given.
+//!
+//! The kernel does not say, but the caller sleeps until it is answered, and `/proc` shows where. That takes the
+//! right to trace the caller: root has it, and so has its own user unless Yama forbids it.
+//!
+//! Every look can block, so each runs in [`isolation`].
+
+use std::ffi::{CStr, OsStr};
+use std::fs::File;
+use std::io;
+use std::os::fd::RawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::path::{Component, Path, PathBuf};
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use client::namespace::MAX_WALK;
+use fuser::Errno;
+
+use crate::caller::blocking_pool;
+use crate::caller::blocking_pool::{JOB_TIMEOUT, OPTIONAL_JOB_TIMEOUT};
+use crate::caller::descriptors::{may_pass, run_apart};
+use crate::caller::last_request::{Caller, Thread};
+use crate::volume::Result;
+
+/// A caller may not have gone to sleep yet. It is looked at this often, and this many times.
+const GLANCE: Duration = Duration::from_millis(1);
+const MAX_GLANCES: usize = 60_000;
+
+/// All that is shown of a thread that is not asleep.
+const RUNNING: &str = "running\n";
+
+/// The same on every architecture.
+const SYS_REMOVEXATTRAT: libc::c_long = 466;
+
+const USUAL_PATH: usize = 256;
+const LONGEST_PATH: usize = libc::PATH_MAX as usize;
+
+/// A system call that a thread is asleep in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Call {
+    pub number: libc::c_long,
+    arguments: [u64; 6],
+    /// The length of the program's pointers, in bytes.
+    pub word: usize,
+}
+
+impl Call {
+    /// None if the thread is in no call, as in a page fault, or if the mount may not look. Fails if the look is blocked.
+    pub(crate) async fn of(caller: &Caller) -> Result<Option<Self>> {
+        let Some(thread) = caller.thread else { return Ok(None) };
+        for _ in 0..MAX_GLANCES {
+            match blocking_pool::require(caller.uid, JOB_TIMEOUT, move || Self::if_asleep(thread)).await? {
+                None => tokio::time::sleep(GLANCE).await,
+                Some(call) => return Ok(call),
+            }
+        }
+        tracing::warn!("failed a request, because its caller has had no processor on which to go to sleep");
+        Err(Errno::EIO.into())
+    }
+
+    /// The same, if it can be seen in a moment.
+    pub(crate) fn at_once(caller: &Caller) -> Option<Option<Self>> {
+        let Some(thread) = caller.thread else { return Some(None) };
+        blocking_pool::run_at_once(caller.uid, move || Self::if_asleep(thread))?
+    }
+
+    /// None while the thread runs. This can block.
+    fn if_asleep(thread: Thread) -> Option<Option<Self>> {
+        match shown(thread).as_deref() {
+            Some(RUNNING) => None,
+            line => Some(line.and_then(|line| Self::parse(line, |address| is_32_bit(thread, address)))),
+        }
+    }
+
+    /// False if the thread is surely in no such call. Does not wait for it to sleep, but can block.
+    pub(crate) fn may_be(thread: Thread, is_such: fn(&Self) -> bool) -> bool {
+        match try_shown(thread) {
+            Ok(line) if line == RUNNING => true,
+            Ok(line) => {
+                Self::parse(&line, |address| is_32_bit(thread, address)).as_ref().is_some_and(is_such)
+            }
+            Err(error) => may_pass(&error),
+        }
+    }
+
+    /// False if that is not sure. This can block.
+    pub(crate) fn is_in_plain_read(thread: Thread) -> bool {
+        shown(thread).and_then(|line| Self::parse(&line, |_| None)).is_some_and(|call| call.is_plain_read())
+    }
+
+    /// Whether the kernel sends all of this call's reads to the mount.
+    pub(crate) fn is_plain_read(&self) -> bool {
+        use libc::{SYS_execve, SYS_execveat, SYS_pread64, SYS_preadv, SYS_preadv2, SYS_read, SYS_readv};
+        [SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2, SYS_execve, SYS_execveat]
+            .contains(&self.number)
+    }
+
+    pub(crate) fn is_resize(&self) -> bool {
+        matches!(self.number, libc::SYS_truncate | libc::SYS_ftruncate | libc::SYS_fallocate)
+    }
+
+    pub(crate) fn is_poll(&self) -> bool {
+        match self.number {
+            libc::SYS_ppoll | libc::SYS_pselect6 | libc::SYS_epoll_ctl | libc::SYS_epoll_pwait => true,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_poll | libc::SYS_select | libc::SYS_epoll_wait => true,
+            _ => false,
+        }
+    }
+
+    pub(crate) fn is_stat(&self) -> bool {
+        match self.number {
+            libc::SYS_fstat | libc::SYS_newfstatat | libc::SYS_statx => true,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_stat | libc::SYS_lstat => true,
+            _ => false,
+        }
+    }
+
+    pub(crate) fn is_removal_of_xattr(&self) -> bool {
+        [libc::SYS_removexattr, libc::SYS_lremovexattr, libc::SYS_fremovexattr, SYS_REMOVEXATTRAT]
+            .contains(&self.number)
+    }
+
+    pub(crate) fn is_rename(&self) -> bool {
+        match self.number {
+            libc::SYS_renameat2 => true,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_rename | libc::SYS_renameat => true,
+            _ => false,
+        }
+    }
+
+    pub(crate) fn argument(&self, place: usize) -> u64 {
+        self.arguments[place]
+    }
+
+    /// The argument at this place, as a file descriptor.
+    pub(crate) fn descriptor(&self, place: usize) -> RawFd {
+        self.arguments[place] as RawFd
+    }
+
+    /// The path that a `truncate` was given, as another process would follow it. This can wait for a page fault.
+    pub(crate) fn truncated_path(&self, thread: Thread) -> Option<PathBuf> {
+        let path = read_path(thread, self.arguments[0])?;
+        let (start, rest) = path.strip_prefix("/").map_or(("cwd", &*path), |rest| ("root", rest));
+        Some(Path::new(&format!("/proc/{}/{start}", thread.0)).join(rest))
+    }
+
+    /// Which argument is the call's first path, if it has one.
+    #[rustfmt::skip]
+    #[allow(non_upper_case_globals, reason = "they are the kernel's names")]
+    fn path_place(&self) -> Option<usize> {
+        use libc::*;
+        let place = match self.number {
+            SYS_chdir | SYS_execve | SYS_statfs | SYS_truncate | SYS_getxattr | SYS_lgetxattr | SYS_listxattr
+            | SYS_llistxattr | SYS_setxattr | SYS_lsetxattr => 0,
+            SYS_openat | SYS_openat2 | SYS_statx | SYS_newfstatat | SYS_faccessat | SYS_faccessat2
+            | SYS_readlinkat | SYS_mkdirat | SYS_mknodat | SYS_unlinkat | SYS_renameat2 | SYS_linkat
+            | SYS_fchmodat | SYS_fchownat | SYS_utimensat => 1,
+            SYS_symlinkat => 2,
+            #[cfg(target_arch = "x86_64")]
+            SYS_open | SYS_creat | SYS_stat | SYS_lstat | SYS_access | SYS_readlink | SYS_mkdir | SYS_rmdir
+            | SYS_unlink | SYS_rename | SYS_link | SYS_chmod | SYS_chown | SYS_lchown => 0,
+            #[cfg(target_arch = "x86_64")]
+            SYS_symlink | SYS_renameat => 1,
+            _ => return None,
+        };
+        Some(place)
+    }
+
+    /// `is_32_bit` is given the address that follows the call's instruction.
+    fn parse(line: &str, is_32_bit: impl FnOnce(u64) -> Option<bool>) -> Option<Self> {
+        let mut words = line.split_whitespace();
+        let mut call = Self { number: words.next()?.parse().ok()?, arguments: [0; 6], word: 8 };
+        let mut next = || u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok();
+        for argument in &mut call.arguments {
+            *argument = next()?;
+        }
+        // A worker of `io_uring` has no stack of a program's, and shows the call in which it was made.
+        let (stack, code) = (next().filter(|&stack| stack != 0)?, next()?);
+        if stack.max(code) > u64::from(u32::MAX) || !is_32_bit(code)? {
+            return Some(call);
+        }
+        Some(Self { number: from_i386(call.number)?, word: 4, ..call })
+    }
+}
+
+/// The 64-bit call for each of an x86 program's 32-bit calls that the mount must know. Their descriptors, buffers and
+/// flags are at the same places. Any other call counts as one that cannot be seen.
+fn from_i386(number: libc::c_long) -> Option<libc::c_long> {
+    Some(match number {
+        4 => libc::SYS_write,
+        146 => libc::SYS_writev,
+        181 => libc::SYS_pwrite64,
+        334 => libc::SYS_pwritev,
+        379 => libc::SYS_pwritev2,
+        248 => libc::SYS_io_submit,
+        235..=237 | SYS_REMOVEXATTRAT => libc::SYS_removexattr,
+        _ => return None,
+    })
+}
+
+/// Whether the call that returns to this address was a 32-bit one. A 64-bit program can have its stack and code low too.
+/// None if that cannot be told. This can wait for a page fault.
+fn is_32_bit(thread: Thread, address: u64) -> Option<bool> {
+    // The kernel has a 32-bit `sysenter` or `syscall` return as if it had been the first of these.
+    const INT_80: [u8; 2] = [0xcd, 0x80];
+    const SYSCALL: [u8; 2] = [0x0f, 0x05];
+    let (address, mut instruction) =
+        (address.checked_sub(2).filter(|_| cfg!(target_arch = "x86_64"))?, [0; 2]);
+    let read = move || {
+        File::open(format!("/proc/{}/mem", thread.0))?.read_exact_at(&mut instruction, address)?;
+        Ok(instruction)
+    };
+    // The program may be a file on this mount.
+    run_apart(read).ok().filter(|found| [INT_80, SYSCALL].contains(found)).map(|found| found == INT_80)
+}
+
+/// A system call, and its path if it is known to have one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Glance {
+    call: Call,
+    path: Option<PathBuf>,
+}
+
+impl Glance {
+    /// None if the caller is not yet asleep in a call, or if the mount may not look just now.
+    pub(crate) async fn at(caller: &Caller) -> Option<Self> {
+        let thread = caller.thread?;
+        let look = move || {
+            let call = Call::if_asleep(thread)??;
+            let path = call.path_place().and_then(|place| read_path(thread, call.arguments[place]));
+            Some(Self { call, path })
+        };
+        blocking_pool::run(caller.uid, OPTIONAL_JOB_TIMEOUT, look).await?
+    }
+
+    /// The names that the kernel will probably look up, if its walk has begun at this mount point or elsewhere.
+    pub(crate) fn names_below(&self, mount_point: Option<&Path>) -> Vec<Vec<u8>> {
+        let Some(path) = &self.path else { return Vec::new() };
+        let path = mount_point.and_then(|top| path.strip_prefix(top).ok()).unwrap_or(path);
+        if path.is_absolute() { Vec::new() } else { names(path).take(MAX_WALK).collect() }
+    }
+
+    /// Those that it will probably look up after this one.
+    pub(crate) fn names_after(&self, name: &[u8]) -> Vec<Vec<u8>> {
+        let all = self.path.iter().flat_map(|path| names(path));
+        all.skip_while(|other| other != name).skip(1).take(MAX_WALK).collect()
+    }
+}
+
+fn names(path: &Path) -> impl Iterator<Item = Vec<u8>> {
+    let names = path.components().filter(|part| matches!(part, Component::Normal(_) | Component::ParentDir));
+    names.map(|name| name.as_os_str().as_bytes().to_vec())
+}
+
+fn read_path(thread: Thread, address: u64) -> Option<PathBuf> {
+    let (memory, mut bytes) = (File::open(format!("/proc/{}/mem", thread.0)).ok()?, [0; LONGEST_PATH]);
+    [USUAL_PATH, LONGEST_PATH].into_iter().find_map(|room| {
+        let length = memory.read_at(&mut bytes[..room], address).ok()?;
+        Some(OsStr::from_bytes(CStr::from_bytes_until_nul(&bytes[..length]).ok()?.to_bytes()).into())
+    })
+}
+
+/// Whether the kernel names every caller to the mount, and the mount may trace them all.
+pub(crate) fn can_trace_everyone() -> bool {
+    /// The inode number of the first process namespace, in which every process has an id.
+    const OUTERMOST: u64 = 0xEFFF_FFFC;
+    static CAN: LazyLock<bool> = LazyLock::new(|| {
+        rustix::fs::stat("/proc/self/ns/pid").is_ok_and(|namespace| namespace.st_ino == OUTERMOST)
+            && shown(Thread(1)).is_some()
+    });
+    *CAN
+}
+
+/// If `/proc` is of another process namespace than the mount, a caller's id leads to a stranger there.
+pub(crate) fn is_our_proc() -> bool {
+    static IS_OUR_PROC: LazyLock<bool> = LazyLock::new(|| {
+        std::fs::read_link("/proc/self").is_ok_and(|own| own == Path::new(&std::process::id().to_string()))
+    });
+    *IS_OUR_PROC
+}
+
+fn shown(thread: Thread) -> Option<String> {
+    try_shown(thread).ok()
+}
+
+fn try_shown(thread: Thread) -> io::Result<String> {
+    if !is_our_proc() {
+        return Err(io::ErrorKind::NotFound.into());
+    }
+    std::fs::read_to_string(format!("/proc/{}/syscall", thread.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_thread_that_sleeps_in_a_system_call_has_one() {
+        let parse = |line| Call::parse(line, |_| None);
+        let call = parse("40 0x4 0x1f 0x0 0x8000 0x0 0x0 0x7ffcb7c90f18 0x7f768389f2ad\n").unwrap();
+        assert_eq!((call.number, call.descriptor(1)), (40, 31));
+        assert_eq!(parse("-1 0x7ffcb7c90f18 0x7f768389f2ad\n"), None);
+        assert_eq!(parse("77 0x4 0x1f 0x0 0x8000 0x0 0x0 0x0 0x0\n"), None);
+        assert_eq!(parse("running\n"), None);
+    }
+
+    #[test]
+    fn a_low_stack_does_not_make_a_call_a_32_bit_one() {
+        let parse = |is_32_bit| Call::parse("4 0x3 0x8 0x1 0x0 0x0 0x0 0xffd0f18 0x804900c\n", |_| is_32_bit);
+        assert_eq!(parse(Some(true)).map(|call| (call.number, call.word)), Some((libc::SYS_write, 4)));
+        assert_eq!(parse(Some(false)).map(|call| (call.number, call.word)), Some((4, 8)));
+        assert_eq!(parse(None), None);
+    }
+}

@@ -1,0 +1,441 @@
+//! Every request that the mount takes from the kernel, and what answers it.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Instant;
+
+use client::Publication;
+use client::namespace::{Access, Cookie, Lock, LockFamily, Place};
+use fuser::*;
+
+use crate::caller::last_request::Caller;
+use crate::caller::syscall::can_trace_everyone;
+use crate::dispatch::replies::{Reply, Xattr};
+use crate::dispatch::tasks::Dispatcher;
+use crate::kernel::aliases::{HIDDEN_DIRECTORY, hidden_attributes};
+use crate::kernel::append::placement::Placement;
+use crate::kernel::dentry::invalidation::Changing;
+use crate::kernel::lanes::file_of;
+use crate::kernel::pages::read_gate::EVENT_FILE;
+use crate::kernel::release_barrier::PROBE;
+use crate::limits::page_limit::max_request;
+use crate::ops::io::Write;
+use crate::ops::ioctl::Ioctl;
+use crate::ops::locks::LockRequest;
+use crate::ops::lookup::{kind, permissions, rename_mode};
+use crate::volume::{Failure, Volume};
+
+/// Without the first two, the kernel would grant locks by itself, and they would hold on this node alone.
+/// Without the last, it would send modes of its own to clear set-id bits: see `set_id`.
+const NEEDED: InitFlags = InitFlags::FUSE_POSIX_LOCKS
+    .union(InitFlags::FUSE_FLOCK_LOCKS)
+    .union(InitFlags::FUSE_PARALLEL_DIROPS)
+    .union(InitFlags::FUSE_HANDLE_KILLPRIV);
+
+/// The most requests that the kernel has under way with no caller waiting: releases, and writes of mapped pages. They
+/// share one queue, so a lower limit would let one user's stuck pages keep everybody's last closes from the mount.
+const MAX_BACKGROUND: u16 = u16::MAX;
+/// With this many under way, the kernel writes no more pages back unless somebody waits for them.
+const CONGESTION_THRESHOLD: u16 = 48;
+
+/// What a directory entry with a short name takes in a reply.
+const SHORT_ENTRY: usize = 32;
+
+fn owned(name: &OsStr) -> Vec<u8> {
+    name.as_bytes().to_vec()
+}
+
+impl Dispatcher {
+    fn changing(&self, parent: INodeNo, name: &OsStr) -> Changing {
+        self.volume.told.changing(Place::new(file_of(parent), name.as_bytes()))
+    }
+}
+
+#[rustfmt::skip] // One line for each argument would bury the work under the signatures.
+impl Filesystem for Dispatcher {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        let lacks = |what| io::Error::other(format!("this kernel's FUSE lacks {what:?}"));
+        config.add_capabilities(NEEDED).map_err(lacks)?;
+        // With this, an `O_TRUNC` open is one request. But only its caller's id tells it from an `ftruncate`: see `rollbacks`.
+        match can_trace_everyone() {
+            true => config.add_capabilities(InitFlags::FUSE_ATOMIC_O_TRUNC).map_err(lacks)?,
+            false => config.remove_capabilities(InitFlags::FUSE_ATOMIC_O_TRUNC),
+        }
+        // With this, an `fstat` that finds a new mtime empties the page cache of what mappings left there.
+        config.add_capabilities(InitFlags::FUSE_AUTO_INVAL_DATA).map_err(lacks)?;
+        // Without this, whoever sets off read-ahead waits for it, so `splices` can see who that is.
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_READ);
+        // With this, the pieces of a large append would come in any order, and one user's stalled calls would take
+        // all of the mount's background requests.
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
+        if self.volume.options.shared_maps {
+            config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).map_err(lacks)?;
+        }
+        // Only some kernels offer it, and a mount on a block device does not need it.
+        let _ = config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS);
+        let refused = |_| io::Error::other("the limits on requests were refused");
+        config.set_max_write(max_request() as u32).map_err(refused)?;
+        config.set_max_background(MAX_BACKGROUND).map_err(|most| refused(most.into()))?;
+        config.set_congestion_threshold(CONGESTION_THRESHOLD).map_err(|most| refused(most.into()))?;
+        Ok(())
+    }
+
+    fn interrupt(&self, _: &Request, request: RequestId) -> Result<(), Errno> {
+        self.interrupts.report(request);
+        Ok(())
+    }
+
+    // Names.
+
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let came = Instant::now();
+        let hidden = self.volume.look_up_hidden(&Caller::of(request), parent, name);
+        // In this order, a node that is opened or closed meanwhile is still found.
+        if let Some(Err(_)) = hidden
+            && let Some(node) = self.volume.closed_alias(&Caller::of(request), parent, name)
+        {
+            return self.answer(request, reply, async move |volume, _| {
+                Ok(volume.introduce(volume.look_up_closed(node).await?, came))
+            });
+        }
+        if let Some(found) = hidden {
+            return reply.send(found.map_err(|Failure(errno)| errno));
+        }
+        let name = owned(name);
+        self.answer_question(request, reply, async move |volume, caller| {
+            let found = volume.lookup(&caller, parent, &name).await?;
+            if volume.directories.note(Place::new(file_of(parent), &name), &found.attributes) {
+                volume.sightings.note(&caller, file_of(parent), found.attributes);
+            }
+            Ok(volume.introduce(found, came))
+        });
+    }
+
+    fn forget(&self, _: &Request, node: INodeNo, lookups: u64) {
+        self.volume.directories.forget(file_of(node), lookups);
+        if !self.volume.lanes.is_open(node) {
+            self.volume.resizes.forget_unseen(node);
+            self.volume.kept_sizes.forget(node);
+            self.volume.rights.forget(node);
+        }
+    }
+
+    fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        self.answer_here(request, reply, async move |volume, caller| {
+            volume.client_for(&caller).check_access(file_of(node), Access::READ).await.map_err(Failure::of_inode)?;
+            Ok(volume.backlog.open_directory())
+        });
+    }
+
+    fn releasedir(&self, _: &Request, _: INodeNo, directory: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        self.volume.backlog.release_directory(directory);
+        reply.ok();
+    }
+
+    fn readdir(&self, request: &Request, node: INodeNo, _: FileHandle, after: u64, reply: ReplyDirectory) {
+        let limit = (reply.remaining_capacity() / SHORT_ENTRY).max(1) as u32;
+        self.answer(request, reply, async move |volume, caller| {
+            Ok(volume.reader_for(&caller).readdir(file_of(node), Cookie(after), limit).await?)
+        });
+    }
+
+    fn readlink(&self, request: &Request, node: INodeNo, reply: ReplyData) {
+        self.answer(request, reply, async move |volume, caller| {
+            volume.reader_for(&caller).readlink(file_of(node)).await.map_err(Failure::of_inode)
+        });
+    }
+
+    fn mknod(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, file_type: FileType, mode: Mode, _: Mode,
+        device: u32, owner: Owner, _: &[SecurityContext], reply: ReplyEntry,
+    ) {
+        let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
+        self.answer(request, reply, async move |volume, caller| {
+            let client = volume.changer_for(&caller).await;
+            let made = client.mknod(file_of(parent), &name, kind(file_type), permissions, device);
+            Ok(volume.found(made.await?))
+        });
+    }
+
+    fn mkdir(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, owner: Owner,
+        _: &[SecurityContext], reply: ReplyEntry,
+    ) {
+        let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
+        self.answer(request, reply, async move |volume, caller| {
+            let client = volume.changer_for(&caller).await;
+            let made = client.mkdir(file_of(parent), &name, permissions).await?;
+            volume.directories.note(Place::new(file_of(parent), &name), &made);
+            Ok(volume.found(made))
+        });
+    }
+
+    fn symlink(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, target: &Path, owner: Owner,
+        _: &[SecurityContext], reply: ReplyEntry,
+    ) {
+        let (name, target) = (self.changing(parent, name), owned(target.as_os_str()));
+        let permissions = permissions(Mode::from_bits_retain(0o777), owner);
+        self.answer(request, reply, async move |volume, caller| {
+            let client = volume.changer_for(&caller).await;
+            let made = client.symlink(file_of(parent), &name, &target, permissions);
+            Ok(volume.found(made.await?))
+        });
+    }
+
+    fn link(&self, request: &Request, node: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let (name, came) = (self.changing(parent, name), Instant::now());
+        self.answer(request, reply, async move |volume, caller| {
+            let client = volume.changer_for(&caller).await;
+            let (file, place) = (file_of(node), Place::new(file_of(parent), &name));
+            volume.prepare(&caller, &client, &Publication::Link(file, place.clone())).await?;
+            Ok(volume.introduce(volume.found(client.link_prepared(file, place).await?), came))
+        });
+    }
+
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = self.changing(parent, name);
+        self.answer(request, reply, async move |volume, caller| {
+            Ok(volume.changer_for(&caller).await.unlink(file_of(parent), &name).await?)
+        });
+    }
+
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = self.changing(parent, name);
+        self.answer(request, reply, async move |volume, caller| {
+            Ok(volume.changer_for(&caller).await.rmdir(file_of(parent), &name).await?)
+        });
+    }
+
+    fn rename(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, new_parent: INodeNo, new_name: &OsStr,
+        flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty,
+    ) {
+        let (name, new_name) = (self.changing(parent, name), self.changing(new_parent, new_name));
+        self.answer(request, reply, async move |volume, caller| {
+            let (client, mode) = (volume.changer_for(&caller).await, rename_mode(flags)?);
+            let (from, to) = (Place::new(file_of(parent), &name), Place::new(file_of(new_parent), &new_name));
+            volume.prepare(&caller, &client, &Publication::Rename(from.clone(), to.clone(), mode)).await?;
+            Ok(client.rename_prepared(from, to, mode).await?)
+        });
+    }
+
+    /// A change to a directory is on disk before it is answered.
+    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        reply.ok();
+    }
+
+    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
+        self.answer(request, reply, async |volume, caller| Ok(volume.reader_for(&caller).statfs().await?));
+    }
+
+    // Attributes.
+
+    fn getattr(&self, request: &Request, node: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
+        if node == HIDDEN_DIRECTORY {
+            return reply.send(Ok(hidden_attributes()));
+        }
+        let came = Instant::now();
+        let work = async move |volume: Arc<Volume>, caller| {
+            let attributes = volume.attributes(&caller, node, file).await?;
+            volume.note_measured_size(node, &attributes, came);
+            volume.gate.rises.note_told(node, caller.thread, attributes.size);
+            Ok(attributes)
+        };
+        // The kernel asks about an open node also at the end of the call that has created it.
+        match self.volume.lanes.is_open(node) {
+            true => self.answer_here(request, reply, work),
+            false => self.answer_question(request, reply, work),
+        }
+    }
+
+    fn setattr(
+        &self, request: &Request, node: INodeNo, wanted: SetAttr, file: Option<FileHandle>, _: bool,
+        reply: ReplyAttr,
+    ) {
+        self.answer(request, reply, async move |volume, caller| {
+            volume.set_attributes(&caller, node, wanted, file).await
+        });
+    }
+
+    fn getxattr(&self, request: &Request, node: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        let name = owned(name);
+        self.answer_here(request, reply, async move |volume, caller| {
+            Ok(Xattr(volume.get_xattr(&caller, node, &name, room).await?, room))
+        });
+    }
+
+    fn listxattr(&self, request: &Request, node: INodeNo, room: u32, reply: ReplyXattr) {
+        self.answer(request, reply, async move |volume, caller| {
+            Ok(Xattr(volume.list_xattrs(&caller, node).await?, room))
+        });
+    }
+
+    fn setxattr(
+        &self, request: &Request, node: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32,
+        _: bool, reply: ReplyEmpty,
+    ) {
+        let (name, value) = (owned(name), value.to_vec());
+        self.answer(request, reply, async move |volume, caller| {
+            volume.set_xattr(&caller, node, (&name, &value), flags).await
+        });
+    }
+
+    fn removexattr(&self, request: &Request, node: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = owned(name);
+        self.answer(request, reply, async move |volume, caller| volume.remove_xattr(&caller, node, &name).await);
+    }
+
+    // Open files.
+
+    fn open(&self, request: &Request, node: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        if self.volume.gate.listeners.note_open(Caller::of(request).thread, node) {
+            let quietly = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
+            return reply.opened(EVENT_FILE, quietly);
+        }
+        self.answer(request, reply, async move |volume, caller| volume.open(&caller, node, flags).await);
+    }
+
+    fn create(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, flags: OpenFlags,
+        _: bool, owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
+    ) {
+        let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
+        let came = Instant::now();
+        self.answer(request, reply, async move |volume, caller| {
+            let (found, file) = volume.create(&caller, (parent, &name), permissions, flags).await?;
+            Ok((volume.introduce(found, came), file))
+        });
+    }
+
+    fn read(
+        &self, request: &Request, node: INodeNo, file: FileHandle, offset: u64, length: u32, _: OpenFlags,
+        owner: Option<LockOwner>, reply: ReplyData,
+    ) {
+        let length = length as usize;
+        // Only reads for the page cache have no owner.
+        if owner.is_some() {
+            return self.answer_question(request, reply, async move |volume, _| volume.read(file, offset, length).await);
+        }
+        self.answer(request, reply, async move |volume, caller| {
+            volume.read_pages(&caller, (node, file), offset..offset + length as u64).await
+        });
+    }
+
+    fn write(
+        &self, request: &Request, _: INodeNo, file: FileHandle, offset: u64, bytes: &[u8],
+        write_flags: WriteFlags, open_flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
+    ) {
+        let (caller, placement) = (Caller::of(request), Placement::Undecided);
+        let unbuffered = if self.volume.may_buffer.get() == Some(&true) { 0 } else { libc::O_DSYNC };
+        let open_flags = OpenFlags(open_flags.0 | unbuffered);
+        let write = |file| Write { caller, file, offset, length: bytes.len(), write_flags, open_flags, placement };
+        match self.volume.files.get(file) {
+            Ok(file) => self.answer_write(request, reply, write(file), bytes),
+            Err(Failure(errno)) => reply.error(errno),
+        }
+    }
+
+    fn lseek(
+        &self, request: &Request, _: INodeNo, file: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek,
+    ) {
+        self.answer_here(request, reply, async move |volume, caller| {
+            volume.seek(&caller, file, offset, whence).await
+        });
+    }
+
+    fn poll(
+        &self, request: &Request, _: INodeNo, file: FileHandle, wanted: PollEvents, _: Option<PollNotifier>,
+        reply: ReplyPoll,
+    ) {
+        self.answer(request, reply, async move |volume, caller| volume.poll(&caller, file, wanted).await);
+    }
+
+    fn copy_file_range(
+        &self, request: &Request, _: INodeNo, source: FileHandle, from: u64, _: INodeNo, target: FileHandle,
+        to: u64, length: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
+    ) {
+        self.answer(request, reply, async move |volume, caller| {
+            volume.copy(&caller, (source, from), (target, to), length).await
+        });
+    }
+
+    fn fallocate(
+        &self, request: &Request, _: INodeNo, file: FileHandle, offset: u64, length: u64,
+        mode: FallocateFlags, reply: ReplyEmpty,
+    ) {
+        let end = offset.saturating_add(length);
+        self.answer(request, reply, async move |volume, caller| volume.allocate(&caller, file, end, mode).await);
+    }
+
+    fn ioctl(
+        &self, request: &Request, node: INodeNo, file: FileHandle, flags: IoctlFlags, command: u32,
+        input: &[u8], _: u32, reply: ReplyIoctl,
+    ) {
+        if command == PROBE {
+            self.volume.backlog.note_probe();
+            return reply.ioctl(0, &[]);
+        }
+        let ioctl = Ioctl::new(node, file, flags, command, input);
+        self.answer_here(request, reply, async move |volume, caller| volume.answer_guest(&caller, ioctl).await);
+    }
+
+    fn fsync(&self, request: &Request, _: INodeNo, file: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.answer(request, reply, async move |volume, _| Ok(volume.files.get(file)?.handle.sync().await?));
+    }
+
+    fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
+        self.answer(request, reply, async |volume, _| Ok(volume.client.sync_all().await?));
+    }
+
+    fn flush(&self, request: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        self.answer_flush(request, reply, file, owner);
+    }
+
+    fn release(
+        &self, _: &Request, node: INodeNo, file: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
+        reply: ReplyEmpty,
+    ) {
+        if file == EVENT_FILE {
+            return reply.ok();
+        }
+        self.volume.files.close(file);
+        let is_closed = || !self.volume.lanes.is_open(node);
+        self.volume.padding.forget_if(node, is_closed);
+        self.volume.mappings.forget_if(node, is_closed);
+        self.volume.resizes.forget_if(node, is_closed);
+        self.volume.announcements.forget_if(node, is_closed);
+        self.volume.turns.end_if(node, is_closed);
+        reply.ok();
+    }
+
+    // Locks.
+
+    fn getlk(
+        &self, request: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, first: u64, last: u64,
+        kind: LockType, reply: ReplyLock,
+    ) {
+        let lock = LockRequest { file, family: LockFamily::Range, owner, kind, range: first..=last, pid: 0 };
+        self.answer(request, reply, async move |volume, _| volume.test_lock(lock).await);
+    }
+
+    fn setlk(
+        &self, request: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, first: u64, last: u64,
+        kind: LockType, pid: u32, wait: bool, reply: ReplyEmpty,
+    ) {
+        let lock = LockRequest { file, family: LockFamily::Range, owner, kind, range: first..=last, pid };
+        self.answer_lock(request, reply, lock, wait);
+    }
+
+    fn flock(
+        &self, request: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, kind: LockType, pid: u32,
+        wait: bool, reply: ReplyEmpty,
+    ) {
+        let (family, range) = (LockFamily::Whole, Lock::EVERYTHING);
+        let lock = LockRequest { file, family, owner, kind, range, pid };
+        self.answer_lock(request, reply, lock, wait);
+    }
+}

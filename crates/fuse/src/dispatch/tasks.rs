@@ -1,0 +1,198 @@
+//! Runs the kernel's requests as tasks, so that no thread waits for the cluster.
+//!
+//! Every request gets exactly one reply: its result, or `EINTR` if its caller is signalled first. A program
+//! repeats a call that gives `EINTR`. So a request that may take effect gets that only if its caller will not live to see it.
+
+use std::sync::Arc;
+
+use client::Liveness;
+use fuser::{Errno, FileHandle, LockOwner, LockType, ReplyEmpty, ReplyWrite, Request};
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture};
+use tokio::runtime::Handle;
+
+use crate::caller::last_request::Caller;
+use crate::dispatch::interrupts::{GiveUpOn, Interrupts};
+use crate::dispatch::replies::Reply;
+use crate::kernel::append::placement::Placement;
+use crate::kernel::lanes::file_of;
+use crate::ops::io::Write;
+use crate::ops::locks::LockRequest;
+use crate::volume::{Failure, Result, Volume};
+
+pub(crate) struct Dispatcher {
+    pub volume: Arc<Volume>,
+    pub interrupts: Interrupts,
+    pub runtime: Handle,
+}
+
+impl Dispatcher {
+    pub(crate) fn new(volume: Arc<Volume>) -> Self {
+        Self { volume, interrupts: Interrupts::default(), runtime: Handle::current() }
+    }
+
+    /// Answers with the result of `work`, unless the caller is killed first.
+    pub(crate) fn answer<T, F>(
+        &self,
+        request: &Request,
+        reply: impl Reply<T>,
+        work: impl FnOnce(Arc<Volume>, Caller) -> F,
+    ) where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        self.runtime.spawn(self.answering(request, reply, on_death(&Caller::of(request)), work));
+    }
+
+    /// The same for work that is brief until it first waits, and often need not wait. It starts on this
+    /// thread, so that no other has to be woken.
+    pub(crate) fn answer_here<T, F>(
+        &self,
+        request: &Request,
+        reply: impl Reply<T>,
+        work: impl FnOnce(Arc<Volume>, Caller) -> F,
+    ) where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        self.start_here(self.answering(request, reply, on_death(&Caller::of(request)), work));
+    }
+
+    /// The same for a request that changes nothing, in a call that has changed nothing yet. If the mount cannot see
+    /// whether a signal will end the caller, any signal ends the request.
+    pub(crate) fn answer_question<T, F>(
+        &self,
+        request: &Request,
+        reply: impl Reply<T>,
+        work: impl FnOnce(Arc<Volume>, Caller) -> F,
+    ) where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let give_up = match on_death(&Caller::of(request)) {
+            GiveUpOn::Nothing => GiveUpOn::SignalIfSlow(self.interrupts.listen(request.request_id())),
+            death => death,
+        };
+        self.start_here(self.answering(request, reply, give_up, work));
+    }
+
+    /// Answers a `close`.
+    pub(crate) fn answer_flush(
+        &self,
+        request: &Request,
+        reply: ReplyEmpty,
+        file: FileHandle,
+        owner: LockOwner,
+    ) {
+        let give_up = match (on_death(&Caller::of(request)), self.volume.files.get(file)) {
+            (GiveUpOn::Death(thread), Ok(open)) => GiveUpOn::DeathInClose(thread, open.handle.clone()),
+            (give_up, _) => give_up,
+        };
+        let flush = async move |volume: Arc<Volume>, caller| volume.flush(&caller, file, owner).await;
+        self.start_here(self.answering(request, reply, give_up, flush));
+    }
+
+    fn start_here(&self, mut answering: BoxFuture<'static, ()>) {
+        let _entered = self.runtime.enter();
+        if answering.as_mut().now_or_never().is_none() {
+            self.runtime.spawn(answering);
+        }
+    }
+
+    fn answering<T, F>(
+        &self,
+        request: &Request,
+        reply: impl Reply<T>,
+        give_up: GiveUpOn,
+        work: impl FnOnce(Arc<Volume>, Caller) -> F,
+    ) -> BoxFuture<'static, ()>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let caller = self.volume.trails.caller(request);
+        // The kernel's own requests come as root's, and so do those of any monitor. Only root's writes count.
+        if caller.uid != protocol::users::ROOT {
+            self.volume.recent_users.note(caller.uid);
+        }
+        let work = work(self.volume.clone(), caller);
+        let (volume, work) = (self.volume.clone(), Box::pin(work));
+        Box::pin(async move {
+            let outcome = unless(give_up, volume.client.while_watched(caller.liveness()).scope(work)).await;
+            if let (Err(Errno::ESTALE), Some(thread)) = (&outcome, caller.thread) {
+                volume.lanes.note_stale(caller.uid, thread);
+            }
+            reply.send(outcome);
+        })
+    }
+
+    /// Answers a request to lock or unlock. A wait for a lock ends at any signal, as POSIX requires.
+    pub(crate) fn answer_lock(&self, request: &Request, reply: ReplyEmpty, lock: LockRequest, wait: bool) {
+        if !wait || lock.kind == LockType::Unlock {
+            return self.answer(request, reply, async move |volume, _| volume.set_lock(lock, false).await);
+        }
+        let give_up = GiveUpOn::Signal(self.interrupts.listen(request.request_id()));
+        let volume = self.volume.clone();
+        self.runtime.spawn(async move { reply.send(unless(give_up, volume.set_lock(lock, true)).await) });
+    }
+
+    /// Answers a write, whose bytes must leave their buffer before this thread takes another request.
+    pub(crate) fn answer_write(&self, request: &Request, reply: ReplyWrite, mut write: Write, bytes: &[u8]) {
+        let _entered = self.runtime.enter();
+        let (file, length) = (write.file.clone(), write.length as u32);
+        let caller = self.volume.trails.caller(request);
+        self.volume.recent_users.note(file.user);
+        let end = (!write.is_of_mapped_pages()).then_some(write.offset + u64::from(length));
+        if end.is_some() {
+            self.volume.announcements.withdraw(file.node());
+            file.handle.note_writer(caller.uid);
+        }
+        let (volume, node) = (self.volume.clone(), file.node());
+        // Where an append lands is not known here.
+        let placement = self.volume.glance_at_placement(&write);
+        let changed =
+            end.map(|end| if placement == Placement::AtOffset { write.offset..end } else { 0..u64::MAX });
+        let conclude = move |outcome: std::result::Result<(), Errno>| {
+            end.filter(|_| outcome.is_ok()).inspect(|&end| volume.kept_sizes.note_written(node, end));
+            let answer = move || reply.send(outcome.map(|()| length));
+            let eviction = changed.and_then(|range| volume.mappings.evict_written(file_of(node), range));
+            // The mount's own `stat` may be waiting for a write of mapped pages.
+            if eviction.is_none() && end.and_then(|_| volume.rights.lull(node)).is_none() {
+                return answer();
+            }
+            tokio::spawn(async move {
+                OptionFuture::from(eviction).await;
+                OptionFuture::from(volume.rights.lull(node)).await;
+                answer();
+            });
+        };
+        if let Some(pieces) = write.take_remainder() {
+            let acknowledged = unless(GiveUpOn::Nothing, write.acknowledge(pieces));
+            self.runtime.spawn(async move { conclude(acknowledged.await) });
+            return;
+        }
+        write.placement = placement;
+        match self.volume.try_buffer(&write, bytes) {
+            Ok(false) => {}
+            Ok(true) => return conclude(Ok(())),
+            Err(Failure(errno)) => return conclude(Err(errno)),
+        }
+        let (liveness, give_up) = match write.is_of_mapped_pages() {
+            true => (Liveness::default(), GiveUpOn::Nothing),
+            false => (caller.liveness(), on_death(&caller)),
+        };
+        let work = self.volume.client.while_watched(liveness).scope(self.volume.take_in(write, bytes));
+        self.runtime.spawn(async move { conclude(unless(give_up, work).await) });
+    }
+}
+
+fn on_death(caller: &Caller) -> GiveUpOn {
+    caller.thread.map_or(GiveUpOn::Nothing, GiveUpOn::Death)
+}
+
+async fn unless<T>(
+    mut give_up: GiveUpOn,
+    work: impl Future<Output = Result<T>>,
+) -> std::result::Result<T, Errno> {
+    tokio::select! {
+        biased;
+        outcome = work => outcome.map_err(|Failure(errno)| errno),
+        () = give_up.signalled() => Err(Errno::EINTR),
+    }
+}

@@ -1,0 +1,156 @@
+//! Gives the mount a path of its own to each kernel inode that is open, or that an unseen caller may be resizing.
+//!
+//! The mount cannot borrow the descriptor of a caller that it may not trace, and a name may lead to another lane, or be
+//! gone. So the root has a hidden directory, with a random name, in which each such node is found under its number. Only
+//! the mount's own user may search it. The kernel is allowed to remember that directory, so a walk through it waits for no
+//! lock that a program can hold.
+
+use std::ffi::OsStr;
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+
+use client::namespace::{Attributes, Kind, ROOT, Time};
+use fuser::{Errno, INodeNo};
+use protocol::FileId;
+use rustix::fs::{Mode, OFlags};
+
+use crate::caller::blocking_pool;
+use crate::caller::descriptors::run_apart;
+use crate::caller::last_request::Caller;
+use crate::kernel::lanes::file_of;
+use crate::ops::lookup::Found;
+use crate::volume::{Result, Volume};
+
+/// A second lane of the root. No directory has one otherwise.
+pub(crate) const HIDDEN_DIRECTORY: INodeNo = INodeNo(1 << FileId::BITS | ROOT.0);
+
+/// An empty file in the hidden directory, on which the mount tries the kernel's behaviour.
+pub(crate) const SPECIMEN: INodeNo = INodeNo(2 << FileId::BITS | ROOT.0);
+
+/// The hidden directory's name.
+pub(crate) struct Aliases(String);
+
+impl Default for Aliases {
+    fn default() -> Self {
+        let random = || RandomState::new().hash_one(());
+        Self(format!(".stripeline-{:016x}{:016x}", random(), random()))
+    }
+}
+
+/// A path to a kernel inode.
+pub(crate) struct Alias(PathBuf);
+
+impl Alias {
+    /// Lends a path that asks the mount nothing more. This waits for the mount: see [`run_apart`].
+    pub(crate) fn pinned<T>(&self, act: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+        let pin = rustix::fs::open(&self.0, OFlags::PATH | OFlags::NOFOLLOW, Mode::empty())?;
+        act(Path::new(&format!("/proc/thread-self/fd/{}", pin.as_raw_fd())))
+    }
+}
+
+impl Volume {
+    pub(crate) fn alias(&self, node: INodeNo) -> Alias {
+        Alias(self.hidden_directory().join(node.0.to_string()))
+    }
+
+    pub(crate) fn hidden_directory(&self) -> PathBuf {
+        self.routes.mount_point.join(&self.aliases.0)
+    }
+
+    /// Acts on an open node, on behalf of a caller that waits. The walk has the kernel drop all attributes that are on
+    /// their way to that node, as a write does.
+    pub(crate) async fn through_alias<T: Send + 'static>(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        act: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let alias = self.alias(node);
+        self.await_alias(caller, move || run_apart(move || alias.pinned(act))).await
+    }
+
+    /// Runs a job that follows an alias. That waits for the cluster, because the kernel asks for the root's mode.
+    pub(crate) async fn await_alias<T: Send + 'static>(
+        &self,
+        caller: &Caller,
+        job: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let deadline = self.client.servers().options().deadline;
+        blocking_pool::require(caller.uid, deadline, job).await?.map_err(|error| {
+            let top = self.routes.mount_point.display();
+            tracing::warn!(
+                "a call failed, because the mount cannot reach its file through {top}: {error}; if the mount has been moved, \
+                 covered or detached, mount it again"
+            );
+            Errno::EIO.into()
+        })
+    }
+
+    /// Whether a node is found in the hidden directory. A truncate by name needs no open.
+    pub(crate) fn has_alias(&self, node: INodeNo) -> bool {
+        self.lanes.is_open(node) || self.resizes.has_unseen(node)
+    }
+
+    /// The node that this name is the alias of, even while that is not open.
+    pub(crate) fn closed_alias(&self, caller: &Caller, parent: INodeNo, name: &OsStr) -> Option<INodeNo> {
+        let is_own = parent == HIDDEN_DIRECTORY && caller.uid == rustix::process::geteuid().as_raw();
+        let node = INodeNo(name.to_str().filter(|_| is_own)?.parse().ok()?);
+        self.resizes.has_unseen(node).then_some(node)
+    }
+
+    /// It gives true attributes. To have the kernel drop them would also drop a new mode that is on its way to another
+    /// call, and [`crate::kernel::dentry::modes`] makes up for that only on open nodes.
+    pub(crate) async fn look_up_closed(&self, node: INodeNo) -> Result<Found> {
+        let attributes = self.client.stat(file_of(node)).await?;
+        if attributes.kind != Kind::File {
+            return Err(Errno::ENOENT.into());
+        }
+        Ok(Found { node, ..self.found(attributes) })
+    }
+
+    /// None unless the name is the hidden directory's, or is in it.
+    pub(crate) fn look_up_hidden(
+        &self,
+        caller: &Caller,
+        parent: INodeNo,
+        name: &OsStr,
+    ) -> Option<Result<Found>> {
+        let is_own = caller.uid == rustix::process::geteuid().as_raw();
+        if parent == HIDDEN_DIRECTORY {
+            return Some(self.look_up_alias(name).filter(|_| is_own).ok_or(Errno::ENOENT.into()));
+        }
+        let found = || Ok(Found { node: HIDDEN_DIRECTORY, attributes: hidden_attributes() });
+        (is_own && file_of(parent) == ROOT && name == self.aliases.0.as_str()).then(found)
+    }
+
+    /// The kernel is made to drop the reply's attributes, so they need not be true.
+    fn look_up_alias(&self, name: &OsStr) -> Option<Found> {
+        const NO_PAGES: i64 = -1;
+        let node = INodeNo(name.to_str()?.parse().ok()?);
+        if node != SPECIMEN {
+            self.kernel.get().filter(|_| self.lanes.is_open(node))?.inval_inode(node, NO_PAGES, 0).ok()?;
+        }
+        let attributes = Attributes { id: file_of(node), kind: Kind::File, mode: 0, ..hidden_attributes() };
+        Some(Found { node, attributes })
+    }
+}
+
+/// The hidden directory's.
+pub(crate) fn hidden_attributes() -> Attributes {
+    let never = Time { seconds: 0, nanos: 0 };
+    Attributes {
+        id: ROOT,
+        kind: Kind::Directory,
+        mode: 0o100,
+        links: 1,
+        uid: rustix::process::geteuid().as_raw(),
+        gid: rustix::process::getegid().as_raw(),
+        device: 0,
+        size: 0,
+        atime: never,
+        mtime: never,
+        ctime: never,
+    }
+}

@@ -1,0 +1,383 @@
+//! Finds out whether a write is an append, and makes one append of a call that the kernel sends in pieces.
+//!
+//! A request has the descriptor's `O_APPEND`, but not the call's `RWF_APPEND` or `RWF_NOAPPEND`. For `RWF_APPEND` it has
+//! an offset from the size that the kernel keeps, where other nodes may have written since. So the mount looks at the
+//! system call behind every write. If it may not, or the call is made through `io_uring`, it goes by the descriptor.
+//! It must not refuse a write for fear that it is an append, unless the kernel will repeat it: a rank that overwrites fill
+//! values sends the same request.
+//!
+//! A request spans a limited number of pages, and each buffer of a `writev` takes at least one. A larger call comes as
+//! several requests, each sent when the one before has been answered, and another node's append could land between
+//! them. So at the first piece the mount reads the rest from the caller's memory, and appends it all. The later pieces
+//! are then acknowledged as they come, because they are already in the file. Where it cannot do that, it keeps other
+//! appends waiting until the call is over: see [`crate::kernel::append::pieces`].
+
+use std::fs::File;
+use std::io;
+use std::mem::offset_of;
+use std::ops::Range;
+use std::os::fd::RawFd;
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::Errno;
+use parking_lot::Mutex;
+
+use crate::caller::blocking_pool;
+use crate::caller::blocking_pool::JOB_TIMEOUT;
+use crate::caller::descriptors::{Kept, run_apart};
+use crate::caller::last_request::Thread;
+use crate::caller::syscall::Call;
+use crate::limits::budget::Charge;
+use crate::ops::io::Write;
+use crate::ops::open::has;
+use crate::volume::{Result, Volume};
+
+/// The largest call that is appended in one step.
+pub(crate) const WHOLE_APPEND_MAX: usize = 32 << 20;
+
+/// `IOCB_CMD_PWRITE` and `IOCB_CMD_PWRITEV`.
+const ASYNC_WRITE: u16 = 1;
+const ASYNC_WRITEV: u16 = 8;
+/// The kernel's default limit on the asynchronous requests of all processes.
+const SUBMISSION_MAX: u64 = 1 << 16;
+
+/// Where a write's bytes go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Placement {
+    AtOffset,
+    /// At the end, and they are all that the call has.
+    AtEnd,
+    /// It takes a longer look to tell.
+    Undecided,
+}
+
+/// What a call appends.
+pub(crate) struct Append {
+    pub bytes: Bytes,
+    /// Whether the call may have more than these.
+    pub may_go_on: bool,
+    /// If it has later pieces: the call, and the loan of their memory.
+    joined: Option<(Call, Charge)>,
+}
+
+/// The pieces that an open file's last append has yet to acknowledge. The kernel holds the inode's lock until the last.
+#[derive(Default)]
+pub(crate) struct Remainder(Mutex<Option<Pieces>>);
+
+pub(crate) struct Pieces {
+    thread: Option<Thread>,
+    call: Call,
+    /// The offsets that the kernel will give them.
+    offsets: Range<u64>,
+}
+
+/// One write, as its caller asked for it.
+#[derive(Clone, Copy)]
+struct Asked {
+    memory: Memory,
+    /// The `RWF_*` flags.
+    flags: i32,
+}
+
+#[derive(Clone, Copy)]
+enum Memory {
+    Whole(Span),
+    /// An array of `iovec`, with its number of entries as the length; and the length of each of their two fields.
+    Parts(Span, usize),
+}
+
+#[derive(Clone, Copy)]
+struct Span {
+    address: u64,
+    length: u64,
+}
+
+/// One write of an `io_submit`.
+struct Submitted {
+    asked: Asked,
+    descriptor: RawFd,
+    offset: u64,
+}
+
+impl Asked {
+    /// None unless the call is one plain write.
+    fn by(call: Call) -> Option<Self> {
+        let span = Span { address: call.argument(1), length: call.argument(2) };
+        let (memory, flags) = match call.number {
+            libc::SYS_write | libc::SYS_pwrite64 => (Memory::Whole(span), 0),
+            libc::SYS_writev | libc::SYS_pwritev => (Memory::Parts(span, call.word), 0),
+            libc::SYS_pwritev2 => (Memory::Parts(span, call.word), call.argument(5) as i32),
+            _ => return None,
+        };
+        Some(Self { memory, flags })
+    }
+
+    fn appends(&self, has_append_flag: bool) -> bool {
+        self.flags & libc::RWF_APPEND != 0 || (has_append_flag && self.flags & libc::RWF_NOAPPEND == 0)
+    }
+}
+
+impl Append {
+    fn whole(bytes: &Bytes) -> Self {
+        Self { bytes: bytes.clone(), may_go_on: false, joined: None }
+    }
+}
+
+impl Write {
+    /// Some if this write seems to be the next piece of an append that is already in the file.
+    pub(crate) fn take_remainder(&self) -> Option<Pieces> {
+        let pieces = self.file.remainder.0.lock().take_if(|_| !self.is_of_mapped_pages())?;
+        ((pieces.thread, pieces.offsets.start) == (self.caller.thread, self.offset)).then_some(pieces)
+    }
+
+    /// Fails if the write is of another call after all, because the kernel has cut the append's own short.
+    pub(crate) async fn acknowledge(self, pieces: Pieces) -> Result<()> {
+        if Call::of(&self.caller).await? != Some(pieces.call) {
+            tracing::warn!(
+                "refused a write after an append that the kernel has reported as shorter than it was"
+            );
+            return Err(Errno::EIO.into());
+        }
+        self.expect_pieces(pieces.call, pieces.offsets.end);
+        Ok(())
+    }
+
+    /// Takes note that the append which began with this write is in the file.
+    pub(crate) fn note_appended(&self, append: Append) {
+        if let Some((call, _loan)) = append.joined {
+            self.expect_pieces(call, self.offset + append.bytes.len() as u64);
+        }
+    }
+
+    fn expect_pieces(&self, call: Call, end: u64) {
+        let (thread, offsets) = (self.caller.thread, self.offset + self.length as u64..end);
+        *self.file.remainder.0.lock() = (!offsets.is_empty()).then_some(Pieces { thread, call, offsets });
+    }
+
+    fn has_append_flag(&self) -> bool {
+        has(self.open_flags, libc::O_APPEND)
+    }
+
+    /// Whether `io_uring` would make it without the poll at which the mount brings the kernel's size up to date.
+    fn is_never_polled(&self) -> bool {
+        has(self.open_flags, libc::O_NONBLOCK) && has(self.open_flags, libc::O_DIRECT)
+    }
+}
+
+impl Volume {
+    /// Decides at once in the usual cases, so that the bytes need not be copied while the mount looks.
+    pub(crate) fn glance_at_placement(&self, write: &Write) -> Placement {
+        if write.is_of_mapped_pages() {
+            return Placement::AtOffset;
+        }
+        let Some(call) = Call::at_once(&write.caller) else { return Placement::Undecided };
+        let has_append_flag = write.has_append_flag();
+        match call.and_then(Asked::by) {
+            _ if call.is_some_and(|call| call.number == libc::SYS_io_submit) => Placement::Undecided,
+            None if has_append_flag || write.is_never_polled() => Placement::Undecided,
+            None => Placement::AtOffset,
+            Some(asked) if asked.appends(has_append_flag) != has_append_flag => Placement::Undecided,
+            Some(_) if !has_append_flag => Placement::AtOffset,
+            Some(Asked { memory: Memory::Whole(span), .. }) if span.length == write.length as u64 => {
+                Placement::AtEnd
+            }
+            Some(_) => Placement::Undecided,
+        }
+    }
+
+    /// What the call behind this write appends. None if the write goes to its offset.
+    pub(crate) async fn append_of(&self, write: &Write, bytes: &Bytes) -> Result<Option<Append>> {
+        if write.placement != Placement::Undecided {
+            return Ok((write.placement == Placement::AtEnd).then(|| Append::whole(bytes)));
+        }
+        let (Some(thread), Some(call)) = (write.caller.thread, Call::of(&write.caller).await?) else {
+            return self.append_of_unseen(write, bytes).await;
+        };
+        let candidates = match Asked::by(call) {
+            // The usual case, in which the call and the descriptor agree on a plain write.
+            Some(asked) if !asked.appends(false) && !write.has_append_flag() => return Ok(None),
+            Some(_) if self.is_elsewhere(&write.caller, call, write.file.node()).await? => Vec::new(),
+            Some(asked) => vec![asked],
+            None if call.number == libc::SYS_io_submit => self.submitted(write, thread, call).await?,
+            None if call.number == libc::SYS_io_uring_enter
+                && write.is_never_polled()
+                && !write.has_append_flag() =>
+            {
+                return self.have_ring_repeat(write, thread).await.map(|()| None);
+            }
+            None => Vec::new(),
+        };
+        let appends = candidates.iter().filter(|asked| asked.appends(write.has_append_flag())).count();
+        match candidates[..] {
+            [] => self.append_of_unseen(write, bytes).await,
+            _ if appends == 0 => Ok(None),
+            [only] => self.join_pieces(write, (thread, call), only.memory, bytes).await.map(Some),
+            _ if appends == candidates.len() => Ok(Some(self.piece(bytes))),
+            _ => {
+                tracing::warn!(
+                    "refused a write that may be an append or not, because one `io_submit` has both at its offset"
+                );
+                Err(Errno::EOPNOTSUPP.into())
+            }
+        }
+    }
+
+    async fn append_of_unseen(&self, write: &Write, bytes: &Bytes) -> Result<Option<Append>> {
+        match write.has_append_flag() {
+            true => self.refuse_if_no_append(write).await.map(|()| Some(self.piece(bytes))),
+            false => Ok(None),
+        }
+    }
+
+    /// An append from a call of unknown length.
+    fn piece(&self, bytes: &Bytes) -> Append {
+        Append { may_go_on: bytes.len() >= self.least_full_request, ..Append::whole(bytes) }
+    }
+
+    /// The writes of an `io_submit` from which this request may come.
+    async fn submitted(&self, write: &Write, thread: Thread, call: Call) -> Result<Vec<Asked>> {
+        let (offset, has_append_flag) = (write.offset, write.has_append_flag());
+        let file = (self.device.get().copied(), write.file.handle.id());
+        look(write, JOB_TIMEOUT, move || {
+            let memory = open_memory(thread)?;
+            let mut writes = read_submission(&memory, call);
+            if writes.iter().all(|it| !it.asked.appends(has_append_flag)) {
+                return Ok(writes.into_iter().map(|it| it.asked).collect());
+            }
+            writes.retain(|it| {
+                let length = it.asked.memory.spans(&memory).map_or(u64::MAX, |spans| total(&spans));
+                let covers_offset = offset.checked_sub(it.offset).is_some_and(|into| into < length);
+                (covers_offset || it.asked.appends(has_append_flag))
+                    && Kept::behind(thread, it.descriptor)
+                        .is_ok_and(|kept| (Some(kept.device), kept.file) == file)
+            });
+            Ok(writes.into_iter().map(|it| it.asked).collect())
+        })
+        .await
+    }
+
+    /// The whole call of which `first` is the first piece, or else that piece alone.
+    async fn join_pieces(
+        &self,
+        write: &Write,
+        (thread, call): (Thread, Call),
+        asked: Memory,
+        first: &Bytes,
+    ) -> Result<Append> {
+        let (offset, first, piece) = (write.offset, first.clone(), self.piece(first));
+        let spans = look(write, JOB_TIMEOUT, move || asked.spans(&open_memory(thread)?)).await?;
+        if total(&spans) == write.length as u64 {
+            return Ok(Append::whole(&first));
+        }
+        if !(write.length as u64..=WHOLE_APPEND_MAX as u64).contains(&total(&spans)) {
+            return Ok(piece);
+        }
+        let loan = self.borrow_in_time(&self.whole_appends, write.file.user, total(&spans) as usize).await?;
+        let read = move || {
+            // The kernel cuts the call short at the caller's limit on the size of files.
+            let length = total(&spans).min(size_limit(thread)?.saturating_sub(offset)) as usize;
+            if length <= first.len() {
+                return Ok(None);
+            }
+            let (memory, mut bytes) = (open_memory(thread)?, vec![0; length]);
+            let mut unread = &mut bytes[..];
+            for span in spans {
+                let (part, later) = unread.split_at_mut(unread.len().min(span.length as usize));
+                memory.read_exact_at(part, span.address)?;
+                unread = later;
+            }
+            // Otherwise the request is not of this call.
+            Ok(bytes.starts_with(&first).then_some(bytes))
+        };
+        // The memory may be a mapping of a file on this mount, whose pages take as long as any read.
+        let deadline = self.client.servers().options().deadline;
+        look(write, deadline, move || {
+            let join =
+                |bytes: Vec<u8>| Append { bytes: bytes.into(), may_go_on: false, joined: Some((call, loan)) };
+            Ok(run_apart(read)?.map_or(piece, join))
+        })
+        .await
+    }
+}
+
+impl Memory {
+    fn spans(self, memory: &File) -> io::Result<Vec<Span>> {
+        match self {
+            Self::Whole(span) => Ok(vec![span]),
+            Self::Parts(Span { address, length }, word) => {
+                let mut array = vec![0; length.min(libc::UIO_MAXIOV as u64) as usize * 2 * word];
+                memory.read_exact_at(&mut array, address)?;
+                let span =
+                    |entry: &[u8]| Span { address: number(&entry[..word]), length: number(&entry[word..]) };
+                Ok(array.chunks_exact(2 * word).map(span).collect())
+            }
+        }
+    }
+}
+
+/// The kernel too stops at the first request that it cannot read.
+fn read_submission(memory: &File, call: Call) -> Vec<Submitted> {
+    let pointers = Span { address: call.argument(2), length: call.argument(1) };
+    let request = |nth: u64| {
+        let (mut pointer, mut request) = (vec![0; call.word], [0; size_of::<libc::iocb>()]);
+        memory.read_exact_at(&mut pointer, pointers.address.checked_add(call.word as u64 * nth)?).ok()?;
+        memory.read_exact_at(&mut request, number(&pointer)).ok().map(|()| request)
+    };
+    let write = |request: [u8; size_of::<libc::iocb>()]| {
+        let address = word(&request, offset_of!(libc::iocb, aio_buf));
+        let span = Span { address, length: word(&request, offset_of!(libc::iocb, aio_nbytes)) };
+        let memory = match u16::from_ne_bytes(field(&request, offset_of!(libc::iocb, aio_lio_opcode))) {
+            ASYNC_WRITE => Memory::Whole(span),
+            ASYNC_WRITEV => Memory::Parts(span, call.word),
+            _ => return None,
+        };
+        let flags = i32::from_ne_bytes(field(&request, offset_of!(libc::iocb, aio_rw_flags)));
+        Some(Submitted {
+            asked: Asked { memory, flags },
+            descriptor: i32::from_ne_bytes(field(&request, offset_of!(libc::iocb, aio_fildes))),
+            offset: word(&request, offset_of!(libc::iocb, aio_offset)),
+        })
+    };
+    (0..pointers.length.min(SUBMISSION_MAX)).map_while(request).filter_map(write).collect()
+}
+
+/// Runs a job that reads the caller's memory. Nothing has been written if that fails.
+async fn look<T: Send + 'static>(
+    write: &Write,
+    limit: Duration,
+    job: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> Result<T> {
+    blocking_pool::require(write.caller.uid, limit, job).await?.map_err(|error| {
+        tracing::info!("refused a write whose buffers cannot all be read: {error}");
+        Errno::EFAULT.into()
+    })
+}
+
+fn open_memory(thread: Thread) -> io::Result<File> {
+    File::open(format!("/proc/{}/mem", thread.0))
+}
+
+fn size_limit(thread: Thread) -> io::Result<u64> {
+    let limits = std::fs::read_to_string(format!("/proc/{}/limits", thread.0))?;
+    let soft = limits.lines().find_map(|line| line.strip_prefix("Max file size")?.split_whitespace().next());
+    Ok(soft.and_then(|soft| soft.parse().ok()).unwrap_or(u64::MAX))
+}
+
+fn total(spans: &[Span]) -> u64 {
+    spans.iter().fold(0, |sum, span| sum.saturating_add(span.length))
+}
+
+/// A pointer or a length of a 32-bit or 64-bit program.
+fn number(bytes: &[u8]) -> u64 {
+    if bytes.len() == 4 { u32::from_ne_bytes(field(bytes, 0)).into() } else { word(bytes, 0) }
+}
+
+fn word(bytes: &[u8], at: usize) -> u64 {
+    u64::from_ne_bytes(field(bytes, at))
+}
+
+fn field<const LENGTH: usize>(bytes: &[u8], at: usize) -> [u8; LENGTH] {
+    std::array::from_fn(|nth| bytes[at + nth])
+}

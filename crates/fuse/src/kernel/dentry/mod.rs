@@ -1,0 +1,7 @@
+//! The kernel's names and modes.
+
+pub(crate) mod invalidation;
+pub(crate) mod modes;
+pub(crate) mod moves;
+pub(crate) mod prefetch;
+pub(crate) mod rename_flush;

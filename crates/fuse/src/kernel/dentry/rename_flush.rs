@@ -1,0 +1,170 @@
+//! Lets a rename or a link wait for buffered writes while the kernel holds no lock for it.
+//!
+//! The mount first hears of such a call with its directories locked, and for a rename between directories with a lock on the
+//! whole mount. If it waited then, one user's stuck buffer would hold up everyone's renames. So it answers `ESTALE`, and the
+//! kernel drops its locks and makes the call once more:
+//!
+//! | request of the second attempt | locks | what the mount does |
+//! |---|---|---|
+//! | `GETATTR` of the directory, for the right to search it | none | waits for the writes |
+//! | `LOOKUP` of the name | all | notes that it must no longer wait |
+//! | `RENAME` or `LINK` | all | goes by the outcome of that wait |
+//!
+//! An outcome serves only its own call. That call may fail in the kernel, unseen by the mount, and be repeated after more
+//! writes. But each attempt asks about the directory and then looks up the name, so a second such lookup voids the outcome.
+//!
+//! The kernel retries only once, and may have done so for a directory that another node has moved or removed. And the mount may be
+//! unable to tell a caller's requests from another's. Such a call waits under the locks,
+//! and fails if that holds up other users for long.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use client::namespace::Place;
+use client::{Client, Publication};
+use fuser::Errno;
+use parking_lot::Mutex;
+use protocol::FileId;
+use tokio::time::{Instant, sleep};
+
+use crate::caller::last_request::{Caller, Thread};
+use crate::limits::write_admission::SHARED_FOR;
+use crate::volume::{Failure, Result, Volume};
+
+/// A thread that has not come back after this long never will.
+const ABANDONED: Duration = Duration::from_secs(3600);
+/// The most threads of one user that are remembered.
+const RETRIES_MAX: usize = 4096;
+
+/// How long a call may wait under the kernel's locks while several users are active.
+const LOCKED_WAIT_LONG: Duration = Duration::from_secs(2);
+/// The same, for a while after one of its user's has waited that long.
+const LOCKED_WAIT_SHORT: Duration = Duration::from_millis(100);
+/// How long that while is.
+const LATELY: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct Publications {
+    retries: Mutex<HashMap<Thread, Retry>>,
+    /// When each thread last seemed to use up its call's retry for another reason.
+    spent: Mutex<HashMap<Thread, Instant>>,
+    /// When a wait under the locks last ran out, by user.
+    ran_out: Mutex<HashMap<u32, Instant>>,
+}
+
+/// A call that has been told `ESTALE`.
+struct Retry {
+    client: Client,
+    publication: Publication,
+    stage: Stage,
+    outcome: Option<Result<()>>,
+    since: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Unlocked,
+    /// The kernel looks a name up twice in a row if it leads to another node than before.
+    LookingUp,
+    Locked,
+}
+
+impl Publications {
+    fn with<T>(&self, caller: &Caller, work: impl FnOnce(&mut Retry) -> Option<T>) -> Option<T> {
+        let mut retries = self.retries.lock();
+        work(retries.get_mut(&caller.thread?).filter(|retry| retry.client.credentials().uid == caller.uid)?)
+    }
+
+    pub(crate) fn note_retry_spent(&self, caller: &Caller) {
+        let mut spent = self.spent.lock();
+        if spent.len() == spent.capacity() {
+            spent.retain(|_, when| when.elapsed() < LATELY);
+        }
+        spent.extend(caller.thread.map(|thread| (thread, Instant::now())));
+    }
+
+    /// Call it for each `LOOKUP`.
+    pub(crate) fn note_lookup(&self, caller: &Caller, place: &Place) {
+        self.with(caller, |retry| {
+            if retry.publication.place() == place {
+                retry.outcome = retry.outcome.filter(|_| retry.stage != Stage::Locked);
+                retry.stage = Stage::LookingUp;
+            }
+            Some(())
+        });
+    }
+
+    /// Call it for each `GETATTR`.
+    pub(crate) async fn wait_before_locks(&self, caller: &Caller, id: FileId) {
+        let due = self.with(caller, |retry| {
+            if retry.stage != Stage::Unlocked {
+                retry.stage = Stage::Locked;
+                return None;
+            }
+            (retry.publication.place().parent == id).then(|| {
+                retry.outcome = None;
+                (retry.client.clone(), retry.publication.clone())
+            })
+        });
+        let Some((client, publication)) = due else { return };
+        let outcome = Box::pin(client.prepare(&publication)).await.map_err(Failure::from);
+        self.with(caller, |retry| retry.outcome.replace(outcome));
+    }
+
+    /// Returns false if the caller cannot be recognized when it comes back.
+    fn expect_retry(&self, caller: &Caller, client: &Client, publication: &Publication) -> bool {
+        let mut retries = self.retries.lock();
+        retries.retain(|_, retry| retry.since.elapsed() < ABANDONED);
+        let own = retries.values().filter(|retry| retry.client.credentials().uid == caller.uid).count();
+        let Some(thread) = caller.thread.filter(|_| own < RETRIES_MAX) else { return false };
+        let (client, publication) = (client.clone(), publication.clone());
+        let retry =
+            Retry { client, publication, stage: Stage::Unlocked, outcome: None, since: Instant::now() };
+        retries.insert(thread, retry);
+        true
+    }
+}
+
+impl Volume {
+    /// Returns once a rename or a link may be sent, or fails with `ESTALE` to have the kernel come back.
+    pub(crate) async fn prepare(
+        &self,
+        caller: &Caller,
+        client: &Client,
+        publication: &Publication,
+    ) -> Result<()> {
+        let retry = caller.thread.and_then(|thread| self.publications.retries.lock().remove(&thread));
+        let retry = retry.filter(|retry| retry.client.credentials().uid == caller.uid);
+        let spent = caller.thread.and_then(|thread| self.publications.spent.lock().remove(&thread));
+        let has_retried = retry.is_some() || spent.is_some_and(|when| when.elapsed() < LATELY);
+        if let Some(Retry { publication: prepared, outcome: Some(outcome), .. }) = &retry
+            && prepared == publication
+        {
+            return *outcome;
+        }
+        if !client.must_prepare(publication).await? {
+            return Ok(());
+        }
+        if !has_retried && self.publications.expect_retry(caller, client, publication) {
+            return Err(Errno::ESTALE.into());
+        }
+        tokio::select! {
+            biased;
+            prepared = Box::pin(client.prepare(publication)) => Ok(prepared?),
+            () = self.until_others_have_waited(caller.uid) => Err(Errno::EIO.into()),
+        }
+    }
+
+    async fn until_others_have_waited(&self, user: u32) {
+        let ran_out = &self.publications.ran_out;
+        let is_hurried = ran_out.lock().get(&user).is_some_and(|when| when.elapsed() < LATELY);
+        sleep(if is_hurried { LOCKED_WAIT_SHORT } else { LOCKED_WAIT_LONG }).await;
+        while !self.recent_users.are_several(SHARED_FOR) {
+            sleep(LOCKED_WAIT_SHORT).await;
+        }
+        tracing::warn!(user, "refused a rename or a link whose buffered writes are stuck; call fsync first");
+        let mut ran_out = ran_out.lock();
+        ran_out.retain(|_, when| when.elapsed() < LATELY);
+        ran_out.insert(user, Instant::now());
+    }
+}

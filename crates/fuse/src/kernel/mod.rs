@@ -1,0 +1,11 @@
+//! Workarounds for what FUSE lacks.
+
+pub(crate) mod aliases;
+pub(crate) mod append;
+pub(crate) mod block_device;
+pub(crate) mod dentry;
+pub(crate) mod etxtbsy;
+pub(crate) mod lanes;
+pub(crate) mod pages;
+pub(crate) mod release_barrier;
+pub(crate) mod size;

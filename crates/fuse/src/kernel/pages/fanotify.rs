@@ -1,0 +1,194 @@
+//! Has the kernel hold each read of the mount's files until it is allowed: `fanotify`'s permission events.
+//!
+//! The kernel opens the file for the thread that takes an event, so that thread is a caller of the mount. Like all such
+//! (see [`crate::caller::descriptors`]), the *listeners* have none of the mount's descriptors. They share a table of their own,
+//! because a verdict names its event by descriptor number. They wake no task, and talk to the rest through channels.
+
+#![allow(unsafe_code, reason = "no library of ours wraps these calls")]
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, mpsc};
+use std::thread;
+
+use fuser::{Errno, INodeNo};
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, FileType, StatxFlags};
+
+use crate::caller::last_request::Thread;
+use crate::caller::syscall::Call;
+
+/// How many listeners wait for events. One that has taken an event is replaced if it was the last, because its look at
+/// the caller can block (see [`crate::caller::blocking_pool`]). To block one, a user must leave a process of their own stuck.
+const IDLE_LISTENERS: usize = 4;
+
+/// A read that is held, and may not be a plain one.
+pub(crate) struct HeldRead {
+    /// None if it is outside the mount's process namespace.
+    pub thread: Option<Thread>,
+    pub node: INodeNo,
+    /// The kernel's size for the node, just after the read began.
+    pub kept_size: u64,
+    event: i32,
+    verdicts: mpsc::Sender<(i32, Result<(), Errno>)>,
+    verdict: Result<(), Errno>,
+}
+
+impl HeldRead {
+    pub(crate) fn decide(mut self, verdict: Result<(), Errno>) {
+        self.verdict = verdict;
+    }
+}
+
+impl Drop for HeldRead {
+    fn drop(&mut self) {
+        // The receiver lasts as long as the process.
+        let _ = self.verdicts.send((self.event, self.verdict));
+    }
+}
+
+/// Each listener, with the node that the kernel last opened for it. An event does not tell a file's lanes apart.
+#[derive(Clone, Default)]
+pub(crate) struct Listeners(Arc<Mutex<HashMap<Thread, INodeNo>>>);
+
+impl Listeners {
+    /// Returns whether this open is an event's.
+    pub(crate) fn note_open(&self, thread: Option<Thread>, node: INodeNo) -> bool {
+        thread.is_some_and(|thread| self.0.lock().get_mut(&thread).map(|last| *last = node).is_some())
+    }
+}
+
+/// An `fanotify` group. Only threads with the listeners' table of descriptors may touch it.
+pub(crate) struct Group {
+    events: OwnedFd,
+    /// Takes the place of an event's file, so that the number stays taken until the verdict.
+    filler: File,
+    idle: AtomicUsize,
+}
+
+/// Where the listeners send what they cannot decide.
+#[derive(Clone)]
+struct Outlets {
+    listeners: Listeners,
+    held: mpsc::Sender<HeldRead>,
+    verdicts: mpsc::Sender<(i32, Result<(), Errno>)>,
+}
+
+impl Group {
+    /// This takes `CAP_SYS_ADMIN` in the first user namespace.
+    pub(crate) fn new() -> io::Result<Self> {
+        use libc::{FAN_CLASS_PRE_CONTENT, FAN_CLOEXEC, FAN_REPORT_TID, FAN_UNLIMITED_QUEUE};
+        let flags = FAN_CLASS_PRE_CONTENT | FAN_CLOEXEC | FAN_REPORT_TID | FAN_UNLIMITED_QUEUE;
+        // Without `O_NONBLOCK`, an event's open would wait for a write lease to end, on a listener that counts as idle.
+        let opens = (libc::O_RDONLY | libc::O_NONBLOCK) as u32;
+        // SAFETY: no memory is involved, and the descriptor is nobody else's.
+        let events = unsafe { OwnedFd::from_raw_fd(check(libc::fanotify_init(flags, opens))?) };
+        Ok(Self { events, filler: File::open("/dev/null")?, idle: AtomicUsize::new(0) })
+    }
+
+    /// Holds the reads of every file that is opened from now on, in the file system of this directory.
+    pub(crate) fn watch(&self, directory: &OwnedFd) -> io::Result<()> {
+        let (group, how) = (self.events.as_raw_fd(), libc::FAN_MARK_ADD | libc::FAN_MARK_FILESYSTEM);
+        // SAFETY: the path is a C string.
+        check(unsafe {
+            libc::fanotify_mark(group, how, libc::FAN_ACCESS_PERM, directory.as_raw_fd(), c".".as_ptr())
+        })
+        .map(drop)
+    }
+
+    /// Allows plain reads, and sends the others to `held`. It returns only if it cannot start.
+    pub(crate) fn serve(self, listeners: Listeners, held: mpsc::Sender<HeldRead>) -> io::Result<()> {
+        let (group, (verdicts, decided)) = (Arc::new(self), mpsc::channel());
+        let outlets = Outlets { listeners, held, verdicts };
+        (0..IDLE_LISTENERS).try_for_each(|_| group.add_listener(&outlets))?;
+        for (event, verdict) in decided {
+            // SAFETY: a listener has given the descriptor up.
+            group.answer(unsafe { OwnedFd::from_raw_fd(event) }, verdict);
+        }
+        Ok(())
+    }
+
+    fn add_listener(self: &Arc<Self>, outlets: &Outlets) -> io::Result<()> {
+        let (group, outlets) = (self.clone(), outlets.clone());
+        self.idle.fetch_add(1, SeqCst);
+        let spawned = thread::Builder::new().name("fanotify".into()).spawn(move || group.listen(&outlets));
+        spawned.map(drop).inspect_err(|_| _ = self.idle.fetch_sub(1, SeqCst))
+    }
+
+    fn listen(self: &Arc<Self>, outlets: &Outlets) {
+        let own = Thread(rustix::thread::gettid().as_raw_nonzero().get() as u32);
+        outlets.listeners.0.lock().insert(own, INodeNo::ROOT);
+        loop {
+            // If the kernel cannot open an event's file, it refuses that read by itself.
+            let Some((file, thread)) = self.next_event() else { continue };
+            if self.idle.fetch_sub(1, SeqCst) == 1 {
+                // Failing that, reads wait for this one.
+                let _ = self.add_listener(outlets);
+            }
+            let node = outlets.listeners.0.lock()[&own];
+            self.take(file, thread, node, outlets);
+            if self
+                .idle
+                .fetch_update(SeqCst, SeqCst, |idle| (idle < IDLE_LISTENERS).then_some(idle + 1))
+                .is_err()
+            {
+                break;
+            }
+        }
+        outlets.listeners.0.lock().remove(&own);
+    }
+
+    fn next_event(&self) -> Option<(OwnedFd, Option<Thread>)> {
+        let mut bytes = [0; size_of::<libc::fanotify_event_metadata>()];
+        rustix::io::read(&self.events, &mut bytes).ok()?;
+        // SAFETY: an event is plain integers, and its descriptor is nobody else's.
+        unsafe {
+            let event = bytes.as_ptr().cast::<libc::fanotify_event_metadata>().read_unaligned();
+            (event.fd >= 0).then(|| {
+                (OwnedFd::from_raw_fd(event.fd), (event.pid > 0).then_some(Thread(event.pid as u32)))
+            })
+        }
+    }
+
+    fn take(&self, mut file: OwnedFd, thread: Option<Thread>, node: INodeNo, outlets: &Outlets) {
+        let wanted = StatxFlags::TYPE | StatxFlags::SIZE;
+        let kept = rustix::fs::statx(&file, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, wanted);
+        // If the file were still open here after the caller's call, an unmount could find the mount busy.
+        let (Ok(kept), Ok(())) = (kept, rustix::io::dup2(&self.filler, &mut file)) else {
+            return self.answer(file, Err(Errno::EIO));
+        };
+        // A kernel may hold the reads of a FIFO too, whose open the mount does not see.
+        let is_file = FileType::from_raw_mode(kept.stx_mode.into()).is_file();
+        if !is_file || thread.is_some_and(Call::is_in_plain_read) {
+            return self.answer(file, Ok(()));
+        }
+        let (event, verdicts) = (std::os::fd::IntoRawFd::into_raw_fd(file), outlets.verdicts.clone());
+        let read =
+            HeldRead { thread, node, kept_size: kept.stx_size, event, verdicts, verdict: Err(Errno::EIO) };
+        // If nobody takes it, it is refused.
+        let _ = outlets.held.send(read);
+    }
+
+    /// Before Linux 6.14, every refusal is `EPERM`. An event whose caller has been killed needs no answer.
+    fn answer(&self, event: OwnedFd, verdict: Result<(), Errno>) {
+        const ERRNO_SHIFT: u32 = 24;
+        let say = |response: u32| {
+            rustix::io::write(
+                &self.events,
+                [event.as_raw_fd().to_ne_bytes(), response.to_ne_bytes()].as_flattened(),
+            )
+        };
+        let response = verdict
+            .map_or_else(|errno| libc::FAN_DENY | (errno.code() as u32) << ERRNO_SHIFT, |()| libc::FAN_ALLOW);
+        if say(response) == Err(rustix::io::Errno::INVAL) {
+            let _ = say(libc::FAN_DENY);
+        }
+    }
+}
+
+fn check(result: i32) -> io::Result<i32> {
+    if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result) }
+}

@@ -1,0 +1,536 @@
+//! Keeps the pages of mappings true, by evicting them before a write to their bytes returns.
+//!
+//! The kernel does not report a mapping, but it must ask for each page. Those reads are made under a [`Watch`], so the
+//! servers tell of other nodes' writes and of all truncates. The mount sees to its own writes by itself.
+//!
+//! An eviction waits for each page's lock, which the kernel holds while it asks for that page. It could then keep later
+//! pages for as long as the cluster is away. So only pages that have been served are evicted. A read that is under way
+//! gets a moment to end, and is otherwise made again.
+//!
+//! An eviction also makes the kernel drop every mode and size that is on its way to that node, and go by the old ones. So
+//! when those have changed, the mount first has the kernel take them by a `stat` of its own. See also [`crate::kernel::dentry::modes`].
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use client::namespace::{Attributes, Kind};
+use client::{Cache, Cause, Watch, Watcher};
+use fuser::{INodeNo, Notifier};
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture, join_all};
+use layout::MAX_FILE_SIZE;
+use parking_lot::Mutex;
+use protocol::FileId;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{sleep, timeout};
+
+use crate::caller::blocking_pool;
+use crate::caller::blocking_pool::JOB_TIMEOUT;
+use crate::caller::last_request::{Caller, Thread};
+use crate::kernel::lanes::file_of;
+use crate::ops::open::OpenFile;
+use crate::volume::{Result, Volume};
+
+/// How long an eviction waits for a read. If it did not, a busy writer could keep a page from ever being served.
+const PATIENCE: Duration = Duration::from_millis(100);
+
+/// How long an eviction waits for the mount's own `stat`, unless a session has lapsed. A session has time for both waits.
+const STAT_TIME: Duration = Duration::from_millis(800);
+
+/// How often the mount makes a `stat` of its own for one request, before it makes do with a size that is large enough.
+const TRIES: usize = 8;
+
+/// With more runs of served pages than this, a node remembers only the first page and the last.
+const RUNS_MAX: usize = 4096;
+
+/// The open nodes that have been read into the page cache.
+#[derive(Default)]
+pub(crate) struct Mappings {
+    watcher: Watcher,
+    nodes: Mutex<BTreeMap<(FileId, INodeNo), Mapped>>,
+    /// See [`Volume::begin_truncate`].
+    truncates: Arc<Mutex<Vec<FileId>>>,
+}
+
+#[derive(Clone)]
+struct Mapped {
+    watch: Arc<Watch>,
+    pages: Arc<Pages>,
+}
+
+/// One node's page cache.
+struct Pages {
+    node: INodeNo,
+    kernel: Option<Notifier>,
+    truncates: Arc<Mutex<Vec<FileId>>>,
+    state: Mutex<State>,
+    read_ended: Notify,
+    lapsed: Notify,
+    /// Held through an eviction, so that another does not take its pages for gone.
+    turn: tokio::sync::Mutex<()>,
+    /// Held by [`Volume::settle_attributes`], so that an eviction waits for only one.
+    settling: tokio::sync::Mutex<()>,
+    /// Held by [`Volume::size_after_stat`]. A second `stat` could raise the size over the zeros of the first read.
+    lowering: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The kernel may have dropped some by itself.
+    served: Runs,
+    /// Those that were evicted only because a server was out of reach, and have not been served since.
+    withdrawn: Runs,
+    /// The reads that are under way, by the date of their present try.
+    reads: BTreeMap<u64, Read>,
+    date: u64,
+    /// Counts the replies in which the size had changed.
+    changes: u64,
+    /// How many of them the kernel has surely taken.
+    changes_taken: u64,
+}
+
+struct Read {
+    range: Range<u64>,
+    is_outdated: bool,
+}
+
+/// A read for the page cache, until it is served or dropped.
+pub(crate) struct Fault {
+    mapped: Mapped,
+    range: Range<u64>,
+    date: u64,
+}
+
+/// See [`Volume::begin_truncate`].
+pub(crate) struct Truncate<'a>(&'a Mappings, FileId);
+
+impl Mappings {
+    /// Whether the node has been read under a watch since it was opened.
+    pub(crate) fn has(&self, node: INodeNo) -> bool {
+        self.nodes.lock().contains_key(&(file_of(node), node))
+    }
+
+    /// Call it as soon as the kernel asks for pages.
+    pub(crate) fn begin_fault(&self, kernel: Option<&Notifier>, node: INodeNo, range: Range<u64>) -> Fault {
+        let mut nodes = self.nodes.lock();
+        let mapped = nodes.entry((file_of(node), node)).or_insert_with(|| {
+            let (state, read_ended, lapsed, turn, settling, lowering) = Default::default();
+            let (kernel, truncates) = (kernel.cloned(), self.truncates.clone());
+            let pages = Arc::new(Pages {
+                node,
+                kernel,
+                truncates,
+                state,
+                read_ended,
+                lapsed,
+                turn,
+                settling,
+                lowering,
+            });
+            Mapped { watch: Arc::new(self.watcher.watch(file_of(node), pages.clone())), pages }
+        });
+        let mut state = mapped.pages.state.lock();
+        state.served.take(&range);
+        Fault { mapped: mapped.clone(), date: state.begin_read(range.clone()), range }
+    }
+
+    /// For a write of this mount's, once it has ended or been buffered. None if the file has no pages.
+    pub(crate) fn evict_written(&self, file: FileId, range: Range<u64>) -> Option<BoxFuture<'static, ()>> {
+        let nodes = self.nodes.lock();
+        let lanes = nodes.range((file, INodeNo(0))..=(file, INodeNo(u64::MAX)));
+        let evictions =
+            Vec::from_iter(lanes.map(|(_, it)| it.pages.clone().evict(range.clone(), Cause::Write)));
+        (!evictions.is_empty()).then(|| join_all(evictions).map(drop).boxed())
+    }
+
+    /// Leaves nothing for the notices of earlier changes to evict.
+    pub(crate) fn evict_all(&self, node: INodeNo) -> Option<BoxFuture<'static, ()>> {
+        Some(self.pages(node)?.evict(0..u64::MAX, Cause::Write))
+    }
+
+    /// For a reply with attributes. `kept` is the size that the kernel was last sent.
+    pub(crate) fn note_size(&self, node: INodeNo, size: u64, kept: Option<u64>) {
+        if let Some(pages) = self.pages(node).filter(|_| kept != Some(size)) {
+            pages.state.lock().changes += 1;
+        }
+    }
+
+    /// Waits for the reads that have no deadline. An open would otherwise wait for their pages in the kernel, where it
+    /// could not be killed.
+    pub(crate) async fn outlast_withdrawals(&self, node: INodeNo) {
+        let Some(pages) = self.pages(node) else { return };
+        let has_any = |state: &State| state.reads.values().any(|read| state.withdrawn.overlaps(&read.range));
+        loop {
+            let ended = pin!(pages.read_ended.notified());
+            if !has_any(&pages.state.lock()) {
+                return;
+            }
+            ended.await;
+        }
+    }
+
+    fn pages(&self, node: INodeNo) -> Option<Arc<Pages>> {
+        Some(self.nodes.lock().get(&(file_of(node), node))?.pages.clone())
+    }
+
+    /// The next open empties the page cache, so a node needs its watch only until its last close.
+    pub(crate) fn forget_if(&self, node: INodeNo, is_closed: impl FnOnce() -> bool) {
+        let mut nodes = self.nodes.lock();
+        if is_closed() {
+            nodes.remove(&(file_of(node), node));
+        }
+    }
+}
+
+impl Volume {
+    /// For a truncate of this mount's. If shared mappings are allowed, the file's cuts are left to the kernel until the
+    /// result is dropped. An eviction would write dirty pages back, which would wait for the truncate and then undo it.
+    pub(crate) fn begin_truncate(&self, file: FileId) -> Option<Truncate<'_>> {
+        self.options.shared_maps.then(|| {
+            self.mappings.truncates.lock().push(file);
+            Truncate(&self.mappings, file)
+        })
+    }
+
+    /// Has the kernel take attributes that are no older than these, since it may drop the reply. It would then go by the old
+    /// mode, and a mapping would give `SIGBUS` below the size that a `stat` has just reported.
+    pub(crate) async fn settle_attributes(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        attributes: &Attributes,
+    ) -> Result<()> {
+        if attributes.kind != Kind::File {
+            return Ok(());
+        }
+        self.mappings.note_size(node, attributes.size, self.kept_sizes.likely(node));
+        self.note_rights(node, attributes);
+        let pages = self.mappings.pages(node);
+        let size_changes = || pages.as_ref().map_or(0, |pages| pages.state.lock().changes);
+        let (size_due, rights_due) = (size_changes(), self.rights.changes(node));
+        let has_size = || pages.as_ref().is_none_or(|pages| pages.state.lock().changes_taken >= size_due);
+        let has_rights = || self.rights.are_taken(node, rights_due);
+        if has_size() && has_rights() || caller.thread.is_some_and(Thread::is_ours) {
+            return Ok(());
+        }
+        let settle = async {
+            let (mut tries, mut settling, mut lull) = (0, None, None);
+            loop {
+                if settling.is_none() {
+                    settling = OptionFuture::from(pages.as_ref().map(|pages| pages.settling.lock())).await;
+                }
+                if has_size() && has_rights() {
+                    break;
+                }
+                let lead = match self.try_lead_by_node(caller.uid, node).await {
+                    Ok(Some(lead)) => lead,
+                    Ok(None) => {
+                        drop((settling, lull));
+                        return self.go_without_stat(caller, node, rights_due).await;
+                    }
+                    // A user can block all of their own jobs, so others get their turn after each failure.
+                    Err(_) => {
+                        (settling, lull) = (None, None);
+                        sleep(PATIENCE).await;
+                        continue;
+                    }
+                };
+                // Beside other calls the size may never stand still, but a mapping needs only that it is large enough.
+                if tries >= TRIES && has_rights() && lead.kept.size >= attributes.size {
+                    break;
+                }
+                if tries > 0 && lull.is_none() && (tries >= TRIES || !has_rights()) {
+                    lull = self.rights.begin_lull(node).await;
+                    if has_size() && has_rights() {
+                        break;
+                    }
+                }
+                let (sizes, rights) = (size_changes(), self.rights.changes(node));
+                let stat = blocking_pool::run(caller.uid, JOB_TIMEOUT, move || lead.takes_stat());
+                let taken = match &pages {
+                    Some(pages) => pages.without_evictions(stat).await,
+                    None => stat.await,
+                };
+                tries += 1;
+                let taken = match taken {
+                    Some(Ok(taken)) => taken,
+                    // The file has been deleted since it was measured, so no later `stat` would succeed.
+                    Some(Err(error)) if error.raw_os_error() == Some(libc::ESTALE) => {
+                        self.publications.note_retry_spent(caller);
+                        return Err(fuser::Errno::ESTALE.into());
+                    }
+                    _ => {
+                        (tries, settling, lull) = (TRIES, None, None);
+                        sleep(PATIENCE).await;
+                        continue;
+                    }
+                };
+                if taken.rights {
+                    self.rights.note_taken(node, rights);
+                }
+                if let Some(pages) = pages.as_ref().filter(|_| taken.size) {
+                    pages.state.lock().changes_taken = sizes;
+                }
+            }
+            Ok(())
+        };
+        self.client.servers().in_time(settle.map(Ok).boxed()).await?
+    }
+
+    /// The kernel lowers its size at a short read, but not if an eviction has come between. A splice would then give zeros up
+    /// to the old size. So the mount lowers it first. None if it has no way to the node.
+    async fn size_after_stat(&self, user: u32, pages: &Pages, end: u64) -> client::Result<Option<u64>> {
+        let try_once = async || {
+            let _lowering = pages.lowering.lock().await;
+            match self.try_lead_by_node(user, pages.node).await.ok()? {
+                Some(lead) if lead.kept.size > end => {
+                    blocking_pool::run(user, 2 * JOB_TIMEOUT, move || lead.size_after_stat())
+                        .await?
+                        .ok()
+                        .map(Some)
+                }
+                lead => Some(lead.map(|lead| lead.kept.size)),
+            }
+        };
+        let lower = async {
+            loop {
+                match try_once().await {
+                    Some(kept) => return Ok(kept),
+                    None => sleep(PATIENCE).await,
+                }
+            }
+        };
+        self.client.servers().in_time(lower.boxed()).await
+    }
+}
+
+impl Drop for Truncate<'_> {
+    fn drop(&mut self) {
+        let mut truncates = self.0.truncates.lock();
+        truncates.iter().position(|&file| file == self.1).map(|nth| truncates.swap_remove(nth));
+    }
+}
+
+impl Fault {
+    /// A failure would end a program with `SIGBUS`. So a page that the mount has taken from it is waited for without limit.
+    pub(crate) fn must_outwait_deadline(&self) -> bool {
+        self.mapped.pages.state.lock().withdrawn.overlaps(&self.range)
+    }
+
+    /// The bytes must be given to the kernel at once.
+    pub(crate) async fn read(mut self, volume: &Volume, file: &OpenFile) -> Result<Bytes> {
+        let (Mapped { watch, pages }, range) = (self.mapped.clone(), self.range.clone());
+        let mut lowerings = 0;
+        loop {
+            let mut read = file
+                .handle
+                .read_watched(watch.clone(), range.start, (range.end - range.start) as usize)
+                .await;
+            let end = read.as_ref().map_or(range.end, |bytes| range.start + bytes.len() as u64);
+            let mut may_show_zeros = false;
+            if end < range.end && lowerings < TRIES && volume.kept_sizes.may_exceed(pages.node, end) {
+                lowerings += 1;
+                match volume.size_after_stat(file.user, &pages, end).await {
+                    Ok(kept) => may_show_zeros = kept > Some(end),
+                    Err(error) => read = Err(error),
+                }
+            }
+            let mut state = pages.state.lock();
+            let is_outdated = state.reads.remove(&self.date).is_none_or(|read| read.is_outdated);
+            match read {
+                Ok(bytes) if !is_outdated && !may_show_zeros => {
+                    state.withdrawn.take(&range);
+                    state.served.add(range);
+                    return Ok(bytes);
+                }
+                Ok(_) => {}
+                Err(client::Error::Unavailable) if state.withdrawn.overlaps(&range) => {}
+                Err(error) => return Err(error.into()),
+            }
+            self.date = state.begin_read(range.clone());
+        }
+    }
+}
+
+impl Drop for Fault {
+    fn drop(&mut self) {
+        self.mapped.pages.state.lock().reads.remove(&self.date);
+        self.mapped.pages.read_ended.notify_waiters();
+    }
+}
+
+impl State {
+    fn begin_read(&mut self, range: Range<u64>) -> u64 {
+        self.date += 1;
+        self.reads.insert(self.date, Read { range, is_outdated: false });
+        self.date
+    }
+
+    /// The reads of these bytes that had begun by that date. A later one sees the change, or will be told of it again.
+    fn reads_by(&mut self, date: u64, range: &Range<u64>) -> impl Iterator<Item = &mut Read> {
+        let reads = self.reads.range_mut(..=date).map(|(_, read)| read);
+        reads.filter(|read| !read.is_outdated && read.range.start < range.end && range.start < read.range.end)
+    }
+}
+
+impl Cache for Pages {
+    fn evict(self: Arc<Self>, range: Range<u64>, cause: Cause) -> BoxFuture<'static, ()> {
+        if cause == Cause::Truncation && self.truncates.lock().contains(&file_of(self.node)) {
+            return async {}.boxed();
+        }
+        let (page, date) = (rustix::param::page_size() as u64, self.state.lock().date);
+        let range = range.start - range.start % page..range.end.min(MAX_FILE_SIZE).next_multiple_of(page);
+        let eviction = async move {
+            if cause != Cause::Lapse {
+                let _ = timeout(PATIENCE, self.outlast_reads(date, &range)).await;
+            }
+            self.state.lock().reads_by(date, &range).for_each(|read| read.is_outdated = true);
+            if cause == Cause::Lapse {
+                self.lapsed.notify_waiters();
+            }
+            let _turn = self.turn.lock().await;
+            let runs = {
+                let mut state = self.state.lock();
+                let runs = state.served.take(&range);
+                if cause == Cause::Lapse {
+                    runs.iter().for_each(|run| state.withdrawn.add(run));
+                }
+                runs
+            };
+            self.invalidate(runs).await;
+        };
+        tokio::spawn(eviction).map(drop).boxed()
+    }
+}
+
+impl Pages {
+    /// Holds evictions back for as long as a session can spare.
+    async fn without_evictions<T>(&self, stat: impl Future<Output = T>) -> T {
+        let lapsed = self.lapsed.notified();
+        let (turn, mut stat) = (self.turn.lock().await, pin!(stat));
+        tokio::select! {
+            outcome = &mut stat => outcome,
+            () = timeout(STAT_TIME, lapsed).map(|_| drop(turn)) => stat.await,
+        }
+    }
+
+    async fn outlast_reads(&self, date: u64, range: &Range<u64>) {
+        loop {
+            let ended = pin!(self.read_ended.notified());
+            if self.state.lock().reads_by(date, range).next().is_none() {
+                return;
+            }
+            ended.await;
+        }
+    }
+
+    /// The kernel may have dropped one of these pages, and be asking for it again. The rest is then evicted around it.
+    async fn invalidate(self: &Arc<Self>, mut runs: Runs) {
+        let mut job = None;
+        loop {
+            let was_in_the_way = self.leave_out_reads(&mut runs);
+            if runs.0.is_empty() {
+                return;
+            }
+            if job.is_none() || was_in_the_way {
+                job = self.clone().start_invalidation(runs.clone());
+            }
+            let Some(job) = &mut job else {
+                sleep(PATIENCE).await;
+                continue;
+            };
+            if timeout(PATIENCE, job).await.is_ok() {
+                return;
+            }
+        }
+    }
+
+    /// Returns whether the kernel is asking for any of these pages.
+    fn leave_out_reads(&self, runs: &mut Runs) -> bool {
+        self.state.lock().reads.values().filter(|read| !runs.take(&read.range).0.is_empty()).count() > 0
+    }
+
+    /// It has a thread of its own, because those of any pool may all be waiting for pages. A thread that waits for one
+    /// cannot be killed, and keeps the connection open. So it looks for reads again at the last moment.
+    fn start_invalidation(self: Arc<Self>, mut runs: Runs) -> Option<oneshot::Receiver<()>> {
+        let (finish, finished) = oneshot::channel();
+        let invalidate = move || {
+            while let Some(kernel) = &self.kernel {
+                self.leave_out_reads(&mut runs);
+                let Some((start, end)) = runs.0.pop_first() else { break };
+                // It fails only if the kernel has forgotten the node, or the connection has ended.
+                if let Err(error) = kernel.inval_inode(self.node, start as i64, (end - start) as i64) {
+                    tracing::debug!("cannot evict pages: {error}");
+                }
+            }
+            let _ = finish.send(());
+        };
+        std::thread::Builder::new().name("evict".into()).spawn(invalidate).ok().map(|_| finished)
+    }
+}
+
+/// A set of file offsets, as disjoint runs from start to end. It may come to hold more than was added.
+#[derive(Clone, Default)]
+struct Runs(BTreeMap<u64, u64>);
+
+impl Runs {
+    fn iter(&self) -> impl Iterator<Item = Range<u64>> {
+        self.0.iter().map(|(&start, &end)| start..end)
+    }
+
+    fn overlaps(&self, range: &Range<u64>) -> bool {
+        self.0.range(..range.end).next_back().is_some_and(|(_, &end)| end > range.start)
+    }
+
+    fn add(&mut self, mut range: Range<u64>) {
+        let is_full = self.0.len() >= RUNS_MAX;
+        let reach = if is_full { 0..u64::MAX } else { range.clone() };
+        while let Some((&start, &end)) =
+            self.0.range(..=reach.end).next_back().filter(|it| *it.1 >= reach.start)
+        {
+            self.0.remove(&start);
+            range = range.start.min(start)..range.end.max(end);
+        }
+        self.0.insert(range.start, range.end);
+    }
+
+    /// Removes a range, and returns what it had of that.
+    fn take(&mut self, range: &Range<u64>) -> Self {
+        let mut taken = Self::default();
+        while !range.is_empty()
+            && let Some((&start, &end)) =
+                self.0.range(..range.end).next_back().filter(|it| *it.1 > range.start)
+        {
+            self.0.remove(&start);
+            let rests = [(start, range.start), (range.end, end)];
+            self.0.extend(rests.into_iter().filter(|(start, end)| start < end));
+            taken.0.insert(start.max(range.start), end.min(range.end));
+        }
+        taken
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runs_join_when_they_touch_and_split_when_a_part_is_taken() {
+        let mut runs = Runs::default();
+        [0..10, 20..30, 10..15, 40..50].into_iter().for_each(|run| runs.add(run));
+        assert_eq!(Vec::from_iter(runs.take(&(5..25)).iter()), [5..15, 20..25]);
+        assert_eq!(Vec::from_iter(runs.iter()), [0..5, 25..30, 40..50]);
+        assert_eq!([5..25, 29..31].map(|range| runs.overlaps(&range)), [false, true]);
+    }
+
+    #[test]
+    fn too_many_runs_become_one_that_covers_them_all() {
+        let mut runs = Runs::default();
+        (0..=RUNS_MAX as u64).for_each(|nth| runs.add(2 * nth..2 * nth + 1));
+        assert_eq!(Vec::from_iter(runs.0), [(0, 2 * RUNS_MAX as u64 + 1)]);
+    }
+}

@@ -1,0 +1,6 @@
+//! The kernel's page cache.
+
+pub(crate) mod fanotify;
+pub(crate) mod mappings;
+pub(crate) mod read_gate;
+pub(crate) mod splices;

@@ -1,0 +1,216 @@
+//! Prepares for the reads that the kernel would answer from its own size or pages, with no request to the mount.
+//!
+//! Each of them first asks security modules for permission, and [`crate::kernel::pages::fanotify`] passes that question on. So the
+//! mount can act while the caller waits, even if the mount was paused when the call began:
+//!
+//! | the call | what the mount does |
+//! |---|---|
+//! | a plain read | Nothing, because the kernel will send it. |
+//! | `sendfile`, `splice` | It sets `O_DIRECT`, which makes them plain reads: see [`crate::kernel::pages::splices`]. |
+//! | `libaio` | It measures the file and raises the kernel's size, if a read starts at that size or beyond. |
+//! | `copy_file_range` | Likewise. But the kernel has already cut the length to 0, so if there is more, the call is refused. |
+//! | any other, or one that it cannot see | It raises the size, and empties the page cache. |
+
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::sync::{Arc, LazyLock, mpsc};
+use std::time::Duration;
+
+use client::PerUser;
+use fuser::{Errno, FileHandle};
+use rustix::fs::Dev;
+use rustix::process::{Resource, getrlimit};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use crate::caller::blocking_pool;
+use crate::caller::blocking_pool::JOB_TIMEOUT;
+use crate::caller::descriptors::{apart, open_top};
+use crate::caller::last_request::{Caller, Step, Thread};
+use crate::caller::syscall::Call;
+use crate::kernel::pages::fanotify::{Group, HeldRead, Listeners};
+use crate::kernel::size::rises::Rises;
+use crate::ops::seeks::position;
+use crate::volume::{Failure, Result, Volume};
+
+/// What the kernel is given for the file that it opens with each event.
+pub(crate) const EVENT_FILE: FileHandle = FileHandle(u64::MAX);
+
+/// The kernel checks permissions on the mount point first, which fails while the cluster is down.
+const WATCH_RETRY: Duration = Duration::from_millis(100);
+
+/// A longer list of asynchronous requests is not looked through, and the file is measured for each.
+const REQUESTS_MAX: u64 = 256;
+
+/// Each held read takes a descriptor, even once its caller has been killed. With none left, the kernel would refuse every
+/// read. So one user's may take only a quarter.
+static HELD: LazyLock<PerUser> = LazyLock::new(|| {
+    let descriptors = getrlimit(Resource::Nofile).current.and_then(|limit| u32::try_from(limit).ok());
+    PerUser::new(descriptors.unwrap_or(u32::MAX) as usize / 4)
+});
+
+#[derive(Default)]
+pub(crate) struct Gate {
+    pub listeners: Listeners,
+    pub rises: Rises,
+    /// Whether reads are held. None until that is known.
+    is_on: watch::Sender<Option<bool>>,
+}
+
+impl Gate {
+    pub(crate) fn is_on(&self) -> bool {
+        *self.is_on.borrow() == Some(true)
+    }
+}
+
+impl Volume {
+    /// Starts to hold reads, if the kernel allows that.
+    pub(crate) fn start_gate(self: &Arc<Self>, device: Dev) -> io::Result<()> {
+        if self.options.no_read_gate {
+            self.gate.is_on.send_replace(Some(false));
+            return Ok(());
+        }
+        let ((report, reported), (hold, held)) = (mpsc::channel(), mpsc::channel());
+        let (mount_point, listeners) = (self.routes.mount_point.clone(), self.gate.listeners.clone());
+        apart(move || {
+            let watching = Group::new().and_then(|group| {
+                loop {
+                    match open_top(&mount_point, Some(device)).and_then(|top| group.watch(&top)) {
+                        Err(error) if error.raw_os_error() == Some(libc::EIO) => {
+                            std::thread::sleep(WATCH_RETRY)
+                        }
+                        outcome => return outcome.map(|()| group),
+                    }
+                }
+            });
+            let served = watching.and_then(|group| {
+                let _ = report.send(Ok(()));
+                group.serve(listeners, hold)
+            });
+            let _ = report.send(served);
+            Ok(())
+        })?;
+
+        let (volume, runtime) = (self.clone(), Handle::current());
+        let relay = move || {
+            let next_report = || reported.recv().unwrap_or_else(|gone| Err(io::Error::other(gone)));
+            let outcome = next_report().and_then(|()| {
+                volume.gate.is_on.send_replace(Some(true));
+                held.iter().for_each(|read| drop(runtime.spawn(volume.clone().decide(read))));
+                next_report()
+            });
+            volume.gate.is_on.send_replace(Some(false));
+            if let Err(error) = outcome {
+                tracing::warn!(
+                    "libaio, copy_file_range and splice can miss other nodes' writes, because the mount cannot use \
+                     fanotify: {error}; that takes root, and room in fs.fanotify.max_user_groups"
+                );
+            }
+        };
+        std::thread::Builder::new().name("gate".into()).spawn(relay).map(drop)
+    }
+
+    /// Whether a file's reads are held is settled when it is opened. So no name is found before the gate has started.
+    pub(crate) async fn await_gate(&self) -> Result<()> {
+        if self.gate.is_on.borrow().is_some() {
+            return Ok(());
+        }
+        let mut is_on = self.gate.is_on.subscribe();
+        let known =
+            async { is_on.wait_for(Option::is_some).await.map(drop).map_err(|_| client::Error::Unavailable) };
+        Ok(self.client.servers().in_time(known).await?)
+    }
+
+    async fn decide(self: Arc<Self>, read: HeldRead) {
+        let verdict = self.prepare_read(&read).await;
+        let is_refusal = |errno: &Errno| [Errno::EPERM, Errno::ETXTBSY].contains(errno);
+        read.decide(verdict.map_err(|Failure(errno)| Some(errno).filter(is_refusal).unwrap_or(Errno::EIO)));
+    }
+
+    async fn prepare_read(&self, read: &HeldRead) -> Result<()> {
+        let owner = |thread: Thread| std::fs::metadata(format!("/proc/{}", thread.0)).ok();
+        let uid = read.thread.and_then(owner).map(|process| process.uid());
+        let file = self.files.any_of(read.node, uid)?;
+        let caller =
+            &Caller { thread: read.thread, uid: uid.unwrap_or(file.user), gid: u32::MAX, previous: None };
+        let Some(_slot) = HELD.try_acquire(caller.uid) else {
+            tracing::warn!(caller.uid, "refused a read, because too many of this user's wait at the gate");
+            return Err(Errno::EIO.into());
+        };
+        let (Some(thread), Some(call)) = (read.thread, Call::of(caller).await?) else {
+            self.catch_up_size(caller, &file).await?;
+            return self.evict_pages(caller, read.node).await;
+        };
+        if call.is_plain_read() {
+            return Ok(());
+        }
+        let (is_diverted, kept) = (self.divert_early(caller, call, read.node).await?, read.kept_size);
+        match call.number {
+            libc::SYS_copy_file_range => {
+                let start =
+                    blocking_pool::require(caller.uid, JOB_TIMEOUT, move || start_of_copy(thread, call))
+                        .await?;
+                let start = start.ok_or(Errno::EIO)?;
+                let may_be_cut_off =
+                    start >= kept || self.gate.rises.may_have_missed(read.node, thread, start);
+                if may_be_cut_off && call.argument(4) > 0 && start < self.catch_up_size(caller, &file).await?
+                {
+                    // Of the errors that the kernel passes on, these make the most programs go on by plain reads.
+                    let is_copying = matches!(self.trails.last(thread), Some(Step::Copied));
+                    return Err(if is_copying { Errno::ETXTBSY } else { Errno::EPERM }.into());
+                }
+                // The mount gets no request at the end of a copy to another mount.
+                if is_diverted && start < kept && start.saturating_add(call.argument(4)) >= kept {
+                    self.make_way_for_copy(caller, &file).await?;
+                }
+            }
+            libc::SYS_io_submit => {
+                let look = move || furthest_read(thread, call);
+                if blocking_pool::require(caller.uid, JOB_TIMEOUT, look)
+                    .await?
+                    .is_none_or(|start| start >= kept)
+                {
+                    self.catch_up_size(caller, &file).await?;
+                }
+            }
+            _ if is_diverted => {}
+            _ => {
+                self.catch_up_size(caller, &file).await?;
+                self.evict_pages(caller, read.node).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// This can block, as can [`furthest_read`].
+fn start_of_copy(thread: Thread, call: Call) -> Option<u64> {
+    match call.argument(1) {
+        0 => position(thread, call.descriptor(0)),
+        address => word_at(&thread.memory()?, address),
+    }
+}
+
+/// The highest offset of the reads in an `io_submit`. The kernel does not say which of them it is at.
+fn furthest_read(thread: Thread, call: Call) -> Option<u64> {
+    /// `IOCB_CMD_PREAD` and `IOCB_CMD_PREADV`.
+    const READS: [u16; 2] = [0, 7];
+    let (count, memory) = (Some(call.argument(1)).filter(|&count| count <= REQUESTS_MAX)?, thread.memory()?);
+    let mut furthest = None;
+    for nth in 0..count {
+        let request = word_at(&memory, call.argument(2).checked_add(nth * 8)?)?;
+        let field = |offset: usize| word_at(&memory, request.checked_add(offset as u64)?);
+        let [low, high, ..] = field(std::mem::offset_of!(libc::iocb, aio_lio_opcode))?.to_ne_bytes();
+        if READS.contains(&u16::from_ne_bytes([low, high])) {
+            furthest = furthest.max(Some(field(std::mem::offset_of!(libc::iocb, aio_offset))?));
+        }
+    }
+    furthest
+}
+
+fn word_at(memory: &std::fs::File, address: u64) -> Option<u64> {
+    let mut word = [0; 8];
+    std::os::unix::fs::FileExt::read_exact_at(memory, &mut word, address)
+        .ok()
+        .map(|()| u64::from_ne_bytes(word))
+}

@@ -1,0 +1,306 @@
+//! Brings the kernel's own idea of a file's size up to date.
+//!
+//! Seeks to the end, copies and asynchronous reads go by that size. A store to the page cache raises it and,
+//! unlike a reply with attributes, is never dropped. The mount's stores carry no bytes: see [`grow`].
+
+use std::collections::HashMap;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use fuser::{Errno, FileHandle, INodeNo, PollEvents};
+use futures::future::OptionFuture;
+use parking_lot::Mutex;
+use protocol::guest::Right;
+use tokio::sync::watch;
+
+use crate::caller::blocking_pool;
+use crate::caller::descriptors::{Kept, Lead, apart, finish};
+use crate::caller::last_request::Caller;
+use crate::caller::syscall::Call;
+use crate::kernel::aliases::SPECIMEN;
+use crate::ops::open::OpenFile;
+use crate::volume::{Failure, Result, Volume};
+
+/// How long a poll waits before it tries again to tell the kernel a size.
+const REMEASURE_DELAY: Duration = Duration::from_millis(100);
+
+/// The length of an eviction that has no end.
+const TO_THE_END: i64 = 0;
+
+impl Volume {
+    /// A file is always ready. But `io_uring` polls before each read, and that is the mount's only chance to
+    /// act: the kernel answers a read that starts beyond its size by itself.
+    pub(crate) async fn poll(
+        &self,
+        caller: &Caller,
+        file: FileHandle,
+        wanted: PollEvents,
+    ) -> Result<PollEvents> {
+        let file = self.files.get(file)?;
+        // A write through `io_uring` may have `RWF_APPEND`, and then goes to the kernel's size.
+        let may_append = wanted.contains(PollEvents::POLLOUT) && file.allows(Right::Write);
+        if (wanted.contains(PollEvents::POLLIN) && file.allows(Right::Read))
+            || (may_append && !Call::of(caller).await?.is_some_and(|call| call.is_poll()))
+        {
+            // `io_uring` cannot be told of a failure: it would poll a few more times, and then go by the old size.
+            // So it waits until the servers answer. Any other caller is told that the file is in error.
+            while let Err(failure) = self.catch_up_size(caller, &file).await {
+                if Call::of(caller).await?.is_some_and(|call| call.is_poll()) || !file.is_only_stalled().await
+                {
+                    return Err(failure);
+                }
+                tokio::time::sleep(REMEASURE_DELAY).await;
+            }
+        }
+        Ok(PollEvents::POLLIN | PollEvents::POLLRDNORM | PollEvents::POLLOUT | PollEvents::POLLWRNORM)
+    }
+
+    /// Makes the kernel's size cover every write that has returned, on any node. Returns the file's size.
+    pub(crate) async fn catch_up_size(&self, caller: &Caller, file: &OpenFile) -> Result<u64> {
+        let (_raising, began) = (self.raises.begin(file.node()), Instant::now());
+        let size = file.handle.measure().await?.size;
+        self.announcements.note_measured(file.node(), size, began);
+        self.raise_size(caller, file.node(), size).await.map(|()| size)
+    }
+
+    /// Prepares for a seek to the end. The kernel drops our reply if it has meanwhile taken another, perhaps measured
+    /// earlier, or a store. So its own size must be right already.
+    pub(crate) async fn settle_size(&self, caller: &Caller, file: &OpenFile, size: u64) -> Result<()> {
+        file.handle.check_end(size).await?;
+        let node = file.node();
+        self.raises.outlast(node).await;
+        let size = self.lower_size(caller, file, size).await?;
+        self.raise_size(caller, node, size).await
+    }
+
+    /// No message lowers the kernel's size for certain, but a `stat` can be repeated. Returns the size to raise it to.
+    async fn lower_size(&self, caller: &Caller, file: &OpenFile, size: u64) -> Result<u64> {
+        let node = file.node();
+        let has_way = self.sought(caller, node).await?.is_some();
+        self.void_replies(node)?;
+        if !has_way {
+            let most = self.kept_sizes.most(node);
+            if most <= size {
+                return Ok(size);
+            }
+            // The file may have grown since it was measured. But the kernel's size may also be from before a truncate, so
+            // only the newer measure will do.
+            let size = file.handle.measure().await?.size;
+            if most > size {
+                let advice = "if the mount has been moved, covered or detached, mount it again";
+                return Err(untold("of a truncate")(io::Error::other(advice)));
+            }
+            file.handle.check_end(size).await?;
+            return Ok(size);
+        }
+        let sought = self.sought(caller, node).await?.ok_or(Errno::EBADF)?;
+        if sought.kept.size > size {
+            // The `stat` waits for the cluster, as the seek does.
+            let deadline = self.client.servers().options().deadline;
+            let lowered = blocking_pool::require(caller.uid, deadline, move || sought.lower_size()).await?;
+            lowered.map_err(untold("of a truncate"))?;
+        }
+        Ok(size)
+    }
+
+    /// A way to the kernel inode that a seek is about, if the mount has one.
+    async fn sought(&self, caller: &Caller, node: INodeNo) -> Result<Option<Lead>> {
+        if let Some(seek) = Call::of(caller).await?.filter(|call| call.number == libc::SYS_lseek)
+            && let Some(descriptor) = self.descriptor(caller, seek.descriptor(0), node).await?
+        {
+            return Ok(Some(descriptor.lead()));
+        }
+        self.lead_by_node(caller.uid, node).await
+    }
+
+    /// Has the kernel drop the attributes of every request that it has already made, the seek's own included.
+    /// So the seek must then fail unless the size is made right without them.
+    fn void_replies(&self, node: INodeNo) -> Result<()> {
+        const NO_PAGES: i64 = -1;
+        let Some(kernel) = self.kernel.get() else { return Ok(()) };
+        kernel.inval_inode(node, NO_PAGES, 0).map_err(untold("to drop old attributes"))
+    }
+
+    /// Makes the kernel's size at least `size`.
+    pub(crate) async fn raise_size(&self, caller: &Caller, node: INodeNo, size: u64) -> Result<()> {
+        let (Some(kernel), Some(connection)) = (self.kernel.get().cloned(), self.connection.get().cloned())
+        else {
+            return Ok(());
+        };
+        if self.stores_raise_sizes.get() == Some(&false) {
+            return Err(untold("a file's size")(io::Error::other("this kernel is not supported")));
+        }
+        let pages = self.padding.of(node);
+        let exposed = pages.zeros.filter(|&start| start < size);
+        let raising = self.note_raised_size(node, size);
+        let raise = move || {
+            let _raising = raising;
+            exposed.map_or(Ok(()), |start| kernel.inval_inode(node, start as i64, TO_THE_END))?;
+            grow(&connection, node, size)
+        };
+        // Both steps wait for pages, which may be waiting for a read of ours.
+        blocking_pool::notify(caller.uid, raise).await.ok_or(Errno::EIO)?.map_err(untold("a file's size"))?;
+        self.gate.rises.note_told(node, caller.thread, size);
+        self.padding.update(node, pages, Pages { zeros: pages.zeros.filter(|_| exposed.is_none()), ..pages });
+        Ok(())
+    }
+
+    /// Finds out whether [`grow`] works on this kernel. This waits for the cluster.
+    pub(crate) fn try_raising(&self) -> io::Result<()> {
+        let connection = self.connection.get().ok_or(io::ErrorKind::NotConnected)?;
+        let ((pinned, is_pinned), (grown, is_grown)) = (mpsc::channel(), mpsc::channel());
+        let alias = self.alias(SPECIMEN);
+        let look = apart(move || {
+            alias.pinned(|path| {
+                pinned.send(()).map_err(io::Error::other)?;
+                is_grown.recv().map_err(io::Error::other)?;
+                Kept::at(path)
+            })
+        })?;
+        if is_pinned.recv().is_ok() {
+            grow(connection, SPECIMEN, 1)?;
+            let _ = grown.send(());
+        }
+        let has_risen = finish(look)?.size == 1;
+        if !*self.stores_raise_sizes.get_or_init(|| has_risen) {
+            tracing::error!(
+                "seeks to the end, copies and asynchronous reads will fail, because the mount cannot raise a file's size \
+                 in this kernel; use another version of Linux"
+            );
+        }
+        Ok(())
+    }
+
+    /// Empties a node's page cache.
+    pub(crate) async fn evict_pages(&self, caller: &Caller, node: INodeNo) -> Result<()> {
+        // An eviction that came during the caller's read could leave the kernel with too large a size.
+        OptionFuture::from(self.mappings.evict_all(node)).await;
+        let pages = self.padding.of(node);
+        let Some(kernel) = self.kernel.get().cloned().filter(|_| pages.are_cached) else { return Ok(()) };
+        let evicted =
+            blocking_pool::notify(caller.uid, move || kernel.inval_inode(node, 0, TO_THE_END)).await;
+        evicted.ok_or(Errno::EIO)?.map_err(untold("to drop old pages"))?;
+        self.padding.update(node, pages, Pages { are_cached: false, zeros: None, ..pages });
+        Ok(())
+    }
+}
+
+/// The sizes that are being measured, to raise the kernel's. One from before a truncate would undo a seek's lowering.
+#[derive(Default)]
+pub(crate) struct Raises(Mutex<Vec<(INodeNo, watch::Receiver<()>)>>);
+
+impl Raises {
+    /// It lasts until the result is dropped.
+    pub(crate) fn begin(&self, node: INodeNo) -> watch::Sender<()> {
+        let (end, ended) = watch::channel(());
+        let mut raises = self.0.lock();
+        raises.retain(|(_, ended)| ended.has_changed().is_ok());
+        raises.push((node, ended));
+        end
+    }
+
+    /// Waits for those that have begun.
+    pub(crate) async fn outlast(&self, node: INodeNo) {
+        let begun = Vec::from_iter(self.0.lock().iter().filter(|(other, _)| *other == node).cloned());
+        for (_, mut ended) in begun {
+            // Nothing is ever sent, so the only change is the end.
+            let _ = ended.changed().await;
+        }
+    }
+}
+
+/// Raises the kernel's size by a store of the file's last byte that fails.
+///
+/// `fuse_notify_store` raises the size first, and only then copies the bytes. This store's byte is at an address that is
+/// not mapped, so the page cache stays as it was. The true byte could be in doubt, or be changed in a shared mapping.
+#[allow(unsafe_code, reason = "no slice can name memory that is not there")]
+fn grow(connection: &OwnedFd, node: INodeNo, size: u64) -> io::Result<()> {
+    const FUSE_NOTIFY_STORE: u32 = 4;
+    /// A `fuse_out_header`, and a `fuse_notify_store_out`.
+    #[repr(C)]
+    struct Store {
+        length: u32,
+        code: u32,
+        request: u64,
+        node: u64,
+        offset: u64,
+        bytes: u32,
+        padding: u32,
+    }
+
+    let Some(offset) = size.checked_sub(1) else { return Ok(()) };
+    let (length, code) = (size_of::<Store>() as u32 + 1, FUSE_NOTIFY_STORE);
+    let mut store = Store { length, code, request: 0, node: node.0, offset, bytes: 1, padding: 0 };
+    let parts = [
+        libc::iovec { iov_base: (&raw mut store).cast(), iov_len: size_of::<Store>() },
+        libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
+    ];
+    // SAFETY: only the kernel follows the pointers, and it only reads.
+    let written = unsafe { libc::writev(connection.as_raw_fd(), parts.as_ptr(), 2) };
+    match (written < 0).then(io::Error::last_os_error) {
+        // The kernel may have forgotten the node, and its size with it.
+        Some(error) if !matches!(error.raw_os_error(), Some(libc::EFAULT | libc::ENOENT)) => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// The request fails, because the kernel would go by an old size or old pages.
+pub(crate) fn untold(what: &str) -> impl FnOnce(io::Error) -> Failure {
+    move |error| {
+        tracing::warn!("a call failed, because the mount cannot tell the kernel {what}: {error}");
+        Errno::EIO.into()
+    }
+}
+
+/// Where the page cache of each open node holds zeros, because the file ended there when it was read. They
+/// must be evicted before the size rises past them, or `sendfile` and mappings would take them for data.
+/// Every node that has been read into the page cache has an entry, if only an empty one.
+#[derive(Default)]
+pub(crate) struct Padding(Mutex<HashMap<INodeNo, Pages>>);
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Pages {
+    are_cached: bool,
+    /// Where the zeros start.
+    zeros: Option<u64>,
+    /// Counts the notes, because an eviction covers only the reads that came before it.
+    notes: u64,
+}
+
+impl Padding {
+    /// Takes note of a read for the page cache, and of where it ended if it was short.
+    pub(crate) fn note(&self, node: INodeNo, end: Option<u64>) {
+        let mut nodes = self.0.lock();
+        let pages = nodes.entry(node).or_default();
+        *pages = Pages {
+            are_cached: true,
+            zeros: pages.zeros.into_iter().chain(end).min(),
+            notes: pages.notes + 1,
+        };
+    }
+
+    pub(crate) fn may_have_pages(&self, node: INodeNo) -> bool {
+        self.0.lock().contains_key(&node)
+    }
+
+    /// The next open empties the page cache, so a node's padding matters only until its last close.
+    pub(crate) fn forget_if(&self, node: INodeNo, is_closed: impl FnOnce() -> bool) {
+        let mut nodes = self.0.lock();
+        if is_closed() {
+            nodes.remove(&node);
+        }
+    }
+
+    fn of(&self, node: INodeNo) -> Pages {
+        self.0.lock().get(&node).copied().unwrap_or_default()
+    }
+
+    /// Does nothing if a read has been noted meanwhile.
+    fn update(&self, node: INodeNo, from: Pages, to: Pages) {
+        if let Some(pages) = self.0.lock().get_mut(&node).filter(|pages| **pages == from) {
+            *pages = to;
+        }
+    }
+}

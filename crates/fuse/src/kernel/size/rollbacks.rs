@@ -1,0 +1,262 @@
+//! Tells an `ftruncate` from the truncate with which the kernel undoes a failed asynchronous write.
+//!
+//! That *rollback* cuts the file to the size that the kernel keeps, and so erases what other nodes have written since.
+//! The two requests are alike to the bit, and the write may have failed before the mount heard of it. So a truncate
+//! through a descriptor is refused unless there is proof that a program asked for it. There are two kinds:
+//!
+//! - `/proc` shows the caller in `ftruncate`, of this file and to this size, and this is that call's first change.
+//! - The kernel has *announced* it. Before each truncate that a program asks for, the kernel probes the file for
+//!   capabilities. If the mount cannot see the caller's system call, it claims that there are some. The kernel then
+//!   takes the inode's lock, asks for their removal, and sends the change while it still holds that lock.
+//!
+//! An announcement is proof if the mount sees that one thread has sent the probe, the removal and the change in a row, and
+//! that the removal was not the program's own: `/proc` shows another call, or a thread that has no right to make that one.
+//!
+//! Otherwise an announcement may be left over from a caller that was killed, or from a `removexattr`. But a
+//! rollback names the size that the kernel keeps. So at the announcement the mount has the kernel take a fresh size, and
+//! it notes every size that it gives the kernel from then on. A truncate to any other size is a program's. A truncate to
+//! one of those changes nothing. That is right for a program's too, because the file had that size during its call.
+//! Whatever has moved the size since then counts as later, so it must not be a change that was over before the call. The mount
+//! therefore waits for the changes that are under way before it measures. A mount that cannot trace everyone has the kernel
+//! send an `O_TRUNC` open's truncate apart, for otherwise the kernel would set its size unasked.
+
+use std::collections::{HashMap, HashSet};
+use std::path::Path;
+use std::sync::{Arc, Weak};
+use std::time::Instant;
+
+use client::Movers;
+use fuser::{Errno, INodeNo};
+use parking_lot::Mutex;
+
+use crate::caller::blocking_pool;
+use crate::caller::blocking_pool::JOB_TIMEOUT;
+use crate::caller::descriptors::Kept;
+use crate::caller::last_request::{Caller, Step};
+use crate::caller::syscall::{Call, can_trace_everyone, is_our_proc};
+use crate::kernel::lanes::file_of;
+use crate::volume::{Result, Volume};
+
+pub(crate) const CAPABILITIES: &[u8] = b"security.capability";
+
+/// An announcement that has outlasted this many sizes is withdrawn. A program's change follows at once.
+const SIZES_MAX: usize = 1024;
+
+/// The announcement of each open node, on a mount that cannot trace everyone.
+#[derive(Default)]
+pub(crate) struct Announcements {
+    nodes: Mutex<HashMap<INodeNo, Announced>>,
+    /// These may reach the kernel after an announcement that has yet to begin.
+    raises: Mutex<Vec<Weak<Raise>>>,
+}
+
+/// A message that raises the kernel's size, while it is on its way.
+pub(crate) struct Raise {
+    node: INodeNo,
+    size: u64,
+}
+
+pub(crate) struct Announced {
+    began: Instant,
+    movers: Movers,
+    /// Whether the kernel is known to keep one of these sizes.
+    is_ready: bool,
+    /// The sizes that the file has had since.
+    measured: HashSet<u64>,
+    /// Those that the kernel has been given too, but that may be older.
+    others: HashSet<u64>,
+}
+
+/// Who has asked for a truncate.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Program,
+    /// It may be a rollback, so it must not change the size.
+    Either(Movers),
+}
+
+impl Announced {
+    fn origin_of(&self, size: u64) -> Option<Origin> {
+        match self.measured.contains(&size) {
+            _ if !self.is_ready => None,
+            true => Some(Origin::Either(self.movers)),
+            false => (!self.others.contains(&size)).then_some(Origin::Program),
+        }
+    }
+}
+
+impl Announcements {
+    pub(crate) fn forget_if(&self, node: INodeNo, is_closed: impl FnOnce() -> bool) {
+        let mut nodes = self.nodes.lock();
+        if nodes.contains_key(&node) && is_closed() {
+            nodes.remove(&node);
+        }
+    }
+
+    /// For a request that holds the inode's lock. Either it is the change that was announced, or that will never come.
+    pub(crate) fn withdraw(&self, node: INodeNo) -> Option<Announced> {
+        self.nodes.lock().remove(&node)
+    }
+
+    /// The kernel drops the reply to a request that came before the announcement: see [`Volume::through_alias`].
+    pub(crate) fn note_measured(&self, node: INodeNo, size: u64, came: Instant) {
+        self.change(node, |announced| announced.measured.extend((came >= announced.began).then_some(size)));
+    }
+
+    pub(crate) fn note_other(&self, node: INodeNo, size: u64) {
+        self.change(node, |announced| announced.others.insert(size));
+    }
+
+    pub(crate) fn note_raise(&self, node: INodeNo, size: u64) -> Arc<Raise> {
+        let (raise, mut raises) = (Arc::new(Raise { node, size }), self.raises.lock());
+        raises.retain(|raise| raise.strong_count() > 0);
+        raises.push(Arc::downgrade(&raise));
+        self.note_other(node, size);
+        raise
+    }
+
+    fn begin(&self, node: INodeNo, movers: Movers) {
+        let (measured, others) = Default::default();
+        self.nodes
+            .lock()
+            .insert(node, Announced { began: Instant::now(), movers, is_ready: false, measured, others });
+    }
+
+    /// For just before the kernel takes a fresh size. Only the raises that are still on their way can outlast that.
+    fn review_raises(&self, node: INodeNo) {
+        let raises = self.raises.lock();
+        let own = raises.iter().filter_map(Weak::upgrade).filter(|raise| raise.node == node);
+        self.change(node, |announced| announced.others = own.map(|raise| raise.size).collect());
+    }
+
+    /// None if the node has no announcement.
+    fn change<T>(&self, node: INodeNo, change: impl FnOnce(&mut Announced) -> T) -> Option<T> {
+        let mut nodes = self.nodes.lock();
+        let announced = nodes.get_mut(&node)?;
+        let outcome = change(announced);
+        if announced.measured.len() + announced.others.len() > SIZES_MAX {
+            nodes.remove(&node);
+        }
+        Some(outcome)
+    }
+}
+
+impl Volume {
+    /// The kernel asks only for the length. A program that is told one comes back with `room`, and finds nothing.
+    pub(crate) async fn probe_capabilities(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        room: u32,
+    ) -> Result<Vec<u8>> {
+        if matches!(caller.previous, Some((Step::OpenedTruncated, _))) {
+            return Err(Errno::EOPNOTSUPP.into());
+        }
+        // The kernel ignores an error here, so a look that fails counts as one that is not allowed.
+        let call = Call::of(caller).await.ok().flatten();
+        if room == 0 && call.is_none_or(|call| call.number == libc::SYS_io_uring_enter) {
+            self.prepare_unseen_resize(caller, node).await;
+        }
+        match call {
+            Some(call) if call.needs_no_announcement() => {
+                self.prepare_resize(caller, call, node).await;
+                if call.number == libc::SYS_ftruncate {
+                    self.trails.leave(caller, Step::Probed(node));
+                }
+            }
+            _ if !self.lanes.is_open(node) => {}
+            _ if room == 0 => {
+                self.trails.leave(caller, Step::Probed(node));
+                return Ok(vec![0]);
+            }
+            _ => return Err(Errno::ENODATA.into()),
+        }
+        Err(Errno::EOPNOTSUPP.into())
+    }
+
+    /// If this fails, only a truncate through a descriptor fails with it.
+    pub(crate) async fn note_removal_of_capabilities(&self, caller: &Caller, node: INodeNo) {
+        if matches!(caller.previous, Some((Step::Probed(probed), _)) if probed == node)
+            && is_removal_by_kernel(caller).await
+        {
+            self.trails.leave(caller, Step::Announced(node));
+        } else if !can_trace_everyone() && self.lanes.is_open(node) {
+            let _already_logged = self.announce_by_size(caller, node).await;
+        }
+    }
+
+    async fn announce_by_size(&self, caller: &Caller, node: INodeNo) -> Result<()> {
+        // If this fails, a spare announcement must not stand in for it: its sizes are from before the call.
+        self.announcements.withdraw(node);
+        // A change that is over must not be taken for one that came after the truncate.
+        let movers = self.client.outlast_changes(file_of(node)).await?;
+        self.announcements.begin(node, movers);
+        let refresh = async {
+            self.raises.outlast(node).await;
+            self.announcements.review_raises(node);
+            loop {
+                let stat = |path: &Path| path.metadata().and_then(|_| Kept::at(path));
+                let kept = self.through_alias(caller, node, stat).await?.size;
+                let check = |announced: &mut Announced| {
+                    announced.is_ready = announced.measured.contains(&kept);
+                    announced.is_ready
+                };
+                if self.announcements.change(node, check) != Some(false) {
+                    return Ok(());
+                }
+            }
+        };
+        self.client.servers().in_time(async { Ok(refresh.await) }).await?
+    }
+
+    /// Fails if a truncate through a descriptor is a rollback, or if that cannot be told and would matter.
+    pub(crate) async fn origin_of_truncate(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        size: u64,
+        announced: Option<Announced>,
+    ) -> Result<Origin> {
+        let origin = match (Call::of(caller).await?, caller.previous) {
+            // Without the probe, it is a write that `io_uring` has made on the way out of that call.
+            (Some(call), Some((Step::Probed(probed), _)))
+                if call.number == libc::SYS_ftruncate && probed == node =>
+            {
+                let is_wanted = call.argument(1) == size && !self.is_elsewhere(caller, call, node).await?;
+                is_wanted.then_some(Origin::Program)
+            }
+            (Some(call), _) if call.number == libc::SYS_io_submit => None,
+            (_, Some((Step::Announced(changed), _))) if changed == node => Some(Origin::Program),
+            _ => announced.and_then(|announced| announced.origin_of(size)),
+        };
+        origin.ok_or_else(|| {
+            tracing::warn!("refused a truncate, because it may be the kernel's own after a failed write");
+            Errno::EIO.into()
+        })
+    }
+}
+
+/// False unless it is sure that the caller has not asked for the removal itself.
+async fn is_removal_by_kernel(caller: &Caller) -> bool {
+    const CAP_SETFCAP: u64 = 1 << 31;
+    let (Some(thread), Ok(call)) = (caller.thread, Call::of(caller).await) else { return false };
+    if call.is_some() || can_trace_everyone() {
+        return !call.is_some_and(|call| call.is_removal_of_xattr());
+    }
+    // Anybody may read these, whatever Yama says, and a thread that sleeps cannot change its own.
+    let effective = move || {
+        let status = thread.status().ok().filter(|_| is_our_proc())?;
+        u64::from_str_radix(status.lines().find_map(|line| line.strip_prefix("CapEff:"))?.trim(), 16).ok()
+    };
+    let effective = blocking_pool::run(caller.uid, JOB_TIMEOUT, effective).await.flatten();
+    effective.is_some_and(|capabilities| capabilities & CAP_SETFCAP == 0)
+}
+
+impl Call {
+    /// Other calls can truncate too: one through `io_uring`, or whichever a process was in when it began to dump core.
+    fn needs_no_announcement(&self) -> bool {
+        use libc::{SYS_copy_file_range, SYS_fgetxattr, SYS_getxattr, SYS_lgetxattr};
+        self.is_resize()
+            || [SYS_copy_file_range, SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr].contains(&self.number)
+    }
+}

@@ -1,0 +1,8 @@
+//! Bounds on memory and waiting.
+
+pub(crate) mod budget;
+pub(crate) mod dirty_limit;
+pub(crate) mod lookup_timeout;
+pub(crate) mod page_limit;
+pub(crate) mod recent_users;
+pub(crate) mod write_admission;

@@ -1,0 +1,152 @@
+//! Gets a write's bytes out of the buffer of the thread that read it from the kernel.
+//!
+//! Usually they are encoded on the spot. When the budget is spent, the reader waits its turn, and further
+//! requests stay in the kernel. But readers must not wait for a cluster that is stuck: even a killed process
+//! needs its closes answered before it can end. So once the budget has stopped moving, writes wait in
+//! nameless local files. They are not answered until they are on the servers, so nothing is lost with those.
+//! The kernel has one queue for all users, so a reader that waits for one user's budget makes everyone wait. While
+//! several users are active, readers therefore never wait, and every write beyond its user's budget goes to such a file.
+//! Those files have a budget too, and a write that finds no room in it fails with `ENOBUFS`. So does one that
+//! finds their disk full, once its user's budget has stopped moving.
+//!
+//! Writes of mapped pages cannot be refused. Only a few of each user's go this way at once, and the rest wait in memory,
+//! with no deadline. [`crate::limits::dirty_limit`] bounds those.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::Errno;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use rustix::fs::{Mode, OFlags};
+use tokio::runtime::Handle;
+
+use crate::ops::io::Write;
+use crate::volume::{Result, Volume};
+
+/// A parked write counts for at least this much, because it also takes one of the mount's descriptors.
+const LEAST_PARKED: usize = 1 << 20;
+/// The mount counts as shared for this long after a second user's request.
+pub(crate) const SHARED_FOR: Duration = Duration::from_secs(60);
+
+impl Volume {
+    /// Returns the rest of the work. It may block, so it must not be called from a task.
+    pub(crate) fn take_in(self: &Arc<Self>, write: Write, bytes: &[u8]) -> BoxFuture<'static, Result<()>> {
+        if !write.is_of_mapped_pages() {
+            return self.take_in_now(write, bytes);
+        }
+        if let Some(turn) = self.writebacks.try_acquire(write.file.user) {
+            return holding(turn, self.take_in_now(write, bytes));
+        }
+        let (volume, bytes) = (self.clone(), bytes.to_vec());
+        Box::pin(async move {
+            let _turn = volume.writebacks.acquire(write.file.user).await;
+            volume.write_copy(write, bytes).await
+        })
+    }
+
+    fn take_in_now(self: &Arc<Self>, write: Write, bytes: &[u8]) -> BoxFuture<'static, Result<()>> {
+        let (runtime, user, cost) = (Handle::current(), write.file.user, write.cost());
+        let at_once = self.writes.try_borrow(user, cost);
+        let after_waiting = || match self.recent_users.are_several(SHARED_FOR) {
+            true => None,
+            false => runtime.block_on(self.writes.borrow_unless_stuck(user, cost)),
+        };
+        if let Some(loan) = at_once.or_else(after_waiting) {
+            return holding(loan, self.start_write(&write, bytes));
+        }
+        let room = self.parked.try_borrow(user, bytes.len().max(LEAST_PARKED));
+        let has_room = room.is_some();
+        match room.map(|room| (room, self.parking.park(bytes))) {
+            Some((room, Ok(parked))) => return holding(room, self.clone().resume(write, parked).boxed()),
+            Some((_, Err(error))) => tracing::warn!("cannot park a write in a temporary file: {error}"),
+            None => {}
+        }
+        if write.is_of_mapped_pages() {
+            // A refusal would lose them.
+            return self.clone().write_copy(write, bytes.to_vec()).boxed();
+        }
+        // Any user can fill the directory. Only if there is none, which is the operator's doing, do others have to wait.
+        let loan = if !has_room {
+            None
+        } else if self.parking.0.is_some() || self.recent_users.are_several(SHARED_FOR) {
+            runtime.block_on(self.writes.borrow_unless_stuck(user, cost))
+        } else {
+            match runtime.block_on(self.borrow_in_time(&self.writes, user, cost)) {
+                Ok(loan) => Some(loan),
+                Err(failure) => return ready(Err(failure)).boxed(),
+            }
+        };
+        let Some(loan) = loan else {
+            tracing::warn!(user, "refused a write, because it has no room to wait in a temporary file");
+            return ready(Err(Errno::ENOBUFS.into())).boxed();
+        };
+        holding(loan, self.start_write(&write, bytes))
+    }
+
+    async fn write_copy(self: Arc<Self>, write: Write, bytes: Vec<u8>) -> Result<()> {
+        let _loan = self.borrow_in_time(&self.writes, write.file.user, write.cost()).await?;
+        self.start_write(&write, &bytes).await
+    }
+
+    async fn resume(self: Arc<Self>, write: Write, parked: File) -> Result<()> {
+        let _loan = self.borrow_in_time(&self.writes, write.file.user, write.cost() + write.length).await?;
+        let mut bytes = vec![0; write.length];
+        let unpark = move || parked.read_exact_at(&mut bytes, 0).map(|()| bytes);
+        let Ok(Ok(bytes)) = tokio::task::spawn_blocking(unpark).await else {
+            tracing::warn!("cannot read a parked write back from its temporary file");
+            return Err(Errno::EIO.into());
+        };
+        self.start_write(&write, &bytes).await
+    }
+}
+
+fn holding(
+    loan: impl Send + 'static,
+    work: BoxFuture<'static, Result<()>>,
+) -> BoxFuture<'static, Result<()>> {
+    work.inspect(|_| drop(loan)).boxed()
+}
+
+/// The directory of the nameless files. It is opened before the mount is made, because a reader that parked a write on
+/// this mount, or on one that parks its own here, would wait for itself.
+pub(crate) struct Parking(Option<OwnedFd>);
+
+impl Parking {
+    pub(crate) fn outside(mount_point: &Path) -> Self {
+        let open = |directory: &Path| {
+            let opened = rustix::fs::open(
+                directory,
+                OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC,
+                Mode::empty(),
+            )?;
+            if directory.canonicalize()?.starts_with(mount_point)
+                || rustix::fs::fstatfs(&opened)?.f_type == libc::FUSE_SUPER_MAGIC
+            {
+                return Err(io::Error::other("it is under the mount point, or on FUSE"));
+            }
+            let parking = Self(Some(opened));
+            parking.park(&[]).map(|_| parking)
+        };
+        // /tmp comes last, because it is often in memory.
+        let directories = std::env::var_os("TMPDIR").into_iter().chain(["/var/tmp".into(), "/tmp".into()]);
+        let usable = directories.map(PathBuf::from).find_map(|directory| {
+            let refused =
+                |error: &_| tracing::warn!("writes cannot wait in {}: {error}", directory.display());
+            open(&directory).inspect_err(refused).ok()
+        });
+        usable.unwrap_or(Self(None))
+    }
+
+    fn park(&self, bytes: &[u8]) -> io::Result<File> {
+        let directory =
+            self.0.as_ref().ok_or(io::Error::other("set TMPDIR to a local directory, and mount again"))?;
+        let file = tempfile::tempfile_in(format!("/proc/self/fd/{}", directory.as_raw_fd()))?;
+        file.write_all_at(bytes, 0).map(|()| file)
+    }
+}

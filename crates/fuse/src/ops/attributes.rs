@@ -1,0 +1,117 @@
+//! Reading and changing attributes.
+
+use client::namespace::{Attributes, Changes, SetTime};
+use fuser::{FileHandle, INodeNo, SetAttr, TimeOrNow};
+use protocol::guest::Right;
+
+use crate::caller::last_request::{Caller, Step};
+use crate::caller::syscall::Glance;
+use crate::kernel::etxtbsy::Use;
+use crate::kernel::lanes::{file_of, first_lane};
+use crate::kernel::size::rollbacks::Origin;
+use crate::volume::{Failure, Result, Volume};
+
+impl Volume {
+    /// `handle` is given only for a seek to the end.
+    pub(crate) async fn attributes(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        handle: Option<FileHandle>,
+    ) -> Result<Attributes> {
+        self.follow_sighting(caller, file_of(node)).await;
+        self.publications.wait_before_locks(caller, file_of(node)).await;
+        let current = self.current(caller, node).await.map_err(Failure::of_inode);
+        if matches!(current, Err(Failure(fuser::Errno::ESTALE))) {
+            self.publications.note_retry_spent(caller);
+        }
+        let mut attributes = current?;
+        self.follow_move(caller, &attributes).await?;
+        self.observe(&attributes);
+        if let Some(handle) = handle {
+            let file = self.files.get(handle)?;
+            self.note_seek(caller, &file);
+            self.settle_size(caller, &file, attributes.size).await?;
+        } else {
+            self.outlast_resizes(caller, node, &mut attributes).await?;
+            self.settle_attributes(caller, node, &attributes).await?;
+        }
+        Ok(attributes)
+    }
+
+    /// Attributes that were fetched during the caller's system call. Nothing shows for certain where one call ends and the
+    /// next begins, so they are fetched now, unless this call has just made the file.
+    async fn current(&self, caller: &Caller, node: INodeNo) -> client::Result<Attributes> {
+        let call = Glance::at(caller).await;
+        let (id, route) = (file_of(node), &mut self.routes.of(caller).route);
+        route.enter(call);
+        let is_open = self.lanes.is_open(node);
+        let is_own = matches!(caller.previous, Some((Step::Created, _))) && !self.lanes.is_shared(node);
+        if let Some(attributes) = route.attributes(id, &self.told).filter(|_| is_own) {
+            return Ok(attributes);
+        }
+        let names = route.begin(id, &self.routes.mount_point, &self.told);
+        let is_file = is_open || node != first_lane(id);
+        let client = self.reader_for(caller);
+        if is_file || names.is_empty() {
+            client.stat(id).await
+        } else {
+            route.fetch(&client, id, names).await
+        }
+    }
+
+    /// Takes note of attributes that the kernel is about to be given.
+    pub(crate) fn observe(&self, attributes: &Attributes) {
+        self.set_id.observe(attributes, |file| self.lanes.is_file_open(file));
+        self.told.note_attributes(attributes);
+    }
+
+    pub(crate) async fn set_attributes(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        wanted: SetAttr,
+        handle: Option<FileHandle>,
+    ) -> Result<Attributes> {
+        let truncated = wanted.size.and(handle).map(|handle| self.files.get(handle)).transpose()?;
+        let announced = self.announcements.withdraw(node);
+        let origin = match wanted.size.filter(|_| truncated.is_some()) {
+            Some(size) => self.origin_of_truncate(caller, node, size, announced).await?,
+            None => Origin::Program,
+        };
+        let _in_use = self.begin_use(file_of(node), wanted.size.map(|_| Use::Write)).await?;
+        let _resizing = wanted.size.map(|_| self.resizes.serve(node));
+        let _truncating = wanted.size.and_then(|_| self.begin_truncate(file_of(node)));
+        let changed = match (truncated, origin) {
+            (Some(file), Origin::Either(movers)) => {
+                self.clear_set_id_unless_root(caller, &file.handle).await?;
+                file.handle.set_attributes_at_same_size(caller.credentials(), changes(wanted), movers).await
+            }
+            (Some(file), _) if file.allows(Right::Write) => {
+                file.handle.set_attributes_as(caller.credentials(), changes(wanted)).await
+            }
+            _ => self.changer_for(caller).await.set_attributes(file_of(node), changes(wanted)).await,
+        };
+        let attributes = changed.map_err(Failure::of_inode)?;
+        self.observe(&attributes);
+        self.rights.note_set(node, &attributes);
+        self.kept_sizes.note_set(node, attributes.size);
+        self.gate.rises.note_fall(node, attributes.size);
+        Ok(attributes)
+    }
+}
+
+fn changes(wanted: SetAttr) -> Changes {
+    let time = |time| match time {
+        TimeOrNow::Now => SetTime::Now,
+        TimeOrNow::SpecificTime(time) => SetTime::At(time.into()),
+    };
+    Changes {
+        mode: wanted.mode.map(|mode| mode.bits()),
+        uid: wanted.uid,
+        gid: wanted.gid,
+        size: wanted.size,
+        atime: wanted.atime.map(time),
+        mtime: wanted.mtime.map(time),
+    }
+}

@@ -1,0 +1,228 @@
+//! Reads and writes. None of them asks the metadata service, except to append or to clear a set-id bit.
+
+use std::io::IoSlice;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use client::Buffering;
+use fuser::{Errno, FallocateFlags, FileHandle, OpenFlags, WriteFlags};
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture};
+
+use crate::caller::last_request::{Caller, Step};
+use crate::kernel::append::placement::Placement;
+use crate::kernel::pages::mappings::Fault;
+use crate::limits::budget::{Budget, Charge};
+use crate::limits::page_limit::max_request;
+use crate::ops::open::{OpenFile, has};
+use crate::volume::{Failure, Result, Volume};
+
+/// A write, without its bytes.
+#[derive(Clone)]
+pub(crate) struct Write {
+    pub caller: Caller,
+    pub file: Arc<OpenFile>,
+    pub offset: u64,
+    pub length: usize,
+    pub write_flags: WriteFlags,
+    pub open_flags: OpenFlags,
+    pub placement: Placement,
+}
+
+impl Write {
+    /// The memory that it will hold until it is answered.
+    pub(crate) fn cost(&self) -> usize {
+        let copied = if self.placement != Placement::AtOffset || self.may_buffer() { self.length } else { 0 };
+        copied + encoded_size(&self.file, self.offset, self.length)
+    }
+
+    /// The kernel gives each write the descriptor's flags as they are now, with those of `pwritev2`. What it writes
+    /// back from a mapping has waited in its own cache already, and `msync` expects it to be on disk.
+    fn may_buffer(&self) -> bool {
+        !has(self.open_flags, libc::O_SYNC | libc::O_DSYNC | libc::O_DIRECT)
+            && !self.is_of_mapped_pages()
+            && self.file.handle.buffering() != Buffering::None
+    }
+
+    /// Such pages are the file's, and hold the stores of every process that has mapped them. The kernel does not send
+    /// them again, so the write must not depend on whichever thread has set it off.
+    pub(crate) fn is_of_mapped_pages(&self) -> bool {
+        self.write_flags.contains(WriteFlags::FUSE_WRITE_CACHE)
+    }
+}
+
+impl Volume {
+    /// Puts a write in the file's buffer, if that needs no waiting. Returns whether it did.
+    pub(crate) fn try_buffer(&self, write: &Write, bytes: &[u8]) -> Result<bool> {
+        let must_take_turn =
+            write.placement == Placement::AtEnd && self.turns.has_any(write.file.handle.id());
+        if write.placement == Placement::Undecided
+            || must_take_turn
+            || !write.may_buffer()
+            || self.drops_privileges(write)
+        {
+            return Ok(false);
+        }
+        if write.placement == Placement::AtOffset {
+            return Ok(write.file.handle.try_buffer(Some(write.offset), bytes)?);
+        }
+        let place = write.file.handle.try_buffer_append(bytes)?;
+        Ok(place.inspect(|&place| write.file.drift.note(write.offset, place, bytes.len())).is_some())
+    }
+
+    fn drops_privileges(&self, write: &Write) -> bool {
+        write.write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
+            && self.set_id.must_clear(&write.caller, write.file.handle.id())
+    }
+
+    /// Encodes the bytes, or copies them if it is too soon for that, and returns the rest of the work.
+    pub(crate) fn start_write(
+        self: &Arc<Self>,
+        write: &Write,
+        bytes: &[u8],
+    ) -> BoxFuture<'static, Result<()>> {
+        let handle = &write.file.handle;
+        let (drops_privileges, may_buffer) = (self.drops_privileges(write), write.may_buffer());
+        if write.placement == Placement::AtOffset && !drops_privileges && !may_buffer {
+            return handle.write_through(write.offset, bytes).map(|outcome| Ok(outcome?)).boxed();
+        }
+
+        let (volume, write, bytes) = (self.clone(), write.clone(), Bytes::copy_from_slice(bytes));
+        Box::pin(async move {
+            let handle = &write.file.handle;
+            if drops_privileges {
+                volume.clear_set_id(&write.caller, handle).await?;
+            }
+            // The kernel's offset for an append comes from its cached size, and is ignored.
+            let Some(append) = volume.append_of(&write, &bytes).await? else {
+                return Ok(match may_buffer {
+                    true => handle.write_all(write.offset, &bytes).await,
+                    false => handle.write_through(write.offset, &bytes).await,
+                }?);
+            };
+            let place = if may_buffer && !append.may_go_on && !volume.turns.has_any(handle.id()) {
+                handle.append(&append.bytes).await?
+            } else {
+                volume.append_in_turn(&write, &append).await?
+            };
+            write.file.drift.note(write.offset, place, append.bytes.len());
+            // The next append's position starts from the kernel's size. But that size is also what shows a later piece.
+            if place > write.offset && !append.may_go_on {
+                let end = place + append.bytes.len() as u64;
+                let _is_appended_anyway = volume.raise_size(&write.caller, write.file.node(), end).await;
+            }
+            write.note_appended(append);
+            Ok(())
+        })
+    }
+
+    /// The result keeps its share of the budget until it is dropped.
+    pub(crate) async fn read(&self, file: FileHandle, offset: u64, length: usize) -> Result<Loaned> {
+        let file = self.files.get(file)?;
+        let loan = self.borrow_in_time(&self.reads, file.user, 2 * length).await?;
+        Ok(Loaned { parts: file.handle.read_parts(offset, length).await?, _loan: loan })
+    }
+
+    /// The same for the page cache.
+    pub(crate) async fn read_for_fault(
+        &self,
+        file: FileHandle,
+        fault: Fault,
+        length: usize,
+    ) -> Result<Loaned> {
+        let file = self.files.get(file)?;
+        let loan = loop {
+            match self.borrow_in_time(&self.reads, file.user, 2 * length).await {
+                Err(_) if fault.must_outwait_deadline() => {}
+                loan => break loan?,
+            }
+        };
+        Ok(Loaned { parts: vec![fault.read(self, &file).await?], _loan: loan })
+    }
+
+    /// Waits for room, until the deadline.
+    pub(crate) async fn borrow_in_time(&self, budget: &Budget, user: u32, bytes: usize) -> Result<Charge> {
+        Ok(self.client.servers().in_time(budget.borrow(user, bytes).map(Ok)).await?)
+    }
+
+    /// Copies the first part of a range. Left to itself, the kernel would do that in writes of 64 KiB.
+    pub(crate) async fn copy(
+        &self,
+        caller: &Caller,
+        from: (FileHandle, u64),
+        to: (FileHandle, u64),
+        length: u64,
+    ) -> Result<u64> {
+        let (source, target) = (self.files.get(from.0)?, self.files.get(to.0)?);
+        self.announcements.withdraw(target.node());
+        target.handle.note_writer(caller.uid);
+        let read = self.read(from.0, from.1, length.min(max_request() as u64) as usize).await?;
+        if read.len() > 0 {
+            self.clear_set_id_unless_root(caller, &target.handle).await?;
+            let cost = encoded_size(&target, to.1, read.len());
+            let _loan = self.borrow_in_time(&self.writes, target.user, cost).await?;
+            let written = target.handle.write_through(to.1, &read.parts.concat()).await;
+            let range = to.1..to.1.saturating_add(read.len() as u64);
+            OptionFuture::from(self.mappings.evict_written(target.handle.id(), range)).await;
+            written?;
+            self.kept_sizes.note_written(target.node(), to.1 + read.len() as u64);
+        }
+        if length > max_request() as u64 {
+            // The kernel's size covers the whole range, of which the last byte may not be the file's.
+            self.gate.rises.note_told(source.node(), caller.thread, from.1 + length - 1);
+        } else if read.len() > 0 {
+            // The kernel may have cut this range off at its own size. It would give the next one no bytes.
+            self.make_way_for_copy(caller, &source).await?;
+        }
+        self.trails.leave(caller, Step::Copied);
+        Ok(read.len() as u64)
+    }
+
+    /// Records are never updated in place, so there is no space to reserve: only the size changes.
+    pub(crate) async fn allocate(
+        &self,
+        caller: &Caller,
+        file: FileHandle,
+        end: u64,
+        mode: FallocateFlags,
+    ) -> Result<()> {
+        let file = self.files.get(file)?;
+        let (handle, _resizing) = (&file.handle, self.resizes.serve(file.node()));
+        self.announcements.withdraw(file.node());
+        handle.note_writer(caller.uid);
+        if caller.uid != 0 {
+            self.observe(&self.reader_for(caller).describe(handle.id()).await.map_err(Failure::of_inode)?);
+            self.clear_set_id_unless_root(caller, handle).await?;
+        }
+        match mode {
+            FallocateFlags::FALLOC_FL_KEEP_SIZE => Ok(()),
+            _ if mode.is_empty() => {
+                handle.extend(end).await?;
+                self.kept_sizes.note_written(file.node(), end);
+                Ok(())
+            }
+            _ => Err(Errno::EOPNOTSUPP.into()),
+        }
+    }
+}
+
+/// Bytes that count against a budget.
+pub(crate) struct Loaned {
+    parts: Vec<Bytes>,
+    _loan: Charge,
+}
+
+impl Loaned {
+    pub(crate) fn len(&self) -> usize {
+        self.parts.iter().map(Bytes::len).sum()
+    }
+
+    pub(crate) fn slices(&self) -> Vec<IoSlice<'_>> {
+        self.parts.iter().map(|part| IoSlice::new(part)).collect()
+    }
+}
+
+fn encoded_size(file: &OpenFile, offset: u64, length: usize) -> usize {
+    let code = file.handle.layout().code_at(offset);
+    length * code.n() / code.k()
+}

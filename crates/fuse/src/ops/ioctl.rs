@@ -1,0 +1,147 @@
+//! Answers the preload library and the C API, which ask by ioctl before they go straight to the servers.
+//!
+//! The kernel names the open file, and said at its `open` what it may be used for. A guest's word decides
+//! nothing. Whatever needs more than the data path gets no pass, and so goes through the kernel.
+
+use fuser::{Errno, FileHandle, INodeNo, IoctlFlags};
+use layout::MAX_FILE_SIZE;
+use protocol::guest::{self, AfterAppend, LARGE_BUFFER, Question, Right, Told};
+use protocol::{Group, GroupId, wire};
+use transport::Credential;
+
+use crate::caller::last_request::{Caller, Step};
+use crate::caller::principals::ASK_OPENER;
+use crate::dispatch::interrupts::unless_guest_may_end;
+use crate::ops::open::OpenFile;
+use crate::ops::seeks::can_see_positions;
+use crate::volume::{Result, Volume};
+
+/// The most groups in a page of a layout. An id takes at most five bytes.
+const LAYOUT_PAGE: usize = LARGE_BUFFER / 8;
+
+/// An ioctl, in the kernel's terms.
+pub(crate) struct Ioctl {
+    node: INodeNo,
+    file: Option<FileHandle>,
+    question: Option<Question>,
+    command: u32,
+    room: usize,
+}
+
+impl Ioctl {
+    /// A directory's handle is no open file's, though it may have the number of one.
+    pub(crate) fn new(
+        node: INodeNo,
+        file: FileHandle,
+        flags: IoctlFlags,
+        command: u32,
+        input: &[u8],
+    ) -> Self {
+        let is_ours = command == guest::ioctl(input.len());
+        Self {
+            node,
+            file: (!flags.contains(IoctlFlags::FUSE_IOCTL_DIR)).then_some(file),
+            command,
+            room: input.len(),
+            question: is_ours.then(|| postcard::from_bytes(input).ok()).flatten(),
+        }
+    }
+}
+
+impl Volume {
+    pub(crate) async fn answer_guest(&self, caller: &Caller, ioctl: Ioctl) -> Result<Vec<u8>> {
+        if ioctl.command == ASK_OPENER {
+            return Ok(self.files.get(ioctl.file.ok_or(Errno::ENOTTY)?)?.user.to_ne_bytes().into());
+        }
+        if ioctl.command == AfterAppend::IOCTL {
+            let has_drifted = self.files.get(ioctl.file.ok_or(Errno::ENOTTY)?)?.drift.exists();
+            return if has_drifted { Ok(Vec::new()) } else { Err(Errno::ENXIO.into()) };
+        }
+        let question = ioctl.question.ok_or(Errno::ENOTTY)?;
+        if matches!(question, Question::SyncAll) {
+            self.client.sync_all().await?;
+        }
+        if matches!(question, Question::Hello | Question::SyncAll) {
+            return Ok(wire::encode(&Told::<Credential>::Noted).into());
+        }
+        let file = self.files.get(ioctl.file.ok_or(Errno::ENOTTY)?)?;
+        if file.node() != ioctl.node {
+            return Err(Errno::EBADF.into());
+        }
+        let told: Told<Credential> = match question {
+            Question::PassAtPosition(_) if !can_see_positions(caller).await => {
+                return Err(Errno::EOPNOTSUPP.into());
+            }
+            Question::Pass(right) | Question::PassAtPosition(right) => {
+                self.check_right(caller, &file, right)?;
+                if right == Right::Write && self.padding.may_have_pages(file.node()) {
+                    // Only a write of the kernel's own drops the cached pages that it makes stale.
+                    return Err(Errno::EOPNOTSUPP.into());
+                }
+                unless_guest_may_end(caller, file.handle.drain()).await?;
+                Told::Pass(file.handle.pass(caller.uid, right).ok_or(Errno::EOPNOTSUPP)?)
+            }
+            Question::Layout(from) => {
+                let mut layout = file.handle.layout().clone();
+                layout.groups = layout.groups.into_iter().skip(from as usize).take(LAYOUT_PAGE).collect();
+                Told::Layout(layout)
+            }
+            Question::Groups(wanted) => Told::Groups(self.groups_that_fit(wanted)),
+            Question::Deserted(group) => {
+                self.client.servers().consult_directory(group);
+                Told::Groups(self.groups_that_fit(vec![group]))
+            }
+            Question::Grown { last } => {
+                self.check_right(caller, &file, Right::Write)?;
+                self.raise_size(caller, file.node(), last.min(MAX_FILE_SIZE - 1) + 1).await?;
+                // As after a write through the kernel, any thread may copy these bytes.
+                self.gate.rises.forget(file.node());
+                Told::Noted
+            }
+            Question::Spill => {
+                if !file.allows(Right::Write) {
+                    return Err(Errno::EBADF.into());
+                }
+                unless_guest_may_end(caller, file.handle.note_spill()).await?;
+                Told::Noted
+            }
+            Question::Disjoint => {
+                if !file.allows(Right::Write) {
+                    return Err(Errno::EBADF.into());
+                }
+                file.handle.declare_disjoint().await?;
+                Told::Noted
+            }
+            Question::Hello | Question::SyncAll => Told::Noted,
+            Question::Propose(shift) => {
+                self.trails.leave(caller, Step::Proposed(shift));
+                Told::Noted
+            }
+        };
+        let told = wire::encode(&told);
+        if told.len() <= ioctl.room { Ok(told.into()) } else { Err(Errno::ERANGE.into()) }
+    }
+
+    fn check_right(&self, caller: &Caller, file: &OpenFile, right: Right) -> Result<()> {
+        if !file.allows(right) {
+            return Err(Errno::EBADF.into());
+        }
+        // Only the kernel keeps a mapping coherent, and asks for set-id bits to be cleared.
+        let is_set_id = right == Right::Write && self.set_id.must_clear(caller, file.handle.id());
+        if self.options.no_capabilities || self.options.shared_maps || is_set_id {
+            Err(Errno::EOPNOTSUPP.into())
+        } else {
+            Ok(())
+        }
+    }
+
+    fn groups_that_fit(&self, wanted: Vec<GroupId>) -> Vec<Group> {
+        let mut size = wire::encode(&Told::<Credential>::Groups(Vec::new())).len() + size_of::<u32>();
+        let known = wanted.into_iter().map_while(|group| self.client.servers().group(group));
+        let fits = |group: &Group| {
+            size += wire::encode(group).len();
+            size <= LARGE_BUFFER
+        };
+        known.take_while(fits).collect()
+    }
+}

@@ -1,0 +1,11 @@
+//! The file system operations.
+
+pub(crate) mod attributes;
+pub(crate) mod io;
+pub(crate) mod ioctl;
+pub(crate) mod locks;
+pub(crate) mod lookup;
+pub(crate) mod open;
+pub(crate) mod seeks;
+pub(crate) mod set_id;
+pub(crate) mod xattrs;

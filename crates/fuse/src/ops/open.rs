@@ -1,0 +1,281 @@
+//! Opening and closing files.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use client::namespace::{Access, Attributes, OpenOptions, Permissions};
+use client::{Handle, PerUser};
+use fuser::{Errno, FileHandle, INodeNo, LockOwner, OpenAccMode, OpenFlags};
+use futures::FutureExt;
+use parking_lot::{Mutex, RwLock};
+use protocol::guest::Right;
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::caller::blocking_pool;
+use crate::caller::blocking_pool::JOB_TIMEOUT;
+use crate::caller::last_request::{Caller, Step, Thread};
+use crate::kernel::append::placement::Remainder;
+use crate::kernel::etxtbsy::{InUse, Use};
+use crate::kernel::lanes::{Place, file_of};
+use crate::kernel::size::copies::Seekers;
+use crate::ops::locks::announce_close;
+use crate::ops::lookup::Found;
+use crate::ops::seeks::Drift;
+use crate::volume::{Failure, Result, Volume};
+
+/// Each open file takes memory here and a row at the metadata service. A mapping keeps one open with no descriptor,
+/// so the kernel's limits do not bound them.
+const MAX_OPEN_PER_USER: usize = 1 << 17;
+
+/// An exiting process stops waiting for a buffer that has stored nothing for this long. It counts from before the wait, so
+/// a process with many files does not wait this long for each.
+pub(crate) const EXIT_STALL_MAX: Duration = Duration::from_secs(5);
+
+/// One open file description.
+pub(crate) struct OpenFile {
+    pub handle: Handle,
+    /// Who opened it. Its reads and writes are charged to that user.
+    pub user: u32,
+    _slot: OwnedSemaphorePermit,
+    place: Place,
+    _use: Option<InUse>,
+    /// As it was opened, which is when permissions were checked.
+    flags: OpenFlags,
+    pub remainder: Remainder,
+    pub drift: Drift,
+    pub seekers: Seekers,
+    /// Each thread's [`Thread::bytes_written`] at its last request that [`Volume::have_ring_repeat`] looked at.
+    pub ring_writers: Mutex<HashMap<Thread, Option<u64>>>,
+}
+
+impl OpenFile {
+    pub(crate) fn node(&self) -> INodeNo {
+        self.place.node()
+    }
+
+    /// False if the file cannot be measured for a reason that waiting does not cure, such as its deletion.
+    pub(crate) async fn is_only_stalled(&self) -> bool {
+        matches!(self.handle.measure().await, Err(client::Error::Unavailable) | Ok(_))
+    }
+
+    pub(crate) fn allows(&self, right: Right) -> bool {
+        matches!(
+            (self.flags.0 & libc::O_ACCMODE, right),
+            (libc::O_RDWR, _) | (libc::O_RDONLY, Right::Read) | (libc::O_WRONLY, Right::Write)
+        )
+    }
+}
+
+/// The open files, by the numbers that the kernel knows them by.
+pub(crate) struct OpenFiles {
+    files: RwLock<HashMap<FileHandle, Arc<OpenFile>>>,
+    by_node: RwLock<BTreeSet<(INodeNo, FileHandle)>>,
+    opened: AtomicU64,
+    slots: PerUser,
+}
+
+/// A user's right to open one more file.
+struct Slot {
+    user: u32,
+    permit: OwnedSemaphorePermit,
+}
+
+impl Default for OpenFiles {
+    fn default() -> Self {
+        Self {
+            files: RwLock::default(),
+            by_node: RwLock::default(),
+            opened: AtomicU64::new(0),
+            slots: PerUser::new(MAX_OPEN_PER_USER),
+        }
+    }
+}
+
+impl OpenFiles {
+    fn reserve(&self, user: u32) -> Result<Slot> {
+        let Some(permit) = self.slots.try_acquire(user) else {
+            tracing::warn!(user, "refused an open, because the user has {MAX_OPEN_PER_USER} files open here");
+            return Err(Errno::ENFILE.into());
+        };
+        Ok(Slot { user, permit })
+    }
+
+    fn insert(
+        &self,
+        slot: Slot,
+        handle: Handle,
+        (place, in_use): (Place, Option<InUse>),
+        flags: OpenFlags,
+    ) -> FileHandle {
+        let number = FileHandle(self.opened.fetch_add(1, Ordering::Relaxed));
+        let file = OpenFile {
+            handle,
+            user: slot.user,
+            _slot: slot.permit,
+            place,
+            _use: in_use,
+            flags,
+            remainder: Remainder::default(),
+            drift: Drift::default(),
+            seekers: Seekers::default(),
+            ring_writers: Mutex::default(),
+        };
+        self.by_node.write().insert((file.node(), number));
+        self.files.write().insert(number, Arc::new(file));
+        number
+    }
+
+    pub(crate) fn get(&self, number: FileHandle) -> Result<Arc<OpenFile>> {
+        self.files.read().get(&number).cloned().ok_or(Errno::EBADF.into())
+    }
+
+    pub(crate) fn of(&self, node: INodeNo) -> Vec<Arc<OpenFile>> {
+        let numbers = self.by_node.read();
+        let of_node = numbers.range((node, FileHandle(0))..=(node, FileHandle(u64::MAX)));
+        of_node.filter_map(|&(_, number)| self.get(number).ok()).collect()
+    }
+
+    /// The newest open file of a node. That of this user comes first.
+    pub(crate) fn any_of(&self, node: INodeNo, user: Option<u32>) -> Result<Arc<OpenFile>> {
+        let numbers = self.by_node.read();
+        let opens = || {
+            let of_node = numbers.range((node, FileHandle(0))..=(node, FileHandle(u64::MAX)));
+            of_node.rev().filter_map(|&(_, number)| self.get(number).ok())
+        };
+        opens()
+            .find(|file| user.is_none_or(|user| file.user == user))
+            .or_else(|| opens().next())
+            .ok_or(Errno::EBADF.into())
+    }
+
+    /// Closes a file, which releases the locks that were taken through it.
+    pub(crate) fn close(&self, number: FileHandle) {
+        let closed = self.files.write().remove(&number);
+        if let Some(closed) = closed {
+            self.by_node.write().remove(&(closed.node(), number));
+        }
+    }
+}
+
+impl Volume {
+    pub(crate) async fn open(&self, caller: &Caller, node: INodeNo, flags: OpenFlags) -> Result<FileHandle> {
+        self.client.servers().in_time(self.mappings.outlast_withdrawals(node).map(Ok)).await?;
+        let slot = self.files.reserve(caller.uid)?;
+        let place = self.lanes.enter(node, caller.uid, caller.thread, self.wants_own_lane(flags))?;
+        let may_change = flags.acc_mode() != OpenAccMode::O_RDONLY || has(flags, libc::O_TRUNC);
+        let client = if may_change { self.writer_for(caller).await } else { self.client_for(caller) };
+        let file = file_of(node);
+        let in_use = self.begin_use(file, use_of(flags)).await?;
+        let opened = if has(flags, libc::O_TRUNC) {
+            let _truncating = self.begin_truncate(file);
+            client.open_truncated_for(file, access(flags)).await
+        } else {
+            client.open_for(file, access(flags)).await
+        };
+        let handle = opened.map_err(Failure::of_inode)?;
+        if has(flags, libc::O_TRUNC) {
+            self.trails.leave(caller, Step::OpenedTruncated);
+            self.kept_sizes.note_set(node, 0);
+        }
+        Ok(self.files.insert(slot, handle, (place, in_use), flags))
+    }
+
+    /// The kernel believes that the name is free, but another node may have just taken it. Unless that file
+    /// is plainly the caller's to open, `ESTALE` has the kernel look again, and apply its own rules too,
+    /// such as `fs.protected_regular`.
+    pub(crate) async fn create(
+        &self,
+        caller: &Caller,
+        (parent, name): (INodeNo, &[u8]),
+        permissions: Permissions,
+        flags: OpenFlags,
+    ) -> Result<(Found, FileHandle)> {
+        let slot = self.files.reserve(caller.uid)?;
+        let (client, exclusive) = (self.writer_for(caller).await, has(flags, libc::O_EXCL));
+        let options = OpenOptions { exclusive, access: access(flags), ..OpenOptions::default() };
+        let created = client.create(file_of(parent), name, permissions, options).await;
+        let created = created.map_err(|error| match error.into() {
+            Failure(Errno::EEXIST) if !options.exclusive => Failure(Errno::ESTALE),
+            failure => failure,
+        })?;
+        let mut attributes = created.attributes;
+        if created.existed && !is_plainly_allowed(caller, &attributes) {
+            return Err(Errno::ESTALE.into());
+        }
+        let in_use = self.begin_use(attributes.id, use_of(flags)).await?;
+        if created.existed && has(flags, libc::O_TRUNC) {
+            client.truncate(attributes.id, 0).await?;
+            attributes.size = 0;
+        }
+        self.observe(&attributes);
+        self.routes.of(caller).route.remember(attributes);
+        self.trails.leave(caller, Step::Created);
+        let place = self.lanes.enter_any(attributes.id, caller.thread, self.wants_own_lane(flags));
+        Ok((
+            Found { node: place.node(), attributes },
+            self.files.insert(slot, created.handle, (place, in_use), flags),
+        ))
+    }
+
+    /// For each `close`. The locks are released first, because the caller may be killed while it waits for its
+    /// buffered writes. They still pass on only after the writes that were made under them.
+    pub(crate) async fn flush(&self, caller: &Caller, file: FileHandle, owner: LockOwner) -> Result<()> {
+        let unlocked = self.unlock_on_close(file, owner).await;
+        let handle = &self.files.get(file)?.handle;
+        announce_close(handle).await;
+        let drained = tokio::select! {
+            biased;
+            drained = handle.drain() => drained.map_err(Failure::from),
+            () = until_exit_is_stuck(caller, handle) => Err(Errno::EIO.into()),
+        };
+        drained.and(unlocked)
+    }
+
+    /// Appends take turns in any case.
+    fn wants_own_lane(&self, flags: OpenFlags) -> bool {
+        flags.acc_mode() != OpenAccMode::O_RDONLY && !has(flags, libc::O_APPEND) && !self.options.shared_maps
+    }
+}
+
+/// The kernel drops all signals to a process that is exiting, so its wait for the buffer must end by itself. The writes
+/// stay in the buffer, and whoever next opens, syncs or renames the file waits for them.
+async fn until_exit_is_stuck(caller: &Caller, handle: &Handle) {
+    let Some(thread) = caller.thread else { return std::future::pending().await };
+    let is_exiting = || blocking_pool::run(caller.uid, JOB_TIMEOUT, move || thread.is_exiting());
+    while handle.stalled_for() < EXIT_STALL_MAX || is_exiting().await != Some(true) {
+        tokio::time::sleep(EXIT_STALL_MAX / 20).await;
+    }
+    handle.leave_buffered_writes(EXIT_STALL_MAX).await;
+    tracing::warn!(file = %handle.id(), "a process exits before its buffered writes are on disk");
+}
+
+pub(crate) fn has(flags: OpenFlags, flag: i32) -> bool {
+    flags.0 & flag != 0
+}
+
+fn use_of(flags: OpenFlags) -> Option<Use> {
+    if access(flags) == Access::EXECUTE {
+        Some(Use::Run)
+    } else {
+        has(flags, libc::O_WRONLY | libc::O_RDWR | libc::O_TRUNC).then_some(Use::Write)
+    }
+}
+
+/// The rights that an open needs.
+fn access(flags: OpenFlags) -> Access {
+    /// The kernel's `__FMODE_EXEC`, which it sets when it opens a program to run it. A caller cannot set it.
+    const FOR_EXEC: i32 = 0x20;
+    match flags.0 & libc::O_ACCMODE {
+        libc::O_RDONLY if has(flags, FOR_EXEC) => Access::EXECUTE,
+        libc::O_RDONLY => Access::READ,
+        libc::O_WRONLY => Access::WRITE,
+        _ => Access::READ_WRITE,
+    }
+}
+
+/// Whether the caller may read and write a file, and no set-id bit is at stake.
+fn is_plainly_allowed(caller: &Caller, file: &Attributes) -> bool {
+    caller.uid == 0 || (caller.uid == file.uid && file.mode & 0o6600 == 0o600)
+}

@@ -1,0 +1,90 @@
+//! Seeks for data and holes, the only ones whose outcome the mount decides.
+//!
+//! The kernel holds an open file's position locked until such a seek is answered. So a guest can use one to compare
+//! and move the position in one step, for which there is no system call: see [`Shift`] and [`AfterAppend`].
+
+use std::fs::{self, File};
+use std::os::fd::RawFd;
+
+use fuser::{Errno, FileHandle, Whence};
+use parking_lot::Mutex;
+use protocol::guest::{AfterAppend, Shift};
+
+use crate::caller::blocking_pool;
+use crate::caller::blocking_pool::{JOB_TIMEOUT, OPTIONAL_JOB_TIMEOUT};
+use crate::caller::last_request::{Caller, Step, Thread};
+use crate::caller::syscall::Call;
+use crate::volume::{Result, Volume};
+
+/// Where the kernel thinks that an open file's last append ended, and where it did end. None if the two agree.
+#[derive(Default)]
+pub(crate) struct Drift(Mutex<Option<(u64, u64)>>);
+
+impl Drift {
+    /// For an append that the kernel has sent for `offset`, and that went to `place`.
+    pub(crate) fn note(&self, offset: u64, place: u64, length: usize) {
+        *self.0.lock() = (offset != place).then_some((offset + length as u64, place + length as u64));
+    }
+
+    pub(crate) fn exists(&self) -> bool {
+        self.0.lock().is_some()
+    }
+
+    /// The true end, unless someone who shares the position is seen to have moved it since.
+    async fn take(&self, caller: &Caller) -> Option<u64> {
+        let (from, to) = self.0.lock().take()?;
+        let (Some(thread), Ok(Some(seek))) = (caller.thread, Call::of(caller).await) else { return Some(to) };
+        let look = move || position(thread, seek.descriptor(0));
+        let position = blocking_pool::run(caller.uid, JOB_TIMEOUT, look).await.flatten();
+        position.is_none_or(|position| position == from).then_some(to)
+    }
+}
+
+impl Volume {
+    /// Returns the new position. Every file counts as dense.
+    pub(crate) async fn seek(
+        &self,
+        caller: &Caller,
+        file: FileHandle,
+        offset: u64,
+        whence: Whence,
+    ) -> Result<u64> {
+        if offset == Shift::CUE as u64 {
+            return shifted(caller).await.ok_or(Errno::ENXIO.into());
+        }
+        let file = self.files.get(file)?;
+        if offset == AfterAppend::CUE {
+            return file.drift.take(caller).await.ok_or(Errno::ENXIO.into());
+        }
+        let size = file.handle.measure().await?.size;
+        self.settle_size(caller, &file, size).await?;
+        match whence {
+            _ if offset >= size => Err(Errno::ENXIO.into()),
+            Whence::Data => Ok(offset),
+            Whence::Hole => Ok(size),
+        }
+    }
+}
+
+/// Where the shift that the caller has just proposed leads, if the position is where that starts.
+async fn shifted(caller: &Caller) -> Option<u64> {
+    let (Step::Proposed(shift), _) = caller.previous? else { return None };
+    let thread = caller.thread?;
+    let position =
+        blocking_pool::run(caller.uid, OPTIONAL_JOB_TIMEOUT, move || position(thread, shift.descriptor));
+    (position.await?? == shift.from).then_some(shift.to)
+}
+
+/// Not from outside the caller's process namespace, nor as another user without the right to trace.
+pub(crate) async fn can_see_positions(caller: &Caller) -> bool {
+    let Some(thread) = caller.thread else { return false };
+    let look = move || File::open(format!("/proc/{}/fdinfo", thread.0)).is_ok();
+    blocking_pool::run(caller.uid, JOB_TIMEOUT, look).await == Some(true)
+}
+
+/// The kernel does not send it with a seek, but shows it without waiting for its lock. The caller
+/// chooses the number, though, and some other kinds of descriptor can block.
+pub(crate) fn position(thread: Thread, descriptor: RawFd) -> Option<u64> {
+    let shown = fs::read_to_string(format!("/proc/{}/fdinfo/{descriptor}", thread.0)).ok()?;
+    shown.lines().find_map(|line| line.strip_prefix("pos:")?.trim().parse().ok())
+}

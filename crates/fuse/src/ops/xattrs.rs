@@ -1,0 +1,88 @@
+//! Extended attributes.
+//!
+//! Those named `user.*` and `trusted.*` are stored. Security labels, capabilities and ACLs are not, so the
+//! kernel's many questions about them never leave this node.
+
+use client::namespace::XattrMode;
+use fuser::{Errno, INodeNo, XattrFlags};
+
+use crate::caller::last_request::{Caller, Step};
+use crate::kernel::append::pieces::END_OF_TURN;
+use crate::kernel::lanes::file_of;
+use crate::kernel::size::rollbacks::CAPABILITIES;
+use crate::striping;
+use crate::volume::{Failure, Result, Volume};
+
+impl Volume {
+    pub(crate) async fn get_xattr(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        name: &[u8],
+        room: u32,
+    ) -> Result<Vec<u8>> {
+        if name == striping::LAYOUT.as_bytes() {
+            return self.describe_stripes(&self.reader_for(caller), file_of(node)).await;
+        }
+        if name == CAPABILITIES {
+            return self.probe_capabilities(caller, node, room).await;
+        }
+        if let Some((step @ (Step::OpenedTruncated | Step::Probed(_) | Step::Announced(_)), _)) =
+            caller.previous
+        {
+            // A security module may read its label between two steps of one call.
+            self.trails.leave(caller, step);
+        }
+        let name = stored(name)?;
+        self.client_for(caller).get_xattr(file_of(node), name).await.map_err(Failure::of_inode)
+    }
+
+    /// Each name ends with a zero byte.
+    pub(crate) async fn list_xattrs(&self, caller: &Caller, node: INodeNo) -> Result<Vec<u8>> {
+        let mut names =
+            self.reader_for(caller).list_xattrs(file_of(node)).await.map_err(Failure::of_inode)?;
+        names.retain(|name| caller.uid == 0 || !name.starts_with(b"trusted."));
+        Ok(names.into_iter().flat_map(|name| name.into_iter().chain([0])).collect())
+    }
+
+    pub(crate) async fn set_xattr(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        (name, value): (&[u8], &[u8]),
+        flags: XattrFlags,
+    ) -> Result<()> {
+        if name == striping::LAYOUT.as_bytes() {
+            return self.order_stripes(caller, file_of(node), value).await;
+        }
+        let mode = match flags {
+            XattrFlags::XATTR_CREATE => XattrMode::Create,
+            XattrFlags::XATTR_REPLACE => XattrMode::Replace,
+            _ => XattrMode::Any,
+        };
+        self.changer_for(caller)
+            .await
+            .set_xattr(file_of(node), stored(name)?, value, mode)
+            .await
+            .map_err(Failure::of_inode)
+    }
+
+    pub(crate) async fn remove_xattr(&self, caller: &Caller, node: INodeNo, name: &[u8]) -> Result<()> {
+        if name == END_OF_TURN.as_bytes() {
+            self.turns.end(node);
+        }
+        if name == CAPABILITIES {
+            self.note_removal_of_capabilities(caller, node).await;
+        }
+        self.changer_for(caller)
+            .await
+            .remove_xattr(file_of(node), stored(name)?)
+            .await
+            .map_err(Failure::of_inode)
+    }
+}
+
+fn stored(name: &[u8]) -> Result<&[u8]> {
+    let is_stored = name.starts_with(b"user.") || name.starts_with(b"trusted.");
+    is_stored.then_some(name).ok_or(Errno::EOPNOTSUPP.into())
+}

@@ -1,0 +1,83 @@
+//! The servers and groups at one revision, decoded and indexed, so that a heartbeat reads no table.
+
+use std::collections::BTreeMap;
+
+use engine::{Error, Tables};
+use layout::{Code, GroupId};
+use protocol::history::Era;
+use protocol::{Group, ServerId};
+
+use super::tables::{self, CHARTER, Charter, Server};
+
+#[derive(Default)]
+pub struct ClusterMap {
+    pub revision: u64,
+    pub era: Era,
+    /// See [`protocol::cluster::GroupList::unreported`].
+    pub unreported: u32,
+    pub capabilities_off: bool,
+    pub charter: Option<Charter>,
+    pub servers: BTreeMap<ServerId, Server>,
+    /// In order of id.
+    pub groups: Vec<Group>,
+    /// The indexes in `groups` of those that have each code.
+    pub by_code: BTreeMap<Code, Vec<usize>>,
+    seats: BTreeMap<ServerId, Vec<usize>>,
+    former_seats: BTreeMap<ServerId, Vec<usize>>,
+}
+
+impl ClusterMap {
+    pub fn load(tables: &Tables) -> Result<Self, Error> {
+        let mut roster = Self {
+            revision: tables::revision(tables)?,
+            era: crate::rollback::history::era(tables)?,
+            unreported: crate::cluster::rollback::restore::list_groups(tables)?.unreported,
+            capabilities_off: tables.get(tables::CAPABILITIES_OFF, &())?.is_some(),
+            charter: tables.get(CHARTER, &())?,
+            servers: tables::all_servers(tables)?.into_iter().map(|server| (server.id, server)).collect(),
+            groups: tables::all_groups(tables)?,
+            ..Self::default()
+        };
+        for (index, group) in roster.groups.iter().enumerate() {
+            roster.by_code.entry(group.code).or_default().push(index);
+            for member in &group.members {
+                roster.seats.entry(member.server).or_default().push(index);
+                for former in &member.formers {
+                    roster.former_seats.entry(former.server).or_default().push(index);
+                }
+            }
+        }
+        Ok(roster)
+    }
+
+    pub fn group(&self, id: GroupId) -> Option<&Group> {
+        self.groups.binary_search_by_key(&id, |group| group.id).ok().map(|index| &self.groups[index])
+    }
+
+    /// The groups in which a server has a seat.
+    pub fn groups_of(&self, server: ServerId) -> impl ExactSizeIterator<Item = &Group> {
+        self.listed(&self.seats, server)
+    }
+
+    /// The groups that a server has left, and is still a source for.
+    pub fn former_groups_of(&self, server: ServerId) -> impl ExactSizeIterator<Item = &Group> {
+        self.listed(&self.former_seats, server)
+    }
+
+    pub fn is_seated(&self, server: ServerId) -> bool {
+        self.seats.contains_key(&server)
+    }
+
+    /// Whether any group names a server.
+    pub fn needs(&self, server: ServerId) -> bool {
+        self.is_seated(server) || self.former_seats.contains_key(&server)
+    }
+
+    fn listed<'a>(
+        &'a self,
+        index: &'a BTreeMap<ServerId, Vec<usize>>,
+        server: ServerId,
+    ) -> impl ExactSizeIterator<Item = &'a Group> {
+        index.get(&server).map_or(&[][..], Vec::as_slice).iter().map(|&group| &self.groups[group])
+    }
+}

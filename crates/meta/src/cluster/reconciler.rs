@@ -1,0 +1,424 @@
+//! Decides how groups change: Replace, Move and growth. It only reads a survey, and proposes commands.
+//!
+//! Invariants:
+//! - A seat changes hands only while the members that stay can unfence the newcomer and tell it of every
+//!   complete record. With more servers down than that, waiting is the only thing that can help.
+//! - A Move starts only when all the group's other seats are whole. Fragments that guests have withheld do not hold
+//!   up a server that must leave, because a hostile guest can keep withholding more.
+//! - A former is let go only when its successor has all that it had, or is down and no other seat needs the former.
+//! - A shard is freed only when its group is whole, or has no other server to rebuild onto and can do without it.
+//! - A replacement is seated only where there is room for it, unless writes wait for one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use layout::{Code, GroupId, Seat};
+use protocol::quorum::{MemberState, Tally, fence_quorum};
+use protocol::{At, Group, Member, Seats, ServerId};
+use tokio::time::Instant;
+
+use super::command::{Command, GroupChange};
+use super::founding;
+use super::placement::{self, Appetite, Move, Site};
+use super::tables::{AdminState, STAND_INS_MAX, Server};
+use crate::cluster::rollback::restore;
+use crate::cluster::snapshot::ClusterSnapshot;
+
+/// Servers tend to be started in batches. Placing them together moves less data than placing each.
+const ARRIVAL_PAUSE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Reconciler {
+    /// The last rebalancing plan, and the revision and sites that it was made for.
+    plan: (u64, Vec<Site>, Vec<Move>),
+    /// When a reader last said that it was blocked in each group.
+    blocked: BTreeMap<GroupId, Instant>,
+    /// The groups that can do without the shards of servers that they no longer name.
+    self_sufficient: BTreeSet<At>,
+}
+
+/// What is to become of the seats whose members are given up on. Groups are named by their indexes in the roster.
+struct Replacements {
+    filled: BTreeMap<usize, Vec<(Seat, ServerId)>>,
+    /// The seats of the groups that get no successor at all.
+    unfilled: Vec<(usize, Seat)>,
+}
+
+impl Reconciler {
+    pub fn note_blocked(&mut self, group: GroupId, now: Instant) {
+        self.blocked.insert(group, now);
+    }
+
+    /// Those of a server's left-over shards that it may free, unless their groups still name it.
+    pub fn dispensable(&self, shards: &[At]) -> Vec<At> {
+        shards.iter().copied().filter(|at| self.self_sufficient.contains(at)).collect()
+    }
+
+    /// What should be proposed now. At most one amendment names each group.
+    pub fn decide(&mut self, survey: &ClusterSnapshot) -> Vec<Command> {
+        self.blocked.retain(|_, &mut when| survey.now - when <= survey.tuning.short_grace());
+        let mut amendments = BTreeMap::new();
+        let mut commands = Vec::from_iter(restore::confirmations(survey));
+
+        if survey.serving().all(|server| survey.is_steady(server.id, ARRIVAL_PAUSE)) {
+            let codes = survey.roster.charter.map(|charter| charter.codes()).unwrap_or_default();
+            match founding::growth(survey, &codes).ok().flatten() {
+                Some(growth) => commands.push(growth),
+                None => amendments.extend(self.moves(survey)),
+            }
+        }
+        amendments.extend(
+            survey.roster.groups.iter().filter_map(|group| Some((group.id, release(survey, group)?))),
+        );
+        let Replacements { filled, unfilled } = self.replacements(survey);
+        let roster = &survey.roster;
+        let is_self_sufficient = |&(index, group): &(usize, &Group)| {
+            let needs_a_spare = unfilled.iter().any(|&(other, _)| other == index);
+            let whole = group.code.seats().filter(|&seat| lacks_no_fragment(survey, group, seat));
+            whole.count() >= if needs_a_spare { group.code.k() } else { group.code.n() }
+        };
+        self.self_sufficient =
+            roster.groups.iter().enumerate().filter(is_self_sufficient).map(|(_, it)| it.at()).collect();
+        let unbarred =
+            unfilled.iter().filter_map(|&(group, seat)| unbar(survey, &roster.groups[group], seat));
+        let replaced =
+            filled.into_iter().map(|(group, seats)| survey.amendment(&roster.groups[group], seats));
+        amendments.extend(unbarred.chain(replaced).map(|amendment| (amendment.at.group, amendment)));
+        amendments
+            .retain(|&id, _| roster.group(id).is_some_and(|group| restore::is_confirmed(group, roster.era)));
+        if !amendments.is_empty() {
+            commands.push(Command::Amend(amendments.into_values().collect()));
+        }
+
+        let ids = survey.roster.servers.keys().copied();
+        let forgotten: Vec<_> = ids.filter(|&id| survey.is_gone(id) && !survey.roster.needs(id)).collect();
+        // After a restore, a late server would tell of a forgotten one again, and the groups would wait for it anew.
+        if !forgotten.is_empty() && survey.unconfirmed_groups().next().is_none() {
+            commands.push(Command::Forget(forgotten));
+        }
+        commands
+    }
+
+    /// The moves that would balance the cluster. There are none while a member is down: it may return.
+    pub fn plan(&mut self, survey: &ClusterSnapshot) -> &[Move] {
+        if !survey.all_members_up() {
+            return &[];
+        }
+        let (revision, sites) = (survey.roster.revision, survey.sites());
+        if (revision, &sites) != (self.plan.0, &self.plan.1) {
+            let mut moves = Vec::new();
+            for (&code, indexes) in &survey.roster.by_code {
+                let of_code = placement::rebalance(&sites, &survey.seatings(code));
+                moves.extend(of_code.into_iter().map(|step| Move { group: indexes[step.group], ..step }));
+            }
+            self.plan = (revision, sites, moves);
+        }
+        &self.plan.2
+    }
+
+    /// The first planned move of each group that is fit for it.
+    fn moves(&mut self, survey: &ClusterSnapshot) -> Vec<(GroupId, GroupChange)> {
+        let firsts: BTreeMap<usize, Move> =
+            self.plan(survey).iter().rev().map(|step| (step.group, *step)).collect();
+        let sites = &self.plan.1;
+        let start = |Move { group, seat, to }: Move| {
+            let group = &survey.roster.groups[group];
+            // A full or failing server may never heal its seat. That is why it is leaving.
+            let leaver = sites.iter().find(|site| site.id == group.member(seat).server)?;
+            let must_leave = matches!(leaver.appetite, Appetite::Shedding | Appetite::Nothing);
+            let is_group_ready = match must_leave {
+                true => others_ready(survey, group, seat) && survey.standing(group, seat).is_some(),
+                false => group.code.seats().all(|seat| survey.is_whole(group, seat)),
+            };
+            let fit = is_group_ready && !survey.has_leftovers(to, group);
+            fit.then(|| (group.id, survey.amendment(group, vec![(seat, to)])))
+        };
+        firsts.into_values().filter_map(start).collect()
+    }
+
+    fn replacements(&self, survey: &ClusterSnapshot) -> Replacements {
+        let groups = &survey.roster.groups;
+        let lost = |(index, group)| self.lost_seats(survey, group).iter().map(move |seat| (index, seat));
+        let mut unfilled: Vec<(usize, Seat)> = groups.iter().enumerate().flat_map(lost).collect();
+
+        // Each successor was chosen as if it were the only one. Those that prove too many are chosen again next time.
+        let mut filled: BTreeMap<usize, Vec<(Seat, ServerId)>> = BTreeMap::new();
+        let mut promised: BTreeMap<ServerId, u64> = BTreeMap::new();
+        for Move { group: index, seat, to } in successors_for(survey, &unfilled) {
+            let (group, chosen) = (&groups[index], filled.get(&index).map_or(&[][..], Vec::as_slice));
+            let seated = group.members.iter().map(|it| it.server).chain(chosen.iter().map(|it| it.1));
+            let is_one_too_many = survey.is_stand_in(to)
+                && seated.filter(|&id| survey.is_stand_in(id)).count() >= STAND_INS_MAX;
+            let bytes = promised.get(&to).unwrap_or(&0).saturating_add(survey.seat_bytes(group));
+            let is_needed = chosen.is_empty() && stalls_writes(survey, group);
+            if !is_one_too_many && (is_needed || survey.has_room_for(to, bytes)) {
+                promised.insert(to, bytes);
+                filled.entry(index).or_default().push((seat, to));
+            }
+        }
+        unfilled.retain(|(group, _)| !filled.contains_key(group));
+        Replacements { filled, unfilled }
+    }
+
+    /// The seats of a group whose members are given up on, if it is safe to replace them.
+    fn lost_seats(&self, survey: &ClusterSnapshot, group: &Group) -> Seats {
+        let server = |seat| group.member(seat).server;
+        let lagging =
+            group.code.seats().filter(|&seat| survey.standing(group, seat) != Some(MemberState::CaughtUp));
+        // With m members lacking, writes wait.
+        let urgent = lagging.count() >= group.code.m().max(2) || self.blocked.contains_key(&group.id);
+        let grace = if urgent { survey.tuning.short_grace() } else { survey.tuning.grace };
+
+        // After an outage, members return one by one. The last ones deserve some grace from then on.
+        let steady = can_replace(survey, group, survey.tuning.short_grace());
+        let possible = can_replace(survey, group, Duration::ZERO);
+        let is_lost = |&seat: &Seat| {
+            // One that keeps restarting is never silent for long, nor up for long enough to be moved.
+            let flaps = survey.is_failing(server(seat)) && survey.report(group, seat).is_none();
+            let is_out = group.member(seat).forced || survey.is_gone(server(seat));
+            // Somebody has been at a displaced server, so it is not about to return by itself. But its disk may be
+            // mounted yet. If the others cannot catch up without it, a successor would only be one more to wait for.
+            let is_displaced = survey.is_displaced(server(seat)) && has_witnesses(survey, group);
+            possible && (flaps || is_out || is_displaced) || steady && survey.is_overdue(server(seat), grace)
+        };
+        group.code.seats().filter(is_lost).collect()
+    }
+}
+
+/// Whether every seat of a server that is down could be given to another, if things stay as they are.
+pub fn is_replaceable(survey: &ClusterSnapshot, server: ServerId) -> bool {
+    survey.roster.groups_of(server).all(|group| {
+        let is_spare = |it: &Server| {
+            let has_own_domain = group.seat_of(server).is_some_and(|seat| !clashes(survey, group, seat, it));
+            has_own_domain && group.seat_of(it.id).is_none()
+        };
+        restore::is_confirmed(group, survey.roster.era)
+            && can_replace(survey, group, Duration::ZERO)
+            && survey.serving().any(is_spare)
+    })
+}
+
+/// Whether the members that have been up for this long could take in a replacement.
+fn can_replace(survey: &ClusterSnapshot, group: &Group, span: Duration) -> bool {
+    let steady = group.code.seats().filter(|&seat| survey.is_steady(group.member(seat).server, span));
+    let tally: Tally = steady.filter_map(|seat| survey.standing(group, seat)).collect();
+    // A member that was removed never acts again, so waiting for it cannot help. If a former of its seat lives, the seat
+    // is not vacant, and only a successor can speak for it.
+    let is_heirless = |member: &&Member| (member.forced || member.address.is_empty()) && !member.is_vacant();
+    let heirless = group.members.iter().filter(is_heirless).count();
+    // One that is already seated speaks for its seat too, and may stay fenced until those seats have theirs.
+    let is_fenced_heir = |&seat: &Seat| {
+        let Member { server, formers, .. } = group.member(seat);
+        survey.is_steady(*server, span)
+            && survey.report(group, seat).is_some_and(|report| report.fenced)
+            && formers.iter().all(|former| former.forced || survey.is_up(former.server))
+    };
+    let seated = group.code.seats().filter(is_fenced_heir).count();
+    let heirs = if heirless > 0 { heirless + seated } else { 0 };
+    let unfences = tally.size() + group.forced_vacancies().len() + heirs >= fence_quorum(group.code);
+    let mut with_heirs = tally;
+    (0..heirs).for_each(|_| with_heirs.add(MemberState::Blank));
+    let mut with_successor = tally;
+    with_successor.add(MemberState::Blank);
+    unfences && (with_successor.has_witness_set(group.code) || with_heirs.lets_catch_up(group))
+}
+
+/// Whether the members that are up can catch up with no word from any other server.
+fn has_witnesses(survey: &ClusterSnapshot, group: &Group) -> bool {
+    let standings = group.code.seats().filter_map(|seat| Some(survey.report(group, seat)?.standing));
+    standings.collect::<Tally>().lets_catch_up(group)
+}
+
+/// Whether too few members are up to complete a write.
+fn stalls_writes(survey: &ClusterSnapshot, group: &Group) -> bool {
+    group.members.iter().filter(|member| !member.forced && survey.is_up(member.server)).count()
+        <= group.code.k()
+}
+
+fn lacks_no_fragment(survey: &ClusterSnapshot, group: &Group, seat: Seat) -> bool {
+    survey.report(group, seat).is_some_and(|report| {
+        report.at == group.at() && report.standing >= MemberState::Joining && report.wanted == report.withheld
+    })
+}
+
+/// The servers that are up and cannot take the seat of a lost member, whatever their domains and their room.
+fn unfit_successors(survey: &ClusterSnapshot, group: &Group) -> Vec<ServerId> {
+    // A stand-in is gone once the disk beneath it is mounted, and the group would then wait for the stand-in instead.
+    let needs_lost_disk = !has_witnesses(survey, group);
+    let is_unfit =
+        |&id: &ServerId| survey.has_leftovers(id, group) || needs_lost_disk && survey.is_stand_in(id);
+    survey.serving().map(|server| server.id).filter(is_unfit).collect()
+}
+
+/// The servers that are up, and that a seat of the group would leave too full.
+fn cramped_successors(survey: &ClusterSnapshot, group: &Group) -> Vec<ServerId> {
+    let bytes = survey.seat_bytes(group);
+    survey.serving().map(|server| server.id).filter(|&id| !survey.has_room_for(id, bytes)).collect()
+}
+
+/// A server at a lost one's address inherits its seats. The other seats go to as many servers as possible.
+fn successors_for(survey: &ClusterSnapshot, vacancies: &[(usize, Seat)]) -> Vec<Move> {
+    survey.roster.by_code.keys().flat_map(|&code| successors_in_code(survey, code, vacancies)).collect()
+}
+
+fn successors_in_code(survey: &ClusterSnapshot, code: Code, vacancies: &[(usize, Seat)]) -> Vec<Move> {
+    let indexes = &survey.roster.by_code[&code];
+    let among_seatings = |&(group, seat): &(usize, Seat)| Some((indexes.binary_search(&group).ok()?, seat));
+    let vacancies: Vec<_> = vacancies.iter().filter_map(among_seatings).collect();
+    if vacancies.is_empty() {
+        return Vec::new();
+    }
+    let (sites, mut seatings) = (survey.sites(), survey.seatings(code));
+    let (mut inherited, mut open) = (Vec::new(), Vec::new());
+    for (index, seat) in vacancies {
+        let group = &survey.roster.groups[indexes[index]];
+        let barred = &mut seatings[index].formers;
+        barred.extend(unfit_successors(survey, group));
+        let cramped = cramped_successors(survey, group);
+        let is_roomy = |id| !barred.contains(&id) && !cramped.contains(&id) && group.seat_of(id).is_none();
+        if !stalls_writes(survey, group)
+            || survey.serving().any(|it| is_roomy(it.id) && !clashes(survey, group, seat, it))
+        {
+            barred.extend(cramped);
+        }
+        match heir(survey, group, seat, barred) {
+            Heir::Ready(to) => {
+                seatings[index].members[seat.index()] = to;
+                inherited.push(Move { group: index, seat, to });
+            }
+            Heir::Starting => {}
+            Heir::None => open.push((index, seat)),
+        }
+    }
+    inherited.extend(placement::replace(&sites, &seatings, &open));
+    inherited.into_iter().map(|step| Move { group: indexes[step.group], ..step }).collect()
+}
+
+enum Heir {
+    Ready(ServerId),
+    /// It has registered, and its first heartbeat is due.
+    Starting,
+    None,
+}
+
+fn heir(survey: &ClusterSnapshot, group: &Group, seat: Seat, barred: &[ServerId]) -> Heir {
+    let servers = &survey.roster.servers;
+    let Some(address) = servers.get(&group.member(seat).server).and_then(|it| it.displaced_from.as_ref())
+    else {
+        return Heir::None;
+    };
+    let Some(heir) = servers.values().find(|it| it.address == *address && it.duty == AdminState::Serve)
+    else {
+        return Heir::None;
+    };
+    let is_fit = !barred.contains(&heir.id) && group.seat_of(heir.id).is_none();
+    match survey.live(heir.id) {
+        Some(pulse) if pulse.starting => Heir::Starting,
+        Some(_) if is_fit && !clashes(survey, group, seat, heir) => Heir::Ready(heir.id),
+        _ => Heir::None,
+    }
+}
+
+/// Whether a server shares a domain with the member of another seat.
+fn clashes(survey: &ClusterSnapshot, group: &Group, seat: Seat, server: &Server) -> bool {
+    let others = group.code.seats().filter(|&other| other != seat);
+    let mut others = others.filter_map(|other| survey.roster.servers.get(&group.member(other).server));
+    others.any(|other| other.shares_domain(server))
+}
+
+/// Lets go of the formers of seats that have all that those could give.
+fn release(survey: &ClusterSnapshot, group: &Group) -> Option<GroupChange> {
+    let done =
+        |&seat: &Seat| !group.member(seat).formers.is_empty() && survey.is_ready_for_handoff(group, seat);
+    let released: Seats = group.code.seats().filter(done).collect();
+    (!released.is_empty()).then(|| GroupChange { released, ..survey.amendment(group, Vec::new()) })
+}
+
+/// A member is lost, and only a former could follow it. Let go of those that the group can do without: once
+/// one has freed what it holds, it can be seated afresh.
+fn unbar(survey: &ClusterSnapshot, group: &Group, lost: Seat) -> Option<GroupChange> {
+    let is_barred = |seat: Seat| group.member(seat).formers.iter().any(|former| survey.is_up(former.server));
+    // A compaction only repeats other records, and cannot be decided until the lost member is replaced. If it was ever
+    // complete, the seats that are neither lost nor changing hands must suffice to decode it.
+    let is_unsettled = |&seat: &Seat| seat == lost || !group.member(seat).formers.is_empty();
+    let spares_compactions = group.code.seats().filter(is_unsettled).count() <= group.code.m();
+    // To catch up, or to decide their unmarked records, the others may need the lost member replaced first.
+    let lacks_nothing = |seat| {
+        let report = survey.report(group, seat).filter(|report| report.at == group.at());
+        report
+            .is_some_and(|report| report.lacks_nothing() && (spares_compactions || !report.lacks_compaction))
+    };
+    let others_sound = group.code.seats().all(|seat| seat == lost || lacks_nothing(seat));
+    // A member that is only silent is no loss, so a disk may yet be lost, and the formers of its seat may hold the
+    // fragment that is then needed. They are spare only if the other members alone can survive that.
+    let is_complete = |seat| {
+        survey.report(group, seat).is_some_and(|report| {
+            report.standing == MemberState::CaughtUp
+                && report.has_marked_earlier
+                && report.uninformed.iter().all(|it| it == lost)
+        })
+    };
+    // The member may also be fenced still, and then they must be able to lift that fence though one of them is lost.
+    let survive_a_loss = group.code.m() > 1 && group.code.n() - 2 >= fence_quorum(group.code);
+    let others_suffice = survive_a_loss && group.code.seats().all(|seat| seat == lost || is_complete(seat));
+    let is_removed = group.member(lost).forced || survey.is_gone(group.member(lost).server);
+    let spares_lost_seat = others_sound && (others_suffice || is_removed);
+    let is_spare = |seat| if seat == lost { spares_lost_seat } else { lacks_nothing(seat) };
+    let released: Seats = group.code.seats().filter(|&seat| is_barred(seat) && is_spare(seat)).collect();
+    (!released.is_empty()).then(|| GroupChange { released, ..survey.amendment(group, Vec::new()) })
+}
+
+/// The servers that are down, and without which some group cannot recover. Each must return, or be removed.
+pub fn awaited(survey: &ClusterSnapshot) -> BTreeSet<ServerId> {
+    let groups = &survey.roster.groups;
+    let mut awaited: BTreeSet<_> = groups.iter().flat_map(|group| awaited_formers(survey, group)).collect();
+
+    for (index, seat) in Reconciler::default().replacements(survey).unfilled {
+        let (group, member) = (&groups[index], groups[index].member(seat));
+        // Its only possible successor may be a former of its own seat, which [`unbar`] will not let go.
+        let bars_its_former =
+            member.formers.iter().any(|it| survey.is_up(it.server)) && unbar(survey, group, seat).is_none();
+        let bars_its_stand_in =
+            survey.is_displaced(member.server) && survey.barred_stand_ins(group).next().is_some();
+        let needs_its_word =
+            group.code.seats().any(|other| survey.report(group, other).is_some_and(|it| it.needs_a_member));
+        if bars_its_former || bars_its_stand_in || needs_its_word || !has_witnesses(survey, group) {
+            awaited.insert(member.server);
+        }
+    }
+    awaited.retain(|&server| !survey.is_up(server) && !survey.is_gone(server));
+    awaited
+}
+
+/// The lost members that stay in their seats, because the servers that could follow them are too full.
+pub fn unreplaced_for_lack_of_room(survey: &ClusterSnapshot) -> BTreeSet<ServerId> {
+    let is_cramped = |&(index, seat): &(usize, Seat)| {
+        let group = &survey.roster.groups[index];
+        let mut cramped = cramped_successors(survey, group).into_iter().map(|id| &survey.roster.servers[&id]);
+        cramped.any(|it| group.seat_of(it.id).is_none() && !clashes(survey, group, seat, it))
+    };
+    let seats = Reconciler::default().replacements(survey).unfilled.into_iter().filter(is_cramped);
+    seats.map(|(index, seat)| survey.roster.groups[index].member(seat).server).collect()
+}
+
+/// The formers whose word a group needs, either to have a witness set or to decide a record.
+fn awaited_formers(survey: &ClusterSnapshot, group: &Group) -> Vec<ServerId> {
+    let reports = || group.code.seats().filter_map(|seat| Some((seat, survey.report(group, seat)?)));
+    // With every seat heard, nothing else can end the wait, even if it takes more than one forced removal.
+    let is_all_heard = reports().count() + group.vacant_seats().len() == group.code.n();
+    let with_blanks: Tally = reports().map(|(_, it)| it.standing.max(MemberState::Blank)).collect();
+    let lacks_witnesses = !has_witnesses(survey, group) && (is_all_heard || with_blanks.lets_catch_up(group));
+    let has_record_in_doubt = reports().any(|(_, report)| report.needs_a_former);
+    let waiting = reports().filter(|(_, report)| match report.standing {
+        MemberState::Waiting => lacks_witnesses || has_record_in_doubt,
+        _ => report.leans_on_formers && has_record_in_doubt,
+    });
+    let formers = waiting.flat_map(|(seat, _)| &group.member(seat).formers);
+    formers.filter(|former| !former.is_lost()).map(|former| former.server).collect()
+}
+
+fn others_ready(survey: &ClusterSnapshot, group: &Group, seat: Seat) -> bool {
+    let is_ready =
+        |other| survey.is_ready_for_handoff(group, other) && group.member(other).formers.is_empty();
+    group.code.seats().all(|other| other == seat || is_ready(other))
+}

@@ -1,0 +1,84 @@
+//! Findings about an administrator's mistakes: servers that were refused or cannot be reached, and groups with
+//! several members in one failure domain.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use protocol::cluster::Register;
+use protocol::meta::AddressError;
+use protocol::{Group, ServerId};
+use tokio::time::Instant;
+
+use crate::cluster::placement::most_in_one_domain;
+use crate::cluster::snapshot::ClusterSnapshot;
+
+/// How long `status` shows a refused registration. A server that keeps trying is shown for as long as it does.
+const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(60);
+
+/// The registrations that this leader refused lately, by server and address.
+#[derive(Default)]
+pub struct Refused(BTreeMap<(ServerId, String), (Instant, AddressError)>);
+
+impl Refused {
+    /// Records the outcome of a registration's check.
+    pub fn note(&mut self, request: &Register, checked: &Result<(), AddressError>) {
+        let (server, address) = (request.server, &request.address);
+        self.0.retain(|_, (when, _)| when.elapsed() < REFUSAL_SHOWN_FOR);
+        match checked {
+            Ok(()) => self
+                .0
+                .retain(|(id, _), (_, error)| *id != server || matches!(error, AddressError::Copy { .. })),
+            Err(error) => {
+                if self.0.insert((server, address.clone()), (Instant::now(), error.clone())).is_none() {
+                    tracing::warn!(%server, address, "refusing a storage server: {error}");
+                }
+            }
+        }
+    }
+
+    pub fn findings(&self) -> impl Iterator<Item = String> {
+        let recent = self.0.iter().filter(|(_, (when, _))| when.elapsed() < REFUSAL_SHOWN_FOR);
+        recent.map(|((server, address), (_, error))| {
+            format!("server {server} ({address}) was refused: {error}")
+        })
+    }
+}
+
+/// Whether a server sends heartbeats, but answers none of its peers. A firewall that was raised after it
+/// registered does that.
+pub fn is_unreachable(survey: &ClusterSnapshot, server: ServerId) -> bool {
+    let reports = survey.roster.groups_of(server).flat_map(|group| {
+        let own = group.seat_of(server);
+        let peers = group.code.seats().filter(move |&seat| Some(seat) != own);
+        peers.filter_map(move |peer| Some(survey.report(group, peer)?.silent.contains(own?)))
+    });
+    survey.is_up(server) && reports.reduce(|all, silent| all && silent).unwrap_or(false)
+}
+
+/// Says so if the loss of one domain would take several members of some groups.
+pub fn crowded_groups(survey: &ClusterSnapshot) -> Option<String> {
+    let roster = &survey.roster;
+    let crowding = |group: &Group| {
+        let members = group.members.iter().filter_map(|member| roster.servers.get(&member.server));
+        most_in_one_domain(members.map(|server| &server.domain))
+    };
+    let crowded: Vec<_> = roster.groups.iter().filter(|group| crowding(group) > 1).collect();
+    let worst = crowded.iter().max_by_key(|group| crowding(group))?;
+    let (code, most) = (worst.code, crowding(worst));
+    let domains = survey.serving().map(|server| &server.domain).collect::<BTreeSet<_>>().len();
+    let cost = match most {
+        _ if most > code.m() => "lose data",
+        _ if most == code.m() => "stop writes",
+        _ => "leave less redundancy than planned",
+    };
+    let remedy = if domains < code.n() {
+        format!("{code} needs {} domains and there are {domains}, so add servers in new ones", code.n())
+    } else {
+        "their seats are being moved".to_owned()
+    };
+    Some(format!(
+        "{} of {} groups have up to {most} members in one failure domain, whose loss would {cost}; {remedy}",
+        crowded.len(),
+        roster.groups.len()
+    ))
+}

@@ -1,0 +1,228 @@
+//! Delivers committed bars, cuts and lifts to their files' groups.
+//!
+//! The table of pending steps is the queue, so a new leader resumes what an old one began. A cut or a lift is tried
+//! until it is complete or its file is buried. A bar gets one attempt and is then lifted, so that a group which is down
+//! does not stop the file's writes to the others. Files with the same groups travel together; others do not wait for them.
+//!
+//! Old copies of all the voters can be put back without the service knowing. It must then not lift a bar whose cut it has
+//! forgotten. So no cut is sent until one group of the file, the *anchor*, has a stamp from after its commit. And a leader
+//! sends nothing for a file until the anchor has taken its own stamp, which the anchor's members refuse if it has forgotten theirs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use engine::{Error, Tables};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use layout::GroupId;
+use protocol::history::Stamp;
+use protocol::namespace::{Answer, Refusal};
+use protocol::{FileEvent, FileId, Generation};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::bars::Bars;
+use super::cuts;
+use super::cuts::{Pending, Step};
+use crate::NotLeader;
+use crate::cluster::tables::CUTS;
+use crate::cluster::{Command, Service};
+use crate::rollback::history;
+
+/// The most files with the same groups whose cuts are in flight. A limit on all files together could be used up
+/// by those of a group that is down.
+const MOST_FILES: usize = 4096;
+/// The most facts in one announcement, unless one file has more groups than that.
+const MOST_FACTS: usize = 4096;
+/// How often to look for a cut that nobody has hastened.
+const LOOK_AGAIN: Duration = Duration::from_secs(1);
+/// How long one attempt lasts. The next starts from the groups as they then are.
+pub const ATTEMPT: Duration = Duration::from_secs(10);
+const RETRY: Duration = Duration::from_millis(200);
+
+type BarId = (FileId, Generation);
+
+/// Steps of files that have the same groups.
+struct Parcel {
+    /// Taken together with the steps.
+    stamp: Stamp,
+    groups: Vec<GroupId>,
+    steps: Vec<(FileId, Pending)>,
+}
+
+/// The pending steps of such files.
+#[derive(Default)]
+struct Line {
+    in_flight: usize,
+    waiting: Vec<(FileId, Pending)>,
+}
+
+impl Service {
+    /// Returns once the cut that [`truncate`](crate::cluster::truncate) named is complete, or its file is buried. It is refused
+    /// if the service has been restored, and does not know that.
+    pub async fn await_cut(&self, file: FileId, generation: Generation) -> Result<Answer<()>, NotLeader> {
+        let mut deliveries = self.deliveries.subscribe();
+        self.hasten_cuts();
+        while self.leader.peek(|tables| cuts::pending(tables, file))? == Some(generation) {
+            _ = tokio::time::timeout(LOOK_AGAIN, deliveries.changed()).await;
+        }
+        // Another leader may have replaced this one, and committed the cut.
+        let is_complete = |tables: &Tables| cuts::is_complete(tables, file, generation);
+        let is_complete = self.leader.peek(is_complete)? || self.leader.read(is_complete).await?;
+        Ok(if is_complete { Ok(()) } else { Err(Refusal::Forgotten) })
+    }
+
+    /// Returns once the cuts of a file that have been committed so far are complete, or it is buried.
+    pub async fn await_cuts(&self, file: FileId) -> Result<(), NotLeader> {
+        match self.leader.peek(|tables| cuts::pending(tables, file))? {
+            Some(generation) => self.await_cut(file, generation).await.map(drop),
+            None => Ok(()),
+        }
+    }
+
+    /// The same, but if a bar stands, it also waits until that has been lifted or its cut is complete.
+    pub async fn await_truncate(&self, file: FileId) -> Result<(), NotLeader> {
+        let mut deliveries = self.deliveries.subscribe();
+        let under_way = || self.leader.peek(|tables| cuts::under_way(tables, file));
+        let Some(awaited) = under_way()? else { return Ok(()) };
+        while under_way()? == Some(awaited) {
+            _ = tokio::time::timeout(LOOK_AGAIN, deliveries.changed()).await;
+        }
+        Ok(())
+    }
+
+    /// Has the cuts that are committed sent now.
+    pub fn hasten_cuts(&self) {
+        self.delivery_bell.notify_one();
+    }
+
+    pub(in crate::cluster) async fn deliver_cuts(&self) -> Result<(), NotLeader> {
+        let mut in_flight = BTreeSet::new();
+        let mut parcels = FuturesUnordered::new();
+        loop {
+            let expired = self.bars.lock().take_expired(Instant::now());
+            let (unused, ready) =
+                self.leader.peek(|tables| pack(tables, &in_flight, &expired, &self.bars.lock()))?;
+            if !unused.is_empty() {
+                in_flight.extend(unused.iter().map(|&(file, _)| file));
+                parcels.push(self.lift(unused).left_future());
+            }
+            for parcel in ready {
+                in_flight.extend(parcel.steps.iter().map(|&(file, _)| file));
+                parcels.push(self.deliver(parcel).right_future());
+            }
+            let next_look = Instant::now() + LOOK_AGAIN;
+            let next_look = self.bars.lock().complete.values().map(|it| it.1).fold(next_look, Instant::min);
+            let mut finished = tokio::select! { biased;
+                Some(files) = parcels.next() => Some(files),
+                () = self.delivery_bell.notified() => None,
+                () = sleep_until(next_look) => None,
+            };
+            while let Some(files) = finished {
+                files?.iter().for_each(|file| _ = in_flight.remove(file));
+                self.deliveries.send_replace(());
+                finished = parcels.next().now_or_never().flatten();
+            }
+        }
+    }
+
+    /// Commits the lifts of these bars, unless truncates come first, and gives back the files.
+    async fn lift(&self, bars: Vec<BarId>) -> Result<Vec<FileId>, NotLeader> {
+        tracing::debug!(rare = "bar lifted unused", ?bars);
+        let files = bars.iter().map(|&(file, _)| file).collect();
+        self.leader.propose(None, Command::LiftBars(bars)).await.map(|_| files)
+    }
+
+    /// Makes one attempt, and gives back the files.
+    async fn deliver(&self, parcel: Parcel) -> Result<Vec<FileId>, NotLeader> {
+        self.learn_groups(&parcel.groups)?;
+        let (mut bars, mut ends) = (Vec::new(), Vec::new());
+        for &(file, Pending { generation, step, .. }) in &parcel.steps {
+            match step {
+                Step::WriteBarrier { patience, .. } => bars.push((file, generation, patience)),
+                Step::Truncation | Step::Lift(_) => ends.push((file, generation)),
+            }
+        }
+        match self.send(&parcel).await {
+            Ok(()) => {
+                for (file, generation, patience) in bars {
+                    tracing::debug!(rare = "bar complete", %file, %generation);
+                    self.bars.lock().complete.insert(file, (generation, Instant::now() + patience));
+                }
+                if !ends.is_empty() {
+                    self.leader.propose(None, Command::Delivered(ends)).await?;
+                }
+            }
+            Err(error) => {
+                tracing::debug!(rare = "cut sent again", %error, files = parcel.steps.len());
+                if !bars.is_empty() {
+                    self.lift(bars.into_iter().map(|(file, generation, _)| (file, generation)).collect())
+                        .await?;
+                }
+                sleep(RETRY).await;
+            }
+        }
+        Ok(parcel.steps.into_iter().map(|(file, _)| file).collect())
+    }
+
+    async fn send(&self, Parcel { stamp, groups, steps }: &Parcel) -> client::Result<()> {
+        let has_cut = steps.iter().any(|(_, pending)| pending.step == Step::Truncation);
+        if let Some((&anchor, &(file, _))) = groups.first().zip(steps.first())
+            && (has_cut || !self.bars.lock().stamped.contains(&anchor))
+        {
+            self.servers.deliver(*stamp, vec![(anchor, file, FileEvent::NOTHING)]).await?;
+            // A member that has joined since may lack the stamp, but then the group is in an epoch that was forgotten too.
+            let committed = self.roster().ok().and_then(|roster| Some(roster.group(anchor)?.epoch));
+            if self.servers.group(anchor).map(|group| group.epoch) > committed {
+                return Err(client::Error::Unavailable);
+            }
+            self.bars.lock().stamped.insert(anchor);
+        }
+        let facts =
+            steps.iter().flat_map(|(file, pending)| groups.iter().map(|&id| (id, *file, pending.fact())));
+        self.servers.deliver(*stamp, facts.collect()).await
+    }
+
+    /// Tells the data path where these groups are now.
+    pub(in crate::cluster) fn learn_groups(&self, groups: &[GroupId]) -> Result<(), NotLeader> {
+        let roster = self.roster()?;
+        groups.iter().filter_map(|&id| roster.group(id)).for_each(|group| self.servers.learn(group.clone()));
+        Ok(())
+    }
+}
+
+/// The bars to lift, and the parcels to send. An earlier leader's bar is lifted, because it can no longer be used.
+fn pack(
+    tables: &Tables,
+    in_flight: &BTreeSet<FileId>,
+    expired: &[BarId],
+    bars: &Bars,
+) -> Result<(Vec<BarId>, Vec<Parcel>), Error> {
+    let (stamp, mut unused) = (history::stamp(tables)?, Vec::new());
+    // Cuts go apart, because they wait for the anchor and for readers' leases, and a bar that waits is lifted.
+    // So do the bars that members will refuse.
+    let mut lines: BTreeMap<(Vec<GroupId>, bool, bool), Line> = BTreeMap::new();
+    for row in tables.range(CUTS, ..) {
+        let (file, mut pending) = row.map(|(file, pending)| (FileId(file), pending))?;
+        let key = (
+            std::mem::take(&mut pending.groups),
+            pending.step == Step::Truncation,
+            bars.forgotten.contains(&file),
+        );
+        let (line, id) = (lines.entry(key).or_default(), (file, pending.generation));
+        match pending.bar(file) {
+            _ if in_flight.contains(&file) => line.in_flight += 1,
+            Some(bar) if bar.leadership != stamp.leadership || expired.binary_search(&id).is_ok() => {
+                unused.push(id)
+            }
+            Some(bar) if bars.is_complete(file, bar.generation) => {}
+            _ if line.waiting.len() < MOST_FILES => line.waiting.push((file, pending)),
+            _ => {}
+        }
+    }
+    let parcels = lines.iter().flat_map(|((groups, ..), Line { in_flight, waiting })| {
+        let steps = &waiting[..waiting.len().min(MOST_FILES.saturating_sub(*in_flight))];
+        let files = (MOST_FACTS / groups.len().max(1)).max(1);
+        steps.chunks(files).map(|steps| Parcel { stamp, groups: groups.clone(), steps: steps.to_vec() })
+    });
+    Ok((unused, parcels.collect()))
+}

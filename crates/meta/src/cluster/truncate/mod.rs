@@ -1,0 +1,6 @@
+//! Truncate, in two phases.
+
+pub(crate) mod bars;
+pub(crate) mod cuts;
+pub(crate) mod delivery;
+pub(crate) mod lost_bars;

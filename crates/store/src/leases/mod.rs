@@ -1,0 +1,4 @@
+//! What keeps clients' caches true.
+
+pub(crate) mod read_leases;
+pub(crate) mod watches;

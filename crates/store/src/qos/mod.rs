@@ -1,0 +1,6 @@
+//! Sharing a server among users, and between clients and repair.
+
+pub(crate) mod meter;
+pub(crate) mod pace;
+pub(crate) mod shares;
+pub(crate) mod unfinished;

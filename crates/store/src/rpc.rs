@@ -1,0 +1,688 @@
+//! Answers requests. Each is checked, takes one step in a shard, and waits for the disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use engine::Growth;
+use futures::future::{BoxFuture, join_all, ready};
+use futures::{FutureExt, StreamExt, stream};
+use layout::{MAX_CHUNK, MAX_FILE_SIZE};
+use protocol::guest::{Need, Receipt, Visit};
+use protocol::history::Stamp;
+use protocol::quorum::MemberState;
+use protocol::store::{
+    Ack, Announce, Answer, CheckSettled, Chunks, Clock, Deliver, Envelope, Extent, Fetch, FindCut,
+    FindFrontier, Found, Frontier, HandOver, Learn, ListChunks, Lookup, MAX_ITEMS, Marks, Measure, Poll,
+    Polled, Priority, Refusal, Release, Request, Settlement, Write, WriteMode,
+};
+use protocol::users::Limit;
+use protocol::watch::WatchedLookup;
+use protocol::{At, FileEvent, FileId, Header, Mark, Sabotage, Truncation, sabotaged, wire};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+use transport::{Caller, Handler, Message};
+
+use crate::leases::watches::Wanted;
+use crate::membership::Member;
+use crate::qos::shares::Share;
+use crate::server::{Seen, Server};
+use crate::shard;
+use crate::shard::{Blocks, Shard, SizeBudget, Supply};
+
+/// How many fragments one lookup reads at a time.
+const READS: usize = 16;
+/// The memory that each of them takes in the answer, besides its bytes.
+const PART_OVERHEAD: usize = 128;
+
+/// How many marks are applied before the user's turn is checked again.
+const MARKS_PER_TURN: usize = 16;
+/// An answer with more records than this waits for its user's turn again before it is encoded, because one sync
+/// releases all the answers that were waiting for it.
+const LONG_ANSWER: usize = 1024;
+/// A disk read takes about as long as writing this many bytes.
+const READ_COST_MIN: usize = 128 << 10;
+
+impl Handler for Server {
+    fn handle(self: Arc<Self>, caller: &Arc<Caller>, message: Message) -> BoxFuture<'static, Message> {
+        // A request would only wait for the disk, and hold its memory and its caller meanwhile.
+        if self.engine.is_hung() {
+            return ready(refuse(Refusal::NotReady)).boxed();
+        }
+        if self.has_just_woken() {
+            let caller = caller.clone();
+            return async move {
+                match self.await_bearings().await {
+                    true => self.handle(&caller, message).await,
+                    false => refuse(Refusal::NotReady),
+                }
+            }
+            .boxed();
+        }
+        if let Some(user) = caller.user() {
+            let share = self.shares.of_guest(user);
+            return self.serve_guest(caller.clone(), share, message).boxed();
+        }
+        let opened = self.open(&message.head).and_then(|(user, request)| Ok((user, within_limits(request)?)));
+        let (user, request) = match opened {
+            Ok((_, Request::Write(write))) => (write.header.user, Request::Write(write)),
+            Ok(opened) => opened,
+            Err(refusal) => return ready(refuse(refusal)).boxed(),
+        };
+        let (share, file) = (self.shares.of(user), file_of_user_request(&request));
+        let (head, bulk) = (message.head.len(), message.into_bulk());
+        let bytes = head + bulk.len();
+        let reply = self.dispatch(caller.clone(), share.clone(), request, bulk);
+        if file.is_none() {
+            return reply;
+        }
+        share.note_file(file);
+        async move {
+            share.run_unless_backlogged(bytes, reply).await.unwrap_or_else(|| {
+                share.count_refusal(Limit::Backlog, file);
+                refuse(Refusal::OverLimit(Limit::Backlog))
+            })
+        }
+        .boxed()
+    }
+
+    fn over_limit(&self, user: u32, limit: transport::Limit) {
+        let limit = match limit {
+            transport::Limit::Connections => Limit::Connections,
+            transport::Limit::SlowPeer => Limit::SlowPeer,
+        };
+        self.shares.of(user).count_refusal(limit, None);
+    }
+}
+
+/// The file that a request reads, writes or measures for a user. The servers' own traffic is paced instead.
+fn file_of_user_request(request: &Request) -> Option<FileId> {
+    if let Request::WatchedLookup(call) = request {
+        return Some(call.lookup.file);
+    }
+    match Need::of(request) {
+        Need::Any(file) | Need::Right(file, _) => Some(file),
+        Need::Nothing | Need::Key => None,
+    }
+}
+
+/// Each of these items is a few bytes, and its answer may be a whole group.
+fn within_limits(request: Request) -> Answer<Request> {
+    let items = match &request {
+        Request::Measure(call) => call.groups.len(),
+        Request::Survey(call) => call.groups.len(),
+        Request::Announce(call) => call.0.len(),
+        Request::CheckSettled(call) => call.items.len(),
+        Request::Deliver(call) => call.facts.0.len(),
+        Request::FindCut(call) => call.groups.len(),
+        Request::FindFrontier(call) => call.groups.len(),
+        _ => 0,
+    };
+    if items <= MAX_ITEMS { Ok(request) } else { Err(Refusal::Invalid("too many items".into())) }
+}
+
+fn reply<T: Serialize>(answer: Answer<T>) -> Message {
+    Message::new(wire::encode(&answer))
+}
+
+fn refuse(refusal: Refusal) -> Message {
+    reply::<()>(Err(refusal))
+}
+
+fn reply_with_bulk<T: Serialize>(answer: Answer<(T, Vec<Bytes>)>) -> Message {
+    answer.map_or_else(refuse, |(value, bulk)| Message { bulk, ..reply(Ok(value)) })
+}
+
+impl Server {
+    /// The user that a message names, and its body.
+    fn open<T: DeserializeOwned>(&self, head: &[u8]) -> Answer<(u32, T)> {
+        let Envelope { to, user, body } =
+            wire::decode(head).map_err(|error| Refusal::Invalid(error.to_string()))?;
+        if to == self.config.server { Ok((user, body)) } else { Err(Refusal::Stranger) }
+    }
+
+    /// Even decoding and checking a guest's request wait for its turn, because a hostile one can make those costly.
+    async fn serve_guest(
+        self: Arc<Self>,
+        caller: Arc<Caller>,
+        share: Arc<Share>,
+        message: Message,
+    ) -> Message {
+        let serve = async {
+            let claim = caller.claim.as_deref().unwrap_or_default();
+            let visit = self.open::<Visit>(&message.head).map(|(_, visit)| visit);
+            let file = visit.as_ref().ok().and_then(|visit| Some(visit.capability.as_ref()?.terms.file));
+            share.note_file(file);
+            match visit.and_then(|visit| self.admit(claim, visit)).and_then(within_limits) {
+                Ok(request) => {
+                    self.clone().dispatch(caller.clone(), share.clone(), request, message.into_bulk()).await
+                }
+                Err(refusal) => {
+                    if refusal == Refusal::Denied && self.takes_capabilities() {
+                        share.count_refusal(Limit::Denied, file);
+                    }
+                    refuse(refusal)
+                }
+            }
+        };
+        share.run(serve).await
+    }
+
+    fn dispatch(
+        self: Arc<Self>,
+        caller: Arc<Caller>,
+        share: Arc<Share>,
+        request: Request,
+        bulk: Bytes,
+    ) -> BoxFuture<'static, Message> {
+        // A read needs no commit, and users who compete take turns in rounds that are shorter than one.
+        let is_read = matches!(
+            request,
+            Request::Lookup(_) | Request::WatchedLookup(_) | Request::Fetch(_) | Request::Measure(_)
+        );
+        if is_read || self.shares.is_contended() {
+            self.engine.stay_responsive();
+        }
+        match request {
+            Request::Write(call) => {
+                async move { reply(self.write(&caller, &share, call, bulk).await) }.boxed()
+            }
+            Request::Marks(Marks(marks)) => async move { reply(self.mark(&share, &marks).await) }.boxed(),
+            Request::Lookup(call) => {
+                async move { reply_with_bulk(self.look_up(&caller, &share, call, None).await) }.boxed()
+            }
+            Request::WatchedLookup(WatchedLookup { lookup, session, serial, own_writer }) => {
+                let watch = Some(Wanted { session, serial, own_writer });
+                async move { reply_with_bulk(self.look_up(&caller, &share, lookup, watch).await) }.boxed()
+            }
+            Request::Renew(call) => async move { reply(self.renew(call).await) }.boxed(),
+            // At once, so that a write behind it does not find the leases.
+            Request::Release(Release(holder)) => {
+                self.leases.lock().release(holder);
+                self.watches.lock().release(holder);
+                ready(reply(Ok(()))).boxed()
+            }
+            Request::ReadClock(_) => {
+                let micros = self.host.uptime().as_micros() as u64;
+                ready(reply(Ok(Clock { boot: self.boot, micros }))).boxed()
+            }
+            Request::Fetch(call) => {
+                async move { reply_with_bulk(self.fetch(&caller, &share, call).await) }.boxed()
+            }
+            Request::HandOver(call) => {
+                async move { reply_with_bulk(self.hand_over(&caller, &share, call).await) }.boxed()
+            }
+            Request::Measure(call) => async move { reply(Ok(self.measure(&share, call).await)) }.boxed(),
+            Request::FindFrontier(call) => async move { reply(Ok(self.find_frontier(call).await)) }.boxed(),
+            Request::Survey(call) => {
+                async move { reply(self.proxy.survey(call).await.map_err(|_| Refusal::NotReady)) }.boxed()
+            }
+            Request::Announce(call) => async move { reply(Ok(self.announce(call, None).await)) }.boxed(),
+            Request::Deliver(Deliver { stamp, facts }) => {
+                async move { reply(Ok(self.announce(facts, Some(stamp)).await)) }.boxed()
+            }
+            Request::FindCut(call) => async move { reply(Ok(self.find_cut(call).await)) }.boxed(),
+            // At once, so that the requests behind it find the member in the new epoch.
+            Request::Learn(Learn(group)) => ready(reply(self.learn(group))).boxed(),
+            Request::Decide(call) => ready(reply(self.demand(call))).boxed(),
+            Request::Follow(call) => async move { reply(self.inform(call).await) }.boxed(),
+            Request::Poll(call) => async move { reply(self.vote(call).await) }.boxed(),
+            Request::CheckSettled(call) => async move { reply(Ok(self.check_settled(call).await)) }.boxed(),
+            Request::Rebuild(call) => {
+                async move { reply_with_bulk(self.rebuild(&caller, call).await) }.boxed()
+            }
+            Request::Settle(call) => async move { reply(self.settle(call).await) }.boxed(),
+            Request::Fill(call) => async move { reply(self.fill(call, bulk).await) }.boxed(),
+            Request::ListChunks(call) => ready(reply(self.list_chunks(call))).boxed(),
+            Request::Pledge(call) => async move { reply(self.keep_pledge(call).await) }.boxed(),
+            Request::Discard(call) => async move { reply(self.discard(call).await) }.boxed(),
+        }
+    }
+
+    async fn write(&self, caller: &Caller, share: &Share, write: Write, fragment: Bytes) -> Answer<Ack> {
+        let (began, bytes) = (Instant::now(), fragment.len());
+        self.pace.admit(write.priority, bytes).await;
+        self.mark(share, &write.marks).await?;
+        let mut disk_permit = None;
+        if write.priority == Priority::Client {
+            share.note_active();
+            disk_permit = share.await_disk(bytes).await;
+        }
+        if disk_permit.is_some() {
+            // One sync lets many waiting writes through at once.
+            share.await_turn().await;
+        }
+        let at = At { group: write.group, epoch: write.header.epoch };
+        match write.mode.has_bulk() {
+            false => self.seats.lock().member_at(at)?.check(&write.header)?,
+            true => self.check_fragment(at, &write.header, &fragment)?,
+        }
+        let stored = self.on_file(at, write.header.file, |member, shard| {
+            if let Err(refusal) =
+                member.admit_record().and_then(|()| self.leases.lock().admit_write(&write.header))
+            {
+                return Ok(Err(refusal));
+            }
+            // A compaction changes no byte, so it passes.
+            if !write.header.compacted
+                && shard.is_barred(write.header.file)?
+                && !sabotaged(Sabotage::WriteUnderBar)
+            {
+                tracing::debug!(rare = "write held back by a bar", file = %write.header.file);
+                return Ok(Err(Refusal::Barred));
+            }
+            let refuse = |limit, file| {
+                share.count_refusal(limit, Some(file));
+                share.throttle();
+                Ok(Err(Refusal::OverLimit(limit)))
+            };
+            let pile_limit = self.config.tuning.pile_limit;
+            let intent = match member.note_intent(shard, &write, pile_limit)?.transpose() {
+                Ok(intent) => intent,
+                Err(limit) => return refuse(limit, write.header.file),
+            };
+            let is_at_hand = intent.is_none() && shard.has_fragment(&write.header)?;
+            if write.mode == WriteMode::Staged && !is_at_hand {
+                return Ok(Err(Refusal::Missing));
+            }
+            // One that is staged has been counted already.
+            if !write.header.compacted
+                && !is_at_hand
+                && let Some(file) = member.unfinished.admit(shard, &write.header, pile_limit)?
+            {
+                return refuse(Limit::Unfinished, file);
+            }
+            // A record takes rows, even if its fragment is empty. The servers' own must pass: they compact, or extend a file over
+            // a write in doubt. One that is staged has been promised its room.
+            let growth = if is_at_hand { Growth::Owed } else { Growth::Refusable };
+            if write.priority == Priority::Client && !shard.has_room_for(&write.header, growth)? {
+                return Ok(Err(Refusal::Full));
+            }
+            if let Some(ack) = intent {
+                // The floor has risen if this member has taken a record beneath the compaction.
+                if write.header.compacted && ack.floor > write.header.version {
+                    return Ok(Ok(ack));
+                }
+                return shard.stage(&write.header, fragment).map(|()| Ok(ack));
+            }
+            shard.effects.is_promise = true;
+            let fragment = if is_at_hand { Supply::Staged } else { Supply::Sent(fragment) };
+            let (highest, floor) = match shard.write_if_room(&write.header, fragment)? {
+                Ok(versions) => versions,
+                Err(limit) => return refuse(limit, write.header.file),
+            };
+            let (standing, receipt) = (member.word(), Receipt::default());
+            let mut ack = Ack { standing, highest, floor, receipt, is_intent: false, overwrites: false };
+            if ack.holds(&write.header) {
+                member.term.intents.forget_implied(&write.header);
+            }
+            if caller.claim.is_some() && ack.holds(&write.header) {
+                ack.receipt = self.receipt(at.group, &write.header, member.shard_id.seat);
+            }
+            Ok(Ok(ack))
+        });
+        let ack = self.answer(stored).await?;
+        if write.priority == Priority::Client && write.mode.has_bulk() {
+            self.count_write(caller, share, bytes, began);
+        }
+        if !ack.is_intent {
+            drop(disk_permit);
+            let told = self.watches.lock().tell_of_record(&write.header, Some(write.header.version.writer));
+            self.await_watchers(told).await;
+        }
+        Ok(ack)
+    }
+
+    /// Marks hold in any epoch, and nobody waits for them to reach the disk.
+    ///
+    /// A compaction's mark is the exception, and holds only in the compaction's own epoch. The settler of a later one
+    /// may drop a compaction that no member has marked, and a late mark would then reclaim the only other copy.
+    async fn mark(&self, share: &Share, marks: &[Mark]) -> Answer<()> {
+        self.engine.room().await;
+        for (nth, Mark { group, header, holders, .. }) in marks.iter().enumerate() {
+            if nth > 0 && nth % MARKS_PER_TURN == 0 {
+                share.pause().await;
+            }
+            let _not_our_group = self.in_group(*group, |member, shard| {
+                let is_late = header.compacted && header.epoch != member.group.epoch;
+                // Its holders' logs keep a mark that there is no room for.
+                let is_taken =
+                    member.check(header).is_ok() && !is_late && shard.has_room_for(header, Growth::Owed)?;
+                if is_taken { shard.mark(header, *holders) } else { Ok(()) }
+            });
+        }
+        Ok(())
+    }
+
+    async fn look_up(
+        &self,
+        caller: &Caller,
+        share: &Share,
+        lookup: Lookup,
+        watch: Option<Wanted>,
+    ) -> Answer<(Found, Vec<Bytes>)> {
+        if lookup.range.is_empty() || lookup.range.end > MAX_CHUNK || lookup.chunk > MAX_FILE_SIZE {
+            return Err(Refusal::Invalid("no chunk has that range".into()));
+        }
+        self.check_company(lookup.at).await?;
+        let began = Instant::now();
+        if lookup.floor.is_none() {
+            share.note_active();
+        }
+        let read_shard = || {
+            self.on_file(lookup.at, lookup.file, |member, shard| {
+                if let Some(holder) = lookup.lease
+                    && let Err(refusal) = self.leases.lock().grant(holder, share.user, &lookup)
+                {
+                    return Ok(Err(refusal));
+                }
+                if let Some(watch) = watch
+                    && let Err(refusal) = self.watches.lock().extend(watch, &lookup)
+                {
+                    return Ok(Err(refusal));
+                }
+                shard.effects.is_promise = lookup.floor.is_some();
+                Ok(shard.look_up(&lookup, member.word())?.map(|found| (member.shard_id, found)))
+            })
+        };
+        let listed = share.list(|| {
+            let seen = read_shard();
+            let records = match &seen {
+                // A compaction's lookups wait for the pace, and are few.
+                Ok(Seen { value: Ok((_, (found, _))), .. }) if lookup.floor.is_none() => {
+                    found.records.len() + found.cuts.len() + found.unwritten.len()
+                }
+                _ => 0,
+            };
+            (seen, records)
+        });
+        let (seen, _listed) = listed.await;
+        let (shard_id, (mut found, wanted)) = self.answer(seen).await?;
+        if found.records.len() > LONG_ANSWER {
+            share.await_turn().await;
+        }
+        let bytes = wanted.iter().map(|blocks| blocks.bytes).sum();
+        self.pace
+            .admit(if lookup.floor.is_some() { Priority::Background } else { Priority::Client }, bytes)
+            .await;
+        let room = caller.reserve(bytes + wanted.len() * PART_OVERHEAD).await;
+
+        let records = &found.records;
+        let reads = stream::iter(wanted).map(|Blocks { index, fragment, blocks, bytes }| async move {
+            let _disk_permit = share.await_disk(bytes.max(READ_COST_MIN)).await;
+            let sealed = self.read_blocks(shard_id, &records[index].header, fragment, blocks.clone()).await?;
+            Some(((index as u32, blocks), sealed))
+        });
+        let (sent, mut bulk): (_, Vec<Bytes>) = reads.buffered(READS).filter_map(ready).unzip().await;
+        found.sent = sent;
+        let last = bulk.pop().map(|last| room.attach(last));
+        bulk.extend(last);
+        if lookup.floor.is_none() {
+            self.count_read(caller, share, bytes, began);
+        }
+        Ok((found, bulk))
+    }
+
+    async fn fetch(&self, caller: &Caller, share: &Share, fetch: Fetch) -> Answer<((), Vec<Bytes>)> {
+        let began = Instant::now();
+        let shard_id = self.seats.lock().shard_id(fetch.group).filter(|shard_id| shard_id.seat == fetch.seat);
+        let shard_id = shard_id.ok_or(Refusal::Missing)?;
+        // This also shows that the header is one that was checked.
+        let find = |tables: &engine::Tables| match shard::entry(tables, shard_id, &fetch.header)?
+            .and_then(|it| it.blob())
+        {
+            None if !fetch.header.compacted => shard::staged(tables, shard_id, &fetch.header),
+            stored => Ok(stored),
+        };
+        let fragment = find(&self.engine.lock()).map_err(crate::server::refusal)?.ok_or(Refusal::Missing)?;
+        let bytes = fetch.header.stripe.sealed_range(fetch.seat, fetch.blocks.clone()).len();
+        self.pace.admit(fetch.priority, bytes).await;
+        let room = caller.reserve(bytes).await;
+        let mut _disk_permit = None;
+        if fetch.priority == Priority::Client {
+            share.note_active();
+            _disk_permit = share.await_disk(bytes.max(READ_COST_MIN)).await;
+        }
+        let sealed = self.read_sound_part(shard_id, &fetch.header, fragment, fetch.blocks).await?;
+        if fetch.priority == Priority::Client {
+            self.count_read(caller, share, bytes, began);
+        }
+        Ok(((), vec![room.attach(sealed)]))
+    }
+
+    /// A former's shard no longer changes, so what it says of the mark stays true.
+    async fn hand_over(&self, caller: &Caller, share: &Share, call: HandOver) -> Answer<(bool, Vec<Bytes>)> {
+        let HandOver { at, seat, header } = call;
+        let shard_id = self.seats.lock().former_shard_id(at, seat, self.config.server)?;
+        let entry = shard::entry(&self.engine.lock(), shard_id, &header).map_err(crate::server::refusal)?;
+        let is_marked = entry.is_some_and(|entry| entry.is_marked());
+        let blocks = header.stripe.all_blocks(seat);
+        let fetch = Fetch { group: at.group, header, seat, blocks, priority: Priority::Rescue };
+        self.fetch(caller, share, fetch).await.map(|((), fragment)| (is_marked, fragment))
+    }
+
+    async fn measure(&self, share: &Share, Measure { file, groups }: Measure) -> Vec<Answer<Extent>> {
+        let mut room = SizeBudget::new(self.config.tuning.pile_limit);
+        let mut checked = Vec::from_iter(groups.iter().copied().map(Ok));
+        if !self.has_word_from_service() {
+            checked =
+                join_all(groups.iter().map(async |&at| self.check_company(at).await.map(|()| at))).await;
+        }
+        let listed = share.list(|| {
+            let seen = Vec::from_iter(checked.into_iter().map(|at| self.extent(at?, file, &mut room)));
+            let beyond = seen.iter().flatten().flat_map(|seen| &seen.value).map(|extent| extent.beyond.len());
+            // Each group's answer takes memory too.
+            let records = beyond.sum::<usize>() + 4 * seen.len();
+            (seen, records)
+        });
+        let (seen, _listed) = listed.await;
+        let extents = join_all(seen.into_iter().map(|seen| self.answer(seen))).await;
+        if extents.iter().flatten().map(|extent| extent.beyond.len()).sum::<usize>() > LONG_ANSWER {
+            share.await_turn().await;
+        }
+        extents
+    }
+
+    /// Waits for no write to reach the disk: see [`crate::arrivals`].
+    fn extent(&self, at: At, file: FileId, room: &mut SizeBudget) -> Answer<Seen<Answer<Extent>>> {
+        let seen = self.on_file(at, file, |member, shard| {
+            let left_out = self.arrivals.lock().unacknowledged(member.shard_id, self.engine.on_disk());
+            shard.extent(file, member.word(), &left_out, room)
+        })?;
+        let supplied = self.arrivals.lock().supplied();
+        Ok(self.resting_on(seen, supplied))
+    }
+
+    async fn find_frontier(&self, FindFrontier { file, groups }: FindFrontier) -> Vec<Answer<Frontier>> {
+        let mut room = SizeBudget::new(self.config.tuning.pile_limit);
+        let find = |at| {
+            self.on_file(at, file, |member, shard| shard.frontier(file, member.word(), &mut room).map(Ok))
+        };
+        join_all(groups.into_iter().map(find).map(|seen| self.answer(seen))).await
+    }
+
+    async fn announce(&self, Announce(facts): Announce, stamp: Option<Stamp>) -> Vec<Answer<MemberState>> {
+        self.engine.room().await;
+        let note = |(at, file, fact)| {
+            self.in_epoch(at, |member, shard| {
+                if member.fenced {
+                    return Ok(Err(Refusal::NotReady));
+                }
+                let admitted = match (stamp, fact) {
+                    (Some(stamp), _)
+                        if !member.peer_stamps.is_empty() || !self.follow_leader(shard, stamp)? =>
+                    {
+                        Err(Refusal::NotReady)
+                    }
+                    (Some(_), FileEvent::WriteBarrier(bar)) => shard.admit_bar(file, bar)?,
+                    (None, FileEvent::WriteBarrier(_) | FileEvent::Lift(..)) => Err(Refusal::Denied),
+                    _ => Ok(()),
+                };
+                if let Err(refusal) = admitted {
+                    return Ok(Err(refusal));
+                }
+                if let FileEvent::Truncation(cut) = &fact
+                    && let Err(refusal) =
+                        member.admit_change().and_then(|()| self.leases.lock().admit_cut(file, cut))
+                {
+                    return Ok(Err(refusal));
+                }
+                if !shard.has_room_to_note(file, fact, Growth::Refusable)? {
+                    return Ok(Err(Refusal::Full));
+                }
+                // Any user can have files extended over failed writes, so those rows must not take the room to delete.
+                if matches!(fact, FileEvent::Unwritten(_)) && !shard.tables.has_room(Growth::Last) {
+                    return Ok(Err(Refusal::Full));
+                }
+                shard.effects.is_promise = true;
+                shard.hear(&protocol::store::LogEntry::FileEvent(file, fact), false)?;
+                if matches!(fact, FileEvent::Settled(_)) && member.word() == MemberState::CaughtUp {
+                    shard.clear_settled(file)?;
+                }
+                Ok(Ok(member.word()))
+            })
+        };
+        let answer = async |step, (_, file, fact)| {
+            let standing = self.answer(step).await?;
+            if let FileEvent::Truncation(cut) = fact {
+                let told = self.watches.lock().tell_of_cut(file, &cut);
+                self.await_watchers(told).await;
+            }
+            Ok(standing)
+        };
+        join_all(facts.into_iter().map(|fact| answer(note(fact), fact))).await
+    }
+
+    async fn find_cut(&self, FindCut { stamp, file, groups }: FindCut) -> Vec<Answer<Option<Truncation>>> {
+        let find = |at| {
+            self.on_file(at, file, |_, shard| match self.follow_leader(shard, stamp)? {
+                true => shard.last_cut(file).map(Ok),
+                false => Ok(Err(Refusal::NotReady)),
+            })
+        };
+        join_all(groups.into_iter().map(|at| self.answer(find(at)))).await
+    }
+
+    /// Whether a stamp is that of the leader to which this server reports. If so, it is stored in this step.
+    fn follow_leader(&self, shard: &mut Shard, stamp: Stamp) -> shard::Result<bool> {
+        let is_own_leader = shard::stamp(shard.tables)?.is_some_and(|own| own.has_leader_of(&stamp));
+        if is_own_leader {
+            shard.effects.is_promise = true;
+            self.config.meta.set_stamp(Some(shard::keep_stamp(shard.tables, stamp)?));
+        }
+        Ok(is_own_leader)
+    }
+
+    async fn check_settled(
+        &self,
+        CheckSettled { items, frees_staged }: CheckSettled,
+    ) -> Vec<Answer<Settlement>> {
+        let check = |(at, file, epoch): (At, _, _)| {
+            self.in_epoch(at, |member, shard| {
+                let is_settled = at.epoch > epoch && !member.fenced && !shard.has_unsettled(file, epoch)?;
+                shard.effects.is_promise = is_settled;
+                if is_settled && frees_staged {
+                    shard.free_staged_up_to(file, epoch)?;
+                    if member.word() == MemberState::CaughtUp {
+                        shard.clear_settled(file)?;
+                    }
+                }
+                Ok(Ok(Settlement { standing: member.word(), is_settled }))
+            })
+        };
+        join_all(items.into_iter().map(|item| self.answer(check(item)))).await
+    }
+
+    async fn vote(&self, Poll { at, headers, first, adopts }: Poll) -> Answer<Polled> {
+        let room = self.engine.space().free;
+        let polled = self.in_epoch(at, |member, shard| {
+            if let Err(refusal) = headers.iter().try_for_each(|header| member.check(header)) {
+                return Ok(Err(refusal));
+            }
+            if adopts {
+                headers.iter().try_for_each(|header| shard.adopt(header))?;
+            }
+            let votes = shard.votes(&headers, first as usize, &mut member.term.covered_prefixes)?;
+            let [mut settled, mut staged, mut entrusted] = [const { BTreeSet::new() }; 3];
+            let mut floors = BTreeMap::new();
+            for header in &headers {
+                floors.extend(shard.floor_above(header)?.map(|floor| (header.version, floor)));
+                settled.extend(shard.is_settled(header)?.then_some(header.version));
+                staged.extend(shard.staged(header)?.map(|_| header.version));
+                entrusted
+                    .extend(shard.entry(header)?.filter(shard::Entry::is_entrusted).map(|_| header.version));
+            }
+            Ok(Ok(Polled { standing: member.word(), votes, settled, staged, room, entrusted, floors }))
+        });
+        self.answer(polled).await
+    }
+
+    /// Nothing rests on the answer, so it need not wait for the disk.
+    fn list_chunks(&self, ListChunks { group, from }: ListChunks) -> Answer<Chunks> {
+        self.in_group(group, |member, shard| shard.chunks(from, member.word())).map(|seen| seen.value)
+    }
+
+    /// A step on a file that has not been deleted.
+    pub(crate) fn on_file<T>(
+        &self,
+        at: At,
+        file: FileId,
+        act: impl FnOnce(&mut Member, &mut Shard) -> shard::Result<Answer<T>>,
+    ) -> Answer<Seen<Answer<T>>> {
+        self.in_epoch(
+            at,
+            |member, shard| {
+                if shard.is_buried(file)? { Ok(Err(Refusal::Deleted)) } else { act(member, shard) }
+            },
+        )
+    }
+
+    /// The result of a step that may itself refuse, once it is on disk.
+    pub(crate) async fn answer<T>(&self, step: Answer<Seen<Answer<T>>>) -> Answer<T> {
+        self.durable(step?).await?
+    }
+
+    /// Checks that `fragment` is this server's fragment of the record. No lock is held while it is summed.
+    pub(crate) fn check_fragment(&self, at: At, header: &Header, fragment: &[u8]) -> Answer<()> {
+        let seat = self
+            .seats
+            .lock()
+            .member_at(at)
+            .and_then(|member| member.check(header).map(|()| member.shard_id.seat))?;
+        header.stripe.verify(seat, header.stripe.all_blocks(seat), fragment).map_err(|error| {
+            tracing::warn!(group = %at.group, file = %header.file, %error, "refused a fragment that arrived damaged");
+            Refusal::Damaged
+        })
+    }
+}
+
+impl Member {
+    /// Takes a write as an intent, if its mode calls for that. `None` if the record is to be stored.
+    fn note_intent(
+        &mut self,
+        shard: &mut Shard,
+        Write { header, mode, .. }: &Write,
+        limit: usize,
+    ) -> shard::Result<Option<Result<Ack, Limit>>> {
+        if *mode != WriteMode::Stage {
+            return Ok(None);
+        }
+        let rival = self.term.intents.highest_beside(header).filter(|_| !sabotaged(Sabotage::ForgetIntents));
+        let overwrites = self.term.intents.has_rival(header) || shard.is_occupied(header)?;
+        let (highest, floor) = shard.versions_around(header)?;
+        let (standing, highest) =
+            (self.word(), header.version.highest_of(rival.into_iter().chain([highest])));
+        let ack = Ack { standing, highest, floor, receipt: Receipt::default(), is_intent: true, overwrites };
+        // An intent can arrive after its record, which then stands for it.
+        let noted =
+            if shard.entry(header)?.is_some() { Ok(()) } else { self.term.intents.note(header, limit) };
+        Ok(Some(noted.map(|()| ack)))
+    }
+
+    /// Refuses a header that no writer in this group could have made.
+    pub(crate) fn check(&self, header: &Header) -> Answer<()> {
+        let fits = header.stripe.code == self.group.code && header.stripe.check().is_ok();
+        if fits { Ok(()) } else { Err(Refusal::Invalid("the record does not fit its group".into())) }
+    }
+}

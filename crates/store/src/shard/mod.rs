@@ -1,0 +1,159 @@
+//! What a member knows: its records, the facts about their files, and a log of both for its peers.
+//!
+//! These are decisions over tables, with no waiting and no network. `schema` has the tables; `records`, `staged`, `bars` and
+//! `facts` change them; `view`, `votes` and `log` answer from them; `waste`, `reclaim` and `garbage` find what can go.
+
+mod bars;
+mod facts;
+mod garbage;
+mod heal_turns;
+mod history;
+mod invariants;
+mod log;
+mod pledges;
+mod reclaim;
+mod records;
+mod room;
+mod schema;
+mod scrub;
+mod staged;
+#[cfg(test)]
+mod tests;
+mod unwritten;
+mod view;
+mod votes;
+mod waste;
+
+use engine::Tables;
+use protocol::store::Cursor;
+use protocol::{Epoch, Seats};
+
+pub(crate) use bars::standing_bars;
+pub(crate) use facts::lacks_cut;
+pub(crate) use garbage::{LiveFiles, bury, close, free_some, has_garbage, is_buried, tombstones};
+pub(crate) use heal_turns::HealTurns;
+pub(crate) use history::{
+    descriptors, keep_descriptor, keep_server_list, keep_stamp, remembered_tombstones, server_list, stamp,
+};
+pub(crate) use log::{count_unmarked, has_marked_before, inherited, inherited_blank};
+pub(crate) use pledges::{Terms, keep_pledge, keep_position, keep_terms, own_pledge};
+pub(crate) use reclaim::{Reclamation, next_unreclaimed};
+pub(crate) use records::Supply;
+pub(crate) use schema::{ChunkKey, Entry, RecordKey, ShardFlags, ShardId, entry};
+use schema::{LEDGERS, REGISTERED, SHARDS, ShardStats};
+pub(crate) use scrub::{next_to_scrub, note_scrubbed};
+pub(crate) use staged::staged;
+pub(crate) use view::{Blocks, SizeBudget};
+pub(crate) use votes::CoveredPrefixes;
+pub(crate) use waste::{last_writer, untidy_chunks};
+
+use crate::Tuning;
+
+pub(crate) type Result<T> = std::result::Result<T, engine::Error>;
+
+/// One seat's part of the tables, for the length of one step.
+pub(crate) struct Shard<'a, 'v> {
+    pub(crate) tables: &'a mut Tables<'v>,
+    shard_id: ShardId,
+    epoch: Epoch,
+    tuning: &'a Tuning,
+    /// Whether what the member inherited while it was blank may yet turn up on a former.
+    pub(crate) awaits_formers: bool,
+    /// Carried from one step to the next.
+    pub(crate) live_files: Option<LiveFiles>,
+    pub(crate) effects: Effects,
+}
+
+/// The work that a step has made for others.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Effects {
+    pub(crate) wanted: bool,
+    pub(crate) unmarked: bool,
+    pub(crate) staged: bool,
+    pub(crate) untidy: bool,
+    pub(crate) garbage: bool,
+    pub(crate) unreclaimed: bool,
+    /// The peers that may lack something that was logged, and where the log then ended.
+    pub(crate) news_for: Seats,
+    pub(crate) head: Cursor,
+    /// Those of them that may lack a record, and so have something to heal.
+    pub(crate) records_for: Seats,
+    pub(crate) arrival: Option<Arrival>,
+    /// Whether somebody will count on the member to have what it has now, even if the step changed nothing.
+    pub(crate) is_promise: bool,
+}
+
+/// How a step has made the member a holder of an unmarked record.
+#[derive(Clone, Copy)]
+pub(crate) enum Arrival {
+    /// By a write, which was the first that it heard of the record.
+    New(RecordKey),
+    /// In any other way. It may be the only witness to the header, so this record cannot be left out.
+    Supplied,
+}
+
+impl<'a, 'v> Shard<'a, 'v> {
+    pub(crate) fn new(
+        tables: &'a mut Tables<'v>,
+        shard_id: ShardId,
+        epoch: Epoch,
+        tuning: &'a Tuning,
+    ) -> Self {
+        Self {
+            tables,
+            shard_id,
+            epoch,
+            tuning,
+            awaits_formers: false,
+            live_files: None,
+            effects: Effects::default(),
+        }
+    }
+
+    pub(crate) fn set_trust(&mut self, trust: ShardFlags) {
+        self.tables.put(SHARDS, &self.shard_id, &trust);
+    }
+}
+
+/// Every shard on this disk.
+pub(crate) fn shard_ids(tables: &Tables) -> Result<Vec<ShardId>> {
+    tables.range(SHARDS, ..).map(|row| Ok(row?.0)).collect()
+}
+
+/// What the disk says of a seat. If it has no such shard, it begins one that says `at_first`.
+pub(crate) fn open(tables: &mut Tables, shard_id: ShardId, at_first: ShardFlags) -> Result<ShardFlags> {
+    let trust = tables.get(SHARDS, &shard_id)?.unwrap_or(at_first);
+    tables.put(SHARDS, &shard_id, &trust);
+    Ok(trust)
+}
+
+pub(crate) fn trust(tables: &Tables, shard_id: ShardId) -> Result<Option<ShardFlags>> {
+    tables.get(SHARDS, &shard_id)
+}
+
+/// Where a shard's log ends.
+pub(crate) fn head(tables: &Tables, shard_id: ShardId) -> Result<Cursor> {
+    Ok(ledger(tables, shard_id)?.head)
+}
+
+pub(crate) fn ledger(tables: &Tables, shard_id: ShardId) -> Result<ShardStats> {
+    Ok(tables.get(LEDGERS, &shard_id)?.unwrap_or_default())
+}
+
+/// If not, any seat that the server turns out to have was its own before this disk was.
+pub(crate) fn has_registered(tables: &Tables) -> Result<bool> {
+    Ok(tables.get(REGISTERED, &())?.is_some())
+}
+
+/// Makes the server blank in every seat that it has a shard for, and in any whose shard it has lost.
+pub(crate) fn distrust_all(tables: &mut Tables) -> Result<()> {
+    for (shard_id, trust) in tables.range(SHARDS, ..).collect::<Result<Vec<_>>>()? {
+        tables.put(SHARDS, &shard_id, &ShardFlags { blank: true, heir: false, ..trust });
+    }
+    tables.delete(REGISTERED, &());
+    Ok(())
+}
+
+pub(crate) fn note_registered(tables: &mut Tables) {
+    tables.put(REGISTERED, &(), &());
+}

@@ -1,0 +1,88 @@
+//! Compacts wasteful chunks, one at a time. Users take turns.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use protocol::store::Priority;
+use protocol::{FileId, WriterId};
+use tokio::task::yield_now;
+use tokio::time::{Duration, Instant, sleep};
+
+use crate::server::Server;
+use crate::shard;
+use crate::shard::{ChunkKey, Result};
+
+const PAGE: usize = 256;
+
+/// Once a user's chunks have taken this long in one pass, the rest of them wait for the next pass.
+const TURN: Duration = Duration::from_secs(20);
+
+/// For each user whose turn ran out in the last pass, the chunk to go on from.
+type Resumptions = BTreeMap<u32, ChunkKey>;
+
+pub(super) async fn run(server: Arc<Server>) {
+    let mut resumptions = Resumptions::new();
+    loop {
+        if resumptions.is_empty() {
+            sleep(server.config.tuning.compact_after).await;
+        }
+        let passed = pass(&server, &mut resumptions).await;
+        // A chunk whose user's turn ran out has yet to be looked at.
+        if resumptions.is_empty() {
+            server.appends.lock().end_pass();
+        }
+        match passed {
+            Ok(0) => server.untidy.notified().await,
+            Ok(_) => {}
+            Err(error) => return super::log_end("compact", &error),
+        }
+    }
+}
+
+/// Looks at each untidy chunk once, as far as its user's turn lasts, and returns how many there were.
+async fn pass(server: &Server, resumptions: &mut Resumptions) -> Result<usize> {
+    let (mut after, mut count) = (None, 0);
+    let (starts, mut spent) = (std::mem::take(resumptions), BTreeMap::<u32, Duration>::new());
+    loop {
+        let page = shard::untidy_chunks(&server.engine.lock(), after, PAGE)?;
+        let Some(&last) = page.last() else { return Ok(count) };
+        (after, count) = (Some(last), count + page.len());
+        for chunk in page {
+            let user = shard::last_writer(&server.engine.lock(), chunk)?;
+            let (spent, began) = (spent.entry(user).or_default(), Instant::now());
+            if *spent >= TURN {
+                resumptions.entry(user).or_insert(chunk);
+            } else if starts.get(&user).is_none_or(|start| chunk >= *start) {
+                compact(server, chunk).await;
+                *spent += began.elapsed();
+            }
+        }
+        yield_now().await;
+    }
+}
+
+async fn compact(server: &Server, chunk: ChunkKey) -> Option<()> {
+    let ((shard_id, file), _) = chunk;
+    let writer = WriterId(server.host.random().into());
+    let planned = server.in_group(shard_id.group, |member, shard| {
+        // The record would count for nothing until every member had it. And a compactor that lacked its own record would
+        // raise the floor above it, which keeps it from being filled in.
+        let is_whole =
+            member.shard_id == shard_id && member.term.silent.is_empty() && member.admit_record().is_ok();
+        let plan = if is_whole { shard.plan_compaction(chunk, writer)? } else { None };
+        let Some((_, floor)) = &plan else { return Ok(None) };
+        let have_ended = |past| server.appends.lock().have_ended(FileId(file), past, floor.generation);
+        let may_begin = shard.last_generation_to_await(chunk)?.is_none_or(have_ended);
+        Ok(plan.filter(|_| may_begin))
+    });
+    let (piece, floor) = planned.ok()?.value?;
+    if server.engine.space().free < piece.range.len() as u64 {
+        return None;
+    }
+    server.pace.admit(Priority::Background, 2 * piece.range.len()).await;
+    if server.peers.compact(FileId(file), &piece, floor).await {
+        tracing::debug!(rare = "compaction", file, ?piece, ?floor);
+        server.traffic.lock().compactions += 1;
+    }
+    Some(())
+}

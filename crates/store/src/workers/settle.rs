@@ -1,0 +1,275 @@
+//! The settler, which fills in or drops the unmarked records of earlier epochs.
+//!
+//! It decides each record once, and members obey it only in its own epoch. So no record is ever being
+//! dropped in one place while it is counted complete in another.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use protocol::quorum::Verdict;
+use protocol::store::{Answer, Discard, Fill, Poll, Priority, Rebuild, Refusal, Settle};
+use protocol::{At, FileEvent, Seat, Seats, Version};
+use tokio::time::{Duration, timeout};
+
+use super::ShardContext;
+use super::decide::{Finding, ask_for_epoch, count_holders};
+use crate::server::Server;
+
+/// A settler that has decided this many records asks for a new epoch, in which it can forget them.
+const MAX_DECISIONS: usize = 65_536;
+/// How many records are filled in at a time.
+const FILLS: usize = 16;
+/// How long a member has to obey.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Decision {
+    /// With the floor that a witness set knew above the record.
+    Fill(Version),
+    Drop,
+}
+
+/// What the settler has decided in this epoch.
+#[derive(Default)]
+pub(crate) struct Decisions(BTreeMap<Version, Decision>);
+
+impl Server {
+    pub(crate) async fn settle(self: Arc<Self>, Settle { at, mut headers }: Settle) -> Answer<()> {
+        let (context, decided) = {
+            let mut seats = self.seats.lock();
+            let member = seats.member_at(at)?;
+            headers.retain(|header| header.epoch < at.epoch && member.check(header).is_ok());
+            let (group, wakers) = (member.group.clone(), member.term.wakers.clone());
+            (
+                ShardContext { server: self.clone(), group, seat: member.shard_id.seat, wakers },
+                member.term.decisions.0.len(),
+            )
+        };
+        if context.seat != context.group.settler {
+            return Err(Refusal::Invalid("another member is the settler".into()));
+        }
+        if decided >= MAX_DECISIONS {
+            ask_for_epoch(&context, Seats::default(), false).await;
+            return Err(Refusal::NotReady);
+        }
+        let (heard, open) = count_holders(&context, headers).await;
+        let (mut to_fill, mut to_drop, mut to_adopt) = (Vec::new(), Vec::new(), Vec::new());
+        for mut finding in open {
+            match decide(&context, &finding)? {
+                Some(Decision::Fill(floor)) => {
+                    to_adopt.extend(is_staged_compaction(&finding).then(|| finding.header.clone()));
+                    finding.floor = floor;
+                    to_fill.push(finding);
+                }
+                Some(Decision::Drop) => to_drop.push(finding.header),
+                None if awaits_stagers(&context, &finding) => to_adopt.push(finding.header),
+                None => {}
+            }
+        }
+        // The members that know these writes will bring them again. The compactions are filled in below.
+        if !to_adopt.is_empty() {
+            let poll = Poll { at, headers: to_adopt, first: 0, adopts: true };
+            join_all(
+                heard.iter().map(|seat| timeout(PATIENCE, context.ask(seat, poll.clone(), Bytes::new()))),
+            )
+            .await;
+        }
+        if !to_drop.is_empty() {
+            let discard = Discard { at, headers: to_drop };
+            join_all(
+                heard.iter().map(|seat| timeout(PATIENCE, context.ask(seat, discard.clone(), Bytes::new()))),
+            )
+            .await;
+        }
+        stream::iter(&to_fill).for_each_concurrent(FILLS, |finding| fill_in(&context, finding, heard)).await;
+        let (_, unfilled) =
+            count_holders(&context, to_fill.into_iter().map(|finding| finding.header).collect()).await;
+        if unfilled.iter().any(|finding| is_beyond_filling(&context, finding)) {
+            tracing::debug!(rare = "new epoch to decide afresh", group = %at.group);
+            ask_for_epoch(&context, Seats::default(), false).await;
+        }
+        Ok(())
+    }
+
+    /// The other side: stores a fragment for the settler.
+    pub(crate) async fn fill(&self, Fill { at, header, floor }: Fill, fragment: Bytes) -> Answer<()> {
+        self.check_fragment(at, &header, &fragment)?;
+        self.engine.room().await;
+        let filled = self.on_file(at, header.file, |member, shard| {
+            if let Err(refusal) = member.admit_record().and_then(|()| self.leases.lock().admit_fill(&header))
+            {
+                return Ok(Err(refusal));
+            }
+            shard.effects.is_promise = true;
+            // The fill raises it, which tells later settlers that a compaction there would hide this record.
+            if floor > header.version {
+                shard.note(header.file, FileEvent::Floor { chunk: header.chunk(), version: floor })?;
+            }
+            shard.fill(&header, fragment).map(Ok)
+        });
+        self.answer(filled).await?;
+        // No write returns on the strength of a fill, so the watchers need not be waited for.
+        self.watches.lock().tell_of_record(&header, None);
+        Ok(())
+    }
+
+    /// The other side: drops records for the settler.
+    pub(crate) async fn discard(&self, Discard { at, headers }: Discard) -> Answer<()> {
+        let dropped = self.in_epoch(at, |member, shard| {
+            shard.effects.is_promise = true;
+            headers
+                .iter()
+                .filter(|header| member.check(header).is_ok())
+                .try_for_each(|header| shard.discard(header))
+        });
+        self.durable(dropped?).await
+    }
+}
+
+/// An absent record is dropped even if it could be filled in, since readers have been passing over it.
+fn decide(context: &ShardContext, finding: &Finding) -> Answer<Option<Decision>> {
+    let Finding { header, evidence, verdict, may_fill, .. } = finding;
+    // Each source must know of the record. Otherwise m + 1 members could report its file as settled, and let a lock pass
+    // on, while the fills are on their way.
+    let sources = count_sources(context, finding, |seat| evidence.is_known_to(seat));
+    let fitting = match verdict {
+        None => return Ok(None),
+        Some(Verdict::Absent) => Some(Decision::Drop),
+        Some(_) if header.compacted && !finding.may_fill_compaction() => None,
+        Some(_) => (*may_fill && (sources >= context.group.code.k() || is_staged_compaction(finding)))
+            .then_some(Decision::Fill(finding.floor)),
+    };
+    context.step(|member, _| {
+        let decisions = &mut member.term.decisions.0;
+        let decision = decisions.get(&header.version).copied().or(fitting);
+        decisions.extend(decision.map(|decision| (header.version, decision)));
+        match decision {
+            Some(Decision::Fill(_)) => tracing::debug!(rare = "settled by filling in", ?header),
+            Some(Decision::Drop) => tracing::debug!(rare = "settled by dropping", ?header),
+            None => {}
+        }
+        Ok(decision)
+    })
+}
+
+/// How many seats may supply a fragment. A staged one counts only if it is a write's, and its seat passes the test.
+fn count_sources(context: &ShardContext, finding: &Finding, test: impl Fn(Seat) -> bool) -> usize {
+    let is_source = |&seat: &Seat| {
+        finding.evidence.may_supply(seat)
+            || !context.group.member(seat).formers.is_empty()
+            || finding.stagers.contains(seat) && !finding.header.compacted && test(seat)
+    };
+    context.group.code.seats().filter(is_source).count()
+}
+
+/// Whether it is a compaction that some members have staged, and of which k have a fragment of their own.
+///
+/// Formers do not count: one may have left before the members took a record beneath the compaction.
+fn is_staged_compaction(finding: &Finding) -> bool {
+    finding.header.compacted
+        && !finding.stagers.is_empty()
+        && count_keepers(finding) >= finding.header.stripe.code.k()
+}
+
+/// A staged compaction counts only beside a holder. Without one, the members could take a record beneath it after the poll,
+/// and a former's fragment could be enough to decode a short compaction, which would then hide that record.
+fn count_keepers(Finding { header, evidence, stagers, .. }: &Finding) -> usize {
+    if header.compacted && evidence.holders.is_empty() {
+        return 0;
+    }
+    let seats = header.stripe.code.seats();
+    seats.filter(|&seat| evidence.holders.contains(seat) || stagers.contains(seat)).count()
+}
+
+/// Whether an undecided write could be filled in, if the members that have staged it knew of it.
+fn awaits_stagers(context: &ShardContext, finding: &Finding) -> bool {
+    finding.verdict == Some(Verdict::Undecided)
+        && !finding.header.compacted
+        && finding.may_fill
+        && !finding.stagers.is_empty()
+        && count_sources(context, finding, |_| true) >= context.group.code.k()
+}
+
+/// A former that was counted on did not have its fragment, a holder has lost its own, or members refuse the fill since
+/// its epoch is settled. The record should be dropped, but only the settler of a later epoch may decide that.
+fn is_beyond_filling(context: &ShardContext, finding: &Finding) -> bool {
+    let is_undecodable = finding.evidence.holders.len() < context.group.code.k();
+    finding.verdict == Some(Verdict::Absent) && (is_undecodable || finding.is_settled)
+}
+
+/// A lock passes on once fewer than k seats keep a fragment. So k must, even of a short record that fewer could decode.
+async fn fill_in(context: &ShardContext, finding: &Finding, heard: Seats) {
+    let (header, code) = (&finding.header, finding.header.stripe.code);
+    if count_keepers(finding) < code.k()
+        && code.seats().any(|seat| header.stripe.sealed_len(seat) == 0)
+        && !context.server.peers.is_kept_by_k_seats(context.group.id, header).await
+    {
+        return tracing::debug!(?header, "too few seats keep a fragment to fill in");
+    }
+    for seat in heard.iter().filter(|&seat| !finding.evidence.holders.contains(seat)) {
+        send_fragment(context, context.group.at(), finding, seat).await;
+    }
+}
+
+async fn send_fragment(context: &ShardContext, at: At, Finding { header, floor, .. }: &Finding, seat: Seat) {
+    let rebuild = Rebuild {
+        group: at.group,
+        header: header.clone(),
+        seat,
+        passed_over: Seats::default(),
+        priority: Priority::Rescue,
+    };
+    let fragment = match context.server.decode(&rebuild).await {
+        Ok(fragment) => fragment,
+        Err(refusal) => {
+            return tracing::debug!(%seat, ?header, %refusal, "cannot decode a fragment to fill in");
+        }
+    };
+    let fill = Fill { at, header: header.clone(), floor: *floor };
+    if timeout(PATIENCE, context.ask(seat, fill, fragment)).await.is_err() {
+        tracing::debug!(%seat, ?header, "a member has not taken a fill in time");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use layout::{Chunk, Stripe};
+    use protocol::quorum::MemberState;
+    use protocol::store::{Polled, Vote};
+    use protocol::{Header, Holding};
+
+    use super::super::decide::judge;
+    use super::*;
+
+    /// At 2+1, a successor has inherited a compaction's header, and a blank member and one that has restarted have its
+    /// fragments. The first has only staged its own.
+    #[test]
+    fn a_staged_compaction_is_stored_only_beside_a_holder() {
+        let chunk = Chunk { start: 0, unit: 16, rotation: 0 };
+        let stripe = Stripe { code: "2+1".parse().unwrap(), chunk, range: 0..4, salt: 0 };
+        let (file, version, epoch, time) = Default::default();
+        let header = Header { file, user: 0, version, epoch, time, stripe, compacted: true };
+        let polled = |standing, holding: Option<Holding>| Polled {
+            standing,
+            votes: vec![holding.map_or(Vote::Lacks, |holding| Vote::Knows { holding, marked: false })],
+            settled: BTreeSet::new(),
+            staged: BTreeSet::from_iter(holding.is_none().then_some(version)),
+            room: u64::MAX,
+            entrusted: BTreeSet::new(),
+            floors: BTreeMap::new(),
+        };
+        for last in [None, Some(Holding::Fragment)] {
+            let successor = polled(MemberState::Waiting, Some(Holding::Inherited(MemberState::Waiting)));
+            let answers = [successor, polled(MemberState::Blank, None), polled(MemberState::Joining, last)];
+            let answers = header.stripe.code.seats().zip(answers).collect();
+            let finding = judge(header.clone(), 0, &answers, Seats::default(), true);
+            assert!(finding.verdict == Some(Verdict::Undecided) && finding.may_fill);
+            assert_eq!(is_staged_compaction(&finding), last.is_some());
+        }
+    }
+}

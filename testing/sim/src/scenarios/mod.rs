@@ -1,0 +1,37 @@
+//! Directed scenarios.
+
+#[cfg(test)]
+pub(crate) mod checking;
+#[cfg(test)]
+pub(crate) mod compactions;
+#[cfg(test)]
+pub(crate) mod crowds;
+pub(crate) mod dead_writers;
+#[cfg(test)]
+pub(crate) mod demands;
+pub(crate) mod disks;
+#[cfg(test)]
+pub(crate) mod doubts;
+pub(crate) mod growth;
+#[cfg(test)]
+pub(crate) mod handovers;
+pub(crate) mod late_calls;
+#[cfg(test)]
+pub(crate) mod leaders;
+#[cfg(test)]
+pub(crate) mod overwrites;
+pub(crate) mod permissions;
+pub(crate) mod permits;
+pub(crate) mod read_leases;
+#[cfg(test)]
+pub(crate) mod regressions;
+#[cfg(test)]
+pub(crate) mod removals;
+pub(crate) mod restores;
+#[cfg(test)]
+pub(crate) mod sizes;
+#[cfg(test)]
+pub(crate) mod stragglers;
+pub(crate) mod voters;
+#[cfg(test)]
+pub(crate) mod watches;

@@ -1,0 +1,54 @@
+//! The journal, the README's known issues and the tests that are expected to fail must name the same open bugs.
+
+#![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+fn files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+fn open_in_journal() -> BTreeSet<String> {
+    let is_open = |path: &PathBuf| {
+        let text = fs::read_to_string(path).unwrap();
+        let status = text.lines().find_map(|line| line.strip_prefix("Status: "));
+        let status = status.unwrap_or_else(|| panic!("{} has no status", path.display()));
+        !status.starts_with("fixed") && !status.starts_with("no bug")
+    };
+    let id =
+        |path: PathBuf| path.file_name().unwrap().to_str().unwrap().split('-').next().unwrap().to_owned();
+    files(&Path::new(REPOSITORY).join("journal/bugs")).into_iter().filter(is_open).map(id).collect()
+}
+
+#[test]
+fn the_readme_lists_each_open_bug() {
+    let readme = fs::read_to_string(Path::new(REPOSITORY).join("README.md")).unwrap();
+    let section = readme.split("\n## ").find(|section| section.starts_with("Known issues")).unwrap();
+    let listed = section.lines().filter_map(|line| Some(line.strip_prefix("- **")?.split_once(".**")?.0));
+    assert_eq!(
+        BTreeSet::from_iter(listed.flat_map(|ids| ids.split(", ")).map(String::from)),
+        open_in_journal()
+    );
+}
+
+#[test]
+fn each_open_bug_has_a_test_that_must_fail_with_its_id() {
+    let sources = ["crates", "tools", "testing"].map(|top| files(&Path::new(REPOSITORY).join(top))).concat();
+    let mut tested = BTreeSet::new();
+    for source in sources.iter().filter(|path| path.extension().is_some_and(|it| it == "rs")) {
+        let text = fs::read_to_string(source).unwrap();
+        for (at, start) in text.match_indices(concat!("fn ", "known_bug_")) {
+            let id = text[at + start.len()..].split('_').next().unwrap().to_uppercase();
+            let attributes = text[..at].rsplit("\n\n").next().unwrap();
+            let has_reason = attributes.contains(&format!("expected = \"{id}: "));
+            assert!(has_reason, "a test of {id} in {} must expect a panic that names it", source.display());
+            tested.insert(id);
+        }
+    }
+    assert_eq!(tested, open_in_journal());
+}
