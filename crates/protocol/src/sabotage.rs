@@ -1,10 +1,6 @@
 //! Switches that break the product on purpose, to show that the simulator's checks can fail.
 //!
-//! Without the `sabotage` feature, which only `cargo xtask sim` turns on, they are constant and compile
-//! away. A release build with that feature does not compile.
-
-#[cfg(all(feature = "sabotage", not(debug_assertions)))]
-compile_error!("the `sabotage` feature is for the simulator alone: use `cargo xtask sim`");
+//! They exist only with debug assertions, as in tests and `cargo xtask sim`. In a release build they compile away.
 
 macro_rules! rules {
     ($($(#[$doc:meta])* $rule:ident,)*) => {
@@ -124,20 +120,13 @@ rules! {
     CountFileIds,
 }
 
-#[cfg(feature = "sabotage")]
 thread_local! {
     /// The rule that this thread's simulation breaks.
     pub static SABOTAGE: std::cell::Cell<Option<Sabotage>> = const { std::cell::Cell::new(None) };
 }
 
 /// Whether to break a rule.
-#[cfg(feature = "sabotage")]
+#[inline]
 pub fn sabotaged(rule: Sabotage) -> bool {
-    SABOTAGE.get() == Some(rule)
-}
-
-/// Whether to break a rule: never.
-#[cfg(not(feature = "sabotage"))]
-pub const fn sabotaged(_: Sabotage) -> bool {
-    false
+    cfg!(debug_assertions) && SABOTAGE.get() == Some(rule)
 }

@@ -69,8 +69,8 @@ fn main() -> ExitCode {
     let sweep =
         Sweep { seeds: options.from..options.from.saturating_add(options.seeds), jobs, plan, sabotage: None };
     let passed = match options.sabotage {
-        Some(_) if !cfg!(feature = "sabotage") => {
-            eprintln!("this build has no sabotage switches; use `cargo xtask sim`, or --features sabotage");
+        Some(_) if !cfg!(debug_assertions) => {
+            eprintln!("this build has no sabotage switches; use `cargo xtask sim`");
             false
         }
         Some(name) if options.until_caught => sabotage::catch_each(&rules_named(&name), sweep.seeds, jobs),

@@ -42,7 +42,6 @@ fn catches(rule: Sabotage, seed: u64) -> Option<String> {
 }
 
 /// Sets the rule that this thread's simulations break.
-pub fn break_rule(_rule: Option<Sabotage>) {
-    #[cfg(feature = "sabotage")]
-    protocol::SABOTAGE.set(_rule);
+pub fn break_rule(rule: Option<Sabotage>) {
+    protocol::SABOTAGE.set(rule);
 }

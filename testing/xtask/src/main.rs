@@ -1,4 +1,4 @@
-//! Workers for developers. `cargo xtask sim --help` lists the simulator's options, and `./test` calls `run-tests`.
+//! Chores for developers. `cargo xtask sim --help` lists the simulator's options, and `./test` calls `run-tests`.
 
 mod costs;
 mod jobs;
@@ -13,7 +13,7 @@ use clap::Parser;
 
 #[derive(Parser)]
 #[command(name = "cargo xtask")]
-enum Worker {
+enum Chore {
     /// Build the simulator with optimisations, and run it.
     #[command(disable_help_flag = true)]
     Sim {
@@ -25,15 +25,15 @@ enum Worker {
 }
 
 fn main() -> Result<ExitCode> {
-    match Worker::parse() {
-        Worker::Sim { arguments } => simulate(&arguments),
-        Worker::RunTests(options) => pool::run_tests(&options),
+    match Chore::parse() {
+        Chore::Sim { arguments } => simulate(&arguments),
+        Chore::RunTests(options) => pool::run_tests(&options),
     }
 }
 
 fn simulate(arguments: &[OsString]) -> Result<ExitCode> {
     let mut cargo = Command::new(env::var_os("CARGO").unwrap_or("cargo".into()));
-    cargo.args(["run", "--package=stripeline-sim", "--profile=sim", "--features=sabotage", "--"]);
+    cargo.args(["run", "--package=stripeline-sim", "--profile=sim", "--"]);
     let status = cargo.args(arguments).status().context("cannot run cargo")?;
     Ok(ExitCode::from(status.code().map_or(1, |code| code as u8)))
 }

@@ -50,7 +50,6 @@ pub(crate) async fn abandon_a_write(cluster: &Cluster, workload: &Workload, unre
 }
 
 /// The same from a writer that stages nothing, as a guest may. The others then have no fragment, as after an old disk.
-#[cfg(feature = "sabotage")]
 async fn abandon_an_unstaged_write(cluster: &Cluster, workload: &Workload, unreached: &[Node]) {
     abandon(cluster, workload, unreached, async |_, worker, hold_up| {
         hold_up();
@@ -240,7 +239,6 @@ fn the_scrubber_mends_the_format_file() {
 }
 
 #[test]
-#[cfg(feature = "sabotage")]
 fn a_record_that_only_a_lost_former_could_have_completed_is_dropped() {
     passes(
         4,
@@ -327,7 +325,6 @@ fn a_truncate_that_two_losses_take_away_is_reported_until_the_file_is_truncated_
 }
 
 #[test]
-#[cfg(feature = "sabotage")]
 fn a_dropped_record_does_not_keep_coming_back_from_a_former_whose_own_former_is_gone() {
     passes(
         4,
@@ -382,7 +379,6 @@ fn a_successor_that_cannot_catch_up_reads_its_formers_shard_only_once() {
 }
 
 #[test]
-#[cfg(feature = "sabotage")]
 fn a_header_that_a_former_only_inherited_does_not_keep_its_successor_blank() {
     passes(
         4,
