@@ -47,6 +47,9 @@ pub struct Options {
     /// Leave out the tests whose names contain this, and list them in `not-run.txt`.
     #[arg(long)]
     skip: Vec<String>,
+    /// Likewise for all tests of this binary, such as `cli/faults`.
+    #[arg(long)]
+    skip_binary: Vec<String>,
     /// Seconds after which a job is killed, and fails. The longest test takes about 400.
     #[arg(long, default_value_t = 1200)]
     time_limit: u64,
@@ -66,8 +69,9 @@ pub fn run_tests(options: &Options) -> Result<ExitCode> {
     for binary in jobs::binaries(&built)? {
         let tests = binary.list().with_context(|| format!("cannot list the tests of {}", binary.name))?;
         listed += tests.len();
-        let (skipped, wanted): (Vec<_>, _) =
-            tests.into_iter().partition(|test| options.skip.iter().any(|word| test.contains(word)));
+        let (skipped, wanted): (Vec<_>, _) = tests.into_iter().partition(|test| {
+            options.skip_binary.contains(&binary.name) || options.skip.iter().any(|word| test.contains(word))
+        });
         not_run.extend(skipped.iter().map(|test| format!("{} {test}\n", binary.name)));
         jobs.extend(binary.jobs(wanted));
     }
