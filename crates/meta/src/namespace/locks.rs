@@ -242,7 +242,10 @@ fn judge(
     let mut obstacles = held.iter().filter(|held| held.conflicts(&wanted)).peekable();
     if obstacles.peek().is_some() {
         let staying = if waits { None } else { obstacles.find(|obstacle| !may_be_gone(obstacle)) };
-        return staying.map(|obstacle| Verdict::Blocked(obstacle.lock.clone()));
+        // A process id of another node could name an unrelated process on the asker's.
+        let pid = |obstacle: &Owned| if obstacle.lease == wanted.lease { obstacle.lock.pid } else { 0 };
+        return staying
+            .map(|obstacle| Verdict::Blocked(Lock { pid: pid(obstacle), ..obstacle.lock.clone() }));
     }
     let stands_back = waits
         && queued.ticks < COURTESY
@@ -345,6 +348,18 @@ mod tests {
         locks.stop_granting(A);
         (0..SLOW_LAPSE_TICKS).for_each(|_| locks.tick());
         assert_eq!(*tried.borrow(), Some(Verdict::Blocked(held)));
+    }
+
+    #[test]
+    fn a_holders_process_id_is_shown_only_on_its_own_client() {
+        let held = Lock { owner: LockOwner(8), pid: 77, ..lock(Exclusive, 0..=9) };
+        for (asker, pid) in [(A, 77), (B, 0)] {
+            let locks = &mut FileLocks::default();
+            locks.declare(A, holding(1, std::slice::from_ref(&held)));
+            let claim = holding(2, if asker == A { std::slice::from_ref(&held) } else { &[] });
+            let tested = ask(locks, asker, claim, lock(Shared, 0..=9), Patience::Test);
+            assert_eq!(*tested.borrow(), Some(Verdict::Blocked(Lock { pid, ..held.clone() })));
+        }
     }
 
     #[test]

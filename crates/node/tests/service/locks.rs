@@ -61,7 +61,10 @@ fn a_lock_excludes_others_until_it_is_weakened_unlocked_or_closed() {
         let [a, b, c] = shared_file(site).await;
         a.try_lock(lock(Exclusive, 0..=99)).await.unwrap();
         assert!(matches!(b.try_lock(lock(Shared, 99..=200)).await, Err(Error::Refused(Refusal::WouldBlock))));
-        assert_eq!(b.test_lock(everything()).await.unwrap(), Some(lock(Exclusive, 0..=99)));
+        assert_eq!(
+            b.test_lock(everything()).await.unwrap(),
+            Some(Lock { pid: 0, ..lock(Exclusive, 0..=99) })
+        );
         assert!(timeout(seconds(30), c.lock(everything())).await.is_err());
 
         a.lock(lock(Shared, 50..=99)).await.unwrap();
