@@ -33,7 +33,8 @@ pub fn make(edit: &mut Edit, call: Make) -> Result<Inode, Stop> {
     let Make { place, permissions, blueprint } = call;
     require(edit.search(&place)?.is_none(), Refusal::Exists)?;
     let parent = Node::load(edit.tables, place.parent)?;
-    let (kind, device, detail) = build(edit, &parent, blueprint)?;
+    let owner = if edit.caller.is_root() { permissions.uid } else { edit.caller.uid };
+    let (kind, device, detail) = build(edit, &parent, blueprint, owner)?;
     let permissions = edit.caller.may_make(&parent.attributes, kind, permissions)?;
     let node = add_inode(edit, kind, device, permissions, detail)?;
     edit.attach(&place, node.attributes.id, kind, None)?;
@@ -96,9 +97,20 @@ pub fn choose_layout(tables: &Tables, striping: Striping) -> Result<Layout, Stop
     Ok(layout.map_err(|reason| Refusal::BadStriping(reason.to_string()))?)
 }
 
+/// What a new child of `parent` inherits. Buffering and disjoint writes weaken promises, so only the child's owner
+/// or root can choose them: a directory that belongs to another user hands down its layout alone.
+fn inheritance(edit: &Edit, parent: &Node, owner: u32) -> Result<Striping, Refusal> {
+    let striping = parent.directory()?.striping;
+    let is_own_choice = [owner, protocol::users::ROOT].contains(&parent.attributes.uid);
+    match is_own_choice || !edit.limits_inheritance {
+        true => Ok(striping),
+        false => Ok(Striping { buffered: None, disjoint: None, ..striping }),
+    }
+}
+
 /// The kind, device number and detail of a new child of `parent`.
-fn build(edit: &Edit, parent: &Node, blueprint: Blueprint) -> Result<(Kind, u32, Detail), Stop> {
-    let inherited = parent.directory()?.striping;
+fn build(edit: &Edit, parent: &Node, blueprint: Blueprint, owner: u32) -> Result<(Kind, u32, Detail), Stop> {
+    let inherited = inheritance(edit, parent, owner)?;
     match blueprint {
         Blueprint::File(striping) => {
             let striping = striping.or(inherited);

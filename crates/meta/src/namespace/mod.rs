@@ -50,6 +50,9 @@ pub struct Command {
     may_grow: bool,
     /// False if the leader cannot rule out that a restore has made it forget an open.
     may_permit: bool,
+    /// False in commands of disk format 9, in which any user's inode inherited a directory's choice of buffering.
+    #[serde(default)]
+    limits_inheritance: bool,
     change: Change,
 }
 
@@ -200,6 +203,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         caller,
         may_grow: command.may_grow,
         may_permit: command.may_permit,
+        limits_inheritance: command.limits_inheritance,
     };
     match command.change {
         Change::MakeRoot => encode(make::root(edit)),
@@ -241,6 +245,7 @@ struct Edit<'a, 'engine> {
     caller: Credentials,
     may_grow: bool,
     may_permit: bool,
+    limits_inheritance: bool,
 }
 
 /// Why an operation stopped short. A refusal is an answer for the client; a failed engine ends the voter.

@@ -50,6 +50,7 @@ impl Command {
             caller: Credentials::ROOT,
             may_grow: true,
             may_permit: false,
+            limits_inheritance: true,
             change,
         }
     }

@@ -75,6 +75,7 @@ impl Tree {
                 caller: self.caller.clone(),
                 may_grow: true,
                 may_permit: true,
+                limits_inheritance: true,
                 change,
             },
         );
@@ -513,4 +514,33 @@ async fn a_restored_leader_repeats_no_file_id_even_if_it_draws_the_same_number()
     firsts.sort();
     assert!(firsts.windows(2).all(|pair| pair[1] - pair[0] >= super::ids::BLOCK), "{firsts:?}");
     assert!(firsts.iter().all(|first| first >> FileId::BITS == 0));
+}
+
+#[tokio::test]
+async fn buffering_is_inherited_only_from_a_directory_of_the_same_owner_or_of_root() {
+    let mut tree = Tree::new().await;
+    let striping =
+        Striping { unit: Some(8192), buffered: Some(true), disjoint: Some(true), ..Striping::default() };
+    for (chooser, maker, is_inherited) in [(10, 10, true), (0, 11, true), (10, 11, false), (10, 0, false)] {
+        tree.caller = Credentials::ROOT;
+        let directory = tree.directory(ROOT, &format!("{chooser}-{maker}"));
+        tree.set(directory, Changes { mode: Some(0o777), uid: Some(chooser), ..Changes::default() }, 0)
+            .unwrap();
+        tree.change::<()>(Change::SetStriping(SetStriping { directory, striping })).unwrap();
+        tree.caller = Credentials::new(maker, maker, []);
+        let own = Permissions { mode: 0o755, ..Permissions::default() };
+        let below = Make { place: at(directory, "below"), permissions: own, blueprint: Blueprint::Directory };
+        let below = tree.change::<Inode>(Change::Make(below)).unwrap().attributes.id;
+        for parent in [directory, below] {
+            let file = tree.file(parent, "file");
+            let inode = find::describe(&tree.engine.lock(), file).unwrap();
+            let Body::File(contents) = inode.body else { panic!("not a file") };
+            assert_eq!(
+                (contents.buffered, contents.disjoint),
+                (is_inherited, is_inherited),
+                "{chooser}, {maker}"
+            );
+            assert_eq!(contents.layout.unit, 8192);
+        }
+    }
 }
