@@ -49,6 +49,7 @@ mod summary;
 mod tables;
 mod transfer;
 mod types;
+pub mod upgrade;
 mod validate;
 
 use std::path::PathBuf;

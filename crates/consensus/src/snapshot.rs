@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use engine::{Engine, Frozen, Tables};
 use openraft::type_config::alias::SnapshotOf;
+use protocol::backup::Row;
 use protocol::wire;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedMutexGuard};
@@ -30,13 +31,6 @@ pub(crate) enum Image {
     Frozen(Pages),
     /// In the staged pages, which nobody else may touch while this is held.
     Staged(OwnedMutexGuard<Transfer>),
-}
-
-#[derive(Serialize, Deserialize)]
-struct Row {
-    table: u8,
-    key: Bytes,
-    value: Bytes,
 }
 
 /// One message's worth of rows.

@@ -12,13 +12,34 @@ pub enum Error {
     InUse(PathBuf),
     /// The directory has another version of the format, and is left untouched.
     #[error(
-        "the data is in format {found}, and this build reads only format {}; nothing was changed, so run the build \
-         that wrote it",
+        "the data is in format {found}, and this build reads only formats {} and {}; nothing was changed, so run \
+         the build that wrote it",
+        crate::PREVIOUS_DISK_VERSION,
         crate::DISK_VERSION
     )]
     OtherFormat {
         /// The directory's format.
         found: u32,
+    },
+    /// The migration from the previous format would not fit.
+    #[error(
+        "the migration needs {needed} bytes of room, and the disk has {room}; free some, and start it again"
+    )]
+    NoRoomToMigrate {
+        /// What it may take at most.
+        needed: u64,
+        /// What is free, with the ballast.
+        room: u64,
+    },
+    /// An intact row is not what the previous format says it should be.
+    #[error(
+        "a row of table {table} cannot be migrated ({cause}); run the build that wrote it, and report this"
+    )]
+    Unconvertible {
+        /// Its table.
+        table: u8,
+        /// What is wrong with it.
+        cause: crate::upgrade::Unconvertible,
     },
     /// A file is damaged, missing or out of place.
     #[error("the stored data is corrupt: {0}")]

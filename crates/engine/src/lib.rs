@@ -26,6 +26,7 @@ mod signal;
 mod space;
 mod state;
 mod tables;
+pub mod upgrade;
 mod wal;
 
 use std::ops::Range;
@@ -35,7 +36,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use host::{Host, Task};
 
-pub use disk::format::DISK_VERSION;
+pub use disk::format::{DISK_VERSION, PREVIOUS_DISK_VERSION};
 pub use error::Error;
 pub use key::Key;
 pub use options::Options;
@@ -90,7 +91,27 @@ impl Engine {
             .await
     }
 
+    /// Fails as opening would, if the engine in `path` cannot be migrated. Either way it stays in the format that it has.
+    pub async fn check_upgrade(host: &Host, path: &Path, options: Options) -> Result<(), Error> {
+        let engine = Self::recover(host, path, options, OnLoss::Refuse).await?;
+        let checked = upgrade::check(&engine, path).await;
+        checked.and(engine.close().await)
+    }
+
     async fn start(host: &Host, path: &Path, options: Options, on_loss: OnLoss) -> Result<Self, Error> {
+        let engine = Self::recover(host, path, options, on_loss).await?;
+        match upgrade::run(&engine, path).await {
+            Ok(()) => Ok(engine),
+            Err(error) => {
+                if let Err(error) = engine.close().await {
+                    tracing::debug!(%error, "not closed cleanly after a failed migration");
+                }
+                Err(error)
+            }
+        }
+    }
+
+    async fn recover(host: &Host, path: &Path, options: Options, on_loss: OnLoss) -> Result<Self, Error> {
         let (machine, path) = (host.clone(), path.to_owned());
         let shared = Arc::new(host.unblock(move || recover::open(&machine, &path, &options, on_loss)).await?);
         let workers = Workers {

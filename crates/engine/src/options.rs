@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::space::headroom::Claim;
+use crate::upgrade::Upgrade;
 
 const MIB: u64 = 1 << 20;
 
@@ -36,6 +37,8 @@ pub struct Options {
     /// If set, the runtime's thread wakes only this often while a batch of many small writes is committed, and may
     /// pause for up to 3 ms before each such commit. Its other tasks wait that long, unless they call [`crate::Engine::stay_responsive`].
     pub coalescing_period: Option<Duration>,
+    /// How to migrate from the previous format.
+    pub upgrade: Option<Upgrade>,
 }
 
 impl Default for Options {
@@ -54,6 +57,7 @@ impl Default for Options {
             commit_delay: Duration::from_millis(200),
             checkpoint_delay: Duration::from_secs(2),
             coalescing_period: None,
+            upgrade: None,
         }
     }
 }

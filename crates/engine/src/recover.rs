@@ -79,6 +79,9 @@ fn load(
     room: Room,
 ) -> Result<Shared> {
     let identity = format::establish(directory, Identity(host.random()))?;
+    if *directory.stage.lock() != format::Stage::Current && options.upgrade.is_none() {
+        return Err(Error::OtherFormat { found: format::PREVIOUS_DISK_VERSION });
+    }
     // After a kill, names that we are about to rely on may be only in a cache.
     directory.sync()?;
     let segments = Segments::find(directory.clone())?;

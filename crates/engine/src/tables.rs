@@ -34,6 +34,9 @@ thread_local! {
 
 /// The length of each live blob.
 pub(crate) const BLOBS: Table<Position, u64> = Table { number: FIRST_PRIVATE, types: PhantomData };
+/// By the format that was migrated from: how far that has come.
+pub(crate) const UPGRADES: Table<u32, crate::upgrade::Cursor> =
+    Table { number: FIRST_PRIVATE + 1, types: PhantomData };
 
 /// The name of a table with keys `K` and values `V`.
 pub struct Table<K, V> {
@@ -56,7 +59,8 @@ impl<K, V> Table<K, V> {
         Self { number, types: PhantomData }
     }
 
-    pub(crate) const fn number(self) -> u8 {
+    /// Its number.
+    pub const fn number(self) -> u8 {
         self.number
     }
 }

@@ -21,6 +21,7 @@ mod namespace;
 mod rollback;
 mod rpc;
 mod service;
+pub mod upgrade;
 mod voters;
 
 pub use bootstrap::addresses::{check_vacant, is_running};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::MetaLink;
-use engine::Engine;
+use engine::upgrade::Progress;
 use futures::future::OptionFuture;
 use host::{Host, Task};
 use meta::MetaService;
@@ -18,6 +18,7 @@ use crate::folders::Folders;
 use crate::identity::Home;
 use crate::own_runtime::handle_on;
 use crate::supervisor::{Keeper, StoreHandler};
+use crate::upgrade::{self, Outdated};
 use crate::{Config, Counters, Error, RECORDS, Role, VOTER, faults};
 
 /// The pause after the identity could not be written.
@@ -43,11 +44,12 @@ pub struct Daemon {
 
 impl Daemon {
     /// Starts a metadata node. With an empty directory, it waits to be formatted or taken into the running cluster.
-    pub async fn metadata(host: &Host, config: Config) -> Result<Self, Error> {
+    pub async fn metadata(host: &Host, mut config: Config) -> Result<Self, Error> {
         let home = Home::open(host, &config.dir, Role::Metadata).await?;
         let link = link(host, &config, &home);
         let domain = host_of(&config.advertise);
-        Self::start(host, config, home, link, domain, watch::channel(None).1).await
+        let migrations = upgrade::enable(&mut config.tuning);
+        Self::start(host, config, home, link, domain, watch::channel(None).1, migrations).await
     }
 
     /// Starts a storage server: a new one, if its directory is empty. Without a `domain`, its failure domain is the
@@ -61,6 +63,7 @@ impl Daemon {
         let (mut config, claim) = (config, Arc::default());
         config.tuning.voter.engine.claim = Some(engine::Claim::Made(Arc::clone(&claim)));
         config.tuning.store.engine.claim = Some(engine::Claim::Honoured(claim));
+        let migrations = upgrade::enable(&mut config.tuning);
         let store = store::Config {
             dir: config.dir.join(RECORDS),
             server: home.identity().server,
@@ -74,7 +77,7 @@ impl Daemon {
             meta: link.clone(),
             tuning: config.tuning.store.clone(),
         };
-        let daemon = Self::start(host, config, home, link, domain, refused).await?;
+        let daemon = Self::start(host, config, home, link, domain, refused, migrations).await?;
         // Only with the port its own may it register, for that displaces whoever had its address.
         match Keeper::start(&daemon.folders.host(host), store, daemon.door.clone()).await {
             Ok(keeper) => Ok(Self { keeper: Some(keeper), ..daemon }),
@@ -93,19 +96,16 @@ impl Daemon {
         link: MetaLink,
         domain: String,
         refused: watch::Receiver<Option<AddressError>>,
+        migrations: watch::Receiver<Progress>,
     ) -> Result<Self, Error> {
         let (id, role) = (home.identity().server, home.identity().role);
         // The voter and the store open later, by when the node would have changed its directory.
-        for dir in [Some(VOTER), (role == Role::Storage).then_some(RECORDS)].into_iter().flatten() {
-            let dir = config.dir.join(dir);
-            if let Some(found) = Engine::other_format(host, &dir).await {
-                return Err(Error::OtherFormat { dir, found });
-            }
-        }
+        let outdated = Outdated::find(host, &config, role).await?;
         let previous = home.identity().address.as_ref().unwrap_or(&config.advertise);
         meta::check_vacant(host, &config.key, id, &config.advertise, previous).await?;
         let folders = Folders::new(&config.dir, home.disk(), id, link.directory());
         let host = &folders.host(host);
+        outdated.check(host).await?;
         let server = (role == Role::Storage).then_some(id);
         let voter_host = server.and_then(|_| host.with_own_runtime("voter"));
         let meta = start_meta(
@@ -134,8 +134,15 @@ impl Daemon {
         tracing::info!(%id, "{role} listening on {}", config.listen);
         let (records, voter) = (door.fault.subscribe(), meta.voter_fault());
         let (address, backups) = (config.advertise.clone(), folders.backups_fault.subscribe());
-        let _fault_reports =
-            host.spawn(faults::report(link.clone(), address, config.dir, records, voter, backups));
+        let _fault_reports = host.spawn(faults::report(
+            link.clone(),
+            address,
+            config.dir,
+            records,
+            voter,
+            backups,
+            migrations,
+        ));
         let displaced = host.spawn(Folders::watch(Arc::downgrade(&folders), host.clone()));
         let (stop_scribe, stop) = oneshot::channel();
         let scribe = host.spawn(remember_voters(home, config.advertise, link, stop));

@@ -1,8 +1,10 @@
-//! Tells the leader why this node's records, voter or backups cannot be opened, so that `stripeline status` can show it.
+//! Tells the leader why this node's records, voter or backups cannot be opened, or how far they are migrated, so that
+//! `stripeline status` can show it.
 
 use std::path::PathBuf;
 
 use client::MetaLink;
+use engine::upgrade::Progress;
 use protocol::cluster::ReportFaults;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -19,6 +21,7 @@ pub(crate) async fn report(
     mut records: Fault,
     mut voter: Fault,
     mut backups: Fault,
+    mut migrations: watch::Receiver<Progress>,
 ) {
     let mut is_shown = false;
     loop {
@@ -29,6 +32,7 @@ pub(crate) async fn report(
         let faults: Vec<_> = [(RECORDS, &mut records), (VOTER, &mut voter), (BACKUPS, &mut backups)]
             .into_iter()
             .filter_map(describe)
+            .chain(migrations.borrow_and_update().values().map(|news| format!("is {news}")))
             .collect();
         let was_shown = std::mem::replace(&mut is_shown, !faults.is_empty());
         if (is_shown || was_shown)
@@ -41,6 +45,7 @@ pub(crate) async fn report(
             Ok(()) = records.changed() => {}
             Ok(()) = voter.changed() => {}
             Ok(()) = backups.changed() => {}
+            Ok(()) = migrations.changed() => {}
             () = sleep(ReportFaults::EVERY), if is_shown => {}
             else => return,
         }

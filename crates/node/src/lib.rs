@@ -20,6 +20,7 @@ mod identity;
 mod own_runtime;
 pub mod recovery;
 mod supervisor;
+mod upgrade;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -82,9 +83,10 @@ pub enum Error {
     },
     /// The directory has another version of the format, and is left untouched.
     #[error(
-        "{} is in format {found}, and this build reads only format {}; nothing was changed, so run the build that \
-         wrote it",
+        "{} is in format {found}, and this build reads only formats {} and {}; nothing was changed, so run the \
+         build that wrote it",
         dir.display(),
+        engine::PREVIOUS_DISK_VERSION,
         engine::DISK_VERSION
     )]
     OtherFormat {
@@ -92,6 +94,14 @@ pub enum Error {
         dir: PathBuf,
         /// Its format.
         found: u32,
+    },
+    /// A folder has the last release's format, and cannot be migrated.
+    #[error("cannot migrate {}, which is left in format {}: {error}", dir.display(), engine::PREVIOUS_DISK_VERSION)]
+    Migration {
+        /// The folder.
+        dir: PathBuf,
+        /// Why not.
+        error: engine::Error,
     },
     /// Both copies of the identity are damaged, or are gone and have left records behind.
     #[error(

@@ -400,7 +400,10 @@ async fn load_pages(
 }
 
 async fn open(host: &Host, path: &Path) -> Result<Engine, Refusal> {
-    Engine::open(host, path, engine::Options::default()).await.map_err(in_engine(path))
+    let mut tuning = crate::Tuning::default();
+    crate::upgrade::enable(&mut tuning);
+    let options = if path.ends_with(RECORDS) { tuning.store.engine } else { tuning.voter.engine };
+    Engine::open(host, path, options).await.map_err(in_engine(path))
 }
 
 /// Even to read an engine changes its files, so none may be another node's.

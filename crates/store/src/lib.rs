@@ -22,6 +22,7 @@ mod qos;
 mod rpc;
 mod server;
 mod shard;
+pub mod upgrade;
 mod workers;
 
 use std::path::PathBuf;

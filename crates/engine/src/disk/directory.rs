@@ -13,6 +13,7 @@ use host::{Access, Disk, DiskFile, Host, Space};
 use parking_lot::Mutex;
 
 use crate::disk::blocks::block_floor;
+use crate::disk::format::Stage;
 use crate::disk::watchdog::Watchdog;
 use crate::error::{Error, Result};
 use crate::signal::Signal;
@@ -39,6 +40,8 @@ pub(crate) struct Directory {
     stopping: Signal,
     pub(crate) watchdog: Arc<Watchdog>,
     index_failed: AtomicBool,
+    /// What its `format` files say, once they have been read.
+    pub(crate) stage: Mutex<Stage>,
 }
 
 impl Directory {
@@ -59,6 +62,7 @@ impl Directory {
             stop: OnceLock::new(),
             stopping: Signal::default(),
             index_failed: AtomicBool::new(false),
+            stage: Mutex::new(Stage::Current),
         }))
     }
 

@@ -26,7 +26,19 @@ const VOID: &str = "void";
 const MAGIC: u64 = u64::from_be_bytes(*b"SLVAULT\n");
 /// The version of everything in a node's directory: these files, and all that is stored in their tables. A test
 /// fails if any of that changes and this does not.
-pub const DISK_VERSION: u32 = 9;
+pub const DISK_VERSION: u32 = 10;
+/// The last release's version, from which [`crate::upgrade`] migrates.
+pub const PREVIOUS_DISK_VERSION: u32 = 9;
+
+/// How far an engine's migration has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Stage {
+    /// It has the previous version, and the build that wrote it can still open it.
+    Previous,
+    /// It has this version, which shuts that build out, but some rows may have the previous one. That is noted after the identity.
+    Rewriting,
+    Current,
+}
 
 /// Checks the engine's format, beginning an empty engine first if there is none.
 pub(crate) fn establish(directory: &Directory, fresh: Identity) -> Result<Identity> {
@@ -49,7 +61,7 @@ pub(crate) fn establish(directory: &Directory, fresh: Identity) -> Result<Identi
     }
     directory.file(&SegmentId::default().name(), Access::Direct)?;
     directory.sync()?;
-    [FORMAT, SPARE].into_iter().try_for_each(|name| write(directory, name, fresh))?;
+    set_stage(directory, fresh, Stage::Current)?;
     Ok(fresh)
 }
 
@@ -67,12 +79,15 @@ pub(crate) fn is_unused(directory: &Directory) -> Result<bool> {
     Ok(true)
 }
 
-/// The identity in whichever copies are sound, unless neither exists.
+/// The identity in whichever copies are sound, unless neither exists. The directory learns the earlier of their stages.
 fn identify(directory: &Directory) -> Result<Option<Identity>> {
     let (mut identity, mut failure) = (None, None);
     for name in directory.list()?.iter().filter(|name| [FORMAT, SPARE].contains(&name.as_str())) {
         match read(directory, name) {
-            Ok(found) if *identity.get_or_insert(found) == found => {}
+            Ok((found, stage)) if *identity.get_or_insert(found) == found => {
+                let mut earliest = directory.stage.lock();
+                *earliest = stage.min(*earliest);
+            }
             Ok(_) => {
                 return Err(Error::Corrupt(format!(
                     "`{FORMAT}` and `{SPARE}` are from different directories"
@@ -89,8 +104,14 @@ fn identify(directory: &Directory) -> Result<Option<Identity>> {
 pub(crate) fn other(directory: &Directory) -> Option<u32> {
     match identify(directory) {
         Err(Error::OtherFormat { found }) => Some(found),
-        _ => None,
+        _ => (*directory.stage.lock() == Stage::Previous).then_some(PREVIOUS_DISK_VERSION),
     }
+}
+
+/// Writes both copies, durably.
+pub(crate) fn set_stage(directory: &Directory, identity: Identity, stage: Stage) -> Result<()> {
+    *directory.stage.lock() = stage;
+    [FORMAT, SPARE].into_iter().try_for_each(|name| write(directory, name, identity))
 }
 
 pub(crate) fn wipe(directory: &Directory) -> Result<()> {
@@ -162,7 +183,11 @@ pub(crate) fn mend(directory: &Directory, identity: Identity) -> Result<()> {
 
 fn write(directory: &Directory, name: &str, identity: Identity) -> Result<()> {
     let mut bytes = Vec::new();
-    (MAGIC, DISK_VERSION, identity.0).encode(&mut bytes);
+    match *directory.stage.lock() {
+        Stage::Previous => (MAGIC, PREVIOUS_DISK_VERSION, identity.0).encode(&mut bytes),
+        Stage::Rewriting => (MAGIC, DISK_VERSION, identity.0, PREVIOUS_DISK_VERSION).encode(&mut bytes),
+        Stage::Current => (MAGIC, DISK_VERSION, identity.0).encode(&mut bytes),
+    }
     checksum(&bytes).encode(&mut bytes);
     directory.remove(DRAFT)?;
     let file = directory.file(DRAFT, Access::Cached)?;
@@ -172,7 +197,7 @@ fn write(directory: &Directory, name: &str, identity: Identity) -> Result<()> {
     directory.sync()
 }
 
-fn read(directory: &Directory, name: &str) -> Result<Identity> {
+fn read(directory: &Directory, name: &str) -> Result<(Identity, Stage)> {
     let damaged = || Error::Corrupt(format!("the file `{name}` is damaged"));
     let mut bytes = [0; BLOCK];
     let length = directory.file(name, Access::Cached)?.read_at(0, &mut bytes)?;
@@ -180,9 +205,13 @@ fn read(directory: &Directory, name: &str) -> Result<Identity> {
     if checksum(body) != u32::from_be_bytes(*sum) {
         return Err(damaged());
     }
-    match Key::decode(&mut body) {
-        Some((MAGIC, DISK_VERSION)) => u64::decode(&mut body).map(Identity).ok_or_else(damaged),
-        Some((MAGIC, found)) => Err(Error::OtherFormat { found }),
-        _ => Err(damaged()),
-    }
+    let Some((MAGIC, version)) = Key::decode(&mut body) else { return Err(damaged()) };
+    let identity = u64::decode(&mut body).map(Identity);
+    let stage = match (version, u32::decode(&mut body)) {
+        (PREVIOUS_DISK_VERSION, None) => Stage::Previous,
+        (DISK_VERSION, Some(PREVIOUS_DISK_VERSION)) => Stage::Rewriting,
+        (DISK_VERSION, None) => Stage::Current,
+        (found, _) => return Err(Error::OtherFormat { found }),
+    };
+    Ok((identity.ok_or_else(damaged)?, stage))
 }

@@ -502,7 +502,7 @@ fn a_copy_of_a_batch_in_another_place_is_not_replayed() {
 
 #[test]
 fn an_older_or_a_newer_format_is_refused_untouched() {
-    for version in [DISK_VERSION - 1, DISK_VERSION + 1] {
+    for version in [stripeline_engine::PREVIOUS_DISK_VERSION - 1, DISK_VERSION + 1] {
         simulate(0, async |node| {
             populate(&node, 5).await;
             let mut format =

@@ -13,3 +13,4 @@ mod prealloc;
 mod real_disk;
 mod space;
 mod tables;
+mod upgrade;

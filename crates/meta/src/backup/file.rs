@@ -16,6 +16,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const NAME: &[u8] = b"stripeline backup ";
 /// The rows are those of the tables on disk, so the two formats rise together.
 const FORMAT: u32 = engine::DISK_VERSION;
+/// A file of this format is never rewritten. Its rows are converted as they are read.
+const PREVIOUS: u32 = engine::PREVIOUS_DISK_VERSION;
 /// Far more than any page, so that a damaged length allocates little.
 const FRAME_MAX: usize = 64 << 20;
 
@@ -32,8 +34,13 @@ pub enum BackupError {
     #[error("it is not a backup that `stripeline backup` made")]
     NotABackup,
     /// Another release wrote the file.
-    #[error("it is in format {0}, and this release reads format {FORMAT}; use the release that made it")]
+    #[error(
+        "it is in format {0}, and this release reads formats {PREVIOUS} and {FORMAT}; use the release that made it"
+    )]
     OtherFormat(u32),
+    /// The last release wrote the file, and a row cannot be converted.
+    #[error(transparent)]
+    Migration(engine::Error),
     /// The file is incomplete, or fails a checksum.
     #[error("it is damaged or cut short; use another backup")]
     Damaged,
@@ -82,27 +89,34 @@ impl Download {
 /// Reads a backup's file, and checks it as it goes.
 pub struct Reader<R> {
     source: R,
+    format: u32,
     checksum: u64,
 }
 
 impl<R: Read> Reader<R> {
     /// Reads the beginning of a file.
     pub fn open(source: R) -> Result<(Self, CopyInfo), BackupError> {
-        let mut reader = Self { source, checksum: 0 };
+        let mut reader = Self { source, format: FORMAT, checksum: 0 };
         match reader.array::<{ NAME.len() }>() {
             Ok(name) if name == NAME => {}
             Ok(_) | Err(BackupError::Damaged) => return Err(BackupError::NotABackup),
             Err(error) => return Err(error),
         }
-        match u32::from_le_bytes(reader.array()?) {
-            FORMAT => reader.frame().map(|info| (reader, info)),
+        reader.format = u32::from_le_bytes(reader.array()?);
+        match reader.format {
+            PREVIOUS | FORMAT => reader.frame().map(|info| (reader, info)),
             other => Err(BackupError::OtherFormat(other)),
         }
     }
 
     /// The next page of rows, or `None` at the end.
     pub fn page(&mut self) -> Result<Option<Vec<Row>>, BackupError> {
-        Ok(Some(self.frame::<Vec<Row>>()?).filter(|rows| !rows.is_empty()))
+        let rows = Some(self.frame::<Vec<Row>>()?).filter(|rows| !rows.is_empty());
+        if self.format == FORMAT {
+            return Ok(rows);
+        }
+        let converted = rows.map(|rows| consensus::upgrade::rows(rows, crate::upgrade::STEP));
+        converted.transpose().map_err(BackupError::Migration)
     }
 
     fn frame<T: DeserializeOwned>(&mut self) -> Result<T, BackupError> {

@@ -82,13 +82,22 @@ fn make_disks() -> Vec<u8> {
 
 #[test]
 fn no_table_or_stored_type_changes_unnoticed() {
-    crate::assert_pinned("disk", "vault::DISK_VERSION", engine::DISK_VERSION, &crate::schema::stored());
+    crate::assert_pinned("disk", "engine::DISK_VERSION", engine::DISK_VERSION, &crate::schema::stored());
 }
 
 #[test]
 fn a_cluster_runs_on_the_disks_that_the_first_build_of_this_version_wrote() {
-    let saved: Vec<Saved> = wire::decode(&crate::golden("disks", engine::DISK_VERSION, "bin", make_disks))
-        .expect("the file is whole");
+    run_on_disks_of(engine::DISK_VERSION);
+}
+
+#[test]
+fn a_cluster_migrates_the_disks_of_the_previous_version() {
+    run_on_disks_of(engine::PREVIOUS_DISK_VERSION);
+}
+
+fn run_on_disks_of(version: u32) {
+    let saved: Vec<Saved> =
+        wire::decode(&crate::golden("disks", version, "bin", make_disks)).expect("the file is whole");
     simulate(async |world| {
         saved.iter().try_for_each(|file| restore(&world, file)).expect("the disks are sound");
         for name in NAMES {

@@ -55,7 +55,8 @@ fn definitions_in(crates: &[&str]) -> Vec<Definition> {
 }
 
 fn collect(path: &Path, definitions: &mut Vec<Definition>) {
-    if path.file_stem().is_some_and(|stem| stem == "tests") {
+    // A migration's types belong to an earlier format.
+    if path.file_stem().is_some_and(|stem| stem == "tests" || stem == "format9") {
         return;
     }
     if path.is_dir() {

@@ -1,0 +1,26 @@
+//! From format 9 to today's.
+//!
+//! - To drop a table, list it in [`STEP`] with `engine::upgrade::DROP`.
+//! - To change a table's values, copy their old type into [`types`], and list the table with `row::<types::Old, Live>`.
+//! - Commands follow by themselves: see [`by_name`]. One that no longer exists needs an arm in [`command`].
+//!
+//! One voter may have applied an entry before it migrated, and another applies it afterwards. Both must end with the same
+//! tables. So a new rule in `apply` must depend on a new field or variant of the command, whose default gives the old rule.
+
+mod types;
+
+use bytes::Bytes;
+use consensus::upgrade::{LOG, STAGED, entry, staged_page};
+use engine::upgrade::{Step, Unconvertible};
+use protocol::wire;
+
+use super::by_name;
+use crate::command::Command;
+
+/// The tables of a voter that have changed since format 9.
+pub static STEP: Step = &[(LOG, |value| entry(value, command)), (STAGED, |value| staged_page(value, STEP))];
+
+fn command(bytes: &[u8]) -> Result<Bytes, Unconvertible> {
+    let old: types::Command = wire::decode(bytes)?;
+    Ok(wire::encode(&by_name::<Command>(&old)?))
+}
