@@ -12,10 +12,12 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use rustix::fs::{
-    AtFlags, CWD, Dir, FallocateFlags, FileType, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat,
+    AtFlags, CWD, Dir, FallocateFlags, FileType, Mode, OFlags, StatxFlags, mkdirat, openat, renameat, statat,
+    statx, unlinkat,
 };
 use rustix::io::Errno;
 use rustix::net::sockopt;
@@ -34,6 +36,10 @@ const KEEP_ALIVE: Duration = Duration::from_secs(300);
 /// A job's clients all connect at once, and one that finds the queue full tries again only after a second.
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
+/// How long a name's address has to answer, before its next address is tried beside it (RFC 8305).
+const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
+/// The `f_type` of btrfs and of ZFS.
+const COPY_ON_WRITE: [u32; 2] = [0x9123_683e, 0x2fc1_2fc1];
 /// The most threads for the blocking jobs of a runtime that [`Machine::with_own_runtime`] makes.
 const OWN_BLOCKING_THREADS: usize = 8;
 
@@ -134,7 +140,7 @@ impl Machine for Computer {
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Stream>> {
         let (address, resolver) = (address.to_owned(), self.resolver.clone());
         async move {
-            let socket = TcpStream::connect(&resolver.resolve(&address).await?[..]).await?;
+            let socket = connect_to_any(resolver.resolve(&address).await?).await?;
             let peer = socket.peer_addr()?;
             stream(socket, peer)
         }
@@ -163,6 +169,12 @@ impl Machine for Computer {
         }
         let handle = File::open(&path)?;
         check_owner(".", handle.metadata()?.uid())?;
+        if COPY_ON_WRITE.contains(&(rustix::fs::fstatfs(&handle)?.f_type as u32)) {
+            tracing::warn!(
+                directory = %path.display(),
+                "this file system copies on write, so the node can stop while its disk is full; use ext4 or XFS"
+            );
+        }
         Directory::lock(path, handle, &self.runtime)
     }
 }
@@ -179,6 +191,35 @@ impl Listener for TcpListener {
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
         files - files / 4
     }
+}
+
+/// An address that drops packets, such as a filtered IPv6 one, must not hide a later one that works.
+async fn connect_to_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    let (mut waiting, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
+    let mut failure = io::Error::new(io::ErrorKind::NotFound, "the name has no address");
+    loop {
+        attempts.extend(waiting.next().map(TcpStream::connect));
+        tokio::select! {
+            biased;
+            outcome = attempts.next() => match outcome {
+                Some(Ok(socket)) => return Ok(socket),
+                Some(Err(error)) => failure = error,
+                None => return Err(failure),
+            },
+            () = tokio::time::sleep(NEXT_ADDRESS_DELAY), if waiting.len() > 0 => {}
+        }
+    }
+}
+
+/// A drive rewrites a sector whole, so with larger ones a power cut could tear blocks that had been synced before.
+fn check_sectors(file: &File) -> io::Result<()> {
+    let sector = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN)?.stx_dio_offset_align;
+    if sector as usize > BLOCK {
+        let reason =
+            format!("its disk has sectors of {sector} bytes; use one with sectors of {BLOCK} at most");
+        return Err(io::Error::new(io::ErrorKind::Unsupported, reason));
+    }
+    Ok(())
 }
 
 fn stream(socket: TcpStream, peer: SocketAddr) -> io::Result<Stream> {
@@ -284,6 +325,9 @@ impl Disk for Directory {
             self.open_or_make(name, OFlags::RDWR, || self.open_at(name, OFlags::RDWR | OFlags::CREATE))?;
         // A file system that refuses direct I/O is used through the cache.
         let direct = access == Access::Direct && rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
+        if direct {
+            check_sectors(&file)?;
+        }
         let ring = (access == Access::Direct)
             .then(|| self.ring.get_or_init(|| Ring::start(&self.runtime).ok()).clone())
             .flatten();
@@ -392,6 +436,19 @@ mod tests {
         sockopt::set_socket_linger(&caller, Some(Duration::ZERO)).unwrap();
         drop(caller);
         Listener::accept(&mut port).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn an_address_that_drops_packets_does_not_hide_the_next() {
+        // A port whose queue is full drops further attempts.
+        let deaf = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        rustix::net::listen(&deaf, 0).unwrap();
+        let _queued = TcpStream::connect(deaf.local_addr().unwrap()).await.unwrap();
+        let live = TcpListener::bind("127.0.0.1:0").await.unwrap();
+
+        let attempt = connect_to_any(vec![deaf.local_addr().unwrap(), live.local_addr().unwrap()]);
+        let socket = tokio::time::timeout(Duration::from_secs(30), attempt).await.unwrap().unwrap();
+        assert_eq!(socket.peer_addr().unwrap(), live.local_addr().unwrap());
     }
 
     /// A rename changes what a path leads to just as a mount does, and needs no privilege.

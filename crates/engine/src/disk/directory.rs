@@ -11,6 +11,8 @@ use std::sync::{Arc, OnceLock};
 
 use host::{Access, Disk, DiskFile, Host, Space};
 use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
 
 use crate::disk::blocks::block_floor;
 use crate::disk::format::Stage;
@@ -224,9 +226,11 @@ impl Directory {
         if held > 2 * length {
             file.set_length(length)?;
         } else if added > 0 {
-            let zeros = vec![0; added.min(BALLAST_WRITE) as usize];
-            for done in (0..added).step_by(zeros.len()) {
-                file.write_at(held + done, &zeros[..zeros.len().min((added - done) as usize)])?;
+            // Zeros would hold no room on a file system that compresses.
+            let mut noise = vec![0; added.min(BALLAST_WRITE) as usize];
+            SmallRng::seed_from_u64(held).fill_bytes(&mut noise);
+            for done in (0..added).step_by(noise.len()) {
+                file.write_at(held + done, &noise[..noise.len().min((added - done) as usize)])?;
             }
             // Otherwise a power cut could leave its length, but none of its blocks.
             file.sync()?;
