@@ -8,6 +8,7 @@
 //! 4. `records` fetches every fragment of every live record in those chunks.
 
 mod cuts;
+mod escape;
 mod members;
 mod names;
 mod objects;
@@ -48,9 +49,14 @@ pub enum Progress {
 }
 
 /// Checks everything at or under `path`, which starts at the root of the file system.
-pub async fn check(client: &Client, path: &str, mut progress: impl FnMut(Progress)) -> Result<Report> {
+pub async fn check(
+    client: &Client,
+    path: impl AsRef<[u8]>,
+    mut progress: impl FnMut(Progress),
+) -> Result<Report> {
     let mut report = Report::default();
-    let mut tree = names::walk(client, path, &mut report, |files| progress(Progress::Names(files))).await?;
+    let mut tree =
+        names::walk(client, path.as_ref(), &mut report, |files| progress(Progress::Names(files))).await?;
     let members = Members::fetch(client).await?;
     restored::reconcile(client, &members, &mut tree, &mut report).await?;
     let chunks = objects::list(client, &members, &tree, &mut report).await?;

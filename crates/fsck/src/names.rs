@@ -9,6 +9,7 @@ use layout::Layout;
 use protocol::namespace::Contents;
 use protocol::{FileId, Generation};
 
+use crate::escape::escape;
 use crate::{Problem, Report};
 
 const PAGE: u32 = 1024;
@@ -33,12 +34,12 @@ pub struct Named {
 
 pub async fn walk(
     client: &Client,
-    path: &str,
+    path: &[u8],
     report: &mut Report,
     mut progress: impl FnMut(usize),
 ) -> Result<Tree> {
     let top = client.describe(client.resolve(path).await?).await?;
-    let path = format!("/{}", path.trim_matches('/'));
+    let path = format!("/{}", escape(path).trim_matches('/'));
     let mut tree = Tree { files: BTreeMap::new(), is_whole: top.id == ROOT, names: Vec::new() };
     if let Some(Contents { layout, generation, .. }) = client.contents(top.id).await? {
         tree.files.insert(top.id, Named { path: path.clone(), layout, generation });
@@ -54,7 +55,7 @@ pub async fn walk(
             .map(|entry| async move { (entry, inspect(client, directory, entry).await) });
         let mut inspections = inspections.buffer_unordered(LOOKUPS_AT_ONCE);
         while let Some((entry, inspected)) = inspections.next().await {
-            let path = format!("{}/{}", path.trim_end_matches('/'), String::from_utf8_lossy(&entry.name));
+            let path = format!("{}/{}", path.trim_end_matches('/'), escape(&entry.name));
             match inspected? {
                 Inspected::File(Contents { layout, generation, .. }) => {
                     tree.names.push((

@@ -25,14 +25,13 @@ pub struct Fsck {
 impl Fsck {
     pub fn run(self) -> Result<()> {
         let path = within_mount(&self.path).unwrap_or_else(|| self.path.clone());
-        let path = path.to_str().context("the path is not UTF-8; check its directory instead")?;
-        let report = process::block_on(self.check(path))?;
+        let report = process::block_on(self.check(&path))?;
         let printed = self.admin.print(|| json!(report), || summary(&report));
         ensure!(report.problems.is_empty(), "{}", advice(&report));
         printed
     }
 
-    async fn check(&self, path: &str) -> Result<Report> {
+    async fn check(&self, path: &Path) -> Result<Report> {
         let entrance = self.admin.access.resolve()?;
         let options = client::Options { deadline: self.admin.timeout, ..client::Options::default() };
         let client = entrance.connect(options).await?;
@@ -46,9 +45,9 @@ impl Fsck {
             bar.set_position(done as u64);
             bar.set_message(what);
         };
-        let report = fsck::check(&client, path, show).await;
+        let report = fsck::check(&client, path.as_os_str().as_encoded_bytes(), show).await;
         client.shutdown().await;
-        report.with_context(|| format!("cannot check {path}"))
+        report.with_context(|| format!("cannot check {path:?}"))
     }
 }
 

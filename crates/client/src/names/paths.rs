@@ -10,9 +10,9 @@ use crate::{Error, Handle, Result};
 
 impl Client {
     /// The inode at a path.
-    pub async fn resolve(&self, path: &str) -> Result<FileId> {
+    pub async fn resolve(&self, path: impl AsRef<[u8]>) -> Result<FileId> {
         let mut id = ROOT;
-        for name in components(path) {
+        for name in components(path.as_ref()) {
             id = self.find(id, name).await?.id;
         }
         Ok(id)
@@ -39,7 +39,7 @@ impl Client {
     /// Makes whichever directories of a path are missing, and returns the last.
     pub async fn mkdir_path(&self, path: &str) -> Result<FileId> {
         let mut id = ROOT;
-        for name in components(path) {
+        for name in components(path.as_bytes()) {
             id = match self.mkdir(id, name, Permissions { mode: 0o755, ..Permissions::default() }).await {
                 Err(Error::Refused(Refusal::Exists)) => self.find(id, name).await?.id,
                 made => made?.id,
@@ -58,6 +58,6 @@ impl Client {
     }
 }
 
-fn components(path: &str) -> Vec<&[u8]> {
-    path.split('/').filter(|name| !name.is_empty()).map(str::as_bytes).collect()
+fn components(path: &[u8]) -> Vec<&[u8]> {
+    path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()).collect()
 }
