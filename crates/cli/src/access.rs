@@ -101,11 +101,17 @@ impl Config {
             let line = before.matches('\n').count() + 1;
             Usage(format!("{name}, line {line}: {}; {CONFIG_FORM}", error.message().trim()))
         })?;
-        for address in &config.meta {
-            values::address(address).map_err(|why| Usage(format!("{name}: {address:?}: {why}")))?;
-        }
+        let check = |text| values::address(text).map_err(|why| Usage(format!("{name}: {text:?}: {why}")));
+        let meta =
+            config.meta.iter().flat_map(|list| list.split(',')).map(check).collect::<Result<_, _>>()?;
         // A relative path starts at the config file, so that the two can move together.
         let key = config.key.map(|key| path.parent().unwrap_or(path).join(key));
-        Ok(Config { key, ..config })
+        Ok(Config { meta, key })
     }
+}
+
+#[test]
+fn addresses_are_trimmed_and_split_as_on_the_command_line() {
+    let config = Config::parse("config".as_ref(), r#"meta = ["a:1 ", "b:2, c:3"]"#).expect("it is valid");
+    assert_eq!(config.meta, ["a:1", "b:2", "c:3"]);
 }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use layout::Code;
 use protocol::cluster::GetStatus;
 use protocol::meta::{MIN_DOMAINS, Waiting};
-use protocol::status::Status;
+use protocol::status::{ServerStatus, Status};
 
 use crate::access::Access;
 use crate::{Usage, process};
@@ -84,6 +84,15 @@ pub fn describe_code(status: &Status) -> String {
     }
     if domains < status.servers.len() {
         lines.push("Some servers share a host or a --domain, and so count as one domain.".into());
+    }
+    let is_own_host = |it: &ServerStatus| it.address.to_lowercase().starts_with(&format!("{}:", it.domain));
+    if status.servers.iter().all(is_own_host) {
+        lines.push(format!(
+            "Each domain is one host, so NOTHING protects against the loss of a rack. Two hosts that fail together can \
+             lose the latest writes, and {} can lose any file. If hosts share power or a switch, restart their servers \
+             with --domain RACK, and choose a code with no more fragments than there are racks.",
+            m + 1
+        ));
     }
     if domains == code.n().max(first.n()) {
         lines.push(

@@ -55,8 +55,12 @@ pub fn read(path: &Path) -> Result<ClusterKey> {
         !is_missing,
         "there is no key file {name}; copy it from another node, or make the first with `stripeline keygen`"
     );
-    let mode = fs::metadata(path).with_context(unreadable)?.permissions().mode();
+    let metadata = fs::metadata(path).with_context(unreadable)?;
+    ensure!(!metadata.is_dir(), "the key {name} is a directory; name the file that `stripeline keygen` made");
+    let mode = metadata.permissions().mode();
     ensure!(mode & 0o077 == 0, "the key file {name} is open to other users; run `chmod 600 {name}`");
     let text = fs::read(path).with_context(unreadable)?;
-    ClusterKey::from_hex(&String::from_utf8_lossy(&text)).with_context(|| format!("{name} holds no key"))
+    let text = String::from_utf8_lossy(&text);
+    // Some editors begin a file with a byte order mark.
+    ClusterKey::from_hex(text.trim_start_matches('\u{feff}')).with_context(|| format!("{name} holds no key"))
 }

@@ -7,6 +7,7 @@ mod access;
 mod admin;
 mod allocator;
 mod benchmark;
+mod check;
 mod daemon;
 mod demo;
 mod format;
@@ -47,7 +48,8 @@ Examples:
 
 /// Stripeline, a parallel file system for checkpoints.
 #[derive(Parser)]
-#[command(version = build(), after_help = EXAMPLES)]
+// The last of a repeated flag wins, so that a systemd unit's `FLAGS` can replace the addresses that the unit gives.
+#[command(version = build(), after_help = EXAMPLES, args_override_self = true)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -76,6 +78,8 @@ enum Command {
     Run(run::Run),
     /// Show health, servers, capacity and rebuild progress
     Status(admin::status::ShowStatus),
+    /// Succeed only if a mount is live and can be written, for a node's health check. Needs no key
+    Check(check::Check),
     /// Show a file's layout, down to its servers
     Getstripe(stripes::GetStripe),
     /// Create a file with a chosen layout, or set a directory's default
@@ -121,6 +125,7 @@ impl Command {
             Command::Mount(mount) => mount.run(),
             Command::Run(run) => run.run(),
             Command::Status(status) => status.run(),
+            Command::Check(check) => check.run(),
             Command::Getstripe(get) => get.run(),
             Command::Setstripe(set) => set.run(),
             Command::Df(df) => df.run(),
@@ -183,6 +188,16 @@ fn run() -> anyhow::Result<()> {
 #[test]
 fn the_flags_are_consistent() {
     <Cli as clap::CommandFactory>::command().debug_assert();
+}
+
+#[test]
+fn a_units_flags_may_repeat_its_addresses() {
+    let unit = "stripeline store --dir /srv/store --listen 0.0.0.0:7400 --advertise oss1:7400";
+    let flags = "--listen [::]:7400 --advertise oss1-ib:7400";
+    let words = unit.split(' ').chain(flags.split(' '));
+    let given = <Cli as clap::CommandFactory>::command().try_get_matches_from(words).expect("it is accepted");
+    let store = given.subcommand_matches("store").expect("it is the command");
+    assert_eq!(store.get_one::<String>("advertise").map(String::as_str), Some("oss1-ib:7400"));
 }
 
 /// Names this build, as in `0.1.0 (commit 1a2b3c4, wire format 7, disk format 2)`.

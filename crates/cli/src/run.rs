@@ -42,7 +42,11 @@ impl Run {
         let (program, arguments) = self.command.split_first().context("there is no program to run")?;
         let disjoint =
             self.disjoint.then_some((protocol::guest::DISJOINT_VARIABLE.to_string_lossy().into_owned(), "1"));
-        let error = Command::new(program).args(arguments).env("LD_PRELOAD", preload).envs(disjoint).exec();
+        // AddressSanitizer refuses to start unless it is the first library loaded. The user's own options follow, and win.
+        let mut sanitizer = OsString::from("verify_asan_link_order=0:");
+        sanitizer.extend(env::var_os("ASAN_OPTIONS"));
+        let variables = [("LD_PRELOAD", preload), ("ASAN_OPTIONS", sanitizer)];
+        let error = Command::new(program).args(arguments).envs(variables).envs(disjoint).exec();
         Err(error).with_context(|| format!("cannot run {}", program.display()))
     }
 

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use fuse::striping::{self, FileStripes, Stripes, Striping};
 use layout::Code;
 use serde_json::{Value, json};
@@ -68,6 +68,12 @@ impl GetStripe {
 
 impl SetStripe {
     pub fn run(self) -> Result<()> {
+        let names_directory = self.path.as_os_str().as_encoded_bytes().ends_with(b"/");
+        ensure!(
+            !names_directory || self.path.is_dir(),
+            "there is no directory {}; make it first",
+            self.path.display()
+        );
         let buffered = (self.buffered || self.disjoint || self.no_buffered).then_some(!self.no_buffered);
         let disjoint = buffered.map(|_| self.disjoint);
         let mut striping =

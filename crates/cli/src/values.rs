@@ -10,9 +10,10 @@ pub fn size<T: TryFrom<u64>>(text: &str) -> Result<T, String> {
     T::try_from(sum).map_err(|_| "that is too large".to_owned())
 }
 
-/// A length of time: `500ms`, `30s`, `2m`, or a bare number of seconds.
+/// A length of time: `500ms`, `30s`, `2m`, or a bare number of seconds. Case does not matter, so `5M` is five minutes.
 pub fn duration(text: &str) -> Result<Duration, String> {
     const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+    let text = &text.trim().to_lowercase();
     let duration = text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text));
     let duration = duration.ok().filter(|&duration| duration <= YEAR);
     duration.ok_or_else(|| "write a time such as 500ms, 30s or 2m, of a year at most".to_owned())
@@ -20,8 +21,9 @@ pub fn duration(text: &str) -> Result<Duration, String> {
 
 /// `HOST:PORT`. The host is not looked up, for it may not exist yet.
 pub fn address(text: &str) -> Result<String, String> {
+    let is_host = |host: &str| !host.is_empty() && !host.contains([',', ' ', '\t', '/']);
     match text.trim().rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0) => {
+        Some((host, port)) if is_host(host) && port.parse::<u16>().is_ok_and(|port| port != 0) => {
             Ok(text.trim().to_owned())
         }
         _ => Err("write an address as HOST:PORT, such as mds1:7400".to_owned()),
@@ -50,9 +52,14 @@ mod tests {
     }
 
     #[test]
+    fn a_capital_m_is_minutes_and_not_months() {
+        assert_eq!(["5M", " 300 ", "4M 60S"].map(duration), [(); 3].map(|()| Ok(Duration::from_secs(300))));
+    }
+
+    #[test]
     fn an_address_needs_a_host_and_a_port() {
         assert!(address("mds1:7400").is_ok() && address("[::1]:7400").is_ok());
-        for text in ["mds1", ":7400", "mds1:", "mds1:0", "mds1:70000"] {
+        for text in ["mds1", ":7400", "mds1:", "mds1:0", "mds1:70000", "a:1 b:2", "http://mds1:7400"] {
             assert!(address(text).is_err(), "{text}");
         }
     }

@@ -16,6 +16,7 @@ mod meta_link;
 mod names;
 mod per_user;
 mod principals;
+mod readiness;
 mod rpc;
 mod session;
 

@@ -36,6 +36,7 @@
 
 mod caller;
 mod dispatch;
+pub mod health;
 mod kernel;
 mod limits;
 mod mount;
@@ -90,7 +91,8 @@ pub enum Error {
     Exists(PathBuf),
     /// The cluster cannot make such a layout.
     #[error(
-        "{0}: this cluster has no layout with that code, stripe unit and count; the mount's log says why"
+        "{0}: this cluster has no layout with that code, stripe unit and count; the code must be one that \
+         `stripeline status` lists, and the unit at most 16 MiB divided by its K (2 MiB at 8+2)"
     )]
     Impossible(PathBuf),
     /// A call on the path failed.

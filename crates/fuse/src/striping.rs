@@ -14,6 +14,7 @@ use layout::{Code, GroupId};
 use protocol::{FileId, ServerId};
 use rustix::fs::{Mode, XattrFlags};
 use rustix::io::Errno;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -75,8 +76,13 @@ pub enum Order {
 
 /// Asks the mount how a file or directory is striped.
 pub fn get(path: &Path) -> Result<Stripes, Error> {
+    read_attribute(path, LAYOUT)
+}
+
+/// Reads one of the mount's virtual attributes.
+pub(crate) fn read_attribute<T: DeserializeOwned>(path: &Path, name: &str) -> Result<T, Error> {
     let mut value = vec![0; MAX_VALUE];
-    let length = rustix::fs::getxattr(path, LAYOUT, &mut value[..]).map_err(|errno| explain(path, errno))?;
+    let length = rustix::fs::getxattr(path, name, &mut value[..]).map_err(|errno| explain(path, errno))?;
     postcard::from_bytes(&value[..length]).map_err(|_| Error::Foreign(path.to_owned()))
 }
 
@@ -109,7 +115,7 @@ fn explain(path: &Path, errno: Errno) -> Error {
     }
 }
 
-fn encode(value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("plain data can be encoded")
 }
 

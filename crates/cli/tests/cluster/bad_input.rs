@@ -235,6 +235,10 @@ fn mistakes_in_flags_keys_and_config_files_say_what_to_do() {
 
     refuse("status --key public", 1, "chmod 600 public");
     refuse("status --key prose", 1, "stripeline keygen");
+    refuse("status --key logs", 1, "is a directory");
+    write("marked", &format!("\u{feff}{key}"), 0o600);
+    refuse("status --key marked --timeout 0", 1, "cannot reach");
+    refuse("setstripe new/ --count 4", 1, "there is no directory new/");
     refuse("status --key missing", 1, "no key file missing; copy it from another node");
     refuse("status --config typo.toml", 2, "typo.toml, line 2: unknown field `metas`");
     refuse("status --config empty.toml", 2, "give --meta");

@@ -69,6 +69,17 @@ fn a_mounted_local_cluster_goes_down_and_comes_up_with_its_data() {
 }
 
 #[test]
+fn local_up_leaves_a_disk_mounted_on_a_servers_directory_as_root() {
+    let cluster = Cluster::scratch(BINARY, Plan::servers(4)).unwrap();
+    let script = r#"
+        mkdir "$2/store-1"; mount -t tmpfs -o size=1g,mode=755 disk "$2/store-1"
+        "$1" local up --dir "$2" --servers 4
+        "$1" local down --dir "$2"
+        mountpoint "$2/store-1"; test -d "$2/store-1/records""#;
+    succeed(Command::new("unshare").args(["--mount", "sh", "-ec", script, "sh", BINARY]).arg(cluster.dir()));
+}
+
+#[test]
 fn local_up_gets_a_mount_that_has_died_mounted_again() {
     let cluster = launch(Plan::servers(4).mounts(1));
     let mount = Pid::from_raw(cluster.pid(Node::Mount(0)).unwrap() as i32).unwrap();

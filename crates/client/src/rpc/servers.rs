@@ -234,6 +234,11 @@ impl Servers {
         Ok(())
     }
 
+    /// Every group that it has learnt.
+    pub(crate) fn known_groups(&self) -> Vec<GroupId> {
+        self.0.rosters.read().keys().copied().collect()
+    }
+
     /// A group, in the latest epoch that it has learnt.
     pub fn group(&self, group: GroupId) -> Option<Group> {
         self.roster(group).ok().map(|roster| roster.group.clone())

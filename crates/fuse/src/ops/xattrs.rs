@@ -21,6 +21,9 @@ impl Volume {
         name: &[u8],
         room: u32,
     ) -> Result<Vec<u8>> {
+        if name == crate::health::HEALTH.as_bytes() {
+            return self.describe_health().await;
+        }
         if name == striping::LAYOUT.as_bytes() {
             return self.describe_stripes(&self.reader_for(caller), file_of(node)).await;
         }

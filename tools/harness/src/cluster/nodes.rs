@@ -70,7 +70,10 @@ impl Cluster {
             return Ok(());
         }
         let (home, log) = (self.home(node), self.directory.log(node));
-        mountpoint::clear(&home)?;
+        // What is mounted on a daemon's directory is its disk.
+        if let Node::Mount(_) = node {
+            mountpoint::clear(&home)?;
+        }
         fs::DirBuilder::new().recursive(true).mode(0o755).create(&home).map_err(at(home))?;
         let log = fs::File::options().create(true).append(true).open(&log).map_err(at(log))?;
         let mut command = self.command_as(Some(node));

@@ -7,6 +7,7 @@ mod coherence;
 mod endings;
 mod gate;
 mod growth;
+mod health_check;
 mod hoarders;
 mod hostile_callers;
 mod locks;

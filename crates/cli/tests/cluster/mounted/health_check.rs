@@ -1,0 +1,36 @@
+//! `stripeline check`, as a node's health check runs it.
+
+use std::path::Path;
+use std::process::Command;
+
+use harness::{Node, Plan, wait_until};
+
+use super::succeed;
+use crate::fixture::{BINARY, assert_refused, launch};
+
+fn check(path: &Path) -> Command {
+    let mut command = Command::new(BINARY);
+    command.env_clear().arg("check").arg(path);
+    command
+}
+
+#[test]
+fn check_passes_only_on_a_live_mount_that_can_write() {
+    let cluster = launch(Plan { daemon_flags: vec!["--grace=1h".into()], ..Plan::servers(12).mounts(1) });
+    let mount = cluster.home(Node::Mount(0));
+    succeed(&mut check(&mount));
+    assert_refused(&mut check(cluster.dir()), 1, "not a file or directory inside a Stripeline mount");
+
+    cluster.pause(Node::Mount(0)).unwrap();
+    assert_refused(check(&mount).arg("--timeout=1s"), 1, "gave no answer");
+    cluster.resume(Node::Mount(0));
+
+    // At 8+2 writes go on without one server. Among three of twelve, two share a group.
+    cluster.kill(Node::Store(0)).unwrap();
+    wait_until("the check to pass", || Ok(check(&mount).output().unwrap().status.success())).unwrap();
+    cluster.kill_all([1, 2].map(Node::Store)).unwrap();
+    assert_refused(&mut check(&mount), 1, "cannot be written");
+
+    cluster.kill(Node::Mount(0)).unwrap();
+    assert_refused(&mut check(&mount), 1, "not connected");
+}
