@@ -1,6 +1,6 @@
 # C12. A flock outlived the last close
 
-Status: partly fixed. It remains on a mount that has been detached or covered, and is more than 5 s behind with its requests
+Status: fixed
 
 ## How it showed
 
@@ -18,17 +18,13 @@ may keep the file open, and `munmap` sends no FLUSH. The leader refuses a try th
 Before it answers, the mount must have seen every RELEASE that the kernel has queued. It opens and closes its own root directory, whose RELEASEDIR goes through the same background queue in order. It then
 probes until each of its reader threads has come back for another request (`fuse/src/kernel/release_barrier.rs`).
 
-A mount that has been detached or covered cannot reach its root, and to keep a descriptor of that would make every `umount` fail as busy. So it waits until `poll` shows the kernel's queue empty, and then until `/proc` has shown each reader
-asleep in its next `read`. No release waits outside that queue, because the mount allows 65,535 background requests ([S8](S8-own-stuck-calls-block-the-node.md)). A try must not block for ever, so the mount gives up after 5,000 looks, a millisecond apart.
+Root's mount [reaches its root](../reaching-the-mount.md) even once it has been detached or covered. A user's own then cannot, so it waits until `poll` shows the kernel's queue empty, and then until `/proc` has shown each reader
+asleep in its next `read`. No release waits outside that queue, because the mount allows 65,535 background requests ([S8](S8-own-stuck-calls-block-the-node.md)).
 
 A first fix withdrew the mark after half a second, which missed `munmap` and slow nodes. That timer is gone. The mark could go too, but then every try against a dead node's lock would wait for its lease.
 
-## What is left
-
-If a release goes unread for all that time, a try is refused although the lock's last close has returned. No lock is ever granted twice. `known_bug_c12_…` in `mounted/stalls.rs` shows it, with the readers stopped.
-
-The mount was also built with no limit, and tried beside 64 processes that wrote 4 MiB at a time through the detached mount. Its queue was then never seen empty, so a try against a lock that was really held had not returned after a minute.
-With the limit, such tries took 8 to 9 s, and those after a last close got the lock in 0.6 s. So the limit stays. `FUSE_NOTIFY_RETRIEVE` would need no path and no idle moment, but `fuser` does not pass its answer on.
+That wait once had a limit of 5 s, after which a free lock could seem taken. Beside 64 processes that wrote 4 MiB at a time, the queue was never seen empty, and a try had not returned after a minute.
+Now that only a user's own displaced mount waits so, the limit is gone. `FUSE_NOTIFY_RETRIEVE` would need no path and no idle moment, but `fuser` does not pass its answer on.
 
 ## Test
 
@@ -38,6 +34,5 @@ In `crates/cli/tests/cluster`, `locks::a_flock_is_free_on_another_node_once_its_
 ## Cost
 
 - Each close of a descriptor that holds locks costs a round trip, and waits for up to 2 s if the service is down.
-- A try that will fail against a closing lock costs a few more round trips. If the holder's node is silent, it waits until that lease has lapsed, about 17 s. If its mount is detached and never idle, it waits 5 s or more.
-  So it does for any detached mount that may not read its own threads' calls in `/proc`, such as a user's own mount whose program that user may not read.
+- A try that will fail against a closing lock costs a few more round trips. If the holder's node is silent, it waits until that lease has lapsed, about 17 s. A user's own mount that has been detached answers only once it is idle.
 - A mount that has a closing lock keeps one more request waiting at the leader. `AwaitDoubts` is new on the wire, and `Claim` has a list of owners.

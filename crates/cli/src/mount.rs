@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use client::{Client, MetaError};
 
 use crate::access::{Access, Entrance};
@@ -45,7 +45,8 @@ pub struct Mount {
     /// other nodes' writes
     #[arg(long)]
     no_read_gate: bool,
-    /// Buffer writes even with no loop device, as on a user's own mount. `sync` and `syncfs` then do not save them
+    /// Buffer writes even where `sync` and `syncfs` do not save them: before Linux 6.18, or with no loop device, as on a
+    /// user's own mount
     #[arg(long, env = "STRIPELINE_IGNORE_SYNCFS")]
     ignore_syncfs: bool,
     /// Let no process go straight to the servers: `stripeline run` and the C API then go through the kernel
@@ -58,6 +59,9 @@ pub struct Mount {
     /// for a virtual machine that may be paused with its clocks stopped
     #[arg(long)]
     trust_clocks: bool,
+    /// Start a new session once mounted. For the mount helper: until then, an automounter must see its own process group
+    #[arg(long, hide = true)]
+    setsid: bool,
     #[command(flatten)]
     web: Web,
     #[command(flatten)]
@@ -126,6 +130,9 @@ impl Mount {
             no_capabilities: self.no_capabilities,
         };
         let mount = fuse::mount(client.clone(), &self.dir, options)?;
+        if self.setsid {
+            rustix::process::setsid().context("cannot start a session")?;
+        }
         tracing::info!("mounted on {}", self.dir.display());
         tokio::select! {
             () = mount.ended() => tracing::info!("{} was unmounted", self.dir.display()),

@@ -57,11 +57,13 @@ pub struct SetStripe {
 
 impl GetStripe {
     pub fn run(self) -> Result<()> {
-        let stripes = striping::get(&self.path)?;
+        let (stripes, may_buffer) = (striping::get(&self.path)?, striping::may_buffer(&self.path)?);
         if self.json {
-            emit(&format!("{:#}\n", as_json(&stripes)))
+            let mut json = as_json(&stripes);
+            json["mount_may_buffer"] = may_buffer.into();
+            emit(&format!("{json:#}\n"))
         } else {
-            emit(&format!("{}\n{}", self.path.display(), as_text(&stripes)?))
+            emit(&format!("{}\n{}", self.path.display(), as_text(&stripes, may_buffer)?))
         }
     }
 }
@@ -129,15 +131,17 @@ fn as_json(stripes: &Stripes) -> Value {
     })
 }
 
-fn writes(buffered: bool, disjoint: bool) -> &'static str {
-    match (buffered, disjoint) {
-        (false, _) => "on disk at once",
+fn writes(buffered: bool, disjoint: bool, may_buffer: bool) -> String {
+    let chosen = match (buffered, disjoint) {
+        (false, _) => return "on disk at once".into(),
         (true, false) => "buffered",
         (true, true) => "buffered, disjoint",
-    }
+    };
+    let exception = ", but not on this mount, which `sync` does not reach; see `mount --ignore-syncfs`";
+    format!("{chosen}{}", if may_buffer { "" } else { exception })
 }
 
-fn as_text(stripes: &Stripes) -> Result<String> {
+fn as_text(stripes: &Stripes, may_buffer: bool) -> Result<String> {
     let FileStripes { code, first_code, unit, chunk, buffered, disjoint, groups, servers } = match stripes {
         Stripes::File(file) => file,
         Stripes::Directory(Striping { unit, count, code, buffered, disjoint }) => {
@@ -148,7 +152,7 @@ fn as_text(stripes: &Stripes) -> Result<String> {
                 code.map_or("the default".to_owned(), |code| code.to_string()),
                 shown(unit),
                 shown(count),
-                writes(*buffered == Some(true), *disjoint == Some(true))
+                writes(*buffered == Some(true), *disjoint == Some(true), may_buffer)
             ));
         }
     };
@@ -156,7 +160,7 @@ fn as_text(stripes: &Stripes) -> Result<String> {
     let mut text = format!(
         "  code   {code}{first}\n  unit   {unit}\n  chunk  {chunk}\n  count  {}\n  writes {}\n",
         servers.len(),
-        writes(*buffered, *disjoint)
+        writes(*buffered, *disjoint, may_buffer)
     );
     writeln!(text, "\n  server  id                address")?;
     for (number, (id, address)) in servers.iter().enumerate() {

@@ -67,7 +67,7 @@ pub struct Options {
     pub no_block_device: bool,
     /// Has the kernel hold no reads. Otherwise root does, because some would go by an old size or old pages.
     pub no_read_gate: bool,
-    /// Buffers writes even with no loop device, although `syncfs` and `sync` then return without waiting for them.
+    /// Buffers writes even if `syncfs` and `sync` do not reach the mount, and so return without waiting for them.
     pub ignore_syncfs: bool,
 }
 
@@ -77,6 +77,14 @@ pub enum Error {
     /// The kernel or `fusermount3` refused to mount.
     #[error("cannot mount on {0}: {1}; it must be a directory, and a user needs /dev/fuse and fusermount3")]
     Mount(PathBuf, io::Error),
+    /// A system call that the mount needs is missing or forbidden.
+    #[error(
+        "cannot mount, because the system call {0} fails: {1}; use Linux 5.10 or later, and allow it in a container"
+    )]
+    Kernel(&'static str, io::Error),
+    /// The kernel's FUSE lacks a feature.
+    #[error("cannot mount: {0}")]
+    Unsupported(io::Error),
     /// A live FUSE file system is there.
     #[error("{0} is already a mount; unmount it first, or choose another directory")]
     Occupied(PathBuf),

@@ -25,7 +25,9 @@ use tokio::sync::watch;
 use crate::caller::descriptors::{Kept, run_apart};
 use crate::caller::liveness::is_connected;
 use crate::dispatch::tasks::Dispatcher;
-use crate::kernel::block_device;
+use crate::kernel::block_device::{self, LoopDevice};
+use crate::kernel::root::{Place, Superblock};
+use crate::kernel::support;
 use crate::limits::dirty_limit;
 use crate::limits::page_limit::RaisedLimit;
 use crate::volume::Volume;
@@ -41,6 +43,7 @@ const LINGER: Duration = Duration::from_secs(2);
 pub struct Mount {
     directory: PathBuf,
     device: Dev,
+    _loop_device: Option<LoopDevice>,
     /// None if the mount was not made by `fuser`.
     unmounter: Option<SessionUnmounter>,
     /// Closed when the kernel ends the connection.
@@ -52,31 +55,31 @@ pub struct Mount {
 /// Requests run as tasks on the caller's tokio runtime, which must have worker threads.
 pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount, Error> {
     let failed = |error| Error::Mount(directory.to_owned(), error);
+    support::check_system_calls()?;
     clear_dead_mounts(directory)?;
     if is_mount(directory).map_err(failed)? {
         return Err(Error::Occupied(directory.to_owned()));
     }
 
-    let volume = Arc::new(Volume::new(client, directory.canonicalize().map_err(failed)?, options));
+    let mount_point = directory.canonicalize().map_err(failed)?;
+    let volume = Arc::new(Volume::new(client, mount_point.clone(), options));
     let raised = if options.keep_page_limit { None } else { RaisedLimit::try_raise() };
     let (dispatcher, config) = (Dispatcher::new(volume.clone()), config());
     let on_device =
         (config.acl == SessionACL::All && !options.no_block_device).then(|| block_device::mount(directory));
     let refused = |error: &_| tracing::warn!("the mount has no loop device: {error}");
-    let connection = on_device.and_then(|mounted| mounted.inspect_err(refused).ok());
+    let (connection, loop_device) = on_device.and_then(|mounted| mounted.inspect_err(refused).ok()).unzip();
     let readers = config.n_threads.unwrap_or(1);
     let is_on_device = connection.is_some();
-    if !*volume.may_buffer.get_or_init(|| is_on_device || options.ignore_syncfs) {
-        tracing::warn!(
-            "no write will be buffered, because `sync` does not reach a mount with no loop device; see --ignore-syncfs"
-        );
-    }
     let session = match connection {
         Some(connection) => Session::from_fd(dispatcher, connection, config.acl, config)
             .inspect_err(|_| drop(unmount(directory))),
         None => Session::new(dispatcher, directory, &config),
     };
-    let mut session = session.map_err(failed)?;
+    let mut session = session.map_err(|error| match error.kind() {
+        io::ErrorKind::Unsupported => Error::Unsupported(error),
+        _ => failed(error),
+    })?;
     drop(raised);
     volume.kernel.get_or_init(|| session.notifier());
     let connection = Arc::new(session.as_fd().try_clone_to_owned().map_err(failed)?);
@@ -100,16 +103,26 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
     std::thread::Builder::new().name("fuse".into()).spawn(serve).map_err(failed)?;
     let device = Kept::at(directory).map_err(failed)?.device;
     volume.device.get_or_init(|| device);
+    let superblock = match &loop_device {
+        Some(loop_device) => Superblock::OnDevice(loop_device.path.clone()),
+        None => Superblock::OfConnection(source),
+    };
+    volume.root.set(Place { mount_point, device, superblock });
     if options.shared_maps && rustix::process::geteuid().is_root() {
         dirty_limit::lower(device, is_on_device);
     }
-    volume.start_gate(device).map_err(failed)?;
-    // This is also the first walk through the hidden directory. A later one could have to wait for the root's lock, behind
-    // a call that waits for that walk.
-    drop(std::thread::Builder::new().spawn(move || {
+    let runtime = tokio::runtime::Handle::current();
+    // These wait for the cluster. No name is found until the gate has started, so no write comes before the first has ended.
+    let finish_starting = move || {
+        let _in_runtime = runtime.enter();
+        volume.try_syncfs();
+        volume.start_gate().expect("a mount can start threads");
+        // This is also the first walk through the hidden directory. A later one could have to wait for the root's lock,
+        // behind a call that waits for that walk.
         volume.try_raising().inspect_err(|error| tracing::debug!("cannot try raising a size: {error}"))
-    }));
-    Ok(Mount { directory: directory.to_owned(), device, unmounter, serving })
+    };
+    std::thread::Builder::new().spawn(finish_starting).map_err(failed)?;
+    Ok(Mount { directory: directory.to_owned(), device, _loop_device: loop_device, unmounter, serving })
 }
 
 impl Mount {

@@ -23,6 +23,9 @@ use crate::volume::{self, Failure, Volume};
 
 pub(crate) const LAYOUT: &str = "stripeline.layout";
 
+/// One byte, which is 1 if the mount buffers writes where that has been chosen.
+pub(crate) const MAY_BUFFER: &str = "stripeline.may_buffer";
+
 /// The kernel's limit on an extended attribute.
 const MAX_VALUE: usize = 64 << 10;
 
@@ -84,6 +87,13 @@ pub(crate) fn read_attribute<T: DeserializeOwned>(path: &Path, name: &str) -> Re
     let mut value = vec![0; MAX_VALUE];
     let length = rustix::fs::getxattr(path, name, &mut value[..]).map_err(|errno| explain(path, errno))?;
     postcard::from_bytes(&value[..length]).map_err(|_| Error::Foreign(path.to_owned()))
+}
+
+/// Asks the mount whether it buffers at all. One that `syncfs` does not reach does not.
+pub fn may_buffer(path: &Path) -> Result<bool, Error> {
+    let mut value = [0];
+    rustix::fs::getxattr(path, MAY_BUFFER, &mut value[..]).map_err(|errno| explain(path, errno))?;
+    Ok(value == [1])
 }
 
 /// Sets a directory's default, or creates an empty file with this layout.

@@ -2,6 +2,7 @@
 
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use client::{Client, PerUser};
@@ -23,6 +24,7 @@ use crate::kernel::lanes::Lanes;
 use crate::kernel::pages::mappings::Mappings;
 use crate::kernel::pages::read_gate::Gate;
 use crate::kernel::release_barrier::Backlog;
+use crate::kernel::root::Root;
 use crate::kernel::size::kept_sizes::KeptSizes;
 use crate::kernel::size::refresh::{Padding, Raises};
 use crate::kernel::size::resizes::Resizes;
@@ -59,8 +61,9 @@ pub(crate) struct Volume {
     pub connection: OnceLock<Arc<OwnedFd>>,
     /// Set before the mount is reported as made.
     pub device: OnceLock<Dev>,
-    /// False if the kernel would let `syncfs` succeed without the buffers. Set before the first request.
-    pub may_buffer: OnceLock<bool>,
+    pub root: Root,
+    /// False until a `syncfs` has arrived, because the kernel may let that succeed without the buffers.
+    pub may_buffer: AtomicBool,
     /// Whether this kernel lets the mount raise a size. Unset until that has been tried.
     pub stores_raise_sizes: OnceLock<bool>,
     /// As it was when the mount was made.
@@ -104,7 +107,8 @@ impl Volume {
             kernel: OnceLock::new(),
             connection: OnceLock::new(),
             device: OnceLock::new(),
-            may_buffer: OnceLock::new(),
+            root: Root::default(),
+            may_buffer: AtomicBool::new(options.ignore_syncfs),
             stores_raise_sizes: OnceLock::new(),
             least_full_request: least_full_request(),
             files: OpenFiles::default(),

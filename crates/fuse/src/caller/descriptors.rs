@@ -20,12 +20,17 @@ use crate::caller::blocking_pool;
 use crate::caller::blocking_pool::JOB_TIMEOUT;
 use crate::caller::last_request::{Caller, Thread};
 use crate::caller::syscall::Call;
+use crate::kernel::aliases::Alias;
 use crate::kernel::lanes::file_of;
+use crate::kernel::root::Root;
 use crate::volume::{Failure, Result, Volume};
 
 /// How often an eviction is looked at while it gets ready, and for how long.
 const GLANCE: Duration = Duration::from_micros(100);
 const PATIENCE: Duration = Duration::from_secs(1);
+
+/// For a call that needs the mount to reach itself, where it cannot: see [`Root::open`].
+pub(crate) const DISPLACED: Failure = Failure(Errno::ENOTCONN);
 
 /// A descriptor of a thread that is waiting for the mount. Its acts block.
 #[derive(Clone, Copy)]
@@ -48,12 +53,9 @@ pub(crate) struct Lead {
 
 enum Way {
     Path(PathBuf),
+    Alias(Alias),
     /// A file handle, which names a kernel inode by its node id. Only root may open one.
-    Handle {
-        mount_point: PathBuf,
-        device: Dev,
-        node: INodeNo,
-    },
+    Handle(Root, INodeNo),
 }
 
 /// What the kernel says of a file without asking its file system.
@@ -116,8 +118,7 @@ impl Volume {
     }
 
     /// Reaches a node with no help from its caller: by a handle if the mount may open one, and otherwise by its alias.
-    /// None if the mount has been detached or covered, or if the node has no alias.
-    /// Any other failure shows nothing, and gives `EIO`.
+    /// None if the node has no alias. A failure gives [`DISPLACED`] if it will last, and otherwise `EIO`.
     pub(crate) async fn lead_by_node(&self, uid: u32, node: INodeNo) -> Result<Option<Lead>> {
         // Passing through the mount point waits for the cluster.
         let deadline = self.client.servers().options().deadline;
@@ -134,10 +135,9 @@ impl Volume {
     }
 
     fn look_by_node(&self, uid: u32, node: INodeNo) -> impl FnOnce() -> io::Result<Option<Lead>> + use<> {
-        let (mount_point, device) = (self.routes.mount_point.clone(), self.device.get().copied());
-        let handle = device.filter(|_| rustix::process::geteuid().is_root());
-        let handle = handle.map(|device| Way::Handle { mount_point, device, node });
-        let alias = self.has_alias(node).then(|| Way::Path(self.hidden_directory().join(node.0.to_string())));
+        let device = self.device.get().copied();
+        let handle = rustix::process::geteuid().is_root().then(|| Way::Handle(self.root.clone(), node));
+        let alias = self.has_alias(node).then(|| Way::Alias(self.alias(node)));
         move || {
             for way in handle.into_iter().chain(alias) {
                 match run_apart(move || Ok(Lead { kept: Kept::at(&path_of(&way.pin()?))?, way, uid })) {
@@ -145,28 +145,14 @@ impl Volume {
                         let is_ours = Some(lead.kept.device) == device && lead.kept.file == file_of(node);
                         return Ok(is_ours.then_some(lead));
                     }
-                    Err(error) if may_pass(&error) => return Err(error),
+                    Err(error) if may_pass(&error) || error.kind() == io::ErrorKind::NotConnected => {
+                        return Err(error);
+                    }
                     Err(error) => tracing::debug!("cannot reach a file by its node: {error}"),
                 }
             }
             Ok(None)
         }
-    }
-
-    /// For a call that has found no way to tell the kernel `what`. It fails if the mount point no longer leads to this mount.
-    pub(crate) async fn refuse_if_displaced(&self, caller: &Caller, what: &str) -> Result<()> {
-        let (top, Some(&device)) = (self.routes.mount_point.clone(), self.device.get()) else {
-            return Ok(());
-        };
-        let look = move || run_apart(move || open_top(&top, Some(device)).map(drop));
-        blocking_pool::require(caller.uid, JOB_TIMEOUT, look).await?.map_err(|error| {
-            let top = self.routes.mount_point.display();
-            tracing::warn!(
-                "a call failed, because the mount cannot tell the kernel {what} through {top}: {error}; if the mount has been \
-                 moved, covered or detached, mount it again"
-            );
-            Errno::EIO.into()
-        })
     }
 
     fn is_file_of(&self, node: INodeNo, kept: Kept) -> bool {
@@ -273,9 +259,8 @@ impl Way {
     fn pin(&self) -> io::Result<OwnedFd> {
         match self {
             Self::Path(path) => Ok(rustix::fs::open(path, OFlags::PATH, Mode::empty())?),
-            Self::Handle { mount_point, device, node } => {
-                open_by_handle(&File::open(path_of(&open_top(mount_point, Some(*device))?))?, *node)
-            }
+            Self::Alias(alias) => alias.pin(),
+            Self::Handle(root, node) => open_by_handle(&File::open(path_of(&root.open()?))?, *node),
         }
     }
 }
@@ -299,29 +284,20 @@ pub(crate) fn may_pass(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(EAGAIN | EDQUOT | EINTR | EIO | EMFILE | ENFILE | ENOMEM | ENOSPC))
 }
 
-fn unreached(error: io::Error) -> Failure {
-    tracing::warn!("the mount cannot reach a file in the kernel just now: {error}");
-    Errno::EIO.into()
+pub(crate) fn unreached(error: io::Error) -> Failure {
+    tracing::warn!("the mount cannot reach a file in the kernel: {error}");
+    if error.kind() == io::ErrorKind::NotConnected { DISPLACED } else { Errno::EIO.into() }
 }
 
 /// Has the kernel look up each name of a path below the mount point. It follows no link, and enters no other mount.
-pub(crate) fn walk_below(mount_point: PathBuf, device: Option<Dev>, path: PathBuf) -> io::Result<()> {
+pub(crate) fn walk_below(root: Root, path: PathBuf) -> io::Result<()> {
     finish(apart(move || {
-        let top = open_top(&mount_point, device)?;
+        let top = root.open()?;
         let only_here = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
         let step =
             |directory, name| rustix::fs::openat2(directory, name, OFlags::PATH, Mode::empty(), only_here);
-        Ok(path.iter().try_fold(top, step).map(drop)?)
+        Ok(path.iter().try_fold(top.try_clone()?, step).map(drop)?)
     })?)
-}
-
-/// Opens the mount point with `O_PATH`.
-pub(crate) fn open_top(mount_point: &Path, device: Option<Dev>) -> io::Result<OwnedFd> {
-    let top = rustix::fs::open(mount_point, OFlags::PATH, Mode::empty())?;
-    if Some(Kept::at(&path_of(&top))?.device) != device {
-        return Err(io::Error::other("the mount has been detached or covered"));
-    }
-    Ok(top)
 }
 
 /// The kernel finds an inode that it has in memory without asking the mount.
@@ -355,6 +331,15 @@ pub(crate) fn borrow_descriptor(thread: Thread, number: RawFd) -> io::Result<Own
     let status = thread.status()?;
     let process = status.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok());
     let process = process.and_then(Pid::from_raw).ok_or(io::ErrorKind::InvalidData)?;
+    borrow_from(process, number)
+}
+
+/// The same for one of the daemon's.
+pub(crate) fn borrow_own_descriptor(number: RawFd) -> io::Result<OwnedFd> {
+    borrow_from(rustix::process::getpid(), number)
+}
+
+fn borrow_from(process: Pid, number: RawFd) -> io::Result<OwnedFd> {
     let process = rustix::process::pidfd_open(process, PidfdFlags::empty())?;
     Ok(rustix::process::pidfd_getfd(process, number, PidfdGetfdFlags::empty())?)
 }

@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use client::Publication;
@@ -57,7 +58,7 @@ impl Dispatcher {
 #[rustfmt::skip] // One line for each argument would bury the work under the signatures.
 impl Filesystem for Dispatcher {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        let lacks = |what| io::Error::other(format!("this kernel's FUSE lacks {what:?}"));
+        let lacks = |what| io::Error::new(io::ErrorKind::Unsupported, format!("this kernel's FUSE lacks {what:?}"));
         config.add_capabilities(NEEDED).map_err(lacks)?;
         // With this, an `O_TRUNC` open is one request. But only its caller's id tells it from an `ftruncate`: see `rollbacks`.
         match can_trace_everyone() {
@@ -72,7 +73,8 @@ impl Filesystem for Dispatcher {
         // all of the mount's background requests.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         if self.volume.options.shared_maps {
-            config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).map_err(lacks)?;
+            let too_old = |_| io::Error::new(io::ErrorKind::Unsupported, "--shared-maps needs Linux 6.6 or later");
+            config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).map_err(too_old)?;
         }
         // Only some kernels offer it, and a mount on a block device does not need it.
         let _ = config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS);
@@ -330,7 +332,7 @@ impl Filesystem for Dispatcher {
         write_flags: WriteFlags, open_flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
         let (caller, placement) = (Caller::of(request), Placement::Undecided);
-        let unbuffered = if self.volume.may_buffer.get() == Some(&true) { 0 } else { libc::O_DSYNC };
+        let unbuffered = if self.volume.may_buffer.load(Ordering::Relaxed) { 0 } else { libc::O_DSYNC };
         let open_flags = OpenFlags(open_flags.0 | unbuffered);
         let write = |file| Write { caller, file, offset, length: bytes.len(), write_flags, open_flags, placement };
         match self.volume.files.get(file) {
@@ -388,6 +390,7 @@ impl Filesystem for Dispatcher {
     }
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
+        self.volume.may_buffer.store(true, Ordering::Relaxed);
         self.answer(request, reply, async |volume, _| Ok(volume.client.sync_all().await?));
     }
 

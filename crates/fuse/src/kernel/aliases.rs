@@ -8,7 +8,7 @@
 use std::ffi::OsStr;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 
 use client::namespace::{Attributes, Kind, ROOT, Time};
@@ -17,9 +17,10 @@ use protocol::FileId;
 use rustix::fs::{Mode, OFlags};
 
 use crate::caller::blocking_pool;
-use crate::caller::descriptors::run_apart;
+use crate::caller::descriptors::{path_of, run_apart, unreached};
 use crate::caller::last_request::Caller;
 use crate::kernel::lanes::file_of;
+use crate::kernel::root::Root;
 use crate::ops::lookup::Found;
 use crate::volume::{Result, Volume};
 
@@ -40,23 +41,23 @@ impl Default for Aliases {
 }
 
 /// A path to a kernel inode.
-pub(crate) struct Alias(PathBuf);
+pub(crate) struct Alias(Root, PathBuf);
 
 impl Alias {
-    /// Lends a path that asks the mount nothing more. This waits for the mount: see [`run_apart`].
+    /// Opens it with `O_PATH`. This waits for the mount: see [`run_apart`].
+    pub(crate) fn pin(&self) -> io::Result<OwnedFd> {
+        Ok(rustix::fs::openat(self.0.open()?, &self.1, OFlags::PATH | OFlags::NOFOLLOW, Mode::empty())?)
+    }
+
+    /// Lends a path that asks the mount nothing more.
     pub(crate) fn pinned<T>(&self, act: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
-        let pin = rustix::fs::open(&self.0, OFlags::PATH | OFlags::NOFOLLOW, Mode::empty())?;
-        act(Path::new(&format!("/proc/thread-self/fd/{}", pin.as_raw_fd())))
+        act(&path_of(&self.pin()?))
     }
 }
 
 impl Volume {
     pub(crate) fn alias(&self, node: INodeNo) -> Alias {
-        Alias(self.hidden_directory().join(node.0.to_string()))
-    }
-
-    pub(crate) fn hidden_directory(&self) -> PathBuf {
-        self.routes.mount_point.join(&self.aliases.0)
+        Alias(self.root.clone(), Path::new(&self.aliases.0).join(node.0.to_string()))
     }
 
     /// Acts on an open node, on behalf of a caller that waits. The walk has the kernel drop all attributes that are on
@@ -78,14 +79,7 @@ impl Volume {
         job: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
         let deadline = self.client.servers().options().deadline;
-        blocking_pool::require(caller.uid, deadline, job).await?.map_err(|error| {
-            let top = self.routes.mount_point.display();
-            tracing::warn!(
-                "a call failed, because the mount cannot reach its file through {top}: {error}; if the mount has been moved, \
-                 covered or detached, mount it again"
-            );
-            Errno::EIO.into()
-        })
+        blocking_pool::require(caller.uid, deadline, job).await?.map_err(unreached)
     }
 
     /// Whether a node is found in the hidden directory. A truncate by name needs no open.

@@ -1,7 +1,7 @@
 //! Mounts as `fuseblk`, so that `syncfs` and `sync` reach the mount.
 //!
 //! For a plain FUSE mount the kernel answers those calls by itself, and so confirms writes that are only in a buffer.
-//! It passes them on if the mount has a block device. This one is an empty loop device, which nothing ever reads.
+//! From Linux 6.18 on, it passes them on if the mount has a block device. This one is an empty loop device, which nothing ever reads.
 
 use std::ffi::{CString, c_int};
 use std::fs::File;
@@ -32,28 +32,40 @@ struct LoopConfig {
 
 const _: () = assert!(size_of::<LoopConfig>() == 304);
 
+/// Its number is not given to another mount for as long as this is kept.
+pub(crate) struct LoopDevice {
+    pub path: String,
+    _open: File,
+}
+
 /// Returns the connection to the kernel. That takes root, and the right to make a loop device.
-pub(crate) fn mount(directory: &Path) -> io::Result<OwnedFd> {
+pub(crate) fn mount(directory: &Path) -> io::Result<(OwnedFd, LoopDevice)> {
     // The last holder of such a mount waits for this process to answer. That would be this process itself, for ever, if
     // it were killed as the last in its mount namespace. Held by a descriptor, the namespace ends after the connection.
     static NAMESPACE: OnceLock<File> = OnceLock::new();
     let namespace = File::open("/proc/self/ns/mnt")?;
     NAMESPACE.get_or_init(|| namespace);
 
-    let (path, _device) = empty_device()?;
+    let device = empty_device()?;
     let connection = File::options().read(true).write(true).open("/dev/fuse")?;
     let options = format!(
         "fd={},rootmode=40000,user_id=0,group_id=0,default_permissions,allow_other",
         connection.as_raw_fd()
     );
     let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
-    rustix::mount::mount(path, directory, "fuseblk.stripeline", flags, CString::new(options)?.as_c_str())?;
-    Ok(connection.into())
+    rustix::mount::mount(
+        &device.path,
+        directory,
+        "fuseblk.stripeline",
+        flags,
+        CString::new(options)?.as_c_str(),
+    )?;
+    Ok((connection.into(), device))
 }
 
 /// The device is freed once it is neither open nor mounted.
 #[allow(unsafe_code, reason = "no library of ours wraps these calls")]
-fn empty_device() -> io::Result<(String, File)> {
+fn empty_device() -> io::Result<LoopDevice> {
     let check = |result: c_int| if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result) };
     let (control, nothing) =
         (File::open("/dev/loop-control")?, memfd_create("stripeline", MemfdFlags::CLOEXEC)?);
@@ -74,7 +86,7 @@ fn empty_device() -> io::Result<(String, File)> {
         });
         match configured {
             Err(error) if matches!(error.raw_os_error(), Some(libc::EBUSY | libc::ENXIO)) => {}
-            configured => return configured.map(|device| (path, device)),
+            configured => return configured.map(|_open| LoopDevice { path, _open }),
         }
     }
     Err(io::ErrorKind::ResourceBusy.into())

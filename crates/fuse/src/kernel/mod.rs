@@ -8,4 +8,6 @@ pub(crate) mod etxtbsy;
 pub(crate) mod lanes;
 pub(crate) mod pages;
 pub(crate) mod release_barrier;
+pub(crate) mod root;
 pub(crate) mod size;
+pub(crate) mod support;

@@ -8,7 +8,7 @@
 //! 2. A thread may have read one and not yet acted on it. So the mount sends probes until each reader has taken one.
 //!    The kernel wakes idle readers in turn.
 //!
-//! A mount that has been detached or covered has no path by which to send those. It waits until it has seen the kernel's
+//! A mount that cannot [reach its root](crate::kernel::root::Root::open) cannot send those. It waits until it has seen the kernel's
 //! queue empty, and after that each reader asleep in its next `read`.
 
 use std::collections::{HashMap, HashSet};
@@ -25,7 +25,7 @@ use protocol::users::ROOT;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::caller::blocking_pool;
-use crate::caller::descriptors::{open_top, path_of, run_apart};
+use crate::caller::descriptors::{path_of, run_apart};
 use crate::volume::Volume;
 
 /// `_IO('S', 0x53)`, which does nothing.
@@ -34,9 +34,8 @@ pub(crate) const PROBE: u32 = (b'S' as u32) << 8 | 0x53;
 /// The pause between rounds of probes, while a reader is busy.
 const PROBE_PAUSE: Duration = Duration::from_micros(200);
 
-/// How often a mount with no path looks whether it is idle, and how many times. A try must not wait for ever for a busy one.
+/// How often a mount that cannot reach its root looks whether it is idle.
 const GLANCE: Duration = Duration::from_millis(1);
-const GLANCES_MAX: usize = 5000;
 
 #[derive(Default)]
 pub(crate) struct Backlog {
@@ -99,7 +98,7 @@ impl Volume {
             run_apart(move || volume.follow_releases(readers)).or_else(|error| {
                 tracing::debug!(%error, "cannot send requests behind the kernel's closes");
                 let connection = self.connection.get().ok_or(io::ErrorKind::NotConnected)?;
-                await_idle(connection, readers, device, GLANCES_MAX)
+                await_idle(connection, readers, device, usize::MAX)
             })
         };
         if let Some(Err(error)) = blocking_pool::notify(ROOT, job).await {
@@ -108,7 +107,7 @@ impl Volume {
     }
 
     fn follow_releases(&self, readers: usize) -> io::Result<()> {
-        let top = open_top(&self.routes.mount_point, self.device.get().copied())?;
+        let top = self.root.open()?;
         let open = || File::open(path_of(&top));
         let (root, began) = (open()?, self.backlog.state.lock().clock);
         drop(open()?);
@@ -142,7 +141,7 @@ fn await_idle(connection: &OwnedFd, readers: usize, device: RawFd, glances: usiz
         }
         thread::sleep(GLANCE);
     }
-    Err(io::Error::other("the mount has been detached or covered, and is never idle"))
+    Err(io::Error::other("the mount is never idle"))
 }
 
 #[allow(unsafe_code, reason = "no library of ours has a safe form of this call")]

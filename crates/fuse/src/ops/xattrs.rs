@@ -27,6 +27,9 @@ impl Volume {
         if name == striping::LAYOUT.as_bytes() {
             return self.describe_stripes(&self.reader_for(caller), file_of(node)).await;
         }
+        if name == striping::MAY_BUFFER.as_bytes() {
+            return Ok(vec![self.may_buffer.load(std::sync::atomic::Ordering::Relaxed).into()]);
+        }
         if name == CAPABILITIES {
             return self.probe_capabilities(caller, node, room).await;
         }

@@ -9,6 +9,19 @@ use tempfile::TempDir;
 use super::shell;
 use crate::fixture::{BINARY, Running};
 
+/// A command's prefix, under which one system call returns this error at once. With 0, it succeeds and does nothing.
+pub fn without_call(number: i64, errno: i32) -> String {
+    // A seccomp filter: load the call's number, compare it, and either fail the call or allow it.
+    format!(
+        r#"python3 -c '
+import ctypes, os, struct, sys
+steps = [(0x20, 0, 0, 0), (0x15, 0, 1, {number}), (6, 0, 0, 0x50000 + {errno}), (6, 0, 0, 0x7fff0000)]
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+assert ctypes.CDLL(None).prctl(22, 2, struct.pack("HP", len(steps), ctypes.addressof(code))) == 0
+os.execvp(sys.argv[1], sys.argv[1:])'"#
+    )
+}
+
 /// One more mount of a cluster, until it is dropped.
 pub struct OddMount {
     _process: Running,
@@ -41,7 +54,7 @@ impl OddMount {
         OddMount { _process: process, directory }
     }
 
-    /// Moves the directory above the mount point for the length of `work`, so that the mount has no path to itself.
+    /// Moves the directory above the mount point for the length of `work`, so that the mount point leads nowhere.
     pub fn while_moved<T>(&self, work: impl FnOnce() -> T) -> T {
         let (home, away) = (self.directory.path(), self.directory.path().with_extension("moved"));
         std::fs::rename(home, &away).unwrap();

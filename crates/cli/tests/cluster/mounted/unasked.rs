@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use harness::{Cluster, Node, wait_until};
 use rustix::fs::{AtFlags, Mode, OFlags, openat, syncfs, unlinkat};
 
-use super::odd_mounts::OddMount;
+use super::odd_mounts::{OddMount, without_call};
 use super::trouble::freeze;
 use super::{directories, errno, launch, launch_for_users, on_both, open, shell, succeed, syscalls};
 use crate::fixture::{BINARY, Running};
@@ -49,18 +49,6 @@ fn as_root_a_mount_that_is_alone_in_its_mount_namespace_can_be_killed() {
     assert_eq!(mount.finish().status, None);
 }
 
-/// Whether a call succeeds though a write before it cannot have left the mount's buffer.
-fn confirms_buffered_write(flags: &[&str], sync: fn(&File) -> bool) -> bool {
-    let cluster = launch(&[flags, &["--buffered", "--deadline", "3s"]].concat());
-    let mut file = open(&on_both(&cluster, "file")[0]);
-    file.write_all(b"saved").unwrap();
-    freeze(&cluster);
-    file.write_all(b"only buffered").unwrap();
-    let is_confirmed = sync(&file);
-    cluster.kill(Node::Mount(0)).unwrap();
-    is_confirmed
-}
-
 #[test]
 fn as_root_what_syncfs_confirms_on_a_mount_with_no_block_device_outlives_that_mount() {
     let cluster = launch(&["--no-block-device", "--buffered"]);
@@ -72,11 +60,39 @@ fn as_root_what_syncfs_confirms_on_a_mount_with_no_block_device_outlives_that_mo
     assert_eq!(fs::metadata(there).unwrap().len(), 5);
 }
 
+/// The filter has `syncfs` succeed with no request, as Linux before 6.18 does even on a loop device.
 #[test]
-#[should_panic(expected = "D10: sync_file_range confirmed bytes that were only buffered")]
-fn known_bug_d10_sync_file_range_does_not_reach_the_mount() {
-    let is_confirmed = confirms_buffered_write(&[], |file| syscalls::sync_file_range(file).is_ok());
-    assert!(!is_confirmed, "D10: sync_file_range confirmed bytes that were only buffered");
+fn as_root_a_mount_that_syncfs_does_not_reach_buffers_nothing_and_says_so() {
+    let cluster = launch(&[]);
+    for (name, flags, is_buffered) in [("safe", "", false), ("fast", "--ignore-syncfs", true)] {
+        let script = format!(r#"exec {} "$2" mount {flags} "$1""#, without_call(libc::SYS_syncfs, 0));
+        let mount = OddMount::start(&cluster, &format!("unset STRIPELINE_IGNORE_SYNCFS; {script}"));
+        let script = r#""$1" setstripe --buffered "$2"; "$1" getstripe "$2""#;
+        let shown = succeed(&mut shell(script, &[BINARY.as_ref(), &mount.join(name)]));
+        assert_eq!(shown.contains("buffered, but not on this mount"), !is_buffered, "{shown}");
+        let log = fs::read_to_string(mount.join("../log")).unwrap();
+        assert_eq!(log.contains("no write will be buffered"), !is_buffered, "{log}");
+        let mut file = open(&mount.join(name));
+        file.write_all(b"saved").unwrap();
+        // A `stat` on another node does not see into a buffer.
+        assert!(is_buffered || fs::metadata(&on_both(&cluster, name)[0]).unwrap().len() == 5);
+    }
+}
+
+/// `sync_file_range` promises no durability, here or anywhere. It must not weaken the calls that do.
+#[test]
+fn as_root_fsync_still_reports_a_buffered_write_that_sync_file_range_has_passed_over() {
+    let cluster = launch(&["--buffered", "--deadline", "3s"]);
+    let [here, there] = on_both(&cluster, "file");
+    let mut file = open(&here);
+    file.write_all(b"saved").unwrap();
+    syscalls::sync_file_range(&file).and_then(|()| file.sync_all()).unwrap();
+    assert_eq!(fs::metadata(there).unwrap().len(), 5);
+    freeze(&cluster);
+    file.write_all(b"only buffered").unwrap();
+    syscalls::sync_file_range(&file).unwrap();
+    assert_eq!(errno(file.sync_all()), Some(libc::EIO));
+    cluster.kill(Node::Mount(0)).unwrap();
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A mount that cannot reach a file in the kernel refuses the calls that might go by an old size or mode.
+//! A mount reaches its files in the kernel wherever it has gone, or else refuses the calls that might go by an old size or mode.
 
 use std::fs::File;
 use std::io::{Seek, SeekFrom};
@@ -7,54 +7,78 @@ use std::os::unix::fs::PermissionsExt;
 use std::thread;
 use std::time::Duration;
 
-use harness::{Cluster, Node};
-use rustix::fs::{Access, AtFlags, StatxFlags};
+use harness::{Cluster, Node, wait_until};
+use rustix::fs::Access;
 use rustix::io::Errno;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
-use super::odd_mounts::OddMount;
-use super::{HEALTHY, errno, launch, on_both, open, syscalls};
+use super::odd_mounts::{OddMount, without_call};
+use super::{HEALTHY, errno, launch, on_both, open, shell, syscalls};
+use crate::fixture::{BINARY, assert_refused};
 
 fn end_of(mut file: &File) -> std::io::Result<u64> {
     file.seek(SeekFrom::End(0))
 }
 
-#[test]
-fn as_root_a_mount_that_has_moved_refuses_an_unseen_seek_once_the_file_has_been_shortened() {
-    let (writer, blind) = (open(&on_both(&HEALTHY, "moved-seek")[0]), OddMount::blind(&HEALTHY));
-    let file = open(&blind.join("moved-seek"));
-    let end_after = |size| writer.set_len(size).and_then(|()| end_of(&file));
-    let [grown, cut] = blind.while_moved(|| [100, 10].map(end_after));
-    assert_eq!((grown.unwrap(), errno(cut)), (100, Some(libc::EIO)));
-    assert_eq!(end_of(&file).unwrap(), 10);
+/// Runs `work` on a file of a mount that has been moved, and that sees no caller. It is also given the file on another mount.
+fn on_moved_mount<T>(name: &str, (prefix, flags): (&str, &str), work: impl FnOnce(&File, &File) -> T) -> T {
+    let script = format!(r#"exec unshare --pid --fork --kill-child {prefix} "$2" mount {flags} "$1""#);
+    let (elsewhere, mount) = (open(&on_both(&HEALTHY, name)[0]), OddMount::start(&HEALTHY, &script));
+    let file = open(&mount.join(name));
+    mount.while_moved(|| work(&file, &elsewhere))
 }
 
-#[test]
-fn as_root_a_mount_that_has_moved_refuses_to_check_an_open_file_by_a_mode_that_the_kernel_may_lack() {
-    let changer = open(&on_both(&HEALTHY, "moved-mode")[0]);
-    let mount = OddMount::start(&HEALTHY, r#"exec "$2" mount "$1""#);
-    let file = open(&mount.join("moved-mode"));
+fn end_after_truncate(file: &File, elsewhere: &File) -> std::io::Result<u64> {
+    let end_after = |size| elsewhere.set_len(size).and_then(|()| end_of(file));
+    end_after(100).and_then(|end| Ok((assert_eq!(end, 100), end_after(10)?).1))
+}
+
+fn access_after_chmod(file: &File, elsewhere: &File) -> Result<(), Errno> {
     let may_run = || rustix::fs::access(format!("/proc/self/fd/{}", file.as_raw_fd()), Access::EXEC_OK);
-    let (before, after, shown) = mount.while_moved(|| {
-        let before = may_run();
-        changer.set_permissions(PermissionsExt::from_mode(0o755)).unwrap();
-        (before, may_run(), file.metadata())
-    });
-    assert_eq!((before, after), (Err(Errno::ACCESS), Err(Errno::IO)));
-    assert_eq!(shown.unwrap().permissions().mode() & 0o777, 0o755);
-    assert_eq!(may_run(), Ok(()));
+    assert_eq!(may_run(), Err(Errno::ACCESS));
+    elsewhere.set_permissions(PermissionsExt::from_mode(0o755)).unwrap();
+    may_run()
 }
 
-/// An older reply could bring the kernel too large a size after the mount's check. The seek's own is dropped with those,
-/// which shows in the mode that the kernel keeps. The file is empty, because to raise a size drops them too.
 #[test]
-fn as_root_a_mount_that_has_moved_has_the_kernel_drop_the_replies_before_an_unseen_seek() {
-    let (writer, blind) = (open(&on_both(&HEALTHY, "moved-replies")[0]), OddMount::blind(&HEALTHY));
-    let file = open(&blind.join("moved-replies"));
-    writer.set_permissions(PermissionsExt::from_mode(0o755)).unwrap();
-    assert_eq!(blind.while_moved(|| end_of(&file)).unwrap(), 0);
-    let kept = rustix::fs::statx(&file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::MODE);
-    assert_ne!(kept.unwrap().stx_mode & 0o777, 0o755);
+fn as_root_a_mount_that_has_moved_still_gives_the_kernel_a_smaller_size_and_a_new_mode() {
+    for flags in ["", "--no-block-device"] {
+        assert_eq!(
+            on_moved_mount(&format!("moved-seek{flags}"), ("", flags), end_after_truncate).unwrap(),
+            10
+        );
+        assert_eq!(on_moved_mount(&format!("moved-mode{flags}"), ("", flags), access_after_chmod), Ok(()));
+    }
+}
+
+/// Like a user's own mount, it may not mount itself again.
+#[test]
+fn as_root_a_mount_that_has_moved_and_may_not_mount_refuses_those_calls() {
+    let how = (&*without_call(libc::SYS_fsopen, libc::EPERM), "");
+    assert_eq!(errno(on_moved_mount("lost-seek", how, end_after_truncate)), Some(libc::ENOTCONN));
+    assert_eq!(on_moved_mount("lost-mode", how, access_after_chmod), Err(Errno::NOTCONN));
+}
+
+#[test]
+fn as_root_a_detached_mount_reaches_itself_and_ends_with_its_last_file() {
+    let cluster = launch(&[]);
+    let [file, elsewhere] = on_both(&cluster, "file").map(|path| open(&path));
+    let daemon = format!("/proc/{}/fd/0", cluster.pid(Node::Mount(0)).unwrap());
+    fuse::unmount(&cluster.mount_points()[0]).unwrap();
+    assert_eq!(access_after_chmod(&file, &elsewhere), Ok(()));
+    drop(file);
+    wait_until("the daemon to end", || Ok(std::fs::read_link(&daemon).is_err())).unwrap();
+}
+
+#[test]
+fn as_root_a_mount_is_refused_where_a_system_call_is_missing() {
+    let point = tempfile::tempdir().unwrap();
+    for (number, name) in [(libc::SYS_close_range, "close_range"), (libc::SYS_pidfd_getfd, "pidfd_getfd")] {
+        let script = format!(r#"exec {} "$2" mount "$1""#, without_call(number, libc::ENOSYS));
+        let mut mount = shell(&script, &[point.path(), BINARY.as_ref()]);
+        mount.envs(HEALTHY.command().get_envs().filter_map(|(name, value)| Some((name, value?))));
+        assert_refused(&mut mount, 1, &format!("the system call {name} fails"));
+    }
 }
 
 /// Leaves the first mount unable to open anything for the length of `work`.

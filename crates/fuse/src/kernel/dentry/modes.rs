@@ -13,9 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use tokio::time::timeout;
 
-use crate::caller::last_request::Caller;
-use crate::caller::syscall::Call;
-use crate::volume::{Result, Volume};
+use crate::volume::Volume;
 
 /// How long the answer to a write waits for the mount's own `stat`. One that comes sooner only has that made again.
 const LULL: Duration = Duration::from_secs(2);
@@ -74,19 +72,6 @@ impl Rights {
 }
 
 impl Volume {
-    /// For a call that has no way to make the kernel take `changes`. Only an open node's replies are dropped, and a `stat` is given
-    /// the reply all the same. Any other call might go by the old mode, so it is refused.
-    pub(crate) async fn go_without_stat(&self, caller: &Caller, node: INodeNo, changes: u64) -> Result<()> {
-        if !self.lanes.is_open(node) {
-            self.rights.note_taken(node, changes);
-        }
-        if self.rights.are_taken(node, changes) || Call::of(caller).await?.is_some_and(|call| call.is_stat())
-        {
-            return Ok(());
-        }
-        self.refuse_if_displaced(caller, "a file's new mode or owner").await
-    }
-
     /// For a reply with a file's attributes. Nothing writes to a node that is not open.
     pub(crate) fn note_rights(&self, node: INodeNo, attributes: &Attributes) {
         let (rights, is_open) = (rights_in(attributes), self.lanes.is_open(node));

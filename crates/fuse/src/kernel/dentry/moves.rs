@@ -179,10 +179,8 @@ impl Volume {
             attempts += 1;
             let Some(places) = self.way_up(directory.id).await? else { continue };
             let path: PathBuf = places.iter().rev().map(|place| OsStr::from_bytes(&place.name)).collect();
-            let (top, device) = (self.routes.mount_point.clone(), self.device.get().copied());
-            match blocking_pool::require(caller.uid, JOB_TIMEOUT, move || walk_below(top, device, path))
-                .await?
-            {
+            let root = self.root.clone();
+            match blocking_pool::require(caller.uid, JOB_TIMEOUT, move || walk_below(root, path)).await? {
                 Ok(()) if self.directories.confirm(directory, &places[0]) => return Ok(()),
                 Ok(()) => {}
                 // The kernel moves a directory only at a moment when no call on this node holds the locks for that.

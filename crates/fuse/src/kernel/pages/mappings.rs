@@ -30,6 +30,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::caller::blocking_pool;
 use crate::caller::blocking_pool::JOB_TIMEOUT;
+use crate::caller::descriptors::DISPLACED;
 use crate::caller::last_request::{Caller, Thread};
 use crate::kernel::lanes::file_of;
 use crate::ops::open::OpenFile;
@@ -228,10 +229,12 @@ impl Volume {
                 }
                 let lead = match self.try_lead_by_node(caller.uid, node).await {
                     Ok(Some(lead)) => lead,
+                    // The node has been closed, and only an open node's replies are dropped.
                     Ok(None) => {
-                        drop((settling, lull));
-                        return self.go_without_stat(caller, node, rights_due).await;
+                        self.rights.note_taken(node, rights_due);
+                        break;
                     }
+                    Err(DISPLACED) => return Err(DISPLACED),
                     // A user can block all of their own jobs, so others get their turn after each failure.
                     Err(_) => {
                         (settling, lull) = (None, None);
@@ -282,29 +285,28 @@ impl Volume {
     }
 
     /// The kernel lowers its size at a short read, but not if an eviction has come between. A splice would then give zeros up
-    /// to the old size. So the mount lowers it first. None if it has no way to the node.
-    async fn size_after_stat(&self, user: u32, pages: &Pages, end: u64) -> client::Result<Option<u64>> {
+    /// to the old size. So the mount lowers it first. None if the node has been closed.
+    async fn size_after_stat(&self, user: u32, pages: &Pages, end: u64) -> Result<Option<u64>> {
         let try_once = async || {
             let _lowering = pages.lowering.lock().await;
-            match self.try_lead_by_node(user, pages.node).await.ok()? {
+            match self.try_lead_by_node(user, pages.node).await? {
                 Some(lead) if lead.kept.size > end => {
-                    blocking_pool::run(user, 2 * JOB_TIMEOUT, move || lead.size_after_stat())
-                        .await?
-                        .ok()
-                        .map(Some)
+                    let kept =
+                        blocking_pool::run(user, 2 * JOB_TIMEOUT, move || lead.size_after_stat()).await;
+                    kept.and_then(|kept| kept.ok()).map(Some).ok_or(fuser::Errno::EIO.into())
                 }
-                lead => Some(lead.map(|lead| lead.kept.size)),
+                lead => Ok(lead.map(|lead| lead.kept.size)),
             }
         };
         let lower = async {
             loop {
                 match try_once().await {
-                    Some(kept) => return Ok(kept),
-                    None => sleep(PATIENCE).await,
+                    outcome @ (Ok(_) | Err(DISPLACED)) => return outcome,
+                    Err(_) => sleep(PATIENCE).await,
                 }
             }
         };
-        self.client.servers().in_time(lower.boxed()).await
+        self.client.servers().in_time(lower.map(Ok).boxed()).await?
     }
 }
 
@@ -336,7 +338,8 @@ impl Fault {
                 lowerings += 1;
                 match volume.size_after_stat(file.user, &pages, end).await {
                     Ok(kept) => may_show_zeros = kept > Some(end),
-                    Err(error) => read = Err(error),
+                    Err(DISPLACED) => return Err(DISPLACED),
+                    Err(_) => read = Err(client::Error::Unavailable),
                 }
             }
             let mut state = pages.state.lock();

@@ -18,14 +18,13 @@ use std::time::Duration;
 
 use client::PerUser;
 use fuser::{Errno, FileHandle};
-use rustix::fs::Dev;
 use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use crate::caller::blocking_pool;
 use crate::caller::blocking_pool::JOB_TIMEOUT;
-use crate::caller::descriptors::{apart, open_top};
+use crate::caller::descriptors::apart;
 use crate::caller::last_request::{Caller, Step, Thread};
 use crate::caller::syscall::Call;
 use crate::kernel::pages::fanotify::{Group, HeldRead, Listeners};
@@ -65,17 +64,17 @@ impl Gate {
 
 impl Volume {
     /// Starts to hold reads, if the kernel allows that.
-    pub(crate) fn start_gate(self: &Arc<Self>, device: Dev) -> io::Result<()> {
+    pub(crate) fn start_gate(self: &Arc<Self>) -> io::Result<()> {
         if self.options.no_read_gate {
             self.gate.is_on.send_replace(Some(false));
             return Ok(());
         }
         let ((report, reported), (hold, held)) = (mpsc::channel(), mpsc::channel());
-        let (mount_point, listeners) = (self.routes.mount_point.clone(), self.gate.listeners.clone());
+        let (root, listeners) = (self.root.clone(), self.gate.listeners.clone());
         apart(move || {
             let watching = Group::new().and_then(|group| {
                 loop {
-                    match open_top(&mount_point, Some(device)).and_then(|top| group.watch(&top)) {
+                    match root.open().and_then(|top| group.watch(&top)) {
                         Err(error) if error.raw_os_error() == Some(libc::EIO) => {
                             std::thread::sleep(WATCH_RETRY)
                         }
