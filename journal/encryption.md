@@ -58,3 +58,9 @@ cores, but did not confirm it.
 
 The arithmetic of GMAC alone added 0.2, and the real default adds about 0.4 to 0.8. We have not found the rest. The probe took one tag for
 each part and changed no framing; the real code takes one for each 32 KiB, and writes at most about 520 KiB at a time. Look there first.
+
+## The default changed
+
+New keys now encrypt file data. In the table above that costs 0.2 CPU-s/GiB on a write and 0.5 on a read over authentication alone, which is
+too little to justify a default that shows every byte to whoever can listen. Nothing was measured again. A key file says what it said
+before, so existing clusters do not change.

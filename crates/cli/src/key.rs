@@ -15,19 +15,22 @@ use crate::process;
 #[command(after_help = "\
 Examples:
   stripeline keygen /etc/stripeline/key
-  stripeline keygen --encrypt-data /etc/stripeline/key")]
+  stripeline keygen --no-encrypt-data /etc/stripeline/key")]
 pub struct Keygen {
     /// Where to put it. Copy this file to every node
     file: PathBuf,
-    /// Encrypt file data on the network, as names always are. This adds a line, `encrypt-data`, to the file
+    /// Encrypt file data on the network, as names always are. This is the default
     #[arg(long)]
     encrypt_data: bool,
+    /// Send file data in clear, though authenticated. It saves a little CPU where nobody can listen on the network
+    #[arg(long, conflicts_with = "encrypt_data")]
+    no_encrypt_data: bool,
 }
 
 impl Keygen {
     pub fn run(self) -> Result<()> {
         let key = process::block_on(async {
-            Ok(ClusterKey::generate(&Host::real()).with_data_encryption(self.encrypt_data))
+            Ok(ClusterKey::generate(&Host::real()).with_data_encryption(!self.no_encrypt_data))
         })?;
         let name = self.file.display();
         let written =

@@ -28,11 +28,11 @@ pub struct ClusterKey {
 pub struct BadKey;
 
 impl ClusterKey {
-    /// A new key.
+    /// A new key, which has file data encrypted.
     pub fn generate(host: &Host) -> Self {
         let mut secret = [0; 32];
         fill_random(host, &mut secret);
-        Self::from_bytes(secret)
+        Self { secret, encrypts_data: true }
     }
 
     /// The key with these bytes.

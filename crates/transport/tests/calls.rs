@@ -190,9 +190,18 @@ async fn a_link_works_again_after_its_server_restarts() {
 fn a_key_survives_its_text_form() {
     let text = format!("{}\n", key().to_hex());
     assert_eq!(ClusterKey::from_hex(&text).unwrap().mac("a", b"b"), key().mac("a", b"b"));
+    assert_eq!(ClusterKey::from_hex(&text).unwrap().to_hex(), text.trim(), "an old key stays as it is");
     assert!(ClusterKey::from_hex("0123").is_err());
     let with_option = format!("{text}encrypt-data");
     assert_eq!(ClusterKey::from_hex(&with_option).unwrap().to_hex(), with_option);
     assert!(ClusterKey::from_hex(&format!("{text}more\n")).is_err());
     assert_ne!(key().mac("a", b"b"), key().mac("ab", b""));
+}
+
+#[tokio::test]
+async fn a_new_key_asks_for_encryption_and_so_do_its_guests() {
+    let new = ClusterKey::generate(&Host::real());
+    let guest = |key: ClusterKey| key.delegate(1000, b"a mount");
+    assert_eq!(guest(new.clone()), guest(new.clone().with_data_encryption(true)));
+    assert_ne!(guest(new.clone()), guest(new.with_data_encryption(false)));
 }

@@ -253,3 +253,15 @@ fn mistakes_in_flags_keys_and_config_files_say_what_to_do() {
     refuse("keygen key", 1, "exists");
     assert_eq!(fs::read_to_string(cluster.key_file()).unwrap(), key);
 }
+
+#[test]
+fn a_new_key_has_file_data_encrypted_unless_that_is_turned_off() {
+    let cluster = Cluster::scratch(BINARY, Plan::servers(4)).unwrap();
+    let encrypts = |name: &str, flags: &[&str]| {
+        let file = cluster.dir().join(name);
+        cluster.run(&[&["keygen", file.to_str().unwrap()], flags].concat()).unwrap();
+        fs::read_to_string(file).unwrap().lines().any(|line| line == "encrypt-data")
+    };
+    assert!(encrypts("plain", &[]) && encrypts("asked", &["--encrypt-data"]));
+    assert!(!encrypts("clear", &["--no-encrypt-data"]));
+}
