@@ -15,6 +15,7 @@ mod bootstrap;
 mod cluster;
 mod command;
 mod context;
+mod duties;
 mod leader;
 mod leader_services;
 mod namespace;

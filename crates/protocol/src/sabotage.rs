@@ -44,6 +44,8 @@ rules! {
     WriteUnderLease,
     /// A member stores a write while a truncate's bar stands.
     WriteUnderBar,
+    /// A member tells watchers of a record only once it is on disk, and so never if the writer has gone by then.
+    TellWatchersAfterDisk,
     /// A member acknowledges a truncate under a read lease.
     TruncateUnderLease,
     /// A member that denies a read lease answers the lookup all the same.

@@ -1,4 +1,7 @@
 //! Answers requests. Each is checked, takes one step in a shard, and waits for the disk.
+//!
+//! A handler is dropped, at any `await`, when its connection closes. So all that a change owes to anyone but the caller,
+//! such as a notice to a watcher or a wake-up for a worker, is queued in the step that makes the change.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,7 +27,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use transport::{Caller, Handler, Message};
 
-use crate::leases::watches::Wanted;
+use crate::leases::watches::{Told, Wanted};
 use crate::membership::Member;
 use crate::qos::shares::Share;
 use crate::server::{Seen, Server};
@@ -258,6 +261,7 @@ impl Server {
             false => self.seats.lock().member_at(at)?.check(&write.header)?,
             true => self.check_fragment(at, &write.header, &fragment)?,
         }
+        let (mut told, writer) = (Told::default(), Some(write.header.version.writer));
         let stored = self.on_file(at, write.header.file, |member, shard| {
             if let Err(refusal) =
                 member.admit_record().and_then(|()| self.leases.lock().admit_write(&write.header))
@@ -312,6 +316,9 @@ impl Server {
                 Ok(versions) => versions,
                 Err(limit) => return refuse(limit, write.header.file),
             };
+            if !sabotaged(Sabotage::TellWatchersAfterDisk) {
+                told = self.watches.lock().tell_of_record(&write.header, writer);
+            }
             let (standing, receipt) = (member.word(), Receipt::default());
             let mut ack = Ack { standing, highest, floor, receipt, is_intent: false, overwrites: false };
             if ack.holds(&write.header) {
@@ -326,11 +333,11 @@ impl Server {
         if write.priority == Priority::Client && write.mode.has_bulk() {
             self.count_write(caller, share, bytes, began);
         }
-        if !ack.is_intent {
-            drop(disk_permit);
-            let told = self.watches.lock().tell_of_record(&write.header, Some(write.header.version.writer));
-            self.await_watchers(told).await;
+        drop(disk_permit);
+        if sabotaged(Sabotage::TellWatchersAfterDisk) && !ack.is_intent {
+            told = self.watches.lock().tell_of_record(&write.header, writer);
         }
+        self.await_watchers(told).await;
         Ok(ack)
     }
 
@@ -540,18 +547,19 @@ impl Server {
                 if matches!(fact, FileEvent::Settled(_)) && member.word() == MemberState::CaughtUp {
                     shard.clear_settled(file)?;
                 }
-                Ok(Ok(member.word()))
+                let told = match fact {
+                    FileEvent::Truncation(cut) => self.watches.lock().tell_of_cut(file, &cut),
+                    _ => Told::default(),
+                };
+                Ok(Ok((member.word(), told)))
             })
         };
-        let answer = async |step, (_, file, fact)| {
-            let standing = self.answer(step).await?;
-            if let FileEvent::Truncation(cut) = fact {
-                let told = self.watches.lock().tell_of_cut(file, &cut);
-                self.await_watchers(told).await;
-            }
+        let answer = async |step| {
+            let (standing, told) = self.answer(step).await?;
+            self.await_watchers(told).await;
             Ok(standing)
         };
-        join_all(facts.into_iter().map(|fact| answer(note(fact), fact))).await
+        join_all(facts.into_iter().map(|fact| answer(note(fact)))).await
     }
 
     async fn find_cut(&self, FindCut { stamp, file, groups }: FindCut) -> Vec<Answer<Option<Truncation>>> {

@@ -92,6 +92,10 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         | Sabotage::AnswerWithoutLease
         | Sabotage::NoLeaseMargin
         | Sabotage::ReadAfterLease => stage(seed, Tracing::Off, read_leases::plan, read_leases::write),
+        Sabotage::TellWatchersAfterDisk => {
+            use crate::scenarios::watches;
+            stage(seed, Tracing::Off, watches::plan, watches::writer_dies_before_the_disks_answer)
+        }
         Sabotage::TruncateUnderLease => stage(seed, Tracing::Off, read_leases::plan, read_leases::truncate),
         Sabotage::ReleaseBeforeDropping => {
             stage(seed, Tracing::Off, read_leases::plan, read_leases::own_write)

@@ -455,12 +455,16 @@ impl Sending<'_> {
         let deferred = self.round.waiting();
         let prompt = code.seats().filter(|&seat| !deferred.contains(seat));
         prompt.for_each(|seat| self.offer(seat));
+        // The members whose last word was that they have no room.
         let mut full = Seats::default();
         while !self.acks.values().map(|ack| ack.standing).collect::<Tally>().completes_write(code) {
             match self.round.next().await? {
                 // No sound member says so, and the write would return without its record.
                 Event::Answer(_, ack, _) if ack.is_intent && self.mode == WriteMode::Unconditional => {}
-                Event::Answer(seat, ack, _) => drop(self.acks.insert(seat, ack)),
+                Event::Answer(seat, ack, _) => {
+                    full.remove(seat);
+                    self.acks.insert(seat, ack);
+                }
                 Event::Told(seat) => self.offer(seat),
                 Event::Missed(seat, RpcError::Refused(Refusal::Missing))
                     if self.stagers.answered.contains(seat) =>
@@ -478,8 +482,12 @@ impl Sending<'_> {
                         .by_read_lease
                         .fetch_or(matches!(miss, RpcError::Refused(Refusal::Leased)), Relaxed);
                     held_back.by_bar.fetch_or(matches!(miss, RpcError::Refused(Refusal::Barred)), Relaxed);
-                    if matches!(miss, RpcError::Refused(Refusal::Full)) {
-                        full.insert(seat);
+                    // A member that has acknowledged counts toward the quorum, whatever it says to a second offer.
+                    match miss {
+                        RpcError::Refused(Refusal::Full) if !self.acks.contains_key(&seat) => {
+                            full.insert(seat)
+                        }
+                        _ => full.remove(seat),
                     }
                     if full.len() >= code.m() {
                         return Err(Error::Full.into());

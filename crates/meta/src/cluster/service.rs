@@ -70,7 +70,7 @@ pub struct Service {
     /// Held by each truncate that must go slowly, because a server is full.
     pub(super) cramped_truncates: tokio::sync::Mutex<()>,
     pub(super) reconciler_bell: Notify,
-    pub(super) delivery_bell: Notify,
+    pub(super) delivery_bell: Arc<Notify>,
 }
 
 impl Service {
@@ -101,7 +101,7 @@ impl Service {
             raising: client::PerUser::new(protocol::namespace::MAX_REQUESTS_PER_USER),
             cramped_truncates: Default::default(),
             reconciler_bell: Notify::new(),
-            delivery_bell: Notify::new(),
+            delivery_bell: Arc::default(),
         }))
     }
 
@@ -209,9 +209,8 @@ impl Service {
 
     /// Commits a change, and tells the servers.
     pub(super) async fn propose(&self, id: Option<RequestId>, command: Command) -> Result<(), NotLeader> {
-        self.leader.propose(id, command).await?;
-        self.summons.send_replace(());
-        Ok(())
+        let summons = self.summons.clone();
+        self.leader.propose_then(id, command, move |_| summons.send_replace(())).await.map(drop)
     }
 
     /// The servers and groups as committed.

@@ -13,12 +13,11 @@ use engine::Tables;
 use host::Task;
 use protocol::meta::RequestId;
 use protocol::namespace::{
-    Answer, AppendTurnId, Capacity, Credentials, Exchange, Fence, HoldId, MAX_REQUESTS_PER_USER, RaiseBar,
-    Refusal, Request, WriteBarrier,
+    Answer, AppendTurnId, BeginLease, Capacity, Credentials, Exchange, Fence, MAX_REQUESTS_PER_USER,
+    RaiseBar, Refusal, Request, Retake, WriteBarrier,
 };
 use protocol::{FileId, Sabotage, Timestamp, sabotaged, wire};
 use serde::Serialize;
-use tokio::sync::oneshot;
 
 use super::leases::Leases;
 use super::recalls::Recalls;
@@ -116,13 +115,7 @@ impl Service {
             Request::Declare(call) => return Ok(wire::encode(&self.leases.declare(call).await?)),
             Request::AwaitVerdict(call) => return Ok(wire::encode(&self.leases.await_verdict(call).await?)),
             Request::AwaitDoubts(call) => return Ok(wire::encode(&self.leases.await_doubts(call).await?)),
-            Request::EndLease(call) => {
-                let lease = call.0;
-                return self
-                    .commit(id, caller, Change::EndLease(call))
-                    .await
-                    .inspect(|_| self.leases.forget(lease));
-            }
+            Request::EndLease(call) => Change::EndLease(call),
             Request::Fence(Fence { file, groups }) => {
                 let groups = Vec::from_iter(groups.into_iter().map(|group| (file, group)));
                 return Ok(wire::encode(&self.cluster.fence(&groups).await?));
@@ -154,27 +147,17 @@ impl Service {
             Request::SetXattr(call) => Change::SetXattr(call),
             Request::RemoveXattr(call) => Change::RemoveXattr(call),
             Request::Open(call) => Change::Open(call),
-            Request::Close(call) => {
-                return self
-                    .commit(id, caller, Change::Close(call))
-                    .await
-                    .inspect(|_| self.recalls.wake_waiters());
-            }
-            Request::BeginLease(call) => {
-                return self.retake(id, caller, &call.holds, Change::BeginLease(call.clone())).await;
-            }
+            Request::Close(call) => Change::Close(call),
+            Request::BeginLease(call) => Change::BeginLease(call),
             Request::Retake(call) => {
                 // The client cannot renew the lease before its last page.
                 if !self.leases.prolong(call.lease).await? {
                     return Ok(wire::encode(&Answer::<()>::Err(Refusal::Lapsed)));
                 }
-                return self.retake(id, caller, &call.holds, Change::Retake(call.clone())).await;
+                Change::Retake(call)
             }
         };
-        match change.truncates() {
-            true => self.commit_truncate(id, caller, change).await,
-            false => self.commit(id, caller, change).await,
-        }
+        self.commit(id, caller, change).await
     }
 
     /// A file's first cut, and each that lies beyond the last, leaves a row on every member. A member cannot refuse a cut
@@ -203,7 +186,6 @@ impl Service {
     async fn exchange(&self, id: RequestId, caller: Credentials, call: Exchange) -> Result<Bytes, NotLeader> {
         let (file, wants_permit) = (call.file, call.usage.wanted.is_some());
         let outcome = self.commit(id, caller, Change::Exchange(call)).await?;
-        self.recalls.wake_waiters();
         match wants_permit {
             true => self.cluster.await_truncate(file).await?,
             false => self.cluster.await_cuts(file).await?,
@@ -211,17 +193,28 @@ impl Service {
         Ok(outcome)
     }
 
-    /// Commits the holds of a client whose lease had lapsed, and recalls the permits that were granted in its absence.
-    async fn retake(
-        &self,
-        id: RequestId,
-        caller: Credentials,
-        holds: &[(HoldId, FileId)],
-        change: Change,
-    ) -> Result<Bytes, NotLeader> {
-        let outcome = self.commit(id, caller, change).await?;
-        self.recalls.start(holds.iter().map(|&(_, file)| file))?;
-        Ok(outcome)
+    /// What others are owed once a change is committed: see [`crate::duties`].
+    fn duty_after(&self, change: &Change) -> Box<dyn FnOnce() + Send> {
+        let recalls = self.recalls.clone();
+        match change {
+            Change::EndLease(call) => {
+                let (leases, lease) = (self.leases.clone(), call.0);
+                Box::new(move || leases.forget(lease))
+            }
+            Change::Close(_) | Change::Exchange(_) => Box::new(move || recalls.wake_waiters()),
+            // A client whose lease had lapsed takes its holds again. Permits may have been granted in its absence.
+            Change::BeginLease(BeginLease { holds, .. }) | Change::Retake(Retake { holds, .. }) => {
+                let files = Vec::from_iter(holds.iter().map(|&(_, file)| file));
+                // It fails only if this node no longer leads, and the next leader starts every recall.
+                Box::new(move || _ = recalls.start(files))
+            }
+            // Otherwise the file's writes would wait longer, and readers would see it change long after the caller died.
+            _ if change.truncates() => {
+                let cluster = self.cluster.clone();
+                Box::new(move || cluster.hasten_cuts())
+            }
+            _ => Box::new(|| ()),
+        }
     }
 
     async fn ask<T: Serialize + Send>(
@@ -256,8 +249,9 @@ impl Service {
         };
         let (can_open, permits) = (change.can_open(), change.permit_test());
         let may_permit = can_open && self.cluster.is_sure(cluster::Doubt::Opens)?;
+        let duty = self.duty_after(&change);
         let command = Command { caller, may_grow, may_permit, ..Command::new(&self.leader, change) };
-        let outcome = self.leader.propose(Some(id), command).await?;
+        let outcome = self.leader.propose_then(Some(id), command, |_| duty()).await?;
         drop(grant);
         if can_open {
             // Of a forgotten open and a later one, either may have the permit. Half and most share a server.
@@ -284,23 +278,6 @@ impl Service {
         }
         *left -= 1;
         Ok(())
-    }
-
-    /// The cut goes out as soon as it is committed, even if the caller has died and this call is dropped. Otherwise
-    /// the file's writes would wait longer, and readers would see the file change long after the caller had gone.
-    async fn commit_truncate(
-        self: &Arc<Self>,
-        id: RequestId,
-        caller: Credentials,
-        change: Change,
-    ) -> Result<Bytes, NotLeader> {
-        let (service, (reply, replied)) = (self.clone(), oneshot::channel());
-        self.leader.host().detach(async move {
-            let outcome = service.commit(id, caller, change).await;
-            service.cluster.hasten_cuts();
-            let _caller_is_gone = reply.send(outcome);
-        });
-        replied.await.map_err(|_| NotLeader)?
     }
 
     async fn capacity(&self) -> Result<Capacity, NotLeader> {

@@ -52,6 +52,7 @@ struct Session {
 }
 
 /// The notices of one change. Each resolves when it no longer holds the change up.
+#[derive(Default)]
 pub(crate) struct Told(Vec<oneshot::Receiver<()>>);
 
 impl Watches {
@@ -78,14 +79,14 @@ impl Watches {
         }
     }
 
-    /// Call it after the record has been stored. A compaction changes no byte.
+    /// Call it in the step that stores the record. A compaction changes no byte.
     pub(crate) fn tell_of_record(&mut self, header: &Header, writer: Option<WriterId>) -> Told {
         let start = header.chunk() + u64::from(header.range().start);
         let end = if header.compacted { start } else { header.end() };
         self.tell(header.file, start..end, writer, false)
     }
 
-    /// Call it after the cut has been stored.
+    /// Call it in the step that stores the cut.
     pub(crate) fn tell_of_cut(&mut self, file: FileId, cut: &Truncation) -> Told {
         self.tell(file, cut.from..u64::MAX, None, true)
     }

@@ -108,12 +108,12 @@ impl Server {
             if floor > header.version {
                 shard.note(header.file, FileEvent::Floor { chunk: header.chunk(), version: floor })?;
             }
-            shard.fill(&header, fragment).map(Ok)
+            shard.fill(&header, fragment)?;
+            // No write returns on the strength of a fill, so the watchers need not be waited for.
+            self.watches.lock().tell_of_record(&header, None);
+            Ok(Ok(()))
         });
-        self.answer(filled).await?;
-        // No write returns on the strength of a fill, so the watchers need not be waited for.
-        self.watches.lock().tell_of_record(&header, None);
-        Ok(())
+        self.answer(filled).await
     }
 
     /// The other side: drops records for the settler.

@@ -31,7 +31,8 @@ pub(crate) mod restores;
 #[cfg(test)]
 pub(crate) mod sizes;
 #[cfg(test)]
+pub(crate) mod space;
+#[cfg(test)]
 pub(crate) mod stragglers;
 pub(crate) mod voters;
-#[cfg(test)]
 pub(crate) mod watches;

@@ -2,22 +2,20 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use client::namespace::{OpenOptions, Permissions, ROOT};
 use client::{Cache, Cause, Client, Handle, Watch, Watcher};
 use futures::FutureExt;
-use futures::future::{BoxFuture, join};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use simhost::{Dice, Node, Tracing};
-use tokio::time::{Instant, sleep};
+use simhost::Dice;
+use tokio::time::{sleep, timeout};
 
-use crate::Plan;
 use crate::cluster::Cluster;
-use crate::scenario::stage;
-use crate::traps::{SECOND, estrange, servers, set_paths};
+use crate::traps::{SECOND, after_intent, servers};
 use crate::workload::Workload;
+use crate::{Failure, Plan};
 
 const SIZE: usize = 200;
 
@@ -41,7 +39,6 @@ struct Scene {
     client: Client,
     writer: Handle,
     reader: Handle,
-    machine: Node,
     page: Arc<Page>,
     watch: Arc<Watch>,
 }
@@ -52,12 +49,13 @@ impl Scene {
         sleep(SECOND * 30).await;
         let (client, machine) = (workload.worker(cluster).await.client, cluster.world.node("mapper"));
         let created = client.create(ROOT, b"mapped", Permissions::default(), OpenOptions::default()).await;
-        let writer = created.unwrap().handle;
-        writer.write_through(0, &[0; SIZE]).await.unwrap();
-        let reader = workload.worker_on(cluster, &machine).await.client.open(writer.id()).await.unwrap();
+        let writer = created.expect("all is well").handle;
+        writer.write_through(0, &[0; SIZE]).await.expect("all is well");
+        let reader =
+            workload.worker_on(cluster, &machine).await.client.open(writer.id()).await.expect("all is well");
         let page = Arc::<Page>::default();
         let watch = Arc::new(Watcher::default().watch(writer.id(), page.clone()));
-        Self { client, writer, reader, machine, page, watch }
+        Self { client, writer, reader, page, watch }
     }
 
     /// Reads the page in, unless it is there.
@@ -69,117 +67,185 @@ impl Scene {
         }
     }
 
-    /// Returns how long the write took.
-    async fn overwrite(&self, byte: u8) -> Duration {
-        let began = Instant::now();
-        self.writer.write_through(0, &[byte; SIZE]).await.unwrap();
-        self.assert_shows(&[byte; SIZE]);
-        began.elapsed()
-    }
-
-    fn assert_shows(&self, bytes: &[u8]) {
-        assert!(self.page.0.lock().0.as_ref().is_none_or(|kept| kept == bytes), "the page is stale");
-    }
-
-    /// Overwrites the page again and again, while the reader takes it back as soon as it can.
-    async fn race(&self, dice: &Dice, time: Duration) {
-        let end = Instant::now() + time;
-        let touches = async {
-            while Instant::now() < end {
-                self.touch().await;
-                sleep(Duration::from_millis(1)).await;
-            }
-        };
-        let writes = async {
-            for byte in (0..=u8::MAX).cycle().take_while(|_| Instant::now() < end) {
-                self.overwrite(byte).await;
-                sleep(dice.millis(0..=500)).await;
-            }
-        };
-        join(touches, writes).await;
+    fn is_stale(&self, bytes: &[u8]) -> bool {
+        self.page.0.lock().0.as_ref().is_some_and(|kept| kept != bytes)
     }
 }
 
-fn passes(trouble: impl AsyncFn(&Cluster, Scene)) {
-    for (seed, (code, servers)) in [("1+2", 5), ("2+2", 6), ("4+2", 8)].into_iter().enumerate() {
-        let scene = async |cluster: &Cluster, workload: &Workload| {
-            let scene = Scene::new(cluster, workload).await;
-            let client = scene.client.clone();
-            trouble(cluster, scene).await;
-            client.unlink(ROOT, b"mapped").await.unwrap();
-            Ok(())
-        };
-        let report = stage(seed as u64, Tracing::Off, |dice: &Dice| Plan::quiet(dice, code, servers), scene);
-        assert!(report.outcome.is_ok(), "{code}: {}", report.outcome.as_ref().err().unwrap());
+pub(crate) fn plan(dice: &Dice) -> Plan {
+    Plan::quiet(dice, "2+2", 6)
+}
+
+/// A writer dies while every member's disk is busy with its record, so all its handlers are dropped. The write takes effect.
+pub(crate) async fn writer_dies_before_the_disks_answer(
+    cluster: &Cluster,
+    workload: &Workload,
+) -> Result<(), Failure> {
+    let (scene, machine, servers) =
+        (Scene::new(cluster, workload).await, cluster.world.node("killed"), servers(cluster));
+    let writer = workload
+        .worker_on(cluster, &machine)
+        .await
+        .client
+        .open(scene.writer.id())
+        .await
+        .expect("all is well");
+    writer.write_through(0, &[0; SIZE]).await.expect("all is well");
+    sleep(SECOND).await;
+    scene.touch().await;
+    let hang = |hangs| servers.iter().for_each(|server| server.set_disk_hung(hangs));
+    let write = timeout(SECOND / 2, writer.write_through(0, &[1; SIZE]));
+    assert!(after_intent(cluster, &machine, write, || hang(true)).await.is_err(), "the disks hold it up");
+    machine.kill();
+    sleep(SECOND / 5).await;
+    hang(false);
+    sleep(SECOND * 30).await;
+    assert_eq!(
+        scene.writer.read(0, SIZE).await.expect("all is well")[..],
+        [1; SIZE],
+        "the write has taken effect"
+    );
+    if scene.is_stale(&[1; SIZE]) {
+        return Err(Failure::Error("a watched page is stale after a killed writer's write".into()));
     }
+    scene.client.unlink(ROOT, b"mapped").await.expect("all is well");
+    Ok(())
 }
 
-#[test]
-fn a_watched_page_is_evicted_before_a_write_or_a_truncate_returns() {
-    passes(async |cluster, scene| {
-        scene.race(cluster.world.dice(), SECOND * 10).await;
-        scene.touch().await;
-        scene.client.truncate(scene.writer.id(), 0).await.unwrap();
-        scene.assert_shows(&[]);
-    });
-}
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
 
-#[test]
-fn a_watched_page_stays_while_nothing_overwrites_it() {
-    passes(async |_, scene| {
-        scene.touch().await;
-        scene.writer.write_through(SIZE as u64, b"more").await.unwrap();
-        sleep(SECOND * 20).await;
-        assert_eq!(scene.page.0.lock().1, 0);
-    });
-}
+    use futures::future::join;
+    use simhost::Tracing;
+    use tokio::time::Instant;
 
-#[test]
-fn a_watcher_that_is_cut_off_evicts_its_page_and_holds_a_write_up_for_one_term() {
-    passes(async |cluster, scene| {
-        let (machine, servers) = ([scene.machine.clone()], servers(cluster));
-        for byte in 1..5 {
-            scene.touch().await;
-            sleep(cluster.world.dice().millis(0..=1000)).await;
-            set_paths(cluster, false, &machine, &servers);
-            assert!(scene.overwrite(byte).await < SECOND * 3);
-            assert!(scene.overwrite(byte).await < SECOND);
-            set_paths(cluster, true, &machine, &servers);
+    use super::*;
+    use crate::scenario::stage;
+    use crate::traps::{estrange, set_paths};
+
+    impl Scene {
+        /// Returns how long the write took.
+        async fn overwrite(&self, byte: u8) -> Duration {
+            let began = Instant::now();
+            self.writer.write_through(0, &[byte; SIZE]).await.unwrap();
+            self.assert_shows(&[byte; SIZE]);
+            began.elapsed()
         }
-    });
-}
 
-#[test]
-fn a_watcher_that_was_paused_through_a_write_evicts_its_page_when_it_wakes() {
-    passes(async |_, scene| {
-        scene.touch().await;
-        scene.machine.pause();
-        let began = Instant::now();
-        scene.writer.write_through(0, &[1; SIZE]).await.unwrap();
-        assert!(began.elapsed() < SECOND * 3);
-        scene.machine.resume();
-        sleep(SECOND / 2).await;
-        scene.assert_shows(&[1; SIZE]);
-    });
-}
+        fn assert_shows(&self, bytes: &[u8]) {
+            assert!(!self.is_stale(bytes), "the page is stale");
+        }
 
-#[test]
-fn a_watched_page_is_never_stale_while_servers_restart() {
-    passes(async |cluster, scene| {
-        for server in servers(cluster) {
-            scene.touch().await;
-            server.kill();
+        /// Overwrites the page again and again, while the reader takes it back as soon as it can.
+        async fn race(&self, dice: &Dice, time: Duration) {
+            let end = Instant::now() + time;
+            let touches = async {
+                while Instant::now() < end {
+                    self.touch().await;
+                    sleep(Duration::from_millis(1)).await;
+                }
+            };
+            let writes = async {
+                for byte in (0..=u8::MAX).cycle().take_while(|_| Instant::now() < end) {
+                    self.overwrite(byte).await;
+                    sleep(dice.millis(0..=500)).await;
+                }
+            };
+            join(touches, writes).await;
+        }
+    }
+
+    #[test]
+    fn a_watched_page_is_evicted_by_a_write_whose_writer_dies_before_the_disks_answer() {
+        for seed in 0..3 {
+            let report = stage(seed, Tracing::Off, plan, writer_dies_before_the_disks_answer);
+            assert!(report.outcome.is_ok(), "{}", report.outcome.as_ref().err().unwrap());
+        }
+    }
+
+    fn passes(trouble: impl AsyncFn(&Cluster, Scene)) {
+        for (seed, (code, servers)) in [("1+2", 5), ("2+2", 6), ("4+2", 8)].into_iter().enumerate() {
+            let scene = async |cluster: &Cluster, workload: &Workload| {
+                let scene = Scene::new(cluster, workload).await;
+                let client = scene.client.clone();
+                trouble(cluster, scene).await;
+                client.unlink(ROOT, b"mapped").await.unwrap();
+                Ok(())
+            };
+            let report =
+                stage(seed as u64, Tracing::Off, |dice: &Dice| Plan::quiet(dice, code, servers), scene);
+            assert!(report.outcome.is_ok(), "{code}: {}", report.outcome.as_ref().err().unwrap());
+        }
+    }
+
+    #[test]
+    fn a_watched_page_is_evicted_before_a_write_or_a_truncate_returns() {
+        passes(async |cluster, scene| {
             scene.race(cluster.world.dice(), SECOND * 10).await;
-        }
-    });
-}
+            scene.touch().await;
+            scene.client.truncate(scene.writer.id(), 0).await.unwrap();
+            scene.assert_shows(&[]);
+        });
+    }
 
-#[test]
-fn a_watched_page_is_never_stale_while_a_server_that_lives_on_is_replaced() {
-    passes(async |cluster, scene| {
-        estrange(cluster, &servers(cluster)).await;
-        scene.race(cluster.world.dice(), SECOND * 60).await;
-        let daemons = Vec::from_iter(cluster.daemons().iter().map(|daemon| daemon.node.clone()));
-        set_paths(cluster, true, &servers(cluster)[..1], &daemons[..1]);
-    });
+    #[test]
+    fn a_watched_page_stays_while_nothing_overwrites_it() {
+        passes(async |_, scene| {
+            scene.touch().await;
+            scene.writer.write_through(SIZE as u64, b"more").await.unwrap();
+            sleep(SECOND * 20).await;
+            assert_eq!(scene.page.0.lock().1, 0);
+        });
+    }
+
+    #[test]
+    fn a_watcher_that_is_cut_off_evicts_its_page_and_holds_a_write_up_for_one_term() {
+        passes(async |cluster, scene| {
+            let (machine, servers) = ([cluster.world.node("mapper")], servers(cluster));
+            for byte in 1..5 {
+                scene.touch().await;
+                sleep(cluster.world.dice().millis(0..=1000)).await;
+                set_paths(cluster, false, &machine, &servers);
+                assert!(scene.overwrite(byte).await < SECOND * 3);
+                assert!(scene.overwrite(byte).await < SECOND);
+                set_paths(cluster, true, &machine, &servers);
+            }
+        });
+    }
+
+    #[test]
+    fn a_watcher_that_was_paused_through_a_write_evicts_its_page_when_it_wakes() {
+        passes(async |cluster, scene| {
+            scene.touch().await;
+            cluster.world.node("mapper").pause();
+            let began = Instant::now();
+            scene.writer.write_through(0, &[1; SIZE]).await.unwrap();
+            assert!(began.elapsed() < SECOND * 3);
+            cluster.world.node("mapper").resume();
+            sleep(SECOND / 2).await;
+            scene.assert_shows(&[1; SIZE]);
+        });
+    }
+
+    #[test]
+    fn a_watched_page_is_never_stale_while_servers_restart() {
+        passes(async |cluster, scene| {
+            for server in servers(cluster) {
+                scene.touch().await;
+                server.kill();
+                scene.race(cluster.world.dice(), SECOND * 10).await;
+            }
+        });
+    }
+
+    #[test]
+    fn a_watched_page_is_never_stale_while_a_server_that_lives_on_is_replaced() {
+        passes(async |cluster, scene| {
+            estrange(cluster, &servers(cluster)).await;
+            scene.race(cluster.world.dice(), SECOND * 60).await;
+            let daemons = Vec::from_iter(cluster.daemons().iter().map(|daemon| daemon.node.clone()));
+            set_paths(cluster, true, &servers(cluster)[..1], &daemons[..1]);
+        });
+    }
 }

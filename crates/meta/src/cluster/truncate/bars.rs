@@ -141,9 +141,9 @@ impl Service {
                 None => {
                     let _permit = self.raising.acquire(call.caller.uid).await;
                     let raise = Command::RaiseBar { file, groups: groups.to_vec(), size, patience };
-                    self.leader.propose(None, raise).await?;
+                    let bell = self.delivery_bell.clone();
+                    self.leader.propose_then(None, raise, move |_| bell.notify_one()).await?;
                     has_proposed = true;
-                    self.hasten_cuts();
                 }
             }
         }
