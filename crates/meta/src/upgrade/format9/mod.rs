@@ -2,7 +2,8 @@
 //!
 //! - To drop a table, list it in [`STEP`] with `engine::upgrade::DROP`.
 //! - To change a table's values, copy their old type into [`types`], and list the table with `row::<types::Old, Live>`.
-//! - Commands follow by themselves: see [`by_name`]. One that no longer exists needs an arm in [`command`].
+//! - Commands follow by themselves: see [`by_name`]. A live field or variant that is renamed keeps its old name as a
+//!   `#[serde(alias)]`. A command that no longer exists needs an arm in [`command`].
 //!
 //! One voter may have applied an entry before it migrated, and another applies it afterwards. Both must end with the same
 //! tables. So a new rule in `apply` must depend on a new field or variant of the command, whose default gives the old rule.

@@ -55,8 +55,9 @@ frozen! {
         SkipBar(u64, u64),
         Force(u64, Vec<u32>),
         ClearRestarts(Doubt),
-        RaiseFloor { server: u64, run: u64, count: u64 },
+        RaiseFloor { server: u64, floor: Position },
     }
+    pub struct Position { run: u64, count: u64 }
     pub struct Register {
         server: u64, boot: u64, process: u64, build: String, address: String, domain: String, space: Space,
         seen: Option<Stamp>, shards: Vec<At>,
