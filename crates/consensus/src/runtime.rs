@@ -3,11 +3,13 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::ops::{Add, AddAssign, Sub, SubAssign};
 use std::time::Duration;
 
 use host::Host;
 use openraft::{AsyncRuntime, TokioRuntime as Tokio};
 use tokio::sync::oneshot;
+use tokio::time;
 
 #[derive(Debug)]
 pub(crate) struct HostRuntime(Tokio);
@@ -19,10 +21,10 @@ fn host() -> Host {
 impl AsyncRuntime for HostRuntime {
     type JoinError = oneshot::error::RecvError;
     type JoinHandle<T: Send + 'static> = oneshot::Receiver<T>;
-    type Sleep = <Tokio as AsyncRuntime>::Sleep;
-    type Instant = <Tokio as AsyncRuntime>::Instant;
-    type TimeoutError = <Tokio as AsyncRuntime>::TimeoutError;
-    type Timeout<R, T: Future<Output = R> + Send> = <Tokio as AsyncRuntime>::Timeout<R, T>;
+    type Sleep = time::Sleep;
+    type Instant = Instant;
+    type TimeoutError = time::error::Elapsed;
+    type Timeout<R, T: Future<Output = R> + Send> = time::Timeout<T>;
     type ThreadLocalRng = Dice;
     type Mpsc = <Tokio as AsyncRuntime>::Mpsc;
     type Watch = <Tokio as AsyncRuntime>::Watch;
@@ -49,19 +51,19 @@ impl AsyncRuntime for HostRuntime {
     }
 
     fn sleep(duration: Duration) -> Self::Sleep {
-        Tokio::sleep(duration)
+        time::sleep(duration)
     }
 
     fn sleep_until(deadline: Self::Instant) -> Self::Sleep {
-        Tokio::sleep_until(deadline)
+        time::sleep_until(deadline.0)
     }
 
     fn timeout<R, F: Future<Output = R> + Send>(duration: Duration, work: F) -> Self::Timeout<R, F> {
-        Tokio::timeout(duration, work)
+        time::timeout(duration, work)
     }
 
     fn timeout_at<R, F: Future<Output = R> + Send>(deadline: Self::Instant, work: F) -> Self::Timeout<R, F> {
-        Tokio::timeout_at(deadline, work)
+        time::timeout_at(deadline.0, work)
     }
 
     fn new(threads: usize) -> Self {
@@ -70,6 +72,60 @@ impl AsyncRuntime for HostRuntime {
 
     fn block_on<F: Future<Output = T>, T>(&mut self, work: F) -> T {
         self.0.block_on(work)
+    }
+}
+
+/// The host's clock. `openraft`'s own would run on while a simulated machine is frozen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Instant(time::Instant);
+
+impl openraft::Instant for Instant {
+    fn now() -> Self {
+        Self(time::Instant::now())
+    }
+
+    fn checked_add(&self, span: Duration) -> Option<Self> {
+        self.0.checked_add(span).map(Self)
+    }
+
+    fn checked_sub(&self, span: Duration) -> Option<Self> {
+        self.0.checked_sub(span).map(Self)
+    }
+}
+
+impl Add<Duration> for Instant {
+    type Output = Self;
+
+    fn add(self, span: Duration) -> Self {
+        Self(self.0 + span)
+    }
+}
+
+impl Sub<Duration> for Instant {
+    type Output = Self;
+
+    fn sub(self, span: Duration) -> Self {
+        Self(self.0 - span)
+    }
+}
+
+impl Sub for Instant {
+    type Output = Duration;
+
+    fn sub(self, earlier: Self) -> Duration {
+        self.0 - earlier.0
+    }
+}
+
+impl AddAssign<Duration> for Instant {
+    fn add_assign(&mut self, span: Duration) {
+        *self = *self + span;
+    }
+}
+
+impl SubAssign<Duration> for Instant {
+    fn sub_assign(&mut self, span: Duration) {
+        *self = *self - span;
     }
 }
 

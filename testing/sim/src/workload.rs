@@ -159,7 +159,7 @@ impl Workload {
 
     /// The same on a machine of its own, whose paths can be cut.
     pub(crate) async fn worker_on(&self, cluster: &Cluster, machine: &Node) -> Worker {
-        Worker::new(self, connect(cluster, &machine.boot()).await, self.enrol(machine.name()))
+        Worker::new(self, connect(cluster, &machine.boot_for_scenario()).await, self.enrol(machine.name()))
     }
 
     pub(crate) fn burst(&self) {

@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use futures::FutureExt;
 use host::Host;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
@@ -66,9 +67,18 @@ struct State {
     /// How long it has been suspended or frozen, and how much of that was frozen.
     asleep: Duration,
     frozen: Duration,
+    /// The suspend or freeze that is under way.
+    nap: Option<Nap>,
+    /// See [`Node::boot_for_scenario`].
+    shares_timers: bool,
     disk_latency: Latency,
     /// How many more changes the disk takes before the process is stopped.
     fuse: Option<(u32, Stop)>,
+}
+
+struct Nap {
+    began: Instant,
+    is_frozen: bool,
 }
 
 impl PartialEq for Node {
@@ -94,6 +104,8 @@ impl Node {
             uptime_percent: 100,
             asleep: Duration::ZERO,
             frozen: Duration::ZERO,
+            nap: None,
+            shares_timers: false,
             disk_latency: Latency::QUICK,
             fuse: None,
         });
@@ -124,6 +136,14 @@ impl Node {
         Host::new(process)
     }
 
+    /// Like [`Self::boot`], for a client that the scenario calls from its own task. Those calls run on the scenario's
+    /// clock, and hand its readings to the machine's tasks. So this machine's timers run on while it sleeps, and only
+    /// the clocks of its [`Host`] stop.
+    pub fn boot_for_scenario(&self) -> Host {
+        self.0.state.lock().shares_timers = true;
+        self.boot()
+    }
+
     /// Whether it has a process, paused or not.
     pub fn is_running(&self) -> bool {
         self.0.state.lock().process.is_some()
@@ -131,6 +151,7 @@ impl Node {
 
     /// Like `kill -9`: connections close, and the disk keeps all that was written, synced or not.
     pub fn kill(&self) {
+        self.start_clocks();
         let mut state = self.0.state.lock();
         state.fuse = None;
         let process = state.process.take();
@@ -170,27 +191,44 @@ impl Node {
         self.process().inspect(|process| process.pause());
     }
 
-    /// Like `SIGCONT`.
+    /// Like `SIGCONT`. It does not wake a machine that is suspended or frozen.
     pub fn resume(&self) {
-        self.process().inspect(|process| process.resume());
+        if self.0.state.lock().nap.is_none() {
+            self.process().inspect(|process| process.resume());
+        }
     }
 
-    /// Suspends the machine while `meanwhile` runs. [`Host::monotonic`] leaves that time out. Timers still count it.
+    /// Suspends the machine while `meanwhile` runs, or until it is restarted. Its timers and `tokio::time` stand still.
+    /// [`Host::uptime`] and the wall clock run on.
     pub async fn suspend<T>(&self, meanwhile: impl Future<Output = T>) -> T {
-        let began = Instant::now();
-        self.pause();
-        let outcome = meanwhile.await;
-        self.0.state.lock().asleep += began.elapsed();
-        self.resume();
-        outcome
+        self.stop_clocks(false);
+        meanwhile.inspect(|_| self.wake()).await
     }
 
-    /// The same for a virtual machine whose hypervisor stops [`Host::uptime`] and the wall clock too.
+    /// The same for a virtual machine whose hypervisor stops every clock, so that nothing on it can tell.
     pub async fn freeze<T>(&self, meanwhile: impl Future<Output = T>) -> T {
-        let began = Instant::now();
-        let outcome = self.suspend(meanwhile).await;
-        self.0.state.lock().frozen += began.elapsed();
-        outcome
+        self.stop_clocks(true);
+        meanwhile.inspect(|_| self.wake()).await
+    }
+
+    fn stop_clocks(&self, is_frozen: bool) {
+        self.pause();
+        self.0.state.lock().nap.get_or_insert(Nap { began: Instant::now(), is_frozen });
+    }
+
+    fn start_clocks(&self) {
+        let mut state = self.0.state.lock();
+        if let Some(Nap { began, is_frozen }) = state.nap.take() {
+            state.asleep += began.elapsed();
+            if is_frozen {
+                state.frozen += began.elapsed();
+            }
+        }
+    }
+
+    fn wake(&self) {
+        self.start_clocks();
+        self.resume();
     }
 
     /// Resets each of its connections with this probability. What was on the way is lost.
@@ -361,8 +399,15 @@ impl Node {
         self.unfrozen_time() * self.0.state.lock().uptime_percent / 100
     }
 
-    pub(crate) fn monotonic(&self) -> Instant {
-        Instant::now() - self.0.state.lock().asleep
+    /// How far its timers are behind the true time.
+    pub(crate) fn timer_lag(&self) -> Duration {
+        let state = self.0.state.lock();
+        if state.shares_timers { Duration::ZERO } else { state.asleep }
+    }
+
+    pub(crate) fn monotonic(&self) -> runtime::time::Instant {
+        let asleep = self.0.state.lock().asleep;
+        runtime::with_clock_lag(asleep, runtime::time::Instant::now)
     }
 
     fn unfrozen_time(&self) -> Duration {

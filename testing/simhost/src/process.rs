@@ -78,8 +78,8 @@ impl Process {
             return Poll::Pending;
         }
         node.referee().count_poll(node.station().0, node.name());
-        let polled =
-            trace::speaking(node.name(), || catch_unwind(AssertUnwindSafe(|| task.poll_unpin(context))));
+        let poll = || catch_unwind(AssertUnwindSafe(|| task.poll_unpin(context)));
+        let polled = trace::speaking(node.name(), || runtime::with_clock_lag(node.timer_lag(), poll));
         polled.unwrap_or_else(|_| {
             if self.is_alive() {
                 node.referee().abort(Abort::Panic(format!("{} {}", node.name(), trace::last_panic())));
@@ -121,7 +121,7 @@ impl Machine for Process {
         self.node.uptime()
     }
 
-    fn monotonic(&self) -> tokio::time::Instant {
+    fn monotonic(&self) -> runtime::time::Instant {
         self.node.monotonic()
     }
 

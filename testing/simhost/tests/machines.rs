@@ -118,3 +118,27 @@ fn a_panic_or_a_busy_loop_ends_the_run() {
     let spins = run(0, Tracing::Off, async |world| world.node("a").boot().spawn(spin).await);
     assert!(matches!(spins.outcome, Err(Abort::Spin(_))));
 }
+
+#[test]
+fn a_suspend_stops_a_machines_timers_and_a_freeze_its_uptime_too() {
+    use runtime::time::{Duration, Instant, sleep};
+    let second = Duration::from_secs(1);
+    for (is_frozen, expected_uptime) in [(false, 70), (true, 10)] {
+        let seen = outcomes(async |world| {
+            let node = world.node("a");
+            let host = node.boot();
+            let timer = host.clone().spawn(async move {
+                let (began, uptime) = (Instant::now(), host.uptime());
+                sleep(second * 10).await;
+                (began.elapsed().as_secs(), (host.uptime() - uptime).as_secs())
+            });
+            sleep(second).await;
+            match is_frozen {
+                true => node.freeze(sleep(second * 60)).await,
+                false => node.suspend(sleep(second * 60)).await,
+            }
+            (timer.await, world.elapsed().as_secs())
+        });
+        assert_eq!(seen, [((10, expected_uptime), 70)].into());
+    }
+}

@@ -118,7 +118,7 @@ impl Site {
     }
 
     pub async fn client_with(&self, name: &str, options: client::Options) -> Client {
-        let host = self.world.node(name).boot();
+        let host = self.world.node(name).boot_for_scenario();
         Client::connect(&host, &addresses("m0"), key(), options).await.expect("it connects")
     }
 

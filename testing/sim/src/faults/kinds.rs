@@ -11,6 +11,7 @@ pub(crate) enum Fault {
     Blackout,
     /// A blackout that also spoils one sector on most daemons. Nothing may be lost by it, so it is no loss.
     BadSectors,
+    /// A process is stopped, or its machine is suspended, or is frozen with all its clocks.
     Pause,
     /// As many storage servers as a write can do without, m - 1, are paused, cut off or powered off together.
     /// Only plans with m > 2 have it.

@@ -174,7 +174,7 @@ impl<'a> Faults<'a> {
                     .for_each(|daemon| sectors::cut_power_and_spoil(daemon, &self.dice));
                 self.black_out().await;
             }
-            Fault::Pause => during(fault, &machine, time, Node::pause, Node::resume).await,
+            Fault::Pause => self.halt(&machine, time).await,
             Fault::Silence => self.silence(time).await,
             Fault::Isolation => self.isolate(&machine).await,
             Fault::Partition => self.partition().await,
@@ -264,6 +264,21 @@ impl<'a> Faults<'a> {
         daemon.node.reprieve();
     }
 
+    async fn halt(&self, machine: &Node, time: Duration) {
+        match self.dice.range(0..3) {
+            0 => during(Fault::Pause, machine, time, Node::pause, Node::resume).await,
+            // To trust the clocks is to rule out a freeze.
+            1 if !self.cluster.plan.trusts_clocks => {
+                tracing::debug!(rare = "machine frozen", ?time, "freezes {machine:?}");
+                machine.freeze(sleep(time)).await;
+            }
+            _ => {
+                tracing::debug!(rare = "machine suspended", ?time, "suspends {machine:?}");
+                machine.suspend(sleep(time)).await;
+            }
+        }
+    }
+
     async fn silence(&self, time: Duration) {
         let mut servers = self.cluster.with_role(Role::Store);
         servers.sort_by_cached_key(|_| self.dice.word());
@@ -272,7 +287,7 @@ impl<'a> Faults<'a> {
         let victims = sparing_a_majority(servers, &voters, parity - 1);
         tracing::debug!(rare = "several servers silent");
         let silence = async |victim: &Rc<Daemon>| match self.dice.range(0..3) {
-            0 => during(Fault::Silence, &victim.node, time, Node::pause, Node::resume).await,
+            0 => self.halt(&victim.node, time).await,
             1 => self.cut_off(std::slice::from_ref(&victim.node), time).await,
             _ => {
                 announce(Fault::Silence, &victim.node).power_off();
