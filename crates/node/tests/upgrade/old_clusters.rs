@@ -66,7 +66,7 @@ fn a_wide_code_is_served() {
 #[test]
 fn a_server_that_was_down_migrates_when_it_returns() {
     scenario("8+2-killed", async |old| {
-        let late = old.hosts[1..].iter().find(|host| has_voter(&old.world.node(host))).unwrap();
+        let late = first_voting_server(old);
         old.start(&Vec::from_iter(old.hosts.iter().filter(|host| *host != late).cloned())).await;
         let client = old.client("client").await;
         old.assert_all_is_there(&client).await;
@@ -78,8 +78,10 @@ fn a_server_that_was_down_migrates_when_it_returns() {
     });
 }
 
-fn has_voter(node: &Node) -> bool {
-    node.contents(&format!("{DIRECTORY}/voter/format")).is_some()
+fn first_voting_server(old: &Archive) -> &String {
+    let votes =
+        |host: &&String| old.world.node(host).contents(&format!("{DIRECTORY}/voter/format")).is_some();
+    old.hosts[1..].iter().find(votes).unwrap()
 }
 
 #[test]
@@ -184,9 +186,9 @@ fn an_old_log_leads_to_the_same_tables_under_todays_rules() {
     }
 }
 
-/// The metadata node's tables as the migration leaves them, and as its whole log makes them from nothing.
+/// A voter's tables as the migration leaves them, and as its whole log makes them from nothing.
 async fn tables_both_ways(old: &Archive) -> (Vec<Row>, Vec<Row>) {
-    let host = old.world.node(META).boot();
+    let host = old.world.node(first_voting_server(old)).boot();
     let upgrade = Some(Upgrade { step: meta::upgrade::STEP, progress: Default::default() });
     let options = engine::Options { upgrade, ..engine::Options::tiny() };
     let voter = Engine::open(&host, &Path::new(DIRECTORY).join("voter"), options).await.unwrap();
