@@ -1,6 +1,7 @@
 # A12. With three copies, one loss beside restarts stops its groups until an operator acts
 
-Status: partly fixed. One loss beside a restart needs no operator, and with five servers nor does one in a power cut. Further faults can still bring the wait back.
+Status: open, for files that were written at 1+2. No new cluster gets that code, and `stripeline migrate` moves files off it. The fix below was [removed](A30-three-copies-vouched-for-wrongly.md#deleting-the-mechanism)
+because it could give old bytes, so any restart beside a loss waits again. `three_copies_stay_whole_…` in `sim/src/scenarios/removals.rs` tests the way out.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A30. With three copies, a disk can be vouched for wrongly
 
-Status: partly fixed. A second old disk gives no old bytes now, and nor does a copy while its original's clock runs. Three old disks at once still can, and so can an original that was frozen with its clocks.
+Status: fixed. Pledges and keepers are deleted, so nobody vouches for a disk, and new clusters do not get 1+2. The last section says how. The others describe the mechanism that was removed.
 
 ## How it showed
 
@@ -80,3 +80,20 @@ All of it falls on groups with three copies.
 - Each heartbeat of a server with keepers has the leader ask a majority of the voters, or share another request's question.
 - A member that reaches neither the service nor two keepers serves no reads.
 - The answers to `Pledge` and `RaiseFloor` have changed.
+
+## Deleting the mechanism
+
+Every remaining case came from letting two members go on without the third after a restart. Two ways were open.
+
+| way | verdict |
+|---|---|
+| Keep 1+2, and have every read hear two keepers | A round trip between servers in each read, for a code that holds a third of its disks. |
+| Give four domains 2+2, and let groups at 1+2 wait where the general rules cannot decide | Chosen. 2+2 survives as many losses, holds half, and needs no rule of its own. The price is that four servers have no spare. |
+
+Six domains now get 3+2, which leaves the same one spare that five have. The command line refuses 1+2. The service still accepts it, because it has to grow such clusters, and so that the simulator can make them.
+
+The read quorum at 1+2 stays at two. Three would be the general m + 1, but it is every member, so one slow server would stop all reads of existing files. Two is safe without keepers: a copy that has
+restarted and one member that has caught up are no witness set, so they cannot complete a write while the original and the third member serve reads.
+
+The two expected failures are now `a_frozen_original_serves_no_old_bytes_beside_its_copy` and `three_old_disks_beside_a_silent_member_give_no_old_bytes`. The scenes in which three copies went on unaided after a loss
+beside a restart run at 2+2. At 1+2 that wait is [A12](A12-three-copies-wait-after-one-loss.md) again.

@@ -1,6 +1,6 @@
 # O4: at three copies, one death during growth stops its groups
 
-Status: partly fixed. A death beside a move and a restart still waits for an operator.
+Status: partly fixed. A death beside a move and a restart still waits for an operator, but only for files that were written at 1+2, which no new cluster gets.
 
 ## How it showed
 

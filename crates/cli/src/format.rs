@@ -21,7 +21,7 @@ pub struct Format {
     #[arg(long, value_name = "N")]
     servers: u32,
     /// Data and parity fragments [default: the widest usual code that leaves a failure domain spare]
-    #[arg(long, value_name = "K+M")]
+    #[arg(long, value_name = "K+M", value_parser = crate::values::new_code)]
     code: Option<Code>,
     #[command(flatten)]
     access: Access,

@@ -36,7 +36,7 @@ pub struct Up {
     #[arg(long, value_name = "M")]
     mounts: Option<usize>,
     /// Data and parity fragments, for a new cluster
-    #[arg(long, value_name = "K+M")]
+    #[arg(long, value_name = "K+M", value_parser = crate::values::new_code)]
     code: Option<Code>,
 }
 

@@ -48,7 +48,7 @@ pub struct Run {
     #[arg(long, value_name = "N", default_value_t = 8)]
     servers: usize,
     /// Data and parity fragments
-    #[arg(long, value_name = "K+M")]
+    #[arg(long, value_name = "K+M", value_parser = crate::values::new_code)]
     code: Option<Code>,
     /// How long a fault may last. A server is replaced after half of this
     #[arg(long, value_name = "TIME", default_value = "16s", value_parser = values::duration)]

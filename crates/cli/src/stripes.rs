@@ -38,7 +38,7 @@ pub struct SetStripe {
     #[arg(long, value_name = "N")]
     count: Option<u32>,
     /// One of the codes that `stripeline status` lists, for every chunk [default: the cluster's]
-    #[arg(long, value_name = "K+M")]
+    #[arg(long, value_name = "K+M", value_parser = crate::values::new_code)]
     code: Option<Code>,
     /// Buffer writes to the files. If a node dies, it loses what was not yet synced
     #[arg(long, conflicts_with = "no_buffered")]

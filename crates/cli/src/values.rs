@@ -19,6 +19,16 @@ pub fn duration(text: &str) -> Result<Duration, String> {
     duration.ok_or_else(|| "write a time such as 500ms, 30s or 2m, of a year at most".to_owned())
 }
 
+/// `K+M`, for data that is yet to be written.
+pub fn new_code(text: &str) -> Result<layout::Code, String> {
+    match text.parse() {
+        Ok(layout::Code::COPIES) => Err("1+2 is no longer offered, because one lost server beside a restart stops it; use 2+2, \
+             which survives as many losses in less space. Files that have 1+2 keep working, and `stripeline migrate` converts them"
+            .to_owned()),
+        parsed => parsed.map_err(|error: layout::Error| error.to_string()),
+    }
+}
+
 /// `HOST:PORT`. The host is not looked up, for it may not exist yet.
 pub fn address(text: &str) -> Result<String, String> {
     let is_host = |host: &str| !host.is_empty() && !host.contains([',', ' ', '\t', '/']);

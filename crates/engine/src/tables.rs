@@ -242,6 +242,11 @@ impl<'a> Tables<'a> {
         self.state.head().lsn
     }
 
+    /// Whether anything has been changed through this guard.
+    pub fn has_changes(&self) -> bool {
+        self.before.is_some()
+    }
+
     pub(crate) fn state(&self) -> &State {
         &self.state
     }

@@ -13,7 +13,7 @@ use crate::Error;
 pub const MAX_SEATS: usize = 32;
 
 /// The codes that `format` chooses from, as (k, m), narrowest first. `journal/wide-codes.md` says why these.
-const DEFAULT_CODES: [(usize, usize); 5] = [(2, 2), (4, 2), (8, 2), (12, 3), (16, 4)];
+const DEFAULT_CODES: [(usize, usize); 6] = [(2, 2), (3, 2), (4, 2), (8, 2), (12, 3), (16, 4)];
 
 /// A smaller cluster seldom has two slow servers at once, so more than two parities would not repay their messages.
 const WIDE_CODE_SERVERS_MIN: usize = 32;
@@ -47,7 +47,8 @@ pub struct Code {
 }
 
 impl Code {
-    /// Three copies: the only code with one data fragment.
+    /// Three copies: the only code with one data fragment. Clusters that have it go on, but none can be given it any more:
+    /// a write returns on two disks, so one that is lost beside a restart stops the group until an operator acts.
     pub const COPIES: Code = Code { k: 1, m: 2 };
 
     /// The code `k`+`m`, if the quorum rules hold for it.
@@ -61,12 +62,12 @@ impl Code {
     }
 
     /// The widest usual code that suits so many servers, and leaves a failure domain spare for rebuilding.
-    /// Three or four domains get copies.
+    /// Four domains get 2+2, with none spare.
     pub fn default_for(servers: usize, domains: usize) -> Result<Code, Error> {
         let fits = |&(k, m): &(usize, usize)| k + m < domains && (m <= 2 || servers >= WIDE_CODE_SERVERS_MIN);
         match DEFAULT_CODES.into_iter().rfind(fits) {
             Some((k, m)) => Code::new(k, m),
-            None if domains >= Code::COPIES.n() => Ok(Code::COPIES),
+            None if domains >= 4 => Code::new(2, 2),
             None => Err(Error::TooFewDomains(domains)),
         }
     }

@@ -28,9 +28,7 @@ pub enum Error {
     #[error("{0:?} is not a code: write data+parity, such as 8+2")]
     CodeSyntax(String),
     /// The quorum rules do not hold for this shape.
-    #[error(
-        "{k}+{m} is not a usable code: use 1+2, or K+M with K >= 2, 1 <= M <= K+1 and K+M <= {MAX_SEATS}"
-    )]
+    #[error("{k}+{m} is not a usable code: use K+M with K >= 2, 1 <= M <= K+1 and K+M <= {MAX_SEATS}")]
     Code {
         /// Data fragments asked for.
         k: usize,
@@ -38,7 +36,7 @@ pub enum Error {
         m: usize,
     },
     /// No code fits so few failure domains.
-    #[error("a cluster needs storage servers in at least 3 failure domains, not {0}")]
+    #[error("a cluster needs storage servers in at least 4 failure domains, not {0}")]
     TooFewDomains(usize),
     /// A row of units is empty, or outgrows a chunk.
     #[error("a stripe unit of {unit} bytes is impossible: with this code it must be from 1 to {most} bytes")]

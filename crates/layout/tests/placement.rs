@@ -62,13 +62,10 @@ fn equal_slabs_do_not_move_over_the_groups_in_lockstep() {
 
 #[test]
 fn the_default_code_leaves_a_domain_spare() {
-    let chosen = [3, 4, 5, 6, 7, 10, 11, 15, 16, 20, 21, 1000]
+    let chosen = [4, 5, 6, 7, 10, 11, 15, 16, 20, 21, 1000]
         .map(|domains| Code::default_for(1000, domains).unwrap().to_string());
-    assert_eq!(
-        chosen,
-        ["1+2", "1+2", "2+2", "2+2", "4+2", "4+2", "8+2", "8+2", "12+3", "12+3", "16+4", "16+4"]
-    );
-    assert_eq!(Code::default_for(2, 2), Err(Error::TooFewDomains(2)));
+    assert_eq!(chosen, ["2+2", "2+2", "3+2", "4+2", "4+2", "8+2", "8+2", "12+3", "12+3", "16+4", "16+4"]);
+    assert_eq!(Code::default_for(3, 3), Err(Error::TooFewDomains(3)));
 }
 
 #[test]

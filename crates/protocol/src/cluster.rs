@@ -1,6 +1,5 @@
 //! What storage servers and administrators ask of the metadata service.
 
-use std::collections::BTreeSet;
 use std::ops::AddAssign;
 
 use layout::Code;
@@ -9,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::Stamp;
 use crate::meta::AddressError;
-use crate::pledge::{Account, Keepers, RaiseFloor};
+use crate::position::{Account, Position};
 use crate::quorum::MemberState;
 use crate::status::Status;
 use crate::users::UserLoad;
@@ -30,7 +29,6 @@ crate::calls! {
         SwitchCapabilities => (),
         AddCode => Result<(), CodeError>,
         SetCode => Result<(), CodeError>,
-        RaiseFloor => Account,
     }
 }
 
@@ -194,8 +192,8 @@ pub struct Heartbeat {
     pub peer_stamps: Vec<Stamp>,
     /// Truncated files that it wants to compact: see [`HeartbeatReply::append_turns`].
     pub compacting: Vec<FileId>,
-    /// The keepers whose addresses it needs.
-    pub keepers: BTreeSet<ServerId>,
+    /// The highest position that is on its disk.
+    pub position: Position,
 }
 
 /// How one seat is doing.
@@ -336,8 +334,6 @@ pub struct HeartbeatReply {
     pub server_list: Option<crate::history::ServerList>,
     /// Who is appending to each file of [`Heartbeat::compacting`], if anyone. A file is left out if that is not known.
     pub append_turns: Vec<(FileId, Option<crate::namespace::AppendTurnId>)>,
-    /// Whom it should pledge to.
-    pub keepers: Keepers,
     /// How many inodes there are. It holds room for a cut of each.
     pub inodes: u64,
 }

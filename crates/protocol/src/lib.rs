@@ -9,7 +9,7 @@ pub mod guest;
 pub mod history;
 pub mod meta;
 pub mod namespace;
-pub mod pledge;
+pub mod position;
 pub mod quorum;
 pub mod read_lease;
 pub mod resolve;

@@ -125,9 +125,9 @@ pub fn stages_compactions(code: Code) -> bool {
     code.m() == 1 && code.k() > 1
 }
 
-/// How many members a read must hear.
+/// How many members a read must hear: m + 1, but never all of them, so that one silent member stops no read.
 pub fn read_quorum(code: Code) -> usize {
-    code.m() + usize::from(code.k() > 1)
+    (code.m() + 1).min(code.n() - 1)
 }
 
 /// How many members must have left an epoch before it can serve no read. A replacement acknowledges no

@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::TombstoneCursor;
 use crate::guest::Receipt;
 use crate::history::Stamp;
-use crate::pledge::{Pledge, Recollection};
 use crate::quorum::MemberState;
 use crate::read_lease::HolderId;
 use crate::size::{Outline, Reach};
@@ -50,7 +49,6 @@ crate::calls! {
         FindFrontier => Vec<Answer<Frontier>>,
         WatchedLookup => Found,
         Renew => Vec<Notice>,
-        Pledge => Recollection,
     }
 }
 
@@ -461,8 +459,6 @@ pub enum LogEntry {
 pub struct Page {
     /// The member's standing. A former says `CaughtUp` only if it was so, and unfenced, when it left the seat in this run.
     pub standing: MemberState,
-    /// Whether it is joining, with a disk that is shown to have kept every promise: see [`crate::pledge`].
-    pub is_intact: bool,
     /// Whether it is a replacement that may not acknowledge writes yet.
     pub fenced: bool,
     /// Whether it is a replacement that has lost nothing of its own, so that its formers know the rest.

@@ -4,7 +4,7 @@
 //! knows. `serve` answers requests from those shards, and `seats` says which epoch each is in. Requests
 //! from users' processes pass through `guests` first. `shares` divides the server's time among users, and
 //! `unfinished` bounds the records that each may leave unmarked. `read_leases` holds writes back while a client has read
-//! ahead, and `pledges` holds answers back until other servers know how far the disk has got. Everything else is one of the `workers`, by which the
+//! ahead, and `position` counts how far the disk has got. Everything else is one of the `workers`, by which the
 //! members of a group keep one another whole.
 //!
 //! A request checks the epoch and changes the shard under one lock, and is answered only when all that it
@@ -17,7 +17,7 @@ mod guests;
 mod intents;
 mod leases;
 mod membership;
-mod pledges;
+mod position;
 mod qos;
 mod rpc;
 mod server;
@@ -121,7 +121,7 @@ impl Default for Tuning {
 /// A running storage server. Dropping it without [`Store::close`] is like a crash.
 pub struct Store {
     server: Arc<Server>,
-    _workers: [Task; 9],
+    _workers: [Task; 8],
 }
 
 impl Store {

@@ -55,8 +55,6 @@ pub(crate) struct Member {
     pub(crate) group: Arc<Group>,
     /// Never `Waiting`. Others are told [`Self::word`].
     pub(crate) standing: MemberState,
-    /// Its keepers have shown that its disk is as it was when it had last caught up, or later: see [`Self::is_intact`].
-    pub(crate) has_kept_promises: bool,
     /// A replacement acknowledges no write while the server that it replaced could still serve a read.
     pub(crate) fenced: bool,
     /// When the read leases that its predecessor granted have ended: one term after its fence lifted.
@@ -276,7 +274,7 @@ impl Member {
 
     /// Has it catch up like one that has restarted with an old disk.
     fn forget_standing(&mut self) {
-        (self.standing, self.has_kept_promises) = (self.standing.min(MemberState::Joining), false);
+        self.standing = self.standing.min(MemberState::Joining);
         self.term.witnesses.clear();
     }
 
@@ -316,12 +314,6 @@ impl Member {
         } else {
             self.standing
         }
-    }
-
-    /// Whether it has restarted and has lost nothing, like a member that was only paused. Toward catching up, its word is
-    /// then as good as that of one that has.
-    pub(crate) fn is_intact(&self) -> bool {
-        self.standing == MemberState::Joining && self.has_kept_promises
     }
 
     /// Whether a former may still have something that this member lacks. Only evidence ends the wait, never time: each
@@ -528,7 +520,6 @@ fn join(
         shard_id,
         group,
         standing,
-        has_kept_promises: false,
         fenced: trust.fenced,
         earlier_leases_end: None,
         peer_stamps: Vec::new(),

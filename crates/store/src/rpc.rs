@@ -238,7 +238,6 @@ impl Server {
             Request::Settle(call) => async move { reply(self.settle(call).await) }.boxed(),
             Request::Fill(call) => async move { reply(self.fill(call, bulk).await) }.boxed(),
             Request::ListChunks(call) => ready(reply(self.list_chunks(call))).boxed(),
-            Request::Pledge(call) => async move { reply(self.keep_pledge(call).await) }.boxed(),
             Request::Discard(call) => async move { reply(self.discard(call).await) }.boxed(),
         }
     }
@@ -310,7 +309,6 @@ impl Server {
                 }
                 return shard.stage(&write.header, fragment).map(|()| Ok(ack));
             }
-            shard.effects.is_promise = true;
             let fragment = if is_at_hand { Supply::Staged } else { Supply::Sent(fragment) };
             let (highest, floor) = match shard.write_if_room(&write.header, fragment)? {
                 Ok(versions) => versions,
@@ -389,7 +387,6 @@ impl Server {
                 {
                     return Ok(Err(refusal));
                 }
-                shard.effects.is_promise = lookup.floor.is_some();
                 Ok(shard.look_up(&lookup, member.word())?.map(|found| (member.shard_id, found)))
             })
         };
@@ -498,7 +495,7 @@ impl Server {
             shard.extent(file, member.word(), &left_out, room)
         })?;
         let supplied = self.arrivals.lock().supplied();
-        Ok(self.resting_on(seen, supplied))
+        Ok(seen.resting_on(supplied))
     }
 
     async fn find_frontier(&self, FindFrontier { file, groups }: FindFrontier) -> Vec<Answer<Frontier>> {
@@ -542,7 +539,6 @@ impl Server {
                 if matches!(fact, FileEvent::Unwritten(_)) && !shard.tables.has_room(Growth::Last) {
                     return Ok(Err(Refusal::Full));
                 }
-                shard.effects.is_promise = true;
                 shard.hear(&protocol::store::LogEntry::FileEvent(file, fact), false)?;
                 if matches!(fact, FileEvent::Settled(_)) && member.word() == MemberState::CaughtUp {
                     shard.clear_settled(file)?;
@@ -576,7 +572,6 @@ impl Server {
     fn follow_leader(&self, shard: &mut Shard, stamp: Stamp) -> shard::Result<bool> {
         let is_own_leader = shard::stamp(shard.tables)?.is_some_and(|own| own.has_leader_of(&stamp));
         if is_own_leader {
-            shard.effects.is_promise = true;
             self.config.meta.set_stamp(Some(shard::keep_stamp(shard.tables, stamp)?));
         }
         Ok(is_own_leader)
@@ -589,7 +584,6 @@ impl Server {
         let check = |(at, file, epoch): (At, _, _)| {
             self.in_epoch(at, |member, shard| {
                 let is_settled = at.epoch > epoch && !member.fenced && !shard.has_unsettled(file, epoch)?;
-                shard.effects.is_promise = is_settled;
                 if is_settled && frees_staged {
                     shard.free_staged_up_to(file, epoch)?;
                     if member.word() == MemberState::CaughtUp {

@@ -1,19 +1,14 @@
 //! The state that requests and workers share, and the one way to reach a seat's shard.
 
-use std::time::Duration;
-
 use client::{Proxy, Servers};
-use engine::{Engine, Lsn, Tables};
+use engine::{Engine, Lsn};
 use host::Host;
-use layout::Code;
 use parking_lot::Mutex;
 use protocol::cluster::Traffic;
-use protocol::pledge::Position;
-use protocol::quorum::MemberState;
 use protocol::store::{Answer, Priority, Refusal};
 use protocol::{At, Boot, GroupId, Sabotage, sabotaged};
 use tokio::sync::{Notify, Semaphore, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::Config;
 use crate::appends::Appends;
@@ -21,7 +16,7 @@ use crate::arrivals::Arrivals;
 use crate::leases::read_leases::ReadLeases;
 use crate::leases::watches::Watches;
 use crate::membership::{Member, Seats};
-use crate::pledges::Pledges;
+use crate::position::Progress;
 use crate::qos::meter::Clients;
 use crate::qos::pace::Pace;
 use crate::qos::shares::Shares;
@@ -32,8 +27,6 @@ const DISK_READS: usize = 32;
 /// The bytes of fragments that may be gathered at a time to decode for peers, and as much again for rescues.
 /// Those that are on their way when a checkpoint begins can no longer yield to it.
 pub(crate) const DECODING: usize = 4 << 20;
-/// An answer that has waited this long for its pledge becomes a refusal, so that requests do not pile up.
-const PLEDGE_WAIT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Server {
     pub(crate) host: Host,
@@ -49,11 +42,7 @@ pub(crate) struct Server {
     /// Locked after the engine.
     pub(crate) watches: Mutex<Watches>,
     /// Locked after the engine.
-    pub(crate) pledges: Mutex<Pledges>,
-    /// Sent when there is a new promise, or a keeper has answered.
-    pub(crate) pledge_news: watch::Sender<()>,
-    /// Sent when the service has named the run, or the keepers and their addresses.
-    pub(crate) keeper_advice: watch::Sender<()>,
+    pub(crate) progress: Mutex<Progress>,
     /// The other servers, for background traffic.
     pub(crate) peers: Servers,
     pub(crate) proxy: Proxy,
@@ -85,7 +74,7 @@ impl Server {
     pub(crate) fn new(host: &Host, config: Config, engine: Engine) -> Result<Self> {
         let options = client::Options { priority: Priority::Background, ..Default::default() };
         let seats = Seats::load(&engine.lock())?;
-        let pledges = Mutex::new(Pledges::load(&engine.lock())?);
+        let progress = Mutex::new(Progress::load(&engine.lock())?);
         config.meta.set_stamp(crate::shard::stamp(&engine.lock())?);
         crate::shard::descriptors(&engine.lock())?.iter().for_each(|group| config.meta.note_peers(group));
         Ok(Self {
@@ -96,9 +85,7 @@ impl Server {
             arrivals: Mutex::default(),
             leases: Mutex::new(ReadLeases::new(config.lease_horizon.clone())),
             watches: Mutex::new(Watches::new(config.lease_horizon.clone())),
-            pledges,
-            pledge_news: watch::Sender::new(()),
-            keeper_advice: watch::Sender::new(()),
+            progress,
             peers: Servers::new(host, config.key.clone().into(), options),
             proxy: Proxy::new(host, config.key.clone(), config.meta.clone()),
             pace: Pace::new(),
@@ -140,42 +127,12 @@ impl Server {
         self.act(seats.confirmed_member(group)?, act)
     }
 
-    /// Waits until all that a step saw or did is on disk, and pledged where that is called for.
+    /// Waits until all that a step saw or did is on disk.
     pub(crate) async fn durable<T>(&self, seen: Seen<T>) -> Answer<T> {
         if !sabotaged(Sabotage::AckBeforeDisk) {
             self.engine.durable(seen.lsn).await.map_err(refusal)?;
         }
-        if let Some(owed) = seen.owed {
-            let mut pledged = self.pledges.lock().pledged.subscribe();
-            let is_pledged = timeout(PLEDGE_WAIT, pledged.wait_for(|&it| it >= owed)).await;
-            is_pledged.ok().and_then(|it| it.ok()).ok_or(Refusal::NotReady)?;
-        }
         Ok(seen.value)
-    }
-
-    /// Changes the pledges, and wakes their worker if that has given it a commit to wait for.
-    pub(crate) fn with_pledges<T>(&self, change: impl FnOnce(&mut Pledges, &mut Tables) -> T) -> T {
-        self.change_pledges(&mut self.engine.lock(), change)
-    }
-
-    fn change_pledges<T>(
-        &self,
-        tables: &mut Tables,
-        change: impl FnOnce(&mut Pledges, &mut Tables) -> T,
-    ) -> T {
-        let mut pledges = self.pledges.lock();
-        let before = pledges.next_commit();
-        let value = change(&mut pledges, tables);
-        if pledges.next_commit() != before {
-            self.pledge_news.send_replace(());
-        }
-        value
-    }
-
-    /// For a result that rests on no change after `lsn`, but may show whatever is on disk.
-    pub(crate) fn resting_on<T>(&self, seen: Seen<T>, lsn: Lsn) -> Seen<T> {
-        let shown = lsn.max(self.engine.on_disk());
-        Seen { lsn, owed: seen.owed.min(self.pledges.lock().owed_for(shown)), ..seen }
     }
 
     fn act<T>(
@@ -190,6 +147,9 @@ impl Server {
         let value = act(member, &mut shard);
         member.live_files = shard.live_files;
         let effects = shard.effects;
+        if tables.has_changes() {
+            self.progress.lock().advance(&mut tables, self.engine.on_disk());
+        }
         member.wake(&effects);
         if let Some(arrival) = effects.arrival {
             self.arrivals.lock().note(arrival, member.standing, tables.lsn(), self.engine.on_disk());
@@ -203,18 +163,7 @@ impl Server {
         if effects.untidy {
             self.untidy.notify_one();
         }
-        let pledge = |pledges: &mut Pledges, tables: &mut Tables| {
-            if member.standing == MemberState::CaughtUp {
-                pledges.note_caught_up(tables, member.shard_id);
-            }
-            if effects.is_promise {
-                pledges.promise(tables);
-            }
-            pledges.owed_for(tables.lsn())
-        };
-        let owed =
-            if member.group.code == Code::COPIES { self.change_pledges(&mut tables, pledge) } else { None };
-        Ok(Seen { value: value.map_err(refusal)?, lsn: tables.lsn(), owed })
+        Ok(Seen { value: value.map_err(refusal)?, lsn: tables.lsn() })
     }
 }
 
@@ -222,8 +171,13 @@ impl Server {
 pub(crate) struct Seen<T> {
     pub(crate) value: T,
     lsn: Lsn,
-    /// The last promise that it may rest on, if that is not pledged yet.
-    owed: Option<Position>,
+}
+
+impl<T> Seen<T> {
+    /// For a result that rests on no change after `lsn`.
+    pub(crate) fn resting_on(self, lsn: Lsn) -> Self {
+        Self { lsn, ..self }
+    }
 }
 
 /// Any failure but a full disk stops the engine, and with it the server, which will rejoin.

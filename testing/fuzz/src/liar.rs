@@ -114,7 +114,6 @@ fn as_store(tape: &mut Tape, request: store::Request) -> Option<Message> {
         FindFrontier(call) => answer(tape, &call),
         Follow(call) => answer(tape, &call),
         Poll(call) => answer(tape, &call),
-        Pledge(call) => answer(tape, &call),
         Fetch(call) => Some(with_bulk(vec![blocks(&call.header, call.seat, call.blocks)?])),
         HandOver(call) => {
             let bulk = vec![blocks(&call.header, call.seat, 0..u32::MAX)?];

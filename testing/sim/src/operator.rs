@@ -1,6 +1,6 @@
 //! An operator who removes a server, as a careful one would: only if its disk has really been destroyed. Force is used
 //! only once `status` has named the server as awaited for a while. In a storm, where each loss heals before the next, that
-//! is allowed only with three copies, where enough other faults can leave a member unable to show that its disk is not old.
+//! is allowed only with three copies, where a member that restarts beside a loss cannot show that its disk is not old.
 //! With two data fragments it is allowed too, but only for a server that a group waits for because of a restore.
 //!
 //! A run with one fault at a time has no operator while a fault lasts, nor has a staged scenario unless it asks. Those

@@ -9,7 +9,6 @@ const MARKER: &str = concat!("rare", " = \"");
 
 /// The paths that drawn seeds reach too seldom for `./test` to demand it, each with the reason, and what tests it.
 const OUT_OF_REACH: &[(&str, &str)] = &[
-    ("a keeper knows a later disk", "needs an old disk with three copies; staged in removals.rs"),
     ("awaited server removed", "needs a destroyed server beside restarts; staged in handovers.rs"),
     ("broken invariant", "only a bug reaches it"),
     ("buffer lost with its lease", "needs an unsent write at a lapse; staged in the node's tests of buffers"),
@@ -17,7 +16,6 @@ const OUT_OF_REACH: &[(&str, &str)] = &[
     ("fill refused under a compaction", "needs an old disk during a compaction; staged in traps.rs"),
     ("filled in under a floor", "needs a failed write beneath a compaction: about 1 seed in 400"),
     ("group learnt", "drawn seeds restore no backup; staged in restores.rs"),
-    ("keepers given up", "needs three copies, and most servers out of reach; staged in removals.rs"),
     (
         "last batch repaired",
         "needs a bad sector in the last batch of a log; staged in the tests of the vault",

@@ -12,11 +12,11 @@ pub enum Code {
     #[command(after_help = "Example:\n  stripeline code set 16+4")]
     Set {
         /// Data and parity fragments
-        #[arg(value_name = "K+M")]
+        #[arg(value_name = "K+M", value_parser = crate::values::new_code)]
         code: layout::Code,
         /// The code of each file's first chunk, which is all that a small file has [default: for a wide code, a narrow
         /// one with as much parity]
-        #[arg(long, value_name = "K+M")]
+        #[arg(long, value_name = "K+M", value_parser = crate::values::new_code)]
         first_chunk: Option<layout::Code>,
         #[command(flatten)]
         admin: Admin,
@@ -25,7 +25,7 @@ pub enum Code {
     #[command(after_help = "Example:\n  stripeline code add 8+2")]
     Add {
         /// Data and parity fragments
-        #[arg(value_name = "K+M")]
+        #[arg(value_name = "K+M", value_parser = crate::values::new_code)]
         code: layout::Code,
         #[command(flatten)]
         admin: Admin,

@@ -214,7 +214,21 @@ fn an_impossible_code_is_refused_and_the_daemons_can_still_be_formatted() {
 fn three_failure_domains_are_too_few_whatever_the_code() {
     let cluster = Cluster::scratch(BINARY, Plan { domains: Some(3), ..Plan::servers(4) }).unwrap();
     cluster.plan().daemons().for_each(|node| cluster.start(node).unwrap());
-    assert_refused(&mut command(&cluster, "format --servers 4 --code 1+2"), 1, "at least 4 failure domains");
+    assert_refused(&mut command(&cluster, "format --servers 4 --code 2+1"), 1, "at least 4 failure domains");
+}
+
+#[test]
+fn three_copies_are_refused_for_new_data() {
+    let cluster = Cluster::scratch(BINARY, Plan::servers(4)).unwrap();
+    for line in [
+        "format --servers 4 --code 1+2",
+        "code set 1+2",
+        "code set 4+2 --first-chunk 1+2",
+        "code add 1+2",
+        "setstripe . --code 1+2",
+    ] {
+        assert_refused(&mut command(&cluster, line), 2, "1+2 is no longer offered");
+    }
 }
 
 #[test]

@@ -51,7 +51,7 @@ pub(crate) struct Peer {
     server: ServerId,
     link: Link,
     /// For questions about a size while `link` is busy, where they would wait for seconds behind fragments. Also for
-    /// the time, which a reader asks while its own read-ahead fills `link`, the renewals of watches, and pledges.
+    /// the time, which a reader asks while its own read-ahead fills `link`, and the renewals of watches.
     bypass: Link,
     /// A guest's.
     cap_cache: Option<Arc<CapCache>>,
@@ -119,7 +119,7 @@ impl Peer {
     }
 
     fn link_for(&self, request: &Request) -> &Link {
-        if matches!(request, Request::ReadClock(_) | Request::Renew(_) | Request::Pledge(_)) {
+        if matches!(request, Request::ReadClock(_) | Request::Renew(_)) {
             return &self.bypass;
         }
         let is_about_size = matches!(request, Request::Measure(_) | Request::Survey(_));

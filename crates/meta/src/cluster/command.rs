@@ -8,13 +8,14 @@ use engine::{Error, Tables};
 use layout::{Code, GroupId, Seat};
 use protocol::cluster::{DrainError, Register};
 use protocol::history::{Era, Lineage};
-use protocol::pledge::RaiseFloor;
+use protocol::position::RaiseFloor;
 use protocol::{At, Epoch, FileId, FormerMember, Generation, Group, Member, Seats, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::placement::most_in_one_domain;
+use super::positions;
 use super::tables::{self, AdminState, CHARTER, Charter, SERVERS, STAND_INS_MAX, Server};
-use crate::cluster::rollback::{keepers, restarts, restore};
+use crate::cluster::rollback::{restarts, restore};
 use crate::cluster::truncate::cuts;
 use crate::rollback::history;
 
@@ -57,7 +58,7 @@ pub enum Command {
     Force(ServerId, Vec<GroupId>),
     /// The leader has ruled out that a server's restart hides a restore.
     ClearRestarts(restarts::Doubt),
-    /// A server changes its keepers.
+    /// Raises one server's floor. Only logs from disk format 9 have it.
     RaiseFloor(RaiseFloor),
 }
 
@@ -94,7 +95,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<DrainError>
             tables.delete(tables::RESTARTS, &(doubt as u8));
             return Ok(None);
         }
-        Command::RaiseFloor(request) => return keepers::raise_floor(tables, request).map(|()| None),
+        Command::RaiseFloor(request) => return positions::raise_floor(tables, request).map(|()| None),
         Command::Register { request, settlers } => register(tables, request, &settlers)?,
         Command::Found { code, first_code, unit, chunk, groups } => {
             let charter = Charter { code, first_code, unit, chunk, groups: 0, newest: GroupId(0) };
@@ -129,15 +130,13 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<DrainError>
 
 fn register(tables: &mut Tables, request: Register, settlers: &[(GroupId, Seat)]) -> Result<(), Error> {
     let groups = tables::all_groups(tables)?;
-    let known = tables.get(SERVERS, &request.server.0)?;
-    let last_boot = known.as_ref().map(|known| known.boot);
-    let has_moved = known.is_some_and(|it| it.displaced_from.unwrap_or(it.address) != request.address);
+    let last_boot = tables.get(SERVERS, &request.server.0)?.map(|known| known.boot);
     if last_boot != Some(request.boot) {
         restarts::note(tables, &groups)?;
     }
     let is_new = last_boot.is_none();
     let mut server = admit(tables, request)?;
-    keepers::count_run(tables, server.id, has_moved)?;
+    positions::count_run(tables, server.id)?;
 
     // The server that had the address is silent from now on, and no more than that: an empty directory proves no loss.
     // Two known servers have only moved, unless one of them is the other's stand-in.

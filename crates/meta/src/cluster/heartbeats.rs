@@ -7,21 +7,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use layout::Code;
 use protocol::cluster::{Heartbeat, HeartbeatReply, Register, Registered, SeatReport};
 use protocol::meta::{AddressError, Process, RequestId};
-use protocol::pledge::Keepers;
 use protocol::quorum::MemberState;
 use protocol::{At, Group, Seats, ServerId};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::tables::AdminState;
-use super::{Command, Service, Tuning};
+use super::{Command, Service, Tuning, positions};
 use crate::NotLeader;
 use crate::bootstrap::addresses::check_registration;
 use crate::cluster::health::ServerHealth;
 use crate::cluster::map::ClusterMap;
-use crate::cluster::rollback::{keepers, restore};
+use crate::cluster::rollback::restore;
 use crate::cluster::snapshot::ClusterSnapshot;
 use crate::cluster::tombstones;
 use crate::rollback::history;
@@ -144,7 +142,7 @@ impl Service {
         let groups =
             BTreeMap::from_iter(groups.map(|group| (group.id, group))).into_values().cloned().collect();
         let stamp = self.leader.peek(history::stamp)?;
-        let account = self.leader.peek(|tables| keepers::account(tables, server))?;
+        let account = self.leader.peek(|tables| positions::account(tables, server))?;
         Ok(Ok(Some(Registered { groups, stamp, capabilities_off: roster.capabilities_off, account })))
     }
 
@@ -180,10 +178,6 @@ impl Service {
             self.reconciler_bell.notify_one();
         }
         self.reports.send_replace(());
-        if !report.keepers.is_empty() {
-            // The sender takes an answer to mean that no copy of it has registered, which a deposed leader would not know.
-            self.leader.confirm().await?;
-        }
 
         // Tombstones wait for the end of the hold, or every unlink would wake every server. But a joiner needs them.
         let joining = report.seats.iter().any(|seat| seat.standing != MemberState::CaughtUp);
@@ -204,7 +198,6 @@ impl Service {
                     free,
                     roll_call,
                     server_list,
-                    keepers: self.advise_on_keepers(&report)?,
                     capabilities_off: self.roster()?.capabilities_off,
                     inodes: self.leader.peek(crate::namespace::count_files)?,
                     ..self.leader.peek(|tables| tombstones::after(tables, report.tombstones))?
@@ -215,14 +208,6 @@ impl Service {
                 _ = summons.changed() => {}
             }
         }
-    }
-
-    /// Most clusters have no group with three copies, and their heartbeats are spared the survey.
-    fn advise_on_keepers(&self, report: &Heartbeat) -> Result<Keepers, NotLeader> {
-        if !self.roster()?.by_code.contains_key(&Code::COPIES) {
-            return Ok(Keepers::default());
-        }
-        Ok(keepers::advise(&self.survey()?, report.server, &report.keepers))
     }
 
     /// A survey in which every server that is up has reported since this was called.

@@ -24,6 +24,7 @@ mod layouts;
 mod map;
 mod past_epochs;
 mod placement;
+mod positions;
 mod reconciler;
 mod report;
 mod retire;

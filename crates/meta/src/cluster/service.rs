@@ -136,13 +136,6 @@ impl Service {
             }
             Request::AddCode(request) => encode(&self.add_codes(&[request.0]).await?),
             Request::SetCode(request) => encode(&self.set_code(id, request).await?),
-            Request::RaiseFloor(request) => {
-                let server = request.server;
-                self.propose(None, Command::RaiseFloor(request)).await?;
-                encode(
-                    &self.leader.peek(|tables| crate::cluster::rollback::keepers::account(tables, server))?,
-                )
-            }
             Request::Remind(request) => encode(&self.remind(request).await?),
             Request::ListGroups(_) => {
                 encode(&self.leader.read(crate::cluster::rollback::restore::list_groups).await?)

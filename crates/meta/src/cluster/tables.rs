@@ -37,7 +37,7 @@ pub const BARS: Table<u64, Numbers> = Table::new(46);
 /// groups named then.
 pub const RESTARTS: Table<u8, BTreeSet<ServerId>> = Table::new(47);
 /// By id, of every server that has ever registered. A server that was forgotten may return, and its runs must still rise.
-pub const ACCOUNTS: Table<u64, protocol::pledge::Account> = Table::new(44);
+pub const ACCOUNTS: Table<u64, protocol::position::Account> = Table::new(44);
 
 /// What new files are given.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

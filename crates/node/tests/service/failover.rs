@@ -165,7 +165,10 @@ fn a_drained_server_hands_over_its_vote_and_frees_its_engine() {
 #[test]
 fn one_of_only_four_servers_is_not_drained() {
     scenario(async |site| {
-        let link = site.cluster(4).await;
+        site.start("m0 s0 s1 s2 s3").await;
+        let link = site.link("m0");
+        // This code leaves a spare, so only the voters stand in the way.
+        link.format(4, "2+1".parse().ok(), |_| {}).await.unwrap();
         while link.call(GetStatus).await.unwrap().health != Health::Ok {
             sleep(seconds(1)).await;
         }

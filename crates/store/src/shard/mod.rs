@@ -10,7 +10,6 @@ mod heal_turns;
 mod history;
 mod invariants;
 mod log;
-mod pledges;
 mod reclaim;
 mod records;
 mod room;
@@ -25,6 +24,7 @@ mod votes;
 mod waste;
 
 use engine::Tables;
+use protocol::position::Position;
 use protocol::store::Cursor;
 use protocol::{Epoch, Seats};
 
@@ -36,11 +36,10 @@ pub(crate) use history::{
     descriptors, keep_descriptor, keep_server_list, keep_stamp, remembered_tombstones, server_list, stamp,
 };
 pub(crate) use log::{count_unmarked, has_marked_before, inherited, inherited_blank};
-pub(crate) use pledges::{Terms, keep_pledge, keep_position, keep_terms, own_pledge};
 pub(crate) use reclaim::{Reclamation, next_unreclaimed};
 pub(crate) use records::Supply;
 pub(crate) use schema::{ChunkKey, Entry, RecordKey, ShardFlags, ShardId, entry};
-use schema::{LEDGERS, REGISTERED, SHARDS, ShardStats};
+use schema::{LEDGERS, POSITION, REGISTERED, SHARDS, ShardStats};
 pub(crate) use scrub::{next_to_scrub, note_scrubbed};
 pub(crate) use staged::staged;
 pub(crate) use view::{Blocks, SizeBudget};
@@ -79,8 +78,6 @@ pub(crate) struct Effects {
     /// Those of them that may lack a record, and so have something to heal.
     pub(crate) records_for: Seats,
     pub(crate) arrival: Option<Arrival>,
-    /// Whether somebody will count on the member to have what it has now, even if the step changed nothing.
-    pub(crate) is_promise: bool,
 }
 
 /// How a step has made the member a holder of an unmarked record.
@@ -138,6 +135,15 @@ pub(crate) fn head(tables: &Tables, shard_id: ShardId) -> Result<Cursor> {
 
 pub(crate) fn ledger(tables: &Tables, shard_id: ShardId) -> Result<ShardStats> {
     Ok(tables.get(LEDGERS, &shard_id)?.unwrap_or_default())
+}
+
+/// How far the disk has got. One that has never changed a shard is at the lowest position.
+pub(crate) fn position(tables: &Tables) -> Result<Position> {
+    Ok(tables.get(POSITION, &())?.unwrap_or_default())
+}
+
+pub(crate) fn keep_position(tables: &mut Tables, position: Position) {
+    tables.put(POSITION, &(), &position);
 }
 
 /// If not, any seat that the server turns out to have was its own before this disk was.

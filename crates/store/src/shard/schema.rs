@@ -62,11 +62,8 @@ pub(super) const LIFTS: Table<(ObjectKey, u32), (Generation, Cursor)> = Table::n
 pub(super) const UNWRITTEN: Table<UnwrittenKey, (Unwritten, Cursor)> = Table::new(60);
 /// Fragments that have come ahead of their records.
 pub(super) const STAGED: Table<RecordKey, Staged> = Table::new(63);
-/// See [`super::pledges`].
-pub(super) const OWN_POSITION: Table<(), protocol::pledge::Position> = Table::new(43);
-pub(super) const OWN_TERMS: Table<(), super::Terms> = Table::new(44);
-/// By the id of the server that made them.
-pub(super) const KEPT_PLEDGES: Table<u64, super::pledges::KeptPledge> = Table::new(45);
+/// See [`crate::position`]. Tables 44 and 45 are not to be used: a disk from format 9 may have rows in them.
+pub(super) const POSITION: Table<(), protocol::position::Position> = Table::new(43);
 pub(super) type UnwrittenKey = (ObjectKey, (u64, u64, u64));
 
 /// One spell in one seat. A server that comes back to a group begins a new shard.

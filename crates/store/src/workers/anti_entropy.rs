@@ -56,7 +56,7 @@ async fn follow(context: &ShardContext, peer: Seat) {
 /// Inherits all that a peer knows, and counts it as a witness.
 async fn survey(context: &ShardContext, peer: Seat, own_standing: MemberState) -> Option<()> {
     let mut page = read_page(context, peer, Start::Unmarked(None)).await?;
-    let standing = if page.is_intact { MemberState::CaughtUp } else { page.standing };
+    let standing = page.standing;
     while let Some(LogEntry::Unmarked(last, _)) = page.news.pop().filter(|_| !page.last) {
         page = read_page(context, peer, Start::Unmarked(Some(last))).await?;
     }
@@ -212,8 +212,7 @@ impl Member {
 
     /// Its own disk counts among the witnesses, for what it is worth.
     fn try_catch_up(&mut self, shard: &mut Shard) -> Result<()> {
-        let own = if self.is_intact() { MemberState::CaughtUp } else { self.word() };
-        let witnesses: Tally = self.term.witnesses.values().copied().chain([own]).collect();
+        let witnesses: Tally = self.term.witnesses.values().copied().chain([self.word()]).collect();
         if self.standing == MemberState::CaughtUp || !witnesses.lets_catch_up(&self.group) {
             return Ok(());
         }
@@ -249,11 +248,7 @@ impl Server {
                 }
                 _ => page_of(shard, seat, &from, member.word(), member.trust()),
             };
-            Ok(Page {
-                is_intact: member.is_intact(),
-                formers_left: member.term.unfenced.contains(member.shard_id.seat),
-                ..page?
-            })
+            Ok(Page { formers_left: member.term.unfenced.contains(member.shard_id.seat), ..page? })
         });
         self.durable(page?).await
     }
@@ -285,19 +280,7 @@ pub(super) fn page_of(
     };
     let (followed, tombstones) = (shard.cursor(seat)?, shard::tombstones(shard.tables)?.read);
     let stamp = shard::stamp(shard.tables)?;
-    Ok(Page {
-        standing,
-        is_intact: false,
-        fenced,
-        heir,
-        formers_left: false,
-        news,
-        next,
-        last,
-        followed,
-        tombstones,
-        stamp,
-    })
+    Ok(Page { standing, fenced, heir, formers_left: false, news, next, last, followed, tombstones, stamp })
 }
 
 impl Member {

@@ -69,11 +69,10 @@ async fn register(server: &Arc<Server>) -> Result<()> {
                 }
                 server.capabilities_off.store(registered.capabilities_off, Relaxed);
                 let (account, era) = (registered.account, registered.stamp.era);
-                if server.pledges.lock().was_superseded(account, era) {
+                if server.progress.lock().was_superseded(account, era) {
                     server.seats.lock().forget_standings();
                 }
-                server.with_pledges(|pledges, tables| pledges.begin(tables, account, era));
-                server.keeper_advice.send_replace(());
+                server.progress.lock().begin_run(account);
                 return server.engine.durable(server.take_seats(registered.groups)?).await;
             }
             Ok(Ok(None)) => {
@@ -192,8 +191,6 @@ async fn report(server: &Arc<Server>) -> Result<()> {
 
 async fn obey(server: &Arc<Server>, mut orders: HeartbeatReply) -> Result<()> {
     server.capabilities_off.store(orders.capabilities_off, Relaxed);
-    server.pledges.lock().take_advice(std::mem::take(&mut orders.keepers));
-    server.keeper_advice.send_replace(());
     orders.groups.drain(..).for_each(|group| server.learn_or_log(group));
     orders.free.iter().for_each(|&at| server.free_shard(at));
     // Tombstones that are passed over now come again with the next reply.
@@ -251,7 +248,7 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
         stored: ServerListId::default(),
         peer_stamps: seats.members().flat_map(|member| member.peer_stamps.iter().copied()).collect(),
         compacting: Vec::new(),
-        keepers: server.pledges.lock().contacts(),
+        position: server.durable_position(),
         bars: shard::standing_bars(&tables, || server.host.random())?,
     };
     Ok((heartbeat, tables.lsn()))

@@ -4,15 +4,11 @@
 //! epoch, and would give old bytes. So without recent word from the service, a member first checks that k members are still
 //! in its epoch. With fewer, nothing could be decoded or written, so no read that is promised is held up. If k or more are cut
 //! off together, nothing can tell them from a group that must go on without the service.
-//!
-//! With three copies, a copy of its directory may also have been started at its address, and been found intact. So it
-//! also needs recent word from two of its keepers.
 
 use bytes::Bytes;
 use client::RpcError;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use layout::Code;
 use protocol::At;
 use protocol::cluster::Retirement;
 use protocol::quorum::read_quorum;
@@ -40,9 +36,6 @@ impl Server {
             (member.group.clone(), member.shard_id.seat, member.term.has_company_until)
         };
         let (code, began) = (group.code, Instant::now());
-        if code == Code::COPIES && self.pledges.lock().may_have_an_intact_copy(self.host.uptime()) {
-            return Err(Refusal::NotReady);
-        }
         if code.k() <= read_quorum(code) || until.is_some_and(|until| began < until) {
             return Ok(());
         }

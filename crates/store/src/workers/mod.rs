@@ -9,7 +9,6 @@ mod heal;
 mod heartbeat;
 mod intents;
 mod isolation;
-mod pledge;
 mod reclaim;
 mod scrub;
 mod settle;
@@ -32,10 +31,9 @@ use crate::server::Server;
 use crate::shard::{Result, Shard};
 
 /// The workers that last as long as the server.
-pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 9] {
+pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 8] {
     let (host, engine) = (&server.host, server.engine.clone());
     [
-        host.spawn(pledge::run(server.clone())),
         host.spawn(heartbeat::run(server.clone())),
         host.spawn(free::run(server.clone())),
         host.spawn(reclaim::run(server.clone())),

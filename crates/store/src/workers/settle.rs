@@ -103,7 +103,6 @@ impl Server {
             {
                 return Ok(Err(refusal));
             }
-            shard.effects.is_promise = true;
             // The fill raises it, which tells later settlers that a compaction there would hide this record.
             if floor > header.version {
                 shard.note(header.file, FileEvent::Floor { chunk: header.chunk(), version: floor })?;
@@ -119,7 +118,6 @@ impl Server {
     /// The other side: drops records for the settler.
     pub(crate) async fn discard(&self, Discard { at, headers }: Discard) -> Answer<()> {
         let dropped = self.in_epoch(at, |member, shard| {
-            shard.effects.is_promise = true;
             headers
                 .iter()
                 .filter(|header| member.check(header).is_ok())

@@ -288,11 +288,13 @@ mod tests {
             Ok(())
         };
         let plan = |dice: &Dice| plan_with_code(dice, "2+2");
-        let outcome = crate::scenario::stage(0, simhost::Tracing::Off, plan, trouble).outcome;
-        let is_revived =
-            outcome.as_ref().is_err_and(|it| it.to_string().contains("changed under the holder"));
-        assert!(!is_revived, "K3: two old disks revive a dropped write under the next holder");
-        outcome.expect("nothing else goes wrong");
+        for seed in 0..8 {
+            let outcome = crate::scenario::stage(seed, simhost::Tracing::Off, plan, trouble).outcome;
+            let is_revived =
+                outcome.as_ref().is_err_and(|it| it.to_string().contains("changed under the holder"));
+            assert!(!is_revived, "K3: two old disks revive a dropped write under the next holder");
+            outcome.expect("nothing else goes wrong");
+        }
     }
 
     /// The other outcome that those three members must allow for. The write has returned, only the two that go back in time

@@ -6,7 +6,6 @@ use std::rc::Rc;
 use futures::future::{join, join_all};
 use protocol::ServerId;
 use protocol::cluster::{DrainError, FetchGroups, Retire, Retirement};
-use protocol::pledge::KEEPERS_MAX;
 use protocol::status::{ServerState, ServerStatus, Status};
 use simhost::{Dice, Node, Spoil};
 use tokio::time::{sleep, timeout};
@@ -68,23 +67,23 @@ async fn leave_a_write_on_one_disk(cluster: &Cluster, worker: &Worker, all: &[No
 }
 
 #[test]
-fn three_copies_can_be_read_after_a_power_cut_that_destroys_one() {
-    passes(1, plan("1+2", 5), async |cluster, workload| {
+fn the_narrowest_code_can_be_read_after_a_power_cut_that_destroys_a_server() {
+    passes(1, plan("2+2", 5), async |cluster, workload| {
         let (worker, all) = write_a_file(cluster, workload).await;
         all.iter().for_each(Node::power_off);
         cluster.scrap(&daemon(cluster, &all[0]));
         sleep(SECOND * 600).await;
         let read = worker.read(0, cluster.plan.span).await;
-        assert!(read.is_some(), "two sound copies wait for an operator");
+        assert!(read.is_some(), "three sound members wait for an operator");
         Ok(())
     });
 }
 
 /// One or both of the others restart, and the last write may have missed one of them.
 #[test]
-fn three_copies_go_on_within_the_deadline_when_one_is_destroyed_beside_restarts() {
+fn the_narrowest_code_goes_on_within_the_deadline_when_one_is_destroyed_beside_restarts() {
     for (restarted, missed) in [(1..2, 0..0), (1..2, 1..2), (1..2, 2..3), (1..3, 2..3)] {
-        passes(2, plan("1+2", 5), async |cluster, workload| {
+        passes(2, plan("2+2", 5), async |cluster, workload| {
             let (worker, all) = write_a_file(cluster, workload).await;
             let (writer, missed) = ([cluster.world.node("admin")], &all[missed.clone()]);
             set_paths(cluster, false, missed, &writer);
@@ -100,8 +99,43 @@ fn three_copies_go_on_within_the_deadline_when_one_is_destroyed_beside_restarts(
     }
 }
 
+/// The other two look just as they would if one had gone back in time, and only the lost server had the last write.
 #[test]
-#[should_panic(expected = "A12: a member that had lost its keepers waits for an operator")]
+fn three_copies_stay_whole_and_go_on_once_a_server_that_is_lost_beside_a_restart_is_forced_out() {
+    passes(2, plan("1+2", 5), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        let lost = row(cluster, &all[0]).await.id;
+        cluster.scrap(&daemon(cluster, &all[0]));
+        all[1].power_off();
+        sleep(SECOND * 120).await;
+        assert!(status(cluster).await.servers.iter().any(|it| it.id == lost && it.awaited));
+        assert_eq!(retire(cluster, lost, Retirement::Force).await, Ok(()));
+        inspection::await_health(cluster).await?;
+        worker.read(0, cluster.plan.span).await.expect("two copies are left");
+        Ok(())
+    });
+}
+
+#[test]
+fn four_servers_go_on_after_a_partition_a_restart_and_a_loss() {
+    passes(4, plan("2+2", 4), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        let others = [&all[..1], &all[2..]].concat();
+        set_paths(cluster, false, &all[1..2], &others);
+        worker.write(0, cluster.plan.span).await.expect("one server may be silent");
+        sleep(SECOND * 10).await;
+        cluster.scrap(&daemon(cluster, &all[0]));
+        all[1].power_off();
+        set_paths(cluster, true, &all[1..2], &all[2..]);
+        worker.read(0, cluster.plan.span).await.expect("one server is lost");
+        worker.write(0, cluster.plan.span).await.expect("one server is lost");
+        cluster.add(Role::Store);
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "A12: three copies wait for an operator after a loss beside a restart")]
 fn known_bug_a12_three_copies_can_be_read_after_a_partition_a_restart_and_a_loss() {
     passes(1, plan("1+2", 5), async |cluster, workload| {
         let (worker, all) = write_a_file(cluster, workload).await;
@@ -113,13 +147,13 @@ fn known_bug_a12_three_copies_can_be_read_after_a_partition_a_restart_and_a_loss
         set_paths(cluster, true, &all[..1], &all[1..]);
         sleep(SECOND * 120).await;
         let read = worker.read(0, cluster.plan.span).await;
-        assert!(read.is_some(), "A12: a member that had lost its keepers waits for an operator");
+        assert!(read.is_some(), "A12: three copies wait for an operator after a loss beside a restart");
         Ok(())
     });
 }
 
 #[test]
-fn an_old_disk_does_not_pass_for_intact_after_another_restart() {
+fn an_old_disk_is_not_trusted_after_another_restart() {
     passes(2, plan("1+2", 5), async |cluster, workload| {
         let (worker, all) = write_a_file(cluster, workload).await;
         leave_a_write_on_one_disk(cluster, &worker, &all).await;
@@ -138,7 +172,7 @@ fn an_old_disk_does_not_pass_for_intact_after_another_restart() {
 
 /// The member reaches no other storage server, so only the service can know that it has acknowledged a write.
 #[test]
-fn an_old_disk_does_not_pass_for_intact_if_a_write_went_on_without_its_keepers() {
+fn an_old_disk_is_not_trusted_if_it_took_a_write_while_it_reached_no_peer() {
     passes(2, plan("1+2", 5), async |cluster, workload| {
         let (worker, all) = write_a_file(cluster, workload).await;
         set_paths(cluster, false, &all[..1], &all[1..]);
@@ -166,7 +200,7 @@ fn start_a_copy(cluster: &Cluster, original: &Node) -> Node {
 
 /// The original and a second member are a read quorum of the old epoch, so the copy and the third must not go on.
 #[test]
-fn a_copy_does_not_pass_for_intact_while_the_original_runs_behind_a_partition() {
+fn a_copy_takes_no_write_while_the_original_runs_behind_a_partition() {
     passes(2, plan("1+2", 5), async |cluster, workload| {
         let (worker, all) = write_a_file(cluster, workload).await;
         let reading = [cluster.world.node("reader")];
@@ -179,7 +213,7 @@ fn a_copy_does_not_pass_for_intact_while_the_original_runs_behind_a_partition() 
         let mainland = [&all[2..], &others].concat();
         set_paths(cluster, false, &island, &mainland);
         sleep(SECOND * 60).await;
-        assert!(worker.write(0, cluster.plan.span).await.is_none(), "the copy has passed for intact");
+        assert!(worker.write(0, cluster.plan.span).await.is_none(), "the copy has been trusted");
         reader.read(0, cluster.plan.span).await;
         cluster.scrap(&daemon(cluster, &all[0]));
         set_paths(cluster, true, &island, &mainland);
@@ -195,7 +229,7 @@ enum Original {
     IsFrozen,
 }
 
-/// The rest see just a restart beside a loss, and go on. So the original must have stopped serving by then.
+/// The original and a second member can still serve reads, so the copy and the third must not complete a write.
 async fn read_from_an_original(cluster: &Cluster, workload: &Workload, original: Original) {
     let (worker, all) = write_a_file(cluster, workload).await;
     let reading = [cluster.world.node("reader")];
@@ -210,8 +244,8 @@ async fn read_from_an_original(cluster: &Cluster, workload: &Workload, original:
     let mainland = [&all[2..], &others].concat();
     set_paths(cluster, false, &island, &mainland);
     mainland.iter().for_each(|node| node.reset_connections(1.0));
-    let write = async { worker.write(0, cluster.plan.span).await.expect("the copy is intact") };
-    // The second member sleeps too, or it would stop serving and leave the original no read quorum.
+    let write =
+        async { assert!(worker.write(0, cluster.plan.span).await.is_none(), "the copy has been trusted") };
     match original {
         Original::Runs => write.await,
         Original::IsSuspended => all[0].suspend(all[1].suspend(write)).await,
@@ -233,69 +267,9 @@ fn an_original_serves_no_old_bytes_while_its_copy_runs_at_the_same_address() {
 }
 
 #[test]
-#[should_panic(expected = "A30: an original that was frozen with its clocks serves old bytes")]
-fn known_bug_a30_a_frozen_original_serves_no_old_bytes_beside_its_copy() {
-    let trouble = async |cluster: &Cluster, workload: &Workload| {
-        read_from_an_original(cluster, workload, Original::IsFrozen).await;
-        Ok(())
-    };
-    let outcome = |seed| crate::scenario::stage(seed, simhost::Tracing::Off, plan("1+2", 5), trouble).outcome;
-    let is_stale = (0..4).any(|seed| matches!(outcome(seed), Err(crate::Failure::Broken(_))));
-    assert!(!is_stale, "A30: an original that was frozen with its clocks serves old bytes");
-}
-
-/// Another leader may have been elected at once, and a copy may have registered there.
-#[test]
-fn a_leader_that_is_cut_off_with_two_members_does_not_prolong_their_reads() {
+fn a_frozen_original_serves_no_old_bytes_beside_its_copy() {
     passes(4, plan("1+2", 5), async |cluster, workload| {
-        let (_worker, all) = write_a_file(cluster, workload).await;
-        let reading = [cluster.world.node("reader"), cluster.with_role(Role::Meta)[0].node.clone()];
-        let mut reader = workload.worker_on(cluster, &reading[0]).await;
-        reader.create("a", false).await.expect("all is well");
-        sleep(SECOND * 5).await;
-        let island = [&all[..2], &reading].concat();
-        set_paths(cluster, false, &island, &all[2..]);
-        sleep(Retirement::FORCE_SILENCE).await;
-        assert!(reader.read(0, cluster.plan.span).await.is_none(), "they have taken the leader's word");
-        set_paths(cluster, true, &island, &all[2..]);
-        Ok(())
-    });
-}
-
-/// The keeper has kept running, but only its copy was told of the write.
-#[test]
-fn a_keeper_is_not_sure_once_its_copy_has_run() {
-    passes(3, plan("1+2", 4), async |cluster, workload| {
-        let (worker, all) = write_a_file(cluster, workload).await;
-        let mut reader = workload.worker_on(cluster, &cluster.world.node("reader")).await;
-        reader.create("a", false).await.expect("all is well");
-        let copy = start_a_copy(cluster, &all[3]);
-        daemon(cluster, &copy).twin_of.replace(Some(all[3].clone()));
-        cluster.world.share_name(&all[3], &copy);
-        let (service, admin) = (cluster.with_role(Role::Meta)[0].node.clone(), cluster.world.node("admin"));
-        let rest = [&all[1..3], &[service, admin.clone(), copy.clone()]].concat();
-        set_paths(cluster, false, &all[3..], &[&all[..1], &rest].concat());
-        all[3].reset_connections(1.0);
-        sleep(SECOND * 12).await;
-        let (image, informers) = (all[0].snapshot(), [all[2].clone(), admin]);
-        set_paths(cluster, false, &all[..1], &all[1..2]);
-        set_paths(cluster, false, &all[1..2], &informers);
-        worker.write(0, cluster.plan.span).await.expect("one server may be silent");
-        cluster.scrap(&daemon(cluster, &copy));
-        set_paths(cluster, true, &all[3..], &rest);
-        sleep(SECOND * 12).await;
-        all[0].power_off();
-        all[0].restore(image);
-        set_paths(cluster, false, &all[..1], &informers);
-        all[2].power_off();
-        all.iter().for_each(|server| server.reset_connections(1.0));
-        set_paths(cluster, true, &all[..1], &[all[1].clone(), all[3].clone()]);
-        let reads = async {
-            sleep(SECOND * 60).await;
-            reader.read(0, cluster.plan.span).await;
-        };
-        cluster.hold_down_while(&daemon(cluster, &all[2]), reads).await;
-        set_paths(cluster, true, &all[..2], &informers);
+        read_from_an_original(cluster, workload, Original::IsFrozen).await;
         Ok(())
     });
 }
@@ -335,7 +309,7 @@ fn an_original_catches_up_if_it_returns_after_its_copy_has_run() {
 
 /// The first member writes while it reaches only the third member and `told` spares. Those spares and the first then go back
 /// in time, and the third falls silent. They do so in turn, because the service would wait if many voters restarted at once.
-async fn read_beside_old_keepers(cluster: &Cluster, workload: &Workload, told: usize) -> Worker {
+async fn read_beside_old_disks(cluster: &Cluster, workload: &Workload, told: usize) -> Worker {
     let (worker, all) = write_a_file(cluster, workload).await;
     let (told, untold) = all[3..].split_at(told);
     let (own, images) = (all[0].snapshot(), Vec::from_iter(told.iter().map(Node::snapshot)));
@@ -346,9 +320,9 @@ async fn read_beside_old_keepers(cluster: &Cluster, workload: &Workload, told: u
     set_paths(cluster, false, &all[1..2], &informers);
     worker.write(0, cluster.plan.span).await.expect("the members that have it reach the service");
     set_paths(cluster, false, &all[..1], told);
-    for (keeper, image) in told.iter().zip(images) {
-        keeper.power_off();
-        keeper.restore(image);
+    for (spare, image) in told.iter().zip(images) {
+        spare.power_off();
+        spare.restore(image);
     }
     sleep(SECOND * 12).await;
     all[0].power_off();
@@ -366,12 +340,11 @@ async fn read_beside_old_keepers(cluster: &Cluster, workload: &Workload, told: u
     reader
 }
 
-/// With four servers each has three keepers, and with five it has four.
 #[test]
 fn two_old_disks_beside_a_silent_member_give_no_old_bytes() {
     for servers in [4, 5] {
         passes(3, plan("1+2", servers), async |cluster, workload| {
-            let reader = read_beside_old_keepers(cluster, workload, 1).await;
+            let reader = read_beside_old_disks(cluster, workload, 1).await;
             inspection::await_health(cluster).await?;
             reader.read(0, cluster.plan.span).await.expect("the disk is back");
             Ok(())
@@ -380,21 +353,16 @@ fn two_old_disks_beside_a_silent_member_give_no_old_bytes() {
 }
 
 #[test]
-#[should_panic(expected = "A30: an old disk passes for intact if two of its keepers' are old too")]
-fn known_bug_a30_three_old_disks_beside_a_silent_member_give_no_old_bytes() {
-    let trouble = async |cluster: &Cluster, workload: &Workload| {
-        read_beside_old_keepers(cluster, workload, 2).await;
+fn three_old_disks_beside_a_silent_member_give_no_old_bytes() {
+    passes(4, plan("1+2", 5), async |cluster, workload| {
+        read_beside_old_disks(cluster, workload, 2).await;
         Ok(())
-    };
-    let outcome = |seed| crate::scenario::stage(seed, simhost::Tracing::Off, plan("1+2", 5), trouble).outcome;
-    let is_stale = (0..4).any(|seed| matches!(outcome(seed), Err(crate::Failure::Broken(_))));
-    assert!(!is_stale, "A30: an old disk passes for intact if two of its keepers' are old too");
+    });
 }
 
-/// Its other two keepers have kept running, so they are sure. One of them has restarted a little earlier.
 #[test]
 fn four_servers_go_on_when_one_is_destroyed_beside_a_restart() {
-    passes(3, plan("1+2", 4), async |cluster, workload| {
+    passes(3, plan("2+2", 4), async |cluster, workload| {
         let (worker, all) = write_a_file(cluster, workload).await;
         all[3].power_off();
         sleep(SECOND * 15).await;
@@ -407,7 +375,6 @@ fn four_servers_go_on_when_one_is_destroyed_beside_a_restart() {
     });
 }
 
-/// It holds its answers, and the other two must serve without it.
 #[test]
 fn three_copies_serve_at_once_while_only_clients_reach_a_member() {
     passes(2, plan("1+2", 4), async |cluster, workload| {
@@ -445,21 +412,14 @@ fn three_copies_take_writes_at_once_while_a_member_and_the_service_are_down() {
     });
 }
 
-/// The voters that stop are neither members nor the servers that follow a member, which are its keepers. A seed that has too
-/// few such voters leaves the service up. A member that has slept must hear from its keepers afresh.
+/// The voters that stop are not members. A seed that has too few such voters leaves the service up.
 #[test]
 fn three_copies_go_on_long_after_the_service_and_a_member_are_down() {
     let was_staged = std::cell::Cell::new(false);
     let trouble = async |cluster: &Cluster, workload: &Workload| {
         let (worker, all) = write_a_file(cluster, workload).await;
-        let Status { mut servers, voters, .. } = status(cluster).await;
-        servers.sort_by_key(|it| it.id);
-        let mut needed = Vec::new();
-        for member in &all[1..3] {
-            let address = daemon(cluster, member).address();
-            let ring = servers.iter().cycle().skip_while(|it| it.address != address);
-            needed.extend(ring.take(1 + KEEPERS_MAX).map(|it| it.address.clone()));
-        }
+        let voters = status(cluster).await.voters;
+        let needed = [1, 2].map(|nth| daemon(cluster, &all[nth]).address());
         let may_stop = |it: &Rc<Daemon>| voters.contains(&it.address()) && !needed.contains(&it.address());
         let mut silent = Vec::from_iter(cluster.daemons().into_iter().filter(may_stop));
         if silent.len() * 2 < voters.len() {
@@ -718,10 +678,10 @@ fn servers_that_are_forced_out_while_they_are_paused_serve_no_old_read_when_they
     });
 }
 
-/// Each of these is a read quorum. None could decode the file, except at 1+2, where they lack their keepers.
+/// Each of these is a read quorum. None could decode the file.
 #[test]
 fn fewer_than_k_servers_that_are_forced_out_serve_no_old_bytes_behind_a_partition() {
-    for (code, servers, cut_off) in [("4+2", 9, 3), ("8+2", 13, 3), ("8+2", 14, 4), ("1+2", 8, 2)] {
+    for (code, servers, cut_off) in [("4+2", 9, 3), ("8+2", 13, 3), ("8+2", 14, 4)] {
         let plan = |dice: &Dice| Plan { unit: 16, chunk: 256, ..plan(code, servers)(dice) };
         passes(2, plan, async |cluster, workload| {
             let (worker, all) = write_a_file(cluster, workload).await;
@@ -776,7 +736,7 @@ fn known_bug_o21_servers_that_are_forced_out_serve_old_bytes_behind_a_partition(
     assert!(!is_stale, "O21: servers that were forced out serve old bytes behind a partition");
 }
 
-/// The two lose the other servers before they lose the service, so they have given up their keepers.
+/// The two lose the other servers before they lose the service.
 #[test]
 #[should_panic(expected = "O21: two of three copies that were forced out serve old bytes")]
 fn known_bug_o21_two_of_three_copies_that_are_forced_out_serve_old_bytes() {
@@ -1263,6 +1223,10 @@ fn a_new_leader_holds_up_no_open_for_a_lost_server() {
             let leader = nodes.find(|it| Some(it.address()) == service.leader()).expect("it leads");
             leader.node.power_off();
             cluster.hold_down_while(&leader, election).await;
+            // Their makers' leases lapse, and the fence leaves a row for each file that still exists.
+            for name in ["b", "c"] {
+                workload.worker(cluster).await.unlink(name).await.expect("the service is up");
+            }
             if keeps_its_seats {
                 assert_eq!(retire(cluster, first, Retirement::Remove).await, Ok(()));
             }

@@ -47,7 +47,7 @@ fn servers_on_one_host_are_one_failure_domain_and_format_says_what_it_chose() {
     let _servers: Vec<Running> = (0..12).map(start).collect();
     assert_refused(&mut command(&cluster, "format --servers 12 --code 8+2"), 1, "10 failure domains, not 4");
     let printed = cluster.run(&["format", "--servers", "12"]).unwrap();
-    assert!(printed.contains("Code 1+2 over 4 failure domains") && printed.contains("survives"), "{printed}");
+    assert!(printed.contains("Code 2+2 over 4 failure domains") && printed.contains("survives"), "{printed}");
     assert!(printed.contains("the loss of a rack"), "{printed}");
 }
 

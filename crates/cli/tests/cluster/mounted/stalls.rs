@@ -259,7 +259,7 @@ fn as_root_stuck_writes_that_find_the_tmpdir_full_hold_up_no_other_call() {
 #[test]
 fn a_rename_between_directories_does_not_wait_for_the_size_of_its_file() {
     const FILES: usize = 40;
-    let cluster = crate::fixture::launch(Plan { code: Some("1+2".into()), ..Plan::servers(14).mounts(1) });
+    let cluster = crate::fixture::launch(Plan { code: Some("2+1".into()), ..Plan::servers(14).mounts(1) });
     let [from, to] = ["from", "to"].map(|name| cluster.mount_points()[0].join(name));
     [&from, &to].into_iter().for_each(|directory| fs::create_dir(directory).unwrap());
     (0..FILES).for_each(|file| fs::write(from.join(file.to_string()), "bytes").unwrap());
@@ -288,7 +288,7 @@ fn as_root_such_a_rename_fails_rather_than_hold_up_another_user_if_the_mount_can
 /// Asserts that `bystander` can rename meanwhile. Returns the errors of the renames whose writes may have been stuck.
 fn rename_beside_stuck_writes(mount_script: &str, bystander: u32) -> Vec<i32> {
     const FILES: usize = 40;
-    let cluster = crate::fixture::launch(Plan { code: Some("1+2".into()), ..Plan::servers(14).mounts(1) });
+    let cluster = crate::fixture::launch(Plan { code: Some("2+2".into()), ..Plan::servers(14).mounts(1) });
     let mount = OddMount::start(&cluster, mount_script);
     let [from, to, mut here, mut there] = ["from", "to", "here", "there"].map(|name| mount.join(name));
     for directory in [&from, &to, &here, &there, &here.join("unrelated")] {
@@ -552,7 +552,7 @@ fn stuck_mapped_pages_do_not_keep_another_files_flock() {
 #[should_panic(expected = "S8: a renamed file is shown as deleted")]
 fn known_bug_s8_a_file_that_is_renamed_while_its_servers_are_slow_keeps_a_path() {
     let cluster = crate::fixture::launch(Plan {
-        code: Some("1+2".into()),
+        code: Some("2+1".into()),
         mount_flags: vec!["--deadline=1h".into()],
         ..Plan::servers(14).mounts(1)
     });

@@ -275,11 +275,9 @@ fn writes_in_doubt_are_decided_when_the_server_returns() -> Result<()> {
     bring_back(trial, absent)
 }
 
-/// On a slow machine a server may be without keepers at the crash, and then the dead one is awaited. The simulator checks
-/// that no operator is needed otherwise.
 #[test]
-fn with_three_copies_a_group_goes_on_without_a_dead_server() -> Result<()> {
-    let (mut trial, absent) = interrupt("1+2", false)?;
+fn with_the_narrowest_code_a_group_goes_on_without_a_dead_server() -> Result<()> {
+    let (mut trial, absent) = interrupt("2+2", false)?;
     remove_if_awaited(&trial, absent)?;
     await_rebuilt(&trial, absent)?;
     redo_dropped_writes(&mut trial)?;
@@ -288,8 +286,8 @@ fn with_three_copies_a_group_goes_on_without_a_dead_server() -> Result<()> {
 }
 
 #[test]
-fn with_three_copies_a_group_goes_on_when_the_server_returns() -> Result<()> {
-    let (trial, absent) = interrupt("1+2", false)?;
+fn with_the_narrowest_code_a_group_goes_on_when_the_server_returns() -> Result<()> {
+    let (trial, absent) = interrupt("2+2", false)?;
     bring_back(trial, absent)
 }
 

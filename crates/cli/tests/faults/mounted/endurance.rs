@@ -133,9 +133,8 @@ fn scatter(path: &Path, records: u64) -> io::Result<()> {
 #[ignore = "takes minutes, 8 GB of disk, and --release: a debug build of redb reads all of the index as it opens"]
 fn memory_stays_bounded_while_a_million_records_are_written_and_deleted() -> Result<()> {
     const FILES: u64 = 64;
-    let three_copies =
-        Plan { servers: 4, code: None, store_flags: vec!["--scrub-rest=5s".into()], ..plan(&[]) };
-    let mut trial = Trial::idle(binary(), three_copies, PLAIN)?;
+    let narrowest = Plan { servers: 4, code: None, store_flags: vec!["--scrub-rest=5s".into()], ..plan(&[]) };
+    let mut trial = Trial::idle(binary(), narrowest, PLAIN)?;
     let mount = trial.cluster.home(Node::Mount(0));
     let paths: Vec<_> = (0..FILES).map(|file| mount.join(format!("scattered-{file}"))).collect();
     thread::scope(|scope| {

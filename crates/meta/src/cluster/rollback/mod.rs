@@ -1,6 +1,5 @@
 //! The storage servers' part in noticing old disks.
 
-pub(crate) mod keepers;
 pub(crate) mod restarts;
 pub(crate) mod restore;
 pub(crate) mod server_lists;

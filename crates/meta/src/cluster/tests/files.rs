@@ -44,7 +44,7 @@ async fn an_impossible_unit_is_refused() {
 
 #[tokio::test]
 async fn after_a_restore_a_group_may_be_written_as_soon_as_it_is_confirmed() {
-    let mut cluster = Cluster::formatted(3).await;
+    let mut cluster = Cluster::with_code(3, layout::Code::COPIES).await;
     let (recovery, (stamps, announced)) = (protocol::history::RecoveryId(1), Default::default());
     let restore = crate::rollback::history::Command::TakeOver { leadership: 7, recovery, stamps, announced };
     crate::rollback::history::apply(&mut cluster.engine.lock(), restore).unwrap();
@@ -61,7 +61,7 @@ async fn after_a_restore_a_group_may_be_written_as_soon_as_it_is_confirmed() {
 
 #[tokio::test]
 async fn a_server_that_follows_the_tombstones_learns_of_exactly_the_dead_ids_and_neighbours_merge() {
-    let cluster = Cluster::formatted(3).await;
+    let cluster = Cluster::with_code(3, layout::Code::COPIES).await;
     let mut tables = cluster.engine.lock();
     let (mut cursor, mut known, mut dead) = (TombstoneCursor::default(), BTreeSet::new(), BTreeSet::new());
     let evens_then_odds = [(0..10_000).step_by(2), (1..5000).step_by(2), (4001..10_000).step_by(2)];

@@ -47,7 +47,7 @@ async fn a_restart_gives_new_epochs_and_earlier_reports_no_longer_count() {
 
 #[tokio::test]
 async fn requests_for_the_same_epoch_merge_and_the_settler_is_up() {
-    let mut cluster = Cluster::formatted(3).await;
+    let mut cluster = Cluster::with_code(3, layout::Code::COPIES).await;
     cluster.stop([0, 1]);
     cluster.pass(10);
     let amendment = cluster.survey().amendment(&cluster.roster().groups[0], Vec::new());
@@ -210,7 +210,7 @@ async fn a_group_takes_a_second_stand_in_only_once_the_first_is_confirmed() {
 
 #[tokio::test]
 async fn no_rebuild_starts_that_would_fill_a_disk_unless_writes_wait_for_it() {
-    let mut cluster = Cluster::formatted(6).await;
+    let mut cluster = Cluster::with_code(6, "2+2".parse().unwrap()).await;
     cluster.disks.extend((0..6).map(|server| (server, Space { used: 860, free: 140, total: 1000 })));
     cluster.stop([0]);
     cluster.pass(100);
@@ -223,7 +223,7 @@ async fn no_rebuild_starts_that_would_fill_a_disk_unless_writes_wait_for_it() {
 
 #[tokio::test]
 async fn after_a_restore_the_removal_that_status_advises_is_accepted() {
-    let mut cluster = Cluster::formatted(4).await;
+    let mut cluster = Cluster::with_code(4, layout::Code::COPIES).await;
     cluster.stop([0, 1]);
     cluster.pass(10);
     let mut survey = cluster.survey();
@@ -315,7 +315,7 @@ async fn force_is_not_advised_merely_to_take_a_stand_in_off_the_list() {
 
 #[tokio::test]
 async fn no_group_is_made_while_a_server_has_registered_but_not_yet_reported() {
-    let mut cluster = Cluster::formatted(4).await;
+    let mut cluster = Cluster::with_code(4, layout::Code::COPIES).await;
     cluster.start(4);
     cluster.pass(1);
     let grows = |starting| {
@@ -386,7 +386,7 @@ fn assert_kept_until_its_successor_is_removed(mut cluster: Cluster, former: Serv
 /// At 2+2, the first two seats have changed hands, and only their formers are spare. The successors lack a compaction.
 /// Returns whether the member in this seat is replaced once it is lost.
 async fn is_replaced_beside_two_handovers(lost: Seat) -> bool {
-    let mut cluster = Cluster::formatted(6).await;
+    let mut cluster = Cluster::with_code(6, "2+2".parse().unwrap()).await;
     let group = cluster.roster().groups[0].clone();
     let formers = [Seat(0), Seat(1)].map(|seat| group.member(seat).server.0);
     cluster.awaiting_compaction.extend((0..6).filter(|&server| group.seat_of(ServerId(server)).is_none()));

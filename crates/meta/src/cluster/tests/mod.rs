@@ -4,7 +4,6 @@ mod codes;
 mod files;
 mod findings;
 mod groups;
-mod keepers;
 mod truncates;
 
 pub(crate) use truncates::next_bar;

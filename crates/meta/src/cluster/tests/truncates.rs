@@ -35,7 +35,7 @@ fn take_over(tables: &mut Tables, leadership: u64, recovery: u64) {
 
 #[tokio::test]
 async fn a_cut_never_changes_and_only_callers_that_want_its_length_share_it() {
-    let cluster = Cluster::formatted(3).await;
+    let cluster = Cluster::with_code(3, layout::Code::COPIES).await;
     let tables = &mut cluster.engine.lock();
     let bar = next_bar(tables, FILE, 500);
     assert_eq!(cuts::truncate(tables, FILE, bar, 900).unwrap(), Err(Refusal::Unbarred(FILE)));
@@ -65,7 +65,7 @@ async fn a_cut_never_changes_and_only_callers_that_want_its_length_share_it() {
 
 #[tokio::test]
 async fn a_bar_cannot_be_used_after_its_lift_or_an_election() {
-    let cluster = Cluster::formatted(3).await;
+    let cluster = Cluster::with_code(3, layout::Code::COPIES).await;
     let tables = &mut cluster.engine.lock();
     let lifted = next_bar(tables, FILE, 0);
     cuts::lift(tables, &[(FILE, Generation(1))]).unwrap();
@@ -81,7 +81,7 @@ async fn a_bar_cannot_be_used_after_its_lift_or_an_election() {
 
 #[tokio::test]
 async fn a_restore_repeats_no_truncate_that_was_under_way_and_calls_none_complete() {
-    let cluster = Cluster::formatted(3).await;
+    let cluster = Cluster::with_code(3, layout::Code::COPIES).await;
     let tables = &mut cluster.engine.lock();
     let bar = next_bar(tables, FILE, 0);
     let in_flight = cuts::truncate(tables, FILE, bar, 0).unwrap().unwrap();

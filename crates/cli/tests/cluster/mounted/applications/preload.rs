@@ -55,7 +55,7 @@ fn every_kind_of_read_and_write_goes_around_the_mount() {
 #[test]
 fn a_file_whose_first_chunk_has_another_code_goes_around_the_mount_too() {
     let site = Site::new();
-    site.cluster.run(&["code", "set", "3+2", "--first-chunk", "1+2"]).unwrap();
+    site.cluster.run(&["code", "set", "3+2", "--first-chunk", "2+2"]).unwrap();
     let (source, bytes) = (site.workshop.path().join("source"), noise(13 << 20));
     fs::write(&source, &bytes).unwrap();
     let mut copy = site.run("dd");

@@ -1,0 +1,35 @@
+//! How far a storage server's disk has got, which is how a disk that has gone back in time is recognised.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ServerId;
+
+/// A point in the history of a server's disk. It rises with every commit that changes a shard.
+///
+/// Positions are ordered by run first. So a server that starts again from an old image soon passes every position of
+/// the history that it abandoned, and an image from that history is then old too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    /// [`Account::run`], at the time.
+    pub run: u64,
+    /// Counts the commits.
+    pub count: u64,
+}
+
+/// What the metadata service stores about a server's runs and its disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    /// Counts the server's registrations, from the base of the era.
+    pub run: u64,
+    /// A position that the server's disk is known to have reached.
+    pub floor: Position,
+}
+
+/// Raises a server's [`Account::floor`], unless that is higher already.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RaiseFloor {
+    /// The server.
+    pub server: ServerId,
+    /// A position that it has had on disk.
+    pub floor: Position,
+}
