@@ -16,7 +16,12 @@ fn passes(trouble: impl AsyncFn(&Cluster, &Workload)) {
             trouble(cluster, workload).await;
             Ok(())
         };
-        let report = stage(seed, Tracing::Off, |dice: &Dice| Plan::quiet(dice, "2+2", 6), scene);
+        let report = stage(
+            seed,
+            Tracing::Off,
+            |dice: &Dice| Plan { buffered: false, ..Plan::quiet(dice, "2+2", 4) },
+            scene,
+        );
         assert!(report.outcome.is_ok(), "{}", report.outcome.as_ref().err().unwrap());
     }
 }
@@ -30,18 +35,20 @@ fn members_that_are_full_at_different_times_fail_no_write() {
         worker.write(0, 10).await.expect("all is well");
         let members = members_then_spares(cluster, &worker);
         let [first, second, slow, ..] = &members[..] else { panic!("a group has four members") };
+        let reserve = cluster.plan.tuning().store.engine.reserve_bytes;
         for member in [first, second] {
             member.set_capacity(1 << 30);
-            member.set_foreign_bytes(1 << 30);
+            // That leaves room for all but fragments.
+            member.set_foreign_bytes((1 << 30) - member.used() - reserve * 7 / 8);
         }
         sleep(SECOND * 10).await;
         [second, slow].into_iter().for_each(|member| world.cut(&machine, member));
         let turns = async {
             sleep(SECOND / 10).await;
             first.set_foreign_bytes(0);
-            sleep(SECOND * 3).await;
+            sleep(SECOND / 2).await;
             world.mend(&machine, second);
-            sleep(SECOND).await;
+            sleep(SECOND / 5).await;
             world.mend(&machine, slow);
         };
         let (written, ()) = join(worker.write(0, 100), turns).await;
