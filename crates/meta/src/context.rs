@@ -32,6 +32,7 @@ pub(crate) struct Context {
     /// The namespace requests among them, by uid.
     pub requests_by_user: Mutex<BTreeMap<u32, u64>>,
     pub started: Instant,
+    pub clock: protocol::file_time::Clock,
     /// Raised when this node's lone voter, as the leader, finds that it is an old copy.
     pub outgrown: Notify,
 }

@@ -153,6 +153,16 @@ impl Leader {
         &self.context.host
     }
 
+    /// The file system's clock, as this node has it.
+    pub fn clock(&self) -> &protocol::file_time::Clock {
+        &self.context.clock
+    }
+
+    /// The time by that clock.
+    pub fn now(&self) -> protocol::Timestamp {
+        self.clock().now(self.host().wall_nanos())
+    }
+
     /// The cluster key.
     pub fn key(&self) -> &ClusterKey {
         &self.context.key

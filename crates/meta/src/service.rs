@@ -93,6 +93,7 @@ impl MetaService {
                 build,
                 link,
                 requests: Mutex::default(),
+                clock: Default::default(),
                 requests_by_user: Mutex::default(),
                 started: Instant::now(),
                 outgrown: Notify::new(),

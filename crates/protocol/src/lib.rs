@@ -5,6 +5,7 @@
 
 pub mod backup;
 pub mod cluster;
+pub mod file_time;
 pub mod guest;
 pub mod history;
 pub mod meta;

@@ -55,7 +55,7 @@ pub struct Header {
     pub version: Version,
     /// The group's epoch when it was sent.
     pub epoch: Epoch,
-    /// The file's mtime, unless another record has a later one.
+    /// Its stamp, which gives the file's mtime unless another record has a higher one: see [`crate::file_time`].
     pub time: Timestamp,
     /// Which bytes it has, and how they are cut into fragments.
     #[serde(deserialize_with = "checked")]

@@ -34,6 +34,8 @@ rules! {
     GrowOutOfOrder,
     /// A writer keeps its generation when it hears of a later truncate.
     IgnoreGeneration,
+    /// A node dates files by its own clock, though the storage servers contradict it.
+    TrustOwnClock,
     /// A writer ignores a compaction's floor.
     IgnoreFloor,
     /// Any record that one member knows counts as complete.

@@ -38,10 +38,17 @@ pub struct Outline {
     pub reach: Reach,
     /// The newest cut's generation.
     pub generation: Generation,
-    /// The latest time in any header.
+    /// The highest stamp of any record in the generation of `reach`. So a truncate outranks all earlier writes.
     pub written: Timestamp,
     /// Whether the file may have records beyond its first group.
     pub spilled: bool,
+}
+
+impl From<&Header> for Outline {
+    /// What a complete record shows.
+    fn from(header: &Header) -> Self {
+        Self { reach: Reach::from(header), written: header.time, ..Self::default() }
+    }
 }
 
 impl Outline {
@@ -50,7 +57,7 @@ impl Outline {
         Self {
             reach: self.reach.max(other.reach),
             generation: self.generation.max(other.generation),
-            written: self.written.max(other.written),
+            written: (self.reach.generation, self.written).max((other.reach.generation, other.written)).1,
             spilled: self.spilled || other.spilled,
         }
     }
@@ -84,7 +91,7 @@ pub fn outline(
 
     while let Some((header, evidence)) = records.pop_if(|(header, _)| Reach::from(*header) > outline.reach) {
         match evidence.verdict(header, &heard) {
-            Verdict::Complete => outline.reach = Reach::from(header),
+            Verdict::Complete => outline = outline.merge(Outline::from(header)),
             Verdict::Absent => {}
             Verdict::Undecided if header.compacted => {}
             Verdict::Undecided if doubted.is_some_and(|doubted| Reach::from(header) > doubted) => {}

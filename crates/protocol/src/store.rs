@@ -193,9 +193,19 @@ pub struct Ack {
     pub is_intent: bool,
     /// It knows another record or intent that overlaps this one. It looks only for [`WriteMode::Stage`].
     pub overwrites: bool,
+    /// For [`WriteMode::Stage`], its wall clock as it answers. See [`crate::file_time`].
+    pub clock: crate::Timestamp,
+    /// Likewise, the file's highest stamp in the record's generation.
+    pub written: crate::Timestamp,
 }
 
 impl Ack {
+    /// For a record that is stored.
+    pub fn new(standing: MemberState, highest: Version, floor: Version) -> Self {
+        let (receipt, clock, written) = Default::default();
+        Self { standing, highest, floor, receipt, is_intent: false, overwrites: false, clock, written }
+    }
+
     /// Whether the member counts among the record's holders.
     pub fn holds(&self, header: &Header) -> bool {
         !self.is_intent && header.version >= self.floor
@@ -242,6 +252,8 @@ pub struct Clock {
     pub boot: crate::Boot,
     /// Its machine's uptime, in microseconds.
     pub micros: u64,
+    /// Its wall clock.
+    pub wall: crate::Timestamp,
 }
 
 /// One member's view of a range. The bulk has the blocks that `sent` lists, in that order.

@@ -71,7 +71,7 @@ impl Server {
             // No write would ever cover an empty record. Only `fallocate` makes one, and that goes through the mount.
             && !header.range().is_empty()
             && (1..latest).contains(&header.version.counter)
-            && header.time.0 < latest
+            && header.time.shown().0 < latest
             && header.version.epoch == header.epoch
             && !header.compacted
             && header.version.writer == header.guest_writer()

@@ -11,7 +11,7 @@ use engine::Growth;
 use futures::future::{BoxFuture, join_all, ready};
 use futures::{FutureExt, StreamExt, stream};
 use layout::{MAX_CHUNK, MAX_FILE_SIZE};
-use protocol::guest::{Need, Receipt, Visit};
+use protocol::guest::{Need, Visit};
 use protocol::history::Stamp;
 use protocol::quorum::MemberState;
 use protocol::store::{
@@ -21,7 +21,7 @@ use protocol::store::{
 };
 use protocol::users::Limit;
 use protocol::watch::WatchedLookup;
-use protocol::{At, FileEvent, FileId, Header, Mark, Sabotage, Truncation, sabotaged, wire};
+use protocol::{At, FileEvent, FileId, Header, Mark, Sabotage, Timestamp, Truncation, sabotaged, wire};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
@@ -208,7 +208,8 @@ impl Server {
             }
             Request::ReadClock(_) => {
                 let micros = self.host.uptime().as_micros() as u64;
-                ready(reply(Ok(Clock { boot: self.boot, micros }))).boxed()
+                ready(reply(Ok(Clock { boot: self.boot, micros, wall: Timestamp(self.host.wall_nanos()) })))
+                    .boxed()
             }
             Request::Fetch(call) => {
                 async move { reply_with_bulk(self.fetch(&caller, &share, call).await) }.boxed()
@@ -317,8 +318,7 @@ impl Server {
             if !sabotaged(Sabotage::TellWatchersAfterDisk) {
                 told = self.watches.lock().tell_of_record(&write.header, writer);
             }
-            let (standing, receipt) = (member.word(), Receipt::default());
-            let mut ack = Ack { standing, highest, floor, receipt, is_intent: false, overwrites: false };
+            let mut ack = Ack::new(member.word(), highest, floor);
             if ack.holds(&write.header) {
                 member.term.intents.forget_implied(&write.header);
             }
@@ -327,7 +327,10 @@ impl Server {
             }
             Ok(Ok(ack))
         });
-        let ack = self.answer(stored).await?;
+        let mut ack = self.answer(stored).await?;
+        if ack.is_intent {
+            ack.clock = Timestamp(self.host.wall_nanos());
+        }
         if write.priority == Priority::Client && write.mode.has_bulk() {
             self.count_write(caller, share, bytes, began);
         }
@@ -675,7 +678,8 @@ impl Member {
         let (highest, floor) = shard.versions_around(header)?;
         let (standing, highest) =
             (self.word(), header.version.highest_of(rival.into_iter().chain([highest])));
-        let ack = Ack { standing, highest, floor, receipt: Receipt::default(), is_intent: true, overwrites };
+        let written = shard.highest_stamp(header)?;
+        let ack = Ack { is_intent: true, overwrites, written, ..Ack::new(standing, highest, floor) };
         // An intent can arrive after its record, which then stands for it.
         let noted =
             if shard.entry(header)?.is_some() { Ok(()) } else { self.term.intents.note(header, limit) };

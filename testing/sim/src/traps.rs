@@ -36,6 +36,10 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             crate::scenarios::restores::plan,
             crate::scenarios::restores::restore_twice,
         ),
+        Sabotage::TrustOwnClock => {
+            use crate::scenarios::times;
+            stage(seed, Tracing::Off, times::plan, times::nodes_with_wrong_clocks_take_turns)
+        }
         Sabotage::IgnoreFloor => stage(seed, Tracing::Off, |dice| compacting(dice, "2+2"), write_late),
         Sabotage::FreeDamaged => {
             stage(seed, Tracing::Off, disks::one_large_record, disks::spoil_four_fragments)

@@ -47,7 +47,7 @@ type Allocate<'a> = &'a dyn Fn(usize) -> BytesMut;
 pub struct Measure {
     /// Covers every write that had returned when it was asked for.
     pub size: u64,
-    /// Zero if it was never written.
+    /// Its highest stamp, which is zero if it has not been written since its last truncate: see [`protocol::file_time`].
     pub written: Timestamp,
 }
 
@@ -137,6 +137,9 @@ impl File {
             surveys: Default::default(),
             read_ahead: Arc::default(),
         };
+        if let Some((generation, stamp)) = servers.rewinds().stamp_of(id) {
+            shared.writer.note_stamp(generation, stamp);
+        }
         Self { shared: Arc::new(shared), guard: None, reader: None, user: ROOT, watch: None }
     }
 
@@ -192,6 +195,12 @@ impl File {
     /// What it has learnt so far: see [`Self::learn`].
     pub(crate) fn learnt(&self) -> (Generation, Timestamp) {
         self.shared.writer.learnt()
+    }
+
+    /// The stamp for a write that is buffered now. Only this client's `stat` shows it, and the record gets one of its own.
+    pub(crate) fn draw_stamp(&self) -> Timestamp {
+        let (writer, (generation, _)) = (&self.shared.writer, self.learnt());
+        writer.next_stamp(self.servers(), generation)
     }
 
     /// The latest era in which its layout is known to be right. `None` from a restore until its next use.
@@ -587,6 +596,8 @@ impl File {
         let outline = servers.in_time(surveys[route as usize].share(asking)).await?;
         self.check_layout().await?;
         self.shared.writer.note_reach(outline.reach);
+        self.shared.writer.note_stamp(outline.reach.generation, outline.written);
+        servers.rewinds().note(self.id(), outline.reach.generation, outline.written, servers.now());
         let mut reach = reach.lock();
         *reach = outline.reach.max(*reach);
         Ok(outline)

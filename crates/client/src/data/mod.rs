@@ -7,6 +7,7 @@ pub(crate) mod file;
 pub(crate) mod layout_check;
 pub(crate) mod read;
 pub(crate) mod read_ahead;
+pub(crate) mod rewinds;
 pub(crate) mod size_query;
 pub(crate) mod watches;
 pub(crate) mod write;

@@ -49,7 +49,7 @@ pub(crate) struct Coverage {
     pub(crate) unwritten: Option<Range<u64>>,
     /// From the first byte that a record covers to the last, in the chunk.
     pub(crate) live: Option<Range<u32>>,
-    /// The latest time of those records.
+    /// For a compaction: the highest stamp among the records that it repeats, leaving out those from before a truncate.
     pub(crate) written: Timestamp,
     /// How many records supplied bytes.
     pub(crate) records: usize,
@@ -346,7 +346,9 @@ impl Reading<'_> {
             source.spans.iter().for_each(|span| drop(holes.take(span)));
             let live = coverage.live.get_or_insert(hull(source));
             *live = live.start.min(hull(source).start)..live.end.max(hull(source).end);
-            coverage.written = coverage.written.max(source.header.time);
+            if self.floor.is_some_and(|floor| floor.generation == source.header.version.generation) {
+                coverage.written = coverage.written.max(source.header.time);
+            }
             if self.options.lists_origins && !source.header.compacted {
                 let spans = source.spans.iter().map(|span| in_file(span.start)..in_file(span.end));
                 coverage.origins.extend(spans.map(|span| (span, source.header.version)));

@@ -66,8 +66,8 @@ pub(crate) const BAR_GRACE: Duration = BAR_USE_TIMEOUT.saturating_add(SERVER_TER
 pub(crate) struct Writer {
     file: FileId,
     last: Mutex<Version>,
-    /// Its records' times are later than this, whatever its clock says.
-    after: Mutex<Timestamp>,
+    /// The highest stamp that it knows the file to have, and in which generation. Its own are higher.
+    after: Mutex<(Generation, Timestamp)>,
     /// The file reaches at least this far, by the sizes that were seen and the records that were written.
     reach: Mutex<Reach>,
 }
@@ -131,7 +131,7 @@ impl Writer {
         Self {
             file,
             last: Mutex::new(Version { generation, writer: id, ..Version::default() }),
-            after: Mutex::new(after),
+            after: Mutex::new((generation, after)),
             reach: Mutex::default(),
         }
     }
@@ -141,14 +141,38 @@ impl Writer {
     }
 
     pub(crate) fn learn(&self, generation: Generation, after: Timestamp) {
-        let (mut last, mut known) = (self.last.lock(), self.after.lock());
+        let mut last = self.last.lock();
         last.generation = last.generation.max(generation);
-        *known = after.max(*known);
+        self.note_stamp(generation, after);
     }
 
     pub(crate) fn learnt(&self) -> (Generation, Timestamp) {
         let generation = self.last.lock().generation;
-        (generation, *self.after.lock())
+        (generation, self.stamp_in(generation))
+    }
+
+    pub(crate) fn note_stamp(&self, generation: Generation, stamp: Timestamp) {
+        let mut known = self.after.lock();
+        *known = (generation, stamp).max(*known);
+    }
+
+    /// A truncate ends the stamps of earlier generations.
+    fn stamp_in(&self, generation: Generation) -> Timestamp {
+        let (known_in, stamp) = *self.after.lock();
+        if known_in >= generation { stamp } else { Timestamp::default() }
+    }
+
+    /// The stamp of a write that is made now.
+    pub(crate) fn next_stamp(&self, servers: &Servers, generation: Generation) -> Timestamp {
+        self.stamp_in(generation).next_stamp(servers.now())
+    }
+
+    /// Learns from a first round what the time is, and what stamp the file has. Tells whether the record's own is wrong.
+    fn is_misdated(&self, servers: &Servers, header: &Header, elapsed: Duration, heard: &mut Heard) -> bool {
+        self.note_stamp(header.version.generation, heard.written);
+        let (given, wall) = (header.time.shown(), servers.host().wall_nanos());
+        servers.clock().correct(given, elapsed, &mut heard.clocks, wall)
+            || header.time.must_rise_above(heard.written, elapsed)
     }
 
     pub(crate) fn reach(&self) -> Reach {
@@ -179,6 +203,7 @@ impl Writer {
             match self.write_in_epoch(servers, &roster, draft).await {
                 Ok(header) => {
                     self.note_reach(Reach::from(&header));
+                    self.note_stamp(header.version.generation, header.time);
                     draft.turn.pass_on();
                     return Ok(());
                 }
@@ -217,6 +242,7 @@ impl Writer {
             Ok::<_, Stop>(heard)
         };
         let mut has_returned = Liveness::current().has_returned();
+        let (drawn, mut may_redate) = (Instant::now(), true);
         let mut header = self.header(servers, roster, draft, Version::default());
         // Whatever higher version a later round hears of is concurrent with this write, so any order will do.
         let mut is_first = !sabotaged(Sabotage::SkipSecondRound);
@@ -228,7 +254,17 @@ impl Writer {
         loop {
             let (mut above, mut stagers, mut is_harmless) = Default::default();
             if is_staged {
-                let heard = attempt(&header, WriteMode::Stage, Stagers::default(), has_returned).await?;
+                let mut heard = attempt(&header, WriteMode::Stage, Stagers::default(), has_returned).await?;
+                // This starts the write afresh, which needs its caller. One that must go higher gets a new stamp anyway.
+                if mem::take(&mut may_redate)
+                    && self.is_misdated(servers, &header, drawn.elapsed(), &mut heard)
+                    && heard.highest.max(heard.floor) <= header.version
+                    && Liveness::check().is_ok()
+                {
+                    tracing::debug!(rare = "write stamped again", ?header);
+                    header = self.header(servers, roster, draft, Version::default());
+                    continue;
+                }
                 (above, stagers, is_harmless) =
                     (to_beat(&heard), heard.stagers, has_returned && !heard.overwrites);
             }
@@ -258,7 +294,7 @@ impl Writer {
             last.generation = last.generation.max(above.generation);
         }
         last.counter = now.max(last.counter.max(above.counter).saturating_add(1));
-        let time = Timestamp(now.max(self.after.lock().0.saturating_add(1)));
+        let time = self.next_stamp(servers, last.generation);
         let mut header = Header {
             file: self.file,
             user: draft.user,
@@ -321,6 +357,9 @@ struct Heard {
     highest_counter: u64,
     /// Whether any of them knows another record or intent in the range. Only [`WriteMode::Stage`] asks that.
     overwrites: bool,
+    /// Likewise their clocks, and the file's highest stamp.
+    clocks: Vec<Timestamp>,
+    written: Timestamp,
     stagers: Stagers,
 }
 
@@ -390,6 +429,8 @@ async fn send(
         floor: acks().map(|ack| ack.floor).max().unwrap_or_default(),
         highest_counter: acks().map(|ack| ack.highest.counter).max().unwrap_or_default(),
         overwrites: acks().any(|ack| ack.overwrites),
+        clocks: acks().filter(|ack| ack.is_intent).map(|ack| ack.clock).collect(),
+        written: acks().map(|ack| ack.written).max().unwrap_or_default(),
         stagers: Stagers::default(),
     };
     match mode {

@@ -79,12 +79,29 @@ impl Client {
         through: Through,
     ) -> Result<Attributes> {
         // This future is large, and each that wraps it would hold another copy.
-        let change = Box::pin(self.set_now(under_lock, id, changes, through));
+        let change = Box::pin(self.set_after_others(under_lock, id, changes, through));
         let needs_writes_first = changes.size.is_some() || changes.mtime.is_some() || changes.atime.is_some();
         let change = change.inspect_ok(|_| {
             changes.size.into_iter().for_each(|size| self.session().note_truncated(id, size))
         });
         if needs_writes_first { self.session().around_buffer(id, change).await } else { change.await }
+    }
+
+    /// A new mtime must outrank the writes that other clients have buffered. A truncate recalls those under its bar.
+    async fn set_after_others(
+        &self,
+        mut under_lock: Option<Change>,
+        id: FileId,
+        changes: Changes,
+        through: Through,
+    ) -> Result<Attributes> {
+        let mut _recall = None;
+        loop {
+            match self.set_now(under_lock.take(), id, changes, through).await {
+                Err(Error::Refused(Refusal::Buffered(id))) => _recall = Some(self.recall_permits(id).await?),
+                outcome => return outcome,
+            }
+        }
     }
 
     async fn set_now(
@@ -105,7 +122,8 @@ impl Client {
             Some(file) => Some(file.measure_by_proxy().await?),
             None => self.inspect(id).await?.1,
         };
-        let written = before.map_or(Timestamp::default(), |measure| measure.written);
+        // A truncate ends the stamps of all earlier writes.
+        let written = before.filter(|_| changes.size.is_none()).map_or(Timestamp::default(), |it| it.written);
         let open_for_writing = through != Through::Name;
         let change = SetAttributes { id, changes, written, open_for_writing, lease: None, bar: None };
         let change = self.send_change(under_lock, change);

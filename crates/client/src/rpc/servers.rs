@@ -82,6 +82,8 @@ struct Shared {
     credential: Credential,
     cap_cache: Option<Arc<CapCache>>,
     options: Options,
+    clock: protocol::file_time::Clock,
+    rewinds: crate::data::rewinds::Rewinds,
     /// By name and address. The rosters own the peers, so a server that has left every group is forgotten.
     peers: Mutex<BTreeMap<(ServerId, String), Weak<Peer>>>,
     rosters: RwLock<BTreeMap<GroupId, Arc<GroupConns>>>,
@@ -146,6 +148,8 @@ impl Servers {
             cap_cache: credential.claim().map(|_| Arc::default()),
             credential,
             options,
+            clock: Default::default(),
+            rewinds: Default::default(),
             peers: Mutex::default(),
             rosters: RwLock::default(),
             epochs_learnt: AtomicU64::new(0),
@@ -158,6 +162,20 @@ impl Servers {
             read_ahead_memory: Arc::default(),
             unfinished: watch::Sender::new(()),
         }))
+    }
+
+    /// The file system's clock, which dates writes.
+    pub(crate) fn clock(&self) -> &protocol::file_time::Clock {
+        &self.0.clock
+    }
+
+    /// The time by that clock.
+    pub(crate) fn now(&self) -> protocol::Timestamp {
+        self.0.clock.now(self.0.host.wall_nanos())
+    }
+
+    pub(crate) fn rewinds(&self) -> &crate::data::rewinds::Rewinds {
+        &self.0.rewinds
     }
 
     /// Remembers a group, unless it knows that epoch or a later one.

@@ -15,6 +15,7 @@
 //!   server's grace afresh.
 
 mod admission;
+mod clock;
 mod command;
 mod epochs;
 mod founding;

@@ -109,6 +109,7 @@ impl Service {
     pub async fn run(&self) {
         _ = futures::try_join!(
             self.keep_house(),
+            self.keep_clock(),
             self.deliver_cuts(),
             self.end_lost_bars(),
             self.watch_voters_room()

@@ -19,6 +19,9 @@ pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
         edit.caller.may_change(&node.attributes, &call.changes, call.open_for_writing)?;
     let atime = resolve(atime, edit.now)?;
     let mtime = resolve(mtime.or(size.map(|_| SetTime::Now)), edit.now)?;
+    if mtime.is_some() && size.is_none() && edit.orders_times {
+        permits::check_truncate(edit.tables, call.id, call.lease)?;
+    }
     let cut = size.map(|size| truncate(edit, &node, &call, size)).transpose()?;
 
     let attributes = &mut node.attributes;
@@ -29,7 +32,9 @@ pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
     attributes.atime = atime.unwrap_or(attributes.atime);
     attributes.mtime = mtime.unwrap_or(attributes.mtime);
     if let (Some(_), Detail::File { mtime_order, .. }) = (mtime, &mut node.detail) {
-        *mtime_order = call.written.max(edit.now).max(*mtime_order);
+        // The cut ends the stamps of earlier writes, so the order starts afresh.
+        let starts_afresh = cut.is_some() && edit.orders_times;
+        *mtime_order = if starts_afresh { edit.now } else { call.written.max(edit.now).max(*mtime_order) };
     }
     node.save_changed(edit);
 

@@ -53,6 +53,9 @@ pub struct Command {
     /// False in commands of disk format 9, in which any user's inode inherited a directory's choice of buffering.
     #[serde(default)]
     limits_inheritance: bool,
+    /// False in commands of disk format 9, in which a new mtime waited for no buffers, and a truncate kept its order.
+    #[serde(default)]
+    orders_times: bool,
     change: Change,
 }
 
@@ -203,6 +206,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         caller,
         may_grow: command.may_grow,
         may_permit: command.may_permit,
+        orders_times: command.orders_times,
         limits_inheritance: command.limits_inheritance,
     };
     match command.change {
@@ -245,6 +249,7 @@ struct Edit<'a, 'engine> {
     caller: Credentials,
     may_grow: bool,
     may_permit: bool,
+    orders_times: bool,
     limits_inheritance: bool,
 }
 

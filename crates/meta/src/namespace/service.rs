@@ -16,7 +16,7 @@ use protocol::namespace::{
     Answer, AppendTurnId, BeginLease, Capacity, Credentials, Exchange, Fence, MAX_REQUESTS_PER_USER,
     RaiseBar, Refusal, Request, Retake, WriteBarrier,
 };
-use protocol::{FileId, Sabotage, Timestamp, sabotaged, wire};
+use protocol::{FileId, Sabotage, sabotaged, wire};
 use serde::Serialize;
 
 use super::leases::Leases;
@@ -45,10 +45,11 @@ impl Command {
     /// A change that the service makes by itself.
     pub(super) fn new(leader: &Leader, change: Change) -> Self {
         Self {
-            now: Timestamp(leader.host().wall_nanos()),
+            now: leader.now(),
             caller: Credentials::ROOT,
             may_grow: true,
             may_permit: false,
+            orders_times: true,
             limits_inheritance: true,
             change,
         }

@@ -75,6 +75,7 @@ impl Tree {
                 caller: self.caller.clone(),
                 may_grow: true,
                 may_permit: true,
+                orders_times: true,
                 limits_inheritance: true,
                 change,
             },

@@ -173,7 +173,7 @@ pub struct Contents {
     pub layout: Layout,
     /// Its last complete truncate, or the one that this reply has just committed.
     pub generation: Generation,
-    /// The inode's mtime stands until there is a write stamped later than this.
+    /// The inode's mtime stands until there is a write with a higher stamp than this: see [`crate::file_time`].
     pub mtime_order: Timestamp,
     /// Whether every mount buffers writes to it.
     pub buffered: bool,
@@ -185,10 +185,17 @@ pub struct Contents {
 }
 
 impl Contents {
-    /// The attributes of this file once its size and its latest write are known.
+    /// The attributes of this file once its size and its highest stamp are known.
     pub fn measured(&self, attributes: Attributes, size: u64, written: Timestamp) -> Attributes {
-        let mtime = if written > self.mtime_order { written.into() } else { attributes.mtime };
-        Attributes { size, mtime, ctime: attributes.ctime.max(written.into()), ..attributes }
+        if written <= self.mtime_order {
+            return Attributes { size, ..attributes };
+        }
+        // A change to the inode may have followed the write, unless its last one is what the write has rewound.
+        let is_rewound = written.rewinds() > self.mtime_order.rewinds()
+            && attributes.ctime == self.mtime_order.shown().into();
+        let mtime = Time::from(written.shown());
+        let ctime = if is_rewound { mtime } else { attributes.ctime.max(mtime) };
+        Attributes { size, mtime, ctime, ..attributes }
     }
 }
 

@@ -5,7 +5,9 @@ use std::ops::Range;
 use engine::Tables;
 use protocol::size::{Outline, Reach};
 use protocol::store::{Cursor, LogEntry};
-use protocol::{FileEvent, FileId, Generation, Header, Sabotage, Seats, Truncation, Version, sabotaged};
+use protocol::{
+    FileEvent, FileId, Generation, Header, Sabotage, Seats, Timestamp, Truncation, Version, sabotaged,
+};
 
 use super::schema::{CHUNKS, CUTS, Entry, OBJECTS, Object, ShardId, UNCUT, object_key};
 use super::{Result, Shard};
@@ -103,6 +105,12 @@ impl Shard<'_, '_> {
         Ok(self.object(file)?.outline.generation)
     }
 
+    /// The highest stamp among the file's records in the generation of this one.
+    pub(crate) fn highest_stamp(&self, header: &Header) -> Result<Timestamp> {
+        let Outline { reach, written, .. } = self.object(header.file)?.outline;
+        Ok(if reach.generation == header.version.generation { written } else { Timestamp::default() })
+    }
+
     /// The newest cut that is known.
     pub(crate) fn last_cut(&self, file: FileId) -> Result<Option<Truncation>> {
         let key = object_key(self.shard_id, file);
@@ -118,10 +126,12 @@ impl Shard<'_, '_> {
     pub(super) fn note_in_object(&mut self, entry: &Entry) -> Result<()> {
         let key = object_key(self.shard_id, entry.header.file);
         let old = self.tables.get(OBJECTS, &key)?;
-        let reach = if entry.is_marked() { Reach::from(&entry.header) } else { Reach::default() };
         let mut object = old.unwrap_or_default();
-        object.outline =
-            object.outline.merge(Outline { reach, written: entry.header.time, ..Outline::default() });
+        if entry.is_marked() {
+            object.outline = object.outline.merge(Outline::from(&entry.header));
+        } else if entry.header.version.generation == object.outline.reach.generation {
+            object.outline.written = object.outline.written.max(entry.header.time);
+        }
         if old != Some(object) {
             self.put_object(entry.header.file, old.unwrap_or_default(), object);
         }

@@ -34,5 +34,6 @@ pub(crate) mod sizes;
 pub(crate) mod space;
 #[cfg(test)]
 pub(crate) mod stragglers;
+pub(crate) mod times;
 pub(crate) mod voters;
 pub(crate) mod watches;
