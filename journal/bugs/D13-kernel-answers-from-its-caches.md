@@ -42,14 +42,11 @@ We did not use read leases, which refuse the write. A fault cannot do without on
 
 ## What is left
 
-- **The mappings of a paused or killed mount.** A page with a page table entry is read without entering the kernel, and `filemap_map_pages` maps a cached one without entering FUSE. Pages have no expiry,
-  and `fuse_abort_conn` evicts none. So either the writer waits for that mount without limit, or its mappings go stale. We wait 2.2 s.
+The [watchdog](../watchdog.md) has closed the cases of a paused or killed daemon and of a dirty page, and lists what it leaves. A mount that is detached or covered now [reaches itself](../reaching-the-mount.md).
+
 - **A mapping beyond the kept size.** `filemap_fault` returns `SIGBUS` there before it asks for anything. `fsnotify_mmap_perm` sends only pre-content events, which FUSE does not allow, so the mount cannot even know of that mapping.
-- **A dirty page on a mount that is cut off.** `invalidate_inode_pages2_range` waits for its write-back, and the pages behind it stay.
-- **A mount that is detached or covered** cannot make a `stat` of its own, so there an eviction can still leave the kernel with an old size. A page beyond it then gives `SIGBUS`. (Calls that would go by an old mode are refused: see K1.)
 - **An eviction that takes more than half a second**, as one of many gigabytes may, can end after the write has stopped waiting.
 - **Mounts with no gate.** `fanotify_init` gives permission events only with `CAP_SYS_ADMIN` in the first user namespace.
-- **A killed mount.** `fanotify_release` allows what is held, and the kernel then answers from its kept size.
 - **Some copies.** The event does not say which call it is, nor which size the kernel went by. So an unseen caller's copy is not refused, nor one that takes over 2 s to reach the gate while another call raises the size.
 
 In none of these can the call be made to wait or fail. Most send the mount nothing at all. A copy does stop at the gate, but an unseen caller's looks like every other read there, and each read at the end of a file that has grown
@@ -86,7 +83,7 @@ notice the zeros. So we took it out. It would also leave a mount that is cut off
 
 ## Test
 
-`cli/tests/cluster/mounted/gate.rs`. Its `as_root_…` tests fail without the gate, except that of `ETXTBSY`, which fails with the gate alone. The race of a copy showed once in 300 without `rises.rs`. `known_bug_d13_…` show a paused mount's mapping, and a mount with no gate.
+`cli/tests/cluster/mounted/gate.rs`. Its `as_root_…` tests fail without the gate, except that of `ETXTBSY`, which fails with the gate alone. The race of a copy showed once in 300 without `rises.rs`. `known_bug_d13_…` show what is left.
 Mappings are in `cli/tests/cluster/mounted/mappings.rs`. `sim/src/scenarios/watches.rs` has restarts, a replacement and a mount that is cut off. Watches are not in `testing/model/`.
 
 ## Cost

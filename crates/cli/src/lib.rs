@@ -111,6 +111,9 @@ enum Command {
     /// Write the man pages and shell completions, for a package
     #[command(hide = true)]
     Manuals(manuals::Manuals),
+    /// Watch over the mount that starts this
+    #[command(hide = true)]
+    Watchdog,
 }
 
 impl Command {
@@ -139,6 +142,7 @@ impl Command {
             Command::Bench(bench) => bench.run(),
             Command::Soak(soak) => soak.run(),
             Command::Manuals(manuals) => manuals.run(),
+            Command::Watchdog => Ok(fuse::run_watchdog()?),
         }
     }
 }

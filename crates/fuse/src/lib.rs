@@ -44,12 +44,14 @@ mod ops;
 pub mod striping;
 mod unmounted;
 mod volume;
+mod watchdog;
 
 use std::io;
 use std::path::PathBuf;
 
 pub use mount::{Mount, mount, unmount};
 pub use unmounted::Unmounted;
+pub use watchdog::process::run_watchdog;
 
 /// How to mount.
 #[derive(Clone, Copy, Debug, Default)]

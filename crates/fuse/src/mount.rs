@@ -31,7 +31,7 @@ use crate::kernel::support;
 use crate::limits::dirty_limit;
 use crate::limits::page_limit::RaisedLimit;
 use crate::volume::Volume;
-use crate::{Error, Options};
+use crate::{Error, Options, watchdog};
 
 /// Each reader encodes the writes that it takes, and keeps a buffer for the largest.
 const MAX_READERS: usize = 4;
@@ -52,7 +52,8 @@ pub struct Mount {
 
 /// Mounts the cluster on `directory`, in place of any mount there whose process has died.
 ///
-/// Requests run as tasks on the caller's tokio runtime, which must have worker threads.
+/// Requests run as tasks on the caller's tokio runtime, which must have worker threads. The caller's program must call
+/// [`crate::run_watchdog`] if its only argument is `watchdog`.
 pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount, Error> {
     let failed = |error| Error::Mount(directory.to_owned(), error);
     support::check_system_calls()?;
@@ -84,6 +85,12 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
     volume.kernel.get_or_init(|| session.notifier());
     let connection = Arc::new(session.as_fd().try_clone_to_owned().map_err(failed)?);
     volume.connection.get_or_init(|| connection.clone());
+    if let Err(error) = watchdog::start(connection.clone()) {
+        // Unmounting would wait for an answer while the connection is open.
+        drop((session, connection, volume));
+        clear_dead_mounts(directory)?;
+        return Err(failed(error));
+    }
     volume.client.watch_callers(move || is_connected(&connection));
     let (watched, source) = (Arc::downgrade(&volume), session.as_fd().as_raw_fd());
     volume.client.watch_releases(move || {

@@ -47,7 +47,10 @@ pub struct Watcher(Arc<Mutex<State>>);
 struct State {
     sessions: BTreeMap<ServerId, Session>,
     serial: u64,
+    backstop: Option<Backstop>,
 }
+
+type Backstop = fn(HolderId, Option<Instant>);
 
 struct Session {
     id: HolderId,
@@ -83,6 +86,12 @@ pub(crate) struct Watching<'a> {
 pub(crate) type Asked = BTreeMap<Seat, HolderId>;
 
 impl Watcher {
+    /// `backstop` is told when each session ends, before anything is read in it and at each renewal. It must have the
+    /// caches emptied then if this process cannot. It is given `None` once the session needs that no more.
+    pub fn with_backstop(backstop: fn(HolderId, Option<Instant>)) -> Self {
+        Self(Arc::new(Mutex::new(State { backstop: Some(backstop), ..State::default() })))
+    }
+
     /// It asks no server until something is read.
     pub fn watch(&self, file: FileId, cache: Arc<dyn Cache>) -> Watch {
         let mut state = self.0.lock();
@@ -92,7 +101,8 @@ impl Watcher {
 
     /// Runs a session until it fails or has no watch left.
     async fn keep(self, server: ServerId, peer: Arc<Peer>, id: HolderId, begun: watch::Sender<bool>) {
-        let mut ends = Instant::now() + WATCHER_TERM;
+        let (mut ends, backstop) =
+            (Instant::now() + WATCHER_TERM, self.0.lock().backstop.unwrap_or(|_, _| {}));
         let session = loop {
             let renew = match self.0.lock().sessions.entry(server) {
                 Entry::Occupied(session) if session.get().watches.is_empty() => break session.remove(),
@@ -105,6 +115,7 @@ impl Watcher {
             let sent = Instant::now();
             if let Ok(Ok((notices, _))) = timeout_at(ends, peer.call(renew, Bytes::new())).await {
                 ends = sent + WATCHER_TERM;
+                backstop(id, Some(ends));
                 begun.send_replace(true);
                 if timeout_at(ends, join_all(self.evictions(server, notices))).await.is_ok() {
                     continue;
@@ -114,7 +125,13 @@ impl Watcher {
         };
         drop(begun);
         let relying = session.watches.into_values().filter(|asker| asker.has_relied);
-        join_all(relying.map(|asker| asker.cache.evict(0..u64::MAX, Cause::Lapse))).await;
+        let mut evictions = join_all(relying.map(|asker| asker.cache.evict(0..u64::MAX, Cause::Lapse)));
+        // A dirty page can hold an eviction up without limit. The backstop has had its turn by the end of this wait.
+        let is_late = timeout(SERVER_TERM, &mut evictions).await.is_err();
+        backstop(id, None);
+        if is_late {
+            evictions.await;
+        }
         // If this is lost, the session runs out.
         let _ = timeout(SERVER_TERM, peer.call(Release(id), Bytes::new())).await;
     }

@@ -359,15 +359,21 @@ pub(crate) fn finish<T>(thread: JoinHandle<io::Result<T>>) -> io::Result<T> {
     thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
+/// For this thread, and those that it starts.
 #[allow(unsafe_code, reason = "no library of ours wraps this call")]
-fn leave_descriptors() -> io::Result<()> {
-    // A signal's handler writes to a descriptor, so the signal would be lost on this thread.
+pub(crate) fn block_signals() {
     // SAFETY: a set of signals is plain integers.
     unsafe {
         let mut all = std::mem::zeroed();
         libc::sigfillset(&raw mut all);
         libc::pthread_sigmask(libc::SIG_BLOCK, &raw const all, std::ptr::null_mut());
     }
+}
+
+#[allow(unsafe_code, reason = "no library of ours wraps this call")]
+fn leave_descriptors() -> io::Result<()> {
+    // A signal's handler writes to a descriptor, so the signal would be lost on this thread.
+    block_signals();
     // SAFETY: they are closed for this thread alone, which is new and uses none but those that it opens.
     let result = unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }

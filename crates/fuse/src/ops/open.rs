@@ -24,6 +24,7 @@ use crate::ops::locks::announce_close;
 use crate::ops::lookup::Found;
 use crate::ops::seeks::Drift;
 use crate::volume::{Failure, Result, Volume};
+use crate::watchdog::ledger::{self, LEDGER, Row};
 
 /// Each open file takes memory here and a row at the metadata service. A mapping keeps one open with no descriptor,
 /// so the kernel's limits do not bound them.
@@ -39,6 +40,7 @@ pub(crate) struct OpenFile {
     /// Who opened it. Its reads and writes are charged to that user.
     pub user: u32,
     _slot: OwnedSemaphorePermit,
+    _row: Row,
     place: Place,
     _use: Option<InUse>,
     /// As it was opened, which is when permissions were checked.
@@ -114,6 +116,7 @@ impl OpenFiles {
             handle,
             user: slot.user,
             _slot: slot.permit,
+            _row: LEDGER.list(place.node(), ledger::Use::Open),
             place,
             _use: in_use,
             flags,

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Seek, SeekFrom, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::AtomicBool;
@@ -22,7 +23,7 @@ use super::trouble::{freeze, servers, thaw};
 use super::{HEALTHY, launch, on_both, open, syscalls};
 
 /// Far enough for the kernel not to read it in together with the first page.
-const FAR: u64 = 1 << 20;
+pub(super) const FAR: u64 = 1 << 20;
 
 /// A process that has mapped a file, and prints three bytes of it for each offset that it is given.
 pub(super) struct Mapper {
@@ -48,12 +49,12 @@ for offset in sys.stdin: print(ctypes.string_at(start + int(offset), 3).decode()
         }
     }
 
-    fn ask(&mut self, offset: u64) {
+    pub(super) fn ask(&mut self, offset: u64) {
         self.asked = Instant::now();
         writeln!(self.process.stdin.as_mut().unwrap(), "{offset}").unwrap();
     }
 
-    fn answer(&mut self) -> String {
+    pub(super) fn answer(&mut self) -> String {
         let line = BufReader::new(self.process.stdout.as_mut().unwrap()).lines().next();
         line.expect("the mapper must not have had a SIGBUS").unwrap()
     }
@@ -68,11 +69,31 @@ for offset in sys.stdin: print(ctypes.string_at(start + int(offset), 3).decode()
         assert_current(self.asked, || self.look(offset) == bytes);
     }
 
+    /// Whether it dies of `SIGBUS` at this offset.
+    pub(super) fn dies_at(mut self, offset: u64) -> bool {
+        self.ask(offset);
+        drop(self.process.stdin.take());
+        self.process.wait().unwrap().signal() == Some(libc::SIGBUS)
+    }
+
+    /// Returns once the page that it was asked for is on its way, and so locked.
+    pub(super) fn await_fault(&self) {
+        let (process, is_in_no_call) = (self.process.id(), |call: String| call.starts_with("-1 "));
+        wait_until("a fault", || {
+            Ok(is_in_no_call(fs::read_to_string(format!("/proc/{process}/syscall")).unwrap()))
+        })
+        .unwrap();
+    }
+
     /// Whether any page of the file is mapped.
-    fn has_pages_of(&self, path: &Path) -> bool {
+    pub(super) fn has_pages_of(&self, path: &Path) -> bool {
+        self.kibibytes_of(path) > 0
+    }
+
+    pub(super) fn kibibytes_of(&self, path: &Path) -> usize {
         let maps = fs::read_to_string(format!("/proc/{}/smaps", self.process.id())).unwrap();
         let mut lines = maps.lines().skip_while(|line| !line.ends_with(path.to_str().unwrap()));
-        !lines.find(|line| line.starts_with("Rss:")).unwrap().ends_with(" 0 kB")
+        lines.find_map(|line| line.strip_prefix("Rss:")?.strip_suffix("kB")?.trim().parse().ok()).unwrap()
     }
 }
 
@@ -95,7 +116,7 @@ fn assert_current(read_in: Instant, mut is_current: impl FnMut() -> bool) {
     }
 }
 
-fn with_old_bytes(path: &Path) -> File {
+pub(super) fn with_old_bytes(path: &Path) -> File {
     let file = open(path);
     file.write_all_at(b"old", 0).unwrap();
     file
@@ -369,30 +390,12 @@ fn a_permission_is_checked_by_another_mounts_new_mode_beside_seeks_and_writes() 
     }
 }
 
-/// What a mapping shows after a write that its mount was paused through, and that is not held up for good.
-fn look_beside_a_paused_mount() -> String {
-    let cluster = launch(&[]);
-    let [here, there] = on_both(&cluster, "file");
-    let (writer, mut mapper) = (with_old_bytes(&here), Mapper::start(&there, libc::MAP_PRIVATE));
-    // A mount that is short of CPU may let its watch lapse, and evict the page, just before the pause.
-    loop {
-        assert_eq!(mapper.look(0), "old");
-        cluster.pause(Node::Mount(1)).unwrap();
-        writer.write_all_at(b"old", 0).unwrap();
-        if mapper.has_pages_of(&there) {
-            break;
-        }
-        cluster.resume(Node::Mount(1));
-    }
-    writer.write_all_at(b"new", 0).unwrap();
-    let shown = mapper.look(0);
-    cluster.resume(Node::Mount(1));
-    wait_until("the mapping to catch up", || Ok(mapper.look(0) == "new")).unwrap();
-    shown
-}
-
 #[test]
-#[should_panic(expected = "D13: a mapping missed a write that had returned")]
-fn known_bug_d13_a_mapping_keeps_its_pages_for_as_long_as_its_mount_is_paused() {
-    assert_eq!(look_beside_a_paused_mount(), "new", "D13: a mapping missed a write that had returned");
+#[should_panic(expected = "D13: a page that another node had added gave SIGBUS")]
+fn known_bug_d13_a_mapping_ends_at_the_size_that_the_kernel_keeps() {
+    let [here, there] = on_both(&HEALTHY, "mapped-and-grown");
+    let (writer, mut mapper) = (with_old_bytes(&here), Mapper::start(&there, libc::MAP_PRIVATE));
+    assert_eq!(mapper.look(0), "old");
+    writer.write_all_at(b"far", FAR).unwrap();
+    assert!(!mapper.dies_at(FAR), "D13: a page that another node had added gave SIGBUS");
 }

@@ -27,6 +27,7 @@ mod unasked;
 mod ungated;
 mod unreachable;
 mod walks;
+mod watchdog;
 
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;

@@ -169,7 +169,8 @@ pub fn read_asynchronously(file: &File, offset: i64) -> io::Result<Vec<u8>> {
     let mut bytes = [0; 100];
     // SAFETY: the buffer outlives the read.
     let length = unsafe { submit_and_wait(READ, file, (bytes.as_mut_ptr() as u64, 100), offset) }?;
-    Ok(bytes[..usize::try_from(length).unwrap()].to_vec())
+    let length = usize::try_from(length).map_err(|_| io::Error::from_raw_os_error(-length as i32))?;
+    Ok(bytes[..length].to_vec())
 }
 
 /// The operation must be free to use `buffer`, which is an address and a length.

@@ -3,6 +3,8 @@
 //! The kernel does not report a mapping, but it must ask for each page. Those reads are made under a [`Watch`], so the
 //! servers tell of other nodes' writes and of all truncates. The mount sees to its own writes by itself.
 //!
+//! If the daemon cannot evict in time, its [watchdog](crate::watchdog) does.
+//!
 //! An eviction waits for each page's lock, which the kernel holds while it asks for that page. It could then keep later
 //! pages for as long as the cluster is away. So only pages that have been served are evicted. A read that is under way
 //! gets a moment to end, and is otherwise made again.
@@ -35,6 +37,7 @@ use crate::caller::last_request::{Caller, Thread};
 use crate::kernel::lanes::file_of;
 use crate::ops::open::OpenFile;
 use crate::volume::{Result, Volume};
+use crate::watchdog::ledger::{LEDGER, Row, Use};
 
 /// How long an eviction waits for a read. If it did not, a busy writer could keep a page from ever being served.
 const PATIENCE: Duration = Duration::from_millis(100);
@@ -49,12 +52,18 @@ const TRIES: usize = 8;
 const RUNS_MAX: usize = 4096;
 
 /// The open nodes that have been read into the page cache.
-#[derive(Default)]
 pub(crate) struct Mappings {
     watcher: Watcher,
     nodes: Mutex<BTreeMap<(FileId, INodeNo), Mapped>>,
     /// See [`Volume::begin_truncate`].
     truncates: Arc<Mutex<Vec<FileId>>>,
+}
+
+impl Default for Mappings {
+    fn default() -> Self {
+        let watcher = Watcher::with_backstop(|session, end| LEDGER.set_end(session.0, end));
+        Self { watcher, nodes: Mutex::default(), truncates: Arc::default() }
+    }
 }
 
 #[derive(Clone)]
@@ -66,6 +75,7 @@ struct Mapped {
 /// One node's page cache.
 struct Pages {
     node: INodeNo,
+    _row: Row,
     kernel: Option<Notifier>,
     truncates: Arc<Mutex<Vec<FileId>>>,
     state: Mutex<State>,
@@ -123,6 +133,7 @@ impl Mappings {
             let (kernel, truncates) = (kernel.cloned(), self.truncates.clone());
             let pages = Arc::new(Pages {
                 node,
+                _row: LEDGER.list(node, Use::Leased),
                 kernel,
                 truncates,
                 state,
@@ -341,6 +352,10 @@ impl Fault {
                     Err(DISPLACED) => return Err(DISPLACED),
                     Err(_) => read = Err(client::Error::Unavailable),
                 }
+            }
+            // A lapse that is overdue will soon mark this read, if it rests on that session.
+            while !LEDGER.is_in_time() {
+                sleep(PATIENCE / 10).await;
             }
             let mut state = pages.state.lock();
             let is_outdated = state.reads.remove(&self.date).is_none_or(|read| read.is_outdated);

@@ -216,7 +216,7 @@ impl Raises {
 /// `fuse_notify_store` raises the size first, and only then copies the bytes. This store's byte is at an address that is
 /// not mapped, so the page cache stays as it was. The true byte could be in doubt, or be changed in a shared mapping.
 #[allow(unsafe_code, reason = "no slice can name memory that is not there")]
-fn grow(connection: &OwnedFd, node: INodeNo, size: u64) -> io::Result<()> {
+pub(crate) fn grow(connection: &OwnedFd, node: INodeNo, size: u64) -> io::Result<()> {
     const FUSE_NOTIFY_STORE: u32 = 4;
     /// A `fuse_out_header`, and a `fuse_notify_store_out`.
     #[repr(C)]

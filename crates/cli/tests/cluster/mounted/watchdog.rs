@@ -1,0 +1,153 @@
+//! What the kernel answers by itself once the mount's daemon has been paused or killed.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use harness::{Cluster, Node, wait_until};
+use rustix::process::{Pid, Signal, getsid, kill_process};
+
+use super::mappings::{FAR, Mapper, with_old_bytes};
+use super::trouble::{freeze, thaw};
+use super::{launch, on_both, open, syscalls};
+use crate::fixture::Running;
+
+/// Waits until the second mount has one that has left its session, and is not `former`.
+fn watchdog_after(cluster: &Cluster, former: Option<Pid>) -> Pid {
+    let look = || {
+        let threads = fs::read_dir(format!("/proc/{}/task", cluster.pid(Node::Mount(1))?)).ok()?;
+        let children = threads.filter_map(|it| fs::read_to_string(it.ok()?.path().join("children")).ok());
+        let child = Pid::from_raw(String::from_iter(children).trim().parse().ok()?)?;
+        (Some(child) != former && getsid(Some(child)) == Ok(child)).then_some(child)
+    };
+    let mut found = None;
+    wait_until("a watchdog", || Ok(look().map(|child| found = Some(child)).is_some())).unwrap();
+    found.unwrap()
+}
+
+fn has_ended(process: Pid) -> bool {
+    fs::read_link(format!("/proc/{}/exe", process.as_raw_nonzero())).is_err()
+}
+
+/// Pauses the second mount while it has a page mapped. One that is short of CPU may have let its watch lapse just before.
+fn pause_with_page(cluster: &Cluster, mapper: &mut Mapper, path: &Path) {
+    let try_once = || {
+        cluster.resume(Node::Mount(1));
+        assert_eq!(mapper.look(FAR), "old");
+        cluster.pause(Node::Mount(1))?;
+        Ok(mapper.has_pages_of(path))
+    };
+    wait_until("a pause with a page mapped", try_once).unwrap();
+}
+
+/// Another fault waits all the while, with the locks of pages that come before the one that must go.
+fn assert_paused_mount_shows_no_old_page(cluster: &Cluster) {
+    let [here, there] = on_both(cluster, "file");
+    let writer = open(&here);
+    writer.write_all_at(b"old", FAR).unwrap();
+    let [mut waiter, mut mapper] = [0; 2].map(|_| Mapper::start(&there, libc::MAP_PRIVATE));
+    assert_eq!([waiter.look(FAR), mapper.look(FAR)], ["old"; 2]);
+    pause_with_page(cluster, &mut mapper, &there);
+    waiter.ask(0);
+    waiter.await_fault();
+    writer.write_all_at(b"new", FAR).unwrap();
+    let evicted = wait_until("the page to be evicted", || Ok(!mapper.has_pages_of(&there)));
+    mapper.ask(FAR);
+    cluster.resume(Node::Mount(1));
+    evicted.unwrap();
+    assert_eq!([mapper.answer(), waiter.answer()], ["new", "\0\0\0"]);
+}
+
+#[test]
+fn a_paused_mount_loses_its_pages_even_behind_a_locked_one() {
+    assert_paused_mount_shows_no_old_page(&launch(&[]));
+}
+
+#[test]
+fn a_watchdog_outlasts_signals_is_replaced_if_killed_and_ends_with_its_mount() {
+    let cluster = launch(&[]);
+    let first = watchdog_after(&cluster, None);
+    [Signal::TERM, Signal::INT, Signal::HUP].into_iter().for_each(|it| kill_process(first, it).unwrap());
+    with_old_bytes(&on_both(&cluster, "other")[1]);
+    assert!(!has_ended(first));
+    kill_process(first, Signal::KILL).unwrap();
+    let second = watchdog_after(&cluster, Some(first));
+    assert_paused_mount_shows_no_old_page(&cluster);
+    fuse::unmount(&cluster.mount_points()[1]).unwrap();
+    wait_until("the watchdog to end", || Ok(has_ended(second))).unwrap();
+}
+
+#[test]
+fn a_killed_mount_gives_no_old_page_and_no_false_end() {
+    let cluster = launch(&[]);
+    let ([here, there], [empty, other]) = (on_both(&cluster, "file"), on_both(&cluster, "empty"));
+    let (writer, grower) = (with_old_bytes(&here), open(&empty));
+    let ([reader, grown], target) = ([&there, &other].map(|it| File::open(it).unwrap()), open(&other));
+    let (mut mapper, watchdog) = (Mapper::start(&there, libc::MAP_PRIVATE), watchdog_after(&cluster, None));
+    assert_eq!(mapper.look(0), "old");
+    cluster.kill(Node::Mount(1)).unwrap();
+    wait_until("the watchdog to end", || Ok(has_ended(watchdog))).unwrap();
+    [writer, grower].iter().for_each(|file| file.write_all_at(b"new", 0).unwrap());
+    assert!(mapper.dies_at(0));
+    for file in [&reader, &grown] {
+        assert!(syscalls::read_by_sendfile(file).is_err() && syscalls::read_asynchronously(file, 0).is_err());
+        assert!(rustix::fs::copy_file_range(file, Some(&mut 0), &target, Some(&mut 10), 3).is_err());
+    }
+}
+
+/// The watchdog's threads are waiting for those pages, and hold the connection open.
+#[test]
+fn a_fault_that_waits_for_a_paused_mount_ends_when_that_is_killed() {
+    let cluster = launch(&[]);
+    let [here, there] = on_both(&cluster, "file");
+    open(&here).write_all_at(b"old", FAR).unwrap();
+    let [mut waiter, mut mapper] = [0; 2].map(|_| Mapper::start(&there, libc::MAP_PRIVATE));
+    assert_eq!([waiter.look(FAR), mapper.look(FAR)], ["old"; 2]);
+    let watchdog = watchdog_after(&cluster, None);
+    pause_with_page(&cluster, &mut mapper, &there);
+    waiter.ask(0);
+    waiter.await_fault();
+    wait_until("the page to be evicted", || Ok(!mapper.has_pages_of(&there))).unwrap();
+    cluster.kill(Node::Mount(1)).unwrap();
+    assert!(waiter.dies_at(0));
+    wait_until("the watchdog to end", || Ok(has_ended(watchdog))).unwrap();
+}
+
+#[test]
+fn a_dirty_page_of_a_mount_that_is_cut_off_keeps_no_other_page() {
+    let cluster = launch(&["--shared-maps"]);
+    let [path, _] = on_both(&cluster, "file");
+    let script = "
+import mmap, os, sys, time
+pages = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+while True: pages[0] = ord('x'); time.sleep(0.001)";
+    open(&path).write_all_at(b"old", FAR).unwrap();
+    let _storer =
+        Running::start(Command::new("python3").args(["-c", script]).arg(&path).stdin(Stdio::null()));
+    let mut mapper = Mapper::start(&path, libc::MAP_SHARED);
+    wait_until("a store", || Ok(mapper.look(0).starts_with('x'))).unwrap();
+    assert_eq!(mapper.look(FAR), "old");
+    freeze(&cluster);
+    let evicted = wait_until("the clean page to be evicted", || {
+        Ok(mapper.kibibytes_of(&path) <= rustix::param::page_size() >> 10)
+    });
+    thaw(&cluster);
+    evicted.unwrap();
+}
+
+#[test]
+fn a_page_that_another_mount_has_cut_off_gives_sigbus() {
+    let cluster = launch(&[]);
+    for (name, touched, size) in
+        [("mapped", FAR, 3), ("unread", 0, 3), ("beside", 0, 4096), ("emptied", FAR, 0)]
+    {
+        let [here, there] = on_both(&cluster, name);
+        let (writer, mut mapper) = (with_old_bytes(&here), Mapper::start(&there, libc::MAP_PRIVATE));
+        writer.write_all_at(b"old", FAR).unwrap();
+        File::open(&there).unwrap().metadata().unwrap();
+        assert_eq!(mapper.look(touched), "old");
+        writer.set_len(size).unwrap();
+        assert!(mapper.dies_at(if name == "beside" { 4096 } else { FAR }), "{name}");
+    }
+}

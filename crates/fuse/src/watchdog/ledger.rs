@@ -1,0 +1,142 @@
+//! Memory that the daemon writes and its watchdog reads: a list of inodes, and one deadline.
+//!
+//! The deadline is the earliest end of any lease. When it passes, the watchdog evicts every leased inode, whichever
+//! lease it rests on. That costs only time, and so a renewal changes one word however many inodes there are.
+//!
+//! Whoever lets the kernel cache something under a lease must:
+//!
+//! 1. [set that lease's end](Ledger::set_end), and [list the inode](Ledger::list) as [`Use::Leased`];
+//! 2. check [`Ledger::is_in_time`] just before it answers the kernel;
+//! 3. remove the end only once it has evicted what rested on that lease.
+
+use std::collections::{BTreeSet, HashMap};
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::LazyLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use fuser::INodeNo;
+use parking_lot::Mutex;
+use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
+use rustix::mm::{MapFlags, ProtFlags, mmap};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::time::Instant;
+
+/// Only the rows that have been used take memory. So many open files would take tens of GiB in the daemon.
+const ROWS: usize = 1 << 24;
+
+/// The daemon's. A process serves one mount.
+pub(crate) static LEDGER: LazyLock<Ledger> = LazyLock::new(|| {
+    let create = || {
+        let memory = memfd_create("stripeline-ledger", MemfdFlags::CLOEXEC)?;
+        ftruncate(&memory, size_of::<Shared>() as u64)?;
+        io::Result::Ok(Ledger {
+            shared: Shared::map(&memory)?,
+            memory,
+            ends: Mutex::default(),
+            free: Mutex::default(),
+        })
+    };
+    create().expect("a daemon that starts has a descriptor and address space to spare")
+});
+
+/// Why an inode is listed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Use {
+    /// It is open, so its reads must fail if the daemon dies.
+    Open = 1,
+    /// The kernel may cache its pages and attributes until the deadline.
+    Leased = 2,
+}
+
+#[repr(C)]
+pub(super) struct Shared {
+    /// In nanoseconds of [`uptime`], or 0 if there is no lease.
+    deadline: AtomicU64,
+    rows_used: AtomicU64,
+    /// A [`Use`], or 0 if the row is free, and a node id.
+    rows: [[AtomicU64; 2]; ROWS],
+}
+
+pub(crate) struct Ledger {
+    memory: OwnedFd,
+    shared: &'static Shared,
+    ends: Mutex<HashMap<u64, Duration>>,
+    free: Mutex<Vec<usize>>,
+}
+
+/// Keeps an inode listed until it is dropped.
+pub(crate) struct Row(usize);
+
+impl Ledger {
+    pub(super) fn share(&self) -> io::Result<OwnedFd> {
+        self.memory.try_clone()
+    }
+
+    pub(crate) fn list(&self, node: INodeNo, why: Use) -> Row {
+        let index =
+            self.free.lock().pop().unwrap_or_else(|| self.shared.rows_used.fetch_add(1, SeqCst) as usize);
+        let [used, listed] = &self.shared.rows[index];
+        listed.store(node.0, SeqCst);
+        used.store(why as u64, SeqCst);
+        Row(index)
+    }
+
+    /// `lease` is any number that names it.
+    pub(crate) fn set_end(&self, lease: u64, end: Option<Instant>) {
+        let mut ends = self.ends.lock();
+        // In this order, a pause between the two readings of a clock makes the end earlier.
+        let (uptime, now) = (uptime(), Instant::now());
+        match end {
+            Some(end) => ends.insert(
+                lease,
+                (uptime + end.saturating_duration_since(now))
+                    .saturating_sub(now.saturating_duration_since(end)),
+            ),
+            None => ends.remove(&lease),
+        };
+        self.shared.deadline.store(ends.values().min().map_or(0, |end| end.as_nanos() as u64), SeqCst);
+    }
+
+    /// If not, the watchdog may have evicted already, and would not do so again.
+    pub(crate) fn is_in_time(&self) -> bool {
+        self.shared.deadline().is_none_or(|deadline| uptime() < deadline)
+    }
+}
+
+impl Drop for Row {
+    fn drop(&mut self) {
+        LEDGER.shared.rows[self.0][0].store(0, SeqCst);
+        LEDGER.free.lock().push(self.0);
+    }
+}
+
+impl Shared {
+    #[allow(unsafe_code, reason = "two processes share it")]
+    pub(super) fn map(memory: impl std::os::fd::AsFd) -> io::Result<&'static Self> {
+        if rustix::fs::fstat(&memory)?.st_size as usize != size_of::<Self>() {
+            return Err(io::Error::other("only a mount may start this command"));
+        }
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the memory has the right size and is never unmapped, and any bytes are valid as atomic integers.
+        Ok(unsafe {
+            &*mmap(std::ptr::null_mut(), size_of::<Self>(), access, MapFlags::SHARED, memory, 0)?.cast()
+        })
+    }
+
+    pub(super) fn deadline(&self) -> Option<Duration> {
+        Some(Duration::from_nanos(self.deadline.load(SeqCst))).filter(|deadline| !deadline.is_zero())
+    }
+
+    pub(super) fn nodes(&self, why: Use) -> BTreeSet<u64> {
+        let rows = self.rows[..self.rows_used.load(SeqCst) as usize].iter();
+        rows.filter(|[used, _]| used.load(SeqCst) == why as u64).map(|[_, node]| node.load(SeqCst)).collect()
+    }
+}
+
+/// This clock counts the time in which the machine was suspended.
+pub(super) fn uptime() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().expect("it is not negative")
+}

@@ -1,0 +1,88 @@
+//! A second process, which acts for a daemon that has been paused or killed.
+//!
+//! The kernel answers some calls from its caches, and those have no expiry: a mapped page is read without even a system
+//! call. Other nodes wait for this one only for the length of a lease. So somebody must empty the caches when a lease
+//! runs out, even if the daemon cannot.
+//!
+//! The daemon writes in the [`ledger`] which inodes are cached, and until which instant that is valid. The watchdog
+//! ([`process`]) reads it. Neither ever waits for the other. See `journal/watchdog.md`.
+
+mod eviction;
+pub(crate) mod ledger;
+pub(crate) mod process;
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::process::{Child, ChildStderr, Command, Stdio};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::caller::liveness::is_connected;
+use ledger::LEDGER;
+
+/// The first line that the watchdog prints, once no signal to the daemon's process group can reach it.
+const READY: &str = "ready\n";
+
+/// The pause after a watchdog could not be started again.
+const RESTART_RETRY: Duration = Duration::from_millis(100);
+
+/// Starts the watchdog, and another whenever it dies. A new one needs no briefing, because the ledger has everything.
+pub(crate) fn start(connection: Arc<OwnedFd>) -> io::Result<()> {
+    let mut running = spawn(&connection);
+    running.as_ref().map_err(|error| io::Error::other(format!("the watchdog does not start: {error}")))?;
+    let supervise = move || {
+        loop {
+            let ended = running.and_then(|(mut child, output)| {
+                output
+                    .lines()
+                    .map_while(Result::ok)
+                    .for_each(|line| tracing::warn!("the watchdog says: {line}"));
+                child.wait()
+            });
+            if !is_connected(&connection) {
+                return;
+            }
+            match ended {
+                Ok(status) => {
+                    tracing::warn!("starting another watchdog, because the last one ended with {status}")
+                }
+                Err(error) => {
+                    tracing::error!("the watchdog does not start: {error}");
+                    std::thread::sleep(RESTART_RETRY);
+                }
+            }
+            running = spawn(&connection);
+        }
+    };
+    std::thread::Builder::new().name("watchdog".into()).spawn(supervise).map(drop)
+}
+
+/// The watchdog's standard streams are the ledger, the connection, and a pipe whose closing means that the daemon has died.
+fn spawn(connection: &OwnedFd) -> io::Result<(Child, BufReader<ChildStderr>)> {
+    let mut child = Command::new("/proc/self/exe")
+        .arg0("stripeline")
+        .arg("watchdog")
+        .current_dir("/")
+        .stdin(LEDGER.share()?)
+        .stdout(clone_connection(connection)?)
+        .stderr(Stdio::piped())
+        .spawn()?;
+    let (mut output, mut first) = (BufReader::new(child.stderr.take().expect("it is piped")), String::new());
+    output.read_line(&mut first)?;
+    if first != READY {
+        return Err(io::Error::other(format!("{}: {}", child.wait()?, first.trim())));
+    }
+    Ok((child, output))
+}
+
+/// Unlike a `dup`, this lets the kernel see the daemon's death, and fail the requests that the daemon had taken.
+#[allow(unsafe_code, reason = "no library of ours wraps this call")]
+fn clone_connection(connection: &OwnedFd) -> io::Result<File> {
+    const FUSE_DEV_IOC_CLONE: u32 = 0x8004_e500;
+    let (clone, number) = (File::options().read(true).write(true).open("/dev/fuse")?, connection.as_raw_fd());
+    // SAFETY: the command reads one 32-bit number.
+    let result = unsafe { libc::ioctl(clone.as_raw_fd(), FUSE_DEV_IOC_CLONE as _, &raw const number) };
+    if result < 0 { Err(io::Error::last_os_error()) } else { Ok(clone) }
+}

@@ -1,0 +1,84 @@
+//! The watchdog's own process.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use fuser::INodeNo;
+use protocol::read_lease::SERVER_TERM;
+use protocol::watch::WATCHER_TERM;
+use rustix::event::{PollFd, PollFlags, poll};
+
+use super::READY;
+use super::eviction::{evict_around_locks, evict_whole};
+use super::ledger::{Shared, Use, uptime};
+use crate::caller::descriptors::block_signals;
+use crate::kernel::size::refresh::grow;
+use crate::limits::page_limit::max_request;
+
+/// The daemon does not wake the watchdog for a new lease, so it looks at the ledger this often.
+const LONGEST_SLEEP: Duration = Duration::from_millis(100);
+/// After the deadline, a daemon that runs has this long to evict only what it must.
+const GRACE: Duration = Duration::from_millis(50);
+
+const _: () = assert!(
+    WATCHER_TERM.as_millis() + 3 * (LONGEST_SLEEP.as_millis() + GRACE.as_millis()) <= SERVER_TERM.as_millis()
+);
+
+/// Runs the watchdog of the mount that has started this process, until that mount ends.
+pub fn run_watchdog() -> io::Result<()> {
+    let ledger = Shared::map(io::stdin())?;
+    block_signals();
+    rustix::process::setsid()?;
+    rustix::thread::set_name(c"watchdog")?;
+    // Only root may. Without it, the daemon is still the likelier victim.
+    let _ = std::fs::write("/proc/self/oom_score_adj", "-1000");
+    // As for the daemon: see `block_device::mount`.
+    std::mem::forget(File::open("/proc/self/ns/mnt")?);
+    let (connection, daemon) = (Arc::new(io::stdout().as_fd().try_clone_to_owned()?), io::stderr());
+    write!(&daemon, "{READY}")?;
+
+    let mut handled = None;
+    loop {
+        let deadline = ledger.deadline().filter(|&deadline| Some(deadline) != handled);
+        let left = deadline.map_or(LONGEST_SLEEP, |deadline| (deadline + GRACE).saturating_sub(uptime()));
+        if left.is_zero() {
+            let (connection, nodes) = (connection.clone(), ledger.nodes(Use::Leased));
+            thread::Builder::new().spawn(move || evict_around_locks(&connection, nodes))?;
+            handled = deadline;
+        }
+        // With no event asked for, only the end of either is reported.
+        let mut ends =
+            [connection.as_fd(), daemon.as_fd()].map(|it| PollFd::from_borrowed_fd(it, PollFlags::empty()));
+        if poll(&mut ends, left.min(LONGEST_SLEEP).try_into().ok().as_ref()).is_ok_and(|ended| ended > 0) {
+            return wind_up(&connection, ledger);
+        }
+    }
+}
+
+/// Leaves the kernel nothing to answer from. The connection ends when this process does.
+fn wind_up(connection: &OwnedFd, ledger: &Shared) -> io::Result<()> {
+    let requests = File::from(connection.try_clone()?);
+    thread::Builder::new().spawn(move || fail_requests(requests))?;
+    let open = ledger.nodes(Use::Open);
+    // No page stays locked now. A failure means that the kernel has forgotten the inode, or has ended the connection.
+    ledger.nodes(Use::Leased).union(&open).for_each(|&node| _ = evict_whole(connection, node));
+    // A read at or beyond the kernel's size would end there with no request, and so with no error.
+    open.into_iter().for_each(|node| _ = grow(connection, INodeNo(node), i64::MAX as u64));
+    Ok(())
+}
+
+/// Answers as the kernel does for a connection that has ended.
+fn fail_requests(mut connection: File) {
+    // The kernel refuses a buffer that could not take the largest write with its headers.
+    let mut request = vec![0; max_request() + 8192];
+    while connection.read(&mut request).map_or_else(|error| error.kind() == io::ErrorKind::NotFound, |_| true)
+    {
+        // A `fuse_out_header`. The kernel refuses it if the request takes no answer, or has been withdrawn.
+        let reply = [&16u32.to_ne_bytes()[..], &(-libc::ENOTCONN).to_ne_bytes(), &request[8..16]].concat();
+        let _ = connection.write(&reply);
+    }
+}
