@@ -1,0 +1,34 @@
+#!/bin/sh
+# What `run` does inside the guest. It succeeds only if every check does.
+failed=0
+
+# start NAME [FLAG...] mounts on /NAME, and leaves the daemon's process id in $daemon.
+start() {
+    name=$1
+    shift
+    mkdir "/$name"
+    stripeline mount "/$name" "$@" 2>"/$name.log" &
+    daemon=$!
+    until grep -q 'mounted on' "/$name.log"; do
+        ! grep ^error "/$name.log" || exit 1
+        sleep 1
+    done
+}
+
+start a
+first=$daemon
+start b
+checks /a /b "$first" || failed=1
+
+for call in syncfs sync; do
+    start "$call" --buffered
+    checks "/$call" /b "$daemon" "$call" || failed=1
+    umount -l "/$call"
+done
+
+mkdir /auto
+automount /auto dash /sbin/mount.stripeline stripeline /auto -o x-systemd.automount,wait=60,log=/auto.log &&
+    echo "ok automount" || failed=1
+
+[ $failed = 0 ] || tail -n 20 /*.log
+exit $failed
