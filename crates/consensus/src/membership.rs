@@ -5,15 +5,17 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use openraft::{ChangeMembers, EntryPayload, Instant, Precondition};
+use openraft::{ChangeMembers, EntryPayload, Instant, Precondition, RaftMetrics};
 use protocol::meta::Voter;
 use protocol::{Sabotage, sabotaged};
 
-use crate::types::{Membership, VoterId};
+use crate::types::{Membership, Types, VoterId};
 use crate::{Leadership, NotLeader};
 
 /// A voter that has answered within this time has answered the last heartbeat.
 const AWAKE: Duration = Duration::from_millis(500);
+/// How long a successor may take to sync the end of the log.
+const PROMPT_SYNC: Duration = Duration::from_millis(100);
 
 /// Whether so many voters may be seated together. With an odd number, one old disk could lose a committed entry.
 pub fn may_be_seated(count: usize) -> bool {
@@ -128,6 +130,19 @@ impl Leadership {
         let others = self.members().into_iter().filter(|member| member.votes && !member.leads);
         let awake = others.filter(|member| member.silence.is_some_and(|silence| silence < AWAKE));
         awake.min_by_key(|member| member.lag.unwrap_or(u64::MAX))
+    }
+
+    /// Whether a voter soon has on disk all that the log holds now.
+    ///
+    /// Raft gives a successor 0.7 s to sync the end of the log and its own ballot. If it is slower, some other voter is
+    /// elected, and the tenure has ended for nothing.
+    pub async fn syncs_promptly(&self, voter: VoterId) -> bool {
+        let end = self.raft().metrics().borrow_watched().last_log_index;
+        let has_synced = |metrics: &RaftMetrics<Types>| {
+            let matched = metrics.replication.as_ref().and_then(|all| *all.get(&voter)?);
+            matched.map(|matched| matched.index) >= end
+        };
+        self.raft().wait(Some(PROMPT_SYNC)).metrics(has_synced, "the successor's log").await.is_ok()
     }
 
     /// Asks another voter to take over. If it does, or if it fails to, this tenure soon ends.

@@ -244,8 +244,13 @@ impl VoterReconciler {
     /// so they are kept a few seconds apart.
     async fn defer(&mut self, members: &[Member], volunteers: &[Voter]) {
         if let Some(successor) = successor(members, volunteers).filter(|_| self.began.elapsed() >= GRACE / 5)
+            && self.leader.tenure.syncs_promptly(successor.id).await
         {
-            tracing::info!(address = successor.node.address, "handing the lead to a metadata node");
+            tracing::info!(
+                rare = "lead handed to a metadata node",
+                address = successor.node.address,
+                "handing the lead to a metadata node"
+            );
             self.began = Instant::now();
             self.leader.tenure.hand_over(successor.id).await;
         }

@@ -236,6 +236,26 @@ fn a_metadata_node_whose_disk_crawls_or_hangs_does_not_hold_up_the_service() {
     }
 }
 
+/// The stall is too short for the node to notice, and too long for it to take over in the time that Raft allows.
+#[test]
+fn a_metadata_node_is_not_handed_the_lead_while_its_disk_stalls() {
+    scenario(async |site| {
+        let link = site.cluster(5).await;
+        await_voters(&link, |voters| voters.len() == 6).await;
+        site.power_off("m0");
+        make(&link, 0).await;
+        site.start("m0").await;
+        sleep(seconds(3) / 2).await;
+
+        site.world.node("m0").set_disk_hung(true);
+        make(&link, 1).await;
+        sleep(seconds(9) / 5).await;
+        assert_eq!(site.world.count_rare("lead handed to a metadata node"), 0);
+        site.world.node("m0").set_disk_hung(false);
+        await_leader(&link, "m0").await;
+    });
+}
+
 #[test]
 fn health_is_not_ok_while_a_removed_server_is_still_a_voter() {
     scenario(async |site| {
