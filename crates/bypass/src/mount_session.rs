@@ -155,6 +155,7 @@ impl Visit {
 
     fn renew(&self, pass: &Pass) {
         self.file.learn(pass.capability.terms.generation, pass.after);
+        self.file.learn_token(pass.capability.terms.token);
         if let Some(cap_cache) = self.servers.cap_cache() {
             cap_cache.keep(pass.capability.clone());
         }

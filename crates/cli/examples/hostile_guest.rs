@@ -113,6 +113,7 @@ impl Guest {
                 priority: Priority::Client,
                 marks: vec![],
                 mode: WriteMode::Unconditional,
+                token: Some(Default::default()),
             };
             let ack = self.call(group, Seat(seat as u8), Right::Write, write, fragments[seat].clone()).await;
             Some((Seat(seat as u8), ack.ok()?.receipt))

@@ -40,6 +40,9 @@ pub enum Error {
     /// The calling process has died, so the rest of its change was not sent.
     #[error("the process that made the call has died")]
     CallerGone,
+    /// The descriptor was open while its node's lease lapsed, and the file has had a new writer or a truncate since.
+    #[error("another job took over the file while this node was out of reach; open it again to change it")]
+    Fenced,
     /// The call would have passed over buffered bytes that this client could not store.
     #[error("buffered writes to file {0} were lost on this node; write it again, or delete it")]
     Lost(protocol::FileId),
@@ -58,7 +61,7 @@ impl Error {
             | Self::Meta(_)
             | Self::CallerGone => libc::EIO,
             Self::Refused(refusal) => refusal.errno(),
-            Self::Lost(_) | Self::Unwritten(_) => libc::EIO,
+            Self::Fenced | Self::Lost(_) | Self::Unwritten(_) => libc::EIO,
             Self::Stale => libc::ESTALE,
             Self::Full => libc::ENOSPC,
             Self::OverLimit(_) => libc::EDQUOT,

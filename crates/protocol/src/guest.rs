@@ -11,7 +11,7 @@ use layout::{GroupId, Layout, Placement};
 use serde::{Deserialize, Serialize};
 
 use crate::store::Request;
-use crate::{FileId, Generation, Group, Header, Timestamp, Version, WriterId, wire};
+use crate::{FencingToken, FileId, Generation, Group, Header, Timestamp, Version, WriterId, wire};
 
 /// How long a capability lasts. The clocks of a mount and a server must agree to within this.
 pub const LIFETIME: Duration = Duration::from_secs(600);
@@ -51,6 +51,8 @@ pub struct Terms {
     pub spilled: bool,
     /// A generation that has begun. A later one counts only on a server that has its cut.
     pub generation: Generation,
+    /// The token that its writes must carry. Once the file has a higher one, they go through the mount.
+    pub token: FencingToken,
     /// When it ends, by the mount's clock.
     pub expires: Timestamp,
 }

@@ -40,7 +40,12 @@ impl Era {
 
     /// The era whose range a generation lies in.
     pub fn of_generation(generation: Generation) -> Self {
-        Self(u16::try_from(generation.0 >> WIDE_BITS).unwrap_or(u16::MAX))
+        Self::of_counter(generation.0)
+    }
+
+    /// The era whose range a 64-bit counter lies in.
+    pub fn of_counter(counter: u64) -> Self {
+        Self(u16::try_from(counter >> WIDE_BITS).unwrap_or(u16::MAX))
     }
 
     /// Every group that is older than this era has at least this epoch in it.

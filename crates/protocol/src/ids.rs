@@ -56,6 +56,11 @@ number! {
     Generation(u64), "{}"
 }
 number! {
+    /// A position in the metadata service's history, with the era in its top bits. A file's token is the position at which its
+    /// lapsed writers were last fenced: see [`crate::namespace::BeginWriting`].
+    FencingToken(u64), "{}"
+}
+number! {
     /// Nanoseconds since 1970, by somebody's clock.
     Timestamp(u64), "{}"
 }

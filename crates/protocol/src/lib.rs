@@ -31,7 +31,7 @@ mod samples;
 mod sighting_list;
 
 pub use group::{At, FormerMember, Group, Member, Seats};
-pub use ids::{Boot, Epoch, FileId, Generation, ProcessId, ServerId, Timestamp, WriterId};
+pub use ids::{Boot, Epoch, FencingToken, FileId, Generation, ProcessId, ServerId, Timestamp, WriterId};
 pub use layout::{GroupId, Seat};
 pub use ranges::{Ranges, overlap};
 pub use record::{FileEvent, Header, Holding, MAX_MARKS, Mark, Sighting, Truncation, Unwritten, Version};

@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::guest::Receipt;
 use crate::quorum::MemberState;
-use crate::{Epoch, FileId, Generation, Seats, Timestamp, WriterId};
+use crate::{Epoch, FencingToken, FileId, Generation, Seats, Timestamp, WriterId};
 
 /// Orders records: each byte of a file is the byte of the highest complete record that covers it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -164,6 +164,8 @@ pub enum FileEvent {
     Lift(Generation, Option<Truncation>),
     /// The file is about to be extended over a write in doubt.
     Unwritten(Unwritten),
+    /// Its lapsed writers are fenced: a member refuses every write that carries a lower token.
+    Fenced(FencingToken),
 }
 
 impl FileEvent {

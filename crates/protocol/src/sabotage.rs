@@ -106,6 +106,12 @@ rules! {
     FlushAfterLapse,
     /// The service ends a lapsed lease without fencing the files on which it had permits to buffer.
     FenceNoBuffers,
+    /// The service keeps a file's new fencing token from the storage servers.
+    FenceNoWriters,
+    /// An open fences a lapsed writer although other writers of the file are live.
+    FenceBesideLiveWriter,
+    /// A writer that has been fenced goes on under its client's next lease.
+    ResumeFencedWriter,
     /// A file is deleted with its last name, though it is open.
     DeleteOpenFiles,
     /// The metadata service seats an odd number of voters, and trusts those that have restarted.

@@ -17,8 +17,8 @@ use crate::size::{Outline, Reach};
 use crate::users::Limit;
 use crate::watch::{Notice, Renew, WatchedLookup};
 use crate::{
-    At, Epoch, FileEvent, FileId, Generation, Group, Header, Holding, Mark, Seats, ServerId, Sighting,
-    Truncation, Unwritten, Version,
+    At, Epoch, FencingToken, FileEvent, FileId, Generation, Group, Header, Holding, Mark, Seats, ServerId,
+    Sighting, Truncation, Unwritten, Version,
 };
 
 crate::calls! {
@@ -122,6 +122,9 @@ pub enum Refusal {
     /// A truncate of the file is under way: see [`FileEvent::WriteBarrier`]. Try again.
     #[error("the file is being truncated")]
     Barred,
+    /// The write's token is below the file's, which is this: see [`FileEvent::Fenced`].
+    #[error("the file's earlier writers have been fenced")]
+    Fenced(FencingToken),
 }
 
 /// Whose time a request spends.
@@ -175,6 +178,11 @@ pub struct Write {
     pub marks: Vec<Mark>,
     /// Whether to store it.
     pub mode: WriteMode,
+    /// The file's token, as the writer knows it. The servers' own records change no byte, and have none.
+    ///
+    /// A member that has a lower one stores this. Otherwise, if it had missed the fence, it could stage a fenced writer's
+    /// record after this one. Where three quorums need not meet, as at 5+4, neither writer would then hear of the other.
+    pub token: Option<FencingToken>,
 }
 
 /// A record is on disk, or is wholly covered by complete ones; unless it is below the floor, or only an intent.
@@ -360,6 +368,8 @@ pub struct Frontier {
     pub reach: Option<Reach>,
     /// Whether the file may have records beyond its first group.
     pub spilled: bool,
+    /// The file's token.
+    pub token: FencingToken,
 }
 
 /// Stores facts. Each is acknowledged as a write would be.

@@ -56,7 +56,7 @@ impl Server {
         if self.host.wall_nanos() > terms.expires.0 { Err(Refusal::Expired) } else { Ok(terms) }
     }
 
-    fn may_write(&self, Write { group, header, marks, .. }: &Write, terms: &Terms) -> Answer<bool> {
+    fn may_write(&self, Write { group, header, marks, token, .. }: &Write, terms: &Terms) -> Answer<bool> {
         // A record in a generation that never begins could not be cut, and its file would have no size.
         let generation = header.version.generation;
         if generation > terms.generation
@@ -68,6 +68,7 @@ impl Server {
         Ok(terms.placement.admits(*group, &header.stripe)
             && (terms.spilled || terms.placement.begins_in(*group))
             && header.user == terms.user
+            && *token == Some(terms.token)
             // No write would ever cover an empty record. Only `fallocate` makes one, and that goes through the mount.
             && !header.range().is_empty()
             && (1..latest).contains(&header.version.counter)

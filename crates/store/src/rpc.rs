@@ -268,6 +268,10 @@ impl Server {
             {
                 return Ok(Err(refusal));
             }
+            let token = shard.token(write.header.file)?;
+            if write.token.is_some_and(|carried| carried < token) {
+                return Ok(Err(Refusal::Fenced(token)));
+            }
             // A compaction changes no byte, so it passes.
             if !write.header.compacted
                 && shard.is_barred(write.header.file)?
@@ -302,6 +306,9 @@ impl Server {
             let growth = if is_at_hand { Growth::Owed } else { Growth::Refusable };
             if write.priority == Priority::Client && !shard.has_room_for(&write.header, growth)? {
                 return Ok(Err(Refusal::Full));
+            }
+            if let Some(carried) = write.token.filter(|&carried| carried > token) {
+                shard.note(write.header.file, FileEvent::Fenced(carried))?;
             }
             if let Some(ack) = intent {
                 // The floor has risen if this member has taken a record beneath the compaction.

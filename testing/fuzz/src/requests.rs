@@ -32,6 +32,7 @@ pub(crate) fn as_guest(tape: &mut Tape) {
             let Some(mut request) = members.forge(tape) else { continue };
             if let Request::Write(write) = &mut request {
                 write.header.user = crate::site::GUEST;
+                write.token = Some(Default::default());
                 (write.priority, write.header.version.writer) =
                     (Priority::Client, write.header.guest_writer());
                 write.marks.retain(|_| tape.byte() > 240);

@@ -119,6 +119,7 @@ impl Excuses {
             Error::Unwritten(range) => call
                 .open
                 .is_some_and(|(file, _)| has_unfinished_write(history, file, range.start, call.began, plan)),
+            Error::Fenced => may_have_lapsed(),
             Error::Refused(Refusal::LockLost) => self.may_have_lost_a_lock(call.machine, call.began),
             Error::Refused(Refusal::Forgotten) => met(&Target::History),
             Error::Lost(file) => self

@@ -39,6 +39,9 @@ struct Options {
     /// Also put old copies of the metadata back, while files are being truncated.
     #[arg(long, conflicts_with_all = ["sabotage", "bent", "buffered", "code"])]
     restores: bool,
+    /// Also requeue a job whose node is frozen, and demand that it cannot write once it wakes.
+    #[arg(long, conflicts_with_all = ["sabotage", "restores"])]
+    requeues: bool,
     /// Use this code in every seed.
     #[arg(long, value_name = "K+M", conflicts_with_all = ["sabotage", "bent", "buffered"])]
     code: Option<Code>,
@@ -59,13 +62,14 @@ struct Options {
 fn main() -> ExitCode {
     let options = Options::parse();
     let jobs = options.jobs.or(std::thread::available_parallelism().map(usize::from).ok()).unwrap_or(1);
-    let plan = &move |dice: &Dice| match options.code {
+    let draw = move |dice: &Dice| match options.code {
         Some(code) => Plan::draw_with_code(dice, Some(code)),
         None if options.bent => Plan::draw_bent(dice),
         None if options.buffered => Plan::draw_buffered(dice),
         None if options.restores => Plan::draw_with_restores(dice),
         None => Plan::draw(dice),
     };
+    let plan = &move |dice: &Dice| draw(dice).with_requeue(options.requeues);
     let sweep =
         Sweep { seeds: options.from..options.from.saturating_add(options.seeds), jobs, plan, sabotage: None };
     let passed = match options.sabotage {

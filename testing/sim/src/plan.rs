@@ -71,6 +71,8 @@ pub struct Plan {
     pub(crate) gentle: bool,
     /// See [`crate::bent`].
     pub(crate) bent: bool,
+    /// Whether a job is requeued during the storm: see [`crate::scenarios::requeues`].
+    pub(crate) requeues: bool,
     /// Whether m servers are lost together once all has healed, if the cluster should survive that.
     pub(crate) twin_loss: bool,
     /// Whether files are buffered, except the one that is used under a lock.
@@ -142,6 +144,11 @@ impl Plan {
     /// Any plan in which files are buffered.
     pub fn draw_buffered(dice: &Dice) -> Self {
         Self { buffered: true, ..Self::draw(dice) }
+    }
+
+    /// The same plan, with or without a job that is requeued during its storm.
+    pub fn with_requeue(self, requeues: bool) -> Self {
+        Self { requeues, ..self }
     }
 
     /// Only staged scenarios choose timers that an operator cannot. The grace and the deadline are flags, so a drawn
@@ -239,6 +246,7 @@ impl Plan {
             fault_share: dice.pick(&[0.2, 0.5, 0.9]),
             gentle: false,
             bent: false,
+            requeues: false,
             buffered: false,
             trusts_clocks: false,
             kill_share: 0.0,

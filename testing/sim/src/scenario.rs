@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use crate::cluster::{Cluster, Role};
 use crate::excuses::Target;
 use crate::faults::{self, Fault, Faults};
-use crate::scenarios::restores;
+use crate::scenarios::{requeues, restores};
 use crate::workload::{Worker, Workload};
 use crate::{Plan, bent, inspection};
 
@@ -165,7 +165,9 @@ async fn storms(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     if plan.has(Fault::Restore) {
         Box::pin(restores::make_files(cluster, workload)).await?;
     }
-    storm(plan, &dice, &faults, workload).await?;
+    let requeue =
+        async { if plan.requeues { Box::pin(requeues::in_storm(cluster, workload)).await } else { Ok(()) } };
+    futures::try_join!(storm(plan, &dice, &faults, workload), requeue)?;
     if plan.bent {
         for _ in 1..bent::STORMS {
             bent::lull(cluster, workload).await?;

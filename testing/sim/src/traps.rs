@@ -13,7 +13,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Role};
 use crate::scenario::stage;
-use crate::scenarios::{dead_writers, disks, late_calls, permissions, permits, read_leases, voters};
+use crate::scenarios::{
+    dead_writers, disks, late_calls, permissions, permits, read_leases, requeues, voters,
+};
 use crate::workload::{Worker, Workload};
 use crate::{Failure, Plan, Report, simulate};
 
@@ -116,6 +118,12 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         }
         Sabotage::OpenWithoutRecall | Sabotage::BufferBesideReader | Sabotage::ReopenSilently => {
             simulate(seed, Tracing::Off, Plan::draw_buffered)
+        }
+        Sabotage::FenceNoWriters | Sabotage::ResumeFencedWriter | Sabotage::FenceBesideLiveWriter => {
+            use requeues::Sequel::{RankJoins, SuccessorOpens};
+            let sequel = if rule == Sabotage::FenceBesideLiveWriter { RankJoins } else { SuccessorOpens };
+            let trouble = async |cluster: &_, workload: &_| requeues::staged(cluster, workload, sequel).await;
+            stage(seed, Tracing::Off, late_calls::plan, trouble)
         }
         Sabotage::TruncateUnderBuffers => stage(seed, Tracing::Off, permits::plan, permits::truncate_by_name),
         _ => simulate(seed, Tracing::Off, Plan::draw),

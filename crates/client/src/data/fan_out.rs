@@ -22,7 +22,9 @@ use protocol::store::{
     Refusal, Request, Settlement,
 };
 use protocol::wire::Call;
-use protocol::{At, Epoch, FileEvent, FileId, FormerMember, Generation, Group, GroupId, Seat, Truncation};
+use protocol::{
+    At, Epoch, FencingToken, FileEvent, FileId, FormerMember, Generation, Group, GroupId, Seat, Truncation,
+};
 use tokio::time::{Instant, timeout};
 
 use crate::data::write::BAR_GRACE;
@@ -223,6 +225,25 @@ impl Question for HowFar {
     }
 }
 
+/// A file's fencing token, or a later one.
+struct WhichToken(FileId, Mutex<FencingToken>);
+
+impl Question for WhichToken {
+    type Call = FindFrontier;
+    type Answer = Frontier;
+
+    fn call(&self, items: &[(usize, At)]) -> FindFrontier {
+        FindFrontier { file: self.0, groups: items.iter().map(|(_, at)| *at).collect() }
+    }
+
+    fn judge(&self, group: &Group, answers: &[(Seat, &Frontier)]) -> Result<(), Doubt> {
+        let mut highest = self.1.lock();
+        *highest = answers.iter().map(|(_, answer)| answer.token).fold(*highest, FencingToken::max);
+        let tally: Tally = answers.iter().map(|(_, answer)| answer.standing).collect();
+        if tally.serves_read(group.code) { Ok(()) } else { Err(Doubt::TooFew) }
+    }
+}
+
 struct AreSettled<'a> {
     items: &'a [(GroupId, FileId, Epoch)],
     frees_staged: bool,
@@ -340,6 +361,13 @@ impl Servers {
         // These are no earlier than the epochs in which the groups answered.
         let epochs = groups.iter().map(|&group| Ok(self.roster(group)?.group.at()));
         Ok((question.reach.into_inner(), epochs.collect::<Result<_, Error>>()?))
+    }
+
+    /// A token that is no lower than any that is complete in the group.
+    pub(crate) async fn token(&self, file: FileId, group: GroupId) -> Result<FencingToken, Error> {
+        let question = WhichToken(file, Mutex::default());
+        self.in_time(self.canvass(&question, &[group])).await?;
+        Ok(question.1.into_inner())
     }
 
     /// What these groups together know of a file's size.

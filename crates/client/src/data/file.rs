@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
@@ -17,7 +17,8 @@ use protocol::read_lease::HolderId;
 use protocol::size::{Outline, Reach};
 use protocol::users::ROOT;
 use protocol::{
-    At, Epoch, FileEvent, FileId, Generation, GroupId, Sabotage, Timestamp, Version, WriterId, sabotaged,
+    At, Epoch, FencingToken, FileEvent, FileId, Generation, GroupId, Sabotage, Timestamp, Version, WriterId,
+    sabotaged,
 };
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout_at};
@@ -75,6 +76,9 @@ pub(crate) trait Guard: Send + Sync {
     /// Asked at the start of a call that changes the file. `None` if the call is under no lock.
     fn begin_change(&self) -> Result<Option<Change>>;
 
+    /// Asked before each attempt to write a file that has been fenced, and so has this token.
+    fn admit_token(&self, token: FencingToken) -> BoxFuture<'_, Result<()>>;
+
     /// Asked at the end of a read.
     fn admit_read(&self) -> BoxFuture<'_, Result<()>>;
 }
@@ -85,6 +89,8 @@ struct Shared {
     layout: Layout,
     layout_check: LayoutCheck,
     writer: Writer,
+    /// The file's highest [`FencingToken`] that the client's lease is known to have outlasted.
+    token: AtomicU64,
     /// Set once the first group knows that the file goes beyond it.
     spill_noted: OnceCell<()>,
     /// Whether the first group has ever said so.
@@ -127,6 +133,7 @@ impl File {
             layout,
             layout_check,
             writer: Writer::new(id, WriterId(servers.host().random().into()), generation, after),
+            token: AtomicU64::default(),
             spill_noted: OnceCell::new(),
             spill_seen: AtomicBool::new(false),
             has_small_records: AtomicBool::new(false),
@@ -201,6 +208,31 @@ impl File {
     pub(crate) fn draw_stamp(&self) -> Timestamp {
         let (writer, (generation, _)) = (&self.shared.writer, self.learnt());
         writer.next_stamp(self.servers(), generation)
+    }
+
+    /// Takes note of a fencing token that its writes are allowed to carry.
+    pub fn learn_token(&self, token: FencingToken) {
+        self.shared.token.fetch_max(token.0, SeqCst);
+    }
+
+    pub(crate) fn token(&self) -> FencingToken {
+        FencingToken(self.shared.token.load(SeqCst))
+    }
+
+    /// The token for the next attempt at a record, whose members may have `named` a higher one than the last attempt had.
+    async fn admit_token(&self, named: Option<FencingToken>) -> Result<FencingToken> {
+        let known = self.token();
+        let token = known.max(named.unwrap_or_default());
+        match &self.guard {
+            Some(guard) if token > FencingToken::default() => guard.admit_token(token).await?,
+            // Only its mount can tell whether a guest has been fenced.
+            None if token > known && self.servers().cap_cache().is_some() => return Err(Error::Denied),
+            _ => {}
+        }
+        if token > known {
+            self.learn_token(token);
+        }
+        Ok(token)
     }
 
     /// The latest era in which its layout is known to be right. `None` from a restore until its next use.
@@ -542,6 +574,9 @@ impl File {
             }
             let admit = |epoch| async move {
                 layout_check.admit(*id, layout, epoch).await?;
+                let named = *draft.held_back.token.lock();
+                let token = self.admit_token(named).await?;
+                *draft.held_back.token.lock() = Some(token);
                 match change {
                     Some(change) => change.admit(draft.group).await,
                     None => Ok(()),

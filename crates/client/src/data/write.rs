@@ -30,8 +30,8 @@ use protocol::size::Reach;
 use protocol::store::{Ack, Refusal, Write, WriteMode};
 use protocol::users::{Limit, ROOT};
 use protocol::{
-    At, Epoch, FileId, Generation, GroupId, Header, Mark, Sabotage, Seat, Seats, Timestamp, Version,
-    WriterId, sabotaged,
+    At, Epoch, FencingToken, FileId, Generation, GroupId, Header, Mark, Sabotage, Seat, Seats, Timestamp,
+    Version, WriterId, sabotaged,
 };
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -97,6 +97,9 @@ pub(crate) struct HeldBack {
     limit: Mutex<Option<Limit>>,
     by_read_lease: AtomicBool,
     by_bar: AtomicBool,
+    /// What the record's requests carry: see [`Write::token`]. A member that refuses it names a higher one, and the next
+    /// attempt must be admitted with that.
+    pub(crate) token: Mutex<Option<FencingToken>>,
 }
 
 impl Draft {
@@ -421,7 +424,9 @@ async fn send(
     stagers: Stagers,
 ) -> std::result::Result<Heard, Stop> {
     let (round, acks, deferred) = (Round::new(servers, roster, RETRY), Acks::new(), Deferred::default());
-    let mut sending = Sending { servers, roster, header, fragments, mode, round, acks, stagers, deferred };
+    let token = *held_back.token.lock();
+    let mut sending =
+        Sending { servers, roster, header, fragments, mode, token, round, acks, stagers, deferred };
     sending.reach_quorum(held_back).await?;
     let acks = || sending.acks.values();
     let mut heard = Heard {
@@ -446,6 +451,7 @@ struct Sending<'a> {
     header: &'a Header,
     fragments: &'a [Bytes],
     mode: WriteMode,
+    token: Option<FencingToken>,
     round: Round<'a, Write>,
     acks: Acks,
     stagers: Stagers,
@@ -513,6 +519,10 @@ impl Sending<'_> {
                     self.stagers.answered.remove(seat);
                     self.offer(seat);
                 }
+                Event::Missed(_, RpcError::Refused(Refusal::Fenced(token))) => {
+                    *held_back.token.lock() = Some(token);
+                    return Err(Stop::Again);
+                }
                 Event::Missed(seat, miss) => {
                     // The record is offered again at each tick, so a limit is back-pressure and no error.
                     if let RpcError::Refused(Refusal::OverLimit(limit)) = miss {
@@ -547,7 +557,8 @@ impl Sending<'_> {
 
     fn request(&self, seat: Seat) -> Write {
         let (group, priority) = (self.roster.group.id, self.servers.options().priority);
-        Write { group, header: self.header.clone(), priority, marks: Vec::new(), mode: self.mode_for(seat) }
+        let (header, mode, token) = (self.header.clone(), self.mode_for(seat), self.token);
+        Write { group, header, priority, marks: Vec::new(), mode, token }
     }
 
     fn offer(&mut self, seat: Seat) {

@@ -15,7 +15,7 @@ use super::Client;
 use super::open::Committed;
 use super::truncate::Truncate;
 use crate::session::Change;
-use crate::{Error, Measure, Result};
+use crate::{Error, Handle, Measure, Result};
 
 /// How a file is striped, or how a directory's new files will be.
 #[derive(Clone, Debug)]
@@ -36,11 +36,11 @@ pub enum Stripes {
 }
 
 /// How a change reaches its inode.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Through {
+#[derive(Clone, Copy)]
+pub(crate) enum Through<'a> {
     Name,
     /// One that is open for writing.
-    Descriptor,
+    Descriptor(&'a Handle),
 }
 
 impl Client {
@@ -76,7 +76,7 @@ impl Client {
         under_lock: Option<Change>,
         id: FileId,
         changes: Changes,
-        through: Through,
+        through: Through<'_>,
     ) -> Result<Attributes> {
         // This future is large, and each that wraps it would hold another copy.
         let change = Box::pin(self.set_after_others(under_lock, id, changes, through));
@@ -93,7 +93,7 @@ impl Client {
         mut under_lock: Option<Change>,
         id: FileId,
         changes: Changes,
-        through: Through,
+        through: Through<'_>,
     ) -> Result<Attributes> {
         let mut _recall = None;
         loop {
@@ -109,7 +109,7 @@ impl Client {
         under_lock: Option<Change>,
         id: FileId,
         changes: Changes,
-        through: Through,
+        through: Through<'_>,
     ) -> Result<Attributes> {
         // A chosen mtime must outrank every write so far, whatever the writers' clocks said.
         let is_chosen = matches!((changes.mtime, changes.size), (Some(SetTime::At(_)), _) | (Some(_), None));
@@ -124,9 +124,9 @@ impl Client {
         };
         // A truncate ends the stamps of all earlier writes.
         let written = before.filter(|_| changes.size.is_none()).map_or(Timestamp::default(), |it| it.written);
-        let open_for_writing = through != Through::Name;
+        let open_for_writing = matches!(through, Through::Descriptor(_));
         let change = SetAttributes { id, changes, written, open_for_writing, lease: None, bar: None };
-        let change = self.send_change(under_lock, change);
+        let change = self.send_change(under_lock, change, through);
         if let Some(file) = open.filter(|_| before.is_none() && changes.size.is_none()) {
             let ((inode, _), measure) = futures::try_join!(change, self.session().measure(&file))?;
             return Ok(combine(&inode, Some(measure)));
@@ -209,6 +209,7 @@ impl Client {
         &self,
         under_lock: Option<Change>,
         change: SetAttributes,
+        through: Through<'_>,
     ) -> Result<(Inode, Option<Committed<'_>>)> {
         let send = |bar| {
             let change = SetAttributes { lease: self.session().current_lease(), bar, ..change.clone() };
@@ -220,9 +221,8 @@ impl Client {
                 }
             }
         };
-        let SetAttributes { id, open_for_writing, .. } = change;
         let outcome = match change.changes.size {
-            Some(size) => self.under_bar(Truncate { id, size, open_for_writing }, send).await,
+            Some(size) => self.under_bar(Truncate { id: change.id, size, through }, send).await,
             None => send(None).await.map(|inode| (inode, None)),
         };
         if matches!(outcome, Ok(_) | Err(Error::Refused(_))) {

@@ -1,20 +1,22 @@
 //! Opening files: one commit for a client's first descriptor on a file, and for the others only a check of
 //! the mode, which root skips.
 
-use protocol::FileId;
 use protocol::namespace::{
     Access, Attributes, Body, Changes, Contents, Create, Credentials, Describe, Grant, Hold, Intent, Open,
     OpenOptions, Opened, Permissions, Place, Refusal,
 };
+use protocol::{FencingToken, FileId};
 
-use super::Client;
 use super::truncate::Truncate;
+use super::{Client, Through};
 use crate::session::{Granted, Reservation};
 use crate::{Error, File, Handle, LayoutCheck, Result};
 
 /// An open that the service has committed, and that no descriptor owns yet.
 pub(super) struct Committed<'a> {
     reservation: Reservation<'a>,
+    /// The writer that it has registered, and the file's token.
+    writer: Option<(Reservation<'a>, FencingToken)>,
     intent: Intent,
     reply: Opened,
 }
@@ -44,7 +46,7 @@ impl Client {
                     self.credentials().may_access(&inode.attributes, access)?;
                     handle.note_only_owner(&inode);
                 }
-                return handle.declare_access(access).await.map(|()| handle);
+                return ready_for(handle, access, None).await;
             }
             let open = |hold, intent| self.ask(Open { id, access, truncate: false, hold, intent, bar: None });
             if let Some(handle) = self.adopt(self.with_hold(self.intent(access), open).await?, access).await?
@@ -79,7 +81,7 @@ impl Client {
             self.with_hold(self.intent(access), send)
         };
         let truncate = async {
-            let emptying = Truncate { id, size: 0, open_for_writing: false };
+            let emptying = Truncate { id, size: 0, through: Through::Name };
             let (committed, _recall) = self.under_bar(emptying, open).await?;
             self.await_cut(&committed.reply.inode).await?;
             self.session().note_truncated(id, 0);
@@ -157,8 +159,11 @@ impl Client {
     {
         loop {
             let reservation = self.session().reserve_hold().await?;
+            let mut writer = intent.wanted.map(|_| reservation.another());
+            let intent = Intent { writer: writer.as_ref().map(|writer| writer.hold().id), ..intent };
             match open(reservation.hold(), intent).await {
                 Err(Error::Refused(refusal)) => {
+                    writer.into_iter().for_each(Reservation::unused);
                     reservation.refused(&refusal);
                     if refusal != Refusal::Lapsed {
                         return Err(refusal.into());
@@ -166,12 +171,13 @@ impl Client {
                 }
                 reply => {
                     let reply = reply?;
+                    writer.take_if(|_| reply.token.is_none()).into_iter().for_each(Reservation::unused);
                     if reply.grant == Grant::AfterRecall {
                         self.session()
                             .await_recall(reply.inode.attributes.id, self.credentials().uid)
                             .await?;
                     }
-                    return Ok(Committed { reservation, intent, reply });
+                    return Ok(Committed { reservation, writer: writer.zip(reply.token), intent, reply });
                 }
             }
         }
@@ -184,7 +190,7 @@ impl Client {
     }
 
     async fn adopt(&self, committed: Committed<'_>, access: Access) -> Result<Option<Handle>> {
-        let Committed { reservation, intent, reply: Opened { inode, grant, .. } } = committed;
+        let Committed { reservation, writer, intent, reply: Opened { inode, grant, .. } } = committed;
         let id = inode.attributes.id;
         let Body::File(contents) = &inode.body else { return Err(Refusal::Invalid.into()) };
         let is_disjoint = contents.disjoint || intent.disjoint_mount;
@@ -195,7 +201,7 @@ impl Client {
             return Ok(None);
         };
         handle.note_only_owner(&inode);
-        handle.declare_access(access).await.map(|()| Some(handle))
+        ready_for(handle, access, writer).await.map(Some)
     }
 
     async fn adopt_or_open(&self, committed: Committed<'_>, access: Access) -> Result<Handle> {
@@ -206,8 +212,20 @@ impl Client {
             None => {
                 let _held = self.as_user(Credentials::ROOT).open_for(id, access).await?;
                 let handle = Handle::reopen(self, id).ok_or(Refusal::NotFound)?;
-                handle.declare_access(access).await.map(|()| handle)
+                ready_for(handle, access, None).await
             }
         }
     }
+}
+
+/// The last step of every open. `writer` is as in [`Committed`].
+async fn ready_for(
+    handle: Handle,
+    access: Access,
+    writer: Option<(Reservation<'_>, FencingToken)>,
+) -> Result<Handle> {
+    if access.includes(Access::WRITE) {
+        handle.become_writer(writer).await?;
+    }
+    handle.declare_access(access).await.map(|()| handle)
 }

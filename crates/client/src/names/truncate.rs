@@ -6,21 +6,23 @@
 use std::time::Duration;
 
 use protocol::FileId;
-use protocol::namespace::{AwaitCut, BAR_REQUEST_HOLD, Body, Inode, RaiseBar, Refusal, WriteBarrier};
+use protocol::namespace::{
+    AwaitCut, BAR_REQUEST_HOLD, Body, FenceWriters, Inode, RaiseBar, Refusal, WriteBarrier,
+};
 use tokio::time::{Instant, timeout};
 
-use super::Client;
 use super::open::Committed;
+use super::{Client, Through};
 use crate::{Error, Liveness, Result};
 
 /// How long to try to measure a file, where a truncate can go on in another way.
 const MEASURE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What a request truncates.
-pub(super) struct Truncate {
+pub(super) struct Truncate<'a> {
     pub id: FileId,
     pub size: u64,
-    pub open_for_writing: bool,
+    pub through: Through<'a>,
 }
 
 /// What may still move a file's size, as [`Client::outlast_changes`] has found.
@@ -51,7 +53,7 @@ impl Client {
     /// until the cut is complete.
     pub(super) async fn under_bar<T, F>(
         &self,
-        truncate: Truncate,
+        truncate: Truncate<'_>,
         request: impl Fn(Option<WriteBarrier>) -> F,
     ) -> Result<(T, Option<Committed<'_>>)>
     where
@@ -81,17 +83,24 @@ impl Client {
     }
 
     /// Like the wait for a cut, this waits for as long as one of the file's groups is down.
-    async fn raise_bar(&self, truncate: &Truncate, missed: u8) -> Result<WriteBarrier> {
-        let &Truncate { id, size, open_for_writing } = truncate;
+    async fn raise_bar(&self, truncate: &Truncate<'_>, missed: u8) -> Result<WriteBarrier> {
+        let &Truncate { id, size, through } = truncate;
+        let open_for_writing = matches!(through, Through::Descriptor(_));
         let meta = self.meta().with_deadline(Some(self.servers().options().deadline + BAR_REQUEST_HOLD));
         let mut shortens_by = None;
         loop {
             Liveness::check()?;
-            let (caller, lease) = (self.credentials().clone(), self.session().current_lease());
-            let call = RaiseBar { id, size, caller, open_for_writing, lease, missed, shortens_by };
+            let (caller, lease) = (self.credentials().clone(), self.session().lease().await?);
+            if let Through::Descriptor(handle) = through {
+                handle.check_not_fenced().await?;
+            }
+            let call =
+                RaiseBar { id, size, caller, open_for_writing, lease: Some(lease), missed, shortens_by };
             match meta.call(call).await? {
                 Ok(Some(bar)) => return Ok(bar),
                 Ok(None) => {}
+                Err(Refusal::Lapsed) => self.session().note_lapse(lease),
+                Err(Refusal::Unfenced) => self.meta().with_deadline(None).call(FenceWriters(id)).await??,
                 Err(Refusal::ServersFull) if shortens_by.is_none() => {
                     shortens_by = Some(self.shortens_by(id, size).await?.ok_or(Refusal::ServersFull)?);
                 }

@@ -37,6 +37,9 @@ impl Handle {
     pub async fn await_append_turn(&self) -> Result<AppendTurn> {
         // With a descriptor of its own, a lapse in the middle fails this append and no other.
         let turn = Handle::reopen(&self.0.client, self.id()).ok_or(Refusal::NotFound)?;
+        if let Some(standing) = self.0.watch.standing.get() {
+            turn.0.watch.standing.get_or_init(|| standing.clone());
+        }
         let owner = LockOwner(turn.0.watch.descriptor.0);
         let lock = Lock {
             family: LockFamily::Append,

@@ -10,9 +10,10 @@ use protocol::namespace::{
     Attributes, Body, Changes, Contents, Credentials, Fence, Inode, LeaseId, Refusal, SetTime,
 };
 use protocol::users::ROOT;
-use protocol::{FileId, Timestamp, wire};
+use protocol::{FencingToken, FileId, Timestamp, wire};
 use transport::Credential;
 
+use super::writers::Standing;
 use super::{Buffer, Change, Descriptor, Granted, OpenFile, Reservation, Sample, Session, State};
 use crate::data::file::Guard;
 use crate::names::Through;
@@ -45,6 +46,8 @@ pub(super) struct Watch {
     pub buffer: Arc<Buffer>,
     /// The buffer's losses when it was opened.
     pub opened: Sample,
+    /// That of its writer, if it is open for writing.
+    pub standing: OnceLock<Arc<Standing>>,
 }
 
 impl Handle {
@@ -75,7 +78,7 @@ impl Handle {
     pub async fn set_attributes_as(&self, user: Credentials, changes: Changes) -> Result<Attributes> {
         self.note_writer(user.uid);
         let change = self.0.watch.begin_change()?;
-        self.0.client.as_user(user).set_under(change, self.id(), changes, Through::Descriptor).await
+        self.0.client.as_user(user).set_under(change, self.id(), changes, Through::Descriptor(self)).await
     }
 
     /// The same for a truncate that may be nobody's wish. It makes no cut, for even one at the file's end would take an
@@ -117,7 +120,9 @@ impl Handle {
         if right == Right::Read && user != ROOT && only_owner.get() != Some(&user) {
             return None;
         }
+        let token = file.token();
         if right == Right::Write {
+            watch.check_token(token).ok()?;
             self.note_writer(user);
         }
         let is_allowed =
@@ -130,7 +135,7 @@ impl Handle {
         let (generation, after) = file.learnt();
         let expires = Timestamp(client.host().wall_nanos().saturating_add(LIFETIME.as_nanos() as u64));
         let (placement, spilled) = (file.layout().into(), file.is_spill_noted());
-        let terms = Terms { file: file.id(), right, user, placement, spilled, generation, expires };
+        let terms = Terms { file: file.id(), right, user, placement, spilled, generation, token, expires };
         let credential = key.delegate(user, &wire::encode(&patron));
         let claim = credential.claim()?;
         let capability = Capability { signature: key.mac(Terms::CONTEXT, &terms.for_guest(claim)), terms };
@@ -178,6 +183,7 @@ impl Handle {
                     buffer.clone()
                 }),
                 permit: None,
+                writer: None,
             }
         });
         if !reservation.in_doubt {
@@ -193,7 +199,8 @@ impl Handle {
         let user = client.credentials().uid;
         let (session, opened) = (client.session().clone(), buffer.losses(|losses| losses.sample()));
         let principals = Mutex::new(client.principals().clone());
-        let watch = Arc::new(Watch { session, id, descriptor, user, principals, buffer, opened });
+        let standing = OnceLock::new();
+        let watch = Arc::new(Watch { session, id, descriptor, user, principals, buffer, opened, standing });
         let file = file.guarded(watch.clone()).for_user(user);
         Self(Arc::new(Opened { client: client.clone(), file, watch, only_owner: OnceLock::new() }))
     }
@@ -219,12 +226,18 @@ impl Drop for Opened {
             session.declare_later(state, *id);
         }
         state.forget_evictions(*user, *id, *descriptor);
+        session.leave_writer(state, *id, *descriptor);
         session.close_if_unused(state, *id);
         session.review_permit(state, *id);
     }
 }
 
 impl Watch {
+    /// See [`Standing::check`].
+    pub fn check_token(&self, token: FencingToken) -> Result<()> {
+        self.standing.get().map_or(Ok(()), |standing| standing.check(token))
+    }
+
     /// See [`State::lease_guarding`].
     pub fn lease_guarding(&self, state: &mut State) -> std::result::Result<Option<LeaseId>, Refusal> {
         state.lease_guarding(self.user, &self.principals.lock(), self.id)
@@ -257,7 +270,16 @@ impl Watch {
 
 impl Guard for Watch {
     fn begin_change(&self) -> Result<Option<Change>> {
-        self.session.begin_change_through(self.id, Some(self))
+        let change = self.session.begin_change_through(self.id, Some(self))?;
+        self.check_token(FencingToken::default()).map(|()| change)
+    }
+
+    fn admit_token(&self, token: FencingToken) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            self.check_token(token)?;
+            self.session.outlast_token(token).await;
+            self.check_token(token)
+        })
     }
 
     fn admit_read(&self) -> BoxFuture<'_, Result<()>> {

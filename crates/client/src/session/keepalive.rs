@@ -70,6 +70,7 @@ impl Session {
         for holds in pages {
             link.call(Retake { lease, holds }).await??;
         }
+        self.resume_writers(link, lease).await?;
         let state = &mut *self.state.lock();
         state.lease = Some(lease);
         self.note_vouched(state, lease, sent);
@@ -83,7 +84,7 @@ impl Session {
     }
 
     /// Any call may be the first to hear of it, for the renewal can be stuck on a connection that has died.
-    pub(super) fn note_lapse(&self, lease: LeaseId) {
+    pub fn note_lapse(&self, lease: LeaseId) {
         let mut state = self.state.lock();
         if state.lease == Some(lease) {
             tracing::warn!(rare = "client outlived its lease", "the lease lapsed; its locks are lost");
@@ -115,9 +116,11 @@ impl Session {
         let renewal = self.state.lock().renewal(lease, *reclaimed);
         let (term, sent) = (renewal.term, Moment::now(&self.servers));
         match self.patient.call(renewal).await? {
-            Ok(()) => {
+            Ok(position) => {
                 *reclaimed = Some(term);
-                self.note_vouched(&mut self.state.lock(), lease, sent);
+                let state = &mut *self.state.lock();
+                self.note_stood(state, lease, position);
+                self.note_vouched(state, lease, sent);
             }
             Err(LeaseError::NewTerm(term)) => self.enter(term),
             Err(LeaseError::Lapsed | LeaseError::NotOpen) => self.note_lapse(lease),

@@ -15,6 +15,7 @@ mod locks;
 mod lost_writes;
 mod permits;
 mod validity;
+mod writers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -23,7 +24,7 @@ use std::time::Duration;
 use host::Host;
 use parking_lot::Mutex;
 use protocol::namespace::{Claim, Hold, HoldId, LeaseId, Refusal, Term};
-use protocol::{FileId, GroupId};
+use protocol::{FencingToken, FileId, GroupId};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -76,6 +77,8 @@ struct State {
     term: Term,
     /// The lease stood at some time after this: see [`certainty`].
     vouched: Moment,
+    /// See [`writers`].
+    stood_at: FencingToken,
     /// The source of hold ids, descriptors, tickets and serials.
     counter: u64,
     files: BTreeMap<FileId, OpenFile>,
@@ -105,6 +108,8 @@ struct OpenFile {
     buffer: Arc<Buffer>,
     /// `None` unless the file or this client is buffered.
     permit: Option<FilePermit>,
+    /// `None` unless a descriptor is open for writing.
+    writer: Option<writers::Writer>,
 }
 
 /// Names one open of a file on this client.
@@ -141,6 +146,7 @@ impl Session {
             lease: None,
             term: Term::default(),
             vouched: Moment::now(servers),
+            stood_at: FencingToken::default(),
             counter: 0,
             files: BTreeMap::new(),
             closed: Vec::new(),
@@ -202,7 +208,7 @@ impl Session {
     }
 
     /// Waits if there is none. The keeper is then asking for one, so only the service can be at fault.
-    async fn lease(&self) -> Result<LeaseId> {
+    pub async fn lease(&self) -> Result<LeaseId> {
         let lease = timeout(self.deadline, self.until(|state| state.lease)).await;
         Ok(lease.map_err(|_| self.meta.unreachable())?)
     }
@@ -253,6 +259,17 @@ pub(crate) struct Reservation<'a> {
 impl Reservation<'_> {
     pub fn hold(&self) -> Hold {
         self.hold
+    }
+
+    /// One more, under the same lease.
+    pub fn another(&self) -> Self {
+        let hold = Hold { id: HoldId(self.session.state.lock().next()), ..self.hold };
+        Self { session: self.session, hold, in_doubt: true }
+    }
+
+    /// The service has not used it, so there is nothing to close.
+    pub fn unused(mut self) {
+        self.in_doubt = false;
     }
 
     /// The service refused the open, so there is nothing to close.

@@ -84,8 +84,12 @@ impl Session {
             let Some(lease) = self.state.lock().lease else { continue };
             let sent = Moment::now(&self.servers);
             match self.patient.call(ConfirmLease(lease)).await {
-                Ok(true) => self.note_vouched(&mut self.state.lock(), lease, sent),
-                Ok(false) => self.note_lapse(lease),
+                Ok(Some(position)) => {
+                    let state = &mut *self.state.lock();
+                    self.note_stood(state, lease, position);
+                    self.note_vouched(state, lease, sent);
+                }
+                Ok(None) => self.note_lapse(lease),
                 Err(error) => {
                     tracing::warn!(%error, "cannot confirm the lease");
                     sleep(PAUSE).await;

@@ -9,8 +9,9 @@ use protocol::namespace::{
 use protocol::{Generation, Sabotage, Timestamp, sabotaged};
 
 use super::schema::{Detail, Directory, Node};
-use super::{Edit, Stop, holds, make, permits, require};
+use super::{Edit, Stop, holds, make, permits, require, writers};
 use crate::cluster;
+use crate::rollback::history;
 
 pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
     let Changes { size, atime, mtime, .. } = call.changes;
@@ -75,7 +76,12 @@ pub fn check_bar(tables: &Tables, call: &RaiseBar) -> Result<Vec<GroupId>, Stop>
     require(call.size <= MAX_FILE_SIZE, Refusal::TooLarge)?;
     // A restore can bring back the inode of a file that has a tombstone.
     require(!cluster::is_buried(tables, call.id)?, Refusal::NotFound)?;
+    if let Some(lease) = call.lease {
+        require(history::era(tables)?.contains(lease.0) && holds::exists(tables, lease)?, Refusal::Lapsed)?;
+    }
     permits::check_truncate(tables, call.id, call.lease)?;
+    // The fence comes before the bar, so that nothing of a lapsed writer lands after the cut.
+    require(!writers::needs_fence(tables, &node)?, Refusal::Unfenced)?;
     Ok(groups)
 }
 

@@ -14,7 +14,7 @@ use protocol::namespace::{
 use protocol::{FileId, Timestamp};
 
 use super::schema::{HOLDERS, HOLDS, INODES, LEASES, Node};
-use super::{Edit, Stop, attributes, limbo, permits, remove, reopened, require};
+use super::{Edit, Stop, attributes, limbo, permits, remove, reopened, require, writers};
 use crate::cluster;
 
 pub fn begin_lease(edit: &mut Edit, call: BeginLease) -> Result<LeaseId, Stop> {
@@ -38,6 +38,7 @@ pub fn retake(edit: &mut Edit, Retake { lease, holds }: Retake) -> Result<(), St
 }
 
 pub fn lapse(edit: &mut Edit, lease: LeaseId) -> Result<(), Stop> {
+    writers::lapse(edit.tables, lease)?;
     let rows: Vec<_> =
         edit.tables.range(HOLDS, (lease.0, 0)..=(lease.0, u64::MAX)).collect::<Result<_, _>>()?;
     for ((_, id), file) in rows {
@@ -59,6 +60,7 @@ pub fn lapse_in_part(
     let rows: Vec<_> =
         edit.tables.range(HOLDS, (lease.0, 0)..=(lease.0, u64::MAX)).collect::<Result<_, _>>()?;
     edit.tables.put(LEASES, &lease.0, &false);
+    writers::lapse(edit.tables, lease)?;
     for ((_, id), file) in rows {
         let Some(file) = file.filter(|file| settled.contains(file)) else { continue };
         let hold = Hold { lease, id: HoldId(id) };
@@ -98,6 +100,7 @@ pub fn end_lease(edit: &mut Edit, lease: LeaseId) -> Result<(), Stop> {
     for ((_, id), file) in rows {
         release(edit.tables, Hold { lease, id: HoldId(id) }, file)?;
     }
+    writers::end_lease(edit.tables, lease)?;
     edit.tables.delete(LEASES, &lease.0);
     Ok(())
 }
@@ -116,7 +119,7 @@ pub fn open(edit: &mut Edit, call: Open) -> Result<Opened, Stop> {
             SetAttributes { id, changes, written, open_for_writing: true, lease: Some(hold.lease), bar },
         )?
     } else {
-        node.report(edit.tables)?
+        node.clone().report(edit.tables)?
     };
     reopened::note(edit.tables, id)?;
     take(edit.tables, hold, id, usage.write_only);
@@ -129,7 +132,8 @@ pub fn open(edit: &mut Edit, call: Open) -> Result<Opened, Stop> {
     let may_be_cut = usage.wanted.is_some()
         && cluster::truncate_under_way(edit.tables, id)?.is_some_and(|cut| Some(cut) != own_cut);
     let grant = permits::grant(edit, id, hold, usage.wanted.filter(|_| !may_be_cut))?;
-    Ok(Opened { inode, existed: true, grant })
+    let token = writers::open(edit.tables, &node, hold.lease, intent.writer)?;
+    Ok(Opened { inode, existed: true, grant, token })
 }
 
 pub fn close(edit: &mut Edit, call: Close) -> Result<(), Stop> {
@@ -138,6 +142,7 @@ pub fn close(edit: &mut Edit, call: Close) -> Result<(), Stop> {
     for id in call.holds {
         match edit.tables.get(HOLDS, &(lease.0, id.0))? {
             Some(Some(file)) => release(edit.tables, Hold { lease, id }, Some(file))?,
+            _ if writers::close(edit.tables, Hold { lease, id })? => {}
             // The client gave up on an open that may yet arrive. This row refuses it.
             _ => edit.tables.put(HOLDS, &(lease.0, id.0), &None),
         }

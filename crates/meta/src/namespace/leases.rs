@@ -26,16 +26,16 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use layout::GroupId;
 use parking_lot::Mutex;
-use protocol::FileId;
 use protocol::namespace::{
     AppendTurnId, AwaitDoubts, AwaitVerdict, Claim, Declare, Doubt, LEASE_TIME, LeaseError, LeaseId,
     Patience, RenewLease, Term, Ticket, Verdict,
 };
+use protocol::{FencingToken, FileId};
 use tokio::sync::watch;
 
 use super::locks::{Decision, FileLocks};
 use super::schema::{Detail, INODES};
-use super::{Change, Command, holds, permits};
+use super::{Change, Command, holds, permits, writers};
 use crate::{Leader, NotLeader, cluster};
 
 const TICK: Duration = Duration::from_secs(1);
@@ -79,7 +79,7 @@ impl Leases {
         Ok(Self { leader, cluster, ticks, memory: Mutex::new(memory) })
     }
 
-    pub async fn renew(&self, call: RenewLease) -> Result<Result<(), LeaseError>, NotLeader> {
+    pub async fn renew(&self, call: RenewLease) -> Result<Result<FencingToken, LeaseError>, NotLeader> {
         let RenewLease { lease, term, reclaim } = call;
         let mut ticks = self.ticks.subscribe();
         let now = *ticks.borrow();
@@ -94,11 +94,11 @@ impl Leases {
             memory.files.values_mut().for_each(|locks| locks.excuse(lease));
             Ok(Ok(()))
         });
-        let admitted = admitted.await?;
-        if admitted.is_ok() {
-            ticks.wait_for(|&tick| tick >= now + RENEWAL_TICKS).await.map_err(|_| NotLeader)?;
+        if let Err(setback) = admitted.await? {
+            return Ok(Err(setback));
         }
-        Ok(admitted)
+        ticks.wait_for(|&tick| tick >= now + RENEWAL_TICKS).await.map_err(|_| NotLeader)?;
+        Ok(self.position_of(lease)?.ok_or(LeaseError::Lapsed))
     }
 
     /// A grant needs no proof of leadership: a later leader grants nothing on the file before this client has
@@ -216,9 +216,16 @@ impl Leases {
     }
 
     /// The same, with proof that no later leader had begun to end the lease.
-    pub async fn confirm(&self, lease: LeaseId) -> Result<bool, NotLeader> {
+    pub async fn confirm(&self, lease: LeaseId) -> Result<Option<FencingToken>, NotLeader> {
         let stands = self.prolong(lease).await?;
-        self.leader.confirm().await.map(|_| stands)
+        self.leader.confirm().await?;
+        Ok(self.position_of(lease)?.filter(|_| stands))
+    }
+
+    /// The present position in the service's history, if the lease stands there.
+    fn position_of(&self, lease: LeaseId) -> Result<Option<FencingToken>, NotLeader> {
+        self.leader
+            .peek(|tables| holds::exists(tables, lease)?.then(|| writers::position(tables)).transpose())
     }
 
     /// Gives up the locks of a lease whose end has been committed.

@@ -8,7 +8,7 @@ use protocol::namespace::{
 };
 
 use super::schema::{Detail, Directory, INODES, Node};
-use super::{Edit, Stop, entries, holds, permits, require};
+use super::{Edit, Stop, entries, holds, permits, require, writers};
 use crate::cluster;
 
 /// Directories have no bytes, but some programs distrust a size of zero.
@@ -52,9 +52,11 @@ pub fn create(edit: &mut Edit, call: Create) -> Result<Opened, Stop> {
             let inode =
                 make(edit, Make { place, permissions, blueprint: Blueprint::File(options.striping) })?;
             let id = inode.attributes.id;
-            let usage = permits::usage_of(intent, &Node::load(edit.tables, id)?);
+            let node = Node::load(edit.tables, id)?;
+            let usage = permits::usage_of(intent, &node);
             holds::take(edit.tables, hold, id, usage.write_only);
-            Ok(Opened { inode, existed: false, grant: permits::grant(edit, id, hold, usage.wanted)? })
+            let token = writers::open(edit.tables, &node, hold.lease, intent.writer)?;
+            Ok(Opened { inode, existed: false, grant: permits::grant(edit, id, hold, usage.wanted)?, token })
         }
         Some(child) if !options.exclusive && matches!(child.kind, Kind::File | Kind::Directory) => {
             holds::open(

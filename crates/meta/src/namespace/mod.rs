@@ -7,6 +7,7 @@
 
 mod attributes;
 mod entries;
+mod fencing;
 mod find;
 mod holds;
 mod ids;
@@ -24,6 +25,7 @@ mod schema;
 mod service;
 #[cfg(test)]
 mod tests;
+mod writers;
 mod xattr;
 
 use std::collections::BTreeSet;
@@ -99,6 +101,11 @@ enum Change {
     ReserveIds(u64),
     /// Takes file ids from the block that starts here.
     UseIds(u64),
+    BeginWriting(protocol::namespace::BeginWriting),
+    ResumeWriting(protocol::namespace::ResumeWriting),
+    FenceWriters(FileId),
+    /// A file's token is complete in all its groups.
+    TokenComplete(FileId, protocol::FencingToken),
 }
 
 impl Change {
@@ -235,6 +242,10 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::BuryAbandoned(file, lapsing) => encode(holds::bury_abandoned(edit, file, &lapsing)),
         Change::ReserveIds(draw) => encode(ids::reserve(edit.tables, draw)),
         Change::UseIds(first) => encode(ids::use_block(edit.tables, first)),
+        Change::BeginWriting(call) => encode(writers::begin(edit.tables, call)),
+        Change::ResumeWriting(call) => encode(writers::resume(edit.tables, call)),
+        Change::FenceWriters(file) => encode(writers::fence(edit.tables, file)),
+        Change::TokenComplete(file, token) => encode(writers::complete(edit.tables, file, token)),
         Change::NoSpace => encode::<()>(Err(Refusal::NoSpace.into())),
         Change::LinkOrphan(call) => encode(salvage::link(edit, call)),
         Change::UnlinkDeleted(call) => encode(salvage::unlink_deleted(edit, &call.0)),

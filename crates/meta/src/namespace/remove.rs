@@ -5,7 +5,7 @@ use protocol::namespace::{Place, Refusal};
 use protocol::{FileId, Sabotage, sabotaged};
 
 use super::schema::{self, ABANDONED, Child, INODES, LISTINGS, Node, REOPENED};
-use super::{Edit, Stop, holds, limbo, require, xattr};
+use super::{Edit, Stop, holds, limbo, require, writers, xattr};
 use crate::cluster;
 
 pub fn unlink(edit: &mut Edit, place: &Place) -> Result<(), Stop> {
@@ -59,6 +59,7 @@ pub fn bury_if_dead(tables: &mut Tables, id: FileId) -> Result<(), Stop> {
     if tables.get(schema::SALVAGED, &id.0)?.is_some() {
         tables.delete(schema::SALVAGED, &id.0);
     }
+    writers::forget(tables, id)?;
     schema::count(tables, |counts| counts.live_inodes -= 1)?;
     Ok(cluster::bury(tables, id)?)
 }

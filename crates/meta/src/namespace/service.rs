@@ -19,6 +19,7 @@ use protocol::namespace::{
 use protocol::{FileId, Sabotage, sabotaged, wire};
 use serde::Serialize;
 
+use super::fencing::Fencing;
 use super::leases::Leases;
 use super::recalls::Recalls;
 use super::schema::COUNTS;
@@ -97,6 +98,7 @@ impl Service {
     ) -> Result<Bytes, NotLeader> {
         // Root has no limit, because leases, locks and closes are sent as root, and some of those wait for long.
         let _permit = if caller.is_root() { None } else { Some(self.in_progress.acquire(caller.uid).await) };
+        let fencing = Fencing { leader: &self.leader, cluster: &self.cluster };
         let change = match request {
             Request::Find(call) => return self.ask(|tables| find::find(tables, &call.0)).await,
             Request::Walk(call) => return self.ask(|tables| find::walk(tables, call)).await,
@@ -131,6 +133,13 @@ impl Service {
                 return Ok(wire::encode(&self.recalls.await_notices(call, &self.cluster).await?));
             }
             Request::Exchange(call) => return self.exchange(id, caller, call).await,
+            Request::BeginWriting(call) => return fencing.begin_writing(id, call).await,
+            Request::FenceWriters(call) => return fencing.fence_writers(id, call.0).await,
+            Request::ResumeWriting(call) => {
+                // As for a retake, the client cannot renew the lease yet.
+                self.leases.prolong(call.lease).await?;
+                Change::ResumeWriting(call)
+            }
             Request::SetUnderLock(call) => Change::SetUnderLock(call),
             Request::PlanOrphan(call) => {
                 return self.ask(|tables| super::salvage::plan(tables, &caller, &call)).await;

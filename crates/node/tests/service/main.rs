@@ -21,6 +21,7 @@ mod losses;
 mod opens;
 mod permits;
 mod rebuilds;
+mod requeues;
 mod restored_truncates;
 mod restores;
 mod same_size;

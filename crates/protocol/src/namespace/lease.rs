@@ -55,7 +55,8 @@ pub struct Retake {
 pub struct EndLease(pub LeaseId);
 
 /// Keeps a lease alive. The leader delays its reply for some seconds and the client then asks again, so a
-/// renewal is always under way, and finds a new leader as soon as there is one.
+/// renewal is always under way, and finds a new leader as soon as there is one. The reply is a position in the
+/// service's history at which the lease stood.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RenewLease {
     /// The lease.
@@ -66,7 +67,7 @@ pub struct RenewLease {
     pub reclaim: Option<Vec<Claim>>,
 }
 
-/// Asks whether a lease stands, and renews it if so. Unlike [`RenewLease`] it is answered at once.
+/// Asks whether a lease stands, and renews it if so. Unlike [`RenewLease`] it is answered at once, with `None` if it has lapsed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ConfirmLease(pub LeaseId);
 
@@ -98,7 +99,7 @@ pub struct Open {
     pub bar: Option<super::WriteBarrier>,
 }
 
-/// Lets go of holds, even ones whose open is still on its way.
+/// Lets go of holds and writers, even ones whose open is still on its way.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Close {
     /// Whose they are.

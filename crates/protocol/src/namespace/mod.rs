@@ -9,6 +9,7 @@ mod lock;
 mod permission;
 mod permit;
 mod refusal;
+mod writer;
 
 use serde::{Deserialize, Serialize};
 
@@ -26,8 +27,9 @@ pub use permit::{
     AwaitNotices, AwaitRecall, Exchange, Grant, Intent, Notices, PastEpochs, Permit, PermitId, Usage,
 };
 pub use refusal::{Answer, Refusal};
+pub use writer::{BeginWriting, FenceWriters, FencedWriters, ResumeWriting};
 
-use crate::{FileId, Generation, Timestamp};
+use crate::{FencingToken, FileId, Generation, Timestamp};
 
 /// The root directory.
 pub const ROOT: FileId = FileId(1);
@@ -77,7 +79,7 @@ crate::calls! {
         Close => Answer<()>,
         BeginLease => Answer<LeaseId>,
         EndLease => Answer<()>,
-        RenewLease => Result<(), LeaseError>,
+        RenewLease => Result<FencingToken, LeaseError>,
         Declare => Result<Option<Verdict>, LeaseError>,
         AwaitCut => Answer<()>,
         Walk => Answer<Walked>,
@@ -90,11 +92,14 @@ crate::calls! {
         Exchange => Answer<Grant>,
         AwaitRecall => (),
         AwaitNotices => Notices,
-        ConfirmLease => bool,
+        ConfirmLease => Option<FencingToken>,
         AwaitVerdict => Result<Option<Verdict>, LeaseError>,
         RaiseBar => Answer<Option<WriteBarrier>>,
         AwaitDoubts => Result<Vec<Doubt>, LeaseError>,
         PastEpochs => Vec<crate::At>,
+        BeginWriting => Answer<FencingToken>,
+        ResumeWriting => Answer<FencedWriters>,
+        FenceWriters => Answer<()>,
     }
 }
 
@@ -262,6 +267,9 @@ pub struct Opened {
     pub existed: bool,
     /// Whether the client may buffer, or must wait for others who did.
     pub grant: Grant,
+    /// The file's token, if [`Intent::writer`] has been registered. It is not if lapsed writers may have to be fenced first,
+    /// and the client then sends [`BeginWriting`].
+    pub token: Option<FencingToken>,
 }
 
 /// Gives an inode one more name.
@@ -338,7 +346,7 @@ pub struct RaiseBar {
     pub caller: Credentials,
     /// See [`SetAttributes::open_for_writing`].
     pub open_for_writing: bool,
-    /// See [`SetAttributes::lease`].
+    /// See [`SetAttributes::lease`]. It must stand, or the caller's descriptor may have been fenced unawares.
     pub lease: Option<LeaseId>,
     /// How many bars this call has had that were lifted before it could use them. Each makes the next stand longer.
     pub missed: u8,

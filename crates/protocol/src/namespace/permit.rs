@@ -11,7 +11,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Hold, LeaseId};
+use super::{Hold, HoldId, LeaseId};
 use crate::FileId;
 
 /// Why a client may buffer.
@@ -36,7 +36,7 @@ pub struct Usage {
     pub wanted: Option<PermitId>,
 }
 
-/// What an open says about buffering.
+/// What an open says about writing and buffering.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Intent {
     /// The name for the permit, if the open is for writing.
@@ -45,6 +45,9 @@ pub struct Intent {
     pub buffered_mount: bool,
     /// Whether the client promises of all files what [`super::Striping::disjoint`] does of one.
     pub disjoint_mount: bool,
+    /// The name for the writer, if the open is for writing: see [`super::BeginWriting`].
+    #[serde(default)]
+    pub writer: Option<HoldId>,
 }
 
 impl Intent {

@@ -63,6 +63,8 @@ pub enum Refusal {
     Forgotten,
     #[error("the storage servers are full, so a file can only be shortened; delete files or add servers")]
     ServersFull,
+    #[error("the file's lapsed writers must be fenced before it is truncated")]
+    Unfenced,
 }
 
 impl Refusal {
@@ -83,7 +85,7 @@ impl Refusal {
             Self::NoXattr => libc::ENODATA,
             Self::XattrTooLong => libc::ERANGE,
             Self::TooManyXattrs | Self::NoSpace | Self::ServersFull => libc::ENOSPC,
-            Self::WouldBlock | Self::Buffered(_) | Self::Unbarred(_) => libc::EAGAIN,
+            Self::WouldBlock | Self::Buffered(_) | Self::Unbarred(_) | Self::Unfenced => libc::EAGAIN,
             Self::TooManyLocks => libc::ENOLCK,
             Self::Lapsed | Self::LockLost | Self::Forgotten => libc::EIO,
         }

@@ -51,6 +51,7 @@ impl Shard<'_, '_> {
                 self.note_unwritten(file, unwritten)?;
                 object.has_unwritten = true;
             }
+            FileEvent::Fenced(token) => self.raise_token(file, token)?,
             FileEvent::Floor { chunk, version } => self.raise_floor(file, chunk, version)?,
             FileEvent::Settled(epoch) if old.settled.is_some_and(|(known, _)| known >= epoch) => {
                 return Ok(());

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 
 use super::schema::{
     BARS, CHUNKS, CURSORS, CUTS, LEDGERS, LIFTS, OBJECTS, Object, ObjectKey, PURGES, RECORDS, RecordKey,
-    SHARDS, TOMBSTONE_CURSOR, TOMBSTONES, TRIMS, Tombstones, UNCUT, UNTIDY, UNWRITTEN, object_key,
+    SHARDS, TOKENS, TOMBSTONE_CURSOR, TOMBSTONES, TRIMS, Tombstones, UNCUT, UNTIDY, UNWRITTEN, object_key,
 };
 use super::{Result, Shard, ShardId, unwritten};
 use crate::Tuning;
@@ -158,6 +158,7 @@ impl Shard<'_, '_> {
             && self.clear(LIFTS, (first, 0)..=(last, u32::MAX), |(_, logged)| Some(logged))?
             && self
                 .clear(UNWRITTEN, unwritten::keys(first..=last, 0..=u64::MAX), |(_, logged)| Some(logged))?
+            && self.clear(TOKENS, first..=last, |(_, logged)| Some(logged))?
             && self.clear(UNCUT, first..=last, |()| None)?
             && self.clear(OBJECTS, first..=last, Object::log_entries)?)
     }

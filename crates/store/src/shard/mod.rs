@@ -18,6 +18,7 @@ mod scrub;
 mod staged;
 #[cfg(test)]
 mod tests;
+mod tokens;
 mod unwritten;
 mod view;
 mod votes;

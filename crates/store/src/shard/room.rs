@@ -40,11 +40,12 @@ impl Shard<'_, '_> {
                 self.has_room_for(header, Growth::Owed)
             }
             // A successor has every truncate of its group to hear of.
-            LogEntry::FileEvent(file, FileEvent::Truncation(_) | FileEvent::Lift(..)) => {
-                Ok(self.tables.has_room(Growth::Last)
-                    || self.object(*file)? != Object::default()
-                    || is_buried(self.tables, *file)?)
-            }
+            LogEntry::FileEvent(
+                file,
+                FileEvent::Truncation(_) | FileEvent::Lift(..) | FileEvent::Fenced(_),
+            ) => Ok(self.tables.has_room(Growth::Last)
+                || self.object(*file)? != Object::default()
+                || is_buried(self.tables, *file)?),
             LogEntry::FileEvent(file, fact) => self.has_room_to_note(*file, *fact, Growth::Owed),
         }
     }

@@ -9,7 +9,8 @@ use protocol::history::{ServerList, Stamp};
 use protocol::size::{Outline, Reach};
 use protocol::store::{Cursor, LogEntry};
 use protocol::{
-    Epoch, FileId, Generation, Group, GroupId, Header, Seat, Seats, Truncation, Unwritten, Version, WriterId,
+    Epoch, FencingToken, FileId, Generation, Group, GroupId, Header, Seat, Seats, Truncation, Unwritten,
+    Version, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +59,8 @@ pub(super) const SERVER_LIST: Table<(), ServerList> = Table::new(42);
 pub(super) const BARS: Table<(ObjectKey, u32), (Generation, Cursor)> = Table::new(50);
 /// Likewise the latest lift, until a later bar or a cut takes its place. It keeps a late message from raising the bar again.
 pub(super) const LIFTS: Table<(ObjectKey, u32), (Generation, Cursor)> = Table::new(51);
+/// The fencing token of each object that has one, and its place in the log.
+pub(super) const TOKENS: Table<ObjectKey, (FencingToken, Cursor)> = Table::new(70);
 /// By where they end, and then where they start and their generation.
 pub(super) const UNWRITTEN: Table<UnwrittenKey, (Unwritten, Cursor)> = Table::new(60);
 /// Fragments that have come ahead of their records.

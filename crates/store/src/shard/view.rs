@@ -141,11 +141,16 @@ impl Shard<'_, '_> {
         let mut reach = outline.reach;
         for other in unmarked.chain(staged) {
             let Some(rows) = room.rows.checked_sub(1) else {
-                return Ok(Frontier { standing, reach: None, spilled: outline.spilled });
+                return Ok(Frontier {
+                    standing,
+                    reach: None,
+                    spilled: outline.spilled,
+                    token: self.token(file)?,
+                });
             };
             (room.rows, reach) = (rows, reach.max(other?));
         }
-        Ok(Frontier { standing, reach: Some(reach), spilled: outline.spilled })
+        Ok(Frontier { standing, reach: Some(reach), spilled: outline.spilled, token: self.token(file)? })
     }
 
     /// How far its marks and cuts show a file to reach.

@@ -27,6 +27,7 @@ pub(crate) mod read_leases;
 pub(crate) mod regressions;
 #[cfg(test)]
 pub(crate) mod removals;
+pub(crate) mod requeues;
 pub(crate) mod restores;
 #[cfg(test)]
 pub(crate) mod sizes;

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
+use protocol::FencingToken;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::runs::{InFlight, Waiting};
@@ -92,7 +94,8 @@ impl Sender {
         let admission = self.session.buffer_memory.admit_record(user, bytes.len() * code.n() / code.k());
         // Without a deadline here, on a dead cluster a file would wait one for each batch of other files' records.
         let permits = timeout(self.session.deadline, admission).await;
-        let file = self.file.guarded(Arc::new(Begun(Mutex::new(Some(change))))).for_user(user);
+        let file =
+            self.file.guarded(Arc::new(Begun(self.session.clone(), Mutex::new(Some(change))))).for_user(user);
         let (session, buffer) = (self.session.clone(), self.buffer.clone());
         let liveness = {
             let (buffer, number) = (buffer.clone(), buffer.state.lock().runs.in_flight[&offset].number);
@@ -161,11 +164,16 @@ impl State {
 }
 
 /// The guard of one record, whose change began when its bytes were accepted.
-struct Begun(Mutex<Option<Change>>);
+struct Begun(Arc<Session>, Mutex<Option<Change>>);
 
 impl Guard for Begun {
     fn begin_change(&self) -> Result<Option<Change>> {
-        Ok(Some(self.0.lock().take().expect("a record is written once")))
+        Ok(Some(self.1.lock().take().expect("a record is written once")))
+    }
+
+    /// The change then fails unless that was the lease under which the bytes were accepted.
+    fn admit_token(&self, token: FencingToken) -> BoxFuture<'_, Result<()>> {
+        Box::pin(self.0.outlast_token(token).map(Ok))
     }
 
     fn admit_read(&self) -> BoxFuture<'_, Result<()>> {

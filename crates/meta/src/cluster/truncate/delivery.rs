@@ -17,7 +17,7 @@ use futures::{FutureExt, StreamExt};
 use layout::GroupId;
 use protocol::history::Stamp;
 use protocol::namespace::{Answer, Refusal};
-use protocol::{FileEvent, FileId, Generation};
+use protocol::{FencingToken, FileEvent, FileId, Generation};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::bars::Bars;
@@ -180,6 +180,23 @@ impl Service {
         let facts =
             steps.iter().flat_map(|(file, pending)| groups.iter().map(|&id| (id, *file, pending.fact())));
         self.servers.deliver(*stamp, facts.collect()).await
+    }
+
+    /// Makes one attempt to make a file's fencing token complete in its groups. Returns whether it succeeded.
+    pub async fn deliver_token(
+        &self,
+        file: FileId,
+        groups: &[GroupId],
+        token: FencingToken,
+    ) -> Result<bool, NotLeader> {
+        self.learn_groups(groups)?;
+        let facts = groups.iter().map(|&group| (group, file, FileEvent::Fenced(token))).collect();
+        let Err(error) = self.servers.deliver(self.leader.peek(history::stamp)?, facts).await else {
+            return Ok(true);
+        };
+        tracing::warn!(%error, %file, "an open or a truncate waits until the file's lapsed writers are fenced");
+        sleep(RETRY).await;
+        Ok(false)
     }
 
     /// Tells the data path where these groups are now.

@@ -136,6 +136,7 @@ impl Guest {
             priority: Priority::Client,
             marks: vec![],
             mode,
+            token: Some(Default::default()),
         };
         self.call(seat, write, header.stripe.encode(&[0; 100]).swap_remove(seat.index())).await
     }
@@ -270,7 +271,7 @@ async fn no_record_of_a_guest_stops_the_writes_of_the_preload_library() {
     let servers = client::Servers::new(&Host::real(), key(&guest.site.cluster).into(), Default::default());
     for (seat, fragment) in guest.group.code.seats().zip(header.stripe.encode(&[1; 100])) {
         let (priority, mode) = (Priority::Client, WriteMode::Unconditional);
-        let write = Write { group, header: header.clone(), priority, marks: vec![], mode };
+        let write = Write { group, header: header.clone(), priority, marks: vec![], mode, token: None };
         servers.ask(&guest.group, seat, write, fragment).await.unwrap();
     }
     overwrite();
@@ -336,6 +337,7 @@ async fn a_guest_cannot_disturb_a_group() {
                 priority: Priority::Background,
                 marks: vec![],
                 mode: WriteMode::Unconditional,
+                token: Some(Default::default()),
             })
             .await,
         guest.refusal(Measure { file: guest.file(), groups: vec![at; 2] }).await,

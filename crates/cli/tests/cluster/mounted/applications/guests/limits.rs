@@ -152,6 +152,7 @@ impl User {
             priority: Priority::Client,
             marks: vec![],
             mode: WriteMode::Unconditional,
+            token: Some(Default::default()),
         };
         let fragment = header.stripe.encode(&vec![byte; header.range().len()]).swap_remove(seat.index());
         self.call(seat, write, fragment).await

@@ -1,0 +1,188 @@
+//! Who may be writing each file, and its fencing token: see [`protocol::namespace::BeginWriting`].
+//!
+//! A writer is in both `WRITERS` and `WRITERS_BY_LEASE` until its lease lapses. From then on it is only in `WRITERS`, marked as
+//! lapsed, until it is resumed or fenced.
+
+use engine::{Error, Table, Tables};
+use protocol::history::Era;
+use protocol::namespace::{BeginWriting, FencedWriters, Hold, HoldId, LeaseId, Refusal, ResumeWriting};
+use protocol::{FencingToken, FileId, Sabotage, sabotaged};
+use serde::{Deserialize, Serialize};
+
+use super::schema::{Detail, INODES, Node};
+use super::{Stop, holds, require};
+use crate::rollback::history;
+
+/// By file, whether it has lapsed, lease and id.
+const WRITERS: Table<(u64, bool, u64, u64), ()> = Table::new(70);
+/// By lease and id: the file.
+const WRITERS_BY_LEASE: Table<(u64, u64), FileId> = Table::new(71);
+/// By file, if it has ever been fenced.
+const TOKENS: Table<u64, Token> = Table::new(72);
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Token {
+    value: FencingToken,
+    /// Whether some group of the file may still lack it.
+    is_pending: bool,
+}
+
+/// The present position in the service's history.
+pub fn position(tables: &Tables) -> Result<FencingToken, Error> {
+    let stamp = history::stamp(tables)?;
+    Ok(FencingToken(stamp.era.base() + stamp.position))
+}
+
+/// Registers the writer of an open, and returns the file's token. It does neither if a fence may be due or under way.
+pub fn open(
+    tables: &mut Tables,
+    file: &Node,
+    lease: LeaseId,
+    writer: Option<HoldId>,
+) -> Result<Option<FencingToken>, Error> {
+    let Some(id) = writer else { return Ok(None) };
+    if needs_fence(tables, file)? {
+        return Ok(None);
+    }
+    register(tables, file.attributes.id, Hold { lease, id });
+    Ok(Some(token(tables, file.attributes.id)?.value))
+}
+
+/// Returns the file's token, which may be pending.
+pub fn begin(tables: &mut Tables, BeginWriting { file, writer }: BeginWriting) -> Result<FencingToken, Stop> {
+    holds::check(tables, writer)?;
+    if !has_other_live_writer(tables, file, writer.lease)? || sabotaged(Sabotage::FenceBesideLiveWriter) {
+        fence(tables, file)?;
+    }
+    Node::load(tables, file)?.layout()?;
+    register(tables, file, writer);
+    Ok(token(tables, file)?.value)
+}
+
+pub fn resume(tables: &mut Tables, call: ResumeWriting) -> Result<FencedWriters, Stop> {
+    require(holds::exists(tables, call.lease)?, Refusal::Lapsed)?;
+    let mut fenced = Vec::new();
+    for (earlier, file) in call.writers {
+        close(tables, earlier)?;
+        tables.delete(WRITERS, &key(file, true, earlier));
+        if token(tables, file)?.value > call.stood_at && !sabotaged(Sabotage::ResumeFencedWriter) {
+            fenced.push(earlier.id);
+        } else if tables.get(INODES, &file.0)?.is_some() {
+            register(tables, file, Hold { lease: call.lease, ..earlier });
+        }
+    }
+    Ok(fenced)
+}
+
+/// Ends a writer. Returns whether there was one of that name.
+pub fn close(tables: &mut Tables, writer: Hold) -> Result<bool, Error> {
+    let Some(file) = tables.get(WRITERS_BY_LEASE, &(writer.lease.0, writer.id.0))? else { return Ok(false) };
+    tables.delete(WRITERS_BY_LEASE, &(writer.lease.0, writer.id.0));
+    tables.delete(WRITERS, &key(file, false, writer));
+    Ok(true)
+}
+
+/// Ends the writers of a lease, and returns them.
+pub fn end_lease(tables: &mut Tables, lease: LeaseId) -> Result<Vec<(Hold, FileId)>, Error> {
+    let rows = tables.range(WRITERS_BY_LEASE, (lease.0, 0)..=(lease.0, u64::MAX));
+    let writers = rows.map(|row| row.map(|((_, id), file)| (Hold { lease, id: HoldId(id) }, file)));
+    let writers = writers.collect::<Result<Vec<_>, _>>()?;
+    writers.iter().try_for_each(|&(writer, _)| close(tables, writer).map(drop))?;
+    Ok(writers)
+}
+
+/// Marks the writers of a lease as lapsed.
+pub fn lapse(tables: &mut Tables, lease: LeaseId) -> Result<(), Error> {
+    for (writer, file) in end_lease(tables, lease)? {
+        if tables.get(INODES, &file.0)?.is_some() {
+            tables.put(WRITERS, &key(file, true, writer), &());
+        }
+    }
+    Ok(())
+}
+
+/// Gives the file a new token, if it may have a lapsed writer.
+pub fn fence(tables: &mut Tables, file: FileId) -> Result<(), Stop> {
+    if may_have_lapsed_writer(tables, &Node::load(tables, file)?)? {
+        drop_lapsed(tables, file)?;
+        let token = Token { value: position(tables)?, is_pending: true };
+        tables.put(TOKENS, &file.0, &token);
+    }
+    Ok(())
+}
+
+/// The file's token, unless it is complete.
+pub fn pending_token(tables: &Tables, file: FileId) -> Result<Option<FencingToken>, Error> {
+    Ok(tables.get(TOKENS, &file.0)?.filter(|token| token.is_pending).map(|token| token.value))
+}
+
+/// Notes that a token is complete in all the file's groups.
+pub fn complete(tables: &mut Tables, file: FileId, value: FencingToken) -> Result<(), Stop> {
+    if pending_token(tables, file)? == Some(value) {
+        tables.put(TOKENS, &file.0, &Token { value, is_pending: false });
+    }
+    Ok(())
+}
+
+/// Whether a lapsed writer may still be able to change the file.
+pub fn needs_fence(tables: &Tables, file: &Node) -> Result<bool, Error> {
+    Ok(may_have_lapsed_writer(tables, file)? || pending_token(tables, file.attributes.id)?.is_some())
+}
+
+/// Whether only other clients' writers keep an open by this client from fencing the file.
+pub fn is_spared_by_others(tables: &Tables, file: FileId, lease: LeaseId) -> Result<bool, Error> {
+    let Some(node) = tables.get(INODES, &file.0)? else { return Ok(false) };
+    Ok(may_have_lapsed_writer(tables, &node)? && has_other_live_writer(tables, file, lease)?)
+}
+
+/// Drops the rows of a file that is being buried. Its live writers go when their clients close them.
+pub fn forget(tables: &mut Tables, file: FileId) -> Result<(), Error> {
+    if tables.get(TOKENS, &file.0)?.is_some() {
+        tables.delete(TOKENS, &file.0);
+    }
+    drop_lapsed(tables, file)
+}
+
+/// A restore may have forgotten a writer of any file that is older. That counts as lapsed with the leases of its era.
+fn may_have_lapsed_writer(tables: &Tables, file: &Node) -> Result<bool, Error> {
+    let (id, era) = (file.attributes.id, history::era(tables)?);
+    let made_in = if let Detail::File { made_in, .. } = file.detail { made_in } else { Era::MAX };
+    Ok(writers(tables, id, true).next().transpose()?.is_some()
+        || made_in < era
+            && token(tables, id)?.value.0 < era.base()
+            && !holds::has_lease_below(tables, era.base())?)
+}
+
+/// A client sends no new open while it has a writer. So any writer of its own has been closed, or is just being opened.
+fn has_other_live_writer(tables: &Tables, file: FileId, lease: LeaseId) -> Result<bool, Error> {
+    let mut others = writers(tables, file, false).filter(|it| !matches!(it, Ok(it) if it.lease == lease));
+    Ok(others.next().transpose()?.is_some())
+}
+
+fn writers<'a>(
+    tables: &'a Tables,
+    file: FileId,
+    lapsed: bool,
+) -> impl Iterator<Item = Result<Hold, Error>> + 'a {
+    let rows = tables.range(WRITERS, (file.0, lapsed, 0, 0)..=(file.0, lapsed, u64::MAX, u64::MAX));
+    rows.map(|row| row.map(|((.., lease, id), ())| Hold { lease: LeaseId(lease), id: HoldId(id) }))
+}
+
+fn drop_lapsed(tables: &mut Tables, file: FileId) -> Result<(), Error> {
+    let lapsed = writers(tables, file, true).collect::<Result<Vec<_>, _>>()?;
+    lapsed.into_iter().for_each(|writer| tables.delete(WRITERS, &key(file, true, writer)));
+    Ok(())
+}
+
+fn token(tables: &Tables, file: FileId) -> Result<Token, Error> {
+    Ok(tables.get(TOKENS, &file.0)?.unwrap_or_default())
+}
+
+fn register(tables: &mut Tables, file: FileId, writer: Hold) {
+    tables.put(WRITERS, &key(file, false, writer), &());
+    tables.put(WRITERS_BY_LEASE, &(writer.lease.0, writer.id.0), &file);
+}
+
+fn key(file: FileId, lapsed: bool, writer: Hold) -> (u64, bool, u64, u64) {
+    (file.0, lapsed, writer.lease.0, writer.id.0)
+}

@@ -1,0 +1,242 @@
+//! A job is started again while one of its nodes is paused, with the checkpoint open.
+
+use std::pin::pin;
+
+use client::namespace::{Access, Changes, LEASE_TIME, OpenOptions};
+use client::{Client, Error, Handle};
+use futures::future::{join, join_all};
+use protocol::guest::Right;
+use simhost::{Image, Node};
+use tokio::time::{sleep, timeout};
+
+use crate::site::{Site, await_leader, scenario, seconds};
+use crate::voters::await_health;
+
+const DAEMONS: &str = "m0 s0 s1 s2 s3 s4";
+
+fn daemons(site: &Site) -> Vec<Node> {
+    DAEMONS.split(' ').map(|name| site.world.node(name)).collect()
+}
+
+/// Starts a cluster, and a job on the machine `old`.
+async fn old_job(site: &mut Site) -> (Client, Handle) {
+    await_leader(&site.cluster(5).await, "m0").await;
+    let client = site.client("old").await;
+    let file = open(&client, false).await;
+    file.write(0, b"old job, first step").await.unwrap();
+    (client, file)
+}
+
+async fn open(client: &Client, truncate: bool) -> Handle {
+    client.create_path("checkpoint", OpenOptions { truncate, ..OpenOptions::default() }).await.unwrap()
+}
+
+/// Freezes the machine `old` with its clocks. `meanwhile` runs once its lease has lapsed.
+async fn after_lapse<T>(site: &Site, meanwhile: impl Future<Output = T>) -> T {
+    let later = async {
+        sleep(LEASE_TIME + seconds(5)).await;
+        meanwhile.await
+    };
+    site.world.node("old").freeze(later).await
+}
+
+/// Demands that a descriptor changes its file in no way.
+async fn assert_fenced(old: &Handle) {
+    let before = old.read(0, 1000).await.unwrap();
+    let (write, far_write, append, extend, truncate) = futures::join!(
+        old.write(0, b"stale"),
+        old.write(1 << 30, b"stale"),
+        old.append(b"stale"),
+        old.extend(999),
+        old.set_attributes(Changes { size: Some(1), ..Changes::default() }),
+    );
+    for outcome in [write, far_write, append.map(drop), extend, truncate.map(drop)] {
+        assert!(matches!(outcome, Err(Error::Fenced)), "{outcome:?}");
+    }
+    assert!(old.pass(0, Right::Write).is_none());
+    assert_eq!(old.read(0, 1000).await.unwrap(), before);
+}
+
+#[test]
+fn a_woken_job_changes_nothing_that_its_successor_has_opened_and_a_new_open_on_its_node_works() {
+    for truncate in [false, true] {
+        scenario(async |site| {
+            let (client, old) = old_job(site).await;
+            let next = site.client("next").await;
+            let new = after_lapse(site, open(&next, truncate)).await;
+            assert_fenced(&old).await;
+            sleep(LEASE_TIME).await;
+            assert_fenced(&old).await;
+
+            open(&client, false).await.write(0, b"again").await.unwrap();
+            new.write(5, b"!").await.unwrap();
+            after_lapse(site, async {}).await;
+            sleep(LEASE_TIME).await;
+            assert_fenced(&old).await;
+            assert_eq!(new.read(0, 6).await.unwrap(), "again!");
+        });
+    }
+}
+
+#[test]
+fn a_paused_job_carries_on_if_others_have_only_read_its_file() {
+    scenario(async |site| {
+        let (_client, old) = old_job(site).await;
+        let reader = site.client("reader").await;
+        after_lapse(site, reader.open_for(old.id(), Access::READ)).await.unwrap();
+        old.write(0, b"before its new lease").await.unwrap();
+        sleep(LEASE_TIME).await;
+        // It is a live writer again, so this fences nothing.
+        open(&reader, false).await;
+        old.write(0, b"after").await.unwrap();
+        assert_eq!(site.world.count_rare("writers fenced"), 0);
+    });
+}
+
+#[test]
+fn a_successor_that_opened_within_the_lease_fences_by_truncating_and_an_outage_then_stops_none_of_its_ranks()
+{
+    scenario(async |site| {
+        let (_client, old) = old_job(site).await;
+        let (first, second) = (site.client("first").await, site.client("second").await);
+        let (truncater, rank) = (open(&first, false).await, open(&second, false).await);
+        let empty = Changes { size: Some(0), ..Changes::default() };
+        after_lapse(site, truncater.set_attributes(empty)).await.unwrap();
+        assert_fenced(&old).await;
+
+        sleep(seconds(5)).await;
+        site.world.cut(&site.world.node("second"), &site.world.node("m0"));
+        sleep(LEASE_TIME * 4).await;
+        timeout(seconds(1), rank.write(0, b"new")).await.expect("it asks the service nothing").unwrap();
+    });
+}
+
+/// The old job's rank on that node has just been killed, and `tail -f` keeps the file open there.
+#[test]
+fn a_successor_fences_from_a_node_that_had_a_live_rank_and_still_has_a_reader() {
+    for is_elsewhere in [false, true] {
+        scenario(async |site| {
+            let (_client, old) = old_job(site).await;
+            let (survivor, other) = (site.client("survivor").await, site.client("other").await);
+            let rank = open(&survivor, false).await;
+            let _tail = survivor.open_for(old.id(), Access::READ).await.unwrap();
+            let requeue = async {
+                drop(rank);
+                if is_elsewhere { &other } else { &survivor }.open(old.id()).await.unwrap()
+            };
+            let _new = after_lapse(site, requeue).await;
+            assert_fenced(&old).await;
+        });
+    }
+}
+
+#[test]
+fn all_ranks_of_a_successor_share_one_fence_and_wait_for_it_across_a_change_of_leader() {
+    scenario(async |site| {
+        let (_client, old) = old_job(site).await;
+        let ranks = join_all(["a", "b", "c", "d"].map(|name| site.client(name))).await;
+        let id = old.id();
+        let requeue = async {
+            let (leader, servers) = (site.world.node("m0"), &daemons(site)[1..]);
+            let mut opens = pin!(join_all(ranks.iter().map(|rank| rank.open(id))));
+            // Two servers are enough to stop the fence, and not the service.
+            let silent = &servers[..2];
+            silent.iter().for_each(Node::pause);
+            let any = async {
+                tokio::select! { biased; _ = &mut opens => {}, _ = ranks[0].open(id) => {} }
+            };
+            assert!(timeout(seconds(3), any).await.is_err());
+            ranks[1].open_for(id, Access::READ).await.unwrap();
+            leader.power_off();
+            silent.iter().for_each(Node::resume);
+            opens.await
+        };
+        let new = Vec::from_iter(after_lapse(site, requeue).await.into_iter().map(Result::unwrap));
+        assert_fenced(&old).await;
+        for rank in &new {
+            rank.write(0, b"new").await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_write_that_was_under_way_never_lands_over_the_successors() {
+    for round in ["fragments sent to be staged", "record sent after its intent"] {
+        scenario(async |site| {
+            let (_client, old) = old_job(site).await;
+            let (machine, next) = (site.world.node("old"), site.client("next").await);
+            machine.set_clock_error(3_600_000);
+            let mut late = pin!(old.write(0, b"stale"));
+            let cut_off = async {
+                site.world.next_rare(round).await;
+                daemons(site).iter().for_each(|daemon| site.world.cut(&machine, daemon));
+            };
+            assert!(join(cut_off, timeout(seconds(1), &mut late)).await.1.is_err());
+            let new = after_lapse(site, open(&next, false)).await;
+            new.write(0, b"fresh").await.unwrap();
+            daemons(site).iter().for_each(|daemon| site.world.mend(&machine, daemon));
+            assert!(matches!(late.await, Err(Error::Fenced)));
+            sleep(seconds(60)).await;
+            assert_eq!(new.read(0, 5).await.unwrap(), "fresh");
+        });
+    }
+}
+
+#[test]
+fn a_fence_outlives_the_loss_of_every_disk_in_turn() {
+    scenario(async |site| {
+        let (_client, old) = old_job(site).await;
+        let (machine, next, link) = (site.world.node("old"), site.client("next").await, site.link("m0"));
+        site.world.cut(&machine, &site.world.node("m0"));
+        sleep(LEASE_TIME * 2).await;
+        let new = open(&next, false).await;
+        for server in DAEMONS.split(' ').skip(1) {
+            site.power_off(server);
+            site.wipe(server);
+            site.start(server).await;
+            sleep(seconds(30)).await;
+            await_health(&link).await;
+        }
+        // The servers alone must refuse it, because it still cannot reach the service.
+        assert!(!matches!(timeout(seconds(60), old.write(0, b"stale")).await, Ok(Ok(()))));
+        assert_eq!(new.read(0, 7).await.unwrap(), "old job");
+    });
+}
+
+/// Cuts the power of the daemons, and starts them with these copies of their voters.
+async fn put_back(site: &mut Site, copies: &[Image]) {
+    site.power_off(DAEMONS);
+    daemons(site).iter().zip(copies).for_each(|(daemon, copy)| daemon.restore_directory(copy, "/node/voter"));
+    site.start(DAEMONS).await;
+}
+
+#[test]
+fn a_restore_that_forgets_the_writer_or_its_fence_does_not_revive_it() {
+    for (is_fenced_before, truncates_first) in [(true, false), (true, true), (false, false)] {
+        scenario(async |site| {
+            let (client, first) = old_job(site).await;
+            drop(first);
+            sleep(seconds(5)).await;
+            let copies = Vec::from_iter(daemons(site).iter().map(Node::snapshot));
+            let (old, next) = (open(&client, false).await, site.client("next").await);
+            let machine = site.world.node("old");
+            let requeue = async {
+                sleep(LEASE_TIME * 2).await;
+                let before = if is_fenced_before { Some(open(&next, false).await) } else { None };
+                put_back(site, &copies).await;
+                sleep(LEASE_TIME * 3).await;
+                match before {
+                    Some(new) => new,
+                    None => open(&next, false).await,
+                }
+            };
+            let new = machine.freeze(requeue).await;
+            sleep(LEASE_TIME * 2).await;
+            if truncates_first {
+                assert!(old.set_attributes(Changes { size: Some(0), ..Changes::default() }).await.is_err());
+            }
+            assert_fenced(&old).await;
+            new.write(0, b"new").await.unwrap();
+        });
+    }
+}

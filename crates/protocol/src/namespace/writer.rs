@@ -1,0 +1,48 @@
+//! Writers, and the fencing tokens that stop one whose job has been started again elsewhere.
+//!
+//! A node is paused past its lease, and a scheduler requeues its job. The successor opens the same checkpoint. When the
+//! node wakes, its descriptors are still open, and writes ask nothing of the metadata service. So the storage servers must
+//! refuse them.
+//!
+//! A *writer* is one client's write descriptors on one file, from the first open to the last close. The service gives a
+//! file a new [`FencingToken`] if one of its writers has lapsed, and a client then truncates it, or opens it to write with
+//! no other client's writer live. That call waits until the token is complete in all the file's groups, whose members refuse
+//! every write that carries a lower one.
+//!
+//! A token is a position in the service's history, and each renewal of a lease tells its client the present position. A client
+//! may use any token up to the last position at which its lease stood. So the live ranks of a job go on without asking the
+//! service. A client that takes a new lease first asks which of its writers were fenced in its absence.
+//! `testing/model/fencing.cc` checks these rules.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Hold, HoldId, LeaseId};
+use crate::{FencingToken, FileId};
+
+/// Registers a writer, if its open did not: see [`super::Opened::token`]. A client that has the file open only to read sends
+/// this too. The reply is the file's token, and comes once that is complete. [`super::Close`] ends the writer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BeginWriting {
+    /// The file.
+    pub file: FileId,
+    /// Names the writer.
+    pub writer: Hold,
+}
+
+/// Moves writers to their client's new lease. The reply lists those that have been fenced instead.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResumeWriting {
+    /// The new lease.
+    pub lease: LeaseId,
+    /// The last position at which the client knows that its earlier lease stood.
+    pub stood_at: FencingToken,
+    /// Each writer under its earlier lease, with its file. It keeps its [`HoldId`].
+    pub writers: Vec<(Hold, FileId)>,
+}
+
+/// What [`ResumeWriting`] returns.
+pub type FencedWriters = Vec<HoldId>;
+
+/// Fences a file's lapsed writers, ahead of a truncate. The reply comes once the token is complete.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FenceWriters(pub FileId);
