@@ -5,6 +5,7 @@ use std::pin::pin;
 use client::namespace::{Access, Changes, LEASE_TIME, OpenOptions};
 use client::{Client, Error, Handle};
 use futures::future::{join, join_all};
+use protocol::cluster::{FetchGroups, GetStatus, Retire, Retirement};
 use protocol::guest::Right;
 use simhost::{Image, Node};
 use tokio::time::{sleep, timeout};
@@ -183,21 +184,25 @@ fn a_write_that_was_under_way_never_lands_over_the_successors() {
 }
 
 #[test]
-fn a_fence_outlives_the_loss_of_every_disk_in_turn() {
+fn a_fence_outlives_the_replacement_of_every_member() {
     scenario(async |site| {
-        let (_client, old) = old_job(site).await;
+        let (client, old) = old_job(site).await;
         let (machine, next, link) = (site.world.node("old"), site.client("next").await, site.link("m0"));
         site.world.cut(&machine, &site.world.node("m0"));
         sleep(LEASE_TIME * 2).await;
         let new = open(&next, false).await;
-        for server in DAEMONS.split(' ').skip(1) {
-            site.power_off(server);
-            site.wipe(server);
-            site.start(server).await;
-            sleep(seconds(30)).await;
-            await_health(&link).await;
+        let leavers = link.call(GetStatus).await.unwrap().servers;
+        site.start("s5 s6 s7 s8 s9").await;
+        sleep(seconds(10)).await;
+        for leaver in leavers {
+            link.call(Retire { server: leaver.id, how: Retirement::Drain }).await.unwrap().unwrap();
         }
+        sleep(seconds(300)).await;
+        await_health(&link).await;
+        let group = link.call(FetchGroups(vec![new.layout().first_group()])).await.unwrap().remove(0);
+        assert!(group.members.iter().all(|member| member.address.as_str() >= "s5"), "{group:?}");
         // The servers alone must refuse it, because it still cannot reach the service.
+        client.servers().learn(group);
         assert!(!matches!(timeout(seconds(60), old.write(0, b"stale")).await, Ok(Ok(()))));
         assert_eq!(new.read(0, 7).await.unwrap(), "old job");
     });
