@@ -1,11 +1,11 @@
 //! Opening files: one commit for a client's first descriptor on a file, and for the others only a check of
 //! the mode, which root skips.
 
+use protocol::FileId;
 use protocol::namespace::{
     Access, Attributes, Body, Changes, Contents, Create, Credentials, Describe, Grant, Hold, Intent, Open,
     OpenOptions, Opened, Permissions, Place, Refusal,
 };
-use protocol::{FencingToken, FileId};
 
 use super::truncate::Truncate;
 use super::{Client, Through};
@@ -15,8 +15,6 @@ use crate::{Error, File, Handle, LayoutCheck, Result};
 /// An open that the service has committed, and that no descriptor owns yet.
 pub(super) struct Committed<'a> {
     reservation: Reservation<'a>,
-    /// The writer that it has registered, and the file's token.
-    writer: Option<(Reservation<'a>, FencingToken)>,
     intent: Intent,
     reply: Opened,
 }
@@ -46,7 +44,7 @@ impl Client {
                     self.credentials().may_access(&inode.attributes, access)?;
                     handle.note_only_owner(&inode);
                 }
-                return ready_for(handle, access, None).await;
+                return ready_for(handle, access).await;
             }
             let open = |hold, intent| self.ask(Open { id, access, truncate: false, hold, intent, bar: None });
             if let Some(handle) = self.adopt(self.with_hold(self.intent(access), open).await?, access).await?
@@ -159,11 +157,8 @@ impl Client {
     {
         loop {
             let reservation = self.session().reserve_hold().await?;
-            let mut writer = intent.wanted.map(|_| reservation.another());
-            let intent = Intent { writer: writer.as_ref().map(|writer| writer.hold().id), ..intent };
             match open(reservation.hold(), intent).await {
                 Err(Error::Refused(refusal)) => {
-                    writer.into_iter().for_each(Reservation::unused);
                     reservation.refused(&refusal);
                     if refusal != Refusal::Lapsed {
                         return Err(refusal.into());
@@ -171,13 +166,12 @@ impl Client {
                 }
                 reply => {
                     let reply = reply?;
-                    writer.take_if(|_| reply.token.is_none()).into_iter().for_each(Reservation::unused);
                     if reply.grant == Grant::AfterRecall {
                         self.session()
                             .await_recall(reply.inode.attributes.id, self.credentials().uid)
                             .await?;
                     }
-                    return Ok(Committed { reservation, writer: writer.zip(reply.token), intent, reply });
+                    return Ok(Committed { reservation, intent, reply });
                 }
             }
         }
@@ -190,18 +184,19 @@ impl Client {
     }
 
     async fn adopt(&self, committed: Committed<'_>, access: Access) -> Result<Option<Handle>> {
-        let Committed { reservation, writer, intent, reply: Opened { inode, grant, .. } } = committed;
+        let Committed { reservation, intent, reply: Opened { inode, grant, token, .. } } = committed;
         let id = inode.attributes.id;
         let Body::File(contents) = &inode.body else { return Err(Refusal::Invalid.into()) };
         let is_disjoint = contents.disjoint || intent.disjoint_mount;
         let usage = intent.usage(contents.buffered, contents.disjoint);
         let granted = usage.map(|usage| Granted { usage, grant, is_disjoint });
-        let Some(handle) = Handle::adopt(self, reservation, id, self.file(id, contents).await?, granted)
+        let Some(handle) =
+            Handle::adopt(self, reservation, id, self.file(id, contents).await?, granted, token)
         else {
             return Ok(None);
         };
         handle.note_only_owner(&inode);
-        ready_for(handle, access, writer).await.map(Some)
+        ready_for(handle, access).await.map(Some)
     }
 
     async fn adopt_or_open(&self, committed: Committed<'_>, access: Access) -> Result<Handle> {
@@ -212,20 +207,16 @@ impl Client {
             None => {
                 let _held = self.as_user(Credentials::ROOT).open_for(id, access).await?;
                 let handle = Handle::reopen(self, id).ok_or(Refusal::NotFound)?;
-                ready_for(handle, access, None).await
+                ready_for(handle, access).await
             }
         }
     }
 }
 
-/// The last step of every open. `writer` is as in [`Committed`].
-async fn ready_for(
-    handle: Handle,
-    access: Access,
-    writer: Option<(Reservation<'_>, FencingToken)>,
-) -> Result<Handle> {
+/// The last step of every open.
+async fn ready_for(handle: Handle, access: Access) -> Result<Handle> {
     if access.includes(Access::WRITE) {
-        handle.become_writer(writer).await?;
+        handle.become_writer().await?;
     }
     handle.declare_access(access).await.map(|()| handle)
 }

@@ -163,6 +163,7 @@ impl Handle {
         id: FileId,
         file: File,
         granted: Option<Granted>,
+        token: Option<FencingToken>,
     ) -> Option<Self> {
         let mut state = client.session().state.lock();
         if state.lease != Some(reservation.hold.lease) {
@@ -188,6 +189,9 @@ impl Handle {
         });
         if !reservation.in_doubt {
             state.bypass_new_buffer(id);
+        }
+        if let Some(token) = token.filter(|_| !reservation.in_doubt) {
+            client.session().add_writer(&mut state, id, reservation.hold, token);
         }
         if let Some(granted) = granted.filter(|_| !reservation.in_doubt) {
             client.session().begin_permit(&mut state, id, granted);

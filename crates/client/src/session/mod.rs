@@ -261,17 +261,6 @@ impl Reservation<'_> {
         self.hold
     }
 
-    /// One more, under the same lease.
-    pub fn another(&self) -> Self {
-        let hold = Hold { id: HoldId(self.session.state.lock().next()), ..self.hold };
-        Self { session: self.session, hold, in_doubt: true }
-    }
-
-    /// The service has not used it, so there is nothing to close.
-    pub fn unused(mut self) {
-        self.in_doubt = false;
-    }
-
     /// The service refused the open, so there is nothing to close.
     pub fn refused(mut self, refusal: &Refusal) {
         self.in_doubt = false;

@@ -136,7 +136,12 @@ impl Session {
     /// What an open for `access` tells the service.
     pub fn intent(&self, access: Access, options: &Options) -> Intent {
         let wanted = access.includes(Access::WRITE).then(|| PermitId(self.state.lock().next()));
-        Intent { wanted, buffered_mount: options.buffered, disjoint_mount: options.disjoint, writer: None }
+        Intent {
+            wanted,
+            buffered_mount: options.buffered,
+            disjoint_mount: options.disjoint,
+            is_writer: wanted.is_some(),
+        }
     }
 
     /// Waits until the permits that this client's hold conflicts with have ended.

@@ -11,16 +11,16 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 use protocol::history::Era;
-use protocol::namespace::{BeginWriting, Hold, LeaseId, Refusal, ResumeWriting};
+use protocol::namespace::{BeginWriting, EndWriting, Hold, HoldId, LeaseId, Refusal, ResumeWriting};
 use protocol::{FencingToken, FileId};
 
 use super::keepalive::MAX_HOLDS;
-use super::{Descriptor, Handle, Reservation, Session, State};
+use super::{Descriptor, Handle, Session, State};
 use crate::{Error, MetaLink, Result};
 
 /// The write descriptors of one file, as the service knows them.
 pub(super) struct Writer {
-    name: Hold,
+    hold: Hold,
     descriptors: BTreeSet<Descriptor>,
     standing: Arc<Standing>,
 }
@@ -83,7 +83,7 @@ impl Session {
         let (stood_at, writers) = {
             let state = self.state.lock();
             let writers = state.files.iter().filter_map(|(&id, open)| {
-                Some((open.writer.as_ref().filter(|writer| writer.is_live())?.name, id))
+                Some((open.writer.as_ref().filter(|writer| writer.is_live())?.hold, id))
             });
             (state.stood_at, Vec::from_iter(writers))
         };
@@ -95,7 +95,7 @@ impl Session {
                 let Some(writer) = state.files.get_mut(&file).and_then(|open| open.writer.as_mut()) else {
                     continue;
                 };
-                writer.name.lease = lease;
+                writer.hold.lease = lease;
                 if earlier.lease.0 < era_began.0 {
                     writer.standing.forgotten.lock().push(FencingToken(stood_at.0 + 1)..era_began);
                 }
@@ -108,29 +108,64 @@ impl Session {
         Ok(())
     }
 
-    /// Takes a descriptor from its writer, and closes that if it was the last.
-    pub(super) fn leave_writer(&self, state: &mut State, file: FileId, descriptor: Descriptor) {
+    /// Takes a descriptor from its writer, and ends that if it was the last.
+    pub(super) fn leave_writer(self: &Arc<Self>, state: &mut State, file: FileId, descriptor: Descriptor) {
         let Some(open) = state.files.get_mut(&file) else { return };
-        let is_last =
-            |writer: &mut Writer| writer.descriptors.remove(&descriptor) && writer.descriptors.is_empty();
+        let is_last = |it: &mut Writer| it.descriptors.remove(&descriptor) && it.descriptors.is_empty();
         if let Some(writer) = open.writer.take_if(is_last) {
-            self.close_later(state, writer.name.id);
+            self.end_writer(state, file, writer.hold.id);
+        }
+    }
+
+    fn end_writer(self: &Arc<Self>, state: &mut State, file: FileId, id: HoldId) {
+        let Some(open) = state.files.get(&file) else { return };
+        if open.hold != id {
+            self.close_later(state, id);
+        } else if !open.descriptors.is_empty() {
+            let session = self.clone();
+            self.host.detach(async move {
+                let lease = session.until(|state| state.lease).await;
+                if let Err(error) = session.patient.call(EndWriting { file, writer: Hold { lease, id } }).await {
+                    tracing::warn!(%error, %file, "this node counts as a writer of the file until it is closed here");
+                }
+            });
+        }
+    }
+
+    /// The service has made `hold` a writer of a file that is open here, and has no other that is live.
+    pub(super) fn add_writer(
+        self: &Arc<Self>,
+        state: &mut State,
+        file: FileId,
+        hold: Hold,
+        token: FencingToken,
+    ) {
+        self.note_stood(state, hold.lease, token);
+        let Some(open) = state.files.get_mut(&file) else { return };
+        open.file.learn_token(token);
+        let writer = Writer { hold, descriptors: BTreeSet::new(), standing: Arc::default() };
+        if let Some(fenced) = open.writer.replace(writer) {
+            self.end_writer(state, file, fenced.hold.id);
         }
     }
 }
 
 impl Handle {
-    /// Makes this descriptor one of its file's writer. `registered` is the writer that its open has registered, if any, and
-    /// the file's token.
-    pub(crate) async fn become_writer<'a>(
-        &'a self,
-        mut registered: Option<(Reservation<'a>, FencingToken)>,
-    ) -> Result<()> {
-        let session = &*self.0.watch.session;
-        while !self.join_writer(registered.take()) {
-            let reservation = session.reserve_hold().await?;
-            match session.meta.call(BeginWriting { file: self.id(), writer: reservation.hold }).await? {
-                Ok(token) => registered = Some((reservation, token)),
+    /// Makes this descriptor one of its file's writer, and registers that first if need be.
+    pub(crate) async fn become_writer(&self) -> Result<()> {
+        let (session, file) = (&self.0.watch.session, self.id());
+        while !self.join_writer(&mut session.state.lock()) {
+            let mut reservation = session.reserve_hold().await?;
+            let writer = reservation.hold;
+            match session.meta.call(BeginWriting { file, writer }).await? {
+                Ok(token) => {
+                    let state = &mut *session.state.lock();
+                    // If another open came first, the reservation stays in doubt, and so is closed.
+                    if state.lease == Some(writer.lease) && state.live_writer(file).is_none() {
+                        reservation.in_doubt = false;
+                        session.add_writer(state, file, writer, token);
+                    }
+                }
                 Err(refusal) => {
                     reservation.refused(&refusal);
                     if refusal != Refusal::Lapsed {
@@ -142,30 +177,10 @@ impl Handle {
         Ok(())
     }
 
-    /// Returns false if the file has no live writer, and none has been registered under the present lease.
-    fn join_writer(&self, mut registered: Option<(Reservation, FencingToken)>) -> bool {
-        let (watch, file) = (&self.0.watch, self.id());
-        let state = &mut *watch.session.state.lock();
-        if let Some((reservation, token)) = &mut registered
-            && state.lease == Some(reservation.hold.lease)
-        {
-            watch.session.note_stood(state, reservation.hold.lease, *token);
-            self.learn_token(*token);
-            // If another open came first, the reservation stays in doubt, and so is closed.
-            if state.live_writer(file).is_none()
-                && let Some(open) = state.files.get_mut(&file)
-            {
-                reservation.in_doubt = false;
-                let writer =
-                    Writer { name: reservation.hold, descriptors: BTreeSet::new(), standing: Arc::default() };
-                if let Some(fenced) = open.writer.replace(writer) {
-                    watch.session.close_later(state, fenced.name.id);
-                }
-            }
-        }
-        let Some(writer) = state.live_writer(file) else { return false };
-        writer.descriptors.insert(watch.descriptor);
-        watch.standing.get_or_init(|| writer.standing.clone());
+    fn join_writer(&self, state: &mut State) -> bool {
+        let Some(writer) = state.live_writer(self.id()) else { return false };
+        writer.descriptors.insert(self.0.watch.descriptor);
+        self.0.watch.standing.get_or_init(|| writer.standing.clone());
         true
     }
 

@@ -38,12 +38,13 @@ pub fn retake(edit: &mut Edit, Retake { lease, holds }: Retake) -> Result<(), St
 }
 
 pub fn lapse(edit: &mut Edit, lease: LeaseId) -> Result<(), Stop> {
-    writers::lapse(edit.tables, lease)?;
     let rows: Vec<_> =
         edit.tables.range(HOLDS, (lease.0, 0)..=(lease.0, u64::MAX)).collect::<Result<_, _>>()?;
     for ((_, id), file) in rows {
         let Some(file) = file else { continue };
-        permits::abandon(edit.tables, file, Hold { lease, id: HoldId(id) })?;
+        let hold = Hold { lease, id: HoldId(id) };
+        writers::lapse(edit.tables, file, hold)?;
+        permits::abandon(edit.tables, file, hold)?;
     }
     end_lease(edit, lease)
 }
@@ -60,10 +61,13 @@ pub fn lapse_in_part(
     let rows: Vec<_> =
         edit.tables.range(HOLDS, (lease.0, 0)..=(lease.0, u64::MAX)).collect::<Result<_, _>>()?;
     edit.tables.put(LEASES, &lease.0, &false);
-    writers::lapse(edit.tables, lease)?;
     for ((_, id), file) in rows {
-        let Some(file) = file.filter(|file| settled.contains(file)) else { continue };
+        let Some(file) = file else { continue };
         let hold = Hold { lease, id: HoldId(id) };
+        writers::lapse(edit.tables, file, hold)?;
+        if !settled.contains(&file) {
+            continue;
+        }
         permits::abandon(edit.tables, file, hold)?;
         if kept.contains(&file) {
             permits::end(edit.tables, file, hold)?;
@@ -100,7 +104,6 @@ pub fn end_lease(edit: &mut Edit, lease: LeaseId) -> Result<(), Stop> {
     for ((_, id), file) in rows {
         release(edit.tables, Hold { lease, id: HoldId(id) }, file)?;
     }
-    writers::end_lease(edit.tables, lease)?;
     edit.tables.delete(LEASES, &lease.0);
     Ok(())
 }
@@ -132,7 +135,7 @@ pub fn open(edit: &mut Edit, call: Open) -> Result<Opened, Stop> {
     let may_be_cut = usage.wanted.is_some()
         && cluster::truncate_under_way(edit.tables, id)?.is_some_and(|cut| Some(cut) != own_cut);
     let grant = permits::grant(edit, id, hold, usage.wanted.filter(|_| !may_be_cut))?;
-    let token = writers::open(edit.tables, &node, hold.lease, intent.writer)?;
+    let token = writers::open(edit.tables, &node, hold, intent)?;
     Ok(Opened { inode, existed: true, grant, token })
 }
 
@@ -142,7 +145,6 @@ pub fn close(edit: &mut Edit, call: Close) -> Result<(), Stop> {
     for id in call.holds {
         match edit.tables.get(HOLDS, &(lease.0, id.0))? {
             Some(Some(file)) => release(edit.tables, Hold { lease, id }, Some(file))?,
-            _ if writers::close(edit.tables, Hold { lease, id })? => {}
             // The client gave up on an open that may yet arrive. This row refuses it.
             _ => edit.tables.put(HOLDS, &(lease.0, id.0), &None),
         }
@@ -230,7 +232,7 @@ fn has_hold(
     Ok(holders.next().transpose()?.is_some())
 }
 
-fn is_unused(tables: &Tables, hold: Hold) -> Result<bool, engine::Error> {
+pub fn is_unused(tables: &Tables, hold: Hold) -> Result<bool, engine::Error> {
     Ok(tables.get(HOLDS, &(hold.lease.0, hold.id.0))?.is_none())
 }
 
@@ -266,6 +268,7 @@ fn release(tables: &mut Tables, hold: Hold, file: Option<FileId>) -> Result<(), 
     tables.delete(HOLDS, &(hold.lease.0, hold.id.0));
     let Some(file) = file else { return Ok(()) };
     delete_holder(tables, hold, file)?;
+    writers::take(tables, file, hold)?;
     permits::end(tables, file, hold)?;
     remove::bury_if_dead(tables, file)
 }

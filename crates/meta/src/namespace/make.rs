@@ -55,7 +55,7 @@ pub fn create(edit: &mut Edit, call: Create) -> Result<Opened, Stop> {
             let node = Node::load(edit.tables, id)?;
             let usage = permits::usage_of(intent, &node);
             holds::take(edit.tables, hold, id, usage.write_only);
-            let token = writers::open(edit.tables, &node, hold.lease, intent.writer)?;
+            let token = writers::open(edit.tables, &node, hold, intent)?;
             Ok(Opened { inode, existed: false, grant: permits::grant(edit, id, hold, usage.wanted)?, token })
         }
         Some(child) if !options.exclusive && matches!(child.kind, Kind::File | Kind::Directory) => {

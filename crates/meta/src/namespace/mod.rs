@@ -103,6 +103,7 @@ enum Change {
     UseIds(u64),
     BeginWriting(protocol::namespace::BeginWriting),
     ResumeWriting(protocol::namespace::ResumeWriting),
+    EndWriting(protocol::namespace::EndWriting),
     FenceWriters(FileId),
     /// A file's token is complete in all its groups.
     TokenComplete(FileId, protocol::FencingToken),
@@ -243,6 +244,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::ReserveIds(draw) => encode(ids::reserve(edit.tables, draw)),
         Change::UseIds(first) => encode(ids::use_block(edit.tables, first)),
         Change::BeginWriting(call) => encode(writers::begin(edit.tables, call)),
+        Change::EndWriting(call) => encode(writers::end(edit.tables, call)),
         Change::ResumeWriting(call) => encode(writers::resume(edit.tables, call)),
         Change::FenceWriters(file) => encode(writers::fence(edit.tables, file)),
         Change::TokenComplete(file, token) => encode(writers::complete(edit.tables, file, token)),

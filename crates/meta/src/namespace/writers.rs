@@ -1,11 +1,12 @@
 //! Who may be writing each file, and its fencing token: see [`protocol::namespace::BeginWriting`].
 //!
-//! A writer is in both `WRITERS` and `WRITERS_BY_LEASE` until its lease lapses. From then on it is only in `WRITERS`, marked as
-//! lapsed, until it is resumed or fenced.
+//! A live writer is one of its lease's holds, and ends with that hold. A lapsed one stays until it is resumed or fenced.
 
 use engine::{Error, Table, Tables};
 use protocol::history::Era;
-use protocol::namespace::{BeginWriting, FencedWriters, Hold, HoldId, LeaseId, Refusal, ResumeWriting};
+use protocol::namespace::{
+    BeginWriting, EndWriting, FencedWriters, Hold, HoldId, Intent, LeaseId, Refusal, ResumeWriting,
+};
 use protocol::{FencingToken, FileId, Sabotage, sabotaged};
 use serde::{Deserialize, Serialize};
 
@@ -13,12 +14,10 @@ use super::schema::{Detail, INODES, Node};
 use super::{Stop, holds, require};
 use crate::rollback::history;
 
-/// By file, whether it has lapsed, lease and id.
+/// By file, whether it has lapsed, lease and hold.
 const WRITERS: Table<(u64, bool, u64, u64), ()> = Table::new(70);
-/// By lease and id: the file.
-const WRITERS_BY_LEASE: Table<(u64, u64), FileId> = Table::new(71);
 /// By file, if it has ever been fenced.
-const TOKENS: Table<u64, Token> = Table::new(72);
+const TOKENS: Table<u64, Token> = Table::new(71);
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Token {
@@ -37,66 +36,61 @@ pub fn position(tables: &Tables) -> Result<FencingToken, Error> {
 pub fn open(
     tables: &mut Tables,
     file: &Node,
-    lease: LeaseId,
-    writer: Option<HoldId>,
+    hold: Hold,
+    intent: Intent,
 ) -> Result<Option<FencingToken>, Error> {
-    let Some(id) = writer else { return Ok(None) };
-    if needs_fence(tables, file)? {
+    if !intent.is_writer || needs_fence(tables, file)? {
         return Ok(None);
     }
-    register(tables, file.attributes.id, Hold { lease, id });
+    tables.put(WRITERS, &key(file.attributes.id, false, hold), &());
     Ok(Some(token(tables, file.attributes.id)?.value))
 }
 
 /// Returns the file's token, which may be pending.
 pub fn begin(tables: &mut Tables, BeginWriting { file, writer }: BeginWriting) -> Result<FencingToken, Stop> {
     holds::check(tables, writer)?;
+    Node::load(tables, file)?.layout()?;
     if !has_other_live_writer(tables, file, writer.lease)? || sabotaged(Sabotage::FenceBesideLiveWriter) {
         fence(tables, file)?;
     }
-    Node::load(tables, file)?.layout()?;
-    register(tables, file, writer);
+    register(tables, file, writer)?;
     Ok(token(tables, file)?.value)
+}
+
+pub fn end(tables: &mut Tables, EndWriting { file, writer }: EndWriting) -> Result<(), Stop> {
+    take(tables, file, writer)?;
+    Ok(())
 }
 
 pub fn resume(tables: &mut Tables, call: ResumeWriting) -> Result<FencedWriters, Stop> {
     require(holds::exists(tables, call.lease)?, Refusal::Lapsed)?;
     let mut fenced = Vec::new();
     for (earlier, file) in call.writers {
-        close(tables, earlier)?;
+        // The earlier lease may not have been revoked yet.
+        take(tables, file, earlier)?;
         tables.delete(WRITERS, &key(file, true, earlier));
         if token(tables, file)?.value > call.stood_at && !sabotaged(Sabotage::ResumeFencedWriter) {
             fenced.push(earlier.id);
         } else if tables.get(INODES, &file.0)?.is_some() {
-            register(tables, file, Hold { lease: call.lease, ..earlier });
+            register(tables, file, Hold { lease: call.lease, ..earlier })?;
         }
     }
     Ok(fenced)
 }
 
-/// Ends a writer. Returns whether there was one of that name.
-pub fn close(tables: &mut Tables, writer: Hold) -> Result<bool, Error> {
-    let Some(file) = tables.get(WRITERS_BY_LEASE, &(writer.lease.0, writer.id.0))? else { return Ok(false) };
-    tables.delete(WRITERS_BY_LEASE, &(writer.lease.0, writer.id.0));
-    tables.delete(WRITERS, &key(file, false, writer));
-    Ok(true)
+/// Has a hold cease to be a live writer. Returns whether it was one.
+pub fn take(tables: &mut Tables, file: FileId, hold: Hold) -> Result<bool, Error> {
+    let is_writer = tables.get(WRITERS, &key(file, false, hold))?.is_some();
+    if is_writer {
+        tables.delete(WRITERS, &key(file, false, hold));
+    }
+    Ok(is_writer)
 }
 
-/// Ends the writers of a lease, and returns them.
-pub fn end_lease(tables: &mut Tables, lease: LeaseId) -> Result<Vec<(Hold, FileId)>, Error> {
-    let rows = tables.range(WRITERS_BY_LEASE, (lease.0, 0)..=(lease.0, u64::MAX));
-    let writers = rows.map(|row| row.map(|((_, id), file)| (Hold { lease, id: HoldId(id) }, file)));
-    let writers = writers.collect::<Result<Vec<_>, _>>()?;
-    writers.iter().try_for_each(|&(writer, _)| close(tables, writer).map(drop))?;
-    Ok(writers)
-}
-
-/// Marks the writers of a lease as lapsed.
-pub fn lapse(tables: &mut Tables, lease: LeaseId) -> Result<(), Error> {
-    for (writer, file) in end_lease(tables, lease)? {
-        if tables.get(INODES, &file.0)?.is_some() {
-            tables.put(WRITERS, &key(file, true, writer), &());
-        }
+/// Marks a hold as a lapsed writer, if it is a writer.
+pub fn lapse(tables: &mut Tables, file: FileId, hold: Hold) -> Result<(), Error> {
+    if take(tables, file, hold)? {
+        tables.put(WRITERS, &key(file, true, hold), &());
     }
     Ok(())
 }
@@ -135,7 +129,7 @@ pub fn is_spared_by_others(tables: &Tables, file: FileId, lease: LeaseId) -> Res
     Ok(may_have_lapsed_writer(tables, &node)? && has_other_live_writer(tables, file, lease)?)
 }
 
-/// Drops the rows of a file that is being buried. Its live writers go when their clients close them.
+/// Drops the rows of a file that is being buried.
 pub fn forget(tables: &mut Tables, file: FileId) -> Result<(), Error> {
     if tables.get(TOKENS, &file.0)?.is_some() {
         tables.delete(TOKENS, &file.0);
@@ -178,9 +172,13 @@ fn token(tables: &Tables, file: FileId) -> Result<Token, Error> {
     Ok(tables.get(TOKENS, &file.0)?.unwrap_or_default())
 }
 
-fn register(tables: &mut Tables, file: FileId, writer: Hold) {
+/// A hold that is only a writer counts as write-only, so that it ends nobody's permit to buffer.
+fn register(tables: &mut Tables, file: FileId, writer: Hold) -> Result<(), Error> {
+    if holds::is_unused(tables, writer)? {
+        holds::take(tables, writer, file, true);
+    }
     tables.put(WRITERS, &key(file, false, writer), &());
-    tables.put(WRITERS_BY_LEASE, &(writer.lease.0, writer.id.0), &file);
+    Ok(())
 }
 
 fn key(file: FileId, lapsed: bool, writer: Hold) -> (u64, bool, u64, u64) {

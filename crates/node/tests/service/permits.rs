@@ -313,9 +313,10 @@ fn nobody_buffers_behind_the_back_of_a_node_whose_lease_lapsed_with_the_file_ope
             sleep(seconds(3)).await;
             other.write(0, b"older").await.unwrap();
             assert_eq!(forgotten.read(0, 100).await.unwrap(), "older");
-            forgotten.write(0, b"newer").await.unwrap();
+            assert_eq!(other.buffering(), Buffering::None);
+            assert!(forgotten.write(0, b"newer").await.is_err(), "the other node has taken the file over");
             other.sync().await.unwrap();
-            assert_eq!(forgotten.read(0, 100).await.unwrap(), "newer");
+            assert_eq!(forgotten.read(0, 100).await.unwrap(), "older");
         });
     }
 }

@@ -99,7 +99,7 @@ pub struct Open {
     pub bar: Option<super::WriteBarrier>,
 }
 
-/// Lets go of holds and writers, even ones whose open is still on its way.
+/// Lets go of holds, even ones whose open is still on its way.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Close {
     /// Whose they are.

@@ -27,7 +27,7 @@ pub use permit::{
     AwaitNotices, AwaitRecall, Exchange, Grant, Intent, Notices, PastEpochs, Permit, PermitId, Usage,
 };
 pub use refusal::{Answer, Refusal};
-pub use writer::{BeginWriting, FenceWriters, FencedWriters, ResumeWriting};
+pub use writer::{BeginWriting, EndWriting, FenceWriters, FencedWriters, ResumeWriting};
 
 use crate::{FencingToken, FileId, Generation, Timestamp};
 
@@ -99,6 +99,7 @@ crate::calls! {
         PastEpochs => Vec<crate::At>,
         BeginWriting => Answer<FencingToken>,
         ResumeWriting => Answer<FencedWriters>,
+        EndWriting => Answer<()>,
         FenceWriters => Answer<()>,
     }
 }
@@ -267,7 +268,7 @@ pub struct Opened {
     pub existed: bool,
     /// Whether the client may buffer, or must wait for others who did.
     pub grant: Grant,
-    /// The file's token, if [`Intent::writer`] has been registered. It is not if lapsed writers may have to be fenced first,
+    /// The file's token, if the hold has become a writer. Despite [`Intent::is_writer`] it does not if lapsed writers may have to be fenced first,
     /// and the client then sends [`BeginWriting`].
     pub token: Option<FencingToken>,
 }

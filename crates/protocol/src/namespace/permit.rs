@@ -11,7 +11,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Hold, HoldId, LeaseId};
+use super::{Hold, LeaseId};
 use crate::FileId;
 
 /// Why a client may buffer.
@@ -45,9 +45,9 @@ pub struct Intent {
     pub buffered_mount: bool,
     /// Whether the client promises of all files what [`super::Striping::disjoint`] does of one.
     pub disjoint_mount: bool,
-    /// The name for the writer, if the open is for writing: see [`super::BeginWriting`].
+    /// Whether the hold is to be a writer: see [`super::BeginWriting`].
     #[serde(default)]
-    pub writer: Option<HoldId>,
+    pub is_writer: bool,
 }
 
 impl Intent {

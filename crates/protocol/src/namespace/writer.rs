@@ -4,8 +4,8 @@
 //! node wakes, its descriptors are still open, and writes ask nothing of the metadata service. So the storage servers must
 //! refuse them.
 //!
-//! A *writer* is one client's write descriptors on one file, from the first open to the last close. The service gives a
-//! file a new [`FencingToken`] if one of its writers has lapsed, and a client then truncates it, or opens it to write with
+//! A *writer* is one client's write descriptors on one file, from the first open to the last close. The service knows it
+//! as a hold. It gives a file a new [`FencingToken`] if one of its writers has lapsed, and a client then truncates it, or opens it to write with
 //! no other client's writer live. That call waits until the token is complete in all the file's groups, whose members refuse
 //! every write that carries a lower one.
 //!
@@ -19,13 +19,22 @@ use serde::{Deserialize, Serialize};
 use super::{Hold, HoldId, LeaseId};
 use crate::{FencingToken, FileId};
 
-/// Registers a writer, if its open did not: see [`super::Opened::token`]. A client that has the file open only to read sends
-/// this too. The reply is the file's token, and comes once that is complete. [`super::Close`] ends the writer.
+/// Takes a second hold on a file as its writer, because the first is none: see [`super::Opened::token`]. The reply is the
+/// file's token, and comes once that is complete.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BeginWriting {
     /// The file.
     pub file: FileId,
-    /// Names the writer.
+    /// The new hold.
+    pub writer: Hold,
+}
+
+/// Says that a hold is no longer a writer, though its client still reads the file. Otherwise a writer ends with its hold.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EndWriting {
+    /// The file.
+    pub file: FileId,
+    /// The hold.
     pub writer: Hold,
 }
 
