@@ -75,16 +75,14 @@ async fn wake(
     witness.lock(lock(LockMode::Shared)).await?;
     let meanwhile = async {
         next.open(witness.id()).await?.lock(lock(LockMode::Exclusive)).await?;
-        let new = open(next, CHECKPOINT, sequel == Sequel::SuccessorTruncates).await?;
-        new.write(0, b"fresh").await.map(|()| new)
+        open(next, CHECKPOINT, sequel == Sequel::SuccessorTruncates).await
     };
     let new = cluster.world.node("old").freeze(meanwhile).await?;
-    let mut has_written = false;
     // The first write comes before the node has a new lease, and the second after.
-    for _ in 0..2 {
-        has_written |= file.write(0, b"stale").await.is_ok();
-        sleep(SECOND * 10).await;
-    }
+    let mut has_written = file.write(0, b"stale").await.is_ok();
+    new.write(0, b"fresh").await?;
+    sleep(SECOND * 10).await;
+    has_written |= file.write(0, b"stale").await.is_ok();
     Ok((has_written, new.read(0, 100).await?.to_vec()))
 }
 
