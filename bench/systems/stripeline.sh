@@ -3,6 +3,7 @@
 # After `rig kill I`, `rig call start_server I` brings a server back; `rig call start_meta` likewise.
 stripeline=$(readlink -m "${STRIPELINE:-target/release/stripeline}")
 export STRIPELINE_KEY=$DIR/key
+export STRIPELINE_ANCHOR_DIR=$DIR/anchors
 export STRIPELINE_META=$(meta_addr 0):7400,$(server_addr 0):7400,$(server_addr 1):7400
 
 daemon() { "$@" </dev/null >>"$DIR/log" 2>&1 3>&- & }

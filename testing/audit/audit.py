@@ -202,6 +202,7 @@ def restore(kind, r):
             shutil.rmtree(c.dir('m')), operate(f'recover --dir {c.dir("m")} --from {c.root}/backup --yes --timeout 3s')
         else:
             for x in voters: shutil.rmtree(c.dir(x) + '/voter'), os.rename(c.dir(x) + '.voter', c.dir(x) + '/voter')
+            for x in voters: sh(f'rm -rf {c.dir(x)}/anchors {c.dir(x)}/*/born-*')  # or the service would wait for `recover`
         revive(x for x in nodes if x not in late), sleep(8), revive(late)
         c.until_ok(30), c.attempt('fsck')
     sleep(10)

@@ -45,7 +45,7 @@ class Cluster:
                           stdout=sp.DEVNULL, stderr=open(s.log(x), 'a'))
 
     def start(s, x):
-        s.launch(x, 'meta' if x == 'm' else 'store', '--dir', s.dir(x), '--listen', s.addr[x], '--threads', '1', '--grace', '10s')
+        s.launch(x, 'meta' if x == 'm' else 'store', '--dir', s.dir(x), '--listen', s.addr[x], '--anchor-dir', s.dir(x) + '/anchors', '--threads', '1', '--grace', '10s')
 
     def mount(s, i):
         d, x = f'{s.root}/mnt{i}', f'f{i}'

@@ -33,6 +33,10 @@ pub struct Daemon {
     /// Where it keeps its data. An empty directory makes a new node
     #[arg(long)]
     dir: PathBuf,
+    /// Where it notes how far --dir has come, so that it notices an old copy. Choose another disk. Nodes may share it
+    /// [default: /var/lib/stripeline-anchors for root, else ~/.local/state/stripeline-anchors]
+    #[arg(long, value_name = "DIR", env = "STRIPELINE_ANCHOR_DIR")]
+    anchor_dir: Option<PathBuf>,
     /// Where it listens
     #[arg(long, value_name = "HOST:PORT", value_parser = values::address)]
     listen: String,
@@ -103,6 +107,7 @@ impl Daemon {
         tuning.cluster.grace = self.grace.unwrap_or(tuning.cluster.grace);
         Ok(Config {
             dir: self.dir.clone(),
+            anchors: self.anchor_dir.clone().unwrap_or_else(default_anchor_dir),
             listen: self.listen.clone(),
             advertise,
             meta,
@@ -111,6 +116,12 @@ impl Daemon {
             tuning,
         })
     }
+}
+
+/// It outlasts a reboot, and is seldom on a disk that holds a node's data.
+fn default_anchor_dir() -> PathBuf {
+    let home = std::env::home_dir().filter(|_| !rustix::process::geteuid().is_root());
+    home.map_or("/var/lib".into(), |home| home.join(".local/state")).join("stripeline-anchors")
 }
 
 impl Store {

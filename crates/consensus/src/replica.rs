@@ -317,8 +317,12 @@ impl Shared {
             let Err(failure) = self.open_and_run().await else { continue };
             tracing::error!(dir = %self.config.dir.display(), "the voter failed, and will start again: {failure}");
             self.fault.send_replace(Some(failure.to_string()));
-            let is_damaged =
-                matches!(failure, Failure::Engine(engine::Error::Corrupt(_) | engine::Error::Unreadable(_)));
+            let is_damaged = matches!(
+                failure,
+                Failure::Engine(
+                    engine::Error::Corrupt(_) | engine::Error::Unreadable(_) | engine::Error::OldCopy(_)
+                )
+            );
             // A metadata node that has stumbled does not ask to vote, so no leader would replace its damaged voter.
             if !is_damaged {
                 self.pulse.stumble();

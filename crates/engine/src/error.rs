@@ -41,6 +41,9 @@ pub enum Error {
         /// What is wrong with it.
         cause: crate::upgrade::Unconvertible,
     },
+    /// The directory has gone back in time, and is left untouched.
+    #[error(transparent)]
+    OldCopy(#[from] crate::OldCopy),
     /// A file is damaged, missing or out of place.
     #[error("the stored data is corrupt: {0}")]
     Corrupt(String),

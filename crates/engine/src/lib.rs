@@ -36,6 +36,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use host::{Host, Task};
 
+pub use disk::anchor::{Anchors, OldCopy};
 pub use disk::format::{DISK_VERSION, PREVIOUS_DISK_VERSION};
 pub use error::Error;
 pub use key::Key;
@@ -61,6 +62,7 @@ struct Workers {
     commit: Task,
     checkpoint: Task,
     sweep: Task,
+    anchor: Task,
 }
 
 impl Engine {
@@ -70,7 +72,7 @@ impl Engine {
     }
 
     /// Like [`Engine::open`], but if a batch is damaged beyond repair, opens with the changes before it. The rest of the
-    /// log is kept in other files. The owner must then ask [`Engine::is_incomplete`].
+    /// log is kept in other files. It also opens an [old copy](Anchors). The owner must then ask [`Engine::is_incomplete`].
     pub async fn salvage(host: &Host, path: &Path, options: Options) -> Result<Self, Error> {
         Self::start(host, path, options, OnLoss::Salvage).await
     }
@@ -118,6 +120,7 @@ impl Engine {
             commit: host.spawn(wal::commit::run(shared.clone())),
             checkpoint: host.spawn(index::checkpoint::run(shared.clone())),
             sweep: host.spawn(wal::gc::run(shared.clone())),
+            anchor: host.spawn(disk::anchor::follow(shared.clone())),
         };
         Ok(Self { shared, workers: Arc::new(Some(workers).into()) })
     }
@@ -248,12 +251,13 @@ impl Engine {
     /// Commits everything, stops, and releases the directory, even if the engine has failed.
     pub async fn close(&self) -> Result<(), Error> {
         let mut workers = self.workers.lock().await;
-        if let Some(Workers { commit, checkpoint, sweep }) = workers.take() {
+        if let Some(Workers { commit, checkpoint, sweep, anchor }) = workers.take() {
             self.shared.begin_closing();
             checkpoint.await;
             sweep.await;
             self.shared.stop(Error::Closed);
             commit.await;
+            disk::anchor::await_last_move(anchor).await;
             let directory = self.shared.directory.clone();
             self.shared.host.unblock(move || directory.request_rebuild()).await;
         }

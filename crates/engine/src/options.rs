@@ -37,6 +37,8 @@ pub struct Options {
     /// If set, the runtime's thread wakes only this often while a batch of many small writes is committed, and may
     /// pause for up to 3 ms before each such commit. Its other tasks wait that long, unless they call [`crate::Engine::stay_responsive`].
     pub coalescing_period: Option<Duration>,
+    /// Where to note how far the log has come, so that an old copy of it is noticed.
+    pub anchors: Option<crate::Anchors>,
     /// How to migrate from the previous format.
     pub upgrade: Option<Upgrade>,
 }
@@ -48,6 +50,7 @@ impl Default for Options {
             reserve_bytes: 256 * MIB,
             ballast_bytes: 16 * MIB,
             claim: None,
+            anchors: None,
             segment_bytes: 64 * MIB,
             batch_bytes: 16 * MIB,
             prealloc_bytes: 256 << 10,

@@ -12,7 +12,7 @@ use host::{Access, Host};
 use crate::disk::aligned::AlignedBuffer;
 use crate::disk::blocks::{BLOCK_BYTES, block_ceiling, block_floor, read_or_zeros};
 use crate::disk::directory::{Directory, INDEX_SUSPECT};
-use crate::disk::format;
+use crate::disk::{anchor, format};
 use crate::error::{Error, Result};
 use crate::index::btree;
 use crate::index::btree::{Index, Snapshot};
@@ -34,7 +34,7 @@ use crate::wal::segments::{Position, SegmentId, Segments};
 /// While this empty file exists, the engine has lost durable changes, and its owner has not yet acted on that.
 pub(crate) const INCOMPLETE: &str = "incomplete";
 
-/// What to do about a durable batch of which neither copy is left.
+/// What to do about a durable batch of which neither copy is left, and about an old copy of the whole directory.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum OnLoss {
     Refuse,
@@ -100,6 +100,15 @@ fn load(
     }
     // An owner that cannot go on from a loss takes this for a disk that has gone back, which it allows for at any start.
     let is_next_lost = is_next_lost || is_next_rotten && on_loss == OnLoss::Salvage;
+    let old_copy = options.anchors.as_ref().and_then(|anchors| anchors.judge(directory, identity, end.lsn));
+    if let Some(old_copy) = old_copy.filter(|_| !is_next_lost) {
+        tracing::warn!(rare = "old copy noticed", "the directory has gone back in time: {old_copy}");
+        if on_loss == OnLoss::Refuse {
+            return Err(old_copy.into());
+        }
+        directory.file(INCOMPLETE, Access::Cached)?;
+        directory.sync()?;
+    }
     let state = State { is_starved: room == Room::Starved, ..State::new(index, changes, end) };
     check_blobs_exist(&state, &segments)?;
 
@@ -121,6 +130,9 @@ fn load(
         }
         error => error,
     })?;
+    if *directory.stage.lock() == format::Stage::Current {
+        anchor::begin(&shared);
+    }
     Ok(shared)
 }
 

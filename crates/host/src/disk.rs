@@ -71,4 +71,6 @@ pub trait DiskFile: Send + Sync {
     fn punch(&self, range: Range<u64>) -> io::Result<()>;
     /// The space that the file takes.
     fn allocated(&self) -> io::Result<u64>;
+    /// When it was made, in nanoseconds since 1970, if its file system can tell. No tool can give a copy the same time.
+    fn born(&self) -> Option<u64>;
 }

@@ -420,6 +420,11 @@ impl DiskFile for OpenFile {
         Ok(rustix::fs::fallocate(&self.file, flags, range.start, range.end - range.start)?)
     }
 
+    fn born(&self) -> Option<u64> {
+        let since = self.file.metadata().ok()?.created().ok()?.duration_since(SystemTime::UNIX_EPOCH).ok()?;
+        Some(since.as_nanos() as u64)
+    }
+
     fn allocated(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.blocks() * 512)
     }

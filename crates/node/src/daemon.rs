@@ -19,7 +19,7 @@ use crate::identity::Home;
 use crate::own_runtime::handle_on;
 use crate::supervisor::{Keeper, StoreHandler};
 use crate::upgrade::{self, Outdated};
-use crate::{Config, Counters, Error, RECORDS, Role, VOTER, faults};
+use crate::{Config, Counters, Error, RECORDS, Role, VOTER, anchors, faults};
 
 /// The pause after the identity could not be written.
 const RETRY: Duration = Duration::from_secs(2);
@@ -49,6 +49,7 @@ impl Daemon {
         let link = link(host, &config, &home);
         let domain = host_of(&config.advertise);
         let migrations = upgrade::enable(&mut config.tuning);
+        anchors::enable(host, &mut config, home.identity().server).await;
         Self::start(host, config, home, link, domain, watch::channel(None).1, migrations).await
     }
 
@@ -64,6 +65,7 @@ impl Daemon {
         config.tuning.voter.engine.claim = Some(engine::Claim::Made(Arc::clone(&claim)));
         config.tuning.store.engine.claim = Some(engine::Claim::Honoured(claim));
         let migrations = upgrade::enable(&mut config.tuning);
+        anchors::enable(host, &mut config, home.identity().server).await;
         let store = store::Config {
             dir: config.dir.join(RECORDS),
             server: home.identity().server,

@@ -13,6 +13,7 @@
 //!
 //! Dropping a [`Daemon`] is like killing its process. `stop` is the clean way.
 
+mod anchors;
 mod daemon;
 mod faults;
 mod folders;
@@ -42,6 +43,8 @@ const RECORDS: &str = "records";
 pub struct Config {
     /// Its directory, which is made if need be.
     pub dir: PathBuf,
+    /// Where it notes how far that directory has come. It should be on another disk, and other nodes may share it.
+    pub anchors: PathBuf,
     /// Where it listens.
     pub listen: String,
     /// Where others reach it.

@@ -66,6 +66,8 @@ rules! {
     ReleaseBeforeDropping,
     /// A server that restarts counts itself caught up at once.
     TrustOldDisk,
+    /// A node uses a folder that lies behind its anchor.
+    IgnoreAnchor,
     /// A replacement counts as blank at once, though its former may yet answer.
     WaitForNoFormer,
     /// A member takes a settler's fill beneath a compaction, and stays open to that compaction.

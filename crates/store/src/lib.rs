@@ -171,7 +171,7 @@ pub fn peers(tables: &engine::Tables) -> Result<Vec<String>, Error> {
 /// A server that has lost changes still serves the fragments that it has, but must not deny those that it lacks.
 async fn record_any_loss(engine: &Engine) -> Result<(), Error> {
     if engine.is_incomplete().await? {
-        tracing::warn!("some acknowledged writes were lost; rejoining every group as a blank member");
+        tracing::warn!("this disk lacks acknowledged writes; rejoining every group as a blank member");
         shard::distrust_all(&mut engine.lock())?;
         engine.accept_loss().await?;
     }

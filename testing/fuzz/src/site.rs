@@ -62,8 +62,16 @@ pub async fn start(world: &World, name: &str) -> Result<(), node::Error> {
     tuning.store.compact_slack = 0;
     tuning.store.pile_limit = PILE_LIMIT;
     let (listen, advertise, meta) = (address(name), address(name), vec![address(NAMES[0])]);
-    let config =
-        Config { dir: DIRECTORY.into(), listen, advertise, meta, key: key(), build: "test".into(), tuning };
+    let config = Config {
+        dir: DIRECTORY.into(),
+        anchors: simhost::ANCHORS.into(),
+        listen,
+        advertise,
+        meta,
+        key: key(),
+        build: "test".into(),
+        tuning,
+    };
     let mut daemon = match name == NAMES[0] {
         true => Daemon::metadata(&host, config).await?,
         false => Daemon::storage(&host, config, None).await?,

@@ -65,6 +65,8 @@ pub(crate) struct Cluster {
     pub(crate) unmounted: RefCell<Vec<ServerId>>,
     /// The last run of `stripeline recover`.
     pub(crate) recovery: Cell<protocol::history::RecoveryId>,
+    /// Whether a directory has gone back while its anchor stayed. Otherwise only rot may make a node take it for old.
+    pub(crate) may_be_old_copies: Cell<bool>,
     /// Whether [`crate::operator`] acts.
     pub(crate) has_operator: Cell<bool>,
     /// Whether that operator, too, must leave an awaited server alone.
@@ -86,6 +88,7 @@ impl Cluster {
             scrapped,
             unmounted: RefCell::default(),
             recovery: Cell::default(),
+            may_be_old_copies: Cell::new(false),
             has_operator,
             forbids_force: Cell::default(),
         };
@@ -225,6 +228,7 @@ impl Cluster {
         }
         let config = node::Config {
             dir: DIR.into(),
+            anchors: simhost::ANCHORS.into(),
             listen: daemon.address(),
             advertise: daemon.address(),
             build: "simulated".into(),

@@ -264,6 +264,11 @@ pub(crate) async fn await_emptiness(cluster: &Cluster) -> Result<(), Failure> {
     // Damaged files are kept on purpose. But only rot may lead to that: a tear or one bad sector may not.
     // A voter from before a restore is kept under the same name.
     let was_restored = cluster.world.count_rare("service restored") > 0;
+    let has_old_copy = cluster.world.count_rare("old copy noticed") > 0;
+    if has_old_copy && !cluster.may_be_old_copies.get() && !cluster.plan.has(crate::faults::Fault::Rot) {
+        return Err(Failure::Error("a sound directory was taken for an old copy".into()));
+    }
+    let was_restored = was_restored || has_old_copy;
     let is_leak = |path: &str| path.contains("damaged-") && !(was_restored && path.contains("/voter/"));
     for daemon in cluster.daemons().iter().filter(|daemon| !daemon.rots.get()) {
         if let Some((path, _)) = daemon.node.files().iter().find(|(path, _)| is_leak(path)) {

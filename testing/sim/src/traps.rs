@@ -42,6 +42,10 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             use crate::scenarios::times;
             stage(seed, Tracing::Off, times::plan, times::nodes_with_wrong_clocks_take_turns)
         }
+        Sabotage::IgnoreAnchor => {
+            use crate::scenarios::anchors;
+            stage(seed, Tracing::Off, anchors::plan, anchors::all_go_back)
+        }
         Sabotage::IgnoreFloor => stage(seed, Tracing::Off, |dice| compacting(dice, "2+2"), write_late),
         Sabotage::FreeDamaged => {
             stage(seed, Tracing::Off, disks::one_large_record, disks::spoil_four_fragments)

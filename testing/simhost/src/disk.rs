@@ -121,6 +121,10 @@ impl DiskFile for OpenFile {
         Ok(())
     }
 
+    fn born(&self) -> Option<u64> {
+        Some(self.process.inspect_disk().ok()?.file(self.inode).born)
+    }
+
     fn allocated(&self) -> io::Result<u64> {
         Ok(self.process.inspect_disk()?.file(self.inode).allocated())
     }

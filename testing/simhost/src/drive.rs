@@ -239,6 +239,10 @@ impl Drive {
         self.image = Image { last: self.image.last.max(image.last), ..image };
     }
 
+    pub(crate) fn copy_in_place(&mut self) {
+        self.image.files.values_mut().for_each(|file| file.born += 1);
+    }
+
     /// Swaps one directory, and those below it, for their state in a copy.
     pub(crate) fn restore_directory(&mut self, image: &Image, path: &Path) {
         let mut live = self.image.clone();

@@ -21,6 +21,8 @@ type Block = Arc<[u8; BLOCK]>;
 pub(crate) struct File {
     blocks: BTreeMap<u64, Block>,
     length: u64,
+    /// Stands for its time of birth: how often it has been copied file by file.
+    pub(crate) born: u64,
     /// What each changed block has held since the last sync, oldest first. `None` is a hole.
     former: BTreeMap<u64, Vec<Option<Block>>>,
     synced_length: u64,

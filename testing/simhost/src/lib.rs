@@ -31,3 +31,6 @@ pub use drive::Image;
 pub use node::{Node, Spoil, Stop};
 pub use trace::Tracing;
 pub use world::{Abort, Run, World, run};
+
+/// Where a simulated node keeps its anchors. It stands for another disk, though an [`Image`] includes it.
+pub const ANCHORS: &str = "/anchors";

@@ -348,10 +348,23 @@ impl Node {
         self.drive().restore(image);
     }
 
-    /// Cuts the power, and swaps one directory for its state in a copy of the disk.
+    /// Like [`Self::restore_directory_alone`], and the machine loses its [`crate::ANCHORS`] too. So nothing on it shows that
+    /// the directory has gone back, which is the worst case.
     pub fn restore_directory(&self, image: &Image, path: &str) {
+        self.restore_directory_alone(image, path);
+        self.restore_directory_alone(&Image::default(), crate::ANCHORS);
+    }
+
+    /// Cuts the power, and swaps one directory for its state in a copy of the disk.
+    pub fn restore_directory_alone(&self, image: &Image, path: &str) {
         self.power_off();
         self.drive().restore_directory(image, path.as_ref());
+    }
+
+    /// Kills the process, and replaces every file by a copy, as `cp -a` to a new disk would. A restored image is no such copy.
+    pub fn copy_files(&self) {
+        self.kill();
+        self.drive().copy_in_place();
     }
 
     /// Kills the process, and empties the disk.

@@ -234,7 +234,7 @@ impl Trial {
         Ok(self.cluster.start(node)?)
     }
 
-    /// Kills a daemon, and puts back the copy that [`Trial::save_disk`] made.
+    /// Kills a daemon, and puts back the copy that [`Trial::save_disk`] made. Nothing on its machine shows that.
     pub fn restore_disk(&self, node: Node) -> Result<()> {
         self.wipe(node)?;
         // Each file by itself: to sync a file system that others keep writing to can take many minutes.
@@ -242,7 +242,8 @@ impl Trial {
         shell::run(&format!(
             "cp -a '{0}.old/.' '{0}/'; find '{0}/' -exec sync '{0}/..' {{}} +",
             home.display()
-        ))
+        ))?;
+        Ok(self.cluster.disguise_copy(node)?)
     }
 
     /// Ends these daemons at one instant, and loses all that they had not synced.

@@ -117,6 +117,40 @@ fn copy(from: &Path, to: &Path) {
 }
 
 #[test]
+fn current_copies_of_every_directory_serve_and_old_copies_of_the_voters_wait_for_recover() {
+    let cluster = launch(plan(5, "2+2", "1h"));
+    let saved = |node| cluster.home(node).with_extension("saved");
+    write(&cluster, "kept", 0, &bytes(1, MIB));
+    cluster.kill_all(daemons(5)).unwrap();
+    for node in daemons(5) {
+        fs::rename(cluster.home(node), saved(node)).unwrap();
+        copy(&saved(node), &cluster.home(node));
+    }
+    start_all(&cluster, daemons(5));
+    write(&cluster, "kept", 0, &bytes(2, MIB));
+    cluster.wait_healthy().unwrap();
+    assert!(daemons(5).into_iter().all(|node| !cluster.log(node).contains("old copy")));
+
+    for node in daemons(5) {
+        cluster.stop(node).unwrap();
+        fs::remove_dir_all(cluster.home(node).join("voter")).unwrap();
+        copy(&saved(node).join("voter"), &cluster.home(node).join("voter"));
+    }
+    start_all(&cluster, daemons(5));
+    let says_so = || {
+        let said = cluster.command().arg("status").output().unwrap();
+        let said = String::from_utf8_lossy(&[said.stdout, said.stderr].concat()).into_owned();
+        Ok(["no quorum", "it is an old copy", "stripeline recover"].iter().all(|words| said.contains(words)))
+    };
+    harness::wait_until("status to name the old copies", says_so).unwrap();
+    cluster.stop(META).unwrap();
+    succeed(&mut recover(&cluster, META, "--yes"));
+    cluster.start(META).unwrap();
+    await_voters(&cluster);
+    assert_holds(&cluster, "kept", &bytes(2, MIB));
+}
+
+#[test]
 fn old_copies_of_every_voter_put_back_twice_free_nothing_and_repeat_no_file_id_when_mounted() {
     let cluster = launch(plan(5, "2+2", "1h"));
     let saved = |node| cluster.home(node).with_extension("saved");
@@ -130,6 +164,7 @@ fn old_copies_of_every_voter_put_back_twice_free_nothing_and_repeat_no_file_id_w
         for node in daemons(8) {
             fs::remove_dir_all(cluster.home(node).join("voter")).unwrap();
             saved(node).exists().then(|| copy(&saved(node), &cluster.home(node).join("voter")));
+            cluster.disguise_copy(node).unwrap();
         }
         start_all(&cluster, daemons(8));
     };
@@ -342,6 +377,7 @@ fn an_old_disk_of_the_recovered_voter_serves_nothing_and_is_set_aside() {
     cluster.kill_all(daemons(5)).unwrap();
     fs::remove_dir_all(&home).unwrap();
     fs::rename(&saved, &home).unwrap();
+    cluster.disguise_copy(META).unwrap();
     cluster.start(META).unwrap();
     // What must not happen gives no condition to wait for. A lone voter waits 10 s for others.
     let lookup = async {
@@ -384,6 +420,7 @@ fn an_old_disk_of_the_recovered_voter_yields_to_voters_whose_nodes_never_heard_o
     identities.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     fs::remove_dir_all(&home).unwrap();
     fs::rename(&saved, &home).unwrap();
+    cluster.disguise_copy(META).unwrap();
     cluster.start(META).unwrap();
     await_status(&cluster, "the old copy to lead", |it| it["leader"] == cluster.address(META));
     start_all(&cluster, (0..5).map(Node::Store));

@@ -159,6 +159,7 @@ fn is_ours(name: &str) -> bool {
     let tables = [btree::FILE, btree::DRAFT, INDEX_SUSPECT, row_log::FILE, row_log::DRAFT];
     [FORMAT, SPARE, DRAFT, BALLAST, receipts::FILE, recover::INCOMPLETE].contains(&name)
         || tables.contains(&name)
+        || name.starts_with(super::anchor::BIRTHMARK)
         || SegmentId::from_name(name).is_some()
 }
 

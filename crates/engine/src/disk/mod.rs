@@ -1,6 +1,7 @@
 //! Files and blocks.
 
 pub(crate) mod aligned;
+pub(crate) mod anchor;
 pub(crate) mod blocks;
 pub(crate) mod directory;
 pub(crate) mod format;

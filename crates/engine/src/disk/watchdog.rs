@@ -202,4 +202,8 @@ impl DiskFile for Timed<dyn DiskFile> {
     fn allocated(&self) -> io::Result<u64> {
         self.watchdog.time("stat", || self.inner.allocated())
     }
+
+    fn born(&self) -> Option<u64> {
+        self.watchdog.time("stat", || self.inner.born())
+    }
 }

@@ -126,6 +126,7 @@ fn no_folder_is_used_by_another_node_or_in_another_place_or_without_its_owner() 
 async fn start_on(dir: &Path) -> Result<Daemon, Error> {
     let config = Config {
         dir: dir.into(),
+        anchors: dir.join("anchors"),
         listen: "127.0.0.1:0".into(),
         advertise: "127.0.0.1:0".into(),
         meta: Vec::new(),

@@ -72,6 +72,7 @@ impl Site {
             let (listen, meta) = (address.clone(), addresses(known));
             let config = Config {
                 dir: "/node".into(),
+                anchors: simhost::ANCHORS.into(),
                 listen,
                 advertise: address,
                 meta,

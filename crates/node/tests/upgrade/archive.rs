@@ -85,7 +85,16 @@ impl Archive {
         // Simulated disks hold their zeros in memory.
         tuning.voter.engine.ballast_bytes = engine::Options::tiny().ballast_bytes;
         tuning.store.engine.ballast_bytes = engine::Options::tiny().ballast_bytes;
-        let config = Config { dir, listen, advertise, meta, key, build: "test".into(), tuning };
+        let config = Config {
+            dir,
+            anchors: simhost::ANCHORS.into(),
+            listen,
+            advertise,
+            meta,
+            key,
+            build: "test".into(),
+            tuning,
+        };
         let mut daemon = match name {
             META => Daemon::metadata(host, config).await?,
             _ => Daemon::storage(host, config, None).await?,

@@ -483,7 +483,13 @@ impl<'a> Faults<'a> {
     }
 
     async fn restore(&self, daemon: &Daemon, image: Image, time: Duration) {
-        announce(Fault::OldDisk, &daemon.node).restore(image);
+        let (node, keeps_anchors) = (announce(Fault::OldDisk, &daemon.node), self.dice.chance(0.3));
+        self.cluster.may_be_old_copies.update(|before| before || keeps_anchors);
+        if keeps_anchors {
+            node.restore_directory_alone(&image, DIR)
+        } else {
+            node.restore(image)
+        }
         self.cluster.hold_down(daemon, time).await;
     }
 

@@ -1,5 +1,6 @@
 //! Directed scenarios.
 
+pub(crate) mod anchors;
 #[cfg(test)]
 pub(crate) mod checking;
 #[cfg(test)]

@@ -136,6 +136,31 @@ impl Cluster {
         &self.directory.0
     }
 
+    /// Where all its daemons keep their anchors.
+    pub fn anchor_dir(&self) -> PathBuf {
+        self.dir().join("anchors")
+    }
+
+    /// Erases all that could show a stopped daemon that its directory is a copy, as if its whole machine had gone back in
+    /// time. The other daemons lose their anchors too, and make them again.
+    pub fn disguise_copy(&self, node: Node) -> Result<()> {
+        let entries =
+            |dir: PathBuf| std::fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
+        let files = [self.anchor_dir(), self.home(node)].into_iter().flat_map(entries).flat_map(entries);
+        for path in files {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            match (name.starts_with("anchor-") || name.starts_with("born-"))
+                .then(|| std::fs::remove_file(&path))
+            {
+                Some(Err(error)) if error.kind() != std::io::ErrorKind::NotFound => {
+                    return Err(at(&path)(error));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
     /// The cluster key.
     pub fn key_file(&self) -> PathBuf {
         self.dir().join("key")

@@ -58,6 +58,7 @@ impl Cluster {
             self.network.launcher(node).into_iter().map(OsString::from).chain([(&self.binary).into()]);
         let mut command = Command::new(words.next().expect("the binary, at least"));
         command.args(words).stdin(Stdio::null()).env("STRIPELINE_CONFIG", self.config_file());
+        command.env("STRIPELINE_ANCHOR_DIR", self.anchor_dir());
         command.env_remove("STRIPELINE_META").env_remove("STRIPELINE_KEY").env_remove("STRIPELINE_HTTP");
         command
     }

@@ -33,6 +33,7 @@ impl Installed {
         let script = format!("PATH=$PWD/usr/bin:$PWD/usr/sbin:$PATH\n{script}");
         let mut shell = shell(&script, &[Path::new(REPOSITORY)]);
         shell.current_dir(&self.0).env("STRIPELINE_CONFIG", self.path("etc/stripeline/stripeline.toml"));
+        shell.env("STRIPELINE_ANCHOR_DIR", self.path("anchors"));
         shell
     }
 
