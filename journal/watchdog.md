@@ -15,12 +15,26 @@ A second process has a descriptor of the connection, by which it can send the sa
 | One deadline for each inode? | One for all: the earliest end of any lease. | A renewal would have to rewrite every inode of that server. Evicting too much costs only time, and happens only if the daemon is 50 ms late. |
 | Which descriptor? | A clone (`FUSE_DEV_IOC_CLONE`). The kernel then fails the requests that a dead daemon had taken, and the watchdog fails the rest. | With a `dup`, those requests would never end. Their pages would stay locked, the watchdog would wait for them, and so hold the connection open for ever. |
 | What about a locked page? | An eviction that sleeps is repeated on each half of its range. | One eviction for each inode stops at the first page that is being read, and leaves those behind it. A list of served pages does not help, because the kernel drops pages without telling. |
-| What about a dead mount's size? | It is raised to the largest possible, so that every read becomes a request, and fails. | Keeping the fanotify gate shut would serve only root's mounts, and the watchdog could not exit. |
+| What about a dead mount's size? | It is raised to the largest possible, so that every read becomes a request, and fails. | Keeping the fanotify gate shut for good would serve only root's mounts, and the watchdog could not exit. It does hold the gate until then, and refuses the reads that wait there: the daemon's death had let them go on, to the old end. |
 | And if it dies? | The daemon starts another. | |
 
 The halving also closes the case of a dirty page on a mount that is cut off: the daemon's own eviction sticks there, so its deadline passes.
 
 It needs no privilege, so a user's own mount has one too. It adds a row in memory to each open, and no system call.
+
+## Measured
+
+Five servers and two mounts on one machine, with a load average of about 80, three runs each. The reader's daemon was stopped, and another mount at once overwrote a mapped byte.
+
+| mapped | faults left waiting in lower pages | pages gone after, in s | before the write returned, by | the watchdog's threads then |
+|---|--:|--:|--:|--:|
+| 1 MiB | 0 | 1.74 | 0.45 to 0.54 | 1 |
+| 1 MiB | 1 | 1.74 to 1.75 | 0.45 to 0.54 | 82 |
+| 1 MiB | 16 | 1.75 to 1.76 | 0.45 to 0.48 | 1,183 |
+| 1 MiB | 64 | 1.76 to 1.88 | 0.33 to 0.45 | 513 to 1,617 |
+| 256 MiB | 0 | 1.19 to 1.31 | 0.73 to 1.01 | 1 |
+
+An idle watchdog has 1.8 MiB of memory of its own.
 
 ## What is left
 
@@ -29,7 +43,7 @@ It needs no privilege, so a user's own mount has one too. It adds a row in memor
 - **Half a second is not enough**, for want of CPU, or for gigabytes of pages. The watchdog also stops at 8,192 threads, which is about 4,000 locked pages.
 - **A reply in the instant of the pause.** The daemon checks the deadline, and then writes the page to the kernel. If it is paused between the two, it writes old bytes when it wakes. That page was locked all along, so one of the watchdog's
   threads is already waiting for it, and evicts it as soon as it runs. Until then it can be read. To close this, the watchdog must be able to spoil the reply, for instance if the reply's header lay in the shared memory. `fuser` builds that header itself.
-- **The instant of a death.** The gate opens when the daemon dies, and the sizes rise only once the watchdog has run.
+- **A copy in the instant of a death**, whose event the daemon has read but not yet listed, can still return 0.
 
 ## Not built: pages that another node has added
 

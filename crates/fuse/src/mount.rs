@@ -26,6 +26,7 @@ use crate::caller::descriptors::{Kept, run_apart};
 use crate::caller::liveness::is_connected;
 use crate::dispatch::tasks::Dispatcher;
 use crate::kernel::block_device::{self, LoopDevice};
+use crate::kernel::pages::fanotify;
 use crate::kernel::root::{Place, Superblock};
 use crate::kernel::support;
 use crate::limits::dirty_limit;
@@ -85,6 +86,7 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
     volume.kernel.get_or_init(|| session.notifier());
     let connection = Arc::new(session.as_fd().try_clone_to_owned().map_err(failed)?);
     volume.connection.get_or_init(|| connection.clone());
+    let gate = (!options.no_read_gate).then(fanotify::new_group);
     if let Err(error) = watchdog::start(connection.clone()) {
         // Unmounting would wait for an answer while the connection is open.
         drop((session, connection, volume));
@@ -123,7 +125,7 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
     let finish_starting = move || {
         let _in_runtime = runtime.enter();
         volume.try_syncfs();
-        volume.start_gate().expect("a mount can start threads");
+        volume.start_gate(gate);
         // This is also the first walk through the hidden directory. A later one could have to wait for the root's lock,
         // behind a call that waits for that walk.
         volume.try_raising().inspect_err(|error| tracing::debug!("cannot try raising a size: {error}"))

@@ -352,7 +352,15 @@ fn link(thread: Thread, number: RawFd) -> PathBuf {
 pub(crate) fn apart<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<JoinHandle<io::Result<T>>> {
-    std::thread::Builder::new().spawn(|| leave_descriptors().and_then(|()| work()))
+    apart_with(libc::STDERR_FILENO, work)
+}
+
+/// The same, but `work` may use its thread's copy of one descriptor.
+pub(crate) fn apart_with<T: Send + 'static>(
+    kept: RawFd,
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<JoinHandle<io::Result<T>>> {
+    std::thread::Builder::new().spawn(move || leave_descriptors(kept).and_then(|()| work()))
 }
 
 pub(crate) fn finish<T>(thread: JoinHandle<io::Result<T>>) -> io::Result<T> {
@@ -371,10 +379,16 @@ pub(crate) fn block_signals() {
 }
 
 #[allow(unsafe_code, reason = "no library of ours wraps this call")]
-fn leave_descriptors() -> io::Result<()> {
+fn leave_descriptors(kept: RawFd) -> io::Result<()> {
     // A signal's handler writes to a descriptor, so the signal would be lost on this thread.
     block_signals();
-    // SAFETY: they are closed for this thread alone, which is new and uses none but those that it opens.
-    let result = unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    for (first, last) in
+        [(kept + 1, RawFd::MAX), (3, kept - 1)].into_iter().filter(|(first, last)| first <= last)
+    {
+        // SAFETY: they are closed for this thread alone, which is new and uses none but those that it opens.
+        if unsafe { libc::syscall(libc::SYS_close_range, first, last, libc::CLOSE_RANGE_UNSHARE) } != 0 {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    Ok(())
 }

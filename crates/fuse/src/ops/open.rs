@@ -116,7 +116,7 @@ impl OpenFiles {
             handle,
             user: slot.user,
             _slot: slot.permit,
-            _row: LEDGER.list(place.node(), ledger::Use::Open),
+            _row: LEDGER.list(place.node().0, ledger::Use::Open),
             place,
             _use: in_use,
             flags,

@@ -17,7 +17,6 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use fuser::INodeNo;
 use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags, mmap};
@@ -42,13 +41,17 @@ pub(crate) static LEDGER: LazyLock<Ledger> = LazyLock::new(|| {
     create().expect("a daemon that starts has a descriptor and address space to spare")
 });
 
-/// Why an inode is listed.
+/// What a row's number stands for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Use {
-    /// It is open, so its reads must fail if the daemon dies.
+    /// An inode that is open, so its reads must fail if the daemon dies.
     Open = 1,
-    /// The kernel may cache its pages and attributes until the deadline.
+    /// An inode whose pages and attributes the kernel may cache until the deadline.
     Leased = 2,
+    /// The descriptor of the read gate, which the watchdog has inherited.
+    Gate = 3,
+    /// An event of the gate that the daemon has taken and not yet answered.
+    HeldRead = 4,
 }
 
 #[repr(C)]
@@ -56,7 +59,7 @@ pub(super) struct Shared {
     /// In nanoseconds of [`uptime`], or 0 if there is no lease.
     deadline: AtomicU64,
     rows_used: AtomicU64,
-    /// A [`Use`], or 0 if the row is free, and a node id.
+    /// A [`Use`], or 0 if the row is free, and a number.
     rows: [[AtomicU64; 2]; ROWS],
 }
 
@@ -67,7 +70,7 @@ pub(crate) struct Ledger {
     free: Mutex<Vec<usize>>,
 }
 
-/// Keeps an inode listed until it is dropped.
+/// Keeps a number listed until it is dropped.
 pub(crate) struct Row(usize);
 
 impl Ledger {
@@ -75,11 +78,11 @@ impl Ledger {
         self.memory.try_clone()
     }
 
-    pub(crate) fn list(&self, node: INodeNo, why: Use) -> Row {
+    pub(crate) fn list(&self, number: u64, why: Use) -> Row {
         let index =
             self.free.lock().pop().unwrap_or_else(|| self.shared.rows_used.fetch_add(1, SeqCst) as usize);
         let [used, listed] = &self.shared.rows[index];
-        listed.store(node.0, SeqCst);
+        listed.store(number, SeqCst);
         used.store(why as u64, SeqCst);
         Row(index)
     }
@@ -130,9 +133,11 @@ impl Shared {
         Some(Duration::from_nanos(self.deadline.load(SeqCst))).filter(|deadline| !deadline.is_zero())
     }
 
-    pub(super) fn nodes(&self, why: Use) -> BTreeSet<u64> {
+    pub(super) fn listed(&self, why: Use) -> BTreeSet<u64> {
         let rows = self.rows[..self.rows_used.load(SeqCst) as usize].iter();
-        rows.filter(|[used, _]| used.load(SeqCst) == why as u64).map(|[_, node]| node.load(SeqCst)).collect()
+        rows.filter(|[used, _]| used.load(SeqCst) == why as u64)
+            .map(|[_, number]| number.load(SeqCst))
+            .collect()
     }
 }
 

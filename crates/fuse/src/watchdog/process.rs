@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd, RawFd};
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -16,6 +16,8 @@ use super::READY;
 use super::eviction::{evict_around_locks, evict_whole};
 use super::ledger::{Shared, Use, uptime};
 use crate::caller::descriptors::block_signals;
+use crate::caller::liveness::is_connected;
+use crate::kernel::pages::fanotify;
 use crate::kernel::size::refresh::grow;
 use crate::limits::page_limit::max_request;
 
@@ -46,7 +48,7 @@ pub fn run_watchdog() -> io::Result<()> {
         let deadline = ledger.deadline().filter(|&deadline| Some(deadline) != handled);
         let left = deadline.map_or(LONGEST_SLEEP, |deadline| (deadline + GRACE).saturating_sub(uptime()));
         if left.is_zero() {
-            let (connection, nodes) = (connection.clone(), ledger.nodes(Use::Leased));
+            let (connection, nodes) = (connection.clone(), ledger.listed(Use::Leased));
             thread::Builder::new().spawn(move || evict_around_locks(&connection, nodes))?;
             handled = deadline;
         }
@@ -63,11 +65,15 @@ pub fn run_watchdog() -> io::Result<()> {
 fn wind_up(connection: &OwnedFd, ledger: &Shared) -> io::Result<()> {
     let requests = File::from(connection.try_clone()?);
     thread::Builder::new().spawn(move || fail_requests(requests))?;
-    let open = ledger.nodes(Use::Open);
+    let open = ledger.listed(Use::Open);
     // No page stays locked now. A failure means that the kernel has forgotten the inode, or has ended the connection.
-    ledger.nodes(Use::Leased).union(&open).for_each(|&node| _ = evict_whole(connection, node));
+    ledger.listed(Use::Leased).union(&open).for_each(|&node| _ = evict_whole(connection, node));
     // A read at or beyond the kernel's size would end there with no request, and so with no error.
     open.into_iter().for_each(|node| _ = grow(connection, INodeNo(node), i64::MAX as u64));
+    // The gate opens when this process ends, and a copy that waits there has already been cut off at the old size.
+    if let Some(&gate) = ledger.listed(Use::Gate).first().filter(|_| is_connected(connection)) {
+        fanotify::refuse_all(gate as RawFd, ledger.listed(Use::HeldRead))?;
+    }
     Ok(())
 }
 

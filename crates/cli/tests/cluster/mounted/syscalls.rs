@@ -239,7 +239,8 @@ pub fn wait_until_in(call: i64, thread: u32) {
         let [doing, place] = ["syscall", "wchan"]
             .map(|file| std::fs::read_to_string(format!("/proc/{thread}/{file}")).unwrap());
         // A kernel that hides its symbols gives 0.
-        let is_with_mount = place.contains("request_wait_answer") || place.contains("fuse") || place == "0";
+        let is_with_mount =
+            ["request_wait_answer", "fuse", "fanotify"].iter().any(|it| place.contains(it)) || place == "0";
         Ok(doing.starts_with(&format!("{call} ")) && is_with_mount)
     };
     harness::wait_until("a system call to block", is_in_call).unwrap();

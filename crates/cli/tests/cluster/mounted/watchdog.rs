@@ -2,8 +2,10 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::mpsc;
+use std::thread;
 
 use harness::{Cluster, Node, wait_until};
 use rustix::process::{Pid, Signal, getsid, kill_process};
@@ -94,6 +96,52 @@ fn a_killed_mount_gives_no_old_page_and_no_false_end() {
         assert!(syscalls::read_by_sendfile(file).is_err() && syscalls::read_asynchronously(file, 0).is_err());
         assert!(rustix::fs::copy_file_range(file, Some(&mut 0), &target, Some(&mut 10), 3).is_err());
     }
+}
+
+/// The kernel lets every held read go on once nobody has the gate open.
+#[test]
+fn as_root_reads_that_wait_at_the_gate_fail_when_the_mount_is_killed() {
+    let cluster = launch(&[]);
+    let ([here, there], [_, copy]) = (on_both(&cluster, "file"), on_both(&cluster, "copy"));
+    let (writer, reader, target) = (open(&here), File::open(there).unwrap(), open(&copy));
+    writer.write_all_at(b"new", 0).unwrap();
+    let has_failed = |call| match call {
+        libc::SYS_io_submit => syscalls::read_asynchronously(&reader, 0).is_err(),
+        _ => rustix::fs::copy_file_range(&reader, Some(&mut 0), &target, Some(&mut 0), 3).is_err(),
+    };
+    let outcomes = thread::scope(|scope| {
+        let start = |call| {
+            let (introduce, introduced) = mpsc::channel();
+            let caller = scope.spawn(move || (introduce.send(syscalls::this_thread()), has_failed(call)).1);
+            syscalls::wait_until_in(call, introduced.recv().unwrap());
+            caller
+        };
+        // The daemon takes the first two, and waits for the servers. The others stay in the queue.
+        let calls = [libc::SYS_io_submit, libc::SYS_copy_file_range];
+        freeze(&cluster);
+        let taken = calls.map(start);
+        let is_measuring = || Ok(open_events(&cluster) >= taken.len());
+        let were_taken = wait_until("the daemon to take the reads", is_measuring);
+        cluster.pause(Node::Mount(1)).unwrap();
+        let queued = calls.map(start);
+        cluster.kill(Node::Mount(1)).unwrap();
+        were_taken.unwrap();
+        [taken, queued].map(|callers| callers.map(|caller| caller.join().unwrap()))
+    });
+    assert_eq!(outcomes, [[true; 2]; 2]);
+}
+
+/// The gate's threads keep `/dev/null` open once, and once more for each read that they have passed on.
+fn open_events(cluster: &Cluster) -> usize {
+    let threads = fs::read_dir(format!("/proc/{}/task", cluster.pid(Node::Mount(1)).unwrap())).unwrap();
+    let is_listener =
+        |thread: &PathBuf| fs::read(thread.join("comm")).is_ok_and(|name| name == b"fanotify\n");
+    let listener = threads.map(|thread| thread.unwrap().path()).find(is_listener);
+    let table =
+        listener.and_then(|thread| fs::read_dir(thread.join("fd")).ok()).into_iter().flatten().flatten();
+    let is_beyond_streams = |entry: &fs::DirEntry| !["0", "1", "2"].iter().any(|&it| entry.file_name() == it);
+    let targets = table.filter(is_beyond_streams).filter_map(|entry| fs::read_link(entry.path()).ok());
+    targets.filter(|target| target == Path::new("/dev/null")).count().saturating_sub(1)
 }
 
 /// The watchdog's threads are waiting for those pages, and hold the connection open.

@@ -6,10 +6,10 @@
 
 #![allow(unsafe_code, reason = "no library of ours wraps these calls")]
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -18,8 +18,10 @@ use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, FileType, StatxFlags};
 
+use crate::caller::descriptors::{apart_with, finish};
 use crate::caller::last_request::Thread;
 use crate::caller::syscall::Call;
+use crate::watchdog::ledger::{LEDGER, Row, Use};
 
 /// How many listeners wait for events. One that has taken an event is replaced if it was the last, because its look at
 /// the caller can block (see [`crate::caller::blocking_pool`]). To block one, a user must leave a process of their own stuck.
@@ -33,6 +35,7 @@ pub(crate) struct HeldRead {
     /// The kernel's size for the node, just after the read began.
     pub kept_size: u64,
     event: i32,
+    _row: Row,
     verdicts: mpsc::Sender<(i32, Result<(), Errno>)>,
     verdict: Result<(), Errno>,
 }
@@ -77,15 +80,38 @@ struct Outlets {
     verdicts: mpsc::Sender<(i32, Result<(), Errno>)>,
 }
 
+/// Makes a group that lasts as long as the daemon or its watchdog, which inherits it. Returns its descriptor.
+///
+/// This takes `CAP_SYS_ADMIN` in the first user namespace.
+pub(crate) fn new_group() -> io::Result<RawFd> {
+    let flags = libc::FAN_CLASS_PRE_CONTENT | libc::FAN_REPORT_TID | libc::FAN_UNLIMITED_QUEUE;
+    // Without `O_NONBLOCK`, an event's open would wait for a write lease to end, on a listener that counts as idle.
+    let opens = (libc::O_RDONLY | libc::O_NONBLOCK) as u32;
+    // SAFETY: no memory is involved.
+    let group = check(unsafe { libc::fanotify_init(flags, opens) })?;
+    std::mem::forget(LEDGER.list(group as u64, Use::Gate));
+    Ok(group)
+}
+
+/// For the watchdog of a dead daemon: refuses the events that it had `taken`, and those that are still queued.
+pub(crate) fn refuse_all(group: RawFd, taken: BTreeSet<u64>) -> io::Result<()> {
+    finish(apart_with(group, move || {
+        let group = Group::adopt(group)?;
+        taken.into_iter().for_each(|event| group.answer(event as RawFd, Err(Errno::EIO)));
+        let queued =
+            rustix::io::ioctl_fionread(&group.events)? as usize / size_of::<libc::fanotify_event_metadata>();
+        rustix::io::ioctl_fionbio(&group.events, true)?;
+        // The kernel refuses each by itself, because it cannot open the event's file.
+        (0..queued).for_each(|_| drop(group.next_event()));
+        Ok(())
+    })?)
+}
+
 impl Group {
-    /// This takes `CAP_SYS_ADMIN` in the first user namespace.
-    pub(crate) fn new() -> io::Result<Self> {
-        use libc::{FAN_CLASS_PRE_CONTENT, FAN_CLOEXEC, FAN_REPORT_TID, FAN_UNLIMITED_QUEUE};
-        let flags = FAN_CLASS_PRE_CONTENT | FAN_CLOEXEC | FAN_REPORT_TID | FAN_UNLIMITED_QUEUE;
-        // Without `O_NONBLOCK`, an event's open would wait for a write lease to end, on a listener that counts as idle.
-        let opens = (libc::O_RDONLY | libc::O_NONBLOCK) as u32;
-        // SAFETY: no memory is involved, and the descriptor is nobody else's.
-        let events = unsafe { OwnedFd::from_raw_fd(check(libc::fanotify_init(flags, opens))?) };
+    /// Call it once, on a thread that is [`apart_with`] this descriptor.
+    pub(crate) fn adopt(group: RawFd) -> io::Result<Self> {
+        // SAFETY: this thread's copy of the descriptor is nobody else's.
+        let events = unsafe { OwnedFd::from_raw_fd(group) };
         Ok(Self { events, filler: File::open("/dev/null")?, idle: AtomicUsize::new(0) })
     }
 
@@ -105,8 +131,9 @@ impl Group {
         let outlets = Outlets { listeners, held, verdicts };
         (0..IDLE_LISTENERS).try_for_each(|_| group.add_listener(&outlets))?;
         for (event, verdict) in decided {
+            group.answer(event, verdict);
             // SAFETY: a listener has given the descriptor up.
-            group.answer(unsafe { OwnedFd::from_raw_fd(event) }, verdict);
+            drop(unsafe { OwnedFd::from_raw_fd(event) });
         }
         Ok(())
     }
@@ -158,28 +185,32 @@ impl Group {
         let kept = rustix::fs::statx(&file, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, wanted);
         // If the file were still open here after the caller's call, an unmount could find the mount busy.
         let (Ok(kept), Ok(())) = (kept, rustix::io::dup2(&self.filler, &mut file)) else {
-            return self.answer(file, Err(Errno::EIO));
+            return self.answer(file.as_raw_fd(), Err(Errno::EIO));
         };
         // A kernel may hold the reads of a FIFO too, whose open the mount does not see.
         let is_file = FileType::from_raw_mode(kept.stx_mode.into()).is_file();
         if !is_file || thread.is_some_and(Call::is_in_plain_read) {
-            return self.answer(file, Ok(()));
+            return self.answer(file.as_raw_fd(), Ok(()));
         }
         let (event, verdicts) = (std::os::fd::IntoRawFd::into_raw_fd(file), outlets.verdicts.clone());
-        let read =
-            HeldRead { thread, node, kept_size: kept.stx_size, event, verdicts, verdict: Err(Errno::EIO) };
+        let read = HeldRead {
+            thread,
+            node,
+            kept_size: kept.stx_size,
+            event,
+            _row: LEDGER.list(event as u64, Use::HeldRead),
+            verdicts,
+            verdict: Err(Errno::EIO),
+        };
         // If nobody takes it, it is refused.
         let _ = outlets.held.send(read);
     }
 
     /// Before Linux 6.14, every refusal is `EPERM`. An event whose caller has been killed needs no answer.
-    fn answer(&self, event: OwnedFd, verdict: Result<(), Errno>) {
+    fn answer(&self, event: RawFd, verdict: Result<(), Errno>) {
         const ERRNO_SHIFT: u32 = 24;
         let say = |response: u32| {
-            rustix::io::write(
-                &self.events,
-                [event.as_raw_fd().to_ne_bytes(), response.to_ne_bytes()].as_flattened(),
-            )
+            rustix::io::write(&self.events, [event.to_ne_bytes(), response.to_ne_bytes()].as_flattened())
         };
         let response = verdict
             .map_or_else(|errno| libc::FAN_DENY | (errno.code() as u32) << ERRNO_SHIFT, |()| libc::FAN_ALLOW);

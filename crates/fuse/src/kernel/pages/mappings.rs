@@ -133,7 +133,7 @@ impl Mappings {
             let (kernel, truncates) = (kernel.cloned(), self.truncates.clone());
             let pages = Arc::new(Pages {
                 node,
-                _row: LEDGER.list(node, Use::Leased),
+                _row: LEDGER.list(node.0, Use::Leased),
                 kernel,
                 truncates,
                 state,

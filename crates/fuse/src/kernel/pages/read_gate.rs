@@ -12,6 +12,7 @@
 //! | any other, or one that it cannot see | It raises the size, and empties the page cache. |
 
 use std::io;
+use std::os::fd::RawFd;
 use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, LazyLock, mpsc};
 use std::time::Duration;
@@ -24,7 +25,7 @@ use tokio::sync::watch;
 
 use crate::caller::blocking_pool;
 use crate::caller::blocking_pool::JOB_TIMEOUT;
-use crate::caller::descriptors::apart;
+use crate::caller::descriptors::{apart_with, finish};
 use crate::caller::last_request::{Caller, Step, Thread};
 use crate::caller::syscall::Call;
 use crate::kernel::pages::fanotify::{Group, HeldRead, Listeners};
@@ -63,50 +64,38 @@ impl Gate {
 }
 
 impl Volume {
-    /// Starts to hold reads, if the kernel allows that.
-    pub(crate) fn start_gate(self: &Arc<Self>) -> io::Result<()> {
-        if self.options.no_read_gate {
-            self.gate.is_on.send_replace(Some(false));
-            return Ok(());
-        }
-        let ((report, reported), (hold, held)) = (mpsc::channel(), mpsc::channel());
+    /// Starts to hold reads with this group, if there is one. This waits for the cluster.
+    pub(crate) fn start_gate(self: &Arc<Self>, group: Option<io::Result<RawFd>>) {
+        let refused = |error: &_| {
+            tracing::warn!(
+                "libaio, copy_file_range and splice can miss other nodes' writes, because the mount cannot use \
+                 fanotify: {error}; that takes root, and room in fs.fanotify.max_user_groups"
+            )
+        };
+        let started = group.map(|group| group.and_then(|group| self.hold_reads(group)).inspect_err(refused));
+        self.gate.is_on.send_replace(Some(matches!(started, Some(Ok(())))));
+    }
+
+    fn hold_reads(self: &Arc<Self>, group: RawFd) -> io::Result<()> {
+        let ((report, reported), (hold, held)) = (mpsc::channel(), mpsc::channel::<HeldRead>());
+        let (volume, runtime) = (self.clone(), Handle::current());
+        let relay = move || held.iter().for_each(|read| drop(runtime.spawn(volume.clone().decide(read))));
+        std::thread::Builder::new().name("gate".into()).spawn(relay)?;
         let (root, listeners) = (self.root.clone(), self.gate.listeners.clone());
-        apart(move || {
-            let watching = Group::new().and_then(|group| {
-                loop {
-                    match root.open().and_then(|top| group.watch(&top)) {
-                        Err(error) if error.raw_os_error() == Some(libc::EIO) => {
-                            std::thread::sleep(WATCH_RETRY)
-                        }
-                        outcome => return outcome.map(|()| group),
-                    }
+        let server = apart_with(group, move || {
+            let group = Group::adopt(group)?;
+            while let Err(error) = root.open().and_then(|top| group.watch(&top)) {
+                if error.raw_os_error() != Some(libc::EIO) {
+                    return Err(error);
                 }
-            });
-            let served = watching.and_then(|group| {
-                let _ = report.send(Ok(()));
-                group.serve(listeners, hold)
-            });
-            let _ = report.send(served);
+                std::thread::sleep(WATCH_RETRY);
+            }
+            let _ = report.send(());
+            // The group outlives this thread, so every read would wait for ever.
+            group.serve(listeners, hold).expect("a mount can start threads");
             Ok(())
         })?;
-
-        let (volume, runtime) = (self.clone(), Handle::current());
-        let relay = move || {
-            let next_report = || reported.recv().unwrap_or_else(|gone| Err(io::Error::other(gone)));
-            let outcome = next_report().and_then(|()| {
-                volume.gate.is_on.send_replace(Some(true));
-                held.iter().for_each(|read| drop(runtime.spawn(volume.clone().decide(read))));
-                next_report()
-            });
-            volume.gate.is_on.send_replace(Some(false));
-            if let Err(error) = outcome {
-                tracing::warn!(
-                    "libaio, copy_file_range and splice can miss other nodes' writes, because the mount cannot use \
-                     fanotify: {error}; that takes root, and room in fs.fanotify.max_user_groups"
-                );
-            }
-        };
-        std::thread::Builder::new().name("gate".into()).spawn(relay).map(drop)
+        reported.recv().or_else(|_| finish(server))
     }
 
     /// Whether a file's reads are held is settled when it is opened. So no name is found before the gate has started.
