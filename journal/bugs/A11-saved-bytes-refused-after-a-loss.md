@@ -16,6 +16,8 @@ gives old bytes a new one.
 
 ## Fix
 
+(The dating by age in the next two paragraphs was removed to fix [F1](F1-clocks-date-a-lost-write-too-early.md). The leader now always names the present epochs, so an overwrite that came before the mount reported its loss is refused.)
+
 After a loss, the mount asks the leader in the background which epochs the file's groups were in when the last lost write was accepted. It names that moment by its age, and the leader keeps the last 64 epochs of
 each group with their times (`meta/src/cluster/past_epochs.rs`). A lapse ends those epochs before any other node gets the file. So another writer's record of a later epoch, unless it is a compaction, came after the lost write.
 A read that meets lost bytes looks up their records, and those bytes become readable for good. If that happens to any bytes during a read, the read is made again.

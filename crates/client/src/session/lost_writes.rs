@@ -1,22 +1,15 @@
 //! The files to which this client has lost buffered writes. It remembers them after they are closed.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::FileId;
-use protocol::namespace::PastEpochs;
-use tokio::time::{Instant, sleep};
+use protocol::namespace::DateLoss;
+use tokio::time::sleep;
 
 use super::{Session, State};
 use crate::session::keepalive::PAUSE;
 use crate::{Error, File, Result};
-
-/// A loss is dated this much later than this client's clock says, and a tenth of its age more, for clocks' rates may differ by that.
-const DATING_SLACK: Duration = Duration::from_millis(500);
-/// A slow answer may date the loss after the fence of its lapse, so the question is then asked again, a few times.
-const DATING_TIME_MAX: Duration = Duration::from_millis(500);
-const DATING_ATTEMPTS: usize = 4;
 
 impl State {
     /// Call it under the same lock that records the loss, so that nobody finds the buffer empty and the file sound.
@@ -30,32 +23,27 @@ impl State {
 }
 
 impl Session {
-    /// Finds out which epochs the groups were in when the lost writes were accepted. It runs for the life of the client.
-    ///
-    /// A clock that has stood still, as in a frozen virtual machine, makes a write seem later. That only refuses more.
+    /// Asks for epochs that the groups had not gone beyond when the lost writes were accepted. It runs for the life of the client.
     pub(super) async fn date_losses(&self) {
-        let accepted_at = |state: &State, id| state.spoilt.get(&id)?.losses(|it| it.accepted_at());
+        let undated = |state: &State, id| state.spoilt.get(&id)?.losses(|it| it.undated());
         loop {
-            let (id, groups, time) = self
+            let (id, groups, latest) = self
                 .until(|state| {
                     let (&id, groups) = state.undated.first_key_value().filter(|_| state.lease.is_some())?;
-                    Some((id, groups.clone(), accepted_at(state, id)))
+                    Some((id, groups.clone(), undated(state, id)))
                 })
                 .await;
-            let mut epochs = Vec::new();
-            for (time, lease) in std::iter::repeat_n(time, DATING_ATTEMPTS).flatten() {
-                let (age, sent) = (self.host.uptime().saturating_sub(time), Instant::now());
-                let ago = (age - age / 10).saturating_sub(DATING_SLACK);
-                match self.patient.call(PastEpochs { groups: groups.clone(), ago, lease }).await {
-                    Ok(answer) => epochs = answer,
-                    Err(_) => sleep(PAUSE).await,
-                }
-                if sent.elapsed() < DATING_TIME_MAX {
-                    break;
-                }
-            }
+            let epochs = match latest {
+                Some(_) => self.patient.call(DateLoss(groups)).await,
+                None => Ok(Vec::new()),
+            };
+            let Ok(epochs) = epochs.inspect_err(|error| tracing::warn!(%error, "cannot report lost writes"))
+            else {
+                sleep(PAUSE).await;
+                continue;
+            };
             let state = &mut *self.state.lock();
-            if accepted_at(state, id) == time {
+            if undated(state, id) == latest {
                 state.spoilt.get(&id).inspect(|buffer| buffer.losses(|losses| losses.note_epochs(epochs)));
                 state.undated.remove(&id);
                 self.lease_news.notify_waiters();

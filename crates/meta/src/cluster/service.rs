@@ -47,7 +47,7 @@ pub struct Service {
     pub(super) attendance: Mutex<Attendance>,
     pub(super) reconciler: Mutex<Reconciler>,
     pub(super) fence_pacer: Mutex<super::epochs::FencePacer>,
-    pub(super) past: Mutex<super::past_epochs::Past>,
+    pub(super) loss_pacer: Mutex<super::losses::LossPacer>,
     pub(super) chronicle: Mutex<Chronicle>,
     /// Wakes the heartbeats that are held: a group has changed, or the roll is called.
     pub(super) summons: watch::Sender<()>,
@@ -87,7 +87,7 @@ impl Service {
             attendance: Mutex::default(),
             reconciler: Mutex::default(),
             fence_pacer: Mutex::default(),
-            past: Mutex::default(),
+            loss_pacer: Mutex::default(),
             chronicle: Mutex::default(),
             summons: watch::Sender::new(()),
             reports: watch::Sender::new(()),
@@ -210,15 +210,13 @@ impl Service {
     /// The servers and groups as committed.
     pub(super) fn roster(&self) -> Result<Arc<ClusterMap>, NotLeader> {
         let mut roster = self.roster.lock();
-        let (known, mut past, now) = (roster.revision, self.past.lock(), self.leader.host().uptime());
+        let known = roster.revision;
         let reload = |tables: &engine::Tables| {
             (tables::revision(tables)? != known).then(|| ClusterMap::load(tables)).transpose()
         };
         if let Some(newer) = self.leader.peek(reload)? {
-            past.note_change(&roster, &newer);
             *roster = Arc::new(newer);
         }
-        past.note_current(now);
         Ok(roster.clone())
     }
 

@@ -123,11 +123,7 @@ impl Service {
                 let groups = Vec::from_iter(groups.into_iter().map(|group| (file, group)));
                 return Ok(wire::encode(&self.cluster.fence(&groups).await?));
             }
-            Request::PastEpochs(call) => {
-                let has_lapsed = self.leader.era().contains(call.lease.0)
-                    && !self.leader.peek(|tables| holds::exists(tables, call.lease))?;
-                return Ok(wire::encode(&self.cluster.past_epochs(call, has_lapsed).await?));
-            }
+            Request::DateLoss(call) => return Ok(wire::encode(&self.cluster.date_loss(call).await?)),
             Request::AwaitRecall(call) => return Ok(wire::encode(&self.recalls.finish(call.0).await?)),
             Request::AwaitNotices(call) => {
                 return Ok(wire::encode(&self.recalls.await_notices(call, &self.cluster).await?));

@@ -299,8 +299,10 @@ fn an_overwrite_can_be_read_though_the_leader_that_knew_the_time_of_the_loss_has
     });
 }
 
+/// Only a clock could tell such an overwrite from one that came before the lost write.
 #[test]
-fn of_lost_bytes_only_those_that_were_overwritten_while_their_node_was_away_can_be_read() {
+fn lost_bytes_that_were_overwritten_while_their_node_was_away_are_refused_there_until_they_are_written_again()
+{
     for is_suspended in [false, true] {
         scenario(async |site| {
             let ((_client, file), machine) = (writer(site).await, site.world.node("a"));
@@ -316,6 +318,8 @@ fn of_lost_bytes_only_those_that_were_overwritten_while_their_node_was_away_can_
                 meanwhile.await;
                 machine.resume();
             }
+            assert!(file.read(1, 3).await.is_err());
+            overwrite(site, 1, b"new").await;
             assert_eq!(file.read(1, 3).await.unwrap(), "new");
             assert!(file.read(0, 4).await.is_err() && file.read_into(1, &mut [0; 4]).await.is_err());
             assert!(file.check_end(5).await.is_err() && file.sync().await.is_err());
@@ -372,7 +376,7 @@ fn an_earlier_write_is_not_read_in_place_of_a_lost_one_though_the_clocks_run_at_
     }
 }
 
-/// The write is accepted after the lapse, so only its age can date it.
+/// The write is accepted after the lapse, so it is later than the other node's.
 #[test]
 fn what_was_written_during_a_freeze_is_not_read_in_place_of_a_lost_write_though_the_nodes_clock_is_fast() {
     scenario(async |site| {
@@ -388,8 +392,7 @@ fn what_was_written_during_a_freeze_is_not_read_in_place_of_a_lost_write_though_
 
 /// The leader is frozen too, again and again, but never for long enough to lose the lead.
 #[test]
-#[should_panic(expected = "F1: the bytes beneath a lost write are read")]
-fn known_bug_f1_a_leader_that_is_frozen_after_the_node_dates_its_lost_write_too_early() {
+fn the_bytes_beneath_a_lost_write_are_not_read_though_the_node_and_then_the_leader_were_frozen() {
     scenario(async |site| {
         let ((client, file), machine, leader) =
             (writer(site).await, site.world.node("a"), site.world.node("m0"));
@@ -403,7 +406,7 @@ fn known_bug_f1_a_leader_that_is_frozen_after_the_node_dates_its_lost_write_too_
         machine.resume();
         assert!(file.sync().await.is_err());
         let read = reopen(&client).await.read(5, 4).await;
-        assert!(!read.is_ok_and(|bytes| bytes == "old!"), "F1: the bytes beneath a lost write are read");
+        assert!(read.is_err(), "{read:?}");
     });
 }
 

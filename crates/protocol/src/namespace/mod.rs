@@ -24,7 +24,7 @@ pub use lock::{
 };
 pub use permission::{Access, Credentials, MAX_GROUPS, MODE_BITS, SET_ID_BITS};
 pub use permit::{
-    AwaitNotices, AwaitRecall, Exchange, Grant, Intent, Notices, PastEpochs, Permit, PermitId, Usage,
+    AwaitNotices, AwaitRecall, DateLoss, Exchange, Grant, Intent, Notices, Permit, PermitId, Usage,
 };
 pub use refusal::{Answer, Refusal};
 pub use writer::{BeginWriting, EndWriting, FenceWriters, FencedWriters, ResumeWriting};
@@ -96,7 +96,7 @@ crate::calls! {
         AwaitVerdict => Result<Option<Verdict>, LeaseError>,
         RaiseBar => Answer<Option<WriteBarrier>>,
         AwaitDoubts => Result<Vec<Doubt>, LeaseError>,
-        PastEpochs => Vec<crate::At>,
+        DateLoss => Vec<crate::At>,
         BeginWriting => Answer<FencingToken>,
         ResumeWriting => Answer<FencedWriters>,
         EndWriting => Answer<()>,

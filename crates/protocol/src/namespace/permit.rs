@@ -110,14 +110,7 @@ pub struct Notices {
     pub offers: Vec<FileId>,
 }
 
-/// Asks, for each group, for an epoch that it had not gone beyond so long ago. A client that has lost buffered writes
-/// can then tell the records that came after them.
+/// Asks for the present epoch of each group, and has it ended. A client that has lost buffered writes can then tell the records
+/// that came after them. Groups that the service does not know are left out of the reply.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PastEpochs {
-    /// Those that the service does not know are left out of the reply.
-    pub groups: Vec<crate::GroupId>,
-    /// Counted back from the request's arrival. Any delay can only raise the answer.
-    pub ago: std::time::Duration,
-    /// The lease under which the writes were accepted. The answer is for no moment before that began to lapse.
-    pub lease: LeaseId,
-}
+pub struct DateLoss(pub Vec<crate::GroupId>);

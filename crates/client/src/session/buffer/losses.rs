@@ -12,20 +12,19 @@
 //!
 //! A truncate to nothing, by any client, ends all but the first, and so does deleting the file.
 //!
-//! Another client's write is known to be later if its version is of an epoch that began after the last lost write was
-//! accepted. It mends nothing but reads, because it may have been an append.
+//! Another client's write is known to be later if its version is of an epoch that began after the last loss was
+//! reported to the service. It mends nothing but reads, because it may have been an append.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use protocol::namespace::LeaseId;
 use protocol::{At, Epoch, Generation, GroupId, Version, WriterId};
 
 use crate::{Error, Result};
 
-/// When a write was accepted: the host's uptime, which counts suspends, and the lease that the client had.
-pub(in crate::session) type Moment = (Duration, LeaseId);
+/// When a write was accepted, by the host's uptime. It only tells a later loss from more news of an earlier one.
+pub(in crate::session) type Moment = Duration;
 
 #[derive(Clone, Default)]
 pub(in crate::session) struct Losses {
@@ -75,13 +74,14 @@ impl Losses {
         }
     }
 
-    pub fn accepted_at(&self) -> Option<Moment> {
-        self.accepted_at
+    /// When the last lost write was accepted, unless the service has been asked since.
+    pub fn undated(&self) -> Option<Moment> {
+        self.accepted_at.filter(|_| self.epochs.is_empty())
     }
 
-    /// The service has said where the groups were at [`Self::accepted_at`].
+    /// The service has said where the groups are, some time after the last lost write was accepted.
     pub fn note_epochs(&mut self, epochs: Vec<At>) {
-        self.epochs = epochs.into_iter().map(|at| (at.group, at.epoch)).collect();
+        self.epochs.extend(epochs.into_iter().map(|at| (at.group, at.epoch)));
     }
 
     pub fn note_own_writer(&mut self, writer: WriterId) {
