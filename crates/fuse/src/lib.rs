@@ -30,7 +30,7 @@
 //! - `trails` tells what a request is for from the one before it, and `calls` from its caller's state;
 //! - `isolation` keeps a caller from blocking the mount through any of those;
 //! - `credentials` finds a caller's groups, and `set_id` clears the bits that a write must;
-//! - `principals` finds whose locks guard a command that runs as another user;
+//! - `lock_holders` kills the processes whose lost lock stops other users;
 //! - `processes` tells whether a caller has died, so that the rest of its change is not sent;
 //! - `signals` lets a waiting caller be killed, and `patience` keeps a lookup from holding others up meanwhile.
 

@@ -94,6 +94,11 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
         return Err(failed(error));
     }
     volume.client.watch_callers(move || is_connected(&connection));
+    let killer = Arc::downgrade(&volume);
+    volume.client.watch_lock_holders(move |holder| {
+        let kill = killer.upgrade().map(|volume| async move { volume.kill_lock_holder(holder).await });
+        OptionFuture::from(kill).map(Option::unwrap_or_default).boxed()
+    });
     let (watched, source) = (Arc::downgrade(&volume), session.as_fd().as_raw_fd());
     volume.client.watch_releases(move || {
         let releases =

@@ -163,7 +163,7 @@ impl Volume {
         directory: FileId,
         order: &[u8],
     ) -> volume::Result<()> {
-        let client = self.changer_for(caller).await;
+        let client = self.client_for(caller);
         match postcard::from_bytes(order).map_err(|_| fuser::Errno::EINVAL)? {
             Order::Default(striping) => Ok(client.set_default_striping(directory, striping).await?),
             Order::Create { name, mode, striping } => {

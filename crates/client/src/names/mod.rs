@@ -12,14 +12,12 @@ mod truncate;
 
 pub(crate) use attributes::Through;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use host::{Host, Task};
 use parking_lot::Mutex;
-use protocol::FileId;
-use protocol::namespace::{Answer, Credentials, Request};
+use protocol::namespace::{Answer, Credentials, Refusal, Request};
 use protocol::wire::Call;
 use transport::{ClusterKey, Credential};
 
@@ -29,11 +27,11 @@ pub use publishing::Publication;
 pub use truncate::Movers;
 
 use crate::session::Session;
-use crate::{Liveness, MetaLink, Options, Principals, Result, Servers};
+use crate::{Liveness, LockHolder, MetaLink, Options, Result, Servers};
 
 /// A cheap handle on a file system. Its lease lasts for as long as any clone or open file does.
 #[derive(Clone)]
-pub struct Client(Arc<Shared>, Arc<Credentials>, Arc<Principals>);
+pub struct Client(Arc<Shared>, Arc<Credentials>);
 
 struct Shared {
     host: Host,
@@ -65,27 +63,12 @@ impl Client {
         Ok(Self(
             Arc::new(Shared { host: host.clone(), patron, meta, servers, session, keeper }),
             Arc::default(),
-            Arc::default(),
         ))
     }
 
     /// The same client, with the same lease and open files, acting for this user.
     pub fn as_user(&self, credentials: Credentials) -> Self {
-        Self(self.0.clone(), Arc::new(credentials), self.2.clone())
-    }
-
-    /// The same view, for a caller whose changes the locks of these users guard too. So they do for the files that it opens.
-    pub fn working_for(self, principals: Principals) -> Self {
-        Self(self.0, self.1, Arc::new(principals))
-    }
-
-    /// Each user, other than root and this one, who holds or has lost a lock that may guard other files, and the locked file.
-    pub fn guarding_locks_of_others(&self, user: u32) -> BTreeSet<(u32, FileId)> {
-        self.0.session.guarding_locks_of_others(user)
-    }
-
-    pub(crate) fn principals(&self) -> &Principals {
-        &self.2
+        Self(self.0.clone(), Arc::new(credentials))
     }
 
     /// The user that this view acts for.
@@ -113,6 +96,15 @@ impl Client {
     /// Gives the client a way to wait until it has dropped the handle of every file whose last close has returned.
     pub fn watch_releases(&self, wait: impl Fn() -> BoxFuture<'static, ()> + Send + Sync + 'static) {
         self.0.session.releases.get_or_init(|| Box::new(wait));
+    }
+
+    /// Gives the client a way to kill a user's processes that keep a lost lock open, and so stop every user's changes. It returns
+    /// false if it cannot.
+    pub fn watch_lock_holders(
+        &self,
+        kill: impl Fn(LockHolder) -> BoxFuture<'static, bool> + Send + Sync + 'static,
+    ) {
+        self.0.session.kill_holder.get_or_init(|| Box::new(kill));
     }
 
     /// The same caller, who also counts as gone once [all are](Self::watch_callers).
@@ -144,7 +136,12 @@ impl Client {
     }
 
     async fn ask<T>(&self, call: impl Call<Request = Request, Reply = Answer<T>>) -> Result<T> {
-        let locks_under = self.0.session.locks_under(self.1.uid, &self.2);
-        Ok(self.0.meta.call_as(&Credentials { locks_under, ..self.credentials().clone() }, call).await??)
+        let locks_under = self.0.session.locks_under(self.1.uid);
+        let answer =
+            self.0.meta.call_as(&Credentials { locks_under, ..self.credentials().clone() }, call).await?;
+        if matches!(answer, Err(Refusal::LockLost)) {
+            self.0.session.note_stopped(self.1.uid);
+        }
+        Ok(answer?)
     }
 }

@@ -152,7 +152,7 @@ impl Session {
         through: Option<&Watch>,
     ) -> Result<Option<Change>> {
         let state = &mut *self.state.lock();
-        let guarding = through.map_or(Ok(None), |watch| watch.lease_guarding(state))?;
+        let guarding = through.map_or(Ok(None), |watch| state.lease_guarding(watch.user, file))?;
         let Some(open) = state.files.get_mut(&file) else { return Ok(None) };
         let is_under_lock = open.holdings.covers_change(through.map(|watch| watch.descriptor))?;
         let Some(lease) = state.lease.filter(|_| is_under_lock) else {

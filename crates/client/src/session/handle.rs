@@ -4,7 +4,6 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use protocol::guest::{Capability, LIFETIME, Pass, Right, Terms};
 use protocol::namespace::{
     Attributes, Body, Changes, Contents, Credentials, Fence, Inode, LeaseId, Refusal, SetTime,
@@ -17,7 +16,7 @@ use super::writers::Standing;
 use super::{Buffer, Change, Descriptor, Granted, OpenFile, Reservation, Sample, Session, State};
 use crate::data::file::Guard;
 use crate::names::Through;
-use crate::{Client, File, Movers, Principals, Result};
+use crate::{Client, File, Movers, Result};
 
 /// One descriptor on a regular file. Its reads, writes and sizes go through the file's write buffer, and for the rest
 /// it dereferences to the [`File`].
@@ -41,8 +40,6 @@ pub(super) struct Watch {
     pub descriptor: Descriptor,
     /// Who opened it.
     pub user: u32,
-    /// Those of whoever opened it, and every other user who has changed the file through it. It is locked last.
-    pub principals: Mutex<Principals>,
     pub buffer: Arc<Buffer>,
     /// The buffer's losses when it was opened.
     pub opened: Sample,
@@ -61,14 +58,6 @@ impl Handle {
         &self.0.file
     }
 
-    /// Call it before a user changes the file through a descriptor that another may have opened, as in
-    /// `sudo -u bob flock LOCKFILE command > file`. From then on that user's locks guard the descriptor too.
-    pub fn note_writer(&self, user: u32) {
-        if user != self.0.watch.user {
-            self.0.watch.principals.lock().add(user);
-        }
-    }
-
     /// Changes the inode, as `ftruncate` does. Like a write, that fails once this descriptor has lost a lock.
     pub async fn set_attributes(&self, changes: Changes) -> Result<Attributes> {
         self.set_attributes_as(self.0.client.credentials().clone(), changes).await
@@ -76,7 +65,6 @@ impl Handle {
 
     /// The same for a user who need not be the one who opened it. The handle must have been opened for writing.
     pub async fn set_attributes_as(&self, user: Credentials, changes: Changes) -> Result<Attributes> {
-        self.note_writer(user.uid);
         let change = self.0.watch.begin_change()?;
         self.0.client.as_user(user).set_under(change, self.id(), changes, Through::Descriptor(self)).await
     }
@@ -112,7 +100,7 @@ impl Handle {
     /// Lets one of this node's users go straight to the servers. The caller answers for the right.
     ///
     /// A guest's I/O has no guard. So there is none for a descriptor that holds a lock or has lost one, and none
-    /// to write while this client holds any lock on the file, or the user an exclusive one on any file.
+    /// to write while this client holds any lock on the file, or an exclusive one on any file.
     /// Nor is there any while this client may buffer the file, or the file lacks buffered writes.
     /// Only root and the file's only owner get one to read.
     pub fn pass(&self, user: u32, right: Right) -> Option<Pass<Credential>> {
@@ -123,7 +111,6 @@ impl Handle {
         let token = file.token();
         if right == Right::Write {
             watch.check_token(token).ok()?;
-            self.note_writer(user);
         }
         let is_allowed =
             || watch.allows_guests(right) && watch.buffer.is_empty() && !watch.buffer.is_spoilt();
@@ -202,9 +189,8 @@ impl Handle {
     fn new(client: &Client, id: FileId, (descriptor, file, buffer): (Descriptor, File, Arc<Buffer>)) -> Self {
         let user = client.credentials().uid;
         let (session, opened) = (client.session().clone(), buffer.losses(|losses| losses.sample()));
-        let principals = Mutex::new(client.principals().clone());
         let standing = OnceLock::new();
-        let watch = Arc::new(Watch { session, id, descriptor, user, principals, buffer, opened, standing });
+        let watch = Arc::new(Watch { session, id, descriptor, user, buffer, opened, standing });
         let file = file.guarded(watch.clone()).for_user(user);
         Self(Arc::new(Opened { client: client.clone(), file, watch, only_owner: OnceLock::new() }))
     }
@@ -220,7 +206,7 @@ impl Deref for Handle {
 
 impl Drop for Opened {
     fn drop(&mut self) {
-        let Watch { session, id, descriptor, user, .. } = &*self.watch;
+        let Watch { session, id, descriptor, .. } = &*self.watch;
         let state = &mut *session.state.lock();
         let Some(open) = state.files.get_mut(id) else { return };
         open.descriptors.remove(descriptor);
@@ -229,7 +215,7 @@ impl Drop for Opened {
             session.see_off(state, *id);
             session.declare_later(state, *id);
         }
-        state.forget_evictions(*user, *id, *descriptor);
+        state.forget_evictions(*id, *descriptor);
         session.leave_writer(state, *id, *descriptor);
         session.close_if_unused(state, *id);
         session.review_permit(state, *id);
@@ -242,15 +228,10 @@ impl Watch {
         self.standing.get().map_or(Ok(()), |standing| standing.check(token))
     }
 
-    /// See [`State::lease_guarding`].
-    pub fn lease_guarding(&self, state: &mut State) -> std::result::Result<Option<LeaseId>, Refusal> {
-        state.lease_guarding(self.user, &self.principals.lock(), self.id)
-    }
-
     /// Whether a process may go straight to the servers, where nothing would stop it once a lock has passed on.
     fn allows_guests(&self, right: Right) -> bool {
         let mut state = self.session.state.lock();
-        if right == Right::Write && self.lease_guarding(&mut state) != Ok(None) {
+        if right == Right::Write && state.lease_guarding(self.user, self.id) != Ok(None) {
             return false;
         }
         let Some(OpenFile { holdings, permit, .. }) = state.files.get_mut(&self.id) else { return true };
@@ -274,8 +255,11 @@ impl Watch {
 
 impl Guard for Watch {
     fn begin_change(&self) -> Result<Option<Change>> {
-        let change = self.session.begin_change_through(self.id, Some(self))?;
-        self.check_token(FencingToken::default()).map(|()| change)
+        let change = self.session.begin_change_through(self.id, Some(self));
+        if matches!(change, Err(crate::Error::Refused(Refusal::LockLost))) {
+            self.session.note_stopped(self.user);
+        }
+        change.and_then(|change| self.check_token(FencingToken::default()).map(|()| change))
     }
 
     fn admit_token(&self, token: FencingToken) -> BoxFuture<'_, Result<()>> {

@@ -55,8 +55,8 @@ impl Holdings {
     }
 
     /// The user and the descriptor of each lock that may guard other files.
-    pub fn guarding_locks(&self) -> impl Iterator<Item = (u32, Descriptor)> {
-        self.held.iter().filter(|(lock, _)| lock.guards_others()).map(|(lock, through)| (lock.uid, *through))
+    pub fn guarding_locks(&self) -> impl Iterator<Item = (&Lock, Descriptor)> {
+        self.held.iter().filter(|(lock, _)| lock.guards_others()).map(|(lock, through)| (lock, *through))
     }
 
     /// Lists the locks that were taken through a descriptor as closing. Returns whether there are any.

@@ -143,7 +143,7 @@ impl Watch {
                         }
                         let weakened = asking.conclude(self.holdings(state)?, &verdict)?;
                         if asking.wish.lock.guards_others() {
-                            state.evictions.note_lock(self.user, self.id);
+                            state.evictions.note_lock(self.id);
                         }
                         self.session.see_off(state, self.id);
                         weakened

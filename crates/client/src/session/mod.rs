@@ -33,6 +33,7 @@ pub use buffer::Buffering;
 use buffer::{Buffer, Bypass, Sample};
 pub(crate) use changes::Change;
 use eviction::Evictions;
+pub use eviction::LockHolder;
 pub use handle::Handle;
 use lock_table::Holdings;
 pub(crate) use permits::Granted;
@@ -62,6 +63,7 @@ pub(crate) struct Session {
     /// Raised when a lock begins to close: see [`doubts`].
     doubts_due: Notify,
     pub releases: OnceLock<flock_probe::AwaitReleases>,
+    pub kill_holder: OnceLock<eviction::KillHolder>,
     buffer_memory: Arc<buffer::Memory>,
     /// Raised when the request for notices lacks a file on which a permit is wanted.
     notices_due: Notify,
@@ -172,6 +174,7 @@ impl Session {
             claims_due: Notify::new(),
             doubts_due: Notify::new(),
             releases: OnceLock::new(),
+            kill_holder: OnceLock::new(),
             buffer_memory: Arc::default(),
             notices_due: Notify::new(),
             recall_slots: PerUser::new(permits::RECALLS_PER_USER_MAX),

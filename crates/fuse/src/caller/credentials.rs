@@ -10,19 +10,9 @@ use crate::caller::last_request::Caller;
 use crate::volume::Volume;
 
 impl Volume {
-    /// The client for a request that the service judges, and that changes nothing: an open to read, or a read of an extended attribute.
+    /// The client for a request that the service judges: an open, a change, or a read of an extended attribute.
     pub(crate) fn client_for(&self, caller: &Caller) -> Client {
         self.client.as_user(caller.credentials())
-    }
-
-    /// The client for a change of a name or an inode.
-    pub(crate) async fn changer_for(&self, caller: &Caller) -> Client {
-        self.client_for(caller).working_for(self.principals(caller, false).await)
-    }
-
-    /// The client for an open through which the file can be changed.
-    pub(crate) async fn writer_for(&self, caller: &Caller) -> Client {
-        self.client_for(caller).working_for(self.principals(caller, true).await)
     }
 
     /// The client for any other request. It counts toward the caller's share of the service, and needs no groups.

@@ -5,5 +5,5 @@ pub(crate) mod credentials;
 pub(crate) mod descriptors;
 pub(crate) mod last_request;
 pub(crate) mod liveness;
-pub(crate) mod principals;
+pub(crate) mod lock_holders;
 pub(crate) mod syscall;

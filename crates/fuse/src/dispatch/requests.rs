@@ -156,7 +156,7 @@ impl Filesystem for Dispatcher {
     ) {
         let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
         self.answer(request, reply, async move |volume, caller| {
-            let client = volume.changer_for(&caller).await;
+            let client = volume.client_for(&caller);
             let made = client.mknod(file_of(parent), &name, kind(file_type), permissions, device);
             Ok(volume.found(made.await?))
         });
@@ -168,7 +168,7 @@ impl Filesystem for Dispatcher {
     ) {
         let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
         self.answer(request, reply, async move |volume, caller| {
-            let client = volume.changer_for(&caller).await;
+            let client = volume.client_for(&caller);
             let made = client.mkdir(file_of(parent), &name, permissions).await?;
             volume.directories.note(Place::new(file_of(parent), &name), &made);
             Ok(volume.found(made))
@@ -182,7 +182,7 @@ impl Filesystem for Dispatcher {
         let (name, target) = (self.changing(parent, name), owned(target.as_os_str()));
         let permissions = permissions(Mode::from_bits_retain(0o777), owner);
         self.answer(request, reply, async move |volume, caller| {
-            let client = volume.changer_for(&caller).await;
+            let client = volume.client_for(&caller);
             let made = client.symlink(file_of(parent), &name, &target, permissions);
             Ok(volume.found(made.await?))
         });
@@ -191,7 +191,7 @@ impl Filesystem for Dispatcher {
     fn link(&self, request: &Request, node: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (name, came) = (self.changing(parent, name), Instant::now());
         self.answer(request, reply, async move |volume, caller| {
-            let client = volume.changer_for(&caller).await;
+            let client = volume.client_for(&caller);
             let (file, place) = (file_of(node), Place::new(file_of(parent), &name));
             volume.prepare(&caller, &client, &Publication::Link(file, place.clone())).await?;
             Ok(volume.introduce(volume.found(client.link_prepared(file, place).await?), came))
@@ -201,14 +201,14 @@ impl Filesystem for Dispatcher {
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = self.changing(parent, name);
         self.answer(request, reply, async move |volume, caller| {
-            Ok(volume.changer_for(&caller).await.unlink(file_of(parent), &name).await?)
+            Ok(volume.client_for(&caller).unlink(file_of(parent), &name).await?)
         });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = self.changing(parent, name);
         self.answer(request, reply, async move |volume, caller| {
-            Ok(volume.changer_for(&caller).await.rmdir(file_of(parent), &name).await?)
+            Ok(volume.client_for(&caller).rmdir(file_of(parent), &name).await?)
         });
     }
 
@@ -218,7 +218,7 @@ impl Filesystem for Dispatcher {
     ) {
         let (name, new_name) = (self.changing(parent, name), self.changing(new_parent, new_name));
         self.answer(request, reply, async move |volume, caller| {
-            let (client, mode) = (volume.changer_for(&caller).await, rename_mode(flags)?);
+            let (client, mode) = (volume.client_for(&caller), rename_mode(flags)?);
             let (from, to) = (Place::new(file_of(parent), &name), Place::new(file_of(new_parent), &new_name));
             volume.prepare(&caller, &client, &Publication::Rename(from.clone(), to.clone(), mode)).await?;
             Ok(client.rename_prepared(from, to, mode).await?)

@@ -141,7 +141,6 @@ impl Dispatcher {
         let end = (!write.is_of_mapped_pages()).then_some(write.offset + u64::from(length));
         if end.is_some() {
             self.volume.announcements.withdraw(file.node());
-            file.handle.note_writer(caller.uid);
         }
         let (volume, node) = (self.volume.clone(), file.node());
         // Where an append lands is not known here.

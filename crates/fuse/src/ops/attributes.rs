@@ -90,7 +90,7 @@ impl Volume {
             (Some(file), _) if file.allows(Right::Write) => {
                 file.handle.set_attributes_as(caller.credentials(), changes(wanted)).await
             }
-            _ => self.changer_for(caller).await.set_attributes(file_of(node), changes(wanted)).await,
+            _ => self.client_for(caller).set_attributes(file_of(node), changes(wanted)).await,
         };
         let attributes = changed.map_err(Failure::of_inode)?;
         self.observe(&attributes);

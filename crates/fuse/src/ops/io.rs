@@ -155,7 +155,6 @@ impl Volume {
     ) -> Result<u64> {
         let (source, target) = (self.files.get(from.0)?, self.files.get(to.0)?);
         self.announcements.withdraw(target.node());
-        target.handle.note_writer(caller.uid);
         let read = self.read(from.0, from.1, length.min(max_request() as u64) as usize).await?;
         if read.len() > 0 {
             self.clear_set_id_unless_root(caller, &target.handle).await?;
@@ -189,7 +188,6 @@ impl Volume {
         let file = self.files.get(file)?;
         let (handle, _resizing) = (&file.handle, self.resizes.serve(file.node()));
         self.announcements.withdraw(file.node());
-        handle.note_writer(caller.uid);
         if caller.uid != 0 {
             self.observe(&self.reader_for(caller).describe(handle.id()).await.map_err(Failure::of_inode)?);
             self.clear_set_id_unless_root(caller, handle).await?;

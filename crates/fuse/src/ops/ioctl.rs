@@ -10,7 +10,7 @@ use protocol::{Group, GroupId, wire};
 use transport::Credential;
 
 use crate::caller::last_request::{Caller, Step};
-use crate::caller::principals::ASK_OPENER;
+use crate::caller::lock_holders::ASK_LOST_LOCK;
 use crate::dispatch::interrupts::unless_guest_may_end;
 use crate::ops::open::OpenFile;
 use crate::ops::seeks::can_see_positions;
@@ -50,8 +50,10 @@ impl Ioctl {
 
 impl Volume {
     pub(crate) async fn answer_guest(&self, caller: &Caller, ioctl: Ioctl) -> Result<Vec<u8>> {
-        if ioctl.command == ASK_OPENER {
-            return Ok(self.files.get(ioctl.file.ok_or(Errno::ENOTTY)?)?.user.to_ne_bytes().into());
+        if ioctl.command == ASK_LOST_LOCK {
+            return Ok(vec![
+                self.files.get(ioctl.file.ok_or(Errno::ENOTTY)?)?.handle.has_lost_guarding_lock().into(),
+            ]);
         }
         if ioctl.command == AfterAppend::IOCTL {
             let has_drifted = self.files.get(ioctl.file.ok_or(Errno::ENOTTY)?)?.drift.exists();

@@ -167,8 +167,7 @@ impl Volume {
         self.client.servers().in_time(self.mappings.outlast_withdrawals(node).map(Ok)).await?;
         let slot = self.files.reserve(caller.uid)?;
         let place = self.lanes.enter(node, caller.uid, caller.thread, self.wants_own_lane(flags))?;
-        let may_change = flags.acc_mode() != OpenAccMode::O_RDONLY || has(flags, libc::O_TRUNC);
-        let client = if may_change { self.writer_for(caller).await } else { self.client_for(caller) };
+        let client = self.client_for(caller);
         let file = file_of(node);
         let in_use = self.begin_use(file, use_of(flags)).await?;
         let opened = if has(flags, libc::O_TRUNC) {
@@ -196,7 +195,7 @@ impl Volume {
         flags: OpenFlags,
     ) -> Result<(Found, FileHandle)> {
         let slot = self.files.reserve(caller.uid)?;
-        let (client, exclusive) = (self.writer_for(caller).await, has(flags, libc::O_EXCL));
+        let (client, exclusive) = (self.client_for(caller), has(flags, libc::O_EXCL));
         let options = OpenOptions { exclusive, access: access(flags), ..OpenOptions::default() };
         let created = client.create(file_of(parent), name, permissions, options).await;
         let created = created.map_err(|error| match error.into() {

@@ -66,8 +66,7 @@ impl Volume {
             XattrFlags::XATTR_REPLACE => XattrMode::Replace,
             _ => XattrMode::Any,
         };
-        self.changer_for(caller)
-            .await
+        self.client_for(caller)
             .set_xattr(file_of(node), stored(name)?, value, mode)
             .await
             .map_err(Failure::of_inode)
@@ -80,11 +79,7 @@ impl Volume {
         if name == CAPABILITIES {
             self.note_removal_of_capabilities(caller, node).await;
         }
-        self.changer_for(caller)
-            .await
-            .remove_xattr(file_of(node), stored(name)?)
-            .await
-            .map_err(Failure::of_inode)
+        self.client_for(caller).remove_xattr(file_of(node), stored(name)?).await.map_err(Failure::of_inode)
     }
 }
 

@@ -8,7 +8,7 @@ use client::namespace::{
     Access, Changes, Credentials, LEASE_TIME, Lock, LockFamily, LockMode, LockOwner, OpenOptions, ROOT,
     RenameMode,
 };
-use client::{Buffering, Client, Handle, Options, Principals};
+use client::{Buffering, Client, Handle, Options};
 use futures::future::join;
 use protocol::guest::Right;
 use tokio::time::{sleep, timeout};
@@ -264,11 +264,10 @@ async fn share_files(client: &Client) {
 }
 
 /// As in `flock LOCKFILE sudo -u USER command`. Returns whether the command changed the data after the lock had passed on.
-async fn outlives_the_lock(site: &mut Site, holder: u32, command: u32, principals: Principals) -> bool {
+async fn outlives_the_lock(site: &mut Site, holder: u32, command: u32) -> bool {
     let (a, b) = clients(site, false).await;
     share_files(&a).await;
     let [holder, command] = [holder, command].map(|uid| a.as_user(Credentials::new(uid, uid, [])));
-    let command = command.working_for(principals);
     let (_lock, data) = (overwrite(&holder, "lock").await, open(&command, "data").await);
     let late = async { join(data.write(0, b"stale"), command.truncate(data.id(), 1)).await };
     let (written, truncated) = halt(site, Halt::Suspend, take_over(&b), late).await;
@@ -277,41 +276,60 @@ async fn outlives_the_lock(site: &mut Site, holder: u32, command: u32, principal
 
 #[test]
 fn a_lock_of_roots_guards_a_command_that_runs_as_any_user() {
-    scenario(async |site| assert!(!outlives_the_lock(site, 0, 1000, Principals::default()).await));
+    scenario(async |site| assert!(!outlives_the_lock(site, 0, 1000).await));
 }
 
 #[test]
-fn a_users_lock_guards_a_command_that_this_user_runs_as_somebody_else() {
-    let (mut known, mut unknown) = (Principals::default(), Principals::default());
-    known.add(1000);
-    unknown.add_unknown();
-    for principals in [known, unknown] {
-        scenario(async |site| assert!(!outlives_the_lock(site, 1000, 0, principals.clone()).await));
+fn a_users_lock_guards_a_command_that_runs_as_any_other() {
+    for command in [0, 2000] {
+        scenario(async |site| assert!(!outlives_the_lock(site, 1000, command).await));
     }
 }
 
-/// The next test demands the opposite of a stranger, who looks exactly the same.
+/// The holder keeps its descriptor in every case, as if it had hidden a copy.
 #[test]
-#[should_panic(expected = "C30: a command with no trace of the lock's holder outlives the lock")]
-fn known_bug_c30_a_users_lock_guards_a_command_that_has_shed_every_trace_of_that_user() {
-    scenario(async |site| {
-        let outlives = outlives_the_lock(site, 1000, 2000, Principals::default()).await;
-        assert!(!outlives, "C30: a command with no trace of the lock's holder outlives the lock");
-    });
+fn a_holder_that_stops_another_user_is_killed_after_a_minute_unless_it_is_root() {
+    for (holder, stopped, can_kill, is_killed) in [
+        (1000, 2000, true, true),
+        (1000, 2000, false, true),
+        (1000, 1000, true, false),
+        (0, 2000, true, false),
+    ] {
+        scenario(async |site| {
+            let (a, b) = clients(site, false).await;
+            let (killed, kills) = tokio::sync::watch::channel(None);
+            a.watch_lock_holders(move |holder| {
+                killed.send_replace(Some(holder.user));
+                Box::pin(async move { can_kill })
+            });
+            share_files(&a).await;
+            let [owner, user] = [holder, stopped].map(|uid| a.as_user(Credentials::new(uid, uid, [])));
+            let (_lock, data) = (overwrite(&owner, "lock").await, open(&user, "data").await);
+            halt(site, Halt::Suspend, overwrite(&b, "lock"), async {}).await;
+            assert!(data.write(0, b"stale").await.is_err());
+            sleep(seconds(45)).await;
+            assert!(data.write(0, b"stale").await.is_err() && kills.borrow().is_none());
+            sleep(seconds(30)).await;
+            assert_eq!(*kills.borrow(), is_killed.then_some(holder));
+            assert_eq!(data.write(0, b"later").await.is_ok(), is_killed && can_kill);
+            assert!(owner.truncate(data.id(), 0).await.is_err());
+        });
+    }
 }
 
 #[test]
-fn a_lost_lock_stops_neither_other_users_nor_the_holder_of_a_shared_lock_or_an_appender() {
+fn a_lapse_under_a_shared_lock_or_an_append_stops_no_other_change() {
     scenario(async |site| {
         let (a, _) = clients(site, false).await;
-        let holder = a.as_user(Credentials::new(2000, 2000, []));
         share_files(&a).await;
-        let (data, lock) = (open(&holder, "data").await, overwrite(&holder, "lock").await);
+        let (data, lock) = (open(&a, "data").await, overwrite(&a, "lock").await);
         let user = a.as_user(Credentials::new(1000, 1000, []));
         let (own, shared) =
             (user.open(data.id()).await.unwrap(), user.open_for(lock.id(), Access::READ).await.unwrap());
         shared.lock(Lock { family: LockFamily::Range, mode: LockMode::Shared, ..exclusive() }).await.unwrap();
-        assert!(own.pass(1000, Right::Write).is_some() && data.pass(2000, Right::Write).is_none());
+        assert!(own.pass(1000, Right::Write).is_none());
+        lock.unlock(LockFamily::Whole, OWNER, Lock::EVERYTHING).await.unwrap();
+        assert!(own.pass(1000, Right::Write).is_some());
 
         // This append has its lock and waits for the servers when the lease lapses.
         let (machine, servers) =
@@ -325,6 +343,5 @@ fn a_lost_lock_stops_neither_other_users_nor_the_holder_of_a_shared_lock_or_an_a
         assert!(append.await.is_err());
         own.append(b"mine").await.unwrap();
         user.truncate(data.id(), 0).await.unwrap();
-        assert!(data.write(0, b"stale").await.is_err() && data.pass(2000, Right::Write).is_none());
     });
 }

@@ -55,7 +55,7 @@ pub enum Refusal {
     TooDeep,
     #[error("another client may have buffered writes to the file")]
     Buffered(crate::FileId),
-    #[error("this user has lost an exclusive lock on this node; end the program that held it")]
+    #[error("this node has lost an exclusive lock; end the program that held it")]
     LockLost,
     #[error("the truncate names no bar that still stands")]
     Unbarred(crate::FileId),

@@ -1,64 +1,20 @@
-# guarded.pl SCENE HOLDER: root starts a command that is related in one way to the user HOLDER, who locks the file SCENE.lock.
-# The command writes SCENE.data and says "ready". At the end of its input it says which further changes it could make.
+# guarded.pl ROLE: one of three processes around the file "lock". Each says "ready", and goes on at each line of its input.
+#   holder    has the lock, and never closes it
+#   neighbour is the same user, and only has the file open
+#   stranger  is another user, and says which changes to the file "data" it can make
 use strict;
 use POSIX ();
 
-my ($scene, $holder) = @ARGV;
-my $user = 61001;
+my ($role) = @ARGV;
 $| = 1;
-
-sub open_as {
-    my ($uid, $name) = @_;
-    local $> = $uid;
-    open(my $file, "+<", "$scene.$name") or die "$name: $!";
-    $file
-}
-
-sub take_lock {
-    my $lock = open_as($holder, "lock");
-    flock($lock, 2) or die "flock: $!";
-    $lock
-}
-
-# The holder closes the first pipe once it has the lock, and keeps that until the command has closed the second.
-pipe(my $locked, my $locking) && pipe(my $ended, my $running) or die;
-
-sub hold {
-    close $running;
-    POSIX::setuid($holder);
-    my $lock = take_lock();
-    close $locking;
-    <$ended>;
-    exit;
-}
-
-POSIX::setsid();
-my ($lock, $data);
-if ($scene eq "child") {
-    hold() if fork;
-    POSIX::setsid();
-} elsif ($scene eq "orphan") {
-    if (fork) { wait; hold() }
-    exit if fork;
-} elsif ($scene eq "heir") {
-    $lock = take_lock();
-} else {
-    hold() unless fork;
-}
-close $locking;
-<$locked>;
-if ($scene eq "login") {
-    open(my $login, ">", "/proc/self/loginuid") or die "loginuid: $!";
-    syswrite($login, $holder) or die "loginuid: $!";
-}
-$lock = open_as($user, "lock") if $scene eq "stranger";
-($data, $user) = (open_as($user, "data"), $holder) if $scene eq "redirected";
-POSIX::setuid($user);
-$data //= open_as($user, "data");
-syswrite($data, "1" x 2**20) or die "write: $!";
+POSIX::setuid($role eq "stranger" ? 61001 : 61002);
+open(my $file, "+<", $role eq "stranger" ? "data" : "lock") or die "open: $!";
+flock($file, 2) or die "flock: $!" if $role eq "holder";
 print "ready\n";
-<STDIN>;
-print "small write\n" if syswrite($data, "2");
-print "large write\n" if syswrite($data, "2" x 2**20);
-print "truncate\n" if truncate($data, 1);
-print "rename\n" if rename("$scene.data", "$scene.moved");
+while (<STDIN>) {
+    print "small write, " if syswrite($file, "2");
+    print "large write, " if syswrite($file, "2" x 2**20);
+    print "truncate, " if truncate($file, 1);
+    print "rename" if rename("data", "moved");
+    print "\n";
+}
