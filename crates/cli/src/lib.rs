@@ -15,6 +15,7 @@ mod key;
 mod local;
 mod log_limit;
 mod manuals;
+mod migrate;
 mod mount;
 mod output;
 mod process;
@@ -84,6 +85,8 @@ enum Command {
     Getstripe(stripes::GetStripe),
     /// Create a file with a chosen layout, or set a directory's default
     Setstripe(stripes::SetStripe),
+    /// Move a file or a tree to another erasure code, under the same names
+    Migrate(migrate::Migrate),
     /// Show space by server
     Df(admin::df::Df),
     /// Show live throughput and latency, by server and by client
@@ -91,7 +94,7 @@ enum Command {
     /// Take a storage server out of service
     #[command(subcommand)]
     Server(admin::server::Server),
-    /// Change the erasure code of new files, or add one for `setstripe` to choose
+    /// Change the erasure code of new files, add one for `setstripe` to choose, or remove one
     #[command(subcommand)]
     Code(admin::code::Code),
     /// Allow or forbid the preload library's direct path to the storage servers, for the whole cluster
@@ -131,6 +134,7 @@ impl Command {
             Command::Check(check) => check.run(),
             Command::Getstripe(get) => get.run(),
             Command::Setstripe(set) => set.run(),
+            Command::Migrate(migrate) => migrate.run(),
             Command::Df(df) => df.run(),
             Command::Top(top) => top.run(),
             Command::Server(server) => server.run(),

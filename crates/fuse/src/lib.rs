@@ -41,6 +41,7 @@ mod kernel;
 mod limits;
 mod mount;
 mod ops;
+pub mod recoding;
 pub mod striping;
 mod unmounted;
 mod volume;
@@ -97,7 +98,7 @@ pub enum Error {
     #[error("{0} is not a file or directory inside a Stripeline mount")]
     Foreign(PathBuf),
     /// A layout was given for a file that has one.
-    #[error("{0} exists, and a file's layout never changes; give a new name or a directory")]
+    #[error("{0} exists, so give a new name or a directory; `stripeline migrate` changes a file's code")]
     Exists(PathBuf),
     /// The cluster cannot make such a layout.
     #[error(
@@ -105,6 +106,9 @@ pub enum Error {
          `stripeline status` lists, and the unit at most 16 MiB divided by its K (2 MiB at 8+2)"
     )]
     Impossible(PathBuf),
+    /// A file or directory could not be given another code.
+    #[error("{0}")]
+    Recode(String),
     /// A call on the path failed.
     #[error("{0}: {1}")]
     Path(PathBuf, io::Error),

@@ -75,6 +75,8 @@ pub enum Order {
         /// Its layout.
         striping: Striping,
     },
+    /// Starts the job with this number: see [`crate::recoding`].
+    Recode(u64, client::namespace::Recode),
 }
 
 /// Asks the mount how a file or directory is striped.
@@ -105,8 +107,11 @@ pub fn set(path: &Path, striping: Striping) -> Result<(), Error> {
         }
         _ => (path.to_owned(), Order::Default(striping)),
     };
-    rustix::fs::setxattr(&directory, LAYOUT, &encode(&order), XattrFlags::empty())
-        .map_err(|errno| explain(path, errno))
+    send(&directory, &order).map_err(|errno| explain(path, errno))
+}
+
+pub(crate) fn send(directory: &Path, order: &Order) -> Result<(), Errno> {
+    rustix::fs::setxattr(directory, LAYOUT, &encode(order), XattrFlags::empty())
 }
 
 fn umask() -> u16 {
@@ -115,7 +120,7 @@ fn umask() -> u16 {
     mask.bits() as u16
 }
 
-fn explain(path: &Path, errno: Errno) -> Error {
+pub(crate) fn explain(path: &Path, errno: Errno) -> Error {
     let path = path.to_owned();
     match errno {
         Errno::OPNOTSUPP | Errno::NODATA => Error::Foreign(path),
@@ -166,6 +171,10 @@ impl Volume {
         let client = self.client_for(caller);
         match postcard::from_bytes(order).map_err(|_| fuser::Errno::EINVAL)? {
             Order::Default(striping) => Ok(client.set_default_striping(directory, striping).await?),
+            Order::Recode(job, order) => {
+                self.recodings.start(client, job, order);
+                Ok(())
+            }
             Order::Create { name, mode, striping } => {
                 let permissions = Permissions { mode: mode & 0o777, uid: caller.uid, gid: caller.gid };
                 let options = OpenOptions { exclusive: true, striping, ..OpenOptions::default() };

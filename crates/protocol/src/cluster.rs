@@ -28,6 +28,7 @@ crate::calls! {
         ListGroups => GroupList,
         SwitchCapabilities => (),
         AddCode => Result<(), CodeError>,
+        RemoveCode => Result<(), CodeError>,
         SetCode => Result<(), CodeError>,
     }
 }
@@ -92,7 +93,11 @@ pub struct SetCode {
     pub first_code: Option<Code>,
 }
 
-/// Why the cluster cannot have a code.
+/// Dissolves the groups of a code that no file or directory has.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RemoveCode(pub Code);
+
+/// Why the cluster cannot have a code, or do without one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum CodeError {
     /// A group has one seat in each failure domain.
@@ -106,6 +111,20 @@ pub enum CodeError {
     /// Groups are made only while every server is accounted for.
     #[error("some servers are down or starting; try again once `stripeline status` shows them all up")]
     ServersDown,
+    /// New files get it.
+    #[error("new files get {0}; choose another with `stripeline code set` first")]
+    IsDefault(Code),
+    /// Something has it.
+    #[error(
+        "{code} is in use, by inode {inode} for one; run `stripeline migrate` on the whole mount, and close any deleted \
+         file that is still open"
+    )]
+    InUse {
+        /// The code.
+        code: Code,
+        /// A file that has it, or a directory that gives it to new files.
+        inode: FileId,
+    },
     /// No layout can have it.
     #[error("{0}")]
     Impossible(String),
@@ -328,6 +347,8 @@ pub struct HeartbeatReply {
     pub capabilities_off: bool,
     /// The groups that no longer name the server, and that can do without the shard that it has kept.
     pub free: Vec<At>,
+    /// The groups of the codes that have been removed. It stops tending them.
+    pub dissolved: std::collections::BTreeSet<GroupId>,
     /// The latest roll call. Its next report repeats the number, which shows that it was made after that call.
     pub roll_call: u64,
     /// For it to put on disk at once, unless it has this one already.

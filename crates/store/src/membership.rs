@@ -150,6 +150,14 @@ impl Seats {
         self.left_caught_up.clear();
     }
 
+    /// Stops tending the groups of a code that has been removed. Their shards stay, and tombstones empty them.
+    pub(crate) fn leave(&mut self, dissolved: &BTreeSet<GroupId>) {
+        for group in dissolved {
+            self.members.remove(group);
+            self.groups.remove(group);
+        }
+    }
+
     pub(crate) fn member(&mut self, group: GroupId) -> Option<&mut Member> {
         self.members.get_mut(&group)
     }

@@ -1,7 +1,7 @@
-//! `code set` and `code add`: the erasure codes that new files can have.
+//! `code set`, `code add` and `code remove`: the erasure codes that new files can have.
 
 use anyhow::{Context, Result};
-use protocol::cluster::{AddCode, GetStatus, SetCode};
+use protocol::cluster::{AddCode, GetStatus, RemoveCode, SetCode};
 
 use super::{Admin, status_json};
 use crate::{format, process};
@@ -21,11 +21,20 @@ pub enum Code {
         #[command(flatten)]
         admin: Admin,
     },
-    /// Make groups of a code, for `setstripe --code` to choose. They are never removed
+    /// Make groups of a code, for `setstripe --code` to choose
     #[command(after_help = "Example:\n  stripeline code add 8+2")]
     Add {
         /// Data and parity fragments
         #[arg(value_name = "K+M", value_parser = crate::values::new_code)]
+        code: layout::Code,
+        #[command(flatten)]
+        admin: Admin,
+    },
+    /// Drop a code that no file or directory has. `stripeline migrate` moves them off it
+    #[command(after_help = "Example:\n  stripeline code remove 1+2")]
+    Remove {
+        /// Data and parity fragments
+        #[arg(value_name = "K+M")]
         code: layout::Code,
         #[command(flatten)]
         admin: Admin,
@@ -43,6 +52,21 @@ impl Code {
                     let text =
                         || format!("Existing files keep their codes.\n{}", format::describe_code(&status));
                     admin.print(|| status_json(&status), text)
+                }
+                Self::Remove { code, admin } => {
+                    let link = admin.link()?;
+                    let codes = link.call(GetStatus).await?.groups_by_code;
+                    anyhow::ensure!(
+                        codes.iter().any(|&(known, _)| known == code),
+                        "the cluster has no groups of {code}; `stripeline status` lists its codes"
+                    );
+                    // The service looks at every inode, which may take longer than any other call.
+                    link.with_deadline(None)
+                        .call(RemoveCode(code))
+                        .await?
+                        .context("cannot remove the code")?;
+                    let status = link.call(GetStatus).await?;
+                    admin.print(|| status_json(&status), || format!("The cluster no longer has {code}.\n"))
                 }
                 Self::Add { code, admin } => {
                     let link = admin.link()?;

@@ -7,6 +7,7 @@ mod attributes;
 mod open;
 mod paths;
 mod publishing;
+mod recode;
 mod tree;
 mod truncate;
 

@@ -30,6 +30,9 @@ impl Volume {
         if name == striping::MAY_BUFFER.as_bytes() {
             return Ok(vec![self.may_buffer.load(std::sync::atomic::Ordering::Relaxed).into()]);
         }
+        if let Some(job) = name.strip_prefix(crate::recoding::PROGRESS.as_bytes()) {
+            return self.recodings.report(caller.uid, job).await;
+        }
         if name == CAPABILITIES {
             return self.probe_capabilities(caller, node, room).await;
         }

@@ -60,6 +60,10 @@ pub enum Command {
     ClearRestarts(restarts::Doubt),
     /// Raises one server's floor. Only logs from disk format 9 have it.
     RaiseFloor(RaiseFloor),
+    /// Begins an attempt to remove a code. See [`super::code_removal`].
+    NominateCode(Code, u64),
+    /// Removes it, unless it has come into use since that attempt began.
+    DissolveCode(Code, u64),
 }
 
 /// A group's code, and its members by seat.
@@ -121,6 +125,8 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<DrainError>
         Command::Force(id, groups) => assign(tables, id, AdminState::Gone, &groups)?,
         Command::SwitchCapabilities { off: true } => tables.put(tables::CAPABILITIES_OFF, &(), &()),
         Command::SwitchCapabilities { off: false } => tables.delete(tables::CAPABILITIES_OFF, &()),
+        Command::NominateCode(code, attempt) => super::code_removal::nominate(tables, code, attempt),
+        Command::DissolveCode(code, attempt) => super::code_removal::dissolve(tables, code, attempt)?,
         Command::Forget(ids) => forget(tables, &ids)?,
         Command::Confirm(groups) => restore::confirm(tables, &groups)?,
     }

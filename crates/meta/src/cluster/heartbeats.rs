@@ -196,6 +196,7 @@ impl Service {
                 return Ok(Some(HeartbeatReply {
                     groups,
                     free,
+                    dissolved: self.leader.peek(super::code_removal::dissolved)?,
                     roll_call,
                     server_list,
                     capabilities_off: self.roster()?.capabilities_off,

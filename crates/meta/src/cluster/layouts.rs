@@ -58,6 +58,11 @@ pub fn choose_layout(tables: &Tables, seed: u64, wish: Striping) -> Result<Resul
     })
 }
 
+/// The code of a file that asks for none.
+pub fn default_code(tables: &Tables) -> Result<Option<Code>, Error> {
+    Ok(tables.get(CHARTER, &())?.map(|charter| charter.code))
+}
+
 /// Whether every group of a layout exists, and has the code that the layout takes it to have.
 pub fn groups_fit_layout(tables: &Tables, layout: &Layout) -> Result<bool, Error> {
     let by_code = tables::group_ids(tables)?;

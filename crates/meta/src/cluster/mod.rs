@@ -16,6 +16,7 @@
 
 mod admission;
 mod clock;
+mod code_removal;
 mod command;
 mod epochs;
 mod founding;
@@ -42,8 +43,9 @@ mod truncate;
 use std::time::Duration;
 
 pub use admission::Need;
+pub use code_removal::note_use as note_code_use;
 pub use command::{Command, apply};
-pub use layouts::{choose_layout, groups_fit_layout};
+pub use layouts::{choose_layout, default_code, groups_fit_layout};
 pub use report::capacity::Capacity;
 pub use rollback::restarts::Doubt;
 pub use rollback::restore::{

@@ -136,6 +136,7 @@ impl Service {
                 encode(&self.propose(Some(id), Command::SwitchCapabilities { off: request.off }).await?)
             }
             Request::AddCode(request) => encode(&self.add_codes(&[request.0]).await?),
+            Request::RemoveCode(request) => encode(&self.remove_code(id, request.0).await?),
             Request::SetCode(request) => encode(&self.set_code(id, request).await?),
             Request::Remind(request) => encode(&self.remind(request).await?),
             Request::ListGroups(_) => {

@@ -8,6 +8,7 @@ use protocol::cluster::Tombstone;
 use protocol::{Boot, Generation, Group, ServerId};
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::code_removal::dissolved;
 use crate::cluster::truncate::cuts::{Numbers, Pending};
 use crate::rollback::history;
 
@@ -17,7 +18,7 @@ pub const CHARTER: Table<(), Charter> = Table::new(16);
 pub const REVISION: Table<(), u64> = Table::new(17);
 /// By id.
 pub const SERVERS: Table<u64, Server> = Table::new(18);
-/// By id. A group is never deleted, because layouts name it.
+/// By id. A row is never deleted, even when its group is [dissolved](super::code_removal).
 const GROUPS: Table<u32, Group> = Table::new(19);
 /// By file: its newest complete cut, if it has had one.
 pub const GENERATIONS: Table<u64, Generation> = Table::new(20);
@@ -116,17 +117,23 @@ pub fn groups(tables: &Tables, ids: &[GroupId]) -> Result<Vec<Group>, Error> {
     ids.iter().filter_map(|id| tables.get(GROUPS, &id.0).transpose()).map(|row| checked(row?)).collect()
 }
 
+/// All but those that are dissolved.
 pub fn all_groups(tables: &Tables) -> Result<Vec<Group>, Error> {
-    tables.range(GROUPS, ..).map(|row| checked(row?.1)).collect()
+    let dissolved = dissolved(tables)?;
+    let all = tables.range(GROUPS, ..).map(|row| checked(row?.1));
+    all.filter(|group| !matches!(group, Ok(group) if dissolved.contains(&group.id))).collect()
 }
 
 pub fn put_group(tables: &mut Tables, group: Group) {
     tables.put(GROUPS, &group.id.0, &group);
 }
 
-/// Each code's groups, in order.
+/// Each code's groups, in order, without those that are dissolved.
 pub fn group_ids(tables: &Tables) -> Result<BTreeMap<Code, Vec<GroupId>>, Error> {
-    Ok(tables.get(GROUP_IDS, &())?.unwrap_or_default())
+    let (mut by_code, dissolved) = (tables.get(GROUP_IDS, &())?.unwrap_or_default(), dissolved(tables)?);
+    by_code.values_mut().for_each(|ids| ids.retain(|id| !dissolved.contains(id)));
+    by_code.retain(|_, ids| !ids.is_empty());
+    Ok(by_code)
 }
 
 /// The greatest m of any group's code.
@@ -136,7 +143,7 @@ pub fn most_parity(tables: &Tables) -> Result<usize, Error> {
 
 /// Adds groups to [`group_ids`].
 pub fn list_groups(tables: &mut Tables, new: &[Group]) -> Result<(), Error> {
-    let mut by_code = group_ids(tables)?;
+    let mut by_code = tables.get(GROUP_IDS, &())?.unwrap_or_default();
     for group in new {
         let ids = by_code.entry(group.code).or_default();
         if let Err(place) = ids.binary_search(&group.id) {

@@ -8,7 +8,7 @@ use protocol::namespace::{
     Cookie, Entry, Inode, Kind, List, MAX_PAGE, MAX_WALK, Place, Refusal, Walk, Walked,
 };
 
-use super::schema::{Detail, LISTINGS, Node};
+use super::schema::{Detail, INODES, LISTINGS, Node};
 use super::{Stop, answer, entries};
 
 pub fn find(tables: &Tables, place: &Place) -> Result<Inode, Stop> {
@@ -53,6 +53,24 @@ pub fn list(tables: &Tables, call: &List) -> Result<Vec<Entry>, Stop> {
 pub fn list_inodes(tables: &Tables, call: &List) -> Result<Vec<(Entry, Inode)>, Stop> {
     let with_inode = |entry: Entry| describe(tables, entry.id).map(|inode| (entry, inode));
     list(tables, call)?.into_iter().map(with_inode).collect()
+}
+
+/// Looks through one page of the inodes, from id `first` on, for one that has this code. Failing that, it says where the next
+/// page begins.
+pub fn find_user_of(
+    tables: &Tables,
+    code: layout::Code,
+    first: u64,
+) -> Result<Result<FileId, Option<u64>>, engine::Error> {
+    let mut next = None;
+    for row in tables.range(INODES, first..).take(MAX_PAGE as usize) {
+        let (id, node) = row?;
+        if node.detail.codes().contains(&code) {
+            return Ok(Ok(FileId(id)));
+        }
+        next = id.checked_add(1);
+    }
+    Ok(Err(next))
 }
 
 pub fn read_link(tables: &Tables, id: FileId) -> Result<Vec<u8>, Stop> {

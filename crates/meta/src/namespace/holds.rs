@@ -31,6 +31,7 @@ pub fn retake(edit: &mut Edit, Retake { lease, holds }: Retake) -> Result<(), St
         let is_file = edit.tables.get(INODES, &file.0)?.is_some_and(|node| node.layout().is_ok());
         if is_file && is_unused(edit.tables, hold)? {
             reopened::note(edit.tables, file)?;
+            super::recode::cancel(edit.tables, file)?;
             take(edit.tables, hold, file, false);
         }
     }
@@ -125,6 +126,7 @@ pub fn open(edit: &mut Edit, call: Open) -> Result<Opened, Stop> {
         node.clone().report(edit.tables)?
     };
     reopened::note(edit.tables, id)?;
+    super::recode::cancel(edit.tables, id)?;
     take(edit.tables, hold, id, usage.write_only);
     // A permit's holder must not be surprised by a cut, and a bar may be that of a dead caller on the same client, whose
     // request is still on its way. An open that truncates waits for its own cut.

@@ -149,7 +149,7 @@ fn build(edit: &Edit, parent: &Node, blueprint: Blueprint, owner: u32) -> Result
     }
 }
 
-fn add_inode(
+pub fn add_inode(
     edit: &mut Edit,
     kind: Kind,
     device: u32,
@@ -157,7 +157,7 @@ fn add_inode(
     detail: Detail,
 ) -> Result<Node, Stop> {
     let id = super::ids::take_file(edit.tables)?;
-    Ok(put_inode(edit, id, kind, device, permissions, detail))
+    Ok(put_inode(edit, id, kind, device, permissions, detail)?)
 }
 
 /// Saves a new inode whose id has been taken and counted.
@@ -168,7 +168,8 @@ pub fn put_inode(
     device: u32,
     permissions: Permissions,
     detail: Detail,
-) -> Node {
+) -> Result<Node, engine::Error> {
+    cluster::note_code_use(edit.tables, &detail.codes())?;
     let Permissions { mode, uid, gid } = permissions;
     let (mode, links, size) = match &detail {
         Detail::Directory(_) => (mode & MODE_BITS, 2, DIRECTORY_SIZE),
@@ -180,5 +181,5 @@ pub fn put_inode(
         Attributes { id, kind, mode, links, uid, gid, device, size, atime: now, mtime: now, ctime: now };
     let node = Node { attributes, detail };
     node.save(edit.tables);
-    node
+    Ok(node)
 }

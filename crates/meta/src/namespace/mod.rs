@@ -17,6 +17,7 @@ mod locks;
 mod make;
 mod permits;
 mod recalls;
+mod recode;
 mod remove;
 mod rename;
 mod reopened;
@@ -39,6 +40,7 @@ use protocol::namespace::{
 use protocol::{FileId, Sabotage, Timestamp, sabotaged, wire};
 use serde::{Deserialize, Serialize};
 
+pub use find::find_user_of;
 pub use holds::begin_era;
 pub use reopened::reopened_after;
 pub use service::Service;
@@ -107,6 +109,8 @@ enum Change {
     FenceWriters(FileId),
     /// A file's token is complete in all its groups.
     TokenComplete(FileId, protocol::FencingToken),
+    BeginRecode(protocol::namespace::Recode),
+    FinishRecode(protocol::namespace::FinishRecode),
 }
 
 impl Change {
@@ -129,6 +133,7 @@ impl Change {
     fn can_grow(&self) -> bool {
         match self {
             Self::Make(_) | Self::Create(_) | Self::Link(_) | Self::SetXattr(_) | Self::LinkOrphan(_) => true,
+            Self::BeginRecode(_) => true,
             Self::Rename(call) => call.to.name.len() > call.from.name.len(),
             _ => false,
         }
@@ -157,7 +162,7 @@ impl Change {
 
     /// Whether it can take a file id. None takes more than one.
     fn can_take_an_id(&self) -> bool {
-        matches!(self, Self::Make(_) | Self::Create(_) | Self::LinkOrphan(_))
+        matches!(self, Self::Make(_) | Self::Create(_) | Self::LinkOrphan(_) | Self::BeginRecode(_))
     }
 
     /// The lease under which it opens a file.
@@ -249,6 +254,8 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::FenceWriters(file) => encode(writers::fence(edit.tables, file)),
         Change::TokenComplete(file, token) => encode(writers::complete(edit.tables, file, token)),
         Change::NoSpace => encode::<()>(Err(Refusal::NoSpace.into())),
+        Change::BeginRecode(call) => encode(recode::begin(edit, call)),
+        Change::FinishRecode(call) => encode(recode::finish(edit, call)),
         Change::LinkOrphan(call) => encode(salvage::link(edit, call)),
         Change::UnlinkDeleted(call) => encode(salvage::unlink_deleted(edit, &call.0)),
         Change::LeaveLimbo(ids) => encode(limbo::leave(edit, ids)),

@@ -49,6 +49,7 @@ pub fn bury_if_dead(tables: &mut Tables, id: FileId) -> Result<(), Stop> {
         return Ok(());
     }
     xattr::remove_all(tables, id)?;
+    super::recode::forget(tables, id)?;
     tables.delete(INODES, &id.0);
     if tables.get(ABANDONED, &id.0)?.is_some() {
         tables.delete(ABANDONED, &id.0);

@@ -41,7 +41,7 @@ pub fn link(edit: &mut Edit, LinkOrphan { id, layout }: LinkOrphan) -> Result<St
         has_changed_owner: true,
         made_in: Default::default(),
     };
-    make::put_inode(edit, id, Kind::File, 0, FILE, detail);
+    make::put_inode(edit, id, Kind::File, 0, FILE, detail)?;
     edit.tables.put(schema::SALVAGED, &id.0, &());
     edit.attach(&place, id, Kind::File, None)?;
     Ok(format!("/{path}/{id}"))

@@ -87,6 +87,17 @@ pub enum Detail {
     Special,
 }
 
+impl Detail {
+    /// The codes that a file has, or the one that a directory asks for.
+    pub fn codes(&self) -> Vec<layout::Code> {
+        match self {
+            Self::File { layout, .. } => std::iter::once(layout.code).chain(layout.first_code).collect(),
+            Self::Directory(directory) => Vec::from_iter(directory.striping.code),
+            Self::Symlink(_) | Self::Special => Vec::new(),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Directory {
     /// The root is its own parent.

@@ -141,6 +141,8 @@ impl Service {
             Request::PlanOrphan(call) => {
                 return self.ask(|tables| super::salvage::plan(tables, &caller, &call)).await;
             }
+            Request::BeginRecode(call) => Change::BeginRecode(call.0),
+            Request::FinishRecode(call) => Change::FinishRecode(call),
             Request::LinkOrphan(call) => Change::LinkOrphan(call),
             Request::UnlinkDeleted(call) => Change::UnlinkDeleted(call),
             Request::Make(call) => Change::Make(call),

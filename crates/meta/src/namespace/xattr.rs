@@ -54,6 +54,14 @@ pub fn remove(edit: &mut Edit, call: RemoveXattr) -> Result<(), Stop> {
     Ok(())
 }
 
+pub fn copy_all(tables: &mut Tables, from: FileId, to: FileId) -> Result<(), engine::Error> {
+    for (name, _) in sizes(tables, from)? {
+        let value = tables.get(XATTRS, &(from.0, name.clone()))?.unwrap_or_default();
+        tables.put(XATTRS, &(to.0, name), &value);
+    }
+    Ok(())
+}
+
 pub fn remove_all(tables: &mut Tables, id: FileId) -> Result<(), engine::Error> {
     for (name, _) in sizes(tables, id)? {
         tables.delete(XATTRS, &(id.0, name));

@@ -4,3 +4,4 @@
 
 mod archive;
 mod old_clusters;
+mod recoding;

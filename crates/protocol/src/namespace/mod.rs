@@ -8,6 +8,7 @@ mod lease;
 mod lock;
 mod permission;
 mod permit;
+mod recode;
 mod refusal;
 mod writer;
 
@@ -26,6 +27,7 @@ pub use permission::{Access, Credentials, MAX_GROUPS, MODE_BITS, SET_ID_BITS};
 pub use permit::{
     AwaitNotices, AwaitRecall, DateLoss, Exchange, Grant, Intent, Notices, Permit, PermitId, Usage,
 };
+pub use recode::{BeginRecode, FinishRecode, Recode, Recoding};
 pub use refusal::{Answer, Refusal};
 pub use writer::{BeginWriting, EndWriting, FenceWriters, FencedWriters, ResumeWriting};
 
@@ -87,6 +89,8 @@ crate::calls! {
         Retake => Answer<()>,
         PlanOrphan => Answer<layout::Layout>,
         LinkOrphan => Answer<String>,
+        BeginRecode => Answer<Option<Recoding>>,
+        FinishRecode => Answer<()>,
         UnlinkDeleted => Answer<()>,
         Fence => (),
         Exchange => Answer<Grant>,

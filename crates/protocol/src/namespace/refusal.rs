@@ -57,6 +57,10 @@ pub enum Refusal {
     Buffered(crate::FileId),
     #[error("this node has lost an exclusive lock; end the program that held it")]
     LockLost,
+    #[error("it is open, or was opened or changed during the copy")]
+    InUse,
+    #[error("it has hard links elsewhere, or was renamed; give a path that includes all its names")]
+    OtherNames,
     #[error("the truncate names no bar that still stands")]
     Unbarred(crate::FileId),
     #[error("the metadata was restored during the truncate, which may or may not have taken effect")]
@@ -86,6 +90,7 @@ impl Refusal {
             Self::XattrTooLong => libc::ERANGE,
             Self::TooManyXattrs | Self::NoSpace | Self::ServersFull => libc::ENOSPC,
             Self::WouldBlock | Self::Buffered(_) | Self::Unbarred(_) | Self::Unfenced => libc::EAGAIN,
+            Self::InUse | Self::OtherNames => libc::EBUSY,
             Self::TooManyLocks => libc::ENOLCK,
             Self::Lapsed | Self::LockLost | Self::Forgotten => libc::EIO,
         }

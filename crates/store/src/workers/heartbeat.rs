@@ -192,6 +192,7 @@ async fn report(server: &Arc<Server>) -> Result<()> {
 async fn obey(server: &Arc<Server>, mut orders: HeartbeatReply) -> Result<()> {
     server.capabilities_off.store(orders.capabilities_off, Relaxed);
     orders.groups.drain(..).for_each(|group| server.learn_or_log(group));
+    server.seats.lock().leave(&orders.dissolved);
     orders.free.iter().for_each(|&at| server.free_shard(at));
     // Tombstones that are passed over now come again with the next reply.
     if timeout(DISK_PATIENCE, server.engine.room()).await.is_err() {

@@ -12,6 +12,7 @@ mod hoarders;
 mod hostile_callers;
 mod locks;
 mod mappings;
+mod migration;
 mod odd_mounts;
 mod own_mount;
 mod permissions;

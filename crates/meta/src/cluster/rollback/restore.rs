@@ -297,7 +297,8 @@ pub fn confirm(tables: &mut Tables, decided: &[(GroupId, (Era, Epoch))]) -> Resu
 pub fn list_groups(tables: &Tables) -> Result<GroupList, Error> {
     let mut ids = Vec::from_iter(tables::group_ids(tables)?.into_values().flatten());
     ids.sort();
-    Ok(GroupList { unreported: history::stamp(tables)?.groups.saturating_sub(ids.len() as u32), ids })
+    let known = ids.len() + crate::cluster::code_removal::dissolved(tables)?.len();
+    Ok(GroupList { unreported: history::stamp(tables)?.groups.saturating_sub(known as u32), ids })
 }
 
 /// Where the storage servers were last seen.

@@ -1,0 +1,160 @@
+//! `migrate`: moves a file or a tree to another erasure code, through a path inside a mount. It needs no key.
+
+use std::collections::BTreeMap;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Context, Result, ensure};
+use fuse::recoding;
+use indicatif::{BinaryBytes, ProgressBar};
+use layout::Code;
+use protocol::FileId;
+use protocol::namespace::{Place, Recode};
+use serde_json::json;
+
+use crate::output::emit;
+use crate::progress;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+A file that is open, or is opened during its copy, is left as it is and named. Run the command again to take those up.
+It is safe to kill. Each file gets a new inode number.
+
+Example:
+  stripeline migrate /mnt/scratch --code 2+2")]
+pub struct Migrate {
+    /// A file or directory inside a mount. All the hard links of a file must lie under it
+    path: PathBuf,
+    /// One of the codes that `stripeline status` lists
+    #[arg(long, value_name = "K+M", value_parser = crate::values::new_code)]
+    code: Code,
+    /// Print the outcome as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// What has been done so far.
+struct Tally {
+    copied: AtomicU64,
+    unchanged: AtomicU64,
+    failed: AtomicU64,
+    bytes: AtomicU64,
+    spinner: ProgressBar,
+}
+
+impl Migrate {
+    pub fn run(self) -> Result<()> {
+        let top = self.path.canonicalize().with_context(|| format!("cannot find {}", self.path.display()))?;
+        fuse::striping::get(&top)?;
+        let (copied, unchanged, failed, bytes) = Default::default();
+        let tally = &Tally { copied, unchanged, failed, bytes, spinner: progress::spinner("") };
+        let (queue, files) = std::sync::mpsc::sync_channel::<(PathBuf, Recode)>(0);
+        let files = &std::sync::Mutex::new(files);
+        let next = || files.lock().ok()?.recv().ok();
+        std::thread::scope(|scope| {
+            for _ in 0..recoding::FILES_AT_ONCE {
+                scope.spawn(|| {
+                    std::iter::from_fn(next).for_each(|(path, order)| tally.recode_file(&path, order))
+                });
+            }
+            self.walk(&top, tally, move |file| queue.send(file).expect("the receiver outlives the walk"))
+        })?;
+
+        tally.spinner.finish_and_clear();
+        let [copied, unchanged, failed, bytes] =
+            [&tally.copied, &tally.unchanged, &tally.failed, &tally.bytes].map(|count| count.load(Relaxed));
+        emit(&match self.json {
+            true => format!(
+                "{:#}\n",
+                json!({ "copied": copied, "unchanged": unchanged, "failed": failed, "bytes": bytes })
+            ),
+            false => format!("{}.\n", tally.summary()),
+        })?;
+        ensure!(
+            failed == 0,
+            "{failed} files or directories were left as they were; see above, and run this again"
+        );
+        Ok(())
+    }
+
+    /// Changes each directory before it is listed, so that a file which the listing misses is made with the new code. Gives each
+    /// file to `found` once all its names have been seen.
+    fn walk(&self, top: &Path, tally: &Tally, found: impl Fn((PathBuf, Recode))) -> Result<()> {
+        let mut linked: BTreeMap<u64, (PathBuf, Recode)> = BTreeMap::new();
+        let mut unvisited = vec![top.to_owned()];
+        let device = top.metadata()?.dev();
+        while let Some(path) = unvisited.pop() {
+            let mut visit = || -> Result<()> {
+                let metadata = path.symlink_metadata()?;
+                let order = Recode { id: FileId(metadata.ino()), names: Vec::new(), code: self.code };
+                if metadata.dev() != device {
+                    return Ok(());
+                }
+                if metadata.is_dir() {
+                    let changed = recoding::recode(&path, order, |_| {});
+                    for entry in path.read_dir()? {
+                        unvisited.push(entry?.path());
+                    }
+                    changed?;
+                } else if let (true, Some(parent), Some(name)) =
+                    (metadata.is_file(), path.parent(), path.file_name())
+                {
+                    let place = Place::new(FileId(parent.metadata()?.ino()), name.as_bytes());
+                    let (_, order) = linked.entry(metadata.ino()).or_insert((path.clone(), order));
+                    order.names.push(place);
+                    if order.names.len() as u64 >= metadata.nlink() {
+                        linked.remove(&metadata.ino()).into_iter().for_each(&found);
+                    }
+                }
+                Ok(())
+            };
+            match visit() {
+                // Whatever is wrong with the code is wrong for everything below too.
+                Err(error) if path == top => {
+                    return Err(error.context(format!("cannot migrate {}", top.display())));
+                }
+                Err(error) if !is_gone(&path) => tally.fail(&path, &error),
+                _ => {}
+            }
+        }
+        // These have names elsewhere. That is no fault in one that has the code already.
+        linked.into_values().for_each(found);
+        Ok(())
+    }
+}
+
+fn is_gone(path: &Path) -> bool {
+    path.symlink_metadata().is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound)
+}
+
+impl Tally {
+    fn recode_file(&self, path: &Path, order: Recode) {
+        let count = |bytes| {
+            self.bytes.fetch_add(bytes, Relaxed);
+            self.spinner.set_message(self.summary());
+        };
+        match recoding::recode(path.parent().unwrap_or(path), order, count) {
+            Ok(true) => _ = self.copied.fetch_add(1, Relaxed),
+            Ok(false) => _ = self.unchanged.fetch_add(1, Relaxed),
+            Err(_) if is_gone(path) => {}
+            Err(error) => self.fail(path, &error.into()),
+        }
+    }
+
+    fn fail(&self, path: &Path, error: &anyhow::Error) {
+        self.failed.fetch_add(1, Relaxed);
+        self.spinner.suspend(|| eprintln!("{path:?}: {error:#}"));
+    }
+
+    fn summary(&self) -> String {
+        let [copied, unchanged, bytes] =
+            [&self.copied, &self.unchanged, &self.bytes].map(|count| count.load(Relaxed));
+        format!(
+            "Migrated {copied} files, and copied {}; {unchanged} had the code already",
+            BinaryBytes(bytes)
+        )
+    }
+}
