@@ -45,3 +45,20 @@ pub fn rows(old: Vec<Row>, step: Step) -> Result<Vec<Row>, engine::Error> {
     };
     old.into_iter().map(convert).filter_map(Result::transpose).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_rows_inside_a_staged_page_are_converted() {
+        const STEP: Step = &[(20, upgrade::DROP), (21, |value| Ok(Some([value, b"+"].concat())))];
+        let page = |rows: &[(u8, &'static str)]| {
+            let row =
+                |&(table, value): &(u8, &'static str)| Row { table, key: "key".into(), value: value.into() };
+            wire::encode(&wire::encode(&Vec::from_iter(rows.iter().map(row)))).to_vec()
+        };
+        let converted = staged_page(&page(&[(19, "a"), (20, "b"), (21, "c")]), STEP).unwrap();
+        assert_eq!(converted, Some(page(&[(19, "a"), (21, "c+")])));
+    }
+}

@@ -141,6 +141,29 @@ fn a_migration_is_refused_beforehand_unless_it_fits() {
 }
 
 #[test]
+fn a_migration_that_finds_the_disk_full_after_a_crash_goes_on_once_there_is_room() {
+    simulate(0, async |node| {
+        make_old(&node).await;
+        let old = node.snapshot();
+        for changes in (0..300).step_by(7) {
+            node.restore(old.clone());
+            let host = node.boot();
+            node.stop_after_disk_changes(changes, Stop::PowerOff);
+            while_running(&node, Engine::open(&host, Path::new(DIRECTORY), options(STEP))).await;
+            node.power_off();
+            node.set_capacity(node.used());
+            let opened = open_with(&node, options(STEP)).await.map(drop);
+            assert!(
+                matches!(opened, Ok(()) | Err(Error::NoRoomToMigrate { .. } | Error::Full)),
+                "{opened:?}"
+            );
+            node.set_capacity(Node::DEFAULT_CAPACITY);
+            assert_migrates(&node).await;
+        }
+    });
+}
+
+#[test]
 fn a_row_that_cannot_be_converted_is_found_before_any_changes() {
     const FAILS_LATE: Step = &[STEP[1], (3, |_| Err(Unconvertible("unknown".into())))];
     simulate(0, async |node| {

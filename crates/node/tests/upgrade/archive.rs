@@ -42,7 +42,7 @@ pub fn scenario(name: &str, test: impl AsyncFnOnce(&Archive)) {
         for host in &archive.hosts {
             copy_in(&archive.path(host), &archive.world.node(host), DIRECTORY.as_ref());
         }
-        timeout(Duration::from_secs(36_000), test(&archive)).await.expect("the scenario got stuck");
+        timeout(Duration::from_secs(3600), test(&archive)).await.expect("the scenario got stuck");
     });
     run.outcome.expect("the scenario ran to its end");
 }

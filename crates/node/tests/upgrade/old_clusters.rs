@@ -8,8 +8,9 @@ use engine::upgrade::Upgrade;
 use engine::{Engine, PREVIOUS_DISK_VERSION};
 use host::Host;
 use protocol::backup::Row;
+use protocol::cluster::GetStatus;
 use protocol::namespace::OpenOptions;
-use simhost::{Node, Stop};
+use simhost::{Latency, Node, Stop};
 use stripeline_node::Error;
 use tokio::time::{sleep, timeout};
 
@@ -75,6 +76,32 @@ fn a_server_that_was_down_migrates_when_it_returns() {
         old.start(std::slice::from_ref(late)).await;
         await_health(&client).await;
         old.assert_all_is_there(&client).await;
+    });
+}
+
+#[test]
+fn status_shows_a_migration_for_as_long_as_it_lasts() {
+    scenario("8+2-stopped", async |old| {
+        let (late, others) = old.hosts.split_last().unwrap();
+        old.start(others).await;
+        let (client, node) = (old.client("client").await, old.world.node(late));
+        let is_shown = async || {
+            let findings = client.meta().call(GetStatus).await.unwrap().findings;
+            findings.iter().any(|it| {
+                it.starts_with(&format!("{late}:7400 is migrating /node/records from format 9 to 10"))
+            })
+        };
+        node.set_disk_latency(Latency { usual: 5000, ..Latency::QUICK });
+        let watch = async {
+            while !is_shown().await {
+                sleep(Duration::from_millis(200)).await;
+            }
+        };
+        let watch = timeout(Duration::from_secs(120), watch);
+        tokio::join!(biased; old.start(std::slice::from_ref(late)), watch).1.expect("it is shown");
+        node.set_disk_latency(Latency::QUICK);
+        await_health(&client).await;
+        assert!(!is_shown().await);
     });
 }
 

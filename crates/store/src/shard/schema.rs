@@ -65,7 +65,7 @@ pub(super) const TOKENS: Table<ObjectKey, (FencingToken, Cursor)> = Table::new(7
 pub(super) const UNWRITTEN: Table<UnwrittenKey, (Unwritten, Cursor)> = Table::new(60);
 /// Fragments that have come ahead of their records.
 pub(super) const STAGED: Table<RecordKey, Staged> = Table::new(63);
-/// See [`crate::position`]. Tables 44 and 45 are not to be used: a disk from format 9 may have rows in them.
+/// See [`crate::position`].
 pub(super) const POSITION: Table<(), protocol::position::Position> = Table::new(43);
 pub(super) type UnwrittenKey = (ObjectKey, (u64, u64, u64));
 
