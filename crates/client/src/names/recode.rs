@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use protocol::namespace::{BeginRecode, Body, Changes, FinishRecode, Recode, Recoding, Refusal, SetTime};
+use protocol::namespace::{
+    BeginRecode, Body, Changes, FenceWriters, FinishRecode, Recode, Recoding, Refusal, SetTime,
+};
 use tokio::time::{Instant, sleep};
 
 use super::Client;
@@ -62,6 +64,7 @@ impl Client {
                 Err(Error::Refused(Refusal::InUse)) if began.elapsed() < CLOSE_WAIT => {
                     sleep(CLOSE_WAIT / 5).await
                 }
+                Err(Error::Refused(Refusal::Unfenced)) => self.meta().call(FenceWriters(order.id)).await??,
                 outcome => return outcome,
             }
         }

@@ -11,7 +11,7 @@ use protocol::{FileId, Generation, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::schema::{Child, Detail, ENTRIES, LISTINGS, Node};
-use super::{Edit, Stop, attributes, entries, holds, limbo, make, remove, require, xattr};
+use super::{Edit, Stop, attributes, entries, holds, limbo, make, remove, require, writers, xattr};
 use crate::cluster;
 use crate::rollback::history;
 
@@ -117,7 +117,7 @@ fn set_default(edit: &mut Edit, directory: FileId, old: Striping, code: Code) ->
     attributes::set_striping(edit, protocol::namespace::SetStriping { directory, striping })
 }
 
-/// Refuses a file that someone may be changing.
+/// Refuses a file that someone may be changing. A client whose lease has lapsed holds nothing, but can write until it is fenced.
 fn idle_edition(tables: &Tables, file: &Node) -> Result<Edition, Stop> {
     let Attributes { id, mtime, .. } = file.attributes;
     let Detail::File { mtime_order, .. } = file.detail else { return Err(Refusal::Invalid.into()) };
@@ -125,6 +125,7 @@ fn idle_edition(tables: &Tables, file: &Node) -> Result<Edition, Stop> {
         !holds::is_held(tables, id)? && cluster::truncate_under_way(tables, id)?.is_none(),
         Refusal::InUse,
     )?;
+    require(!writers::needs_fence(tables, file)?, Refusal::Unfenced)?;
     Ok(Edition {
         era: history::era(tables)?,
         generation: cluster::generation(tables, id)?,

@@ -10,8 +10,8 @@ use layout::Code;
 use protocol::FileId;
 use protocol::cluster::{AddCode, CodeError, GetStatus, RemoveCode, SetCode};
 use protocol::namespace::{
-    Changes, Cookie, Credentials, Kind, MAX_PAGE, OpenOptions, Place, ROOT, Recode, Refusal, SetTime,
-    Striping, Time, XattrMode,
+    Changes, Cookie, Credentials, Kind, LEASE_TIME, MAX_PAGE, OpenOptions, Place, ROOT, Recode, Refusal,
+    SetTime, Striping, Time, XattrMode,
 };
 use tokio::time::{sleep, timeout};
 
@@ -205,6 +205,27 @@ fn a_write_that_is_over_before_the_swap_is_kept() {
         sleep(Duration::from_secs(1)).await;
         assert!(matches!(copy.await, Err(Error::Refused(Refusal::InUse))));
         assert_eq!(read(&client, client.resolve(LARGE[0]).await.unwrap()).await[..5], *b"later");
+    });
+}
+
+/// The writer's node was frozen past its lease, and does not know that yet.
+#[test]
+fn a_writer_whose_lease_has_lapsed_gets_an_error_and_not_a_lost_write() {
+    with_both_codes(async |old, client| {
+        let (sleeper, order) = (old.client("sleeper").await, order(&client, &LARGE).await);
+        let file = sleeper.open(order.id).await.unwrap();
+        let has_begun = AtomicBool::new(false);
+        let mut copy = std::pin::pin!(client.recode(order, |_| has_begun.store(true, Relaxed)));
+        let begin = async {
+            sleep(LEASE_TIME * 2).await;
+            while !has_begun.load(Relaxed) {
+                assert!(timeout(Duration::from_millis(1), &mut copy).await.is_err());
+            }
+        };
+        old.world.node("sleeper").freeze(begin).await;
+        assert!(matches!(file.write(0, b"later").await, Err(Error::Fenced)));
+        assert!(matches!(copy.await, Ok(true) | Err(Error::Refused(Refusal::InUse))));
+        old.assert_all_is_there(&client).await;
     });
 }
 

@@ -4,7 +4,8 @@
 //! original's names and attributes, and deletes the original. The file so gets a new inode number.
 //!
 //! Writes ask nothing of the service, so it cannot know whether one has come during the copy. But every write needs an open.
-//! So a copy begins only if nobody has the file open, and any open from then on makes the swap fail.
+//! So a copy begins only if nobody has the file open, and any open from then on makes the swap fail. A writer whose lease has
+//! lapsed is [fenced](super::FenceWriters) first.
 
 use layout::Code;
 use serde::{Deserialize, Serialize};
