@@ -5,6 +5,8 @@ said of those comes from reading about them.
 
 ## Ranks on one node took turns
 
+Lanes have since been replaced by a [far size](far-size.md).
+
 The kernel holds an inode's lock exclusively through any write that ends past its cached size, and through fsync. A
 checkpoint file is not sized in advance, so every write of the highest rank, and most of the others', is such a write.
 

@@ -1,6 +1,6 @@
 # D4. `RWF_APPEND` overwrote other nodes' bytes, and `RWF_NOAPPEND` appended
 
-Status: partly fixed
+Status: partly fixed. What is left needs a caller that the mount cannot see, and a kernel size that is near
 
 ## How it showed
 
@@ -11,6 +11,17 @@ One node appended and fsynced. Another then wrote with `RWF_APPEND`, over those 
 A write request has the descriptor's flags, and of the call's only `O_SYNC` and `O_DSYNC`. For `RWF_APPEND`, its offset is the size that the kernel keeps.
 
 ## Fix
+
+The kernel's size is now [far](../far-size.md) while a file is written, so the offset shows an append whoever makes it, and a plain write takes no look at its caller.
+
+While the size must be near, an unseen write at that size is the same request as an append, as the first attempt below shows. It is written if the file ends there, and refused with `EBUSY` if it would replace anything but zeros. Two cases are left:
+
+- **`RWF_APPEND` onto zeros** goes to the old end. To refuse it would refuse each write of a rank that fills its slab in order.
+- **`RWF_NOAPPEND` at exactly the kernel's size**, on a descriptor with `O_APPEND`, appends. To refuse it would refuse each append that follows another node's.
+
+A far size would tell both apart. But with `O_APPEND` it would give every such caller a position of 6 EiB, and with pages it would give zeros. After a seek or a truncate, the kernel sends nothing before the next write at which to raise it.
+
+## The first attempt
 
 The mount looks at the system call behind every write (`fuse/src/kernel/append/placement.rs`). That covers `pwritev2` and `libaio`. Looking only at writes that start at the kernel's size would need a true copy of
 that size, which the mount cannot keep, because it is not told which replies the kernel drops. Where one `io_submit` has both an append and a plain write to one file, the plain write is refused,
@@ -24,9 +35,9 @@ A later piece of a call is let through. The thread's `write_bytes` in `/proc` te
 
 A 32-bit x86 program's calls are decoded too. The instruction before its return address tells it from a 64-bit program with a low stack, whose calls used to go unseen as well.
 
-On a descriptor with `O_APPEND`, an unseen write that is surely not at the kernel's size has `RWF_NOAPPEND`, and is refused (`fuse/src/kernel/size/kept_sizes.rs`).
+On a descriptor with `O_APPEND`, an unseen write that is surely not at the kernel's size has `RWF_NOAPPEND`, and is refused .
 
-**Still open** for callers that the mount may not trace: `RWF_APPEND` goes to the kernel's size, over whatever other nodes have written there. Through `io_uring` that takes a write at the same moment, or a kernel thread that does not poll:
+**It stayed open** for callers that the mount may not trace: `RWF_APPEND` goes to the kernel's size, over whatever other nodes have written there. Through `io_uring` that takes a write at the same moment, or a kernel thread that does not poll:
 one that goes on from a linked request, such as an `fsync`, or that has a descriptor with `O_NONBLOCK` and `O_DIRECT`. `RWF_NOAPPEND` appends if its offset may be the kernel's size.
 
 No right answer is possible there. `generic_write_checks` (`fs/read_write.c`) turns `IOCB_APPEND` into the offset `i_size`, and asks the file system nothing. `fuse_write_flags` (`fs/fuse/file.c`) adds only `O_DSYNC` and `O_SYNC` to the
@@ -44,12 +55,8 @@ offset, before the answer and after it. It must write both at the offset, or ref
 
 ## Test
 
-`cli/tests/cluster/mounted/appends.rs`: five tests of the flags, which fail without the fix, one of a plain write that is repeated, and two named `known_bug_d4_…`.
+`cli/tests/cluster/mounted/appends.rs`: the tests with `rwf_append` and `rwf_noappend` in their names, `as_root_an_unseen_write_at_an_old_end_is_refused_…`, and `known_bug_d4_…` for what is left.
 
 ## Cost
 
-Each write through the kernel waits for one read of `/proc` on another thread. On a busy machine, with a debug build, the median buffered write of 8 KiB went from 13 to 16 µs to 44 to 75 µs.
-For an unbuffered write of 1 MiB, of about 5 ms, the difference was within the noise. The published figures for small buffered calls are from before this.
-A write through `io_uring` takes two more round trips. With `O_NONBLOCK` and `O_DIRECT` it takes two more looks at `/proc`, and those round trips if it is at the kernel's size.
-Each repeated write leaves a warning in the log, because the kernel first tries to roll it back ([D1](D1-failed-async-write-truncates.md)).
-An old kernel that repeats nothing on a descriptor with `O_NONBLOCK` passes the `EAGAIN` on to the program.
+A look at `/proc` for a file's first write, and for each while the size is near. An unseen write at a near size takes the append lock and a measure. Each `stat` of a file with a far size takes one notification.

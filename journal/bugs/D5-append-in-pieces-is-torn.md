@@ -1,6 +1,6 @@
 # D5. An append that came in pieces was torn
 
-Status: partly fixed. No append tears another, and no truncate cuts one short. One in pieces can be cut short by a kill or by a write in its way. An unseen caller's can be split by a truncate or a plain write, beside a `stat` on its node.
+Status: partly fixed. An unseen caller's append can be split by a truncate or a plain write, beside a read on its node.
 
 ## How it showed
 
@@ -42,14 +42,15 @@ A new call that was placed so would be lost, so the request must surely be a lat
 
 ## What is left
 
-These break promise P49, which asks that an append be whole:
+The first two of these are true answers, which a local file system gives too:
 
 - A plain write where the rest of the call belongs makes it short. That write may not ask the metadata service, so it cannot wait for the turn. For the same reason, one that lands while a piece is under way overlaps it,
   as it does an append in one step: each byte comes from one of the two.
 - A caller that is killed leaves the pieces that it has sent. SEMANTICS.md allows that of any call, and a local file system does the same.
 - A call can be split, as follows.
 
-If the mount may not trace the caller, or Linux is older than 6.9, only the second sign of a later piece is there. A `stat` or a lookup on the same node can take it away, by giving the kernel a new size between two pieces.
+If the mount may not trace the caller, or Linux is older than 6.9, only the second sign of a later piece is there. A `stat` or a lookup on the same node used to take it away, by giving the kernel a new size between two pieces.
+The mount now has the kernel drop those replies while it keeps a turn. But a read at the gate must raise that size, or it would miss bytes, and so must a mapping's `stat`.
 If the end has moved as well, the rest of the call goes to the new end.
 
 Two histories then look the same to the mount. In one, a call is over, a truncate returns, and a second call takes the inode's lock ahead of the mount's thread. In the other, the first call is still going on. The request
@@ -67,7 +68,7 @@ Two other fixes were built, and taken out:
 `cli/tests/cluster/mounted/appends.rs`: the five tests with `not_torn` in their names, which fail without the fix.
 `a_write_through_io_uring_takes_…` and two tests in `endings.rs` each showed one of the three faults.
 The two with `not_cut_short` and the one with `not_split` hold back the last piece of a 33 MiB append until another mount has changed the file. So does `a_later_piece_of_an_append_does_not_overwrite_…`.
-The unit test in `fuse/src/kernel/append/pieces.rs` is of a thread's id that is used again. The three `known_bug_d5_…` show what is left.
+The unit test in `fuse/src/kernel/append/pieces.rs` is of a thread's id that is used again. `known_bug_d5_…` shows what is left.
 
 ## Cost
 

@@ -14,25 +14,20 @@ The kernel cuts a copy that starts at its kept size to nothing, before the read 
 
 ## Fix
 
-When a copy reaches the kept size, the mount makes that one byte more than the file's (`fuse/src/kernel/size/copies.rs`). The next call then comes to the mount, which gives what there is, or 0 at the true end.
-It does so only while nothing else goes by that size: the kernel inode has no writer, no cached pages, and no seek to the end that may be under way. A later seek lowers the size, as it does after another node's truncate.
+When a copy reaches the kept size, the mount makes that size [far](../far-size.md). The next call then comes to the mount, which gives what there is, or 0 at the true end. A `stat` or an open leaves it far.
+
+The first fix made it one byte more than the file's, and any `stat` undid that. The figures below are of that fix.
 
 ## What is left
 
-A copy is still refused midway if an append comes between two calls, and
-
-- a `stat` or an open of the file on this node comes between them too, for the kernel keeps the size that it reports;
-- or the file is open for writing or mapped on this node, or a thread has sought its end and has not used the mount since;
-- or the second call is made by another thread than the first.
-
-A larger size would give those other calls wrong answers. To return 0 would miss a write that had returned, and an error is the lesser harm. The same call succeeds if it is repeated.
+A copy is still refused midway if an append comes between two calls while the size must be near: the file is mapped or open with `O_APPEND` on this node, or its end has just been sought.
+To return 0 would miss a write that had returned, and an error is the lesser harm. The same call succeeds if it is repeated.
 
 No fix is left that we can find. `vfs_copy_file_range` calls `generic_copy_file_checks`, which cuts the length, before `rw_verify_area`, and returns 0 for a length of 0 whatever the gate has done. So the size must be
-large enough before the call begins. There are two ways to make it so:
+large enough before the call begins. One other way would make it so:
 
 - **Push the size** before the append returns. We built that roughly (see D13), and behind the gate 200 copies of 200 were refused. The event carries neither the length nor the size that the kernel used, so the gate
   cannot tell a copy that began just after a push from one that was cut off just before it. To let both through would give a false end.
-- **Keep the extra byte through a `stat`**, by having the kernel drop that reply. It would drop the mode with it, and check permissions by the old one. An open makes the same requests, and may go on to append, seek or map.
 
 Beside an append every 10 ms, so many loops of copies were refused:
 
@@ -48,4 +43,4 @@ In `cli/tests/cluster/mounted/gate.rs`: `as_root_a_copy_goes_on_to_the_end_of_a_
 
 ## Cost
 
-After a copy, and until the next `stat` or open, `FIONREAD` and `statx` with `AT_STATX_DONT_SYNC` count one byte too many. The last call of a copy reads from the servers, where it used to measure the file.
+After a copy, and until the file is closed, `FIONREAD` and `statx` with `AT_STATX_DONT_SYNC` show the far size. The last call of a copy reads from the servers, where it used to measure the file.

@@ -1,6 +1,6 @@
 # D70. The position after an append ignores other nodes' writes
 
-Status: partly fixed. It is right under `stripeline run`. For other calls, the kernel leaves a mount no way to make it right
+Status: partly fixed. The position is right unless the mount cannot hold the caller
 
 ## How it showed
 
@@ -14,6 +14,7 @@ The kernel starts an append at the size that it keeps, and adds the count in the
 
 The mount remembers, for each open file, where its last append ended and where the kernel thinks it did (`fuse/src/ops/seeks.rs`). After a `write`, `writev` or `pwritev2` that has appended at the position, the preload library asks
 whether the two differ. If so, it makes a seek that the mount answers with the true end, unless another who shares the position has moved it. Neither step allocates, since signal handlers append to logs.
+For any other caller the mount makes that seek itself (`fuse/src/kernel/append/position.rs`). It seizes the thread with `ptrace` before it answers, so the thread stops as it leaves the call.
 The C API refuses `O_APPEND`, and has no position.
 
 The mount also raises the kernel's size to the end of an append. Before, one append by another node put every later position out. Now it puts out only the next.
@@ -21,7 +22,8 @@ That is not done after a piece that may not be the last of its call, because [D5
 
 ## What is left
 
-Without the library, and for stdio, whose system calls no library can stand in for, the position is wrong if another node has changed the size since this kernel last learnt it. No answer of the mount can prevent that:
+A caller that the mount may not trace, or that has a debugger, cannot be held, and nor can a write through `io_uring`. Its position is wrong if another node has changed the size since this kernel last learnt it, or if that size is [far](../far-size.md).
+To refuse those appends would fail a shell's `>>` from two nodes, and `lseek(fd, 0, SEEK_CUR)` sends no request that could be refused. No answer of the mount can prevent that:
 
 - The position is set by `ksys_write` (`fs/read_write.c`), from the offset that `generic_write_checks` took from `i_size`, plus the counts in the replies. `fuse_direct_write_iter` (`fs/fuse/file.c`) sends no request before
   that check, so the mount cannot refresh the size when the call begins. [D4](D4-append-flags.md) goes through the hooks that might have served.
@@ -34,9 +36,9 @@ Without the library, and for stdio, whose system calls no library can stand in f
 
 ## Test
 
-`the_position_after_an_append_is_at_its_end_…` in `cli/tests/cluster/mounted/applications/preload.rs`. `the_position_is_right_again_…` and `known_bug_d70_…` in `cli/tests/cluster/mounted/appends.rs`.
+`the_position_after_an_append_is_at_its_end_…` in `cli/tests/cluster/mounted/applications/preload.rs`. `the_position_after_an_append_…`, `a_descriptor_that_turns_to_appending_…` and `known_bug_d70_…` in `cli/tests/cluster/mounted/appends.rs`.
 
 ## Cost
 
 Under `stripeline run`, each `write` that goes to the kernel takes one more `fcntl`, on any descriptor. An append to a mount takes one more request to it, and two if the position was wrong.
-On any mount, an append that follows another node's takes one notification. The mount answers one new `ioctl`.
+On any mount, an append that follows another node's takes one notification, a thread and a stop. The mount answers one new `ioctl`.

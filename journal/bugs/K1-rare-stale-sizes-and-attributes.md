@@ -83,6 +83,9 @@ gets no processor until the resize is under way, it gives the old size. The kern
 and once the resize's own request comes, the kernel already ignores sizes. All that the mount can do is to hold the probe. But it is never told when a reply has been taken, so no wait with a limit is long enough.
 A wait with none would keep the file's lock, and the resize beyond its deadline, for as long as the servers are away or some user keeps a thread from running.
 
+That case is now closed. The mount claims at the probe that the file has capabilities, so the kernel asks for their removal under the inode's lock, and it does heed an error from that. The refresh is made there, and the resize
+fails if the refresh does. The mount no longer follows resizers in `/proc`: a resize is over at the next request that holds the lock ([far-size.md](../far-size.md)).
+
 ### Two resizes that overlap
 
 This was found by reading, and is fixed. A file that keeps growing may never be measured twice at one size, so a waiting `stat` was let through once the kernel's size had risen above both its last value and the measured one.

@@ -17,7 +17,7 @@ of the file under that lock. The search of a directory's tree in [S20](S20-direc
 A rename or a link that has anything to wait for is answered with `ESTALE`. The kernel drops its locks and makes the call again, and the mount waits in the first request of that attempt, which holds no lock (`fuse/src/kernel/dentry/rename_flush.rs`).
 A caller that the mount cannot recognize waits under the lock, and fails after 2 s if other users are active.
 
-A stuck write that is not buffered holds its inode's lock, for which a rename waits under the mount's. So the rename of a user who is at a limit is given a fresh lane. The lookups of a call that the mount cannot trace count as a rename's while several users are active.
+A stuck write that is not buffered holds its inode's lock, for which a rename waits under the mount's. So the rename of a user who is at a limit first waits for that user's writes, during its walk. (It used to be given a fresh lane.) The lookups of a call that the mount cannot trace count as a rename's while several users are active.
 
 `syncfs` waits for every user's buffers, and fails for every loss. For a while it left out the writes of a stranger who was at a limit, and a stranger's earlier losses. That was undone, because it confirmed
 bytes that were not saved: those that a colleague or a service had written to the caller's own file, the caller's own if `sudo -u` ran the `sync`, and those of any command on a mount that cannot see its callers.
@@ -26,7 +26,7 @@ On a local file system it waits for every user's writes too.
 
 ## What is left of renames
 
-The fresh lane is given only if the renamer has already been refused. Otherwise the rename gets the inode that is being written, and waits for its lock under the mount's. That happens if a write meets its user's limit just
+It waits so only if the renamer has already been refused. Otherwise the rename waits for the inode's lock under the mount's. That happens if a write meets its user's limit just
 after the lookup, if another user renames the file, or if the write waits for servers that are down. The last was staged at `32bb042`: with two of six servers stopped, one user wrote and then moved the file,
 and another user's rename took the 20 s until they were resumed. No answer was wrong.
 

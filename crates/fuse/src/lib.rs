@@ -7,12 +7,10 @@
 //! calls a method of `volume::Volume`, in `names`, `attributes`, `files`, `data`, `locks`, `xattrs` or
 //! `guests`, and `replies` turns the result into the kernel's terms. These modules make up for what FUSE lacks:
 //!
-//! - `lanes` lets the ranks on one node grow a file side by side;
+//! - `inodes` holds each file's state, and `size` decides which size the kernel has for it;
 //! - `routes` fetches a call's whole path at once, and `told` keeps that from overtaking later news;
-//! - `sizes` tells the kernel when another node has grown or cut a file;
 //! - `mappings` evicts the pages of mappings when their bytes change;
 //! - `gate` prepares for the reads that the kernel would answer by itself, which `fanotify` holds for it;
-//! - `copies` keeps a run of copies from being refused there;
 //! - `rises` tells it of a size that has risen while a copy was on its way;
 //! - `programs` gives `ETXTBSY`, which the kernel then does not;
 //! - `resizes` keeps `stat` true during a truncate or an `fallocate`;
@@ -25,7 +23,7 @@
 //! - `rollbacks` keeps the kernel from truncating a file after a failed write;
 //! - `splices` keeps `sendfile` out of the page cache;
 //! - `descriptors` acts for `sizes`, `resizes` and `splices` on a caller's own open file;
-//! - `aliases` reaches the file of a caller that cannot be traced, and `kept_sizes` follows its size in the kernel;
+//! - `aliases` reaches the file of a caller that cannot be traced;
 //! - `seeks` lets a guest compare and move a file position in one step;
 //! - `trails` tells what a request is for from the one before it, and `calls` from its caller's state;
 //! - `isolation` keeps a caller from blocking the mount through any of those;
@@ -58,8 +56,7 @@ pub use watchdog::process::run_watchdog;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
     /// Allows `MAP_SHARED`, on Linux 6.6 and later. The kernel writes such a mapping back in whole pages, so
-    /// two nodes that write to one page can undo each other's bytes. The mappings of a file must share one
-    /// kernel inode, so writers on this mount also take turns when they grow a file.
+    /// two nodes that write to one page can undo each other's bytes.
     pub shared_maps: bool,
     /// Leaves `fs.fuse.max_pages_limit` alone. Otherwise root raises it for the instant of mounting, so that
     /// the kernel does not cut a call of 1 MiB in two.

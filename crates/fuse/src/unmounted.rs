@@ -1,6 +1,8 @@
 //! A volume with no kernel, so that a fuzzer can ask it what any user of a mount can: by ioctl, and through the
 //! layout attribute. The kernel passes those bytes on unread.
 
+use std::sync::Arc;
+
 use client::Client;
 use fuser::{FileHandle, INodeNo, IoctlFlags, OpenFlags};
 use protocol::FileId;
@@ -14,7 +16,7 @@ const USER: Caller = Caller { thread: None, uid: Unmounted::UID, gid: 1000, prev
 
 /// One open file of an ordinary user. A call that would fail gives `None`.
 pub struct Unmounted {
-    volume: Volume,
+    volume: Arc<Volume>,
     node: INodeNo,
     file: FileHandle,
 }
@@ -25,7 +27,8 @@ impl Unmounted {
 
     /// Opens a file, with the flags of `open(2)`.
     pub async fn open(client: Client, file: FileId, flags: i32) -> Option<Self> {
-        let (volume, node) = (Volume::new(client, Default::default(), Options::default()), INodeNo(file.0));
+        let volume = Arc::new(Volume::new(client, Default::default(), Options::default()));
+        let node = INodeNo(file.0);
         let file = volume.open(&USER, node, OpenFlags(flags)).await.ok()?;
         Some(Self { volume, node, file })
     }

@@ -20,14 +20,12 @@ use crate::kernel::dentry::moves::{Directories, Sightings};
 use crate::kernel::dentry::prefetch::Routes;
 use crate::kernel::dentry::rename_flush::Publications;
 use crate::kernel::etxtbsy::Uses;
-use crate::kernel::lanes::Lanes;
+use crate::kernel::inodes::Inodes;
 use crate::kernel::pages::mappings::Mappings;
 use crate::kernel::pages::read_gate::Gate;
 use crate::kernel::release_barrier::Backlog;
 use crate::kernel::root::Root;
-use crate::kernel::size::kept_sizes::KeptSizes;
 use crate::kernel::size::refresh::{Padding, Raises};
-use crate::kernel::size::resizes::Resizes;
 use crate::kernel::size::rollbacks::Announcements;
 use crate::limits::budget::Budget;
 use crate::limits::lookup_timeout::Patience;
@@ -72,17 +70,15 @@ pub(crate) struct Volume {
     pub gate: Gate,
     pub uses: Uses,
     pub backlog: Backlog,
-    pub lanes: Lanes,
+    pub inodes: Inodes,
     pub raises: Raises,
     pub aliases: Aliases,
-    pub kept_sizes: KeptSizes,
     pub rights: Rights,
     pub turns: Turns,
     pub directories: Directories,
     pub sightings: Sightings,
     pub padding: Padding,
     pub mappings: Mappings,
-    pub resizes: Resizes,
     pub announcements: Announcements,
     pub patience: Patience,
     pub publications: Publications,
@@ -117,16 +113,14 @@ impl Volume {
             uses: Uses::default(),
             raises: Raises::default(),
             backlog: Backlog::default(),
-            lanes: Lanes::default(),
+            inodes: Inodes::default(),
             aliases: Aliases::default(),
-            kept_sizes: KeptSizes::default(),
             rights: Rights::default(),
             turns: Turns::default(),
             directories: Directories::default(),
             sightings: Sightings::default(),
             padding: Padding::default(),
             mappings: Mappings::default(),
-            resizes: Resizes::default(),
             announcements: Announcements::default(),
             parking: Parking::outside(&mount_point),
             whole_appends: Budget::new(WHOLE_APPEND_MAX, FULL_SHARES),

@@ -103,12 +103,6 @@ async fn spawn<T: Send + 'static>(
     THREADS.spawn_blocking(move || (job(), permit).0).await.ok()
 }
 
-/// Leaves a user with no thread for jobs, until the result is dropped.
-#[cfg(test)]
-pub(crate) fn take_all_threads(uid: u32) -> Vec<OwnedSemaphorePermit> {
-    std::iter::from_fn(|| JOBS.try_acquire(uid)).collect()
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::{Arc, Mutex};

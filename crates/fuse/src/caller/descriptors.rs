@@ -21,7 +21,7 @@ use crate::caller::blocking_pool::JOB_TIMEOUT;
 use crate::caller::last_request::{Caller, Thread};
 use crate::caller::syscall::Call;
 use crate::kernel::aliases::Alias;
-use crate::kernel::lanes::file_of;
+use crate::kernel::inodes::file_of;
 use crate::kernel::root::Root;
 use crate::volume::{Failure, Result, Volume};
 
@@ -104,17 +104,6 @@ impl Volume {
         let kept =
             blocking_pool::require(caller.uid, JOB_TIMEOUT, move || Kept::behind(thread, number)).await?;
         Ok(kept.is_ok_and(|kept| self.device.get() == Some(&kept.device)))
-    }
-
-    /// Like [`Self::descriptor`] for a path, whose walk asks this mount.
-    pub(crate) async fn lead(&self, caller: &Caller, path: PathBuf, node: INodeNo) -> Result<Option<Lead>> {
-        let uid = caller.uid;
-        let walk =
-            move || finish(apart(move || Ok(Lead { kept: Kept::at(&path)?, way: Way::Path(path), uid }))?);
-        match blocking_pool::run(uid, JOB_TIMEOUT, walk).await.ok_or(Errno::EIO)? {
-            Err(error) if may_pass(&error) => Err(unreached(error)),
-            lead => Ok(lead.ok().filter(|lead| self.is_file_of(node, lead.kept))),
-        }
     }
 
     /// Reaches a node with no help from its caller: by a handle if the mount may open one, and otherwise by its alias.

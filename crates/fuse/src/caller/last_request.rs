@@ -42,16 +42,7 @@ impl Thread {
         fs::File::open(format!("/proc/{}/mem", self.0)).ok()
     }
 
-    /// How long it has run outside the kernel, in ticks of 10 ms. This can block: see [`crate::caller::blocking_pool`].
-    pub(crate) fn user_ticks(self) -> Option<u64> {
-        self.stat_field(11)
-    }
-
     /// A recent kernel adds the whole length of a write to this before it sends the first piece. This can block too.
-    pub(crate) fn bytes_written(self) -> Option<u64> {
-        self.write_counter()?.read()
-    }
-
     pub(crate) fn write_counter(self) -> Option<WriteCounter> {
         fs::File::open(format!("/proc/{0}/task/{0}/io", self.0)).ok().map(WriteCounter)
     }
@@ -70,7 +61,7 @@ impl Thread {
     }
 }
 
-/// One thread's [`Thread::bytes_written`]. It cannot be read once that thread has gone, whoever has its id then.
+/// One thread's count of bytes written. It cannot be read once that thread has gone, whoever has its id then.
 pub(crate) struct WriteCounter(fs::File);
 
 impl WriteCounter {
@@ -95,8 +86,6 @@ pub(crate) enum Step {
     Announced(INodeNo),
     /// Bytes were copied, and the program will probably ask for more.
     Copied,
-    /// The size was asked for, to seek to the end.
-    Sought,
     /// A guest said what its next seek is to do.
     Proposed(Shift),
 }

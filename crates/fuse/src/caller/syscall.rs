@@ -7,7 +7,6 @@
 
 use std::ffi::{CStr, OsStr};
 use std::fs::File;
-use std::io;
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
@@ -17,10 +16,11 @@ use std::time::Duration;
 
 use client::namespace::MAX_WALK;
 use fuser::Errno;
+use rustix::thread::CapabilitySet;
 
 use crate::caller::blocking_pool;
 use crate::caller::blocking_pool::{JOB_TIMEOUT, OPTIONAL_JOB_TIMEOUT};
-use crate::caller::descriptors::{may_pass, run_apart};
+use crate::caller::descriptors::run_apart;
 use crate::caller::last_request::{Caller, Thread};
 use crate::volume::Result;
 
@@ -33,6 +33,10 @@ const RUNNING: &str = "running\n";
 
 /// The same on every architecture.
 const SYS_REMOVEXATTRAT: libc::c_long = 466;
+
+/// glibc's `rename` uses it there, and the `libc` crate has no name for it.
+#[cfg(target_arch = "aarch64")]
+const SYS_RENAMEAT: libc::c_long = 38;
 
 const USUAL_PATH: usize = 256;
 const LONGEST_PATH: usize = libc::PATH_MAX as usize;
@@ -74,17 +78,6 @@ impl Call {
         }
     }
 
-    /// False if the thread is surely in no such call. Does not wait for it to sleep, but can block.
-    pub(crate) fn may_be(thread: Thread, is_such: fn(&Self) -> bool) -> bool {
-        match try_shown(thread) {
-            Ok(line) if line == RUNNING => true,
-            Ok(line) => {
-                Self::parse(&line, |address| is_32_bit(thread, address)).as_ref().is_some_and(is_such)
-            }
-            Err(error) => may_pass(&error),
-        }
-    }
-
     /// False if that is not sure. This can block.
     pub(crate) fn is_in_plain_read(thread: Thread) -> bool {
         shown(thread).and_then(|line| Self::parse(&line, |_| None)).is_some_and(|call| call.is_plain_read())
@@ -97,8 +90,11 @@ impl Call {
             .contains(&self.number)
     }
 
-    pub(crate) fn is_resize(&self) -> bool {
-        matches!(self.number, libc::SYS_truncate | libc::SYS_ftruncate | libc::SYS_fallocate)
+    /// Whether it is a write that moves its descriptor's position.
+    pub(crate) fn writes_at_position(&self) -> bool {
+        let has_no_offset = self.arguments[3] == u64::MAX >> (64 - 8 * self.word);
+        matches!(self.number, libc::SYS_write | libc::SYS_writev)
+            || self.number == libc::SYS_pwritev2 && has_no_offset
     }
 
     pub(crate) fn is_poll(&self) -> bool {
@@ -129,6 +125,8 @@ impl Call {
             libc::SYS_renameat2 => true,
             #[cfg(target_arch = "x86_64")]
             libc::SYS_rename | libc::SYS_renameat => true,
+            #[cfg(target_arch = "aarch64")]
+            SYS_RENAMEAT => true,
             _ => false,
         }
     }
@@ -140,13 +138,6 @@ impl Call {
     /// The argument at this place, as a file descriptor.
     pub(crate) fn descriptor(&self, place: usize) -> RawFd {
         self.arguments[place] as RawFd
-    }
-
-    /// The path that a `truncate` was given, as another process would follow it. This can wait for a page fault.
-    pub(crate) fn truncated_path(&self, thread: Thread) -> Option<PathBuf> {
-        let path = read_path(thread, self.arguments[0])?;
-        let (start, rest) = path.strip_prefix("/").map_or(("cwd", &*path), |rest| ("root", rest));
-        Some(Path::new(&format!("/proc/{}/{start}", thread.0)).join(rest))
     }
 
     /// Which argument is the call's first path, if it has one.
@@ -166,6 +157,8 @@ impl Call {
             | SYS_unlink | SYS_rename | SYS_link | SYS_chmod | SYS_chown | SYS_lchown => 0,
             #[cfg(target_arch = "x86_64")]
             SYS_symlink | SYS_renameat => 1,
+            #[cfg(target_arch = "aarch64")]
+            SYS_RENAMEAT => 1,
             _ => return None,
         };
         Some(place)
@@ -276,6 +269,14 @@ pub(crate) fn can_trace_everyone() -> bool {
     *CAN
 }
 
+/// A guess that costs no look.
+pub(crate) fn can_probably_trace(caller: &Caller) -> bool {
+    static HAS_RIGHT: LazyLock<bool> = LazyLock::new(|| {
+        rustix::thread::capabilities(None).is_ok_and(|it| it.effective.contains(CapabilitySet::SYS_PTRACE))
+    });
+    caller.thread.is_some() && is_our_proc() && *HAS_RIGHT
+}
+
 /// If `/proc` is of another process namespace than the mount, a caller's id leads to a stranger there.
 pub(crate) fn is_our_proc() -> bool {
     static IS_OUR_PROC: LazyLock<bool> = LazyLock::new(|| {
@@ -285,14 +286,7 @@ pub(crate) fn is_our_proc() -> bool {
 }
 
 fn shown(thread: Thread) -> Option<String> {
-    try_shown(thread).ok()
-}
-
-fn try_shown(thread: Thread) -> io::Result<String> {
-    if !is_our_proc() {
-        return Err(io::ErrorKind::NotFound.into());
-    }
-    std::fs::read_to_string(format!("/proc/{}/syscall", thread.0))
+    is_our_proc().then(|| std::fs::read_to_string(format!("/proc/{}/syscall", thread.0)).ok())?
 }
 
 #[cfg(test)]

@@ -19,9 +19,10 @@ use crate::dispatch::tasks::Dispatcher;
 use crate::kernel::aliases::{HIDDEN_DIRECTORY, hidden_attributes};
 use crate::kernel::append::placement::Placement;
 use crate::kernel::dentry::invalidation::Changing;
-use crate::kernel::lanes::file_of;
+use crate::kernel::inodes::file_of;
 use crate::kernel::pages::read_gate::EVENT_FILE;
 use crate::kernel::release_barrier::PROBE;
+use crate::kernel::size::state::Offset;
 use crate::limits::page_limit::max_request;
 use crate::ops::io::Write;
 use crate::ops::ioctl::Ioctl;
@@ -118,9 +119,8 @@ impl Filesystem for Dispatcher {
 
     fn forget(&self, _: &Request, node: INodeNo, lookups: u64) {
         self.volume.directories.forget(file_of(node), lookups);
-        if !self.volume.lanes.is_open(node) {
-            self.volume.resizes.forget_unseen(node);
-            self.volume.kept_sizes.forget(node);
+        if !self.volume.inodes.is_open(node) {
+            self.volume.inodes.forget(node);
             self.volume.rights.forget(node);
         }
     }
@@ -243,12 +243,10 @@ impl Filesystem for Dispatcher {
         let came = Instant::now();
         let work = async move |volume: Arc<Volume>, caller| {
             let attributes = volume.attributes(&caller, node, file).await?;
-            volume.note_measured_size(node, &attributes, came);
-            volume.gate.rises.note_told(node, caller.thread, attributes.size);
-            Ok(attributes)
+            volume.tell_size(&caller, node, attributes, came)
         };
         // The kernel asks about an open node also at the end of the call that has created it.
-        match self.volume.lanes.is_open(node) {
+        match self.volume.inodes.is_open(node) {
             true => self.answer_here(request, reply, work),
             false => self.answer_question(request, reply, work),
         }
@@ -334,7 +332,8 @@ impl Filesystem for Dispatcher {
         let (caller, placement) = (Caller::of(request), Placement::Undecided);
         let unbuffered = if self.volume.may_buffer.load(Ordering::Relaxed) { 0 } else { libc::O_DSYNC };
         let open_flags = OpenFlags(open_flags.0 | unbuffered);
-        let write = |file| Write { caller, file, offset, length: bytes.len(), write_flags, open_flags, placement };
+        let (length, offset_is) = (bytes.len(), Offset::Chosen);
+        let write = |file| Write { caller, file, offset, length, write_flags, open_flags, offset_is, placement };
         match self.volume.files.get(file) {
             Ok(file) => self.answer_write(request, reply, write(file), bytes),
             Err(Failure(errno)) => reply.error(errno),
@@ -406,10 +405,9 @@ impl Filesystem for Dispatcher {
             return reply.ok();
         }
         self.volume.files.close(file);
-        let is_closed = || !self.volume.lanes.is_open(node);
+        let is_closed = || !self.volume.inodes.is_open(node);
         self.volume.padding.forget_if(node, is_closed);
         self.volume.mappings.forget_if(node, is_closed);
-        self.volume.resizes.forget_if(node, is_closed);
         self.volume.announcements.forget_if(node, is_closed);
         self.volume.turns.end_if(node, is_closed);
         reply.ok();

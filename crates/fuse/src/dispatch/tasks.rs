@@ -15,7 +15,8 @@ use crate::caller::last_request::Caller;
 use crate::dispatch::interrupts::{GiveUpOn, Interrupts};
 use crate::dispatch::replies::Reply;
 use crate::kernel::append::placement::Placement;
-use crate::kernel::lanes::file_of;
+use crate::kernel::inodes::file_of;
+use crate::kernel::size::state::Offset;
 use crate::ops::io::Write;
 use crate::ops::locks::LockRequest;
 use crate::volume::{Failure, Result, Volume};
@@ -115,9 +116,6 @@ impl Dispatcher {
         let (volume, work) = (self.volume.clone(), Box::pin(work));
         Box::pin(async move {
             let outcome = unless(give_up, volume.client.while_watched(caller.liveness()).scope(work)).await;
-            if let (Err(Errno::ESTALE), Some(thread)) = (&outcome, caller.thread) {
-                volume.lanes.note_stale(caller.uid, thread);
-            }
             reply.send(outcome);
         })
     }
@@ -140,24 +138,36 @@ impl Dispatcher {
         self.volume.recent_users.note(file.user);
         let end = (!write.is_of_mapped_pages()).then_some(write.offset + u64::from(length));
         if end.is_some() {
-            self.volume.announcements.withdraw(file.node());
+            write.offset_is = self.volume.note_write(&caller, &file, write.offset, write.open_flags);
         }
         let (volume, node) = (self.volume.clone(), file.node());
         // Where an append lands is not known here.
         let placement = self.volume.glance_at_placement(&write);
         let changed =
             end.map(|end| if placement == Placement::AtOffset { write.offset..end } else { 0..u64::MAX });
+        let (offset, is_far, appended) = (write.offset, write.offset_is == Offset::Far, file);
         let conclude = move |outcome: std::result::Result<(), Errno>| {
-            end.filter(|_| outcome.is_ok()).inspect(|&end| volume.kept_sizes.note_written(node, end));
+            if let Some(end) = end.filter(|_| outcome.is_ok()) {
+                volume.inodes.size(node, |size| size.note_written(offset, end));
+            }
+            if is_far {
+                volume.settle_soon(caller.uid, node);
+            }
+            let has_drifted = placement != Placement::AtOffset && outcome.is_ok() && appended.drift.exists();
             let answer = move || reply.send(outcome.map(|()| length));
             let eviction = changed.and_then(|range| volume.mappings.evict_written(file_of(node), range));
             // The mount's own `stat` may be waiting for a write of mapped pages.
-            if eviction.is_none() && end.and_then(|_| volume.rights.lull(node)).is_none() {
+            if !has_drifted && eviction.is_none() && end.and_then(|_| volume.rights.lull(node)).is_none() {
+                drop(appended);
                 return answer();
             }
             tokio::spawn(async move {
                 OptionFuture::from(eviction).await;
                 OptionFuture::from(volume.rights.lull(node)).await;
+                if has_drifted {
+                    volume.hold_appender(&caller, &appended).await;
+                }
+                drop(appended);
                 answer();
             });
         };

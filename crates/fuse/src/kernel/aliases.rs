@@ -1,6 +1,6 @@
 //! Gives the mount a path of its own to each kernel inode that is open, or that an unseen caller may be resizing.
 //!
-//! The mount cannot borrow the descriptor of a caller that it may not trace, and a name may lead to another lane, or be
+//! The mount cannot borrow the descriptor of a caller that it may not trace, and a name may lead to another file, or be
 //! gone. So the root has a hidden directory, with a random name, in which each such node is found under its number. Only
 //! the mount's own user may search it. The kernel is allowed to remember that directory, so a walk through it waits for no
 //! lock that a program can hold.
@@ -19,12 +19,12 @@ use rustix::fs::{Mode, OFlags};
 use crate::caller::blocking_pool;
 use crate::caller::descriptors::{path_of, run_apart, unreached};
 use crate::caller::last_request::Caller;
-use crate::kernel::lanes::file_of;
+use crate::kernel::inodes::file_of;
 use crate::kernel::root::Root;
 use crate::ops::lookup::Found;
 use crate::volume::{Result, Volume};
 
-/// A second lane of the root. No directory has one otherwise.
+/// It stands for the root, under another node id.
 pub(crate) const HIDDEN_DIRECTORY: INodeNo = INodeNo(1 << FileId::BITS | ROOT.0);
 
 /// An empty file in the hidden directory, on which the mount tries the kernel's behaviour.
@@ -84,14 +84,18 @@ impl Volume {
 
     /// Whether a node is found in the hidden directory. A truncate by name needs no open.
     pub(crate) fn has_alias(&self, node: INodeNo) -> bool {
-        self.lanes.is_open(node) || self.resizes.has_unseen(node)
+        self.inodes.is_open(node) || self.was_resized(node)
+    }
+
+    fn was_resized(&self, node: INodeNo) -> bool {
+        self.inodes.size(node, |size| size.was_resized) == Some(true)
     }
 
     /// The node that this name is the alias of, even while that is not open.
     pub(crate) fn closed_alias(&self, caller: &Caller, parent: INodeNo, name: &OsStr) -> Option<INodeNo> {
         let is_own = parent == HIDDEN_DIRECTORY && caller.uid == rustix::process::geteuid().as_raw();
         let node = INodeNo(name.to_str().filter(|_| is_own)?.parse().ok()?);
-        self.resizes.has_unseen(node).then_some(node)
+        self.was_resized(node).then_some(node)
     }
 
     /// It gives true attributes. To have the kernel drop them would also drop a new mode that is on its way to another
@@ -124,7 +128,7 @@ impl Volume {
         const NO_PAGES: i64 = -1;
         let node = INodeNo(name.to_str()?.parse().ok()?);
         if node != SPECIMEN {
-            self.kernel.get().filter(|_| self.lanes.is_open(node))?.inval_inode(node, NO_PAGES, 0).ok()?;
+            self.kernel.get().filter(|_| self.inodes.is_open(node))?.inval_inode(node, NO_PAGES, 0).ok()?;
         }
         let attributes = Attributes { id: file_of(node), kind: Kind::File, mode: 0, ..hidden_attributes() };
         Some(Found { node, attributes })

@@ -5,7 +5,7 @@ pub(crate) mod append;
 pub(crate) mod block_device;
 pub(crate) mod dentry;
 pub(crate) mod etxtbsy;
-pub(crate) mod lanes;
+pub(crate) mod inodes;
 pub(crate) mod pages;
 pub(crate) mod release_barrier;
 pub(crate) mod root;

@@ -19,10 +19,11 @@ pub(crate) fn max_request() -> usize {
 }
 
 /// A request with fewer bytes than this is the last of its call. Each of a full request's pages gives it one byte at least.
+/// With large pages, the mount itself asks for fewer than the kernel allows.
 pub(crate) fn least_full_request() -> usize {
     const USUAL: usize = 256;
     let setting = std::fs::read_to_string(SETTING).ok().and_then(|text| text.trim().parse().ok());
-    setting.unwrap_or(USUAL).min(USUAL)
+    setting.unwrap_or(USUAL).min(USUAL).min(max_request() / rustix::param::page_size())
 }
 
 /// Puts the limit back when it is dropped.

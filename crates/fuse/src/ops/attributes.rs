@@ -1,5 +1,7 @@
 //! Reading and changing attributes.
 
+use std::sync::Arc;
+
 use client::namespace::{Attributes, Changes, SetTime};
 use fuser::{FileHandle, INodeNo, SetAttr, TimeOrNow};
 use protocol::guest::Right;
@@ -7,33 +9,39 @@ use protocol::guest::Right;
 use crate::caller::last_request::{Caller, Step};
 use crate::caller::syscall::Glance;
 use crate::kernel::etxtbsy::Use;
-use crate::kernel::lanes::{file_of, first_lane};
+use crate::kernel::inodes::{file_of, node_of};
 use crate::kernel::size::rollbacks::Origin;
+use crate::kernel::size::state::Holder;
 use crate::volume::{Failure, Result, Volume};
 
 impl Volume {
     /// `handle` is given only for a seek to the end.
     pub(crate) async fn attributes(
-        &self,
+        self: &Arc<Self>,
         caller: &Caller,
         node: INodeNo,
         handle: Option<FileHandle>,
     ) -> Result<Attributes> {
         self.follow_sighting(caller, file_of(node)).await;
         self.publications.wait_before_locks(caller, file_of(node)).await;
+        self.outlast_writes_before_rename(caller).await?;
+        if handle.is_some() {
+            self.turns.end(node);
+            self.inodes.size(node, |size| size.note_lock(Some(Holder::Seek)));
+        }
         let current = self.current(caller, node).await.map_err(Failure::of_inode);
         if matches!(current, Err(Failure(fuser::Errno::ESTALE))) {
             self.publications.note_retry_spent(caller);
         }
-        let mut attributes = current?;
+        let attributes = current?;
         self.follow_move(caller, &attributes).await?;
         self.observe(&attributes);
         if let Some(handle) = handle {
             let file = self.files.get(handle)?;
-            self.note_seek(caller, &file);
             self.settle_size(caller, &file, attributes.size).await?;
+            self.settle_if_blind(caller, node);
         } else {
-            self.outlast_resizes(caller, node, &mut attributes).await?;
+            self.outlast_resize(caller, node, attributes.size).await?;
             self.settle_attributes(caller, node, &attributes).await?;
         }
         Ok(attributes)
@@ -45,15 +53,14 @@ impl Volume {
         let call = Glance::at(caller).await;
         let (id, route) = (file_of(node), &mut self.routes.of(caller).route);
         route.enter(call);
-        let is_open = self.lanes.is_open(node);
-        let is_own = matches!(caller.previous, Some((Step::Created, _))) && !self.lanes.is_shared(node);
+        let is_open = self.inodes.is_open(node);
+        let is_own = matches!(caller.previous, Some((Step::Created, _))) && !self.inodes.is_shared(node);
         if let Some(attributes) = route.attributes(id, &self.told).filter(|_| is_own) {
             return Ok(attributes);
         }
         let names = route.begin(id, &self.routes.mount_point, &self.told);
-        let is_file = is_open || node != first_lane(id);
         let client = self.reader_for(caller);
-        if is_file || names.is_empty() {
+        if is_open || names.is_empty() {
             client.stat(id).await
         } else {
             route.fetch(&client, id, names).await
@@ -62,12 +69,12 @@ impl Volume {
 
     /// Takes note of attributes that the kernel is about to be given.
     pub(crate) fn observe(&self, attributes: &Attributes) {
-        self.set_id.observe(attributes, |file| self.lanes.is_file_open(file));
+        self.set_id.observe(attributes, |file| self.inodes.is_open(node_of(file)));
         self.told.note_attributes(attributes);
     }
 
     pub(crate) async fn set_attributes(
-        &self,
+        self: &Arc<Self>,
         caller: &Caller,
         node: INodeNo,
         wanted: SetAttr,
@@ -80,7 +87,6 @@ impl Volume {
             None => Origin::Program,
         };
         let _in_use = self.begin_use(file_of(node), wanted.size.map(|_| Use::Write)).await?;
-        let _resizing = wanted.size.map(|_| self.resizes.serve(node));
         let _truncating = wanted.size.and_then(|_| self.begin_truncate(file_of(node)));
         let changed = match (truncated, origin) {
             (Some(file), Origin::Either(movers)) => {
@@ -92,11 +98,13 @@ impl Volume {
             }
             _ => self.client_for(caller).set_attributes(file_of(node), changes(wanted)).await,
         };
-        let attributes = changed.map_err(Failure::of_inode)?;
+        let mut attributes = changed.map_err(Failure::of_inode)?;
         self.observe(&attributes);
         self.rights.note_set(node, &attributes);
-        self.kept_sizes.note_set(node, attributes.size);
         self.gate.rises.note_fall(node, attributes.size);
+        let far = self.inodes.size(node, |size| size.note_changed(attributes.size, wanted.size.is_some()));
+        attributes.size = far.flatten().unwrap_or(attributes.size);
+        self.settle_if_blind(caller, node);
         Ok(attributes)
     }
 }

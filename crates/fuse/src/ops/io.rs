@@ -10,8 +10,9 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 
 use crate::caller::last_request::{Caller, Step};
-use crate::kernel::append::placement::Placement;
+use crate::kernel::append::placement::{Intent, Placement};
 use crate::kernel::pages::mappings::Fault;
+use crate::kernel::size::state::Offset;
 use crate::limits::budget::{Budget, Charge};
 use crate::limits::page_limit::max_request;
 use crate::ops::open::{OpenFile, has};
@@ -26,6 +27,7 @@ pub(crate) struct Write {
     pub length: usize,
     pub write_flags: WriteFlags,
     pub open_flags: OpenFlags,
+    pub offset_is: Offset,
     pub placement: Placement,
 }
 
@@ -54,8 +56,7 @@ impl Write {
 impl Volume {
     /// Puts a write in the file's buffer, if that needs no waiting. Returns whether it did.
     pub(crate) fn try_buffer(&self, write: &Write, bytes: &[u8]) -> Result<bool> {
-        let must_take_turn =
-            write.placement == Placement::AtEnd && self.turns.has_any(write.file.handle.id());
+        let must_take_turn = write.placement == Placement::AtEnd && self.turns.has(write.file.node());
         if write.placement == Placement::Undecided
             || must_take_turn
             || !write.may_buffer()
@@ -94,13 +95,13 @@ impl Volume {
                 volume.clear_set_id(&write.caller, handle).await?;
             }
             // The kernel's offset for an append comes from its cached size, and is ignored.
-            let Some(append) = volume.append_of(&write, &bytes).await? else {
-                return Ok(match may_buffer {
-                    true => handle.write_all(write.offset, &bytes).await,
-                    false => handle.write_through(write.offset, &bytes).await,
-                }?);
+            let append = match volume.intent_of(&write, &bytes).await? {
+                Intent::Append(append) => append,
+                Intent::Either => return volume.write_if_at_end(&write, &bytes).await,
+                Intent::Plain if may_buffer => return Ok(handle.write_all(write.offset, &bytes).await?),
+                Intent::Plain => return Ok(handle.write_through(write.offset, &bytes).await?),
             };
-            let place = if may_buffer && !append.may_go_on && !volume.turns.has_any(handle.id()) {
+            let place = if may_buffer && !append.may_go_on && !volume.turns.has(write.file.node()) {
                 handle.append(&append.bytes).await?
             } else {
                 volume.append_in_turn(&write, &append).await?
@@ -164,7 +165,7 @@ impl Volume {
             let range = to.1..to.1.saturating_add(read.len() as u64);
             OptionFuture::from(self.mappings.evict_written(target.handle.id(), range)).await;
             written?;
-            self.kept_sizes.note_written(target.node(), to.1 + read.len() as u64);
+            self.inodes.size(target.node(), |size| size.note_written(to.1, to.1 + read.len() as u64));
         }
         if length > max_request() as u64 {
             // The kernel's size covers the whole range, of which the last byte may not be the file's.
@@ -186,8 +187,12 @@ impl Volume {
         mode: FallocateFlags,
     ) -> Result<()> {
         let file = self.files.get(file)?;
-        let (handle, _resizing) = (&file.handle, self.resizes.serve(file.node()));
+        let handle = &file.handle;
         self.announcements.withdraw(file.node());
+        // The kernel ignores a failure of the preparation, and an old one does not ask for it.
+        if self.inodes.size(file.node(), |size| size.must_fall() && size.is_resizing()) == Some(true) {
+            return Err(Errno::EIO.into());
+        }
         if caller.uid != 0 {
             self.observe(&self.reader_for(caller).describe(handle.id()).await.map_err(Failure::of_inode)?);
             self.clear_set_id_unless_root(caller, handle).await?;
@@ -196,7 +201,7 @@ impl Volume {
             FallocateFlags::FALLOC_FL_KEEP_SIZE => Ok(()),
             _ if mode.is_empty() => {
                 handle.extend(end).await?;
-                self.kept_sizes.note_written(file.node(), end);
+                self.inodes.size(file.node(), |size| size.note_written(0, end));
                 Ok(())
             }
             _ => Err(Errno::EOPNOTSUPP.into()),

@@ -6,7 +6,7 @@ use client::namespace::{Attributes, Kind, Permissions, Place, RenameMode};
 use fuser::{Errno, FileType, INodeNo, Mode, Owner, RenameFlags};
 
 use crate::caller::last_request::Caller;
-use crate::kernel::lanes::{file_of, first_lane};
+use crate::kernel::inodes::{file_of, node_of};
 use crate::volume::{Result, Volume};
 
 /// A user whom the servers have held back may have stuck writes for this long.
@@ -19,9 +19,9 @@ pub(crate) struct Found {
 }
 
 impl Volume {
-    /// Measuring a file waits behind its writes, and a creating open holds its directory's lock meanwhile. So
-    /// a fresh lane is not measured: no other caller can reach it, and this one asks again before it opens.
-    /// A file that cannot be measured just now gets one too, and its caller then waits with no lock held.
+    /// Measuring a file waits behind its writes, and a creating open holds its directory's lock meanwhile. So a file
+    /// whose size in the kernel is far is not measured. Nor is one that cannot be measured just now: its caller asks
+    /// again before it opens, and then waits with no lock held.
     pub(crate) async fn lookup(&self, caller: &Caller, parent: INodeNo, name: &[u8]) -> Result<Found> {
         self.await_gate().await?;
         let (place, route) = (Place::new(file_of(parent), name), &mut self.routes.of(caller).route);
@@ -33,21 +33,17 @@ impl Volume {
             self.told.note_name(&place, step.as_ref().ok().map(|inode| inode.attributes.id));
             let inode = step?;
             let attributes = inode.attributes;
-            if let Some(node) = self.lanes.fresh_lane_if_crowded(attributes.id, caller.thread) {
-                // The kernel lets one thread at a time put a new node under a name, and sends the others round.
-                route.foresee(place, Some(inode));
-                return Ok(Found { node, attributes });
-            }
-            if attributes.kind == Kind::File
-                && self.is_renaming_at_limit(caller).await
-                && let Some(node) = self.lanes.fresh_lane(attributes.id)
-            {
-                return Ok(Found { node, attributes });
-            }
-            let Some(measured) = self.patience.wait_for(self, caller, self.client.measured(inode)).await
-            else {
-                let Some(node) = self.lanes.fresh_lane(attributes.id) else { continue };
-                return Ok(Found { node, attributes });
+            let node = node_of(attributes.id);
+            let measured = match self.is_surely_far(node) {
+                true => None,
+                false => self.patience.wait_for(self, caller, self.client.measured(inode)).await,
+            };
+            let Some(measured) = measured else {
+                let kept = self.inodes.size(node, |size| size.likely()).flatten();
+                return Ok(Found {
+                    node,
+                    attributes: Attributes { size: kept.unwrap_or(attributes.size), ..attributes },
+                });
             };
             match measured {
                 // A file that is buried before it is measured has lost the name, perhaps to another. If the
@@ -60,16 +56,20 @@ impl Volume {
         }
     }
 
-    /// A rename takes its files' locks while it holds the whole mount's, and a write that is stuck may have those. It does not
-    /// have a fresh lane's.
-    async fn is_renaming_at_limit(&self, caller: &Caller) -> bool {
-        self.client.servers().was_held_back(caller.uid, AT_LIMIT_FOR) && self.may_be_renaming(caller).await
+    /// A rename takes its files' locks while it holds the whole mount's, and a write that is stuck has its file's. So a
+    /// user who is at a limit waits for their own writes first, in a request of the walk that holds no lock.
+    pub(crate) async fn outlast_writes_before_rename(&self, caller: &Caller) -> Result<()> {
+        if self.client.servers().was_held_back(caller.uid, AT_LIMIT_FOR) && self.may_be_renaming(caller).await
+        {
+            self.borrow_in_time(&self.writes, caller.uid, u32::MAX as usize).await?;
+        }
+        Ok(())
     }
 
-    /// Introduces an inode to the kernel, in its first lane.
+    /// Introduces an inode to the kernel.
     pub(crate) fn found(&self, attributes: Attributes) -> Found {
         self.observe(&attributes);
-        Found { node: first_lane(attributes.id), attributes }
+        Found { node: node_of(attributes.id), attributes }
     }
 }
 

@@ -2,24 +2,25 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use client::namespace::{Access, Attributes, OpenOptions, Permissions};
 use client::{Handle, PerUser};
 use fuser::{Errno, FileHandle, INodeNo, LockOwner, OpenAccMode, OpenFlags};
 use futures::FutureExt;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use protocol::guest::Right;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::caller::blocking_pool;
 use crate::caller::blocking_pool::JOB_TIMEOUT;
-use crate::caller::last_request::{Caller, Step, Thread};
+use crate::caller::last_request::{Caller, Step};
+use crate::caller::syscall::can_trace_everyone;
 use crate::kernel::append::placement::Remainder;
 use crate::kernel::etxtbsy::{InUse, Use};
-use crate::kernel::lanes::{Place, file_of};
-use crate::kernel::size::copies::Seekers;
+use crate::kernel::inodes::{Opened, file_of, node_of};
+use crate::kernel::size::state::KernelSize;
 use crate::ops::locks::announce_close;
 use crate::ops::lookup::Found;
 use crate::ops::seeks::Drift;
@@ -41,20 +42,63 @@ pub(crate) struct OpenFile {
     pub user: u32,
     _slot: OwnedSemaphorePermit,
     _row: Row,
-    place: Place,
+    opened: Opened,
     _use: Option<InUse>,
     /// As it was opened, which is when permissions were checked.
     flags: OpenFlags,
     pub remainder: Remainder,
     pub drift: Drift,
-    pub seekers: Seekers,
-    /// Each thread's [`Thread::bytes_written`] at its last request that [`Volume::have_ring_repeat`] looked at.
-    pub ring_writers: Mutex<HashMap<Thread, Option<u64>>>,
+    /// Whether it counts among [`KernelSize::appenders`], and among [`KernelSize::truncators`].
+    appends: AtomicBool,
+    is_truncating: AtomicBool,
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        self.opened.inodes.size(self.node(), |size| self.note_use(size, OpenFlags(0)));
+    }
 }
 
 impl OpenFile {
+    fn new(slot: Slot, handle: Handle, (opened, in_use): (Opened, Option<InUse>), flags: OpenFlags) -> Self {
+        Self {
+            handle,
+            user: slot.user,
+            _slot: slot.permit,
+            _row: LEDGER.list(opened.node.0, ledger::Use::Open),
+            opened,
+            _use: in_use,
+            flags,
+            remainder: Remainder::default(),
+            drift: Drift::default(),
+            appends: AtomicBool::new(false),
+            is_truncating: AtomicBool::new(false),
+        }
+    }
+
     pub(crate) fn node(&self) -> INodeNo {
-        self.place.node()
+        self.opened.node
+    }
+
+    pub(crate) fn note_open(&self, size: &mut KernelSize, flags: OpenFlags) {
+        self.note_use(size, flags);
+        // Elsewhere the kernel sends the truncate apart.
+        if has(flags, libc::O_TRUNC) && can_trace_everyone() {
+            self.is_truncating.store(true, Ordering::Relaxed);
+            size.truncators += 1;
+            size.note_lowered(0);
+        }
+    }
+
+    /// For a request through this descriptor, which shows that the open has returned.
+    pub(crate) fn note_use(&self, size: &mut KernelSize, flags: OpenFlags) {
+        if self.is_truncating.swap(false, Ordering::Relaxed) {
+            size.truncators -= 1;
+            size.note_lowered(0);
+        }
+        let appends = has(flags, libc::O_APPEND) && self.allows(Right::Write);
+        size.appenders += usize::from(appends);
+        size.appenders -= usize::from(self.appends.swap(appends, Ordering::Relaxed));
     }
 
     /// False if the file cannot be measured for a reason that waiting does not cure, such as its deletion.
@@ -104,27 +148,8 @@ impl OpenFiles {
         Ok(Slot { user, permit })
     }
 
-    fn insert(
-        &self,
-        slot: Slot,
-        handle: Handle,
-        (place, in_use): (Place, Option<InUse>),
-        flags: OpenFlags,
-    ) -> FileHandle {
+    fn insert(&self, file: OpenFile) -> FileHandle {
         let number = FileHandle(self.opened.fetch_add(1, Ordering::Relaxed));
-        let file = OpenFile {
-            handle,
-            user: slot.user,
-            _slot: slot.permit,
-            _row: LEDGER.list(place.node().0, ledger::Use::Open),
-            place,
-            _use: in_use,
-            flags,
-            remainder: Remainder::default(),
-            drift: Drift::default(),
-            seekers: Seekers::default(),
-            ring_writers: Mutex::default(),
-        };
         self.by_node.write().insert((file.node(), number));
         self.files.write().insert(number, Arc::new(file));
         number
@@ -132,12 +157,6 @@ impl OpenFiles {
 
     pub(crate) fn get(&self, number: FileHandle) -> Result<Arc<OpenFile>> {
         self.files.read().get(&number).cloned().ok_or(Errno::EBADF.into())
-    }
-
-    pub(crate) fn of(&self, node: INodeNo) -> Vec<Arc<OpenFile>> {
-        let numbers = self.by_node.read();
-        let of_node = numbers.range((node, FileHandle(0))..=(node, FileHandle(u64::MAX)));
-        of_node.filter_map(|&(_, number)| self.get(number).ok()).collect()
     }
 
     /// The newest open file of a node. That of this user comes first.
@@ -163,10 +182,15 @@ impl OpenFiles {
 }
 
 impl Volume {
-    pub(crate) async fn open(&self, caller: &Caller, node: INodeNo, flags: OpenFlags) -> Result<FileHandle> {
+    pub(crate) async fn open(
+        self: &Arc<Self>,
+        caller: &Caller,
+        node: INodeNo,
+        flags: OpenFlags,
+    ) -> Result<FileHandle> {
         self.client.servers().in_time(self.mappings.outlast_withdrawals(node).map(Ok)).await?;
         let slot = self.files.reserve(caller.uid)?;
-        let place = self.lanes.enter(node, caller.uid, caller.thread, self.wants_own_lane(flags))?;
+        let inode = self.inodes.open(node, flags.acc_mode() != OpenAccMode::O_RDONLY);
         let client = self.client_for(caller);
         let file = file_of(node);
         let in_use = self.begin_use(file, use_of(flags)).await?;
@@ -179,16 +203,15 @@ impl Volume {
         let handle = opened.map_err(Failure::of_inode)?;
         if has(flags, libc::O_TRUNC) {
             self.trails.leave(caller, Step::OpenedTruncated);
-            self.kept_sizes.note_set(node, 0);
         }
-        Ok(self.files.insert(slot, handle, (place, in_use), flags))
+        self.admit(caller, OpenFile::new(slot, handle, (inode, in_use), flags), flags).await
     }
 
     /// The kernel believes that the name is free, but another node may have just taken it. Unless that file
     /// is plainly the caller's to open, `ESTALE` has the kernel look again, and apply its own rules too,
     /// such as `fs.protected_regular`.
     pub(crate) async fn create(
-        &self,
+        self: &Arc<Self>,
         caller: &Caller,
         (parent, name): (INodeNo, &[u8]),
         permissions: Permissions,
@@ -214,11 +237,22 @@ impl Volume {
         self.observe(&attributes);
         self.routes.of(caller).route.remember(attributes);
         self.trails.leave(caller, Step::Created);
-        let place = self.lanes.enter_any(attributes.id, caller.thread, self.wants_own_lane(flags));
-        Ok((
-            Found { node: place.node(), attributes },
-            self.files.insert(slot, created.handle, (place, in_use), flags),
-        ))
+        let node = node_of(attributes.id);
+        let inode = self.inodes.open(node, flags.acc_mode() != OpenAccMode::O_RDONLY);
+        let file = OpenFile::new(slot, created.handle, (inode, in_use), flags);
+        // The kernel takes this reply's size, and does not truncate.
+        let file = self.admit(caller, file, OpenFlags(flags.0 & !libc::O_TRUNC)).await?;
+        Ok((Found { node, attributes }, file))
+    }
+
+    async fn admit(
+        self: &Arc<Self>,
+        caller: &Caller,
+        file: OpenFile,
+        flags: OpenFlags,
+    ) -> Result<FileHandle> {
+        self.prepare_size(caller, &file, flags).await;
+        Ok(self.files.insert(file))
     }
 
     /// For each `close`. The locks are released first, because the caller may be killed while it waits for its
@@ -233,11 +267,6 @@ impl Volume {
             () = until_exit_is_stuck(caller, handle) => Err(Errno::EIO.into()),
         };
         drained.and(unlocked)
-    }
-
-    /// Appends take turns in any case.
-    fn wants_own_lane(&self, flags: OpenFlags) -> bool {
-        flags.acc_mode() != OpenAccMode::O_RDONLY && !has(flags, libc::O_APPEND) && !self.options.shared_maps
     }
 }
 

@@ -57,7 +57,9 @@ impl Volume {
             return file.drift.take(caller).await.ok_or(Errno::ENXIO.into());
         }
         let size = file.handle.measure().await?.size;
-        self.settle_size(caller, &file, size).await?;
+        file.handle.check_end(size).await?;
+        // A copy often follows.
+        self.raise_size(caller, file.node(), size).await?;
         match whence {
             _ if offset >= size => Err(Errno::ENXIO.into()),
             Whence::Data => Ok(offset),

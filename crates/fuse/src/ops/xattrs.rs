@@ -7,8 +7,8 @@ use client::namespace::XattrMode;
 use fuser::{Errno, INodeNo, XattrFlags};
 
 use crate::caller::last_request::{Caller, Step};
-use crate::kernel::append::pieces::END_OF_TURN;
-use crate::kernel::lanes::file_of;
+use crate::kernel::inodes::file_of;
+use crate::kernel::size::far::LOCK_PROBE;
 use crate::kernel::size::rollbacks::CAPABILITIES;
 use crate::striping;
 use crate::volume::{Failure, Result, Volume};
@@ -76,11 +76,11 @@ impl Volume {
     }
 
     pub(crate) async fn remove_xattr(&self, caller: &Caller, node: INodeNo, name: &[u8]) -> Result<()> {
-        if name == END_OF_TURN.as_bytes() {
-            self.turns.end(node);
+        if name == LOCK_PROBE.as_bytes() {
+            self.note_lock_probe(caller, node).await?;
         }
         if name == CAPABILITIES {
-            self.note_removal_of_capabilities(caller, node).await;
+            self.note_removal_of_capabilities(caller, node).await?;
         }
         self.client_for(caller).remove_xattr(file_of(node), stored(name)?).await.map_err(Failure::of_inode)
     }

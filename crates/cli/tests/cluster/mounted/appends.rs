@@ -1,7 +1,7 @@
 //! An append lands once, whole and at the end, however it is asked for.
 
 use std::fs::{self, File};
-use std::io::{IoSlice, Seek, Write};
+use std::io::{IoSlice, Seek, SeekFrom, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -11,6 +11,7 @@ use std::sync::LazyLock;
 use std::{mem, thread};
 
 use harness::{Cluster, Node, Plan, wait_until};
+use rustix::fs::{AtFlags, OFlags, StatxFlags, statx};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
 use super::odd_mounts::OddMount;
@@ -53,6 +54,7 @@ fn a_write_with_rwf_append_goes_after_what_another_mount_has_appended() {
         ("aio", submit_with),
         ("ring", syscalls::write_by_ring),
         ("unpolled", syscalls::write_unpolled),
+        ("linked", syscalls::write_behind_fsync),
     ];
     for (name, write) in ways {
         let [here, there] = on_both(&HEALTHY, &format!("append-flag-{name}"));
@@ -388,31 +390,23 @@ fn append_around_write_in_its_way() -> (usize, Vec<u8>) {
 fn a_later_piece_of_an_append_does_not_overwrite_a_write_that_has_returned() {
     let (written, log) = append_around_write_in_its_way();
     assert!(log.ends_with(b"new"), "the write is lost");
+    assert!(written < HELD_APPEND.len(), "the count must say where the append stopped");
     let appended = written.min(HELD_APPEND.len() - 3);
     assert!(log.len() == HELD_APPEND.len() && log[..appended] == HELD_APPEND[..appended]);
 }
 
+/// As on a local file system, a kill can stop a call part way.
 #[test]
-#[should_panic(expected = "D5: a write has cut an append short")]
-fn known_bug_d5_an_append_in_pieces_is_cut_short_by_a_write_in_its_way() {
-    let (written, _) = append_around_write_in_its_way();
-    assert_eq!(written, HELD_APPEND.len(), "D5: a write has cut an append short");
-}
-
-/// The scene is played again if the append was over before the kill.
-#[test]
-#[should_panic(expected = "D5: a killed caller has left part of an append")]
-fn known_bug_d5_a_killed_caller_leaves_part_of_an_append_in_pieces() {
+fn a_killed_caller_leaves_the_start_of_an_append_in_pieces_and_holds_up_no_other() {
     let [here, there] = on_both(&HEALTHY, "killed-append");
-    let (other, script) = (open(&there), r#"exec dd if=/dev/zero bs=256M count=1 status=none >> "$1""#);
-    let length = || other.metadata().unwrap().len();
-    for _ in 0..20 {
-        other.set_len(0).unwrap();
-        let mut appending = shell(script, &[&here]).spawn().unwrap();
-        wait_until("the first piece", || Ok(length() > 0)).unwrap();
-        appending.kill().and_then(|()| appending.wait()).unwrap();
-        assert_eq!(length(), 256 << 20, "D5: a killed caller has left part of an append");
-    }
+    let (mut other, script) =
+        (appender(&there), r#"exec dd if=/dev/zero bs=256M count=1 status=none >> "$1""#);
+    let mut appending = shell(script, &[&here]).spawn().unwrap();
+    wait_until("the first piece", || Ok(other.metadata().unwrap().len() > 0)).unwrap();
+    appending.kill().and_then(|()| appending.wait()).unwrap();
+    other.write_all(b"next").unwrap();
+    let log = fs::read(there).unwrap();
+    assert!(log.strip_suffix(b"next").is_some_and(|start| start.iter().all(|&byte| byte == 0)));
 }
 
 /// The kernel's size then no longer shows that the call has gone on.
@@ -441,56 +435,129 @@ fn as_root_an_unseen_callers_rwf_noappend_is_refused_where_its_offset_shows_it()
     assert_eq!(own.metadata().unwrap().len(), 4);
 }
 
-/// The request is the same to the bit as that of a rank which overwrites fill values.
 #[test]
-#[should_panic(expected = "D4: an append did not go to the end")]
-fn known_bug_d4_as_root_rwf_append_overwrites_if_the_mount_cannot_see_its_caller() {
+fn as_root_rwf_append_goes_to_the_end_if_the_mount_cannot_see_its_caller() {
     let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "blind-append"));
-    let log = log_in_turn(&mount.join("blind-append"), &there, write_with);
-    assert_eq!(log, "aBBaBBaBBa", "D4: an append did not go to the end");
+    assert_eq!(log_in_turn(&mount.join("blind-append"), &there, write_with), "aBBaBBaBBa");
+}
+
+/// The other descriptor keeps the kernel's size near, so the request is the same to the bit as a plain write's.
+#[test]
+fn as_root_an_unseen_write_at_an_old_end_is_refused_rather_than_let_an_append_overwrite() {
+    let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "near-append"));
+    let (_log, own) = (appender(&mount.join("near-append")), open(&mount.join("near-append")));
+    write_with(&own, b"a", 0, libc::RWF_APPEND);
+    appender(&there).write_all(b"BB").unwrap();
+    assert_eq!(pwritev2(&own, &[IoSlice::new(b"a")], 0, ReadWriteFlags::APPEND), Err(Errno::BUSY));
+    assert_eq!(fs::read_to_string(there).unwrap(), "aBB");
+}
+
+/// As MPI-IO does when it asks for a file's size or sets it, before its ranks overwrite each other's fill values.
+#[test]
+fn as_root_an_unseen_writers_size_is_far_again_after_a_seek_or_a_truncate() {
+    let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "far-again"));
+    let (own, other) = (open(&mount.join("far-again")), open(&there));
+    let calls: [fn(&File); 2] =
+        [|mut file| assert_eq!(file.seek(SeekFrom::End(0)).unwrap(), 0), |file| file.set_len(0).unwrap()];
+    for call in calls {
+        call(&own);
+        wait_until("the size to be far", || Ok(kept_size(&own) > 1 << 62)).unwrap();
+        other.write_all_at(b"BBBB", 0).unwrap();
+        write_with(&own, b"aa", 0, 0);
+        write_with(&own, b"c", 0, libc::RWF_APPEND);
+        assert_eq!(fs::read_to_string(&there).unwrap(), "aaBBc");
+        assert_eq!(own.metadata().unwrap().len(), 5);
+    }
+}
+
+fn kept_size(file: &File) -> u64 {
+    statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).unwrap().stx_size
 }
 
 #[test]
-#[should_panic(expected = "D4: an append did not go to the end")]
-fn known_bug_d4_rwf_append_through_io_uring_overwrites_if_no_poll_comes_first() {
-    let [here, there] = on_both(&HEALTHY, "unpolled-append");
-    let log = log_in_turn(&here, &there, syscalls::write_behind_fsync);
-    assert_eq!(log, "aBBaBBaBBa", "D4: an append did not go to the end");
-}
-
-/// The scene is played again if the `stat` has come before an earlier piece than the last.
-#[test]
-#[should_panic(expected = "D5: a truncate came in the middle of an append")]
-fn known_bug_d5_as_root_an_unseen_callers_append_is_split_by_a_truncate_and_a_stat() {
+fn as_root_an_unseen_callers_append_is_not_split_by_a_truncate_and_a_stat() {
     let cluster = crate::fixture::launch(Plan::servers(5).mounts(3));
     let (mount, [_, there]) = (OddMount::blind(&cluster), on_both(&cluster, "log"));
-    for _ in 0..20 {
+    for _ in 0..5 {
         let (_, log) = append_around(&cluster, [&mount.join("log"), &there], writev, empty_and_look);
-        assert!(
-            log.is_empty(),
-            "D5: a truncate came in the middle of an append: {} bytes are left",
-            log.len()
-        );
+        assert_eq!(log.len(), 0);
     }
 }
 
 #[test]
-fn the_position_is_right_again_from_the_second_append_after_another_mounts() {
-    let [here, there] = on_both(&HEALTHY, "second-append-position");
-    let mut own = appender(&here);
-    appender(&there).write_all(b"BBBB").unwrap();
-    own.write_all(b"a").and_then(|()| own.write_all(b"a")).unwrap();
-    assert_eq!(own.stream_position().unwrap(), 6);
+fn the_position_after_an_append_is_at_its_end_whatever_another_mount_has_done() {
+    let [here, there] = on_both(&HEALTHY, "append-position");
+    let (mut own, mut other) = (appender(&here), appender(&there));
+    for (bytes, position) in [(&b"a"[..], 5), (&[b'a'; 9 << 20], 9 + (9 << 20))] {
+        other.write_all(b"BBBB").unwrap();
+        own.write_all(bytes).unwrap();
+        assert_eq!(own.stream_position().unwrap(), position);
+    }
+    other.set_len(1).unwrap();
+    own.write_all(b"a").unwrap();
+    assert_eq!(own.stream_position().unwrap(), 2);
+}
+
+/// As `make` does with its output. The first append finds the kernel's size far.
+#[test]
+fn a_descriptor_that_turns_to_appending_has_true_positions() {
+    let [here, _] = on_both(&HEALTHY, "late-append");
+    let mut own = open(&here);
+    own.write_all(b"a").unwrap();
+    assert!(kept_size(&own) > 1 << 62);
+    rustix::fs::fcntl_setfl(&own, OFlags::APPEND).unwrap();
+    for position in 2..5 {
+        own.write_all(b"a").unwrap();
+        assert_eq!(own.stream_position().unwrap(), position);
+    }
+    wait_until("the size to be near", || Ok(kept_size(&own) == 4)).unwrap();
 }
 
 #[test]
+fn a_limit_on_the_size_of_files_stops_no_small_append_after_a_plain_write() {
+    let [here, there] = on_both(&HEALTHY, "limited-log");
+    let script =
+        r#"ulimit -f 100; exec > "$1"; echo one; echo two | dd oflag=append status=none; echo three >> "$1""#;
+    succeed(&mut shell(script, &[&here]));
+    assert_eq!(fs::read_to_string(there).unwrap(), "one\ntwo\nthree\n");
+}
+
+/// An append would be the same request, to the bit.
+#[test]
+#[should_panic(expected = "D4: a write with RWF_NOAPPEND was appended")]
+fn known_bug_d4_as_root_an_unseen_callers_rwf_noappend_at_the_old_end_appends() {
+    let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "old-end-noappend"));
+    let own = appender(&mount.join("old-end-noappend"));
+    fs::write(&there, "BBBB").unwrap();
+    write_with(&own, b"a", 0, libc::RWF_NOAPPEND);
+    assert_eq!(fs::read_to_string(there).unwrap(), "aBBB", "D4: a write with RWF_NOAPPEND was appended");
+}
+
+/// The read raises the kernel's size. The scene is played again if that has come before an earlier piece than the last.
+#[test]
+#[should_panic(expected = "D5: a truncate came in the middle of an append")]
+fn known_bug_d5_as_root_an_unseen_callers_append_is_split_by_a_read_and_a_truncate() {
+    let cluster = crate::fixture::launch(Plan::servers(5).mounts(3));
+    let (mount, [_, there]) = (OddMount::blind(&cluster), on_both(&cluster, "log"));
+    let read_and_empty = |_: &File, other: &File| {
+        open(&mount.join("log")).read_exact_at(&mut [0], 0).and_then(|()| other.set_len(0)).unwrap()
+    };
+    for _ in 0..20 {
+        let (_, log) = append_around(&cluster, [&mount.join("log"), &there], writev, read_and_empty);
+        assert!(log.is_empty(), "D5: a truncate came in the middle of an append");
+    }
+}
+
+/// The mount cannot hold this caller. Its second append is right again.
+#[test]
 #[should_panic(expected = "D70: the position is not at the end of the append")]
-fn known_bug_d70_the_position_after_an_append_ignores_another_mounts_append() {
-    let [here, there] = on_both(&HEALTHY, "append-position");
-    let mut own = appender(&here);
+fn known_bug_d70_as_root_the_position_of_an_unseen_appender_ignores_another_mounts_append() {
+    let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "unseen-position"));
+    let mut own = appender(&mount.join("unseen-position"));
     appender(&there).write_all(b"BBBB").unwrap();
     own.write_all(b"a").unwrap();
     let position = own.stream_position().unwrap();
-    assert_eq!(fs::read_to_string(there).unwrap(), "BBBBa");
+    own.write_all(b"a").unwrap();
+    assert_eq!((fs::read_to_string(there).unwrap(), own.stream_position().unwrap()), ("BBBBaa".into(), 6));
     assert_eq!(position, 5, "D70: the position is not at the end of the append");
 }

@@ -128,9 +128,9 @@ fn as_root_a_copy_that_the_kernel_has_cut_off_at_the_old_end_is_refused_once() {
     assert_eq!([0; 3].map(|_| at_position()), [Err(rustix::io::Errno::PERM), Ok(3), Ok(0)]);
     there.metadata().unwrap();
     here.write_all_at(b"two", 3).unwrap();
-    assert_eq!([3, 3].map(at_offset), [Err(rustix::io::Errno::PERM), Ok(3)]);
+    assert_eq!(at_offset(3), Ok(3));
     here.write_all_at(b"!", 6).unwrap();
-    assert_eq!([6, 6, 7].map(at_offset), [Err(rustix::io::Errno::TXTBSY), Ok(1), Ok(0)]);
+    assert_eq!([6, 7].map(at_offset), [Ok(1), Ok(0)]);
     assert_eq!(io::read_to_string(copy).unwrap(), "onetwo!");
 }
 
@@ -195,9 +195,18 @@ fn as_root_a_copy_goes_on_to_the_end_of_a_file_that_another_mount_appends_to() {
 }
 
 #[test]
-#[should_panic(expected = "D50: a copy was refused midway")]
-fn known_bug_d50_as_root_a_copy_is_refused_if_a_stat_and_an_append_come_between_two_calls() {
+fn as_root_a_copy_goes_on_though_a_stat_and_an_append_come_between_two_calls() {
     let outcomes = copy_between_appends("appended-beside-stat", 1, |path| assert!(path.exists()));
+    assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
+}
+
+/// The kernel's size cannot be far beside a descriptor with `O_APPEND`.
+#[test]
+#[should_panic(expected = "D50: a copy was refused midway")]
+fn known_bug_d50_as_root_a_copy_is_refused_beside_an_appender_on_its_own_mount() {
+    let _log =
+        File::options().create(true).append(true).open(&on_both(&HEALTHY, "appended-here")[1]).unwrap();
+    let outcomes = copy_between_appends("appended-here", 1, |_| {});
     assert!(outcomes.iter().all(Result::is_ok), "D50: a copy was refused midway");
 }
 
@@ -340,11 +349,10 @@ fn as_root_a_first_splice_gives_no_zeros_beside_a_seek() {
 }
 
 #[test]
-#[should_panic(expected = "D13: a read missed a write that had returned")]
-fn known_bug_d13_without_the_gate_reads_stop_at_the_size_that_the_kernel_keeps() {
+fn without_the_gate_a_read_that_starts_at_the_old_end_sees_another_mounts_write() {
     let cluster = launch(&["--no-read-gate"]);
     let missing = missing_growth(|name| on_both(&cluster, name));
-    assert!(missing.is_empty(), "D13: a read missed a write that had returned");
+    assert_eq!(missing, [""; 0]);
 }
 
 #[test]

@@ -29,6 +29,7 @@ mod ungated;
 mod unreachable;
 mod walks;
 mod watchdog;
+mod writers;
 
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;

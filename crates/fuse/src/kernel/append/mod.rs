@@ -2,3 +2,4 @@
 
 pub(crate) mod pieces;
 pub(crate) mod placement;
+pub(crate) mod position;

@@ -10,27 +10,21 @@
 //! If a plain write has put bytes where the piece belongs, they stay, and the call is short.
 
 use std::collections::HashMap;
-use std::io;
-use std::sync::{Arc, LazyLock, mpsc};
+use std::sync::{Arc, LazyLock};
 
 use client::{AppendTurn, Sequel};
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
-use protocol::FileId;
 use protocol::size::Reach;
 
 use crate::caller::blocking_pool;
 use crate::caller::blocking_pool::JOB_TIMEOUT;
-use crate::caller::descriptors::apart;
+use crate::caller::descriptors::Kept;
 use crate::caller::last_request::{Thread, WriteCounter};
 use crate::caller::syscall::is_our_proc;
 use crate::kernel::append::placement::Append;
-use crate::kernel::lanes::file_of;
 use crate::ops::io::Write;
 use crate::volume::{Result, Volume};
-
-/// The kernel checks no permission for names in `system`.
-pub(crate) const END_OF_TURN: &str = "system.stripeline.turn";
 
 /// The nodes whose locks the mount is waiting for. A turn is taken out while it is used.
 #[derive(Default)]
@@ -72,8 +66,15 @@ impl CountedCall {
 
 impl Turns {
     /// While this is so, an append must not go into the file's buffer.
-    pub(crate) fn has_any(&self, file: FileId) -> bool {
-        self.0.lock().keys().any(|&node| file_of(node) == file)
+    pub(crate) fn has(&self, node: INodeNo) -> bool {
+        self.0.lock().contains_key(&node)
+    }
+
+    /// The turn ends here, unless a thread is queued for the lock to end it later.
+    fn keep(&self, node: INodeNo, held: Held) {
+        if let Some(kept) = self.0.lock().get_mut(&node) {
+            *kept = Some(held);
+        }
     }
 
     /// Whether this write can be a later piece of an append.
@@ -100,16 +101,11 @@ impl Volume {
     /// Appends with no buffer, in the node's turn if it has one or needs one. Returns where the bytes went.
     pub(crate) async fn append_in_turn(&self, write: &Write, append: &Append) -> Result<u64> {
         let (node, handle) = (write.file.node(), &write.file.handle);
-        let held = self.turns.0.lock().get_mut(&node).and_then(Option::take);
-        let (expected, mut turn) = match held {
-            Some(held) => (held.next.filter(|next| next.offset == write.offset), held.turn),
-            None if !append.may_go_on => return Ok(handle.append_through(&append.bytes).await?),
-            None => {
-                self.queue_for_lock(write).await?;
-                self.turns.0.lock().insert(node, None);
-                (None, handle.await_append_turn().await?)
-            }
-        };
+        if !append.may_go_on && !self.turns.has(node) {
+            return Ok(handle.append_through(&append.bytes).await?);
+        }
+        let Held { mut turn, next } = self.take_turn(write, append.may_go_on).await?;
+        let expected = next.filter(|next| next.offset == write.offset);
         let call = call_of(write, expected.as_ref().and_then(|next| next.call.clone())).await?;
         let mut sequel = match expected {
             Some(NextPiece { place, call: Some(earlier), .. })
@@ -139,24 +135,59 @@ impl Volume {
         let length = append.bytes.len() as u64;
         let (offset, after) = (write.offset + length, Reach { end: place.end + length, ..place });
         let next = append.may_go_on.then_some(NextPiece { offset, place: after, call });
-        self.turns.0.lock().insert(node, Some(Held { turn, next }));
+        self.turns.keep(node, Held { turn, next });
         Ok(place.end)
     }
 
-    /// Returns once a thread has reached the node. It cannot have the lock before this write is answered.
-    async fn queue_for_lock(&self, write: &Write) -> Result<()> {
-        let alias = self.alias(write.file.node());
-        let start = move || {
-            let (report, reported) = mpsc::sync_channel(1);
-            let waiter = apart(move || {
-                alias.pinned(|path| {
-                    let _ = report.send(());
-                    Ok(rustix::fs::removexattr(path, END_OF_TURN)?)
-                })
-            })?;
-            reported.recv().or_else(|_| waiter.join().map_err(|_| io::Error::other("a thread panicked"))?)
-        };
-        self.await_alias(&write.caller, start).await
+    /// For a write that the mount cannot tell from an append, because its offset may be the kernel's size. It is written
+    /// there if both belong there. A hole will do too: appends leave none, so plain writes are filling the file, and
+    /// this one replaces nothing.
+    pub(crate) async fn write_if_at_end(&self, write: &Write, bytes: &[u8]) -> Result<()> {
+        let (node, handle) = (write.file.node(), &write.file.handle);
+        let turn = self.take_turn(write, bytes.len() >= self.least_full_request).await?.turn;
+        let size = handle.measure().await?.size;
+        let is_free = size == write.offset
+            || size > write.offset
+                && handle
+                    .read_parts(write.offset, bytes.len())
+                    .await?
+                    .iter()
+                    .all(|part| part.iter().all(|&it| it == 0));
+        if is_free {
+            handle.write_through(write.offset, bytes).await?;
+        }
+        self.turns.keep(node, Held { turn, next: None });
+        if !is_free {
+            tracing::warn!(
+                "refused a write at what was just the file's end, because the mount cannot trace its caller to see whether \
+                 it has RWF_APPEND; repeat it, once no process on this node maps the file or has it open with O_APPEND"
+            );
+            return Err(Errno::EBUSY.into());
+        }
+        Ok(())
+    }
+
+    /// If the call `may_go_on`, the turn can be kept until the call is over.
+    async fn take_turn(&self, write: &Write, may_go_on: bool) -> Result<Held> {
+        let node = write.file.node();
+        if let Some(held) = self.turns.0.lock().get_mut(&node).and_then(Option::take) {
+            return Ok(held);
+        }
+        if may_go_on {
+            self.queue_for_lock(&write.caller, node).await?;
+            self.turns.0.lock().insert(node, None);
+        }
+        Ok(Held { turn: write.file.handle.await_append_turn().await?, next: None })
+    }
+
+    /// For an append whose call cannot be seen. False unless it is surely a later piece of that call.
+    ///
+    /// The kernel raises its size only when a call is over. So it is a later piece if that size is still below the
+    /// request's offset, and the mount has given the kernel no such size since the piece before.
+    async fn is_later_piece(&self, write: &Write) -> Result<bool> {
+        let node = write.file.node();
+        let kept = self.through_alias(&write.caller, node, Kept::at).await?.size;
+        Ok(kept < write.offset && !self.inodes.with(node, |inode| inode.size.may_be_below(write.offset)))
     }
 }
 
@@ -171,7 +202,7 @@ async fn call_of(write: &Write, earlier: Option<Arc<CountedCall>>) -> Result<Opt
     blocking_pool::require(write.caller.uid, JOB_TIMEOUT, look).await
 }
 
-/// Whether this kernel is known to add each call on a mount to [`Thread::bytes_written`].
+/// Whether this kernel is known to add each call on a mount to [`Thread::write_counter`].
 static COUNTS_WRITES: LazyLock<bool> = LazyLock::new(|| {
     let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default();
     let mut numbers = release.split(|it: char| !it.is_ascii_digit()).map(|it| it.parse::<u32>().ok());
@@ -191,7 +222,8 @@ mod tests {
         first.wait().unwrap();
         // No test can choose an id, so the call is given that of a thread which is there.
         let later = Thread(rustix::thread::gettid().as_raw_pid() as u32);
-        let call = CountedCall { thread: later, count: later.bytes_written().unwrap(), ..call };
+        let call =
+            CountedCall { thread: later, count: later.write_counter().unwrap().read().unwrap(), ..call };
         assert!(!call.goes_on_in(later));
         assert!(CountedCall::of(later).unwrap().goes_on_in(later));
     }

@@ -1,10 +1,9 @@
 //! Finds out whether a write is an append, and makes one append of a call that the kernel sends in pieces.
 //!
-//! A request has the descriptor's `O_APPEND`, but not the call's `RWF_APPEND` or `RWF_NOAPPEND`. For `RWF_APPEND` it has
-//! an offset from the size that the kernel keeps, where other nodes may have written since. So the mount looks at the
-//! system call behind every write. If it may not, or the call is made through `io_uring`, it goes by the descriptor.
-//! It must not refuse a write for fear that it is an append, unless the kernel will repeat it: a rank that overwrites fill
-//! values sends the same request.
+//! A request has the descriptor's `O_APPEND`, but not the call's `RWF_APPEND` or `RWF_NOAPPEND`. While the kernel's size is
+//! [far](crate::kernel::size::state), the offset shows which it is. Otherwise the mount looks at the system call behind the
+//! write. If it may not, or the call is made through `io_uring`, it goes by the descriptor, and takes care that a write
+//! which may have `RWF_APPEND` replaces nothing.
 //!
 //! A request spans a limited number of pages, and each buffer of a `writev` takes at least one. A larger call comes as
 //! several requests, each sent when the one before has been answered, and another node's append could land between
@@ -29,6 +28,7 @@ use crate::caller::blocking_pool::JOB_TIMEOUT;
 use crate::caller::descriptors::{Kept, run_apart};
 use crate::caller::last_request::Thread;
 use crate::caller::syscall::Call;
+use crate::kernel::size::state::Offset;
 use crate::limits::budget::Charge;
 use crate::ops::io::Write;
 use crate::ops::open::has;
@@ -51,6 +51,14 @@ pub(crate) enum Placement {
     AtEnd,
     /// It takes a longer look to tell.
     Undecided,
+}
+
+/// What the call behind a write wants.
+pub(crate) enum Intent {
+    Plain,
+    Append(Append),
+    /// The mount cannot tell.
+    Either,
 }
 
 /// What a call appends.
@@ -172,11 +180,15 @@ impl Volume {
         if write.is_of_mapped_pages() {
             return Placement::AtOffset;
         }
+        if write.offset_is == Offset::Chosen && !write.has_append_flag() && !self.turns.expects(write) {
+            return Placement::AtOffset;
+        }
         let Some(call) = Call::at_once(&write.caller) else { return Placement::Undecided };
         let has_append_flag = write.has_append_flag();
         match call.and_then(Asked::by) {
             _ if call.is_some_and(|call| call.number == libc::SYS_io_submit) => Placement::Undecided,
-            None if has_append_flag || write.is_never_polled() => Placement::Undecided,
+            _ if write.offset_is == Offset::Far && !has_append_flag => Placement::Undecided,
+            None if has_append_flag || write.offset_is == Offset::Near => Placement::Undecided,
             None => Placement::AtOffset,
             Some(asked) if asked.appends(has_append_flag) != has_append_flag => Placement::Undecided,
             Some(_) if !has_append_flag => Placement::AtOffset,
@@ -187,48 +199,62 @@ impl Volume {
         }
     }
 
-    /// What the call behind this write appends. None if the write goes to its offset.
-    pub(crate) async fn append_of(&self, write: &Write, bytes: &Bytes) -> Result<Option<Append>> {
-        if write.placement != Placement::Undecided {
-            return Ok((write.placement == Placement::AtEnd).then(|| Append::whole(bytes)));
+    /// Takes the longer look.
+    pub(crate) async fn intent_of(&self, write: &Write, bytes: &Bytes) -> Result<Intent> {
+        match write.placement {
+            Placement::AtOffset => return Ok(Intent::Plain),
+            Placement::AtEnd => return Ok(Intent::Append(Append::whole(bytes))),
+            Placement::Undecided => {}
         }
         let (Some(thread), Some(call)) = (write.caller.thread, Call::of(&write.caller).await?) else {
-            return self.append_of_unseen(write, bytes).await;
+            return self.intent_of_unseen(write, bytes).await;
         };
-        let candidates = match Asked::by(call) {
+        let (has_flag, is_far) = (write.has_append_flag(), write.offset_is == Offset::Far);
+        let mut candidates = match Asked::by(call) {
             // The usual case, in which the call and the descriptor agree on a plain write.
-            Some(asked) if !asked.appends(false) && !write.has_append_flag() => return Ok(None),
+            Some(asked) if !asked.appends(false) && !has_flag && !is_far => return Ok(Intent::Plain),
             Some(_) if self.is_elsewhere(&write.caller, call, write.file.node()).await? => Vec::new(),
             Some(asked) => vec![asked],
             None if call.number == libc::SYS_io_submit => self.submitted(write, thread, call).await?,
+            // The size has just become far. The program does not see this error: `io_uring` makes the write again.
             None if call.number == libc::SYS_io_uring_enter
                 && write.is_never_polled()
-                && !write.has_append_flag() =>
+                && (has_flag, write.offset_is) == (false, Offset::Near)
+                && self.is_surely_far(write.file.node()) =>
             {
-                return self.have_ring_repeat(write, thread).await.map(|()| None);
+                return Err(Errno::EAGAIN.into());
             }
             None => Vec::new(),
         };
-        let appends = candidates.iter().filter(|asked| asked.appends(write.has_append_flag())).count();
+        candidates.retain(|asked| asked.appends(has_flag) || !is_far);
+        let appends = candidates.iter().filter(|asked| asked.appends(has_flag)).count();
         match candidates[..] {
-            [] => self.append_of_unseen(write, bytes).await,
-            _ if appends == 0 => Ok(None),
-            [only] => self.join_pieces(write, (thread, call), only.memory, bytes).await.map(Some),
-            _ if appends == candidates.len() => Ok(Some(self.piece(bytes))),
-            _ => {
-                tracing::warn!(
-                    "refused a write that may be an append or not, because one `io_submit` has both at its offset"
-                );
-                Err(Errno::EOPNOTSUPP.into())
-            }
+            [] => self.intent_of_unseen(write, bytes).await,
+            _ if appends == 0 => Ok(Intent::Plain),
+            [only] => self.join_pieces(write, (thread, call), only.memory, bytes).await.map(Intent::Append),
+            _ if appends == candidates.len() => Ok(Intent::Append(self.piece(bytes))),
+            _ => Ok(Intent::Either),
         }
     }
 
-    async fn append_of_unseen(&self, write: &Write, bytes: &Bytes) -> Result<Option<Append>> {
-        match write.has_append_flag() {
-            true => self.refuse_if_no_append(write).await.map(|()| Some(self.piece(bytes))),
-            false => Ok(None),
+    async fn intent_of_unseen(&self, write: &Write, bytes: &Bytes) -> Result<Intent> {
+        let node = write.file.node();
+        match write.offset_is {
+            Offset::Far => {}
+            Offset::Near if !write.has_append_flag() => return Ok(Intent::Either),
+            _ if !write.has_append_flag() => return Ok(Intent::Plain),
+            Offset::Near => {}
+            _ if self.turns.expects(write) => {}
+            _ if self.through_alias(&write.caller, node, Kept::at).await?.size == write.offset => {}
+            // It is refused and not placed, so that no mistake here can make an append overwrite.
+            _ => {
+                tracing::warn!(
+                    "refused a write with RWF_NOAPPEND, because the mount cannot trace its caller"
+                );
+                return Err(Errno::EOPNOTSUPP.into());
+            }
         }
+        Ok(Intent::Append(self.piece(bytes)))
     }
 
     /// An append from a call of unknown length.

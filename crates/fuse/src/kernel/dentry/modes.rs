@@ -74,7 +74,7 @@ impl Rights {
 impl Volume {
     /// For a reply with a file's attributes. Nothing writes to a node that is not open.
     pub(crate) fn note_rights(&self, node: INodeNo, attributes: &Attributes) {
-        let (rights, is_open) = (rights_in(attributes), self.lanes.is_open(node));
+        let (rights, is_open) = (rights_in(attributes), self.inodes.is_open(node));
         let mut nodes = self.rights.0.lock();
         let sent = nodes.entry(node).or_default();
         if sent.last.replace(rights).is_some_and(|old| old != rights) && is_open {

@@ -34,7 +34,7 @@ use crate::caller::blocking_pool;
 use crate::caller::blocking_pool::JOB_TIMEOUT;
 use crate::caller::descriptors::DISPLACED;
 use crate::caller::last_request::{Caller, Thread};
-use crate::kernel::lanes::file_of;
+use crate::kernel::inodes::file_of;
 use crate::ops::open::OpenFile;
 use crate::volume::{Result, Volume};
 use crate::watchdog::ledger::{LEDGER, Row, Use};
@@ -219,7 +219,11 @@ impl Volume {
         if attributes.kind != Kind::File {
             return Ok(());
         }
-        self.mappings.note_size(node, attributes.size, self.kept_sizes.likely(node));
+        self.mappings.note_size(
+            node,
+            attributes.size,
+            self.inodes.size(node, |size| size.likely()).flatten(),
+        );
         self.note_rights(node, attributes);
         let pages = self.mappings.pages(node);
         let size_changes = || pages.as_ref().map_or(0, |pages| pages.state.lock().changes);
@@ -345,7 +349,10 @@ impl Fault {
                 .await;
             let end = read.as_ref().map_or(range.end, |bytes| range.start + bytes.len() as u64);
             let mut may_show_zeros = false;
-            if end < range.end && lowerings < TRIES && volume.kept_sizes.may_exceed(pages.node, end) {
+            if end < range.end
+                && lowerings < TRIES
+                && end < volume.inodes.with(pages.node, |it| it.size.most())
+            {
                 lowerings += 1;
                 match volume.size_after_stat(file.user, &pages, end).await {
                     Ok(kept) => may_show_zeros = kept > Some(end),

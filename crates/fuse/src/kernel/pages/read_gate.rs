@@ -126,6 +126,9 @@ impl Volume {
             return Err(Errno::EIO.into());
         };
         let (Some(thread), Some(call)) = (read.thread, Call::of(caller).await?) else {
+            if self.is_surely_far(read.node) {
+                return Ok(());
+            }
             self.catch_up_size(caller, &file).await?;
             return self.evict_pages(caller, read.node).await;
         };

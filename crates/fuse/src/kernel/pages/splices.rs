@@ -14,7 +14,7 @@ use crate::caller::blocking_pool;
 use crate::caller::blocking_pool::JOB_TIMEOUT;
 use crate::caller::last_request::Caller;
 use crate::caller::syscall::Call;
-use crate::kernel::lanes::file_of;
+use crate::kernel::inodes::file_of;
 use crate::kernel::size::refresh::untold;
 use crate::ops::io::Loaned;
 use crate::volume::{Result, Volume};
@@ -28,6 +28,7 @@ impl Volume {
         wanted: Range<u64>,
     ) -> Result<Loaned> {
         self.padding.note(node, None);
+        self.keep_near(caller.uid, node).await?;
         let begin_fault = || self.mappings.begin_fault(self.kernel.get(), node, wanted.clone());
         let fault = self.mappings.has(node).then(begin_fault);
         let mut is_diverted = false;
@@ -79,7 +80,7 @@ impl Volume {
         // A splice from some other file can fault on an argument that lies in a mapping of this one.
         let Some(source) = self.descriptor(caller, source, node).await? else { return Ok(false) };
         // Whoever opens or maps the node from now on empties its page cache by doing so.
-        let is_shared = self.lanes.is_shared(node);
+        let is_shared = self.inodes.is_shared(node);
         let diverted = blocking_pool::require(caller.uid, JOB_TIMEOUT, move || {
             source.set_direct()?;
             if is_shared { source.queue_eviction() } else { Ok(()) }

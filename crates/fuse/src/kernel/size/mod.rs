@@ -1,8 +1,8 @@
-//! The kernel's cached file size.
+//! The kernel's cached file size. [`state`] has the rules.
 
-pub(crate) mod copies;
-pub(crate) mod kept_sizes;
+pub(crate) mod far;
 pub(crate) mod refresh;
 pub(crate) mod resizes;
 pub(crate) mod rises;
 pub(crate) mod rollbacks;
+pub(crate) mod state;

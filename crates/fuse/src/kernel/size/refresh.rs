@@ -20,6 +20,7 @@ use crate::caller::descriptors::{Kept, Lead, apart, finish};
 use crate::caller::last_request::Caller;
 use crate::caller::syscall::Call;
 use crate::kernel::aliases::SPECIMEN;
+use crate::kernel::size::state::{FAR, KernelSize};
 use crate::ops::open::OpenFile;
 use crate::volume::{Failure, Result, Volume};
 
@@ -28,6 +29,9 @@ const REMEASURE_DELAY: Duration = Duration::from_millis(100);
 
 /// The length of an eviction that has no end.
 const TO_THE_END: i64 = 0;
+
+const READY: PollEvents =
+    PollEvents::POLLIN.union(PollEvents::POLLRDNORM).union(PollEvents::POLLOUT).union(PollEvents::POLLWRNORM);
 
 impl Volume {
     /// A file is always ready. But `io_uring` polls before each read, and that is the mount's only chance to
@@ -44,6 +48,9 @@ impl Volume {
         if (wanted.contains(PollEvents::POLLIN) && file.allows(Right::Read))
             || (may_append && !Call::of(caller).await?.is_some_and(|call| call.is_poll()))
         {
+            if self.want_far(caller, file.node()).await {
+                return Ok(READY);
+            }
             // `io_uring` cannot be told of a failure: it would poll a few more times, and then go by the old size.
             // So it waits until the servers answer. Any other caller is told that the file is in error.
             while let Err(failure) = self.catch_up_size(caller, &file).await {
@@ -54,7 +61,7 @@ impl Volume {
                 tokio::time::sleep(REMEASURE_DELAY).await;
             }
         }
-        Ok(PollEvents::POLLIN | PollEvents::POLLRDNORM | PollEvents::POLLOUT | PollEvents::POLLWRNORM)
+        Ok(READY)
     }
 
     /// Makes the kernel's size cover every write that has returned, on any node. Returns the file's size.
@@ -65,59 +72,54 @@ impl Volume {
         self.raise_size(caller, file.node(), size).await.map(|()| size)
     }
 
+    /// For a copy that may end at the kernel's size. The kernel would cut the next one to nothing.
+    pub(crate) async fn make_way_for_copy(&self, caller: &Caller, file: &OpenFile) -> Result<()> {
+        let node = file.node();
+        let Some(near) = self.inodes.size(node, |size| size.far().is_none().then(|| size.likely())).flatten()
+        else {
+            return Ok(());
+        };
+        // Until the file has been measured, another thread's copy may have been cut off anywhere.
+        self.note_rise(node, near, FAR);
+        self.want_far(caller, node).await;
+        let size = self.catch_up_size(caller, file).await?;
+        self.gate.rises.limit(node, size);
+        self.gate.rises.note_told(node, caller.thread, size);
+        Ok(())
+    }
+
     /// Prepares for a seek to the end. The kernel drops our reply if it has meanwhile taken another, perhaps measured
     /// earlier, or a store. So its own size must be right already.
     pub(crate) async fn settle_size(&self, caller: &Caller, file: &OpenFile, size: u64) -> Result<()> {
         file.handle.check_end(size).await?;
         let node = file.node();
         self.raises.outlast(node).await;
-        let size = self.lower_size(caller, file, size).await?;
-        self.raise_size(caller, node, size).await
-    }
-
-    /// No message lowers the kernel's size for certain, but a `stat` can be repeated. Returns the size to raise it to.
-    async fn lower_size(&self, caller: &Caller, file: &OpenFile, size: u64) -> Result<u64> {
-        let node = file.node();
-        let has_way = self.sought(caller, node).await?.is_some();
         self.void_replies(node)?;
-        if !has_way {
-            let most = self.kept_sizes.most(node);
-            if most <= size {
-                return Ok(size);
-            }
-            // The file may have grown since it was measured. But the kernel's size may also be from before a truncate, so
-            // only the newer measure will do.
-            let size = file.handle.measure().await?.size;
-            if most > size {
-                let advice = "if the mount has been moved, covered or detached, mount it again";
-                return Err(untold("of a truncate")(io::Error::other(advice)));
-            }
-            file.handle.check_end(size).await?;
-            return Ok(size);
-        }
-        let sought = self.sought(caller, node).await?.ok_or(Errno::EBADF)?;
+        // No message lowers the kernel's size for certain, but a `stat` can be repeated.
+        let sought = self.reach(caller, node).await?;
         if sought.kept.size > size {
             // The `stat` waits for the cluster, as the seek does.
             let deadline = self.client.servers().options().deadline;
             let lowered = blocking_pool::require(caller.uid, deadline, move || sought.lower_size()).await?;
             lowered.map_err(untold("of a truncate"))?;
         }
-        Ok(size)
+        self.inodes.size(node, KernelSize::note_fallen);
+        self.raise_size(caller, node, size).await
     }
 
-    /// A way to the kernel inode that a seek is about, if the mount has one.
-    async fn sought(&self, caller: &Caller, node: INodeNo) -> Result<Option<Lead>> {
-        if let Some(seek) = Call::of(caller).await?.filter(|call| call.number == libc::SYS_lseek)
-            && let Some(descriptor) = self.descriptor(caller, seek.descriptor(0), node).await?
+    /// A way to the kernel's inode. The caller's own descriptor is the shortest.
+    pub(super) async fn reach(&self, caller: &Caller, node: INodeNo) -> Result<Lead> {
+        if let Some(call) = Call::of(caller).await?
+            && let Some(descriptor) = self.descriptor(caller, call.descriptor(0), node).await?
         {
-            return Ok(Some(descriptor.lead()));
+            return Ok(descriptor.lead());
         }
-        self.lead_by_node(caller.uid, node).await
+        self.lead_by_node(caller.uid, node).await?.ok_or(Errno::ESTALE.into())
     }
 
     /// Has the kernel drop the attributes of every request that it has already made, the seek's own included.
     /// So the seek must then fail unless the size is made right without them.
-    fn void_replies(&self, node: INodeNo) -> Result<()> {
+    pub(crate) fn void_replies(&self, node: INodeNo) -> Result<()> {
         const NO_PAGES: i64 = -1;
         let Some(kernel) = self.kernel.get() else { return Ok(()) };
         kernel.inval_inode(node, NO_PAGES, 0).map_err(untold("to drop old attributes"))
@@ -132,9 +134,15 @@ impl Volume {
         if self.stores_raise_sizes.get() == Some(&false) {
             return Err(untold("a file's size")(io::Error::other("this kernel is not supported")));
         }
+        let note = |kept: &mut KernelSize| {
+            let before = kept.likely();
+            (!kept.is_surely_far() || size >= FAR).then(|| (kept.note_raised(size), before).1)
+        };
+        let Some(before) = self.inodes.size(node, note).flatten() else { return Ok(()) };
+        self.note_rise(node, before, size);
         let pages = self.padding.of(node);
         let exposed = pages.zeros.filter(|&start| start < size);
-        let raising = self.note_raised_size(node, size);
+        let raising = self.announcements.note_raise(node, size);
         let raise = move || {
             let _raising = raising;
             exposed.map_or(Ok(()), |start| kernel.inval_inode(node, start as i64, TO_THE_END))?;
@@ -145,6 +153,19 @@ impl Volume {
         self.gate.rises.note_told(node, caller.thread, size);
         self.padding.update(node, pages, Pages { zeros: pages.zeros.filter(|_| exposed.is_none()), ..pages });
         Ok(())
+    }
+
+    pub(super) fn note_rise(&self, node: INodeNo, before: Option<u64>, size: u64) {
+        if let Some(before) = before.filter(|&before| before < size && self.inodes.is_open(node)) {
+            self.gate.rises.note(node, before..size);
+        }
+    }
+
+    /// For a short read into the page cache, which makes the kernel's size at most this.
+    pub(crate) fn note_lowered_size(&self, node: INodeNo, size: u64) {
+        self.announcements.note_other(node, size);
+        self.gate.rises.note_fall(node, size);
+        self.inodes.size(node, |kept| kept.note_lowered(size));
     }
 
     /// Finds out whether [`grow`] works on this kernel. This waits for the cluster.

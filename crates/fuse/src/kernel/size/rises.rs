@@ -53,6 +53,13 @@ impl Rises {
         }
     }
 
+    /// The file was no longer than this when the size had risen.
+    pub(crate) fn limit(&self, node: INodeNo, size: u64) {
+        for (rise, _) in self.0.lock().get_mut(&node).into_iter().flat_map(|risen| &mut risen.rises) {
+            rise.end = rise.end.min(size);
+        }
+    }
+
     pub(crate) fn forget(&self, node: INodeNo) {
         self.0.lock().remove(&node);
     }

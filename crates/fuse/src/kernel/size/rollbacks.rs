@@ -2,12 +2,9 @@
 //!
 //! That *rollback* cuts the file to the size that the kernel keeps, and so erases what other nodes have written since.
 //! The two requests are alike to the bit, and the write may have failed before the mount heard of it. So a truncate
-//! through a descriptor is refused unless there is proof that a program asked for it. There are two kinds:
-//!
-//! - `/proc` shows the caller in `ftruncate`, of this file and to this size, and this is that call's first change.
-//! - The kernel has *announced* it. Before each truncate that a program asks for, the kernel probes the file for
-//!   capabilities. If the mount cannot see the caller's system call, it claims that there are some. The kernel then
-//!   takes the inode's lock, asks for their removal, and sends the change while it still holds that lock.
+//! through a descriptor is refused unless the kernel has *announced* it. Before each truncate that a program asks for, the
+//! kernel probes the file for capabilities, and the mount claims that there are some. The kernel then takes the inode's
+//! lock, asks for their removal, and sends the change while it still holds that lock.
 //!
 //! An announcement is proof if the mount sees that one thread has sent the probe, the removal and the change in a row, and
 //! that the removal was not the program's own: `/proc` shows another call, or a thread that has no right to make that one.
@@ -34,7 +31,7 @@ use crate::caller::blocking_pool::JOB_TIMEOUT;
 use crate::caller::descriptors::Kept;
 use crate::caller::last_request::{Caller, Step};
 use crate::caller::syscall::{Call, can_trace_everyone, is_our_proc};
-use crate::kernel::lanes::file_of;
+use crate::kernel::inodes::file_of;
 use crate::volume::{Result, Volume};
 
 pub(crate) const CAPABILITIES: &[u8] = b"security.capability";
@@ -154,17 +151,16 @@ impl Volume {
         }
         // The kernel ignores an error here, so a look that fails counts as one that is not allowed.
         let call = Call::of(caller).await.ok().flatten();
-        if room == 0 && call.is_none_or(|call| call.number == libc::SYS_io_uring_enter) {
-            self.prepare_unseen_resize(caller, node).await;
-        }
-        match call {
-            Some(call) if call.needs_no_announcement() => {
-                self.prepare_resize(caller, call, node).await;
-                if call.number == libc::SYS_ftruncate {
-                    self.trails.leave(caller, Step::Probed(node));
-                }
-            }
-            _ if !self.lanes.is_open(node) => {}
+        let is_file = self.inodes.size(node, |_| ()).is_some();
+        match call.map(|call| call.number) {
+            // This one probes under the inode's lock.
+            Some(libc::SYS_fallocate) => self.prepare_resize(caller, node).await?,
+            Some(
+                libc::SYS_copy_file_range | libc::SYS_getxattr | libc::SYS_lgetxattr | libc::SYS_fgetxattr,
+            ) => {}
+            // Any call can truncate an open file: through `io_uring`, or by dumping core.
+            Some(number) if number != libc::SYS_truncate && !self.inodes.is_open(node) => {}
+            _ if !is_file => {}
             _ if room == 0 => {
                 self.trails.leave(caller, Step::Probed(node));
                 return Ok(vec![0]);
@@ -174,20 +170,21 @@ impl Volume {
         Err(Errno::EOPNOTSUPP.into())
     }
 
-    /// If this fails, only a truncate through a descriptor fails with it.
-    pub(crate) async fn note_removal_of_capabilities(&self, caller: &Caller, node: INodeNo) {
+    /// If this fails, so does the change that follows.
+    pub(crate) async fn note_removal_of_capabilities(&self, caller: &Caller, node: INodeNo) -> Result<()> {
+        self.announcements.withdraw(node);
+        self.prepare_resize(caller, node).await?;
         if matches!(caller.previous, Some((Step::Probed(probed), _)) if probed == node)
             && is_removal_by_kernel(caller).await
         {
             self.trails.leave(caller, Step::Announced(node));
-        } else if !can_trace_everyone() && self.lanes.is_open(node) {
+        } else if !can_trace_everyone() && self.inodes.is_open(node) {
             let _already_logged = self.announce_by_size(caller, node).await;
         }
+        Ok(())
     }
 
     async fn announce_by_size(&self, caller: &Caller, node: INodeNo) -> Result<()> {
-        // If this fails, a spare announcement must not stand in for it: its sizes are from before the call.
-        self.announcements.withdraw(node);
         // A change that is over must not be taken for one that came after the truncate.
         let movers = self.client.outlast_changes(file_of(node)).await?;
         self.announcements.begin(node, movers);
@@ -218,13 +215,6 @@ impl Volume {
         announced: Option<Announced>,
     ) -> Result<Origin> {
         let origin = match (Call::of(caller).await?, caller.previous) {
-            // Without the probe, it is a write that `io_uring` has made on the way out of that call.
-            (Some(call), Some((Step::Probed(probed), _)))
-                if call.number == libc::SYS_ftruncate && probed == node =>
-            {
-                let is_wanted = call.argument(1) == size && !self.is_elsewhere(caller, call, node).await?;
-                is_wanted.then_some(Origin::Program)
-            }
             (Some(call), _) if call.number == libc::SYS_io_submit => None,
             (_, Some((Step::Announced(changed), _))) if changed == node => Some(Origin::Program),
             _ => announced.and_then(|announced| announced.origin_of(size)),
@@ -250,13 +240,4 @@ async fn is_removal_by_kernel(caller: &Caller) -> bool {
     };
     let effective = blocking_pool::run(caller.uid, JOB_TIMEOUT, effective).await.flatten();
     effective.is_some_and(|capabilities| capabilities & CAP_SETFCAP == 0)
-}
-
-impl Call {
-    /// Other calls can truncate too: one through `io_uring`, or whichever a process was in when it began to dump core.
-    fn needs_no_announcement(&self) -> bool {
-        use libc::{SYS_copy_file_range, SYS_fgetxattr, SYS_getxattr, SYS_lgetxattr};
-        self.is_resize()
-            || [SYS_copy_file_range, SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr].contains(&self.number)
-    }
 }

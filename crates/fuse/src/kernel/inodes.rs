@@ -1,0 +1,95 @@
+//! What the mount knows of each regular file that the kernel has in memory.
+//!
+//! A file has exactly one kernel inode, whose node id is the file's id. So whatever hangs on that inode, such as a bind
+//! mount or the path in `/proc/PID/fd`, works with any number of writers.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use fuser::INodeNo;
+use parking_lot::Mutex;
+use protocol::FileId;
+
+use crate::kernel::size::state::KernelSize;
+
+/// The file that a kernel inode stands for. Only the mount's hidden nodes have higher bits.
+pub(crate) fn file_of(node: INodeNo) -> FileId {
+    FileId(node.0 & ((1 << FileId::BITS) - 1))
+}
+
+pub(crate) fn node_of(file: FileId) -> INodeNo {
+    INodeNo(file.0)
+}
+
+/// One file's state. It is changed under a lock that all files share, so nothing here may wait.
+#[derive(Default)]
+pub(crate) struct Inode {
+    pub opens: usize,
+    pub size: KernelSize,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Inodes(Arc<Mutex<HashMap<INodeNo, Inode>>>);
+
+/// One open of an inode, until it is dropped.
+pub(crate) struct Opened {
+    pub inodes: Inodes,
+    pub node: INodeNo,
+    may_write: bool,
+}
+
+impl Inodes {
+    /// For a node that is known to be a regular file.
+    pub(crate) fn with<T>(&self, node: INodeNo, work: impl FnOnce(&mut Inode) -> T) -> T {
+        work(self.0.lock().entry(node).or_default())
+    }
+
+    /// None unless the kernel has the node, and it is a regular file.
+    pub(crate) fn size<T>(&self, node: INodeNo, work: impl FnOnce(&mut KernelSize) -> T) -> Option<T> {
+        self.0.lock().get_mut(&node).map(|inode| work(&mut inode.size))
+    }
+
+    pub(crate) fn open(&self, node: INodeNo, may_write: bool) -> Opened {
+        self.with(node, |inode| {
+            if inode.opens == 0 {
+                inode.size.note_first_open();
+            }
+            inode.opens += 1;
+            inode.size.writers += usize::from(may_write);
+        });
+        Opened { inodes: self.clone(), node, may_write }
+    }
+
+    pub(crate) fn is_open(&self, node: INodeNo) -> bool {
+        self.opens(node) > 0
+    }
+
+    /// Whether the node has been opened more than once.
+    pub(crate) fn is_shared(&self, node: INodeNo) -> bool {
+        self.opens(node) > 1
+    }
+
+    /// The kernel may have looked the file up again since it sent the `FORGET`, so an open one stays.
+    pub(crate) fn forget(&self, node: INodeNo) {
+        let mut inodes = self.0.lock();
+        if inodes.get(&node).is_some_and(|inode| inode.opens == 0) {
+            inodes.remove(&node);
+        }
+    }
+
+    fn opens(&self, node: INodeNo) -> usize {
+        self.0.lock().get(&node).map_or(0, |inode| inode.opens)
+    }
+}
+
+impl Drop for Opened {
+    fn drop(&mut self) {
+        self.inodes.with(self.node, |inode| {
+            inode.opens -= 1;
+            inode.size.writers -= usize::from(self.may_write);
+            if inode.opens == 0 {
+                inode.size.note_last_close();
+            }
+        });
+    }
+}

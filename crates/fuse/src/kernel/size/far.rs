@@ -1,0 +1,285 @@
+//! Moves the kernel's size between far and near, as [`super::state`] decides.
+
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::time::Instant;
+
+use client::namespace::{Attributes, Kind};
+use fuser::{Errno, INodeNo, OpenFlags};
+use futures::FutureExt;
+
+use super::refresh::{grow, untold};
+use super::state::{FAR, KernelSize, Offset};
+use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
+use crate::caller::descriptors::{apart, run_apart};
+use crate::caller::last_request::{Caller, Thread};
+use crate::caller::syscall::can_probably_trace;
+use crate::kernel::inodes::file_of;
+use crate::ops::lookup::Found;
+use crate::ops::open::{OpenFile, has};
+use crate::volume::{Result, Volume};
+
+/// The mount removes this attribute to get a request that holds an inode's lock. The kernel checks no permission for
+/// names in `system`.
+pub(crate) const LOCK_PROBE: &str = "system.stripeline.turn";
+
+impl Volume {
+    /// Before the reply to a `GETATTR`, whose request came at `came`.
+    ///
+    /// A `stat` is given the reply's attributes even if the kernel then drops them. So to keep the far size, the mount
+    /// has them dropped. Its own `stat` is there to be taken, and gets the far size.
+    pub(crate) fn tell_size(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        mut attributes: Attributes,
+        came: Instant,
+    ) -> Result<Attributes> {
+        let is_own = || caller.thread.is_some_and(Thread::is_ours);
+        match self.note_reply(node, &attributes, came, is_own) {
+            Told::Far(far) if is_own() => attributes.size = far,
+            Told::Far(_) | Told::Nothing => self.void_replies(node)?,
+            Told::Truth => {}
+        }
+        self.gate.rises.note_told(node, caller.thread, attributes.size);
+        Ok(attributes)
+    }
+
+    /// The same for a reply with a name. No program sees its attributes, because the kernel asks again for each `stat`.
+    pub(crate) fn introduce(&self, mut found: Found, came: Instant) -> Found {
+        match self.note_reply(found.node, &found.attributes, came, || false) {
+            Told::Far(far) => found.attributes.size = far,
+            Told::Nothing => drop(self.void_replies(found.node)),
+            Told::Truth => {}
+        }
+        found
+    }
+
+    fn note_reply(
+        &self,
+        node: INodeNo,
+        attributes: &Attributes,
+        came: Instant,
+        is_own: impl Fn() -> bool,
+    ) -> Told {
+        let &Attributes { kind: Kind::File, size, .. } = attributes else { return Told::Truth };
+        self.note_rights(node, attributes);
+        // The kernel's size is what tells the next piece of an append from a new call.
+        if self.turns.has(node) && !is_own() {
+            return Told::Nothing;
+        }
+        let (far, before) = self.inodes.with(node, |inode| {
+            let before = inode.size.likely();
+            if size >= FAR || inode.size.far().is_none() {
+                inode.size.note_told(size, came);
+            }
+            if inode.opens == 0 {
+                inode.size.note_told_while_closed();
+            }
+            (inode.size.far(), before)
+        });
+        if let Some(far) = far {
+            return Told::Far(far);
+        }
+        self.announcements.note_measured(node, size, came);
+        self.mappings.note_size(node, size, before);
+        self.note_rise(node, before, size);
+        self.gate.rises.note_fall(node, size);
+        Told::Truth
+    }
+
+    /// Before the reply to an open.
+    ///
+    /// Where it can, the mount waits with the far size for the first write, and looks at that one's caller. A file that is
+    /// opened only to be handed to the kernel, as by `losetup`, then keeps its true size.
+    pub(crate) async fn prepare_size(self: &Arc<Self>, caller: &Caller, file: &OpenFile, flags: OpenFlags) {
+        /// The kernel's value, which `libc` gives as 0 on 64-bit systems. A descriptor without it cannot reach a far offset.
+        const O_LARGEFILE: i32 = rustix::fs::OFlags::LARGEFILE.bits() as i32;
+        let may_write = has(flags, libc::O_WRONLY | libc::O_RDWR);
+        let is_wanted = !self.gate.is_on() || may_write && !can_probably_trace(caller);
+        let must_fall = self.inodes.with(file.node(), |inode| {
+            let size = &mut inode.size;
+            file.note_open(size, flags);
+            if O_LARGEFILE != 0 && !has(flags, O_LARGEFILE) {
+                size.keep_near();
+            }
+            size.is_far_wanted |= is_wanted && !(may_write && is_lone_and_limited(size, caller));
+            self.rise(file.node(), size, size.writers == usize::from(may_write));
+            size.must_fall()
+        });
+        if must_fall && may_write {
+            // If this fails, appends come at the far offset, which is right for all but their position.
+            let _already_logged = self.fall(caller.uid, file.node()).await;
+        } else {
+            self.settle_if_blind(caller, file.node());
+        }
+    }
+
+    /// For a write that is not of mapped pages, and so holds the inode's lock.
+    pub(crate) fn note_write(
+        &self,
+        caller: &Caller,
+        file: &OpenFile,
+        offset: u64,
+        flags: OpenFlags,
+    ) -> Offset {
+        self.announcements.withdraw(file.node());
+        self.inodes.with(file.node(), |inode| {
+            let size = &mut inode.size;
+            file.note_use(size, flags);
+            let kind = size.classify(offset);
+            size.note_lock(None);
+            size.is_far_wanted =
+                size.is_far_wanted || size.appenders == 0 && !is_lone_and_limited(size, caller);
+            self.rise(file.node(), size, true);
+            kind
+        })
+    }
+
+    /// Makes the size far if that does no harm, for a call that will go by it. Returns whether it is.
+    pub(crate) async fn want_far(&self, caller: &Caller, node: INodeNo) -> bool {
+        let needs_lock = self.inodes.with(node, |inode| {
+            let size = &mut inode.size;
+            size.is_far_wanted |= !is_lone_and_limited(size, caller);
+            self.rise(node, size, size.writers == 0);
+            size.needs_lock()
+        });
+        if needs_lock {
+            let alias = self.alias(node);
+            let probe = move || alias.pinned(|path| Ok(rustix::fs::removexattr(path, LOCK_PROBE).ok()));
+            let _already_logged = self.await_alias(caller, move || run_apart(probe)).await;
+        }
+        self.is_surely_far(node)
+    }
+
+    pub(crate) fn is_surely_far(&self, node: INodeNo) -> bool {
+        self.inodes.size(node, |size| size.is_surely_far()) == Some(true)
+    }
+
+    /// Before a read for the page cache. At the file's end the kernel would go on with zeros, up to its size.
+    pub(crate) async fn keep_near(&self, user: u32, node: INodeNo) -> Result<()> {
+        let must_fall = self.inodes.size(node, |size| (size.keep_near(), size.must_fall()).1);
+        if must_fall == Some(true) { self.fall(user, node).await } else { Ok(()) }
+    }
+
+    /// After a seek or a resize. Where the mount can look at the next write and hold the next read, it waits for those.
+    pub(crate) fn settle_if_blind(self: &Arc<Self>, caller: &Caller, node: INodeNo) {
+        if (!can_probably_trace(caller) || !self.gate.is_on())
+            && self.inodes.size(node, KernelSize::needs_lock) == Some(true)
+        {
+            self.settle_soon(caller.uid, node);
+        }
+    }
+
+    /// Has [`Self::note_lock_probe`] called once the present holder of the inode's lock has gone, if that would help.
+    pub(crate) fn settle_soon(self: &Arc<Self>, user: u32, node: INodeNo) {
+        let is_due = |size: &mut KernelSize| {
+            (size.needs_lock() || size.is_resizing()) && !std::mem::replace(&mut size.is_lock_awaited, true)
+        };
+        if self.inodes.size(node, is_due) != Some(true) {
+            return;
+        }
+        let (volume, caller) =
+            (self.clone(), Caller { thread: None, uid: user, gid: u32::MAX, previous: None });
+        tokio::spawn(async move {
+            if volume.queue_for_lock(&caller, node).await.is_err() {
+                volume.inodes.size(node, |size| size.is_lock_awaited = false);
+            }
+        });
+    }
+
+    /// Returns once a thread has reached the node. It then waits for the lock, and removes [`LOCK_PROBE`].
+    pub(crate) async fn queue_for_lock(&self, caller: &Caller, node: INodeNo) -> Result<()> {
+        let alias = self.alias(node);
+        let start = move || {
+            let (report, reported) = mpsc::sync_channel(1);
+            let waiter = apart(move || {
+                alias.pinned(|path| {
+                    let _ = report.send(());
+                    Ok(rustix::fs::removexattr(path, LOCK_PROBE)?)
+                })
+            })?;
+            reported.recv().or_else(|_| waiter.join().map_err(|_| io::Error::other("a thread panicked"))?)
+        };
+        self.await_alias(caller, start).await
+    }
+
+    /// No seek, resize or append is under way on this node until this returns.
+    pub(crate) async fn note_lock_probe(&self, caller: &Caller, node: INodeNo) -> Result<()> {
+        self.turns.end(node);
+        self.announcements.withdraw(node);
+        let must_fall = self.inodes.size(node, |size| {
+            size.is_lock_awaited = false;
+            size.note_lock(None);
+            self.rise(node, size, true);
+            size.must_fall()
+        });
+        if must_fall == Some(true) { self.fall(caller.uid, node).await } else { Ok(()) }
+    }
+
+    /// The store is made under the table's lock, so that it cannot come after a seek has lowered the size. It waits for
+    /// nothing but the last page, which no program can guess and keep locked.
+    fn rise(&self, node: INodeNo, size: &mut KernelSize, is_quiet: bool) {
+        let Some(connection) =
+            self.connection.get().filter(|_| self.stores_raise_sizes.get() != Some(&false))
+        else {
+            return;
+        };
+        if let Some(far) = size.rise(is_quiet, || RandomState::new().hash_one(()))
+            && let Err(error) = grow(connection, node, far)
+        {
+            tracing::warn!("cannot raise a file's size in the kernel: {error}");
+            size.note_failed_rise();
+        }
+    }
+
+    /// Has the kernel take a near size. No message lowers it for certain, but a `stat` can be repeated until it has.
+    pub(crate) async fn fall(&self, user: u32, node: INodeNo) -> Result<()> {
+        let fall = async {
+            // The end of each write would make the kernel drop the reply.
+            let _lull = self.rights.begin_lull(node).await;
+            self.void_replies(node)?;
+            loop {
+                let lead = self.lead_by_node(user, node).await?.ok_or(Errno::ESTALE)?;
+                let is_far = |kept| self.inodes.size(node, |size| size.classify(kept)) == Some(Offset::Far);
+                if !is_far(lead.kept.size) {
+                    break;
+                }
+                let stat = blocking_pool::require(user, 2 * JOB_TIMEOUT, move || lead.size_after_stat());
+                if !is_far(stat.await?.map_err(untold("a file's true size"))?) {
+                    break;
+                }
+                // The `stat` fails for good if the file has been deleted.
+                self.client.stat(file_of(node)).await?;
+            }
+            self.inodes.size(node, KernelSize::note_fallen).ok_or(Errno::ESTALE.into())
+        };
+        self.client.servers().in_time(fall.map(Ok).boxed()).await?
+    }
+}
+
+/// Which size a reply leaves the kernel with.
+enum Told {
+    Truth,
+    Far(u64),
+    /// The one that it has.
+    Nothing,
+}
+
+/// The kernel checks an append's offset against `RLIMIT_FSIZE` before the mount hears of it, and a program can turn to
+/// appending at any time, as `make` does with its output. Only parallel writers make that worth the risk of `SIGXFSZ`.
+#[allow(unsafe_code, reason = "no library of ours reads another process's limit without setting it")]
+fn is_lone_and_limited(size: &KernelSize, caller: &Caller) -> bool {
+    let limit_of = |process: u32| {
+        let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+        // SAFETY: the kernel writes one `rlimit`.
+        let outcome =
+            unsafe { libc::prlimit(process as _, libc::RLIMIT_FSIZE, std::ptr::null(), &raw mut limit) };
+        (outcome == 0).then_some(limit.rlim_cur)
+    };
+    // A caller that cannot be seen probably has the mount's own limits.
+    size.writers == 1
+        && caller.thread.and_then(|thread| limit_of(thread.0)).or_else(|| limit_of(0))
+            != Some(libc::RLIM_INFINITY)
+}

@@ -1,0 +1,317 @@
+//! Decides which size the kernel should hold for a file, and follows which sizes it may hold. Nothing here does I/O.
+//!
+//! Other nodes change a file's size without telling this kernel, so the size that it holds is never to be trusted. The
+//! mount therefore gives it a *far* size, of several EiB, wherever that does no harm. Then:
+//!
+//! - an append arrives at the far offset, so any other write is known to be plain with no look at its caller;
+//! - no write extends the file, so the kernel lets writers run side by side;
+//! - no read stops in the kernel at an old end.
+//!
+//! Some calls use the kernel's size for their result. For those it must be *near*, a size that the file has had:
+//!
+//! | call | the size is near |
+//! |---|---|
+//! | a seek to the end, a resize | until the next request that holds the inode's lock, since each of those held it |
+//! | a write with `O_APPEND`, for its position and `RLIMIT_FSIZE` | while such a descriptor is open |
+//! | a read through the page cache, which would go on with zeros | until the file's last close |
+//!
+//! The kernel drops a reply's attributes if anything has changed the inode since it made the request, and does not tell
+//! the mount. So the near size is known only as a range. A write inside that range may be an append or not.
+
+use std::ops::RangeInclusive;
+use std::time::Instant;
+
+/// Every far size is at least this. A file that is really so large keeps its near size.
+pub(crate) const FAR: u64 = 3 << 61;
+
+/// What a write's offset shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Offset {
+    /// The kernel's size is far and the offset is not, so the write is no append.
+    Chosen,
+    /// The kernel's size may be near, but hardly this.
+    Apart,
+    /// It is the far size, so the write is an append.
+    Far,
+    /// It may be the near size.
+    Near,
+}
+
+/// A call that has held the inode's lock, and may still do so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Holder {
+    Seek,
+    Resize,
+    /// Any other change of attributes. The kernel takes the size in its reply, however late it gets to that.
+    Change,
+}
+
+#[derive(Default)]
+pub(crate) struct KernelSize {
+    /// The opens that may write.
+    pub writers: usize,
+    /// Those of them that have been seen with `O_APPEND`.
+    pub appenders: usize,
+    /// Those with `O_TRUNC` that may not have returned. The kernel sets its size to 0 unasked on their way out.
+    pub truncators: usize,
+    /// Whether any call since the first open has had a use for the far size.
+    pub is_far_wanted: bool,
+    /// Whether the size must stay near until the last close.
+    needs_near: bool,
+    holder: Option<Holder>,
+    /// Whether a thread of the mount is queued for the inode's lock, in order to learn when the holder has gone.
+    pub is_lock_awaited: bool,
+    /// Whether a program has ever prepared to resize the file.
+    pub was_resized: bool,
+    /// Whether replies are to leave the kernel with the far size.
+    is_far: bool,
+    may_be_far: bool,
+    /// The last two far sizes, each with what appends have added. An append may be on its way with the older one.
+    far: [Option<RangeInclusive<u64>>; 2],
+    /// The near sizes that the kernel may hold, or may have held when it made a request that is still on its way.
+    near: Option<RangeInclusive<u64>>,
+    /// The likeliest of those, and when it was set. The kernel drops the reply to a request that it made before then.
+    likely: Option<(u64, Instant)>,
+}
+
+impl KernelSize {
+    /// The size that replies must leave the kernel with, if that is not the true one.
+    pub(crate) fn far(&self) -> Option<u64> {
+        self.far[0].as_ref().filter(|_| self.is_far).map(|far| *far.end())
+    }
+
+    pub(crate) fn is_surely_far(&self) -> bool {
+        self.is_far && self.near.is_none()
+    }
+
+    pub(crate) fn likely(&self) -> Option<u64> {
+        self.likely.map(|(size, _)| size)
+    }
+
+    /// The largest size that the kernel may hold.
+    pub(crate) fn most(&self) -> u64 {
+        self.near.as_ref().filter(|_| !self.may_be_far).map_or(u64::MAX, |near| *near.end())
+    }
+
+    /// Whether the kernel may have been given a size below this one.
+    pub(crate) fn may_be_below(&self, size: u64) -> bool {
+        self.near.as_ref().is_some_and(|near| *near.start() < size)
+    }
+
+    pub(crate) fn is_resizing(&self) -> bool {
+        self.holder == Some(Holder::Resize)
+    }
+
+    fn suits_far(&self) -> bool {
+        self.is_far_wanted && !self.needs_near && self.appenders == 0
+    }
+
+    /// Whether the kernel may hold a far size that it should not.
+    pub(crate) fn must_fall(&mut self) -> bool {
+        self.is_far &= self.suits_far();
+        self.may_be_far && !self.is_far
+    }
+
+    /// Whether the size can be put right only by a request that holds the inode's lock.
+    pub(crate) fn needs_lock(&mut self) -> bool {
+        if self.suits_far() { !self.is_surely_far() } else { self.must_fall() }
+    }
+
+    /// Returns the far size to store in the kernel, if the size is to rise now. `random` keeps programs from guessing it.
+    ///
+    /// `is_quiet` says that no append can be on its way with a near offset.
+    pub(crate) fn rise(&mut self, is_quiet: bool, random: impl FnOnce() -> u64) -> Option<u64> {
+        let may_be_needed = matches!(self.holder, Some(Holder::Seek | Holder::Resize));
+        if !self.suits_far() || may_be_needed || self.is_surely_far() {
+            return None;
+        }
+        // A store only raises, so a far size that the kernel may still hold is used again.
+        if !self.may_be_far {
+            // With the low 32 bits clear, `FIONREAD` gives 0 or less, which its users take for "unknown".
+            let size = FAR + (random() >> 36 << 32);
+            self.far = [Some(size..=size), self.far[0].take()];
+        }
+        (self.is_far, self.may_be_far) = (true, true);
+        if is_quiet && self.truncators == 0 && self.holder.is_none() {
+            self.near = None;
+        }
+        self.far()
+    }
+
+    /// For a request that holds the inode's lock. Whoever held it before has finished.
+    pub(crate) fn note_lock(&mut self, holder: Option<Holder>) {
+        self.holder = holder;
+        self.is_far &= !matches!(holder, Some(Holder::Seek | Holder::Resize));
+        self.was_resized |= holder == Some(Holder::Resize);
+    }
+
+    pub(crate) fn keep_near(&mut self) {
+        (self.needs_near, self.is_far) = (true, false);
+    }
+
+    pub(crate) fn note_failed_rise(&mut self) {
+        self.near = Some(0..=FAR);
+        self.keep_near();
+    }
+
+    /// No write is on its way, and the open has just brought two replies, for the name and for the mode. Nothing but
+    /// another reply makes the kernel drop one for a closed file.
+    pub(crate) fn note_first_open(&mut self) {
+        if let Some((likely, _)) = self.likely.filter(|_| self.near.is_some()) {
+            self.near = Some(likely..=likely);
+        }
+    }
+
+    /// The same holds for a far size that is left over from before the last close.
+    pub(crate) fn note_told_while_closed(&mut self) {
+        self.may_be_far = false;
+    }
+
+    pub(crate) fn note_last_close(&mut self) {
+        (self.is_far, self.is_far_wanted, self.needs_near) = (false, false, false);
+    }
+
+    pub(crate) fn classify(&self, offset: u64) -> Offset {
+        let is_unknown = self.near.is_none() && !self.may_be_far || self.truncators > 0 && offset == 0;
+        if self.far.iter().flatten().any(|far| far.contains(&offset)) {
+            Offset::Far
+        } else if is_unknown || self.near.as_ref().is_some_and(|near| near.contains(&offset)) {
+            Offset::Near
+        } else if self.is_surely_far() {
+            Offset::Chosen
+        } else {
+            Offset::Apart
+        }
+    }
+
+    /// For a reply with the true size, to a request that came at `came`. The kernel may drop it.
+    pub(crate) fn note_told(&mut self, size: u64, came: Instant) {
+        self.allow(size);
+        if self.likely.is_none_or(|(_, changed)| came >= changed) {
+            self.likely = Some((size, Instant::now()));
+        }
+    }
+
+    /// For a store, which makes the size at least this.
+    pub(crate) fn note_raised(&mut self, size: u64) {
+        self.allow(size);
+        self.likely = Some((size.max(self.likely().unwrap_or(0)), Instant::now()));
+    }
+
+    /// For a short read into the page cache, which makes the size at most this.
+    pub(crate) fn note_lowered(&mut self, size: u64) {
+        self.allow(size);
+        self.likely = Some((size.min(self.likely().unwrap_or(size)), Instant::now()));
+    }
+
+    /// For the reply to a change of attributes, which the kernel takes for certain. Returns the far size to put in it.
+    pub(crate) fn note_changed(&mut self, size: u64, is_resize: bool) -> Option<u64> {
+        if is_resize || self.holder != Some(Holder::Resize) {
+            self.note_lock(Some(if is_resize { Holder::Resize } else { Holder::Change }));
+        }
+        if self.far().is_none() {
+            (self.near, self.may_be_far) = (None, false);
+            self.note_told(size, Instant::now());
+        }
+        self.far()
+    }
+
+    /// For when the kernel has been seen to hold a near size, and to have no far one on its way.
+    pub(crate) fn note_fallen(&mut self) {
+        self.may_be_far = self.is_far;
+    }
+
+    /// For a write at `offset`, or a resize, which holds the inode's lock and makes the size at least `end`.
+    pub(crate) fn note_written(&mut self, offset: u64, end: u64) {
+        if let Some(far) = self.far.iter_mut().flatten().find(|far| far.contains(&offset)) {
+            *far = *far.start()..=end.max(*far.end());
+            self.may_be_far = true;
+            return;
+        }
+        self.near = self.near.as_ref().map(|near| end.max(*near.start())..=end.max(*near.end()));
+        self.likely = Some((end.max(self.likely().unwrap_or(0)), Instant::now()));
+        if end >= FAR {
+            self.allow(end);
+        }
+    }
+
+    fn allow(&mut self, size: u64) {
+        let (least, most) = self.near.as_ref().map_or((size, size), |near| (*near.start(), *near.end()));
+        self.near = Some(size.min(least)..=size.max(most));
+        if size >= FAR {
+            self.keep_near();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A file of 10 bytes that has a use for the far size.
+    fn written() -> KernelSize {
+        let mut size = KernelSize { is_far_wanted: true, ..KernelSize::default() };
+        size.note_told(10, Instant::now());
+        size
+    }
+
+    fn rise(size: &mut KernelSize, is_quiet: bool) -> Option<u64> {
+        size.rise(is_quiet, || u64::MAX)
+    }
+
+    #[test]
+    fn once_the_size_is_far_only_an_append_has_the_far_offset() {
+        let mut size = written();
+        assert_eq!([9, 10].map(|offset| size.classify(offset)), [Offset::Apart, Offset::Near]);
+        let far = rise(&mut size, true).unwrap();
+        size.note_written(10, 20);
+        size.note_written(far, far + 5);
+        let offsets = [10, 20, far, far + 5, far + 6].map(|offset| size.classify(offset));
+        assert_eq!(offsets, [Offset::Chosen, Offset::Chosen, Offset::Far, Offset::Far, Offset::Chosen]);
+    }
+
+    #[test]
+    fn the_size_stays_near_from_a_seek_or_a_resize_until_the_lock_has_passed_on() {
+        for holder in [Holder::Seek, Holder::Resize] {
+            let mut size = written();
+            rise(&mut size, true);
+            size.note_lock(Some(holder));
+            assert_eq!((size.far(), rise(&mut size, true), size.must_fall()), (None, None, true));
+            size.note_lock(None);
+            assert!(rise(&mut size, true).is_some() && size.is_surely_far());
+        }
+    }
+
+    #[test]
+    fn a_near_offset_stays_in_doubt_while_the_kernel_may_still_use_one() {
+        let (mut busy, mut truncated, mut changed) = (written(), written(), written());
+        truncated.truncators = 1;
+        changed.note_lock(Some(Holder::Change));
+        for (size, is_quiet) in [(&mut busy, false), (&mut truncated, true), (&mut changed, true)] {
+            assert!(rise(size, is_quiet).is_some() && size.needs_lock());
+            assert_eq!(size.classify(10), Offset::Near);
+        }
+    }
+
+    #[test]
+    fn appenders_pages_and_huge_files_keep_the_size_near() {
+        let causes: [fn(&mut KernelSize); 3] =
+            [|size| size.appenders = 1, KernelSize::keep_near, |size| size.note_written(FAR, FAR + 1)];
+        for cause in causes {
+            let mut size = written();
+            rise(&mut size, true);
+            cause(&mut size);
+            assert!(size.must_fall() && rise(&mut size, true).is_none());
+        }
+    }
+
+    /// An append can wait for the mount while `stat` after `stat` finds that another node has made the file longer.
+    #[test]
+    fn a_size_stays_possible_until_a_write_has_passed_it() {
+        let mut size = written();
+        (11..1000).for_each(|told| size.note_told(told, Instant::now()));
+        assert_eq!([9, 10].map(|offset| size.classify(offset)), [Offset::Apart, Offset::Near]);
+        size.note_written(10, 20);
+        assert_eq!([19, 999].map(|offset| size.classify(offset)), [Offset::Apart, Offset::Near]);
+    }
+}
