@@ -14,7 +14,7 @@ The kernel starts an append at the size that it keeps, and adds the count in the
 
 The mount remembers, for each open file, where its last append ended and where the kernel thinks it did (`fuse/src/ops/seeks.rs`). After a `write`, `writev` or `pwritev2` that has appended at the position, the preload library asks
 whether the two differ. If so, it makes a seek that the mount answers with the true end, unless another who shares the position has moved it. Neither step allocates, since signal handlers append to logs.
-For any other caller the mount makes that seek itself (`fuse/src/kernel/append/position.rs`). It seizes the thread with `ptrace` before it answers, so the thread stops as it leaves the call.
+For any other caller the mount makes that seek itself (`fuse/src/caller/hold.rs`). It seizes the thread with `ptrace` before it answers, so the thread stops as it leaves the call.
 The C API refuses `O_APPEND`, and has no position.
 
 The mount also raises the kernel's size to the end of an append. Before, one append by another node put every later position out. Now it puts out only the next.

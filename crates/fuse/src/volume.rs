@@ -19,6 +19,7 @@ use crate::kernel::dentry::modes::Rights;
 use crate::kernel::dentry::moves::{Directories, Sightings};
 use crate::kernel::dentry::prefetch::Routes;
 use crate::kernel::dentry::rename_flush::Publications;
+use crate::kernel::early_answers::HeldCalls;
 use crate::kernel::etxtbsy::Uses;
 use crate::kernel::inodes::Inodes;
 use crate::kernel::pages::mappings::Mappings;
@@ -64,6 +65,8 @@ pub(crate) struct Volume {
     pub may_buffer: AtomicBool,
     /// Whether this kernel lets the mount raise a size. Unset until that has been tried.
     pub stores_raise_sizes: OnceLock<bool>,
+    /// Whether this kernel lets writes to one inode overlap. Set before the first request.
+    pub has_parallel_writes: OnceLock<bool>,
     /// As it was when the mount was made.
     pub least_full_request: usize,
     pub files: OpenFiles,
@@ -71,6 +74,7 @@ pub(crate) struct Volume {
     pub uses: Uses,
     pub backlog: Backlog,
     pub inodes: Inodes,
+    pub held_calls: HeldCalls,
     pub raises: Raises,
     pub aliases: Aliases,
     pub rights: Rights,
@@ -107,6 +111,7 @@ impl Volume {
             root: Root::default(),
             may_buffer: AtomicBool::new(options.ignore_syncfs),
             stores_raise_sizes: OnceLock::new(),
+            has_parallel_writes: OnceLock::new(),
             least_full_request: least_full_request(),
             files: OpenFiles::default(),
             gate: Gate::default(),
@@ -114,6 +119,7 @@ impl Volume {
             raises: Raises::default(),
             backlog: Backlog::default(),
             inodes: Inodes::default(),
+            held_calls: HeldCalls::default(),
             aliases: Aliases::default(),
             rights: Rights::default(),
             turns: Turns::default(),

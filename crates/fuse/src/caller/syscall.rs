@@ -90,6 +90,12 @@ impl Call {
             .contains(&self.number)
     }
 
+    pub(crate) fn is_64_bit_write(&self) -> bool {
+        use libc::{SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_write, SYS_writev};
+        self.word == 8
+            && [SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2].contains(&self.number)
+    }
+
     /// Whether it is a write that moves its descriptor's position.
     pub(crate) fn writes_at_position(&self) -> bool {
         let has_no_offset = self.arguments[3] == u64::MAX >> (64 - 8 * self.word);

@@ -165,7 +165,7 @@ impl Dispatcher {
                 OptionFuture::from(eviction).await;
                 OptionFuture::from(volume.rights.lull(node)).await;
                 if has_drifted {
-                    volume.hold_appender(&caller, &appended).await;
+                    volume.correct_position(&caller, &appended).await;
                 }
                 drop(appended);
                 answer();
@@ -186,8 +186,17 @@ impl Dispatcher {
             true => (Liveness::default(), GiveUpOn::Nothing),
             false => (caller.liveness(), on_death(&caller)),
         };
-        let work = self.volume.client.while_watched(liveness).scope(self.volume.take_in(write, bytes));
-        self.runtime.spawn(async move { conclude(unless(give_up, work).await) });
+        let early = self.volume.holds_others_up(&write).then(|| (self.volume.clone(), write.clone()));
+        let work = unless(
+            give_up,
+            self.volume.client.while_watched(liveness).scope(self.volume.take_in(write, bytes)),
+        );
+        self.runtime.spawn(async move {
+            match early {
+                Some((volume, write)) => Box::pin(volume.answer_early(write, work, conclude)).await,
+                None => conclude(work.await),
+            }
+        });
     }
 }
 

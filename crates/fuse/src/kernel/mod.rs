@@ -4,6 +4,7 @@ pub(crate) mod aliases;
 pub(crate) mod append;
 pub(crate) mod block_device;
 pub(crate) mod dentry;
+pub(crate) mod early_answers;
 pub(crate) mod etxtbsy;
 pub(crate) mod inodes;
 pub(crate) mod pages;

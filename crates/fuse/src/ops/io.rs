@@ -40,7 +40,7 @@ impl Write {
 
     /// The kernel gives each write the descriptor's flags as they are now, with those of `pwritev2`. What it writes
     /// back from a mapping has waited in its own cache already, and `msync` expects it to be on disk.
-    fn may_buffer(&self) -> bool {
+    pub(crate) fn may_buffer(&self) -> bool {
         !has(self.open_flags, libc::O_SYNC | libc::O_DSYNC | libc::O_DIRECT)
             && !self.is_of_mapped_pages()
             && self.file.handle.buffering() != Buffering::None

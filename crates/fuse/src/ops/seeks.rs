@@ -9,11 +9,14 @@ use std::os::fd::RawFd;
 use fuser::{Errno, FileHandle, Whence};
 use parking_lot::Mutex;
 use protocol::guest::{AfterAppend, Shift};
+use rustix::fs::SeekFrom;
 
 use crate::caller::blocking_pool;
 use crate::caller::blocking_pool::{JOB_TIMEOUT, OPTIONAL_JOB_TIMEOUT};
+use crate::caller::hold::Stopped;
 use crate::caller::last_request::{Caller, Step, Thread};
 use crate::caller::syscall::Call;
+use crate::ops::open::OpenFile;
 use crate::volume::{Result, Volume};
 
 /// Where the kernel thinks that an open file's last append ended, and where it did end. None if the two agree.
@@ -41,6 +44,18 @@ impl Drift {
 }
 
 impl Volume {
+    /// Call it before answering an append that has drifted. The kernel sets the position from its own offset, and no reply
+    /// can change that. So the mount holds the caller, and makes the seek that the preload library would.
+    pub(crate) async fn correct_position(&self, caller: &Caller, file: &OpenFile) {
+        let seek = |stopped: &Stopped| {
+            Ok(rustix::fs::seek(stopped.file()?, SeekFrom::Data(AfterAppend::CUE)).map(drop)?)
+        };
+        self.hold((caller, file), Call::writes_at_position, false, move |stopped| {
+            stopped.map_or(Ok(()), seek)
+        })
+        .await;
+    }
+
     /// Returns the new position. Every file counts as dense.
     pub(crate) async fn seek(
         &self,

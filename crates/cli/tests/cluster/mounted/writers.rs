@@ -1,12 +1,16 @@
 //! A file has one inode in the kernel however many write it, and they still write side by side.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
 use std::thread;
 
-use harness::{Node, wait_until};
+use harness::{Cluster, Node, wait_until};
 
+use super::trouble::{freeze, thaw};
 use super::{HEALTHY, launch, on_both, open, shell, succeed};
 
 #[test]
@@ -23,11 +27,7 @@ fn as_root_a_file_stays_covered_in_a_container_while_two_processes_write_it_outs
     fs::write(&here, "real").unwrap();
     let outside = r#"nsenter -t $PPID -m sh -c 'exec 3<> "$0"; (: 4<> "$0")' "$1""#;
     let inside = format!(r#"mount --bind "$2" "$1"; {outside}; echo mine > "$1""#);
-    succeed(
-        std::process::Command::new("unshare")
-            .args(["-m", "sh", "-ec", &inside, "sh"])
-            .args([&here, cover.path()]),
-    );
+    succeed(Command::new("unshare").args(["-m", "sh", "-ec", &inside, "sh"]).args([&here, cover.path()]));
     assert_eq!([&there, cover.path()].map(|path| fs::read_to_string(path).unwrap()), ["real", "mine\n"]);
 }
 
@@ -57,4 +57,81 @@ fn writers_that_grow_one_file_are_all_in_the_mount_at_once() {
         outcome.unwrap();
     });
     assert_eq!(file.metadata().unwrap().len(), (WRITERS << 20) + 4);
+}
+
+/// A descriptor with `O_APPEND` keeps the kernel's size near. The kernel then treats writers as it did before Linux 6.2.
+fn beside_an_appender(cluster: &Cluster) -> (PathBuf, File) {
+    let [path, _] = on_both(cluster, "file");
+    let appender = File::options().create(true).append(true).open(&path).unwrap();
+    (path, appender)
+}
+
+/// When it is told to, it writes 9 MiB, which is several requests. It prints the call's outcome and its position.
+fn start_writer(path: &Path, rank: u64) -> Child {
+    let script = "
+import os, sys
+file, rank = os.open(sys.argv[1], os.O_WRONLY), int(sys.argv[2])
+start = os.lseek(file, rank * (9 << 20), os.SEEK_SET)
+print(flush=True), input()
+try: print(os.write(file, bytes([rank + 1]) * (9 << 20)), end=' ')
+except OSError as error: print(-error.errno, end=' ')
+print(os.lseek(file, 0, os.SEEK_CUR) - start)";
+    let mut writer = Command::new("python3");
+    writer.args(["-c", script]).arg(path).arg(rank.to_string()).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut writer = writer.spawn().unwrap();
+    writer.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    writer
+}
+
+/// Freezes the servers, and returns once every writer has left the kernel and is held.
+fn hold_all(cluster: &Cluster, writers: &mut [Child]) {
+    freeze(cluster);
+    for writer in writers {
+        writer.stdin.as_mut().unwrap().write_all(b"\n").unwrap();
+        let is_held = || {
+            Ok(fs::read_to_string(format!("/proc/{}/status", writer.id())).unwrap().contains("tracing stop"))
+        };
+        wait_until("a writer to be held", is_held).unwrap();
+    }
+}
+
+fn printed(writer: Child) -> String {
+    String::from_utf8(writer.wait_with_output().unwrap().stdout).unwrap()
+}
+
+#[test]
+fn as_root_writers_that_the_kernel_makes_take_turns_wait_for_the_servers_together() {
+    let cluster = launch(&[]);
+    let (path, _appender) = beside_an_appender(&cluster);
+    let mut writers = [0, 1, 2].map(|rank| start_writer(&path, rank));
+    hold_all(&cluster, &mut writers);
+    let [first, second, mut killed] = writers;
+    killed.kill().and_then(|()| killed.wait()).unwrap();
+    thaw(&cluster);
+    assert_eq!([first, second].map(printed), ["9437184 9437184\n"; 2]);
+    assert!(
+        fs::read(&on_both(&cluster, "file")[1]).unwrap()[..18 << 20]
+            == [vec![1; 9 << 20], vec![2; 9 << 20]].concat()
+    );
+}
+
+#[test]
+fn as_root_a_held_write_that_fails_gives_its_error_and_leaves_the_position() {
+    let cluster = launch(&["--deadline", "3s"]);
+    let (path, _appender) = beside_an_appender(&cluster);
+    let mut writers = [start_writer(&path, 1)];
+    hold_all(&cluster, &mut writers);
+    let outcomes = writers.map(printed);
+    thaw(&cluster);
+    assert_eq!(outcomes, ["-5 0\n"]);
+}
+
+#[test]
+fn as_root_a_held_write_does_not_return_if_its_mount_is_killed() {
+    let cluster = launch(&[]);
+    let (path, _appender) = beside_an_appender(&cluster);
+    let mut writers = [start_writer(&path, 1)];
+    hold_all(&cluster, &mut writers);
+    cluster.kill(Node::Mount(0)).unwrap();
+    assert_eq!(writers.map(printed), [""]);
 }

@@ -2,4 +2,3 @@
 
 pub(crate) mod pieces;
 pub(crate) mod placement;
-pub(crate) mod position;
