@@ -1,6 +1,6 @@
 # S8. A user's own stuck calls blocked the node's other users
 
-Status: partly fixed. A file that is renamed while its servers are slow can still be shown as deleted, and very many stuck mapped pages still slow other mappings
+Status: fixed. The wait behind very many stuck mapped pages is listed under S21
 
 ## How it showed
 
@@ -38,14 +38,15 @@ Twenty open files at 1+2 were then moved to another directory, with seven of fou
 | Each file has a stuck write | 20; 0.4 s | none; 9 s |
 
 So the attempt brings back the wait that this bug is about: with the same inode, the rename waits for the stuck write's lock while it holds the mount's. To keep the lane only while no write is under way would leave the second row as it is.
-It would also have the kernel drop the sizes that are on their way to other calls, which is how a seek comes to go by an old one (K1). It was not kept.
+It would also have the kernel drop the sizes that are on their way to other calls, which is how a seek comes to go by an old one (K1). It was not kept then.
+
+Lanes have since [gone](../far-size.md), so a renamed file keeps its path. While several users are active, a plain write that has been stuck for a second is answered and its caller held, which frees the lock.
 
 ## Test
 
-`cli/tests/cluster/mounted/stalls.rs` has the full directory, the rename and `stuck_mapped_pages_do_not_keep_another_files_flock`. D2's test fails if background requests return. `known_bug_s8_…` shows what is left.
+`cli/tests/cluster/mounted/stalls.rs` has the full directory, the rename and `stuck_mapped_pages_do_not_keep_another_files_flock`. D2's test fails if background requests return. `a_file_that_is_renamed_while_its_servers_are_slow_keeps_a_path` is there too.
 
 ## Cost
 
 With `--shared-maps`, the mount may hold a copy of up to 128 MiB of pages, and a large machine slows a mapping's stores down sooner than it did.
-During a stall, a full `$TMPDIR` fails writes that used to wait. A file that is renamed while its servers are slow may be shown as `(deleted)` in `/proc/PID/fd`.
-With two of six servers paused, that was seen in two renames of three.
+During a stall, a full `$TMPDIR` fails writes that used to wait.

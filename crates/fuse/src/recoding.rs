@@ -21,7 +21,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use crate::Error;
-use crate::kernel::lanes::file_of;
+use crate::kernel::inodes::file_of;
 use crate::striping::{self, Order};
 use crate::volume;
 

@@ -75,8 +75,8 @@ impl Stopped {
         wait(self.thread, libc::WNOHANG).is_some()
     }
 
-    /// Replaces what a 64-bit call returns.
-    pub(crate) fn set_result(&self, result: i64) -> io::Result<()> {
+    /// Changes what a 64-bit call returns.
+    pub(crate) fn change_result(&self, change: impl FnOnce(i64) -> i64) -> io::Result<()> {
         // SAFETY: registers are plain integers.
         let mut registers: libc::user_regs_struct = unsafe { std::mem::zeroed() };
         let exchange = |request, registers: &mut libc::user_regs_struct| {
@@ -89,7 +89,7 @@ impl Stopped {
         let register = &mut registers.rax;
         #[cfg(target_arch = "aarch64")]
         let register = &mut registers.regs[0];
-        *register = result as u64;
+        *register = change(*register as i64) as u64;
         exchange(libc::PTRACE_SETREGSET, &mut registers)
     }
 }
@@ -102,7 +102,7 @@ fn wait(thread: Thread, flags: i32) -> Option<i32> {
 }
 
 fn trace(request: libc::c_uint, thread: Thread, address: usize, data: usize) -> io::Result<()> {
-    // SAFETY: the only pointer that is passed is that of `set_result`, to memory of the size that it states.
+    // SAFETY: the only pointer that is passed is that of `change_result`, to memory of the size that it states.
     match unsafe { libc::ptrace(request, thread.0, address, data) } {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),

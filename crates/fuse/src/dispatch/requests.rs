@@ -101,7 +101,7 @@ impl Filesystem for Dispatcher {
         if let Some(Err(_)) = hidden
             && let Some(node) = self.volume.closed_alias(&Caller::of(request), parent, name)
         {
-            return self.answer(request, reply, async move |volume, _| {
+            return self.answer(("lookup", parent, request), reply, async move |volume, _| {
                 Ok(volume.introduce(volume.look_up_closed(node).await?, came))
             });
         }
@@ -109,7 +109,7 @@ impl Filesystem for Dispatcher {
             return reply.send(found.map_err(|Failure(errno)| errno));
         }
         let name = owned(name);
-        self.answer_question(request, reply, async move |volume, caller| {
+        self.answer_question(("lookup", parent, request), reply, async move |volume, caller| {
             let found = volume.lookup(&caller, parent, &name).await?;
             if volume.directories.note(Place::new(file_of(parent), &name), &found.attributes) {
                 volume.sightings.note(&caller, file_of(parent), found.attributes);
@@ -127,7 +127,7 @@ impl Filesystem for Dispatcher {
     }
 
     fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        self.answer_here(request, reply, async move |volume, caller| {
+        self.answer_here(("opendir", node, request), reply, async move |volume, caller| {
             volume.client_for(&caller).check_access(file_of(node), Access::READ).await.map_err(Failure::of_inode)?;
             Ok(volume.backlog.open_directory())
         });
@@ -140,13 +140,13 @@ impl Filesystem for Dispatcher {
 
     fn readdir(&self, request: &Request, node: INodeNo, _: FileHandle, after: u64, reply: ReplyDirectory) {
         let limit = (reply.remaining_capacity() / SHORT_ENTRY).max(1) as u32;
-        self.answer(request, reply, async move |volume, caller| {
+        self.answer(("readdir", node, request), reply, async move |volume, caller| {
             Ok(volume.reader_for(&caller).readdir(file_of(node), Cookie(after), limit).await?)
         });
     }
 
     fn readlink(&self, request: &Request, node: INodeNo, reply: ReplyData) {
-        self.answer(request, reply, async move |volume, caller| {
+        self.answer(("readlink", node, request), reply, async move |volume, caller| {
             volume.reader_for(&caller).readlink(file_of(node)).await.map_err(Failure::of_inode)
         });
     }
@@ -156,7 +156,7 @@ impl Filesystem for Dispatcher {
         device: u32, owner: Owner, _: &[SecurityContext], reply: ReplyEntry,
     ) {
         let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
-        self.answer(request, reply, async move |volume, caller| {
+        self.answer(("mknod", parent, request), reply, async move |volume, caller| {
             let client = volume.client_for(&caller);
             let made = client.mknod(file_of(parent), &name, kind(file_type), permissions, device);
             Ok(volume.found(made.await?))
@@ -168,7 +168,7 @@ impl Filesystem for Dispatcher {
         _: &[SecurityContext], reply: ReplyEntry,
     ) {
         let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
-        self.answer(request, reply, async move |volume, caller| {
+        self.answer(("mkdir", parent, request), reply, async move |volume, caller| {
             let client = volume.client_for(&caller);
             let made = client.mkdir(file_of(parent), &name, permissions).await?;
             volume.directories.note(Place::new(file_of(parent), &name), &made);
@@ -182,7 +182,7 @@ impl Filesystem for Dispatcher {
     ) {
         let (name, target) = (self.changing(parent, name), owned(target.as_os_str()));
         let permissions = permissions(Mode::from_bits_retain(0o777), owner);
-        self.answer(request, reply, async move |volume, caller| {
+        self.answer(("symlink", parent, request), reply, async move |volume, caller| {
             let client = volume.client_for(&caller);
             let made = client.symlink(file_of(parent), &name, &target, permissions);
             Ok(volume.found(made.await?))
@@ -191,7 +191,7 @@ impl Filesystem for Dispatcher {
 
     fn link(&self, request: &Request, node: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (name, came) = (self.changing(parent, name), Instant::now());
-        self.answer(request, reply, async move |volume, caller| {
+        self.answer(("link", node, request), reply, async move |volume, caller| {
             let client = volume.client_for(&caller);
             let (file, place) = (file_of(node), Place::new(file_of(parent), &name));
             volume.prepare(&caller, &client, &Publication::Link(file, place.clone())).await?;
@@ -201,14 +201,14 @@ impl Filesystem for Dispatcher {
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = self.changing(parent, name);
-        self.answer(request, reply, async move |volume, caller| {
+        self.answer(("unlink", parent, request), reply, async move |volume, caller| {
             Ok(volume.client_for(&caller).unlink(file_of(parent), &name).await?)
         });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = self.changing(parent, name);
-        self.answer(request, reply, async move |volume, caller| {
+        self.answer(("rmdir", parent, request), reply, async move |volume, caller| {
             Ok(volume.client_for(&caller).rmdir(file_of(parent), &name).await?)
         });
     }
@@ -218,7 +218,7 @@ impl Filesystem for Dispatcher {
         flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty,
     ) {
         let (name, new_name) = (self.changing(parent, name), self.changing(new_parent, new_name));
-        self.answer(request, reply, async move |volume, caller| {
+        self.answer(("rename", parent, request), reply, async move |volume, caller| {
             let (client, mode) = (volume.client_for(&caller), rename_mode(flags)?);
             let (from, to) = (Place::new(file_of(parent), &name), Place::new(file_of(new_parent), &new_name));
             volume.prepare(&caller, &client, &Publication::Rename(from.clone(), to.clone(), mode)).await?;
@@ -231,8 +231,8 @@ impl Filesystem for Dispatcher {
         reply.ok();
     }
 
-    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
-        self.answer(request, reply, async |volume, caller| Ok(volume.reader_for(&caller).statfs().await?));
+    fn statfs(&self, request: &Request, node: INodeNo, reply: ReplyStatfs) {
+        self.answer(("statfs", node, request), reply, async |volume, caller| Ok(volume.reader_for(&caller).statfs().await?));
     }
 
     // Attributes.
@@ -248,8 +248,8 @@ impl Filesystem for Dispatcher {
         };
         // The kernel asks about an open node also at the end of the call that has created it.
         match self.volume.inodes.is_open(node) {
-            true => self.answer_here(request, reply, work),
-            false => self.answer_question(request, reply, work),
+            true => self.answer_here(("getattr", node, request), reply, work),
+            false => self.answer_question(("getattr", node, request), reply, work),
         }
     }
 
@@ -257,20 +257,20 @@ impl Filesystem for Dispatcher {
         &self, request: &Request, node: INodeNo, wanted: SetAttr, file: Option<FileHandle>, _: bool,
         reply: ReplyAttr,
     ) {
-        self.answer(request, reply, async move |volume, caller| {
+        self.answer(("setattr", node, request), reply, async move |volume, caller| {
             volume.set_attributes(&caller, node, wanted, file).await
         });
     }
 
     fn getxattr(&self, request: &Request, node: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
         let name = owned(name);
-        self.answer_here(request, reply, async move |volume, caller| {
+        self.answer_here(("getxattr", node, request), reply, async move |volume, caller| {
             Ok(Xattr(volume.get_xattr(&caller, node, &name, room).await?, room))
         });
     }
 
     fn listxattr(&self, request: &Request, node: INodeNo, room: u32, reply: ReplyXattr) {
-        self.answer(request, reply, async move |volume, caller| {
+        self.answer(("listxattr", node, request), reply, async move |volume, caller| {
             Ok(Xattr(volume.list_xattrs(&caller, node).await?, room))
         });
     }
@@ -280,14 +280,14 @@ impl Filesystem for Dispatcher {
         _: bool, reply: ReplyEmpty,
     ) {
         let (name, value) = (owned(name), value.to_vec());
-        self.answer(request, reply, async move |volume, caller| {
+        self.answer(("setxattr", node, request), reply, async move |volume, caller| {
             volume.set_xattr(&caller, node, (&name, &value), flags).await
         });
     }
 
     fn removexattr(&self, request: &Request, node: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = owned(name);
-        self.answer(request, reply, async move |volume, caller| volume.remove_xattr(&caller, node, &name).await);
+        self.answer(("removexattr", node, request), reply, async move |volume, caller| volume.remove_xattr(&caller, node, &name).await);
     }
 
     // Open files.
@@ -297,7 +297,7 @@ impl Filesystem for Dispatcher {
             let quietly = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
             return reply.opened(EVENT_FILE, quietly);
         }
-        self.answer(request, reply, async move |volume, caller| volume.open(&caller, node, flags).await);
+        self.answer(("open", node, request), reply, async move |volume, caller| volume.open(&caller, node, flags).await);
     }
 
     fn create(
@@ -306,7 +306,7 @@ impl Filesystem for Dispatcher {
     ) {
         let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
         let came = Instant::now();
-        self.answer(request, reply, async move |volume, caller| {
+        self.answer(("create", parent, request), reply, async move |volume, caller| {
             let (found, file) = volume.create(&caller, (parent, &name), permissions, flags).await?;
             Ok((volume.introduce(found, came), file))
         });
@@ -319,15 +319,15 @@ impl Filesystem for Dispatcher {
         let length = length as usize;
         // Only reads for the page cache have no owner.
         if owner.is_some() {
-            return self.answer_question(request, reply, async move |volume, _| volume.read(file, offset, length).await);
+            return self.answer_question(("read", node, request), reply, async move |volume, _| volume.read(file, offset, length).await);
         }
-        self.answer(request, reply, async move |volume, caller| {
+        self.answer(("read", node, request), reply, async move |volume, caller| {
             volume.read_pages(&caller, (node, file), offset..offset + length as u64).await
         });
     }
 
     fn write(
-        &self, request: &Request, _: INodeNo, file: FileHandle, offset: u64, bytes: &[u8],
+        &self, request: &Request, node: INodeNo, file: FileHandle, offset: u64, bytes: &[u8],
         write_flags: WriteFlags, open_flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
         let (caller, placement) = (Caller::of(request), Placement::Undecided);
@@ -336,41 +336,41 @@ impl Filesystem for Dispatcher {
         let (length, offset_is) = (bytes.len(), Offset::Chosen);
         let write = |file| Write { caller, file, offset, length, write_flags, open_flags, offset_is, placement };
         match self.volume.files.get(file) {
-            Ok(file) => self.answer_write(request, reply, write(file), bytes),
+            Ok(file) => self.answer_write(("write", node, request), reply, write(file), bytes),
             Err(Failure(errno)) => reply.error(errno),
         }
     }
 
     fn lseek(
-        &self, request: &Request, _: INodeNo, file: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek,
+        &self, request: &Request, node: INodeNo, file: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek,
     ) {
-        self.answer_here(request, reply, async move |volume, caller| {
+        self.answer_here(("lseek", node, request), reply, async move |volume, caller| {
             volume.seek(&caller, file, offset, whence).await
         });
     }
 
     fn poll(
-        &self, request: &Request, _: INodeNo, file: FileHandle, wanted: PollEvents, _: Option<PollNotifier>,
+        &self, request: &Request, node: INodeNo, file: FileHandle, wanted: PollEvents, _: Option<PollNotifier>,
         reply: ReplyPoll,
     ) {
-        self.answer(request, reply, async move |volume, caller| volume.poll(&caller, file, wanted).await);
+        self.answer(("poll", node, request), reply, async move |volume, caller| volume.poll(&caller, file, wanted).await);
     }
 
     fn copy_file_range(
-        &self, request: &Request, _: INodeNo, source: FileHandle, from: u64, _: INodeNo, target: FileHandle,
+        &self, request: &Request, node: INodeNo, source: FileHandle, from: u64, _: INodeNo, target: FileHandle,
         to: u64, length: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
     ) {
-        self.answer(request, reply, async move |volume, caller| {
+        self.answer(("copy_file_range", node, request), reply, async move |volume, caller| {
             volume.copy(&caller, (source, from), (target, to), length).await
         });
     }
 
     fn fallocate(
-        &self, request: &Request, _: INodeNo, file: FileHandle, offset: u64, length: u64,
+        &self, request: &Request, node: INodeNo, file: FileHandle, offset: u64, length: u64,
         mode: FallocateFlags, reply: ReplyEmpty,
     ) {
         let end = offset.saturating_add(length);
-        self.answer(request, reply, async move |volume, caller| volume.allocate(&caller, file, end, mode).await);
+        self.answer(("fallocate", node, request), reply, async move |volume, caller| volume.allocate(&caller, file, end, mode).await);
     }
 
     fn ioctl(
@@ -382,20 +382,20 @@ impl Filesystem for Dispatcher {
             return reply.ioctl(0, &[]);
         }
         let ioctl = Ioctl::new(node, file, flags, command, input);
-        self.answer_here(request, reply, async move |volume, caller| volume.answer_guest(&caller, ioctl).await);
+        self.answer_here(("ioctl", node, request), reply, async move |volume, caller| volume.answer_guest(&caller, ioctl).await);
     }
 
-    fn fsync(&self, request: &Request, _: INodeNo, file: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.answer(request, reply, async move |volume, _| Ok(volume.files.get(file)?.handle.sync().await?));
+    fn fsync(&self, request: &Request, node: INodeNo, file: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.answer(("fsync", node, request), reply, async move |volume, _| Ok(volume.files.get(file)?.handle.sync().await?));
     }
 
-    fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
+    fn syncfs(&self, request: &Request, node: INodeNo, reply: ReplyEmpty) {
         self.volume.may_buffer.store(true, Ordering::Relaxed);
-        self.answer(request, reply, async |volume, _| Ok(volume.client.sync_all().await?));
+        self.answer(("syncfs", node, request), reply, async |volume, _| Ok(volume.client.sync_all().await?));
     }
 
-    fn flush(&self, request: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
-        self.answer_flush(request, reply, file, owner);
+    fn flush(&self, request: &Request, node: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        self.answer_flush(("flush", node, request), reply, file, owner);
     }
 
     fn release(
@@ -417,27 +417,27 @@ impl Filesystem for Dispatcher {
     // Locks.
 
     fn getlk(
-        &self, request: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, first: u64, last: u64,
+        &self, request: &Request, node: INodeNo, file: FileHandle, owner: LockOwner, first: u64, last: u64,
         kind: LockType, reply: ReplyLock,
     ) {
         let lock = LockRequest { file, family: LockFamily::Range, owner, kind, range: first..=last, pid: 0 };
-        self.answer(request, reply, async move |volume, _| volume.test_lock(lock).await);
+        self.answer(("getlk", node, request), reply, async move |volume, _| volume.test_lock(lock).await);
     }
 
     fn setlk(
-        &self, request: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, first: u64, last: u64,
+        &self, request: &Request, node: INodeNo, file: FileHandle, owner: LockOwner, first: u64, last: u64,
         kind: LockType, pid: u32, wait: bool, reply: ReplyEmpty,
     ) {
         let lock = LockRequest { file, family: LockFamily::Range, owner, kind, range: first..=last, pid };
-        self.answer_lock(request, reply, lock, wait);
+        self.answer_lock(("setlk", node, request), reply, lock, wait);
     }
 
     fn flock(
-        &self, request: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, kind: LockType, pid: u32,
+        &self, request: &Request, node: INodeNo, file: FileHandle, owner: LockOwner, kind: LockType, pid: u32,
         wait: bool, reply: ReplyEmpty,
     ) {
         let (family, range) = (LockFamily::Whole, Lock::EVERYTHING);
         let lock = LockRequest { file, family, owner, kind, range, pid };
-        self.answer_lock(request, reply, lock, wait);
+        self.answer_lock(("flock", node, request), reply, lock, wait);
     }
 }

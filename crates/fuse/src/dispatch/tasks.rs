@@ -6,10 +6,11 @@
 use std::sync::Arc;
 
 use client::Liveness;
-use fuser::{Errno, FileHandle, LockOwner, LockType, ReplyEmpty, ReplyWrite, Request};
+use fuser::{Errno, FileHandle, INodeNo, LockOwner, LockType, ReplyEmpty, ReplyWrite, Request};
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use tokio::runtime::Handle;
+use tracing::{Instrument, Span};
 
 use crate::caller::last_request::Caller;
 use crate::dispatch::interrupts::{GiveUpOn, Interrupts};
@@ -20,6 +21,9 @@ use crate::kernel::size::state::Offset;
 use crate::ops::io::Write;
 use crate::ops::locks::LockRequest;
 use crate::volume::{Failure, Result, Volume};
+
+/// A request, with the name of its operation and the file or directory that it is about.
+pub(crate) type Asked<'a> = (&'static str, INodeNo, &'a Request);
 
 pub(crate) struct Dispatcher {
     pub volume: Arc<Volume>,
@@ -35,59 +39,53 @@ impl Dispatcher {
     /// Answers with the result of `work`, unless the caller is killed first.
     pub(crate) fn answer<T, F>(
         &self,
-        request: &Request,
+        asked: Asked,
         reply: impl Reply<T>,
         work: impl FnOnce(Arc<Volume>, Caller) -> F,
     ) where
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        self.runtime.spawn(self.answering(request, reply, on_death(&Caller::of(request)), work));
+        self.runtime.spawn(self.answering(asked, reply, on_death(&Caller::of(asked.2)), work));
     }
 
     /// The same for work that is brief until it first waits, and often need not wait. It starts on this
     /// thread, so that no other has to be woken.
     pub(crate) fn answer_here<T, F>(
         &self,
-        request: &Request,
+        asked: Asked,
         reply: impl Reply<T>,
         work: impl FnOnce(Arc<Volume>, Caller) -> F,
     ) where
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        self.start_here(self.answering(request, reply, on_death(&Caller::of(request)), work));
+        self.start_here(self.answering(asked, reply, on_death(&Caller::of(asked.2)), work));
     }
 
     /// The same for a request that changes nothing, in a call that has changed nothing yet. If the mount cannot see
     /// whether a signal will end the caller, any signal ends the request.
     pub(crate) fn answer_question<T, F>(
         &self,
-        request: &Request,
+        asked: Asked,
         reply: impl Reply<T>,
         work: impl FnOnce(Arc<Volume>, Caller) -> F,
     ) where
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let give_up = match on_death(&Caller::of(request)) {
-            GiveUpOn::Nothing => GiveUpOn::SignalIfSlow(self.interrupts.listen(request.request_id())),
+        let give_up = match on_death(&Caller::of(asked.2)) {
+            GiveUpOn::Nothing => GiveUpOn::SignalIfSlow(self.interrupts.listen(asked.2.request_id())),
             death => death,
         };
-        self.start_here(self.answering(request, reply, give_up, work));
+        self.start_here(self.answering(asked, reply, give_up, work));
     }
 
     /// Answers a `close`.
-    pub(crate) fn answer_flush(
-        &self,
-        request: &Request,
-        reply: ReplyEmpty,
-        file: FileHandle,
-        owner: LockOwner,
-    ) {
-        let give_up = match (on_death(&Caller::of(request)), self.volume.files.get(file)) {
+    pub(crate) fn answer_flush(&self, asked: Asked, reply: ReplyEmpty, file: FileHandle, owner: LockOwner) {
+        let give_up = match (on_death(&Caller::of(asked.2)), self.volume.files.get(file)) {
             (GiveUpOn::Death(thread), Ok(open)) => GiveUpOn::DeathInClose(thread, open.handle.clone()),
             (give_up, _) => give_up,
         };
         let flush = async move |volume: Arc<Volume>, caller| volume.flush(&caller, file, owner).await;
-        self.start_here(self.answering(request, reply, give_up, flush));
+        self.start_here(self.answering(asked, reply, give_up, flush));
     }
 
     fn start_here(&self, mut answering: BoxFuture<'static, ()>) {
@@ -99,7 +97,7 @@ impl Dispatcher {
 
     fn answering<T, F>(
         &self,
-        request: &Request,
+        asked: Asked,
         reply: impl Reply<T>,
         give_up: GiveUpOn,
         work: impl FnOnce(Arc<Volume>, Caller) -> F,
@@ -107,34 +105,38 @@ impl Dispatcher {
     where
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let caller = self.volume.trails.caller(request);
+        let caller = self.volume.trails.caller(asked.2);
         // The kernel's own requests come as root's, and so do those of any monitor. Only root's writes count.
         if caller.uid != protocol::users::ROOT {
             self.volume.recent_users.note(caller.uid);
         }
-        let work = work(self.volume.clone(), caller);
+        let (work, span) = (work(self.volume.clone(), caller), span(asked));
         let (volume, work) = (self.volume.clone(), Box::pin(work));
         Box::pin(async move {
+            let work = work.instrument(span);
             let outcome = unless(give_up, volume.client.while_watched(caller.liveness()).scope(work)).await;
             reply.send(outcome);
         })
     }
 
     /// Answers a request to lock or unlock. A wait for a lock ends at any signal, as POSIX requires.
-    pub(crate) fn answer_lock(&self, request: &Request, reply: ReplyEmpty, lock: LockRequest, wait: bool) {
+    pub(crate) fn answer_lock(&self, asked: Asked, reply: ReplyEmpty, lock: LockRequest, wait: bool) {
         if !wait || lock.kind == LockType::Unlock {
-            return self.answer(request, reply, async move |volume, _| volume.set_lock(lock, false).await);
+            return self.answer(asked, reply, async move |volume, _| volume.set_lock(lock, false).await);
         }
-        let give_up = GiveUpOn::Signal(self.interrupts.listen(request.request_id()));
+        let give_up = GiveUpOn::Signal(self.interrupts.listen(asked.2.request_id()));
         let volume = self.volume.clone();
-        self.runtime.spawn(async move { reply.send(unless(give_up, volume.set_lock(lock, true)).await) });
+        self.runtime.spawn(
+            async move { reply.send(unless(give_up, volume.set_lock(lock, true)).await) }
+                .instrument(span(asked)),
+        );
     }
 
     /// Answers a write, whose bytes must leave their buffer before this thread takes another request.
-    pub(crate) fn answer_write(&self, request: &Request, reply: ReplyWrite, mut write: Write, bytes: &[u8]) {
-        let _entered = self.runtime.enter();
+    pub(crate) fn answer_write(&self, asked: Asked, reply: ReplyWrite, mut write: Write, bytes: &[u8]) {
+        let _entered = (self.runtime.enter(), span(asked).entered());
         let (file, length) = (write.file.clone(), write.length as u32);
-        let caller = self.volume.trails.caller(request);
+        let caller = self.volume.trails.caller(asked.2);
         self.volume.recent_users.note(file.user);
         let end = (!write.is_of_mapped_pages()).then_some(write.offset + u64::from(length));
         if end.is_some() {
@@ -186,18 +188,16 @@ impl Dispatcher {
             true => (Liveness::default(), GiveUpOn::Nothing),
             false => (caller.liveness(), on_death(&caller)),
         };
-        let early = self.volume.holds_others_up(&write).then(|| (self.volume.clone(), write.clone()));
-        let work = unless(
-            give_up,
-            self.volume.client.while_watched(liveness).scope(self.volume.take_in(write, bytes)),
-        );
-        self.runtime.spawn(async move {
-            match early {
-                Some((volume, write)) => Box::pin(volume.answer_early(write, work, conclude)).await,
-                None => conclude(work.await),
-            }
-        });
+        let (volume, stored) = (self.volume.clone(), self.volume.take_in(write.clone(), bytes));
+        let work = unless(give_up, volume.client.while_watched(liveness).scope(stored));
+        self.runtime
+            .spawn(async move { volume.store_and_answer(write, work, conclude).await }.in_current_span());
     }
+}
+
+/// Every warning about a request names its operation, file and user.
+fn span((operation, node, request): Asked) -> Span {
+    tracing::warn_span!("request", operation, file = %file_of(node), user = request.uid())
 }
 
 fn on_death(caller: &Caller) -> GiveUpOn {

@@ -351,7 +351,7 @@ fn beside_stuck_write<'scope, T>(
     work: impl FnOnce() -> T,
 ) -> T {
     let (file, (started, writer)) = (open(path), mpsc::channel());
-    // Paused ones could make the file slow to measure, and then every rename would get a fresh lane.
+    // Paused ones could make the file slow to measure.
     stopped.iter().for_each(|&server| cluster.kill(server).unwrap());
     scope.spawn(move || {
         started.send(this_thread()).unwrap();
@@ -376,7 +376,6 @@ fn shuttle([here, there]: [PathBuf; 2], done: &AtomicBool, mut after_each: impl 
     }
 }
 
-/// A move gets by if its file is slow to measure, so the file is moved until one does not.
 #[test]
 #[should_panic(expected = "S21: an unrelated rename waited for a stuck write")]
 fn known_bug_s21_the_rename_of_a_file_whose_write_is_stuck_holds_up_no_other_rename() {
@@ -549,8 +548,7 @@ fn stuck_mapped_pages_do_not_keep_another_files_flock() {
 }
 
 #[test]
-#[should_panic(expected = "S8: a renamed file is shown as deleted")]
-fn known_bug_s8_a_file_that_is_renamed_while_its_servers_are_slow_keeps_a_path() {
+fn a_file_that_is_renamed_while_its_servers_are_slow_keeps_a_path() {
     let cluster = crate::fixture::launch(Plan {
         code: Some("2+1".into()),
         mount_flags: vec!["--deadline=1h".into()],
@@ -568,5 +566,5 @@ fn known_bug_s8_a_file_that_is_renamed_while_its_servers_are_slow_keeps_a_path()
     others.iter().for_each(|&server| cluster.resume(server));
     let path = |file: &File| fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap();
     let is_deleted = |file| path(file).to_string_lossy().ends_with("(deleted)");
-    assert!(!files.iter().any(is_deleted), "S8: a renamed file is shown as deleted");
+    assert!(!files.iter().any(is_deleted), "a renamed file is shown as deleted");
 }

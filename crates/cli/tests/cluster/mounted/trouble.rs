@@ -72,7 +72,7 @@ fn a_process_that_waits_for_the_cluster_can_be_killed() {
     }
 }
 
-/// If the descriptors shared a kernel inode, the fsync would wait for its lock, as any other write would.
+/// The fsync needs the inode's lock, which the write has until the mount answers it.
 #[test]
 fn a_stuck_writer_holds_up_no_other_descriptor_of_its_file() {
     let cluster = launch(&["--deadline", "1h"]);

@@ -56,9 +56,9 @@ async fn a_call_on_a_deep_path_asks_the_service_one_question_for_each_inode_on_i
     assert_eq!(questions_in(&cluster, |round| fs::remove_file(file(round)).unwrap()).await, 6);
 }
 
-/// Only by its alias can such a mount see the kernel's size. With no alias it asks twice: for the `stat`, and to try a handle.
+/// Only by its alias can such a mount give the kernel a size, and learn that the truncate is over.
 #[tokio::test]
-async fn as_root_a_stat_looks_at_a_closed_files_alias_after_an_unseen_truncate() {
+async fn as_root_a_stat_of_a_closed_file_is_true_and_soon_cheap_again_after_an_unseen_truncate() {
     let cluster = launch(&[]);
     File::create(cluster.mount_points()[0].join("file")).unwrap();
     let blind = OddMount::blind_without_handles(&cluster);
@@ -66,7 +66,9 @@ async fn as_root_a_stat_looks_at_a_closed_files_alias_after_an_unseen_truncate()
     let stat = |_| assert!(file.metadata().is_ok());
     assert_eq!(questions_in(&cluster, stat).await, 1);
     syscalls::truncate(&blind.join("file"), 10).unwrap();
-    assert!(questions_in(&cluster, stat).await > 2);
+    File::create(cluster.mount_points()[0].join("file")).unwrap().set_len(20).unwrap();
+    assert_eq!(file.metadata().unwrap().len(), 20);
+    assert_eq!(questions_in(&cluster, stat).await, 1);
 }
 
 #[test]

@@ -124,6 +124,11 @@ fn as_root_a_held_write_that_fails_gives_its_error_and_leaves_the_position() {
     let outcomes = writers.map(printed);
     thaw(&cluster);
     assert_eq!(outcomes, ["-5 0\n"]);
+    let log = fs::read_to_string(cluster.dir().join("logs/mount-0.log")).unwrap();
+    let is_named = |line: &str| {
+        ["a call failed", "operation=\"write\" file=", "user=0"].iter().all(|it| line.contains(it))
+    };
+    assert!(log.lines().any(is_named), "{log}");
 }
 
 #[test]
