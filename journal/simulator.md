@@ -58,3 +58,13 @@ No seed is pinned, because any change to the code changes them all. For the same
 Read leases made a restarted server wait 2.2 s. Two staged scenarios expected it back within 2 s, so they stopped reaching the state that they were
 written for, and went on passing. Only the sabotage showed it: `WaitForNoFormer` and `FillUnderCompaction` were caught by none of 100 seeds. With that
 wait added to the scenarios, 31 and 4 of 48 seeds catch them.
+
+## Clocks that stop
+
+Every machine ran on one runtime, and so on one clock. A frozen machine's timers expired while it slept, so it noticed its pause as no real one can. That hid old bytes from three frozen servers at 8+2.
+
+A runtime for each machine was rejected, because Tokio does not say when a runtime's next timer is due, so each would have to be stepped by the millisecond. Instead the workspace imports Tokio through `crates/runtime`,
+whose `time` module leaves out the sleep of the machine that is being polled. Raft's timers go through it too.
+
+The first version failed 5 of the 35 tests in `lapses.rs` and `losses.rs`. Those call a client from the scenario's own task, which mixed readings of two clocks. Such a client now boots with `boot_for_scenario`, and only its `Host`'s clocks stop.
+Daemons, and the storms' clients, stop wholly.

@@ -1,6 +1,6 @@
 # M2. After a restore, empty or old disks confirmed stale members
 
-Status: partly fixed. On four servers or fewer, two old disks can hide that others have joined, and no fix is possible.
+Status: fixed
 
 ## How it showed
 
@@ -25,10 +25,8 @@ At first it left at once, so the testament of the next server to register brough
 
 The descriptor says `unconfirmed` until then, and members refuse every call in such a group (`Seats::confirmed_member`).
 
-## What no rule can do
-
-The service cannot wait for a server of which no disk that it can reach has heard. A server joins only once half of those with seats have stored its name, so two old disks can erase that only in a cluster of four servers or fewer,
-and only if the others never stored it. Every server is then just as it would be had the whole cluster been put back from one copy, which must serve. `known_bug_m2_…` in the tests of `node` shows the old bytes, on three servers with three copies.
+A server used to join once half of those with seats had stored its name. In a cluster of four or fewer that is two, and two old disks erased it. This entry said that no rule could help, but the join can wait:
+it now takes three servers as well as half. `a_server_joins_only_once_three_have_stored_its_name_…`, in the tests of `node`, has the scene. A cluster of three with one server down takes in no other until that one is removed.
 
 ## Test
 

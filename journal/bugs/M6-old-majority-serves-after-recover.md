@@ -1,6 +1,6 @@
 # M6. After `recover`, the old majority served beside the new one
 
-Status: partly fixed. The rest cannot be
+Status: fixed
 
 ## How it showed
 
@@ -25,20 +25,22 @@ The old side could also make up its half from servers that the restored side had
 (`meta/src/cluster/rollback/server_lists.rs`). Each server shows its testament to a restored service, which counts everyone in it as silent until they register or are removed. A drained server counts too.
 [witnesses.cc](../../testing/model/witnesses.cc) checks the margin and both rules.
 
+An operator could still remove the servers that ran beside the old voters, and so give the restored side its margin. A restored service now removes nobody until more than half of the servers have their seats with it.
+The old voters then have less than half, so they answer nothing about names and grant no [serving lease](../serving-lease.md).
+
 ## What cannot be told
 
 - Copies are put back by hand, and reach half of the servers that they list, all of which have been down since the copy was made and were rebuilt elsewhere. Every disk that the service can reach
   is then as it was when the copy was made. A service that had merely lost power at that moment would see the same, and it must serve. `recover` is not affected, for it always begins an era.
 - Copies are put back by hand in a cluster that has shrunk to three servers, of which one is silent and another has an old disk. That looks like one loss beside a restart, which must need no operator.
   The service gives no permits then, and file ids are unique by chance.
-- An operator removes servers that still run beside the old voters. A server that is cut off cannot be told from one that is gone, which is why removal takes an operator's word.
 
 In the first case no wait would help, not even one for every server that the copy lists: they may all have been replaced. The same limit applies to the rule of [M12](M12-file-ids-unique-by-chance.md), which counts those
 servers too. If the seats have passed to other servers since the copy, a majority of the later ones can be one short of a majority of the earlier, and one old disk can then hide the restore from a bare majority.
 
 ## Test
 
-`restores.rs`, in the tests of `node`. `known_bug_m6_…` there has the removal.
+`restores.rs`, in the tests of `node`. `force_is_refused_after_a_restore_…` there has the removal.
 
 ## Cost
 

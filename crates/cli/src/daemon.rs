@@ -47,6 +47,10 @@ pub struct Daemon {
     /// same, for any may come to lead [default: 60s]
     #[arg(long, value_name = "TIME", value_parser = values::duration)]
     grace: Option<Duration>,
+    /// Promise that this virtual machine is never paused with its clocks stopped, so that reads need ask fewer storage
+    /// servers. A physical x86 machine trusts its clock anyway. A metadata node is safe either way
+    #[arg(long)]
+    trust_clocks: bool,
     #[command(flatten)]
     web: Web,
     #[command(flatten)]
@@ -105,6 +109,7 @@ impl Daemon {
         let Entrance { meta, key } = self.access.resolve()?;
         let mut tuning = Tuning::default();
         tuning.cluster.grace = self.grace.unwrap_or(tuning.cluster.grace);
+        tuning.store.trusts_clock = self.trust_clocks || !host::may_be_frozen();
         Ok(Config {
             dir: self.dir.clone(),
             anchors: self.anchor_dir.clone().unwrap_or_else(default_anchor_dir),

@@ -38,7 +38,7 @@ impl Demo {
         job.check().map_err(|error| Usage(error.to_string()))?;
 
         let spinner = progress::spinner("starting the cluster");
-        let cluster = Cluster::launch(local::this_program()?, Plan::servers(self.servers))?;
+        let cluster = Cluster::launch(local::this_program()?, Plan::servers(self.servers).trusting_clocks())?;
         drop(spinner);
         let (servers, code) = (self.servers, Code::default_for(self.servers, self.servers)?);
         println!(

@@ -32,20 +32,22 @@ impl Keygen {
         let key = process::block_on(async {
             Ok(ClusterKey::generate(&Host::real()).with_data_encryption(!self.no_encrypt_data))
         })?;
-        let name = self.file.display();
-        let written =
-            File::options().write(true).create_new(true).mode(0o600).open(&self.file).and_then(|mut file| {
-                writeln!(file, "{}", key.to_hex())?;
-                file.sync_all()
-            });
-        match written {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-                bail!(
-                    "{name} exists, and a cluster may depend on it; remove it first, or choose another name"
-                )
-            }
-            written => written.with_context(|| format!("cannot write the key to {name}")),
+        write(&self.file, &key)
+    }
+}
+
+/// Makes a key file.
+pub fn write(path: &Path, key: &ClusterKey) -> Result<()> {
+    let name = path.display();
+    let written = File::options().write(true).create_new(true).mode(0o600).open(path).and_then(|mut file| {
+        writeln!(file, "{}", key.to_hex())?;
+        file.sync_all()
+    });
+    match written {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+            bail!("{name} exists, and a cluster may depend on it; remove it first, or choose another name")
         }
+        written => written.with_context(|| format!("cannot write the key to {name}")),
     }
 }
 

@@ -101,6 +101,10 @@ enum Command {
     Capabilities(admin::capabilities::Capabilities),
     /// Check names against objects, and fragments against checksums and parity; fill lost+found after a restore
     Fsck(admin::fsck::Fsck),
+    /// Let bytes be read again whose last write may have been lost in a forced removal
+    AcceptLosses(admin::salvage::Accept),
+    /// Go on under a new key, when most storage servers are gone for good
+    Salvage(admin::salvage::Salvage),
     /// Write a consistent copy of the metadata to a file
     Backup(admin::backup::Backup),
     /// Start the metadata service again from one copy, when its quorum is gone for good
@@ -141,6 +145,8 @@ impl Command {
             Command::Code(code) => code.run(),
             Command::Capabilities(switch) => switch.run(),
             Command::Fsck(fsck) => fsck.run(),
+            Command::AcceptLosses(accept) => accept.run(),
+            Command::Salvage(salvage) => salvage.run(),
             Command::Backup(backup) => backup.run(),
             Command::Recover(recover) => recover.run(),
             Command::Bench(bench) => bench.run(),

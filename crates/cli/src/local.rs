@@ -80,7 +80,7 @@ impl Up {
         };
         let servers = self.servers.unwrap_or(before.servers);
         format::check_shape(servers, self.code)?;
-        Ok(Plan { servers, mounts: self.mounts.unwrap_or(before.mounts), ..before })
+        Ok(Plan { servers, mounts: self.mounts.unwrap_or(before.mounts), ..before }.trusting_clocks())
     }
 }
 

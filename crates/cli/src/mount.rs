@@ -55,8 +55,8 @@ pub struct Mount {
     /// Fetch nothing ahead of sequential reads
     #[arg(long)]
     no_read_ahead: bool,
-    /// Answer reads from read-ahead and from write buffers without asking a server, which is faster for small calls. Not
-    /// for a virtual machine that may be paused with its clocks stopped
+    /// Answer reads from read-ahead and from write buffers without asking a server, which is faster for small calls. A
+    /// physical x86 machine does so anyway. Not for a virtual machine that may be paused with its clocks stopped
     #[arg(long)]
     trust_clocks: bool,
     /// Start a new session once mounted. For the mount helper: until then, an automounter must see its own process group
@@ -100,8 +100,12 @@ impl Mount {
 
     async fn await_cluster(&self, entrance: &Entrance) -> Result<Client> {
         let (buffered, disjoint) = (self.buffered || self.disjoint, self.disjoint);
-        let mut options =
-            client::Options { buffered, disjoint, trusts_clocks: self.trust_clocks, ..Default::default() };
+        let mut options = client::Options {
+            buffered,
+            disjoint,
+            trusts_clocks: self.trust_clocks || !host::may_be_frozen(),
+            ..Default::default()
+        };
         options.deadline = self.deadline.unwrap_or(options.deadline);
         options.read_ahead_after = options.read_ahead_after.filter(|_| !self.no_read_ahead);
         let mut last_reason = None;

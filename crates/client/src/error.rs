@@ -49,6 +49,11 @@ pub enum Error {
     /// The file was extended over a write to these bytes, which was then ruled out: see [`protocol::Unwritten`].
     #[error("a write to bytes {0:?} never finished; write them again, or truncate the file")]
     Unwritten(std::ops::Range<u64>),
+    /// The last write at this offset may have been lost in a forced removal: see [`protocol::suspicion`].
+    #[error(
+        "a write at byte {0} may have been lost with its servers; write the file again, or see `stripeline status`"
+    )]
+    Suspect(u64),
 }
 
 impl Error {
@@ -61,7 +66,7 @@ impl Error {
             | Self::Meta(_)
             | Self::CallerGone => libc::EIO,
             Self::Refused(refusal) => refusal.errno(),
-            Self::Fenced | Self::Lost(_) | Self::Unwritten(_) => libc::EIO,
+            Self::Fenced | Self::Lost(_) | Self::Unwritten(_) | Self::Suspect(_) => libc::EIO,
             Self::Stale => libc::ESTALE,
             Self::Full => libc::ENOSPC,
             Self::OverLimit(_) => libc::EDQUOT,

@@ -4,7 +4,7 @@
 //!
 //! 1. `names` walks the tree.
 //! 2. `objects` lists the chunks that each group's members have, and matches them to files.
-//! 3. `cuts` looks for each file's last truncate in each of its groups.
+//! 3. `cuts` looks for each file's last truncate in each of its groups, and `suspects` for groups that may have lost writes.
 //! 4. `records` fetches every fragment of every live record in those chunks.
 
 mod cuts;
@@ -16,6 +16,7 @@ mod orphans;
 mod records;
 mod report;
 mod restored;
+mod suspects;
 
 use std::time::Duration;
 
@@ -61,6 +62,7 @@ pub async fn check(
     restored::reconcile(client, &members, &mut tree, &mut report).await?;
     let chunks = objects::list(client, &members, &tree, &mut report).await?;
     report.problems.extend(cuts::check(&members, &tree).await);
+    report.problems.extend(suspects::check(client, &members, &tree).await);
 
     // Chunks that need another look wait together, so that a pause is not paid for each of them.
     let mut open: Vec<_> = chunks.iter().map(|chunk| (chunk, None)).collect();

@@ -168,9 +168,10 @@ async fn look_up_in(
         floor: None,
         lease: None,
     };
+    // The group has come from the service, so a member's doubts about its epoch need not hide what it has.
     let ask = |seat| {
         let reply = members.ask(&group, &group.member(seat).address, lookup.clone());
-        async move { reply.await.map(|(found, _)| (seat, found)) }
+        async move { reply.await.map(|(found, _)| (seat, Found { is_unsure: false, ..found })) }
     };
     let mut answers: Vec<(Seat, Found)> =
         join_all(code.seats().map(ask)).await.into_iter().flatten().collect();
@@ -203,6 +204,13 @@ async fn look_up_in(
         unwritten.map(|span| Problem::Unwritten { path: object.path.to_owned(), range: in_file(span) });
     let unwritten = Vec::from_iter(unwritten);
     problems.extend(unwritten);
+    if let Some(suspicion) = &group.suspicion {
+        let spans =
+            suspicion.spans((file, chunk, range.start), &plan, answers.iter().flat_map(|(_, it)| &it.cuts));
+        let mut stored = plan.sources.iter().flat_map(|source| &source.spans);
+        let is_suspect = stored.any(|stored| spans.iter().any(|span| span.contains(&stored.start)));
+        problems.extend(is_suspect.then(|| Problem::Suspect { path: object.path.to_owned() }));
+    }
     let describe = |(header, may_be_filled): (Header, bool)| {
         let mut live = Ranges::new(header.range());
         let later = plan.sources.iter().filter(|source| source.header.version > header.version);

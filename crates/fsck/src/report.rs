@@ -50,6 +50,8 @@ pub enum Problem {
     InDoubt { path: String, range: Range<u64> },
     /// The file was extended over a write in doubt, which was then ruled out. Reads of this range fail.
     Unwritten { path: String, range: Range<u64> },
+    /// A write to the file may have been lost in a forced removal. Reads of its older bytes and of its end fail.
+    Suspect { path: String },
     /// No member of one of its groups knows of its last truncate, so bytes that were cut off may be back.
     LostTruncate { path: String },
     /// The fragments of this range pass their checksums, yet the parity is not that of the data.
@@ -98,9 +100,10 @@ impl Problem {
             | Self::Unwritten { path, range }
             | Self::WrongParity { path, range } => (path, None, range.start),
             Self::Unchecked { path, group } | Self::Misplaced { path, group, .. } => (path, Some(*group), 0),
-            Self::LostTruncate { path } | Self::Orphan { path, .. } | Self::Dangling { path } => {
-                (path, None, 0)
-            }
+            Self::LostTruncate { path }
+            | Self::Suspect { path }
+            | Self::Orphan { path, .. }
+            | Self::Dangling { path } => (path, None, 0),
         }
     }
 }
@@ -113,6 +116,9 @@ impl fmt::Display for Problem {
             }
             Self::Orphan { path, reason } => {
                 write!(out, "{path}: it has data and no name, and is not linked yet, because {reason}")
+            }
+            Self::Suspect { path } => {
+                write!(out, "{path}: a write to it may have been lost in a forced removal")
             }
             Self::Lost { path, range } => write!(out, "{path}: bytes {range:?} are lost"),
             Self::Stranded { path, range } => {

@@ -4,6 +4,7 @@
 //! otherwise tells time only through `tokio::time`, so the simulator can run the same code from a seed.
 
 mod disk;
+mod hypervisor;
 mod latch;
 mod real;
 mod resolver;
@@ -22,6 +23,7 @@ use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use disk::{Access, BLOCK, Disk, DiskFile, Space};
+pub use hypervisor::may_be_frozen;
 pub use latch::Latch;
 pub use stopwatch::Stopwatch;
 pub use task::Task;

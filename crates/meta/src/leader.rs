@@ -98,6 +98,11 @@ impl Leader {
         self.present.stamp.era
     }
 
+    /// See [`protocol::history::Stamp::leadership`].
+    pub fn leadership(&self) -> u64 {
+        self.present.stamp.leadership
+    }
+
     /// The committed voters.
     pub fn voters(&self) -> Vec<Voter> {
         self.tenure.voters().1

@@ -30,6 +30,8 @@ crate::calls! {
         AddCode => Result<(), CodeError>,
         RemoveCode => Result<(), CodeError>,
         SetCode => Result<(), CodeError>,
+        AcceptLosses => u32,
+        Salvage => (),
     }
 }
 
@@ -58,6 +60,9 @@ pub struct Register {
     pub seen: Option<Stamp>,
     /// The groups of which it holds a shard, each in the highest epoch that it has seen.
     pub shards: Vec<At>,
+    /// Whether its machine is never frozen with its clocks stopped.
+    #[serde(default)]
+    pub trusts_clock: bool,
 }
 
 /// The reply to a [`Register`].
@@ -209,6 +214,8 @@ pub struct Heartbeat {
     pub bars: Vec<(crate::FileId, crate::Generation)>,
     /// Other leaders' stamps, from the peers that it has caught up from. They may show a restore that its own does not.
     pub peer_stamps: Vec<Stamp>,
+    /// Renews its serving lease.
+    pub lease: crate::serving::LeaseRequest,
     /// Truncated files that it wants to compact: see [`HeartbeatReply::append_turns`].
     pub compacting: Vec<FileId>,
     /// The highest position that is on its disk.
@@ -353,6 +360,8 @@ pub struct HeartbeatReply {
     pub roll_call: u64,
     /// For it to put on disk at once, unless it has this one already.
     pub server_list: Option<crate::history::ServerList>,
+    /// Renews its serving lease.
+    pub lease: crate::serving::LeaseReply,
     /// Who is appending to each file of [`Heartbeat::compacting`], if anyone. A file is left out if that is not known.
     pub append_turns: Vec<(FileId, Option<crate::namespace::AppendTurnId>)>,
     /// How many inodes there are. It holds room for a cut of each.
@@ -427,11 +436,25 @@ pub enum Retirement {
     Cancel,
     /// As `Remove`, whatever is lost by it. Its groups go on from what their other members have.
     Force,
+    /// As `Force`, on the operator's word that no silent server is frozen with its clocks stopped.
+    ForceTrustingClocks,
 }
 
-impl Retirement {
-    /// How long a server must have been silent before it is forced out.
-    pub const FORCE_SILENCE: std::time::Duration = std::time::Duration::from_secs(5);
+impl Retire {
+    /// The longest that the service waits by design before it answers: for the other members' proof, or for the leaver's
+    /// serving lease to end. A new leader begins again.
+    pub const LONGEST_WAIT: std::time::Duration = std::time::Duration::from_secs(25);
+}
+
+/// Ends every group's [suspicion](crate::suspicion). The reply says how many groups had one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AcceptLosses;
+
+/// Announces a new cluster key. Under it, servers that have not registered since can be forced out without a majority.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Salvage {
+    /// Identifies the key, and does not reveal it.
+    pub fingerprint: [u8; 32],
 }
 
 /// Why a server cannot be retired.
@@ -499,5 +522,29 @@ pub enum DrainError {
         sound: usize,
         /// How many it takes.
         needed: usize,
+    },
+    /// The servers that are silent could be serving among themselves, behind a partition.
+    #[error(
+        "only {up} of {all} storage servers answer, and it takes {needed} to be sure that the others have stopped \
+         serving; start more of them, or see `stripeline salvage --help` if they are gone for good"
+    )]
+    Minority {
+        /// How many answer.
+        up: usize,
+        /// How many it takes.
+        needed: usize,
+        /// How many there are.
+        all: usize,
+    },
+    /// So many members of a group may be frozen that they could serve it by themselves when they wake.
+    #[error(
+        "{members} members of group {group} are silent virtual machines, and would serve old bytes if they are only frozen \
+         and wake behind a partition; make sure that they are switched off, and add --trust-clocks"
+    )]
+    MayBeFrozen {
+        /// The group.
+        group: GroupId,
+        /// How many there are.
+        members: usize,
     },
 }

@@ -4,6 +4,7 @@ use layout::{Code, GroupId, Seat};
 use serde::{Deserialize, Serialize};
 
 use crate::history::Lineage;
+use crate::suspicion::Suspicion;
 use crate::{Boot, Epoch, ServerId};
 
 /// An ordered list of servers. Only the metadata service changes one, and every change has a new epoch.
@@ -25,6 +26,8 @@ pub struct Group {
     pub lineage: Lineage,
     /// Set while a restored service cannot rule out that these members have been replaced. They then serve nothing.
     pub unconfirmed: bool,
+    /// Set once it has gone on though it may have lost acknowledged writes, until an operator accepts that.
+    pub suspicion: Option<Suspicion>,
 }
 
 /// The server in one seat.

@@ -130,6 +130,21 @@ pub fn read_quorum(code: Code) -> usize {
     (code.m() + 1).min(code.n() - 1)
 }
 
+/// How many members a read must hear if any of them is [unsure](crate::store::Found::is_unsure) that its epoch lasts.
+///
+/// A fence leaves m members in the old epoch, and one more for each that was forced out or has a running copy. At 8+2,
+/// three such members are a read quorum. But k is the most that a read can ask for and still do without m members.
+pub fn unsure_read_quorum(code: Code) -> usize {
+    read_quorum(code).max(code.k())
+}
+
+/// Whether these answers, each with its member's standing and whether that is unsure, are enough for a read.
+pub fn serve_read(code: Code, answers: impl Iterator<Item = (MemberState, bool)> + Clone) -> bool {
+    let tally: Tally = answers.clone().map(|(standing, _)| standing).collect();
+    let is_any_unsure = answers.into_iter().any(|(_, is_unsure)| is_unsure);
+    tally.serves_read(code) && (!is_any_unsure || tally.size() >= unsure_read_quorum(code))
+}
+
 /// How many members must have left an epoch before it can serve no read. A replacement acknowledges no
 /// write until then.
 pub fn fence_quorum(code: Code) -> usize {

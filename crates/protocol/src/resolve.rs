@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use layout::{Code, Seat};
 
-use crate::quorum::{Doubt, Tally, Verdict, weigh};
+use crate::quorum::{Doubt, Verdict, serve_read, weigh};
 use crate::store::Found;
 use crate::{Generation, Header, Ranges, Seats};
 
@@ -37,7 +37,7 @@ pub struct Source {
 /// Takes for each byte of `range`, in the chunk at file offset `chunk`, the highest record that is not absent.
 pub fn resolve(code: Code, chunk: u64, range: Range<u32>, answers: &[(Seat, &Found)]) -> Result<Plan, Doubt> {
     let heard: Vec<_> = answers.iter().map(|(seat, found)| (*seat, found.standing)).collect();
-    if !heard.iter().map(|(_, standing)| *standing).collect::<Tally>().serves_read(code) {
+    if !serve_read(code, answers.iter().map(|(_, found)| (found.standing, found.is_unsure))) {
         return Err(Doubt::TooFew);
     }
     let end = answers.iter().map(|(_, found)| found.end).fold(range.end, u32::min);
@@ -109,7 +109,16 @@ mod tests {
 
     fn found(records: &[Sighting]) -> Found {
         let (generation, cuts, sent, unwritten) = Default::default();
-        Found { standing: CaughtUp, end: 100, generation, cuts, records: records.to_vec(), sent, unwritten }
+        Found {
+            standing: CaughtUp,
+            is_unsure: false,
+            end: 100,
+            generation,
+            cuts,
+            records: records.to_vec(),
+            sent,
+            unwritten,
+        }
     }
 
     /// The counter of the record that supplies each span of bytes 0..100, in the order of the bytes.

@@ -74,6 +74,14 @@ rules! {
     FillUnderCompaction,
     /// A member takes requests of an earlier epoch.
     AcceptOldEpoch,
+    /// A server answers clients though its serving lease has ended.
+    ServeWithoutLease,
+    /// A forced removal does not wait for the leaver's serving lease to end.
+    ForceWithoutWaiting,
+    /// A server that may have been frozen does not say so in its answers.
+    TrustFrozenClock,
+    /// A group that may have lost writes to a forced removal serves what it has.
+    SuspectNothing,
     /// A member drops a record that higher ones cover, though they are not marked.
     ReclaimEarly,
     /// A member whose overlap scan stopped short names only the versions that it saw.

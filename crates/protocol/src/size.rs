@@ -6,7 +6,7 @@
 use layout::{Code, Seat};
 use serde::{Deserialize, Serialize};
 
-use crate::quorum::{Doubt, Tally, Verdict, weigh};
+use crate::quorum::{Doubt, Verdict, serve_read, weigh};
 use crate::store::Extent;
 use crate::{Generation, Header, Timestamp, Truncation};
 
@@ -80,7 +80,7 @@ pub fn outline(
     doubted: Option<Reach>,
 ) -> Result<Outline, Doubt> {
     let heard: Vec<_> = answers.iter().map(|(seat, extent)| (*seat, extent.standing)).collect();
-    if !heard.iter().map(|(_, standing)| *standing).collect::<Tally>().serves_read(code) {
+    if !serve_read(code, answers.iter().map(|(_, extent)| (extent.standing, extent.is_unsure))) {
         return Err(Doubt::TooFew);
     }
     let mut outline = answers.iter().map(|(_, extent)| extent.outline).fold(known, Outline::merge);
@@ -112,7 +112,7 @@ mod tests {
     fn sure(cut: u64, generation: u64, end: u64) -> Extent {
         let reach = Reach { generation: Generation(generation), end };
         let outline = Outline { reach, generation: Generation(cut), ..Outline::default() };
-        Extent { standing: CaughtUp, outline, beyond: Vec::new(), is_barred: false }
+        Extent { standing: CaughtUp, is_unsure: false, outline, beyond: Vec::new(), is_barred: false }
     }
 
     fn holding(beyond: &[&Header]) -> Extent {

@@ -13,6 +13,7 @@ use crate::guest::Receipt;
 use crate::history::Stamp;
 use crate::quorum::MemberState;
 use crate::read_lease::HolderId;
+use crate::serving::{PeerList, Vouch};
 use crate::size::{Outline, Reach};
 use crate::users::Limit;
 use crate::watch::{Notice, Renew, WatchedLookup};
@@ -49,6 +50,7 @@ crate::calls! {
         FindFrontier => Vec<Answer<Frontier>>,
         WatchedLookup => Found,
         Renew => Vec<Notice>,
+        Vouch => Option<PeerList>,
     }
 }
 
@@ -269,6 +271,9 @@ pub struct Clock {
 pub struct Found {
     /// The member's standing.
     pub standing: MemberState,
+    /// Whether the group may have gone on without this member, unknown to it: its clock may have been frozen, or its
+    /// serving lease is from its peers alone. The reader then needs [`crate::quorum::unsure_read_quorum`] answers.
+    pub is_unsure: bool,
     /// The answer is for the range up to here.
     pub end: u32,
     /// The generation of the file's newest cut.
@@ -342,6 +347,8 @@ pub struct Survey {
 pub struct Extent {
     /// The member's standing.
     pub standing: MemberState,
+    /// See [`Found::is_unsure`].
+    pub is_unsure: bool,
     /// What it knows for certain.
     pub outline: Outline,
     /// Its unmarked records that reach further.
@@ -364,6 +371,8 @@ pub struct FindFrontier {
 pub struct Frontier {
     /// The member's standing.
     pub standing: MemberState,
+    /// See [`Found::is_unsure`].
+    pub is_unsure: bool,
     /// The highest reach of any cut, record or staged fragment. `None` if it has too many to look through.
     pub reach: Option<Reach>,
     /// Whether the file may have records beyond its first group.

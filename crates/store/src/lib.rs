@@ -89,6 +89,8 @@ pub struct Tuning {
     pub scan_limit: usize,
     /// Whether it serves guests.
     pub takes_capabilities: bool,
+    /// Whether this machine is never frozen with its clocks stopped. If it may be, its readers must hear more members.
+    pub trusts_clock: bool,
     /// The most entries in one page of the header log.
     pub page_limit: usize,
     /// Bytes a second that the scrubber reads.
@@ -111,6 +113,7 @@ impl Default for Tuning {
             pile_limit: 16_384,
             scan_limit: 256,
             takes_capabilities: true,
+            trusts_clock: false,
             page_limit: 1024,
             scrub_rate: 4 << 20,
             scrub_rest: Duration::from_secs(30),

@@ -97,8 +97,6 @@ pub(crate) struct EpochState {
     pub(crate) unfenced: protocol::Seats,
     /// The peers that did not answer when they were last followed.
     pub(crate) silent: protocol::Seats,
-    /// See [`Server::check_company`].
-    pub(crate) has_company_until: Option<Instant>,
     /// By seat: the last entry of the log that the peer may lack.
     pub(crate) news: Vec<watch::Sender<Cursor>>,
     /// By seat: the last of those that is a record. Facts are left out, since a busy group always has new ones.
@@ -136,6 +134,10 @@ impl Seats {
             members: BTreeMap::new(),
             left_caught_up: BTreeSet::new(),
         })
+    }
+
+    pub(crate) fn is_registered(&self) -> bool {
+        self.phase == Phase::Registered
     }
 
     /// Ends the members' workers, and refuses all that comes.
@@ -460,7 +462,6 @@ impl Server {
             witnesses: BTreeMap::new(),
             unfenced: group.forced_vacancies(),
             silent: protocol::Seats::default(),
-            has_company_until: None,
             news: group.code.seats().map(|_| watch::Sender::new(head)).collect(),
             owed: vec![head; group.code.n()],
             collected: vec![Cursor::default(); group.code.n()],
@@ -578,6 +579,7 @@ mod tests {
             founded: Default::default(),
             lineage,
             unconfirmed: false,
+            suspicion: None,
         }
     }
 

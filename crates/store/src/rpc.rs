@@ -27,6 +27,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use transport::{Caller, Handler, Message};
 
+use crate::leases::serving;
 use crate::leases::watches::{Told, Wanted};
 use crate::membership::Member;
 use crate::qos::shares::Share;
@@ -52,16 +53,6 @@ impl Handler for Server {
         // A request would only wait for the disk, and hold its memory and its caller meanwhile.
         if self.engine.is_hung() {
             return ready(refuse(Refusal::NotReady)).boxed();
-        }
-        if self.has_just_woken() {
-            let caller = caller.clone();
-            return async move {
-                match self.await_bearings().await {
-                    true => self.handle(&caller, message).await,
-                    false => refuse(Refusal::NotReady),
-                }
-            }
-            .boxed();
         }
         if let Some(user) = caller.user() {
             let share = self.shares.of_guest(user);
@@ -179,6 +170,20 @@ impl Server {
         request: Request,
         bulk: Bytes,
     ) -> BoxFuture<'static, Message> {
+        if !serving::is_needed_for(&request) {
+            return self.route(caller, share, request, bulk);
+        }
+        let serve = self.clone().route(caller, share, request, bulk);
+        async move { self.under_lease(serve).await.unwrap_or_else(refuse) }.boxed()
+    }
+
+    fn route(
+        self: Arc<Self>,
+        caller: Arc<Caller>,
+        share: Arc<Share>,
+        request: Request,
+        bulk: Bytes,
+    ) -> BoxFuture<'static, Message> {
         // A read needs no commit, and users who compete take turns in rounds that are shorter than one.
         let is_read = matches!(
             request,
@@ -229,6 +234,7 @@ impl Server {
             Request::FindCut(call) => async move { reply(Ok(self.find_cut(call).await)) }.boxed(),
             // At once, so that the requests behind it find the member in the new epoch.
             Request::Learn(Learn(group)) => ready(reply(self.learn(group))).boxed(),
+            Request::Vouch(call) => ready(reply(self.serving.lock().vouch(call))).boxed(),
             Request::Decide(call) => ready(reply(self.demand(call))).boxed(),
             Request::Follow(call) => async move { reply(self.inform(call).await) }.boxed(),
             Request::Poll(call) => async move { reply(self.vote(call).await) }.boxed(),
@@ -380,7 +386,6 @@ impl Server {
         if lookup.range.is_empty() || lookup.range.end > MAX_CHUNK || lookup.chunk > MAX_FILE_SIZE {
             return Err(Refusal::Invalid("no chunk has that range".into()));
         }
-        self.check_company(lookup.at).await?;
         let began = Instant::now();
         if lookup.floor.is_none() {
             share.note_active();
@@ -429,7 +434,7 @@ impl Server {
             Some(((index as u32, blocks), sealed))
         });
         let (sent, mut bulk): (_, Vec<Bytes>) = reads.buffered(READS).filter_map(ready).unzip().await;
-        found.sent = sent;
+        (found.sent, found.is_unsure) = (sent, self.is_unsure());
         let last = bulk.pop().map(|last| room.attach(last));
         bulk.extend(last);
         if lookup.floor.is_none() {
@@ -478,20 +483,17 @@ impl Server {
 
     async fn measure(&self, share: &Share, Measure { file, groups }: Measure) -> Vec<Answer<Extent>> {
         let mut room = SizeBudget::new(self.config.tuning.pile_limit);
-        let mut checked = Vec::from_iter(groups.iter().copied().map(Ok));
-        if !self.has_word_from_service() {
-            checked =
-                join_all(groups.iter().map(async |&at| self.check_company(at).await.map(|()| at))).await;
-        }
         let listed = share.list(|| {
-            let seen = Vec::from_iter(checked.into_iter().map(|at| self.extent(at?, file, &mut room)));
+            let seen = Vec::from_iter(groups.iter().map(|&at| self.extent(at, file, &mut room)));
             let beyond = seen.iter().flatten().flat_map(|seen| &seen.value).map(|extent| extent.beyond.len());
             // Each group's answer takes memory too.
             let records = beyond.sum::<usize>() + 4 * seen.len();
             (seen, records)
         });
         let (seen, _listed) = listed.await;
-        let extents = join_all(seen.into_iter().map(|seen| self.answer(seen))).await;
+        let mut extents = join_all(seen.into_iter().map(|seen| self.answer(seen))).await;
+        let is_unsure = self.is_unsure();
+        extents.iter_mut().flatten().for_each(|extent| extent.is_unsure = is_unsure);
         if extents.iter().flatten().map(|extent| extent.beyond.len()).sum::<usize>() > LONG_ANSWER {
             share.await_turn().await;
         }
@@ -513,7 +515,10 @@ impl Server {
         let find = |at| {
             self.on_file(at, file, |member, shard| shard.frontier(file, member.word(), &mut room).map(Ok))
         };
-        join_all(groups.into_iter().map(find).map(|seen| self.answer(seen))).await
+        let mut frontiers = join_all(groups.into_iter().map(find).map(|seen| self.answer(seen))).await;
+        let is_unsure = self.is_unsure();
+        frontiers.iter_mut().flatten().for_each(|frontier| frontier.is_unsure = is_unsure);
+        frontiers
     }
 
     async fn announce(&self, Announce(facts): Announce, stamp: Option<Stamp>) -> Vec<Answer<MemberState>> {

@@ -8,12 +8,12 @@ use protocol::cluster::Traffic;
 use protocol::store::{Answer, Priority, Refusal};
 use protocol::{At, Boot, GroupId, Sabotage, sabotaged};
 use tokio::sync::{Notify, Semaphore, watch};
-use tokio::time::Instant;
 
 use crate::Config;
 use crate::appends::Appends;
 use crate::arrivals::Arrivals;
 use crate::leases::read_leases::ReadLeases;
+use crate::leases::serving::ServingLease;
 use crate::leases::watches::Watches;
 use crate::membership::{Member, Seats};
 use crate::position::Progress;
@@ -64,10 +64,12 @@ pub(crate) struct Server {
     pub(crate) appends: Mutex<Appends>,
     /// Wakes the worker that reclaims in crowded chunks.
     pub(crate) unreclaimed: Notify,
-    /// When it last found that it had not been paused.
-    pub(crate) awake: watch::Sender<Instant>,
-    /// When it sent the last heartbeat whose orders it has obeyed, by [`Host::uptime`], which counts a suspend.
-    pub(crate) answered: Mutex<Option<std::time::Duration>>,
+    /// Locked last.
+    pub(crate) serving: Mutex<ServingLease>,
+    /// Sent when the serving lease may have been renewed.
+    pub(crate) lease_renewed: watch::Sender<()>,
+    /// Wakes the worker that renews it from the peers.
+    pub(crate) lease_wanted: Notify,
 }
 
 impl Server {
@@ -100,8 +102,9 @@ impl Server {
             untidy: Notify::new(),
             appends: Mutex::default(),
             unreclaimed: Notify::new(),
-            awake: watch::Sender::new(Instant::now()),
-            answered: Mutex::default(),
+            serving: Mutex::default(),
+            lease_renewed: watch::Sender::new(()),
+            lease_wanted: Notify::new(),
             config,
         })
     }

@@ -61,6 +61,16 @@ impl ClusterKey {
         if self.encrypts_data { format!("{digits}\n{ENCRYPT_DATA}") } else { digits.to_string() }
     }
 
+    /// Tells this key from any other, and does not reveal it.
+    pub fn fingerprint(&self) -> [u8; 32] {
+        self.mac("stripeline key fingerprint", &[])
+    }
+
+    /// See [`Self::with_data_encryption`].
+    pub fn encrypts_data(&self) -> bool {
+        self.encrypts_data
+    }
+
     /// Signs `bytes`. A signature for one context says nothing about another.
     pub fn mac(&self, context: &str, bytes: &[u8]) -> [u8; 32] {
         mac(&self.secret, context, bytes).into()

@@ -120,6 +120,10 @@ impl Excuses {
                 .open
                 .is_some_and(|(file, _)| has_unfinished_write(history, file, range.start, call.began, plan)),
             Error::Fenced => may_have_lapsed(),
+            // Only force makes bytes suspect.
+            Error::Suspect(_) => {
+                met(&Target::Everything) || self.world.count_rare("awaited server removed") > 0
+            }
             Error::Refused(Refusal::LockLost) => self.may_have_lost_a_lock(call.machine, call.began),
             Error::Refused(Refusal::Forgotten) => met(&Target::History),
             Error::Lost(file) => self

@@ -11,7 +11,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use client::VoterState;
-use protocol::cluster::{Retire, Retirement};
+use protocol::cluster::{AcceptLosses, Retire, Retirement};
 use protocol::meta::Leftovers;
 use protocol::status::{ServerStatus, Status};
 use tokio::time::sleep;
@@ -71,14 +71,21 @@ async fn remove_servers(cluster: &Cluster) -> Infallible {
             continue;
         }
         let Ok(status) = inspection::status(cluster).await else { continue };
+        // The checker still demands every acknowledged write.
+        if status.findings.iter().any(|finding| finding.contains("stripeline accept-losses")) {
+            let answer = cluster.service().call(AcceptLosses).await;
+            tracing::debug!(?answer, "accepts the losses");
+        }
         let is_destroyed =
             |it: &ServerStatus| is_wiped(cluster, it) || cluster.scrapped.borrow().contains(&it.address);
         let may_force = |it| !cluster.forbids_force.get() || holds_up_a_restore(cluster, &status, it);
         let awaited = status.servers.iter().filter(|it| it.awaited && is_destroyed(it) && may_force(*it));
         let named: BTreeSet<_> = awaited.map(|server| server.id).collect();
         for &server in named.intersection(&named_before) {
-            let answer = cluster.service().call(Retire { server, how: Retirement::Force }).await;
-            tracing::debug!(rare = "awaited server removed", %server, ?answer);
+            tracing::debug!(rare = "awaited server removed", %server);
+            let answer =
+                cluster.service().call(Retire { server, how: Retirement::ForceTrustingClocks }).await;
+            tracing::debug!(%server, ?answer, "has forced a server out");
         }
         named_before = named;
         if status.servers.iter().any(|it| is_wiped(cluster, it)) {

@@ -278,6 +278,7 @@ impl Plan {
         let mut tuning = node::Tuning::default();
         tuning.cluster.grace = self.grace;
         tuning.cluster.unit = self.unit;
+        tuning.store.trusts_clock = self.trusts_clocks;
         tuning.cluster.chunk = Some(self.chunk);
         if !self.shrunken {
             return tuning;

@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Role};
 use crate::scenario::stage;
+use crate::scenarios::serving::{self, Castaways};
 use crate::scenarios::{
     dead_writers, disks, late_calls, permissions, permits, read_leases, requeues, voters,
 };
@@ -45,6 +46,27 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         Sabotage::IgnoreAnchor => {
             use crate::scenarios::anchors;
             stage(seed, Tracing::Off, anchors::plan, anchors::all_go_back)
+        }
+        Sabotage::ServeWithoutLease => {
+            let trouble = async |cluster: &_, workload: &_| {
+                serving::force_out_an_island(cluster, workload, 3, Castaways::Run).await
+            };
+            stage(seed, Tracing::Off, serving::plan("2+2", 9, true), trouble)
+        }
+        Sabotage::TrustFrozenClock => {
+            let trouble = async |cluster: &_, workload: &_| {
+                serving::force_out_an_island(cluster, workload, 3, Castaways::AreFrozen).await
+            };
+            stage(seed, Tracing::Off, serving::plan("8+2", 13, false), trouble)
+        }
+        Sabotage::ForceWithoutWaiting => stage(
+            seed,
+            Tracing::Off,
+            serving::plan("2+2", 24, true),
+            serving::force_out_servers_that_their_peers_hear,
+        ),
+        Sabotage::SuspectNothing => {
+            stage(seed, Tracing::Off, serving::plan("1+2", 8, true), serving::read_a_lost_write)
         }
         Sabotage::IgnoreFloor => stage(seed, Tracing::Off, |dice| compacting(dice, "2+2"), write_late),
         Sabotage::FreeDamaged => {

@@ -70,6 +70,16 @@ impl Plan {
         Plan { mounts, ..self }
     }
 
+    /// The same, with `--trust-clocks` for every node. On one machine they share a clock, so none can be frozen alone.
+    pub fn trusting_clocks(mut self) -> Plan {
+        for flags in [&mut self.daemon_flags, &mut self.mount_flags] {
+            if !flags.iter().any(|flag| flag == "--trust-clocks") {
+                flags.push("--trust-clocks".into());
+            }
+        }
+        self
+    }
+
     /// The metadata nodes, then the storage servers.
     pub fn daemons(&self) -> impl Iterator<Item = Node> + use<> {
         (0..self.metas).map(Node::Meta).chain((0..self.servers).map(Node::Store))

@@ -91,6 +91,10 @@ fn advice(report: &Report) -> String {
         _ if !report.awaited_servers.is_empty() => {
             "start or remove the servers that are awaited, and check again"
         }
+        _ if report.problems.iter().any(|problem| matches!(problem, fsck::Problem::Suspect { .. })) => {
+            "write again or delete the files that may have lost a write, or run `stripeline accept-losses` to read what is \
+             left of them"
+        }
         [] => {
             "bring back any server or disk that is missing and check again, or else copy those files in from elsewhere"
         }

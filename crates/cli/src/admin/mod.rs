@@ -6,6 +6,7 @@ pub mod code;
 pub mod df;
 pub mod fsck;
 pub mod recover;
+pub mod salvage;
 pub mod server;
 pub mod status;
 pub mod top;

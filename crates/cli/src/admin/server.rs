@@ -39,6 +39,9 @@ pub enum Server {
         /// Remove it even if acknowledged writes are lost with it. Switch it off first
         #[arg(long)]
         force: bool,
+        /// Promise that no silent server is a virtual machine that is only frozen. Needed if most of a group is silent
+        #[arg(long, requires = "force")]
+        trust_clocks: bool,
     },
     /// Let the metadata service go on without lost voters, when `status` says that it waits for them
     #[command(
@@ -72,8 +75,9 @@ impl Server {
                 Self::GiveUp { voters, force, admin } => give_up(&voters, force, &admin).await,
                 Self::Drain { target, cancel: false } => target.retire(Retirement::Drain).await,
                 Self::Drain { target, cancel: true } => target.retire(Retirement::Cancel).await,
-                Self::Remove { target, force: false } => target.retire(Retirement::Remove).await,
-                Self::Remove { target, force: true } => target.retire(Retirement::Force).await,
+                Self::Remove { target, force: false, .. } => target.retire(Retirement::Remove).await,
+                Self::Remove { target, trust_clocks: false, .. } => target.retire(Retirement::Force).await,
+                Self::Remove { target, .. } => target.retire(Retirement::ForceTrustingClocks).await,
             }
         })
     }
@@ -83,24 +87,31 @@ impl Target {
     async fn retire(&self, how: Retirement) -> Result<()> {
         let (verb, result, sequel) = match how {
             Retirement::Drain => ("drain", "drained", "It can be switched off."),
-            Retirement::Remove | Retirement::Force => {
+            Retirement::Remove | Retirement::Force | Retirement::ForceTrustingClocks => {
                 ("remove", "removed", "Whatever it held is being rebuilt on other servers.")
             }
             Retirement::Cancel => ("restore", "back in service", "Its share will be moved back to it."),
         };
         let link = self.admin.link()?;
         let ServerStatus { id, address, .. } = self.find(&link.call(GetStatus).await?)?.clone();
-        // A server that only the service cannot reach would go on serving old bytes to the clients that can.
+        let is_forced = matches!(how, Retirement::Force | Retirement::ForceTrustingClocks);
+        // A server that only the service cannot reach has lost nothing, so force would risk its writes for nothing.
         let key = self.admin.access.resolve()?.key;
-        if how == Retirement::Force && meta::is_running(&Host::real(), &key, id, &address).await {
+        if is_forced && meta::is_running(&Host::real(), &key, id, &address).await {
             bail!("cannot remove server {id} ({address}): it is running; switch it off first");
         }
         // Force is used only if it is needed, and the objection says what it may cost.
-        let gently = if how == Retirement::Force { Retirement::Remove } else { how };
+        let gently = if is_forced { Retirement::Remove } else { how };
+        // A change of leader begins the service's wait again.
+        let link = link.with_deadline(link.deadline().map(|deadline| deadline + Retire::LONGEST_WAIT * 2));
+        if gently == Retirement::Remove {
+            eprintln!("Checking that the other servers have every acknowledged write...");
+        }
         let mut answer = link.call(Retire { server: id, how: gently }).await?;
         let risk = answer.as_ref().err().filter(|_| gently == Retirement::Remove).and_then(risk_of_force);
         match (&answer, &risk) {
-            (_, Some(_)) if how == Retirement::Force => {
+            (_, Some(_)) if is_forced => {
+                eprintln!("Waiting until it must have stopped serving, in case it is only cut off...");
                 answer = link.call(Retire { server: id, how }).await?
             }
             (Err(objection), Some(risk)) => bail!(
@@ -145,8 +156,9 @@ fn risk_of_force(objection: &DrainError) -> Option<String> {
     match *objection {
         DrainError::MayHoldLastCopy { groups, undecodable, .. } => {
             let mut risk = format!(
-                "In {groups} groups, acknowledged writes that the remaining servers never got may be lost: those \
-                 ranges read as they were before, with no error."
+                "In {groups} groups, acknowledged writes that the remaining servers never got may be lost. Where \
+                 that cannot be ruled out, older bytes give EIO until they are rewritten or you run `stripeline \
+                 accept-losses`."
             );
             if undecodable > 0 {
                 risk += &format!(

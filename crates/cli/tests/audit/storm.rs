@@ -74,7 +74,9 @@ impl Storm<'_> {
             harness::wait_until("the new directory to register", || {
                 Ok(cluster.status().is_ok_and(is_listed))
             })?;
-            cluster.remove_displaced(&["--force"])?;
+            cluster.remove_displaced(&["--force", "--trust-clocks"])?;
+            // Every story must hold all the same.
+            cluster.run(&["accept-losses"])?;
         }
         (0..2).try_for_each(|_| self.volley())?;
         if let Some(draining) = draining {

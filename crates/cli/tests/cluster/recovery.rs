@@ -457,6 +457,51 @@ fn a_recovery_with_four_servers_of_six_waits_until_the_others_are_removed_as_sta
     for address in lost {
         succeed(&mut command(&cluster, &format!("server remove --force {address}")));
     }
+    succeed(&mut command(&cluster, "accept-losses"));
+    assert_holds(&cluster, "old", &bytes(1, MIB));
+}
+
+/// The two survivors of six have every write between them, but cannot know that.
+#[test]
+fn a_salvage_goes_on_from_two_servers_of_six_and_gives_old_files_only_once_the_losses_are_accepted() {
+    let cluster = launch(plan(6, "2+2", "1h"));
+    await_groups(&cluster, 6);
+    write(&cluster, "old", 0, &bytes(1, MIB));
+    let members = with_client(&cluster, async |client| {
+        let group = client.open_path("old").await.unwrap().layout().first_group();
+        client.servers().group(group).unwrap().members
+    });
+    await_status(&cluster, "the write to heal", |it| it["health"] == "ok");
+    let is_left = |node: &Node| members[..2].iter().any(|it| it.address == cluster.address(*node));
+    let (mut left, lost): (Vec<_>, Vec<_>) = (0..6).map(Node::Store).partition(is_left);
+    left.push(META);
+    let backup = back_up(&cluster);
+    cluster.kill_all(daemons(6)).unwrap();
+    succeed(&mut recover(&cluster, META, &format!("--yes --from {backup}")));
+    let restart = || {
+        start_all(&cluster, left.iter().copied());
+        let is_up = |it: &&Value| it["state"] == "joining" || it["state"] == "up";
+        await_status(&cluster, "both survivors", |it| {
+            it["servers"].as_array().into_iter().flatten().filter(is_up).count() == 2
+        });
+    };
+    restart();
+    let force = |node| command(&cluster, &format!("server remove --force {}", cluster.address(node)));
+    assert_refused(&mut force(lost[0]), 1, "stripeline salvage");
+
+    let new_key = cluster.dir().join("new.key");
+    succeed(&mut command(&cluster, &format!("salvage {}", new_key.display())));
+    assert_refused(&mut force(lost[0]), 1, "stripeline salvage");
+    cluster.kill_all(left.iter().copied()).unwrap();
+    fs::rename(new_key, cluster.key_file()).unwrap();
+    restart();
+    lost.iter().for_each(|&node| drop(succeed(&mut force(node))));
+    lost[..2].iter().for_each(|&node| cluster.wipe(node).unwrap());
+    start_all(&cluster, lost[..2].iter().copied());
+
+    assert!(matches!(read(&cluster, "old"), Err(Error::Suspect(0))));
+    assert_refused(&mut command(&cluster, "fsck"), 1, "stripeline accept-losses");
+    succeed(&mut command(&cluster, "accept-losses"));
     assert_holds(&cluster, "old", &bytes(1, MIB));
 }
 
@@ -588,7 +633,8 @@ fn a_late_servers_tombstone_does_not_free_a_file_that_was_rewritten_after_the_re
         let servers = it["servers"].as_array().into_iter().flatten();
         servers.filter(|server| server["displaced_from"].is_string()).count() == wiped.len()
     });
-    cluster.remove_displaced(&["--force"]).unwrap();
+    cluster.remove_displaced(&["--force", "--trust-clocks"]).unwrap();
+    succeed(&mut command(&cluster, "accept-losses"));
     write(&cluster, "file", 0, &bytes(2, MIB));
 
     cluster.start(late).unwrap();

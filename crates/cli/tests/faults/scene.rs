@@ -172,7 +172,15 @@ pub fn remove_if_awaited(trial: &Trial, node: Node) -> Result<()> {
         is_awaited || status["health"] == "ok" && server(trial, status, node)["seats"] == 0
     })?;
     if is_awaited {
-        trial.cluster.run(&["server", "remove", &trial.cluster.address(node), "--force"])?;
+        trial.cluster.run(&[
+            "server",
+            "remove",
+            &trial.cluster.address(node),
+            "--force",
+            "--trust-clocks",
+        ])?;
+        // The history must show every acknowledged write all the same.
+        trial.cluster.run(&["accept-losses"])?;
     }
     Ok(())
 }

@@ -69,8 +69,9 @@ impl Servers {
             return Err(Stop::Again);
         }
         let Some(range) = coverage.live else { return Ok(()) };
-        if coverage.unwritten.is_some_and(|span| span.start < piece.chunk.start + u64::from(range.end)) {
-            // The new record would turn those bytes into zeros.
+        let mut unreadable = coverage.unwritten.iter().chain(&coverage.suspect);
+        if unreadable.any(|span| span.start < piece.chunk.start + u64::from(range.end)) {
+            // The new record would turn those bytes into zeros, or pass them off as rewritten.
             return Err(Stop::Again);
         }
         let live = &bytes[(range.start - piece.range.start) as usize..][..range.len()];

@@ -15,7 +15,7 @@ use futures::{FutureExt, StreamExt};
 use layout::Layout;
 use parking_lot::Mutex;
 use protocol::history::Stamp;
-use protocol::quorum::{Doubt, MemberState, Tally, are_settled, read_quorum};
+use protocol::quorum::{Doubt, MemberState, Tally, are_settled, serve_read};
 use protocol::size::{self, Outline, Reach};
 use protocol::store::{
     Announce, Answer, CheckSettled, Deliver, Extent, FindCut, FindFrontier, Frontier, MAX_ITEMS, Measure,
@@ -70,14 +70,16 @@ impl HowLong {
     }
 
     /// Asks a read quorum and one spare. Returns whether that was enough, as it is once the last record is marked.
-    async fn sample(&self, roster: &GroupConns) -> bool {
+    async fn sample(&self, servers: &Servers, roster: &GroupConns) -> bool {
         let (code, call) = (roster.group.code, self.call(&[(0, roster.group.at())]));
         let ask = |seat| roster.peer(seat).call(call.clone(), Bytes::new()).map(move |reply| (seat, reply));
         let seats = code.seats().chain(code.seats()).skip(self.file.0 as usize % code.n());
-        let mut calls: FuturesUnordered<_> = seats.take(read_quorum(code) + 1).map(ask).collect();
+        let mut calls: FuturesUnordered<_> =
+            seats.take(code.n().min(servers.read_width(code) + 1)).map(ask).collect();
         let mut answers = BTreeMap::new();
         while let Some((seat, reply)) = calls.next().await {
             answers.extend(reply.ok().and_then(|(mut one, _)| one.pop()?.ok()).map(|extent| (seat, extent)));
+            servers.note_unsure(answers.values().any(|extent| extent.is_unsure));
             match self.judge_all(roster, &answers) {
                 Err(Doubt::TooFew) => {}
                 verdict => return verdict.is_ok(),
@@ -188,8 +190,11 @@ impl Question for PastBars {
         let unbarred = || answers.iter().map(|(_, extent)| extent).filter(|extent| !extent.is_barred);
         let mut newest = self.1.lock();
         *newest = unbarred().map(|extent| extent.outline.generation).fold(*newest, Generation::max);
-        let tally: Tally = unbarred().map(|extent| extent.standing).collect();
-        if tally.serves_read(group.code) { Ok(()) } else { Err(Doubt::TooFew) }
+        if serve_read(group.code, unbarred().map(|extent| (extent.standing, extent.is_unsure))) {
+            Ok(())
+        } else {
+            Err(Doubt::TooFew)
+        }
     }
 }
 
@@ -213,8 +218,7 @@ impl Question for HowFar {
     }
 
     fn judge(&self, group: &Group, answers: &[(Seat, &Frontier)]) -> Result<(), Doubt> {
-        let tally: Tally = answers.iter().map(|(_, answer)| answer.standing).collect();
-        if !tally.serves_read(group.code) {
+        if !serve_read(group.code, answers.iter().map(|(_, answer)| (answer.standing, answer.is_unsure))) {
             return Err(Doubt::TooFew);
         }
         self.spilled.fetch_or(answers.iter().any(|(_, answer)| answer.spilled), SeqCst);
@@ -386,7 +390,7 @@ impl Servers {
         let question = HowLong { stops_at_spill: true, ..HowLong::of(file) };
         let roster = self.roster(first)?;
         let is_at_rest = !roster.group.code.seats().any(|seat| roster.peer(seat).may_lack_marks(file));
-        if !is_at_rest || !timeout(self.hedge(), question.sample(&roster)).await.unwrap_or(false) {
+        if !is_at_rest || !timeout(self.hedge(), question.sample(self, &roster)).await.unwrap_or(false) {
             self.canvass(&question, &[first]).await?;
         }
         Ok(Some(question.known.into_inner()).filter(|outline| !outline.spilled))

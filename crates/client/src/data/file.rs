@@ -17,8 +17,8 @@ use protocol::read_lease::HolderId;
 use protocol::size::{Outline, Reach};
 use protocol::users::ROOT;
 use protocol::{
-    At, Epoch, FencingToken, FileEvent, FileId, Generation, GroupId, Sabotage, Timestamp, Version, WriterId,
-    sabotaged,
+    At, Epoch, FencingToken, FileEvent, FileId, Generation, Group, GroupId, Sabotage, Timestamp, Version,
+    WriterId, sabotaged,
 };
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout_at};
@@ -490,14 +490,43 @@ impl File {
             let is_inside =
                 |holes: &Range<u64>| holes.end <= known.end && coverage.generation <= known.generation;
             if coverage.holes.as_ref().is_none_or(is_inside) {
+                self.refuse_suspect(&coverage, offset..end, out.len(), known)?;
                 return coverage.unwritten.map_or(Ok(len), |span| Err(Error::Unwritten(span)));
             }
             attempts.pause().await;
             known = survey.await?.reach;
             end = known.end.clamp(offset, end);
             if coverage.reaches(known) || sabotaged(Sabotage::SizeAfterLookup) {
+                self.refuse_suspect(&coverage, offset..end, out.len(), known)?;
                 return Ok((end - offset) as usize);
             }
+        }
+    }
+
+    /// Fails a read of `wanted` bytes that has found `found`, if a write to them may be lost. A lost write may also have
+    /// made the file longer, in any of its groups, so a read that finds only the end of the file fails too.
+    fn refuse_suspect(
+        &self,
+        coverage: &Coverage,
+        found: Range<u64>,
+        wanted: usize,
+        size: Reach,
+    ) -> Result<()> {
+        if let Some(span) = coverage.suspect.clone().filter(|span| span.start < found.end) {
+            return Err(Error::Suspect(span.start));
+        }
+        if !found.is_empty() || wanted == 0 {
+            return Ok(());
+        }
+        let (layout, file) = (&self.shared.layout, self.shared.id);
+        let groups =
+            if self.shared.spill_seen.load(SeqCst) { &layout.groups[..] } else { &[layout.first_group()] };
+        let rosters = groups.iter().filter_map(|&group| self.servers().roster(group).ok());
+        let is_suspect =
+            |group: &Group| group.suspicion.as_ref().is_some_and(|it| it.covers_size(file, size.generation));
+        match rosters.into_iter().any(|roster| is_suspect(&roster.group)) {
+            true => Err(Error::Suspect(found.start)),
+            false => Ok(()),
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use layout::{Piece, Stripe};
-use protocol::quorum::{Doubt, read_quorum};
+use protocol::quorum::Doubt;
 use protocol::read_lease::HolderId;
 use protocol::resolve::{Plan, Source, resolve};
 use protocol::size::Reach;
@@ -47,6 +47,8 @@ pub(crate) struct Coverage {
     pub(crate) holes: Option<Range<u64>>,
     /// The file offsets of the first of those holes that must not be given for zeros: see [`protocol::Unwritten`].
     pub(crate) unwritten: Option<Range<u64>>,
+    /// The file offsets of the first bytes whose last write may be lost: see [`protocol::suspicion`].
+    pub(crate) suspect: Option<Range<u64>>,
     /// From the first byte that a record covers to the last, in the chunk.
     pub(crate) live: Option<Range<u32>>,
     /// For a compaction: the highest stamp among the records that it repeats, leaving out those from before a truncate.
@@ -78,6 +80,7 @@ impl Coverage {
         self.cut_off_in = self.cut_off_in.max(other.cut_off_in);
         other.holes.into_iter().for_each(|holes| self.note_holes(holes));
         other.unwritten.into_iter().for_each(|span| self.note_unwritten(span));
+        other.suspect.into_iter().for_each(|span| self.note_suspect(span));
         self.note_generation(other.generation);
         other.oldest_generation.into_iter().for_each(|oldest| self.note_generation(oldest));
     }
@@ -97,6 +100,10 @@ impl Coverage {
 
     fn note_unwritten(&mut self, span: Range<u64>) {
         self.unwritten = self.unwritten.take().filter(|first| first.start < span.start).or(Some(span));
+    }
+
+    fn note_suspect(&mut self, span: Range<u64>) {
+        self.suspect = self.suspect.take().filter(|first| first.start < span.start).or(Some(span));
     }
 
     fn note_generation(&mut self, generation: Generation) {
@@ -181,6 +188,13 @@ impl Reading<'_> {
         let out = &mut out[(start - self.piece.range.start) as usize..];
         self.assemble(&plan, &answers, start, out).await?;
         self.note_coverage(&plan, start, out, coverage);
+        if let Some(suspicion) = &self.roster.group.suspicion {
+            let (chunk, cuts) = (self.piece.chunk.start, answers.values().flat_map(|(found, _)| &found.cuts));
+            let spans = suspicion.spans((self.file, chunk, start), &plan, cuts);
+            spans
+                .iter()
+                .for_each(|it| coverage.note_suspect(chunk + u64::from(it.start)..chunk + u64::from(it.end)));
+        }
         let first_byte = self.piece.in_file().start;
         let cuts = answers.values().flat_map(|(found, _)| &found.cuts).filter(|cut| cut.from <= first_byte);
         coverage.cut_off_in = cuts.map(|cut| cut.generation).fold(coverage.cut_off_in, Generation::max);
@@ -237,6 +251,7 @@ impl Reading<'_> {
                 continue;
             }
             let found: Vec<_> = answers.iter().map(|(&seat, (found, _))| (seat, found)).collect();
+            self.servers.note_unsure(found.iter().any(|(_, found)| found.is_unsure));
             let all_asked = asked.len() == code.n();
             match resolve(code, self.piece.chunk.start, range.clone(), &found) {
                 Ok(plan) => break Ok(plan),
@@ -246,7 +261,9 @@ impl Reading<'_> {
                     break Err(Stop::Undecided(header));
                 }
                 // Enough have answered, but too few of them had caught up.
-                Err(Doubt::TooFew) if impatient && all_asked && answers.len() >= read_quorum(code) => {
+                Err(Doubt::TooFew)
+                    if impatient && all_asked && answers.len() >= self.servers.read_width(code) =>
+                {
                     break Err(Stop::Again);
                 }
                 Err(_) => {}
@@ -296,7 +313,7 @@ impl Reading<'_> {
                 Seats::default()
             }
         };
-        let asked = seats.into_iter().take(senders.max(read_quorum(code)));
+        let asked = seats.into_iter().take(senders.max(self.servers.read_width(code)));
         asked.enumerate().map(|(nth, seat)| (seat, columns(nth, seat))).collect()
     }
 

@@ -104,6 +104,11 @@ impl MetaLink {
         Self { shared: Arc::new(shared), deadline: Some(DEADLINE) }
     }
 
+    /// How long its calls wait.
+    pub fn deadline(&self) -> Option<Duration> {
+        self.deadline
+    }
+
     /// The same link, whose calls give up after `deadline`. With none, they also wait for a format.
     pub fn with_deadline(&self, deadline: Option<Duration>) -> Self {
         Self { shared: self.shared.clone(), deadline }

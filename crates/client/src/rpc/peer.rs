@@ -119,7 +119,7 @@ impl Peer {
     }
 
     fn link_for(&self, request: &Request) -> &Link {
-        if matches!(request, Request::ReadClock(_) | Request::Renew(_)) {
+        if matches!(request, Request::ReadClock(_) | Request::Renew(_) | Request::Vouch(_)) {
             return &self.bypass;
         }
         let is_about_size = matches!(request, Request::Measure(_) | Request::Survey(_));

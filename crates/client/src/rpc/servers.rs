@@ -1,16 +1,18 @@
 //! The storage servers and groups that this process knows, shared by all its files.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use host::Host;
+use layout::Code;
 use parking_lot::{Mutex, RwLock};
 use protocol::cluster::FetchGroups;
 use protocol::history::Era;
+use protocol::quorum::{read_quorum, unsure_read_quorum};
 use protocol::store::{Learn, Priority, Refusal, Request};
 use protocol::wire::Call;
 use protocol::{Group, GroupId, Seat, Seats, ServerId};
@@ -98,6 +100,8 @@ struct Shared {
     /// The highest epoch that any group has been learnt in.
     highest_epoch: AtomicU64,
     skipped: AtomicU64,
+    /// Whether the last read had an answer from a member that was unsure of its epoch.
+    expects_unsure: AtomicBool,
     /// When a server last refused each user's write at one of that user's limits.
     held_back: Mutex<BTreeMap<u32, Instant>>,
     read_ahead_memory: Arc<Memory>,
@@ -158,6 +162,7 @@ impl Servers {
             highest_epoch: AtomicU64::new(0),
             usual_read: AtomicU64::new(100_000),
             skipped: AtomicU64::new(0),
+            expects_unsure: false.into(),
             held_back: Mutex::default(),
             read_ahead_memory: Arc::default(),
             unfinished: watch::Sender::new(()),
@@ -302,6 +307,16 @@ impl Servers {
     /// The members of a group that have lately been down, or far slower than the rest.
     pub fn outliers(&self, group: GroupId) -> Seats {
         self.roster(group).map(|roster| roster.outliers(Threshold::TO_AVOID)).unwrap_or_default()
+    }
+
+    /// How many members a read should ask at first. A wrong guess costs only a second round trip, or a few headers.
+    pub(crate) fn read_width(&self, code: Code) -> usize {
+        if self.0.expects_unsure.load(Relaxed) { unsure_read_quorum(code) } else { read_quorum(code) }
+    }
+
+    /// Notes whether a read has heard from a member that was [unsure](protocol::store::Found::is_unsure).
+    pub(crate) fn note_unsure(&self, is_unsure: bool) {
+        self.0.expects_unsure.store(is_unsure, Relaxed);
     }
 
     /// How many fragments were not stored by their member, and were left to healing.

@@ -64,6 +64,16 @@ pub enum Command {
     NominateCode(Code, u64),
     /// Removes it, unless it has come into use since that attempt began.
     DissolveCode(Code, u64),
+    /// Makes these runs, with their addresses, the next [`protocol::serving::PeerList`].
+    ListPeers(std::collections::BTreeMap<ServerId, (protocol::Boot, String)>),
+    /// No server can find a majority in a peer list from before the one with this number.
+    ForgetPeerLists(u64),
+    /// These groups may have lost acknowledged writes: see [`protocol::suspicion`].
+    Suspect(Vec<GroupId>),
+    /// See [`protocol::cluster::AcceptLosses`].
+    AcceptLosses,
+    /// See [`protocol::cluster::Salvage`].
+    Salvage(protocol::cluster::Salvage),
 }
 
 /// A group's code, and its members by seat.
@@ -100,6 +110,13 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<DrainError>
             return Ok(None);
         }
         Command::RaiseFloor(request) => return positions::raise_floor(tables, request).map(|()| None),
+        Command::ListPeers(runs) => return super::serving::list_peers(tables, runs).map(|()| None),
+        Command::ForgetPeerLists(number) => {
+            return super::serving::forget_lists(tables, number).map(|()| None);
+        }
+        Command::Suspect(groups) => super::suspicion::declare(tables, &groups)?,
+        Command::AcceptLosses => super::suspicion::accept(tables)?,
+        Command::Salvage(request) => super::salvage::begin(tables, request)?,
         Command::Register { request, settlers } => register(tables, request, &settlers)?,
         Command::Found { code, first_code, unit, chunk, groups } => {
             let charter = Charter { code, first_code, unit, chunk, groups: 0, newest: GroupId(0) };
@@ -140,6 +157,7 @@ fn register(tables: &mut Tables, request: Register, settlers: &[(GroupId, Seat)]
     if last_boot != Some(request.boot) {
         restarts::note(tables, &groups)?;
     }
+    super::freezes::note(tables, request.server, request.trusts_clock)?;
     let is_new = last_boot.is_none();
     let mut server = admit(tables, request)?;
     positions::count_run(tables, server.id)?;
@@ -261,6 +279,7 @@ fn add_groups(tables: &mut Tables, charter: Charter, lists: &[NewGroup]) -> Resu
             founded: code.seats().collect(),
             lineage: lineage.clone(),
             unconfirmed: false,
+            suspicion: None,
         });
     }
     tables::list_groups(tables, &groups)?;

@@ -177,6 +177,7 @@ impl Service {
         if self.attendance.lock().hear(report.clone(), Instant::now(), &self.tuning) {
             self.reconciler_bell.notify_one();
         }
+        let arrived_in = self.hear_lease_request(&report);
         self.reports.send_replace(());
 
         // Tombstones wait for the end of the hold, or every unlink would wake every server. But a joiner needs them.
@@ -187,10 +188,15 @@ impl Service {
         overdue |=
             !self.leader.peek(history::stamp)?.has_leader_of(&report.seen) || !report.peer_stamps.is_empty();
         loop {
+            // Before the groups are read, so that a lease never comes without the epochs that it vouches for.
+            let (lease, is_lease_due) = self.lease_reply(&report, arrived_in);
             let groups = news_for(&*self.roster()?, &report);
             let server_list = self.server_list_after(report.stored)?;
-            let reply =
-                self.attendance.lock().may_reply(report.server, &groups, overdue || server_list.is_some());
+            let reply = self.attendance.lock().may_reply(
+                report.server,
+                &groups,
+                overdue || is_lease_due || server_list.is_some(),
+            );
             if let Some(roll_call) = reply {
                 let free = self.reconciler.lock().dispensable(&report.former_seats);
                 return Ok(Some(HeartbeatReply {
@@ -199,6 +205,7 @@ impl Service {
                     dissolved: self.leader.peek(super::code_removal::dissolved)?,
                     roll_call,
                     server_list,
+                    lease,
                     capabilities_off: self.roster()?.capabilities_off,
                     inodes: self.leader.peek(crate::namespace::count_files)?,
                     ..self.leader.peek(|tables| tombstones::after(tables, report.tombstones))?

@@ -20,6 +20,7 @@ mod code_removal;
 mod command;
 mod epochs;
 mod founding;
+mod freezes;
 mod health;
 mod heartbeats;
 mod layouts;
@@ -31,9 +32,12 @@ mod reconciler;
 mod report;
 mod retire;
 mod rollback;
+mod salvage;
 mod service;
+mod serving;
 mod sites;
 mod snapshot;
+mod suspicion;
 mod tables;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -54,6 +58,7 @@ pub use rollback::restore::{
 pub use rollback::server_lists::Quorum;
 pub use rollback::witnesses::Turnout;
 pub use service::Service;
+pub use suspicion::note_new_files;
 pub use tables::most_parity;
 pub use tombstones::{bury, has_tombstone, is_buried};
 pub use truncate::cuts::{

@@ -11,9 +11,10 @@ use std::time::Duration;
 use protocol::cluster::{DrainError, Retire, Retirement, SeatReport};
 use protocol::meta::{MIN_DOMAINS, RequestId};
 use protocol::quorum::{MemberState, fence_quorum};
-use protocol::{Group, GroupId, Seat, ServerId};
+use protocol::{At, Group, GroupId, Seat, ServerId};
 use tokio::time::{Instant, sleep};
 
+use super::suspicion::may_hide_a_loss;
 use super::tables::{AdminState, Server};
 use super::{Command, Service};
 use crate::NotLeader;
@@ -31,17 +32,43 @@ impl Service {
         request: Retire,
     ) -> Result<Result<(), DrainError>, NotLeader> {
         let mut survey = self.call_the_roll().await?;
-        if request.how == Retirement::Remove && !survey.is_up(request.server) {
-            survey = self.await_proof(survey, request.server).await?;
+        let server = request.server;
+        let is_removal = !matches!(request.how, Retirement::Drain | Retirement::Cancel)
+            && survey.roster.servers.contains_key(&server)
+            && !survey.is_up(server);
+        // One that lacks the cluster key can serve nobody.
+        let may_be_serving = is_removal && !self.outsiders()?.contains(&server);
+        let mut consent = if may_be_serving { self.check_turnout()?.map(|()| None) } else { Ok(None) };
+        let mut ended = Vec::new();
+        if is_removal && consent.is_ok() {
+            ended = self.end_epochs_of(&survey, server).await?;
+            if request.how == Retirement::Remove && !ended.is_empty() {
+                survey = self.await_proof(survey, server).await?;
+            } else if request.how != Retirement::Remove {
+                if may_be_serving {
+                    consent = self.end_lease(&survey, server).await?.map(Some);
+                }
+                survey = self.call_the_roll().await?;
+            }
         }
-        if request.how == Retirement::Force && !survey.is_up(request.server) {
-            sleep(Retirement::FORCE_SILENCE.saturating_sub(survey.silence(request.server))).await;
-            survey = self.call_the_roll().await?;
+        // The exclusion is held until the removal is committed.
+        let mut command =
+            consent.as_ref().map_err(Clone::clone).and_then(|_exclusion| decide(&survey, &request));
+        if let (Ok(Command::Force(_, needy)), Retirement::Force) = (&command, request.how) {
+            let ended = ended.into_iter().filter(|at| needy.contains(&at.group));
+            command = self.check_freezes(&survey, ended)?.and(command);
         }
-        let command = decide(&survey, &request);
         match &command {
             Ok(command) => tracing::info!(?command, "an administrator gives a server a new duty"),
             Err(objection) => tracing::info!(server = %request.server, %objection, "a server keeps its duty"),
+        }
+        if let Ok(Command::Force(leaver, needy)) = &command {
+            let groups = needy.iter().filter_map(|&id| survey.roster.group(id));
+            let suspect =
+                Vec::from_iter(groups.filter(|it| may_hide_a_loss(&survey, it, *leaver)).map(|it| it.id));
+            if !suspect.is_empty() {
+                self.leader.propose(None, Command::Suspect(suspect)).await?;
+            }
         }
         let objection = self.leader.propose(Some(id), command.unwrap_or_else(Command::Object)).await?;
         self.renew_server_list()?;
@@ -50,18 +77,23 @@ impl Service {
     }
 
     /// Ends the epochs of a server's groups, so that the other members decide every write that it may have taken part
-    /// in. Returns a survey of later epochs, once that shows the server to be needless or has had time to.
+    /// in. Returns those epochs.
+    async fn end_epochs_of(&self, survey: &ClusterSnapshot, leaver: ServerId) -> Result<Vec<At>, NotLeader> {
+        let amendments: Vec<_> =
+            groups_naming(survey, leaver).map(|group| survey.amendment(group, Vec::new())).collect();
+        let ended = Vec::from_iter(amendments.iter().map(|amendment| amendment.at));
+        if !ended.is_empty() {
+            self.propose(None, Command::Amend(amendments)).await?;
+        }
+        Ok(ended)
+    }
+
+    /// Returns a survey of later epochs, once that shows the server to be needless or has had time to.
     async fn await_proof(
         &self,
         before: ClusterSnapshot,
         leaver: ServerId,
     ) -> Result<ClusterSnapshot, NotLeader> {
-        let amendments: Vec<_> =
-            groups_naming(&before, leaver).map(|group| before.amendment(group, Vec::new())).collect();
-        if amendments.is_empty() {
-            return Ok(before);
-        }
-        self.propose(None, Command::Amend(amendments)).await?;
         let deadline = Instant::now() + PROOF_WAIT;
         loop {
             // A server that has missed the roll call is down until it is heard again.
@@ -114,9 +146,11 @@ pub fn decide(survey: &ClusterSnapshot, request: &Retire) -> Result<Command, Dra
     let server = survey.roster.servers.get(&request.server).ok_or(DrainError::Unknown)?;
     let duty = match (request.how, survey.is_up(server.id)) {
         (Retirement::Cancel | Retirement::Drain, false) => return Err(DrainError::Down),
-        (Retirement::Remove | Retirement::Force, true) => return Err(DrainError::Running),
+        (Retirement::Remove | Retirement::Force | Retirement::ForceTrustingClocks, true) => {
+            return Err(DrainError::Running);
+        }
         (Retirement::Cancel, true) => return Ok(Command::Assign(server.id, AdminState::Serve)),
-        (Retirement::Force, false) => {
+        (Retirement::Force | Retirement::ForceTrustingClocks, false) => {
             let needy = groups_naming(survey, server.id).filter(|it| {
                 shortfall(survey, it, server.id).is_some() && has_survivor(survey, it, server.id)
             });

@@ -64,11 +64,14 @@ pub struct Service {
     /// The turn to wait until it is sure.
     pub(super) doubting: tokio::sync::Mutex<()>,
     /// For each [`super::Quorum`], the turn to wait for one.
-    pub(super) testifying: [tokio::sync::Mutex<()>; 2],
+    pub(super) testifying: [tokio::sync::Mutex<()>; 3],
     /// Keeps each user's proposals of bars as few as that user's other requests.
     pub(super) raising: client::PerUser,
     /// Held by each truncate that must go slowly, because a server is full.
     pub(super) cramped_truncates: tokio::sync::Mutex<()>,
+    pub(super) leases: Mutex<super::serving::Leases>,
+    pub(super) round_bell: Notify,
+    pub(super) list_bell: Notify,
     pub(super) reconciler_bell: Notify,
     pub(super) delivery_bell: Arc<Notify>,
 }
@@ -100,6 +103,9 @@ impl Service {
             testifying: Default::default(),
             raising: client::PerUser::new(protocol::namespace::MAX_REQUESTS_PER_USER),
             cramped_truncates: Default::default(),
+            leases: Mutex::default(),
+            round_bell: Notify::new(),
+            list_bell: Notify::new(),
             reconciler_bell: Notify::new(),
             delivery_bell: Arc::default(),
         }))
@@ -110,6 +116,8 @@ impl Service {
         _ = futures::try_join!(
             self.keep_house(),
             self.keep_clock(),
+            self.back_leases(),
+            self.keep_peer_list(),
             self.deliver_cuts(),
             self.end_lost_bars(),
             self.watch_voters_room()
@@ -138,6 +146,12 @@ impl Service {
             Request::AddCode(request) => encode(&self.add_codes(&[request.0]).await?),
             Request::RemoveCode(request) => encode(&self.remove_code(id, request.0).await?),
             Request::SetCode(request) => encode(&self.set_code(id, request).await?),
+            Request::AcceptLosses(_) => {
+                let suspect = self.roster()?.groups.iter().filter(|it| it.suspicion.is_some()).count();
+                self.propose(Some(id), Command::AcceptLosses).await?;
+                encode(&(suspect as u32))
+            }
+            Request::Salvage(request) => encode(&self.propose(Some(id), Command::Salvage(request)).await?),
             Request::Remind(request) => encode(&self.remind(request).await?),
             Request::ListGroups(_) => {
                 encode(&self.leader.read(crate::cluster::rollback::restore::list_groups).await?)

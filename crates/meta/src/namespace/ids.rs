@@ -56,6 +56,7 @@ pub fn reserve(tables: &mut Tables, mut draw: u64) -> Result<u64, Stop> {
 /// Has this leadership's new inodes take their ids from a block that it has reserved.
 pub fn use_block(tables: &mut Tables, first: u64) -> Result<(), Stop> {
     let after = Counts { next_inode: first, block_end: first.saturating_add(BLOCK), ..counts(tables)? };
+    cluster::note_new_files(tables, after.next_inode..after.block_end)?;
     Ok(schema::count(tables, |counts| *counts = after).map(drop)?)
 }
 

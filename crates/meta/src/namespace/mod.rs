@@ -192,6 +192,12 @@ pub fn count_files(tables: &Tables) -> Result<u64, engine::Error> {
     Ok(tables.get(schema::COUNTS, &())?.unwrap_or_default().live_inodes)
 }
 
+/// What is left of the block that new files take their ids from.
+pub fn unused_file_ids(tables: &Tables) -> Result<std::ops::Range<u64>, engine::Error> {
+    let counts = tables.get(schema::COUNTS, &())?.unwrap_or_default();
+    Ok(counts.next_inode..counts.block_end)
+}
+
 /// The groups of a regular file, if the tables have it.
 pub fn groups_of(tables: &Tables, file: FileId) -> Result<Option<Vec<layout::GroupId>>, engine::Error> {
     Ok(tables.get(schema::INODES, &file.0)?.and_then(|node| Some(node.layout().ok()?.groups.clone())))

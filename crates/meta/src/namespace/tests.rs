@@ -31,6 +31,7 @@ impl Tree {
         for &server in &servers {
             let address = server.to_string();
             let request = Register {
+                trusts_clock: true,
                 server,
                 boot: Boot(1),
                 process: Default::default(),

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use client::namespace::{OpenOptions, Striping};
 use client::{Client, MetaLink};
 use protocol::GroupId;
-use protocol::cluster::{FetchGroups, GetStatus, Retire, Retirement};
+use protocol::cluster::{DrainError, FetchGroups, GetStatus, Retire, Retirement, Salvage};
 use simhost::{Image, Latency, World};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -136,8 +136,11 @@ fn a_restored_service_waits_for_servers_that_joined_after_its_copy_was_made() {
         assert!(status.findings[0].starts_with("names wait until 8 of the 12"), "{:?}", status.findings);
         let awaited = Vec::from_iter(status.servers.iter().filter(|it| it.awaited));
         assert_eq!(awaited.len(), 7);
+        let force = |server| Retire { server, how: Retirement::Force };
+        assert!(matches!(link.call(force(awaited[0].id)).await, Ok(Err(DrainError::Minority { .. }))));
+        let link = salvage(site, &link, &founders.join(" ")).await;
         for server in &awaited[..5] {
-            link.call(Retire { server: server.id, how: Retirement::Force }).await.unwrap().unwrap();
+            link.call(force(server.id)).await.unwrap().unwrap();
         }
         assert_eq!(timeout(seconds(10), count(&link)).await, Ok(0));
 
@@ -344,20 +347,58 @@ fn a_bare_majority_that_has_not_restarted_lets_a_new_leader_create() {
     });
 }
 
-/// The operator's word is all that tells a server that is cut off from one that is gone.
+/// Six servers of twelve follow the restored service, and the other six serve with the old voters.
 #[test]
-#[should_panic(expected = "M6: the old voters serve beside the restored ones")]
-fn known_bug_m6_servers_that_are_forced_out_after_a_restore_let_the_old_voters_serve() {
+fn force_is_refused_after_a_restore_while_the_old_voters_may_have_half_of_the_servers() {
     scenario(async |site| {
         let (_, old_link, new_link) = restore_beside_an_old_majority(site, 2, |_| {}).await;
         sleep(seconds(60)).await;
-        for server in new_link.call(GetStatus).await.unwrap().servers.iter().filter(|it| it.awaited) {
-            new_link.call(Retire { server: server.id, how: Retirement::Force }).await.unwrap().unwrap();
+        let awaited =
+            new_link.call(GetStatus).await.unwrap().servers.into_iter().find(|it| it.awaited).unwrap();
+        for how in [Retirement::Remove, Retirement::Force] {
+            let answer = new_link.call(Retire { server: awaited.id, how }).await.unwrap();
+            assert!(matches!(answer, Err(DrainError::Minority { .. })), "{answer:?}");
         }
-        make(&new_link, 1).await;
-        let stale = timeout(seconds(30), names(&old_link)).await.is_ok_and(|names| !names.contains(&1));
-        assert!(!stale, "M6: the old voters serve beside the restored ones");
+        assert!(timeout(seconds(30), make(&new_link, 1)).await.is_err(), "both sides serve");
+        assert_eq!(names(&old_link).await, [0]);
     });
+}
+
+/// Seven of twelve follow the restored service, and force the rest out. The old voters must grant those no lease.
+#[test]
+fn the_old_voters_keep_no_server_serving_that_a_restored_service_has_forced_out() {
+    scenario(async |site| {
+        let (old_side, _, new_link) = restore_beside_an_old_majority(site, 0, |_| {}).await;
+        sleep(seconds(30)).await;
+        let name = old_side.iter().find(|name| name.starts_with('s')).unwrap();
+        let castaway = site.nodes[name].id();
+        new_link
+            .call(Retire { server: castaway, how: Retirement::ForceTrustingClocks })
+            .await
+            .unwrap()
+            .unwrap();
+        let servers = client::Servers::new(
+            &site.world.node("probe").boot(),
+            site.key.clone().into(),
+            Default::default(),
+        );
+        let size = protocol::store::Measure { file: protocol::FileId(1), groups: Vec::new() };
+        let answer = servers.contact(castaway, &format!("{name}:1")).ask(size).await;
+        assert!(
+            matches!(answer, Err(client::RpcError::Refused(protocol::store::Refusal::NotReady))),
+            "{answer:?}"
+        );
+    });
+}
+
+/// Restarts these nodes under the key of a salvage, and gives a link that has it.
+async fn salvage(site: &mut Site, link: &MetaLink, survivors: &str) -> MetaLink {
+    site.key = transport::ClusterKey::from_bytes([7; 32]);
+    link.call(Salvage { fingerprint: site.key.fingerprint() }).await.unwrap();
+    site.start(survivors).await;
+    let link = site.link(survivors).with_deadline(None);
+    sleep(seconds(30)).await;
+    link
 }
 
 #[test]
@@ -552,13 +593,15 @@ fn a_restored_service_serves_names_once_most_servers_have_registered_or_been_rem
         assert!(timeout(seconds(60), count(&link)).await.is_err(), "seven of fourteen were enough");
         let finding = link.call(GetStatus).await.unwrap().findings.remove(0);
         assert!(finding.starts_with("names wait until 9 of the 14 storage servers"), "{finding}");
-        for lost in all.iter().filter(|name| !seated.contains(name)).take(3) {
-            assert!(timeout(seconds(10), count(&link)).await.is_err(), "one old disk would be too many");
-            link.call(Retire { server: site.nodes[lost].id(), how: Retirement::Force })
-                .await
-                .unwrap()
-                .unwrap();
-        }
+        let lost = Vec::from_iter(all.iter().filter(|name| !seated.contains(name)));
+        let force = Retire { server: site.nodes[lost[0]].id(), how: Retirement::Force };
+        assert_eq!(
+            link.call(force.clone()).await.unwrap(),
+            Err(DrainError::Minority { up: 7, needed: 8, all: 14 })
+        );
+        site.start(lost[1]).await;
+        assert!(timeout(seconds(30), count(&link)).await.is_err(), "one old disk would be too many");
+        link.call(force).await.unwrap().unwrap();
         assert_eq!(timeout(seconds(10), count(&link)).await, Ok(1));
     });
 }
@@ -717,8 +760,7 @@ fn the_default_code_on_twelve_servers_is_restored_beside_dead_servers_with_no_op
 /// One of three servers is off while another joins and takes its seats. The other two then get old disks, and the
 /// metadata is restored. No disk that runs has heard of the newcomer.
 #[test]
-#[should_panic(expected = "M2: nobody waits for a server that only old disks had heard of")]
-fn known_bug_m2_two_old_disks_of_three_hide_a_server_that_joined() {
+fn a_server_joins_only_once_three_have_stored_its_name_so_two_old_disks_cannot_hide_it() {
     scenario(async |site| {
         site.start("m0 s0 s1 s2 s3").await;
         let link = site.link("m0").with_deadline(None);
@@ -733,6 +775,18 @@ fn known_bug_m2_two_old_disks_of_three_hide_a_server_that_joined() {
         let copies = live_copies(site);
         site.power_off("s2");
         site.start("s4").await;
+        sleep(seconds(120)).await;
+        let status = link.call(GetStatus).await.unwrap();
+        assert!(
+            status.findings[0].starts_with("new storage servers wait until 3 of the 3"),
+            "{:?}",
+            status.findings
+        );
+        site.start("s2").await;
+        while !link.call(GetStatus).await.unwrap().servers.iter().any(|it| it.address == "s4:1") {
+            sleep(seconds(1) / 10).await;
+        }
+        site.power_off("s2");
         while members(&link, file.layout().first_group()).await.contains(&"s2".into()) {
             sleep(seconds(10)).await;
         }
@@ -747,7 +801,12 @@ fn known_bug_m2_two_old_disks_of_three_hide_a_server_that_joined() {
         }
         site.start(&founders.join(" ")).await;
         sleep(seconds(60)).await;
-        let is_stale = read(&site.client("reader").await, "f").await.is_some_and(|bytes| bytes == b"old");
-        assert!(!is_stale, "M2: nobody waits for a server that only old disks had heard of");
+        let link = site.link("m0 s0 s1 s2").with_deadline(None);
+        let servers = link.call(GetStatus).await.unwrap().servers;
+        assert!(
+            servers.iter().any(|it| it.address == "s4:1" && it.awaited),
+            "nobody waits for the server that joined"
+        );
+        assert!(timeout(seconds(30), count(&link)).await.is_err(), "the stale members serve");
     });
 }

@@ -29,7 +29,15 @@ pub fn scenario(test: impl AsyncFn(&mut Site)) {
         let run = simhost::run(seed, tracing, async |world| {
             let (store, engine) = (Tuning::default().store, engine::Options::tiny());
             let (pile_limit, page_limit) = (store.pile_limit, store.page_limit);
-            let mut site = Site { world, nodes: BTreeMap::new(), clients: 0, pile_limit, page_limit, engine };
+            let mut site = Site {
+                world,
+                nodes: BTreeMap::new(),
+                clients: 0,
+                pile_limit,
+                page_limit,
+                engine,
+                key: key(),
+            };
             timeout(seconds(3600), test(&mut site)).await.expect("the scenario got stuck");
         });
         run.outcome.expect("the scenario ran to its end");
@@ -45,6 +53,8 @@ pub struct Site {
     pub page_limit: usize,
     /// Likewise, for all nodes.
     pub engine: engine::Options,
+    /// For the nodes and clients that are started from now on.
+    pub key: ClusterKey,
 }
 
 fn key() -> ClusterKey {
@@ -76,7 +86,7 @@ impl Site {
                 listen,
                 advertise: address,
                 meta,
-                key: key(),
+                key: self.key.clone(),
                 build: "test".into(),
                 tuning,
             };
@@ -105,7 +115,7 @@ impl Site {
     }
 
     pub fn link(&mut self, known: &str) -> MetaLink {
-        self.link_with(known, key())
+        self.link_with(known, self.key.clone())
     }
 
     pub fn link_with(&mut self, known: &str, key: ClusterKey) -> MetaLink {
@@ -120,7 +130,7 @@ impl Site {
 
     pub async fn client_with(&self, name: &str, options: client::Options) -> Client {
         let host = self.world.node(name).boot_for_scenario();
-        Client::connect(&host, &addresses("m0"), key(), options).await.expect("it connects")
+        Client::connect(&host, &addresses("m0"), self.key.clone(), options).await.expect("it connects")
     }
 
     pub async fn format(&mut self, known: &str, servers: u32) -> Result<Formatted, MetaError> {

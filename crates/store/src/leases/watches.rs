@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use protocol::read_lease::{HolderId, SERVER_TERM};
 use protocol::store::{Answer, Lookup, Refusal};
 use protocol::watch::{Notice, RENEWAL_WAIT, Renew, WatchId};
@@ -151,7 +151,6 @@ impl Server {
         let (session, is_first) = (renew.session, renew.is_first);
         let (has_notice, epochs) = self.watches.lock().renew(renew)?;
         epochs.iter().try_for_each(|&at| self.seats.lock().member_at(at).map(drop))?;
-        try_join_all(epochs.iter().map(|&at| self.check_company(at))).await?;
         if !is_first {
             let _ = timeout(RENEWAL_WAIT, has_notice.notified()).await;
         }

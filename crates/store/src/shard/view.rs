@@ -88,7 +88,8 @@ impl Shard<'_, '_> {
             true => self.unwritten(file, chunk, &(lookup.range.start..end))?,
             false => Vec::new(),
         };
-        let found = Found { standing, end, generation, cuts, records, sent: Vec::new(), unwritten };
+        let found =
+            Found { standing, is_unsure: false, end, generation, cuts, records, sent: Vec::new(), unwritten };
         let blocks =
             if lookup.columns.is_empty() { Vec::new() } else { self.likely_live(lookup, &found, &entries) };
         Ok(Ok((found, blocks)))
@@ -124,7 +125,7 @@ impl Shard<'_, '_> {
         room.records = records;
         let entries = beyond.iter().filter_map(|key| self.tables.get(RECORDS, key).transpose());
         let beyond = entries.map(|entry| Ok(self.sighting(&entry?))).collect::<Result<_>>()?;
-        Ok(Ok(Extent { standing, outline, beyond, is_barred }))
+        Ok(Ok(Extent { standing, is_unsure: false, outline, beyond, is_barred }))
     }
 
     /// How far a file would reach if all that is unmarked or staged took effect. Those rows are taken from `room`.
@@ -143,6 +144,7 @@ impl Shard<'_, '_> {
             let Some(rows) = room.rows.checked_sub(1) else {
                 return Ok(Frontier {
                     standing,
+                    is_unsure: false,
                     reach: None,
                     spilled: outline.spilled,
                     token: self.token(file)?,
@@ -150,7 +152,13 @@ impl Shard<'_, '_> {
             };
             (room.rows, reach) = (rows, reach.max(other?));
         }
-        Ok(Frontier { standing, reach: Some(reach), spilled: outline.spilled, token: self.token(file)? })
+        Ok(Frontier {
+            standing,
+            is_unsure: false,
+            reach: Some(reach),
+            spilled: outline.spilled,
+            token: self.token(file)?,
+        })
     }
 
     /// How far its marks and cuts show a file to reach.

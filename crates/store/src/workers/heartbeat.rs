@@ -41,6 +41,7 @@ pub(super) async fn run(server: Arc<Server>) {
 
 async fn register(server: &Arc<Server>) -> Result<()> {
     let config = &server.config;
+    server.serving.lock().surrender();
     let mut seen = config.meta.stamp();
     loop {
         let shards = server.seats.lock().shards();
@@ -59,6 +60,7 @@ async fn register(server: &Arc<Server>) -> Result<()> {
             space: server.space(),
             seen,
             shards,
+            trusts_clock: config.tuning.trusts_clock,
         };
         match config.meta.with_deadline(None).call(register).await {
             Ok(Ok(Some(registered))) => {
@@ -171,8 +173,10 @@ async fn report(server: &Arc<Server>) -> Result<()> {
                         shard::keep_server_list(&mut server.engine.lock(), &server_list),
                     ));
                 }
+                let lease = std::mem::take(&mut orders.lease);
                 obey(server, orders).await?;
-                *server.answered.lock() = Some(uptime);
+                server.serving.lock().hear(uptime, lease);
+                server.lease_renewed.send_replace(());
                 for member in server.seats.lock().members_mut() {
                     member.peer_stamps.retain(|stamp| !peer_stamps.contains(stamp));
                 }
@@ -250,6 +254,7 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
         peer_stamps: seats.members().flat_map(|member| member.peer_stamps.iter().copied()).collect(),
         compacting: Vec::new(),
         position: server.durable_position(),
+        lease: server.serving.lock().request(server.host.uptime()),
         bars: shard::standing_bars(&tables, || server.host.random())?,
     };
     Ok((heartbeat, tables.lsn()))

@@ -8,12 +8,10 @@ mod handoff;
 mod heal;
 mod heartbeat;
 mod intents;
-mod isolation;
 mod reclaim;
 mod scrub;
 mod settle;
 mod staged;
-mod wake;
 
 use std::sync::Arc;
 
@@ -40,7 +38,7 @@ pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 8] {
         host.spawn(crate::qos::unfinished::throttle_hoarders(server.clone())),
         host.spawn(compact::run(server.clone())),
         host.spawn(scrub::run(server.clone())),
-        host.spawn(wake::run(server.clone())),
+        host.spawn(crate::leases::serving::run(server.clone())),
         host.spawn(async move { match engine.watch_disk().await {} }),
     ]
 }

@@ -15,6 +15,7 @@ use tokio::time::sleep;
 use crate::cluster::{Cluster, Role};
 use crate::plan::IMPATIENCE;
 use crate::scenario::demand;
+use crate::scenarios::props;
 use crate::scenarios::regressions::{fill, passes};
 use crate::traps::{self, SECOND, members_then_spares, servers, set_paths};
 use crate::workload::Worker;
@@ -206,10 +207,16 @@ fn a_server_that_is_lost_amid_writes_is_rebuilt_unaided_if_nothing_else_fails() 
             fill(workload).await;
             workload.burst();
             sleep(dice.millis(0..=10)).await;
-            cluster.scrap(&dice.pick(&cluster.with_role(Role::Store)));
+            let lost = dice.pick(&cluster.with_role(Role::Store));
+            cluster.scrap(&lost);
             workload.burst();
             if count == cluster.plan.code.n() {
                 sleep(SECOND * 30).await;
+                // A newcomer waits until three servers have stored its name, or all that are not removed.
+                if count == 3 {
+                    let server = props::row(cluster, &lost.node).await.id;
+                    assert_eq!(props::retire(cluster, server, Retirement::Force).await, Ok(()));
+                }
                 cluster.add(Role::Store);
             }
             Ok(())

@@ -23,6 +23,7 @@ pub(crate) mod leaders;
 pub(crate) mod overwrites;
 pub(crate) mod permissions;
 pub(crate) mod permits;
+pub(crate) mod props;
 pub(crate) mod read_leases;
 #[cfg(test)]
 pub(crate) mod regressions;
@@ -30,6 +31,7 @@ pub(crate) mod regressions;
 pub(crate) mod removals;
 pub(crate) mod requeues;
 pub(crate) mod restores;
+pub(crate) mod serving;
 #[cfg(test)]
 pub(crate) mod sizes;
 #[cfg(test)]

@@ -6,47 +6,19 @@ use std::rc::Rc;
 use futures::future::{join, join_all};
 use protocol::ServerId;
 use protocol::cluster::{DrainError, FetchGroups, Retire, Retirement};
-use protocol::status::{ServerState, ServerStatus, Status};
+use protocol::status::{ServerState, Status};
 use simhost::{Dice, Node, Spoil};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Daemon, Role};
+use crate::scenarios::props::{accept_losses, daemon, plan, retire, row, start_a_copy, status, write_a_file};
 use crate::scenarios::regressions::passes;
 use crate::traps::{SECOND, members_then_spares, set_paths};
 use crate::workload::{Worker, Workload};
 use crate::{Plan, inspection};
 
-/// The file lies in one group, and a call that cannot be served fails within half a minute.
-fn plan(code: &str, servers: usize) -> impl Fn(&Dice) -> Plan {
-    move |dice| Plan { span: 256, deadline: SECOND * 30, buffered: false, ..Plan::quiet(dice, code, servers) }
-}
-
-/// A client with a file that is written and healed, and the servers with the members of its group first.
-async fn write_a_file(cluster: &Cluster, workload: &Workload) -> (Worker, Vec<Node>) {
-    let mut worker = workload.worker(cluster).await;
-    worker.create("a", false).await.expect("all is well");
-    worker.write(0, cluster.plan.span).await.expect("all is well");
-    sleep(SECOND * 30).await;
-    let all = members_then_spares(cluster, &worker);
-    (worker, all)
-}
-
-fn daemon(cluster: &Cluster, node: &Node) -> Rc<Daemon> {
-    cluster.daemons().into_iter().find(|daemon| daemon.node == *node).expect("it is a server")
-}
-
-async fn status(cluster: &Cluster) -> Status {
-    inspection::status(cluster).await.expect("the service is up")
-}
-
-async fn row(cluster: &Cluster, node: &Node) -> ServerStatus {
-    let address = format!("{}:1", node.name());
-    status(cluster).await.servers.into_iter().find(|it| it.address == address).expect("it has registered")
-}
-
-async fn retire(cluster: &Cluster, server: ServerId, how: Retirement) -> Result<(), DrainError> {
-    cluster.service().call(Retire { server, how }).await.expect("the service is up")
-}
+/// No machine is frozen where these scenarios use force.
+const FORCE: Retirement = Retirement::ForceTrustingClocks;
 
 async fn assert_not_removable(cluster: &Cluster, server: ServerId) {
     let answer = retire(cluster, server, Retirement::Remove).await;
@@ -109,7 +81,8 @@ fn three_copies_stay_whole_and_go_on_once_a_server_that_is_lost_beside_a_restart
         all[1].power_off();
         sleep(SECOND * 120).await;
         assert!(status(cluster).await.servers.iter().any(|it| it.id == lost && it.awaited));
-        assert_eq!(retire(cluster, lost, Retirement::Force).await, Ok(()));
+        assert_eq!(retire(cluster, lost, FORCE).await, Ok(()));
+        accept_losses(cluster).await;
         inspection::await_health(cluster).await?;
         worker.read(0, cluster.plan.span).await.expect("two copies are left");
         Ok(())
@@ -188,14 +161,6 @@ fn an_old_disk_is_not_trusted_if_it_took_a_write_while_it_reached_no_peer() {
         worker.read(0, cluster.plan.span).await.expect("the disk is back");
         Ok(())
     });
-}
-
-/// Starts a copy of a server's directory on a new machine.
-fn start_a_copy(cluster: &Cluster, original: &Node) -> Node {
-    cluster.add(Role::Store);
-    let copy = cluster.daemons().pop().expect("it was just added").node.clone();
-    copy.restore(original.snapshot());
-    copy
 }
 
 /// The original and a second member are a read quorum of the old epoch, so the copy and the third must not go on.
@@ -644,8 +609,10 @@ fn the_last_copy_is_served_once_the_other_two_are_forced_out() {
             assert!(worker.read(0, 1).await.is_none(), "time alone decides nothing");
             for server in lost {
                 assert_not_removable(cluster, server).await;
-                assert_eq!(retire(cluster, server, Retirement::Force).await, Ok(()));
+                assert_eq!(retire(cluster, server, FORCE).await, Ok(()));
             }
+            assert!(worker.read(0, 1).await.is_none(), "it may have missed a write");
+            accept_losses(cluster).await;
             inspection::await_health(cluster).await?;
             worker.read(0, cluster.plan.span).await.expect("one copy is enough");
             Ok(())
@@ -664,8 +631,9 @@ fn servers_that_are_forced_out_while_they_are_paused_serve_no_old_read_when_they
         all[..2].iter().for_each(Node::pause);
         sleep(SECOND * 60).await;
         for server in castaways {
-            assert_eq!(retire(cluster, server, Retirement::Force).await, Ok(()));
+            assert_eq!(retire(cluster, server, FORCE).await, Ok(()));
         }
+        accept_losses(cluster).await;
         sleep(SECOND * 30).await;
         worker.write(0, cluster.plan.span).await.expect("the group has new members");
         // The reader hears from them before it hears from the member that knows of the new epoch.
@@ -696,7 +664,7 @@ fn fewer_than_k_servers_that_are_forced_out_serve_no_old_bytes_behind_a_partitio
             set_paths(cluster, false, &island, &mainland);
             sleep(SECOND * 60).await;
             for server in castaways {
-                assert_eq!(retire(cluster, server, Retirement::Force).await, Ok(()));
+                assert_eq!(retire(cluster, server, FORCE).await, Ok(()));
             }
             sleep(SECOND * 60).await;
             worker.write(0, cluster.plan.span).await.expect("the group has new members");
@@ -706,65 +674,6 @@ fn fewer_than_k_servers_that_are_forced_out_serve_no_old_bytes_behind_a_partitio
             Ok(())
         });
     }
-}
-
-#[test]
-#[should_panic(expected = "O21: servers that were forced out serve old bytes behind a partition")]
-fn known_bug_o21_servers_that_are_forced_out_serve_old_bytes_behind_a_partition() {
-    let trouble = async |cluster: &Cluster, workload: &Workload| {
-        let (worker, all) = write_a_file(cluster, workload).await;
-        let reading = [cluster.world.node("reader")];
-        let mut reader = workload.worker_on(cluster, &reading[0]).await;
-        reader.create("a", false).await.expect("all is well");
-        let castaways = join_all(all[..3].iter().map(async |node| row(cluster, node).await.id)).await;
-        let island = [&all[..3], &reading].concat();
-        let others = [cluster.with_role(Role::Meta)[0].node.clone(), cluster.world.node("admin")];
-        let mainland = [&all[3..], &others].concat();
-        set_paths(cluster, false, &island, &mainland);
-        sleep(SECOND * 60).await;
-        for server in castaways {
-            assert_eq!(retire(cluster, server, Retirement::Force).await, Ok(()));
-        }
-        sleep(SECOND * 60).await;
-        worker.write(0, cluster.plan.span).await.expect("the group has new members");
-        reader.read(0, cluster.plan.span).await;
-        set_paths(cluster, true, &island, &mainland);
-        Ok(())
-    };
-    let outcome = crate::scenario::stage(0, simhost::Tracing::Off, plan("2+2", 9), trouble).outcome;
-    let is_stale = matches!(outcome, Err(crate::Failure::Broken(_)));
-    assert!(!is_stale, "O21: servers that were forced out serve old bytes behind a partition");
-}
-
-/// The two lose the other servers before they lose the service.
-#[test]
-#[should_panic(expected = "O21: two of three copies that were forced out serve old bytes")]
-fn known_bug_o21_two_of_three_copies_that_are_forced_out_serve_old_bytes() {
-    let trouble = async |cluster: &Cluster, workload: &Workload| {
-        let (worker, all) = write_a_file(cluster, workload).await;
-        let reading = [cluster.world.node("reader")];
-        let mut reader = workload.worker_on(cluster, &reading[0]).await;
-        reader.create("a", false).await.expect("all is well");
-        let castaways = join_all(all[..2].iter().map(async |node| row(cluster, node).await.id)).await;
-        let island = [&all[..2], &reading].concat();
-        let others = [cluster.with_role(Role::Meta)[0].node.clone(), cluster.world.node("admin")];
-        set_paths(cluster, false, &island, &all[2..]);
-        worker.write(0, cluster.plan.span).await.expect("the members reach the service");
-        sleep(SECOND * 10).await;
-        set_paths(cluster, false, &island, &others);
-        sleep(SECOND * 60).await;
-        for server in castaways {
-            assert_eq!(retire(cluster, server, Retirement::Force).await, Ok(()));
-        }
-        sleep(SECOND * 60).await;
-        worker.write(0, cluster.plan.span).await.expect("the group has new members");
-        reader.read(0, cluster.plan.span).await;
-        set_paths(cluster, true, &island, &[&all[2..], &others].concat());
-        Ok(())
-    };
-    let outcome = |seed| crate::scenario::stage(seed, simhost::Tracing::Off, plan("1+2", 8), trouble).outcome;
-    let is_stale = (0..3).any(|seed| matches!(outcome(seed), Err(crate::Failure::Broken(_))));
-    assert!(!is_stale, "O21: two of three copies that were forced out serve old bytes");
 }
 
 #[test]
@@ -780,7 +689,8 @@ fn force_ends_the_wait_for_a_server_that_no_spare_can_replace() {
         sleep(SECOND * 60).await;
         assert!(worker.read(0, 1).await.is_none(), "one of the other two may have an old disk");
         assert!(row(cluster, &all[0]).await.awaited);
-        assert_eq!(retire(cluster, lost, Retirement::Force).await, Ok(()));
+        assert_eq!(retire(cluster, lost, FORCE).await, Ok(()));
+        accept_losses(cluster).await;
         worker.read(0, cluster.plan.span).await.expect("two copies are left");
         worker.write(0, cluster.plan.span).await.expect("two members are left");
         cluster.add(Role::Store);
@@ -891,10 +801,11 @@ async fn force_out_by_mistake(cluster: &Cluster, servers: &[Node]) {
     let removals = async {
         sleep(SECOND * 30).await;
         for server in ids {
-            assert_eq!(retire(cluster, server, Retirement::Force).await, Ok(()));
+            assert_eq!(retire(cluster, server, FORCE).await, Ok(()));
         }
     };
     join(join_all(daemons.iter().map(|it| cluster.hold_down(it, SECOND * 90))), removals).await;
+    accept_losses(cluster).await;
     sleep(SECOND * 30).await;
 }
 
@@ -923,10 +834,11 @@ fn a_group_with_only_empty_successors_is_served_when_its_forced_out_members_retu
             sleep(SECOND * 30).await;
             all[2].power_off();
             for server in ids {
-                assert_eq!(retire(cluster, server, Retirement::Force).await, Ok(()));
+                assert_eq!(retire(cluster, server, FORCE).await, Ok(()));
             }
         };
         join(join_all(daemons.iter().map(|it| cluster.hold_down(it, SECOND * 90))), removals).await;
+        accept_losses(cluster).await;
         inspection::await_health(cluster).await?;
         worker.read(0, cluster.plan.span).await.expect("every disk is intact");
         Ok(())
@@ -961,7 +873,7 @@ fn servers_that_are_forced_out_at_any_moment_lose_nothing_if_they_return() {
             node.power_off();
             let removal = async {
                 sleep(dice.millis(0..=30_000)).await;
-                let how = dice.pick(&[Retirement::Remove, Retirement::Force, Retirement::Force]);
+                let how = dice.pick(&[Retirement::Remove, FORCE, FORCE]);
                 let _ = cluster.service().call(Retire { server, how }).await;
             };
             join(cluster.hold_down(&daemon(cluster, node), dice.millis(10_000..=80_000)), removal).await;
@@ -977,6 +889,7 @@ fn servers_that_are_forced_out_at_any_moment_lose_nothing_if_they_return() {
         join(join_all(victims.map(absence)), restore).await;
         (0..4).for_each(|_| cluster.add(Role::Store));
         sleep(SECOND * 30).await;
+        accept_losses(cluster).await;
         inspection::await_health(cluster).await?;
         let mut reader = workload.worker(cluster).await;
         drop(worker);
@@ -1011,12 +924,13 @@ fn a_forced_out_member_is_replaced_though_a_former_of_its_seat_lives() {
             set_paths(cluster, true, &all[4..], &all[1..4]);
             let force = async {
                 for member in victims {
-                    assert_eq!(retire(cluster, member.server, Retirement::Force).await, Ok(()));
+                    assert_eq!(retire(cluster, member.server, FORCE).await, Ok(()));
                 }
             };
             join(join_all(daemons.iter().map(|it| cluster.hold_down(it, SECOND * 120))), force).await;
         };
         join(cluster.hold_down(&former, SECOND * 90), removals).await;
+        accept_losses(cluster).await;
         inspection::await_health(cluster).await?;
         worker.read(0, cluster.plan.span).await.expect("every disk is intact");
         Ok(())
@@ -1048,7 +962,7 @@ fn two_forced_out_members_are_replaced_though_formers_of_their_seats_live() {
             set_paths(cluster, true, &all[6..], &all[2..6]);
             let recovery = async {
                 for member in &successors {
-                    assert_eq!(retire(cluster, member.server, Retirement::Force).await, Ok(()));
+                    assert_eq!(retire(cluster, member.server, FORCE).await, Ok(()));
                 }
                 sleep(SECOND * 150).await;
                 worker.write(0, cluster.plan.span).await.expect("four seats were enough to go on from");
@@ -1076,7 +990,7 @@ fn a_forced_out_member_is_replaced_beside_a_successor_that_is_fenced_until_then(
         };
         let force_out = async |member: &protocol::Member| {
             let successor = cluster.daemons().into_iter().find(|it| it.address() == member.address);
-            let force = async { assert_eq!(retire(cluster, member.server, Retirement::Force).await, Ok(())) };
+            let force = async { assert_eq!(retire(cluster, member.server, FORCE).await, Ok(())) };
             join(outage(&[successor.expect("it is a server").node.clone()], 300), force).await;
         };
         // The successors never hear from the members.
@@ -1133,7 +1047,7 @@ fn known_bug_w3_status_says_that_a_fence_waits_for_silent_formers() {
         };
         let force_out = async |member: &protocol::Member| {
             let successor = cluster.daemons().into_iter().find(|it| it.address() == member.address);
-            let force = async { assert_eq!(retire(cluster, member.server, Retirement::Force).await, Ok(())) };
+            let force = async { assert_eq!(retire(cluster, member.server, FORCE).await, Ok(())) };
             join(outage(&[successor.expect("it is a server").node.clone()], 300), force).await;
         };
         // The successors never hear from the members.
@@ -1151,7 +1065,7 @@ fn known_bug_w3_status_says_that_a_fence_waits_for_silent_formers() {
                     let Status { findings, servers, .. } = status(cluster).await;
                     assert!(worker.write(0, cluster.plan.span).await.is_none(), "the fence has lifted");
                     let former = row(cluster, &all[0]).await.id;
-                    assert_eq!(retire(cluster, former, Retirement::Force).await, Ok(()));
+                    assert_eq!(retire(cluster, former, FORCE).await, Ok(()));
                     sleep(SECOND * 40).await;
                     worker.write(0, cluster.plan.span).await.expect("force ends the wait");
                     assert!(

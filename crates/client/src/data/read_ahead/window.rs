@@ -158,7 +158,7 @@ impl Window {
             let fetched =
                 timeout(FETCH_TIME_MAX, file.read_pieces(offset, buffer.as_mut(), Some(holder))).await;
             match fetched.unwrap_or(Err(Error::Unavailable)) {
-                Ok(coverage) if coverage.holes.is_none() => {
+                Ok(coverage) if coverage.holes.is_none() && coverage.suspect.is_none() => {
                     let is_timed = keepers.iter().all(|it| it.is_seated(file.servers()));
                     return is_timed.then(|| Fetched { bytes: Bytes::from_owner(buffer), began });
                 }

@@ -156,6 +156,10 @@ pub fn describe(
         status.findings.push("capabilities are switched off; `stripeline capabilities on` ends that".into());
     }
     status.findings.extend(chronicle.refused.findings());
+    if let Some(finding) = crate::cluster::suspicion::finding(survey) {
+        status.findings.insert(0, finding);
+        status.health = status.health.max(Health::Degraded);
+    }
     status.findings.splice(0..0, crate::cluster::rollback::restore::findings(survey));
     if survey.roster.unreported > 0 {
         status.health = status.health.max(Health::Degraded);

@@ -5,7 +5,7 @@
 //!
 //! | step | waits for | so that |
 //! |---|---|---|
-//! | A server joins at a new address. | half | a restored service counts it among those that may follow the old voters |
+//! | A server joins at a new address. | half, and three servers | a restored service counts it among those that may follow the old voters |
 //! | The voters that grew from a recovered one answer about names. | half | an old copy of that voter finds that it is one |
 //! | File ids are taken from a new block. | most | a service that lacks the block begins an era before it takes any |
 //! | An open is answered. | half, or most if it may buffer | a service that has forgotten it begins an era, and so lets nobody buffer that file |
@@ -36,12 +36,14 @@ const SHOWN_AFTER: Duration = Duration::from_secs(4);
 pub enum Quorum {
     Half,
     Most,
+    /// Half, and three servers in all, so that two old disks cannot erase it.
+    HalfAndThree,
 }
 
 impl Quorum {
     fn of(self, all: usize) -> usize {
         match self {
-            Self::Half => all.div_ceil(2),
+            Self::Half | Self::HalfAndThree => all.div_ceil(2),
             Self::Most => (all / 2 + 1).min(all),
         }
     }
@@ -68,12 +70,18 @@ impl Service {
         loop {
             let (mut silent, roster) = (self.witnesses()?, self.roster()?);
             let all = silent.len();
+            let mut lacking = BTreeSet::from_iter(roster.servers.values().filter_map(place));
+            let known = lacking.len();
             for (id, pulse) in &self.attendance.lock().pulses {
                 if is_as_late(pulse.report.stored, wanted) {
-                    roster.servers.get(id).and_then(place).map(|address| silent.remove(address));
+                    let address = roster.servers.get(id).and_then(place);
+                    address.map(|address| (silent.remove(address), lacking.remove(address)));
                 }
             }
-            let needed = quorum.of(all);
+            let (mut all, mut needed) = (all, quorum.of(all));
+            if all - silent.len() >= needed && matches!(quorum, Quorum::HalfAndThree) {
+                (all, needed, silent) = (known, known.min(3), lacking.into_iter().cloned().collect());
+            }
             if all - silent.len() >= needed {
                 return Ok(());
             }
@@ -113,7 +121,7 @@ impl Service {
             return Ok(());
         }
         self.server_lists.lock().applicants.insert(address.clone(), request.server);
-        self.testify(Quorum::Half, "new storage servers").await
+        self.testify(Quorum::HalfAndThree, "new storage servers").await
     }
 
     /// Notes that the tables have a server that was introduced.

@@ -89,6 +89,7 @@ impl Cluster {
     fn start_at(&mut self, server: u64, address: &str) {
         let boot = Boot(self.roster().revision);
         let request = Register {
+            trusts_clock: true,
             server: ServerId(server),
             boot,
             process: Default::default(),

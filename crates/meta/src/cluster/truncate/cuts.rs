@@ -24,7 +24,7 @@ use protocol::{FileEvent, FileId, Generation, Truncation};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::tables::{BARS, CUTS, GENERATIONS};
-use crate::cluster::tombstones;
+use crate::cluster::{suspicion, tombstones};
 use crate::rollback::history;
 
 /// The step that a file's truncate is at.
@@ -81,6 +81,11 @@ fn numbers(tables: &Tables, file: FileId) -> Result<Numbers, Error> {
     Ok(tables.get(BARS, &file.0)?.unwrap_or_default())
 }
 
+/// The highest number that any file's bar has had.
+pub fn highest_bar(tables: &Tables) -> Result<Generation, Error> {
+    tables.range(BARS, ..).try_fold(Generation::default(), |highest, row| Ok(highest.max(row?.1.issued)))
+}
+
 /// The generation of a file's newest complete cut.
 pub fn generation(tables: &Tables, file: FileId) -> Result<Generation, Error> {
     Ok(tables.get(GENERATIONS, &file.0)?.unwrap_or_default())
@@ -101,7 +106,7 @@ pub fn raise(
 ) -> Result<(), Error> {
     if tables.get(CUTS, &file.0)?.is_none() && !tombstones::is_buried(tables, file)? {
         let (stamp, numbers) = (history::stamp(tables)?, numbers(tables, file)?);
-        let generation = numbers.issued.max(stamp.era.base_generation()).next();
+        let generation = numbers.issued.next().max(suspicion::least_generation(tables)?);
         let step = Step::WriteBarrier { leadership: stamp.leadership, patience };
         tables.put(BARS, &file.0, &Numbers { issued: generation, ..numbers });
         tables.put(CUTS, &file.0, &Pending { groups, generation, size, step });

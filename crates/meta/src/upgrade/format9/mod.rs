@@ -12,14 +12,18 @@ mod types;
 
 use bytes::Bytes;
 use consensus::upgrade::{LOG, STAGED, entry, staged_page};
-use engine::upgrade::{Step, Unconvertible};
+use engine::upgrade::{ADD_NONE, Step, Unconvertible};
 use protocol::wire;
 
 use super::by_name;
 use crate::command::Command;
 
+/// The groups' descriptors, which have gained a suspicion.
+const GROUPS: u8 = 19;
+
 /// The tables of a voter that have changed since format 9.
-pub static STEP: Step = &[(LOG, |value| entry(value, command)), (STAGED, |value| staged_page(value, STEP))];
+pub static STEP: Step =
+    &[(GROUPS, ADD_NONE), (LOG, |value| entry(value, command)), (STAGED, |value| staged_page(value, STEP))];
 
 fn command(bytes: &[u8]) -> Result<Bytes, Unconvertible> {
     let old: types::Command = wire::decode(bytes)?;

@@ -1,0 +1,66 @@
+//! Refuses a forced removal that frozen servers could outlive.
+//!
+//! A server that is frozen with its clocks wakes with its serving lease intact. So its readers hear
+//! [`unsure_read_quorum`] members, and its writers k + 1. An ordinary fence leaves fewer than that in an old epoch, but
+//! each forced removal leaves one more. For example, at 2+2 three members are frozen and forced out, and wake behind a
+//! partition with a client. Nothing could tell them that the group has gone on, so the first of those removals is refused.
+
+use engine::{Error, Table, Tables};
+use protocol::cluster::DrainError;
+use protocol::quorum::unsure_read_quorum;
+use protocol::{At, Group, Seat, ServerId};
+
+use super::Service;
+use super::snapshot::ClusterSnapshot;
+use crate::NotLeader;
+
+/// By id: the servers whose last run said that its machine is never frozen.
+const TRUSTED_CLOCKS: Table<u64, ()> = Table::new(83);
+
+/// Notes what a server has said in its registration.
+pub fn note(tables: &mut Tables, server: ServerId, trusts_clock: bool) -> Result<(), Error> {
+    match (trusts_clock, tables.get(TRUSTED_CLOCKS, &server.0)?) {
+        (true, None) => tables.put(TRUSTED_CLOCKS, &server.0, &()),
+        (false, Some(())) => tables.delete(TRUSTED_CLOCKS, &server.0),
+        _ => {}
+    }
+    Ok(())
+}
+
+impl Service {
+    /// Checks each group against the last epoch that the leaver may be in.
+    pub(super) fn check_freezes(
+        &self,
+        survey: &ClusterSnapshot,
+        ended: impl Iterator<Item = At>,
+    ) -> Result<Result<(), DrainError>, NotLeader> {
+        let trusted =
+            self.leader.peek(|tables| tables.range(TRUSTED_CLOCKS, ..).collect::<Result<Vec<_>, _>>())?;
+        let outsiders = self.outsiders()?;
+        let may_be_frozen = |id: ServerId| !outsiders.contains(&id) && !trusted.contains(&(id.0, ()));
+        for at in ended {
+            let Some(group) = survey.roster.group(at.group) else { continue };
+            let may_serve = |&seat: &Seat| holders_left_behind(survey, group, seat, at).any(may_be_frozen);
+            let members = group.code.seats().filter(may_serve).count();
+            if members >= unsure_read_quorum(group.code).min(group.code.k() + 1) {
+                return Ok(Err(DrainError::MayBeFrozen { group: group.id, members }));
+            }
+        }
+        Ok(Ok(()))
+    }
+}
+
+/// Those who have had a seat, and may still be in the epoch `ended` or an earlier one.
+fn holders_left_behind(
+    survey: &ClusterSnapshot,
+    group: &Group,
+    seat: Seat,
+    ended: At,
+) -> impl Iterator<Item = ServerId> {
+    let member = group.member(seat);
+    let report = survey.report(group, seat).filter(|report| report.at.epoch > ended.epoch);
+    // Once a successor's fence has lifted, the epochs of its formers can serve nothing.
+    let formers = member.formers.iter().filter(move |_| report.is_none_or(|report| report.fenced));
+    let silent_formers = formers.map(|former| former.server).filter(|&id| !survey.is_up(id));
+    silent_formers.chain(report.is_none().then_some(member.server))
+}

@@ -1,0 +1,55 @@
+# The serving lease
+
+## The problem
+
+`server remove --force` lets a group go on although the members that it gave up have not left their epoch. If they were only cut off, they went on serving ([O21](bugs/O21-forced-out-behind-a-partition.md)),
+and after a restore the same command let the old voters serve beside the new ([M6](bugs/M6-old-majority-serves-after-recover.md)). Two pause detectors narrowed the first bug, and both used a clock that stops in a suspend.
+
+O21's entry had a proof that no fix exists. It assumed that an island must serve when it hears nobody else. No promise asks that: in an outage of the service, a server still hears the other servers.
+
+## The rule
+
+`protocol/src/serving.rs` has it, and `testing/model/serving.cc` checks it. Each weakened configuration of the model is an option that was considered:
+
+| option | what goes wrong | configuration that fails |
+|---|---|---|
+| Count force's half in the present list | Servers join while the leaver is cut off, and it keeps a majority of the list that it holds. | `without-every-list`, with 4 servers |
+| Take any leader's answer as a lease | The old voters of a restored cluster renew their servers' leases for ever. Only names were guarded against them. | `without-backing` |
+| Let a restored service force with half | The other half is enough for the old side. | `without-turnout` |
+| Let a peer vouch whatever list it holds | No list ever ends. | `without-refusal` |
+
+These were rejected by reasoning, and not built:
+
+- **Use the lists that servers already store on disk.** An old disk brings an old list back. A list that is only in memory, and that a new run must get from the service, has no such case.
+- **Have the leader count its own backing by its clock.** One metadata node on a virtual machine would then make every server's lease doubtful. Numbered rounds need no clock there, so `meta --trust-clocks` changes nothing.
+  The price is that a lease arrives a heartbeat or two after it was earned, which is why the term is 8 s and not 5.
+- **List every server that was never removed.** Deaths that come one at a time would in the end leave no majority, as they once did for names. A server with no seat is listed only while it is up.
+
+## Frozen clocks
+
+A frozen server wakes with its lease intact. The simulator had hidden that, because its timers ran on in a freeze ([simulator.md](simulator.md#clocks-that-stop)).
+
+An ordinary fence leaves m members in the old epoch, and each forced removal or running copy leaves one more. So a server that does not trust its clock says so, and a reader then hears k members: the most that it can ask for and still do without m.
+A lease from peers alone gets the same flag, since peers do not know the group's epoch. That replaced the check by which a member asked its group for company.
+
+k is not enough at 2+2, where three members are a read quorum either way. With the flag alone, three frozen members that were forced out gave old bytes in the simulator. Two ways to close that were weighed:
+
+- Confirm each read with a majority of the servers. That is a call to half of the cluster for each batch of reads, on every virtual machine, to guard a command that is rarely used.
+- Refuse the command while that many members may be frozen (`meta/src/cluster/freezes.rs`). This was chosen. It takes more than m silent members, so the group is beyond its code anyway.
+  The operator goes on by switching the machines off and adding `--trust-clocks`, or by a salvage.
+
+## Salvage
+
+With most servers gone, force now refuses. The first idea was an offline step that gives each survivor a new cluster id. But a storage request names only its server and proves only the key, so an old client could still have mixed the two sides.
+A new key separates everything, changes no disk, and needs one committed row (`meta/src/cluster/salvage.rs`). The command makes the key itself, so that an ordinary change of key unlocks nothing.
+
+## What is left
+
+- The lease counts a server by its id. If a server is cloned with its anchor and the original runs on behind the partition, it counts on both sides. Force is then unsafe only if the island is exactly one server short of a majority without it.
+  A service cannot tell that clone from a restart, and it must count restarted servers, or nothing could be forced out after a power cut.
+- After a restore, force takes a bare majority, where serving names unaided takes one more. If one of that majority then goes back whole and joins the old voters, every machine on their side is as it was before the restore.
+
+## Cost
+
+An ordinary call pays two clock reads and one more boxed future. A healthy leader asks its voters to confirm it about once a second, and each registration costs two more commits. None of this was timed.
+A forced removal takes about 10 s. Data waits while half of the servers and the service are down together, or more than half of the servers.

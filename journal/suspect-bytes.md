@@ -1,0 +1,28 @@
+# Bytes that a forced removal may have lost
+
+## The problem
+
+A write can be on just the servers that are forced out. The rest then served the bytes from before it, with no error. With `SuspectNothing`, the simulator's `read_a_lost_write` shows that.
+
+## Which bytes
+
+If the members that are left are a witness set, one of them knows of each acknowledged write, and a read of one that cannot be decoded already fails. So one dead server costs nothing.
+Otherwise nobody knows what is missing. Any byte of any older file in that group may have been overwritten, any hole filled, and any file extended or cut. No smaller set can be justified.
+
+A file's size is still given, because a mount must `stat` a file before it can open it to rewrite it. A read that finds only the end of the file fails instead.
+
+## Telling new from old
+
+| what | first idea | why it failed | chosen |
+|---|---|---|---|
+| A write | Its version's epoch | A write that is retried across the removal may keep its version, and would succeed and then be unreadable. | The epoch in which it was sent |
+| A truncate | The epoch in which a member stored the cut | A cut from before the loss can reach the survivors after it. | All later bars get numbers above every earlier one, in any file. |
+| A file | Ids above the highest so far | Ids come in blocks at random places. | The mark lists the ranges that were handed out since. |
+
+All of these were found by reading. To ask the service about each file was rejected, since every read at the end of a new file would have done so.
+
+The mark is in the group's descriptor. A table at the service would have spared a migration, but a restore from an earlier backup would have forgotten it, and a reader could have entered the epoch without it.
+
+## Cost
+
+Nothing while no group has the mark. The decision uses the members that are up when the command runs, so start all that you can first: a member that returns later does not lift the mark.

@@ -1,0 +1,367 @@
+//! Servers that a group goes on without while they still run, and the writes that are lost with those that do not.
+
+use futures::future::join_all;
+use protocol::cluster::Retirement;
+use simhost::{Dice, Node};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, Role};
+use crate::scenarios::props::{self, accept_losses, daemon, retire, row, write_a_file};
+use crate::traps::{SECOND, set_paths};
+use crate::workload::{Worker, Workload};
+use crate::{Failure, Plan};
+
+/// Each member holds a unit of the file, so that a few members can serve some bytes without decoding.
+pub(crate) fn plan(code: &str, servers: usize, trusts_clocks: bool) -> impl Fn(&Dice) -> Plan {
+    move |dice| Plan { unit: 16, chunk: 256, trusts_clocks, ..props::plan(code, servers)(dice) }
+}
+
+/// What the servers on an island do while the rest go on without them.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Castaways {
+    Run,
+    #[cfg(test)]
+    AreSuspended,
+    AreFrozen,
+}
+
+/// Some members of a file's group and a reader, cut off from all else.
+struct Island<'a> {
+    cluster: &'a Cluster,
+    servers: Vec<Node>,
+    reader: Worker,
+    sides: [Vec<Node>; 2],
+}
+
+impl<'a> Island<'a> {
+    async fn cut_off(cluster: &'a Cluster, workload: &Workload, servers: &[Node]) -> Self {
+        let machine = cluster.world.node("reader");
+        let mut reader = workload.worker_on(cluster, &machine).await;
+        reader.create("a", false).await.expect("all is well");
+        reader.read(0, 1).await.expect("all is well");
+        let daemons = cluster.daemons().into_iter().map(|it| it.node.clone());
+        let mainland = daemons.filter(|it| !servers.contains(it)).chain([cluster.world.node("admin")]);
+        let sides = [[servers, &[machine]].concat(), mainland.collect()];
+        set_paths(cluster, false, &sides[0], &sides[1]);
+        Self { cluster, servers: servers.to_vec(), reader, sides }
+    }
+
+    async fn pass(&self, how: Castaways, meanwhile: impl Future<Output = ()>) {
+        let (done, _) = tokio::sync::watch::channel(());
+        let halts = self.servers.iter().map(|node| {
+            let mut done = done.subscribe();
+            async move {
+                match how {
+                    Castaways::Run => {}
+                    #[cfg(test)]
+                    Castaways::AreSuspended => drop(node.suspend(done.changed()).await),
+                    Castaways::AreFrozen => drop(node.freeze(done.changed()).await),
+                }
+            }
+        });
+        let rest = async {
+            meanwhile.await;
+            done.send_replace(());
+        };
+        futures::future::join(join_all(halts), rest).await;
+    }
+
+    /// The checker judges these calls.
+    async fn read_and_rejoin(self) {
+        let units = join_all((0..8).map(|unit| self.reader.read(unit * 16, 16)));
+        futures::future::join(units, self.reader.stat()).await;
+        set_paths(self.cluster, true, &self.sides[0], &self.sides[1]);
+    }
+}
+
+/// `count` members are cut off with a reader and forced out, and the file is overwritten.
+pub(crate) async fn force_out_an_island(
+    cluster: &Cluster,
+    workload: &Workload,
+    count: usize,
+    how: Castaways,
+) -> Result<(), Failure> {
+    let (worker, all) = write_a_file(cluster, workload).await;
+    let ids = join_all(all[..count].iter().map(async |node| row(cluster, node).await.id)).await;
+    let island = Island::cut_off(cluster, workload, &all[..count]).await;
+    let go_on = async {
+        sleep(SECOND * 60).await;
+        for server in ids {
+            assert_eq!(retire(cluster, server, Retirement::Force).await, Ok(()));
+        }
+        sleep(SECOND * 60).await;
+        worker.write(0, cluster.plan.span + 1).await.expect("the group has new members");
+    };
+    island.pass(how, go_on).await;
+    island.read_and_rejoin().await;
+    accept_losses(cluster).await;
+    Ok(())
+}
+
+/// Three of four members lose the service, but still reach the other servers, which renew their leases until the removal.
+/// A reader that reaches only those three reads all along.
+pub(crate) async fn force_out_servers_that_their_peers_hear(
+    cluster: &Cluster,
+    workload: &Workload,
+) -> Result<(), Failure> {
+    let (worker, all) = write_a_file(cluster, workload).await;
+    let ids = join_all(all[..3].iter().map(async |node| row(cluster, node).await.id)).await;
+    let voters = props::status(cluster).await.voters;
+    let spares = all[4..].iter().filter(|it| !voters.contains(&daemon(cluster, it).address()));
+    let spares = Vec::from_iter(spares.cloned());
+    let island = Island::cut_off(cluster, workload, &all[..3]).await;
+    set_paths(cluster, true, &all[..3], &spares);
+    sleep(SECOND * 60).await;
+    let answers = join_all(ids.into_iter().map(|server| retire(cluster, server, Retirement::Force))).await;
+    assert_eq!(answers, [Ok(()), Ok(()), Ok(())]);
+    set_paths(cluster, false, &all[..3], &spares);
+    // The group's new members could take a write from now on.
+    let read = island.reader.read(0, 16).await;
+    worker.write(0, cluster.plan.span).await.expect("the group has new members");
+    island.read_and_rejoin().await;
+    accept_losses(cluster).await;
+    read.map_or(Ok(()), |()| Err(Failure::Error("servers still serve after their forced removal".into())))
+}
+
+/// A write reaches two of three copies, and both are destroyed and forced out. Returns the writer.
+pub(crate) async fn lose_a_write(cluster: &Cluster, workload: &Workload) -> Worker {
+    let (worker, all) = write_a_file(cluster, workload).await;
+    let ids = join_all(all[..2].iter().map(async |node| row(cluster, node).await.id)).await;
+    let informers = [&all[..2], &[cluster.world.node("admin")]].concat();
+    set_paths(cluster, false, &all[2..3], &informers);
+    worker.write(0, cluster.plan.span).await.expect("one server may be silent");
+    all[..2].iter().for_each(|node| cluster.scrap(&daemon(cluster, node)));
+    all[2].reset_connections(1.0);
+    set_paths(cluster, true, &all[2..3], &informers[2..]);
+    (0..2).for_each(|_| cluster.add(Role::Store));
+    sleep(SECOND * 60).await;
+    for server in ids {
+        assert_eq!(retire(cluster, server, Retirement::Force).await, Ok(()));
+    }
+    sleep(SECOND * 30).await;
+    worker
+}
+
+pub(crate) async fn read_a_lost_write(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let worker = lose_a_write(cluster, workload).await;
+    worker.read(0, cluster.plan.span).await;
+    worker.write(0, cluster.plan.span).await.expect("the group has new members");
+    accept_losses(cluster).await;
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use client::Error;
+    use protocol::cluster::DrainError;
+    use protocol::serving::TERM;
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::scenarios::props::{start_a_copy, status};
+    use crate::scenarios::regressions::passes;
+
+    #[test]
+    fn servers_that_are_forced_out_serve_no_old_bytes_behind_a_partition() {
+        for (code, servers, count) in [("1+2", 8, 2), ("2+2", 9, 3), ("4+2", 12, 4)] {
+            for how in [Castaways::Run, Castaways::AreSuspended] {
+                passes(1, plan(code, servers, true), async |cluster, workload| {
+                    force_out_an_island(cluster, workload, count, how).await
+                });
+            }
+        }
+    }
+
+    #[test]
+    fn three_frozen_servers_that_are_forced_out_serve_no_old_bytes_at_8_2() {
+        passes(4, plan("8+2", 13, false), async |cluster, workload| {
+            force_out_an_island(cluster, workload, 3, Castaways::AreFrozen).await
+        });
+    }
+
+    /// They would be enough for any read, and nothing could tell them that the group had gone on.
+    #[test]
+    fn force_is_refused_while_enough_members_to_serve_a_read_may_be_frozen() {
+        for (code, servers, count) in [("1+2", 8, 2), ("2+2", 9, 3), ("4+2", 12, 4)] {
+            passes(1, plan(code, servers, false), async |cluster, workload| {
+                let (worker, all) = write_a_file(cluster, workload).await;
+                let ids = join_all(all[..count].iter().map(async |node| row(cluster, node).await.id)).await;
+                let island = Island::cut_off(cluster, workload, &all[..count]).await;
+                let try_to_go_on = async {
+                    sleep(SECOND * 60).await;
+                    for server in ids {
+                        let answer = retire(cluster, server, Retirement::Force).await;
+                        assert!(matches!(answer, Err(DrainError::MayBeFrozen { .. })), "{answer:?}");
+                    }
+                    assert!(worker.write(0, 1).await.is_none(), "the group has gone on");
+                };
+                island.pass(Castaways::AreFrozen, try_to_go_on).await;
+                island.read_and_rejoin().await;
+                Ok(())
+            });
+        }
+    }
+
+    /// The copy takes the original's place, and the other two are replaced.
+    #[test]
+    fn a_frozen_original_and_two_members_serve_no_old_bytes_beside_its_copy_at_8_2() {
+        passes(4, plan("8+2", 13, false), async |cluster, workload| {
+            let (worker, all) = write_a_file(cluster, workload).await;
+            let island = Island::cut_off(cluster, workload, &all[..3]).await;
+            let copy = [start_a_copy(cluster, &all[0])];
+            daemon(cluster, &copy[0]).twin_of.replace(Some(all[0].clone()));
+            cluster.world.share_name(&all[0], &copy[0]);
+            set_paths(cluster, false, &island.sides[0], &copy);
+            island.sides[1].iter().for_each(|node| node.reset_connections(1.0));
+            let go_on = async {
+                sleep(SECOND * 120).await;
+                worker.write(0, cluster.plan.span).await.expect("the group has new members");
+            };
+            island.pass(Castaways::AreFrozen, go_on).await;
+            join_all((0..8).map(|unit| island.reader.read(unit * 16, 16))).await;
+            cluster.scrap(&daemon(cluster, &all[0]));
+            set_paths(cluster, true, &island.sides[0], &copy);
+            island.read_and_rejoin().await;
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn force_ends_a_lease_that_peers_have_been_renewing() {
+        passes(2, plan("2+2", 24, true), force_out_servers_that_their_peers_hear);
+    }
+
+    /// The three are a small part of the cluster by then, but a majority of the list that two of them hold.
+    #[test]
+    fn servers_that_join_do_not_leave_an_island_a_majority_of_its_old_list() {
+        passes(2, plan("2+2", 5, true), async |cluster, workload| {
+            let (_worker, all) = write_a_file(cluster, workload).await;
+            let ids = join_all(all[..3].iter().map(async |node| row(cluster, node).await.id)).await;
+            let machine = [cluster.world.node("reader")];
+            let mut reader = workload.worker_on(cluster, &machine[0]).await;
+            reader.create("a", false).await.expect("all is well");
+            (0..8).for_each(|_| cluster.add(Role::Store));
+            let mut others = Vec::from_iter(cluster.daemons().iter().map(|it| it.node.clone()));
+            others.retain(|node| !all[..3].contains(node));
+            let early = [&all[..2], &machine].concat();
+            set_paths(cluster, false, &early, &[&others, &all[2..3]].concat());
+            sleep(SECOND * 12).await;
+            set_paths(cluster, false, &all[2..3], &others);
+            set_paths(cluster, true, &early, &all[2..3]);
+            sleep(SECOND * 60).await;
+            for server in ids {
+                assert_eq!(retire(cluster, server, Retirement::Force).await, Ok(()));
+            }
+            let leases = cluster.world.count_rare("serving lease from peers");
+            assert!(reader.read(0, 16).await.is_none(), "the island still serves");
+            assert_eq!(cluster.world.count_rare("serving lease from peers"), leases);
+            set_paths(cluster, true, &[&all[..3], &machine].concat(), &others);
+            accept_losses(cluster).await;
+            Ok(())
+        });
+    }
+
+    /// The servers that are cut off have no voter among them, so the service goes on. They go on too.
+    #[test]
+    fn force_is_refused_while_most_servers_may_be_serving_behind_a_partition() {
+        passes(2, plan("2+2", 16, true), async |cluster, workload| {
+            let (_worker, mut all) = write_a_file(cluster, workload).await;
+            let voters = status(cluster).await.voters;
+            all.retain(|node| !voters.contains(&daemon(cluster, node).address()));
+            let (leaver, count) = (row(cluster, &all[0]).await.id, all.len());
+            let island = Island::cut_off(cluster, workload, &all).await;
+            sleep(SECOND * 10).await;
+            let refusal = DrainError::Minority { up: 16 - count, needed: 8, all: 16 };
+            assert_eq!(retire(cluster, leaver, Retirement::Force).await, Err(refusal));
+            assert!(cluster.world.count_rare("serving lease from peers") > 0);
+            island.read_and_rejoin().await;
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn no_write_waits_for_a_lease_in_an_outage_of_the_service_and_no_peer_is_asked_before_it() {
+        passes(2, plan("2+2", 20, true), async |cluster, workload| {
+            let (worker, all) = write_a_file(cluster, workload).await;
+            assert_eq!(cluster.world.count_rare("serving lease from peers"), 0);
+            let voters = status(cluster).await.voters;
+            let is_spare = |node: &Node| !all[..4].contains(node);
+            let mut silent = cluster.daemons();
+            silent.retain(|it| voters.contains(&it.address()) && is_spare(&it.node));
+            silent.iter().for_each(|it| it.node.pause());
+            for _ in 0..TERM.as_secs() * 5 {
+                let calls = async { worker.write(0, 256).await.and(worker.read(0, 256).await) };
+                assert_eq!(timeout(SECOND / 2, calls).await, Ok(Some(())));
+                sleep(SECOND).await;
+            }
+            assert!(cluster.world.count_rare("serving lease from peers") > 0, "the service was up");
+            silent.iter().for_each(|it| it.node.resume());
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn bytes_that_force_may_have_lost_fail_until_they_are_rewritten_cut_off_or_accepted() {
+        passes(2, plan("1+2", 8, true), async |cluster, workload| {
+            let mut worker = lose_a_write(cluster, workload).await;
+            let file = worker.open.take().expect("it is open");
+            assert!(matches!(file.read(0, 1).await, Err(Error::Suspect(0))));
+            assert!(matches!(file.read(256, 1).await, Err(Error::Suspect(256))), "it may have been longer");
+            let report = fsck::check(&worker.client, "/", |_| {}).await.expect("the service is up");
+            assert_eq!(report.problems, [fsck::Problem::Suspect { path: "/a".into() }]);
+            assert!(status(cluster).await.findings[0].contains("stripeline accept-losses"));
+
+            worker.create("a", false).await.expect("all is well");
+            for offset in [0, 8, 4, 100] {
+                worker.write(offset, 8).await.expect("the group has new members");
+            }
+            // By now a compaction would have passed the bytes between off as rewritten.
+            sleep(SECOND * 60).await;
+            worker.read(0, 16).await.expect("they are rewritten");
+            assert!(matches!(file.read(0, 17).await, Err(Error::Suspect(16))));
+            worker.truncate(20).await.expect("all is well");
+            worker.truncate(200).await.expect("all is well");
+            worker.read(20, 300).await.expect("they are cut off");
+            worker.read(200, 1).await.expect("its size is known again");
+            assert!(matches!(file.read(19, 1).await, Err(Error::Suspect(19))));
+
+            // The next leader takes its file ids from another block.
+            for _ in 0..2 {
+                for number in 0..16 {
+                    let name = format!("new{number}");
+                    let new =
+                        worker.client.create_path(&name, Default::default()).await.expect("all is well");
+                    new.write(8, b"x").await.expect("all is well");
+                    assert_eq!(new.read(0, 20).await.expect("it is not suspect").len(), 9);
+                    assert_eq!(new.read(9, 1).await.expect("it is not suspect").len(), 0);
+                    worker.client.remove_path(&name).await.expect("all is well");
+                }
+                cluster.with_role(Role::Meta)[0].node.kill();
+                sleep(SECOND * 30).await;
+            }
+            accept_losses(cluster).await;
+            assert_eq!(file.read(16, 4).await.expect("it is not suspect").len(), 4);
+            worker.write(16, 4).await.expect("all is well");
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn a_dead_server_is_forced_out_at_no_cost_while_the_rest_know_every_write() {
+        for (code, servers, has_restarted) in
+            [("2+2", 4, false), ("2+2", 4, true), ("1+2", 4, false), ("8+2", 10, true)]
+        {
+            passes(1, plan(code, servers, true), async |cluster, workload| {
+                let (worker, all) = write_a_file(cluster, workload).await;
+                let lost = row(cluster, &all[0]).await.id;
+                cluster.scrap(&daemon(cluster, &all[0]));
+                all[1..2].iter().filter(|_| has_restarted).for_each(Node::power_off);
+                sleep(SECOND * 10).await;
+                assert_eq!(retire(cluster, lost, Retirement::Force).await, Ok(()));
+                worker.read(0, cluster.plan.span).await.expect("no write can be missing");
+                cluster.add(Role::Store);
+                Ok(())
+            });
+        }
+    }
+}
