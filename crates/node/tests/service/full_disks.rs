@@ -20,8 +20,8 @@ async fn create(client: &Client, name: &str) -> Handle {
 }
 
 /// Gives some servers small disks, and writes the file `big` until it no longer fits or has this many pieces.
-async fn fill(site: &Site, client: &Client, servers: &str, pieces: u64) {
-    servers.split_whitespace().for_each(|name| site.world.node(name).set_capacity(DISK_BYTES));
+async fn fill(site: &Site, client: &Client, servers: &str, disk_bytes: u64, pieces: u64) {
+    servers.split_whitespace().for_each(|name| site.world.node(name).set_capacity(disk_bytes));
     let (big, mut offset) = (create(client, "big").await, 0);
     for length in [1 << 20, 64 << 10, 4 << 10, 256] {
         for _ in 0..pieces {
@@ -35,9 +35,9 @@ async fn fill(site: &Site, client: &Client, servers: &str, pieces: u64) {
     }
 }
 
-fn assert_reserve_is_kept(site: &Site, servers: &str) {
+fn assert_reserve_is_kept(site: &Site, servers: &str, disk_bytes: u64) {
     for name in servers.split_whitespace() {
-        let free = DISK_BYTES - site.world.node(name).used();
+        let free = disk_bytes - site.world.node(name).used();
         assert!(free > engine::Options::tiny().reserve_bytes / 4, "{name} has only {free} bytes left");
     }
     assert_eq!(site.world.count_rare("store reopened"), 0);
@@ -61,7 +61,9 @@ fn a_job_goes_on(files: u32, calls: u64, call: impl AsyncFn(&Handle, u64) -> Res
         site.cluster(5).await;
         let client = site.client("a").await;
         let files = join_all((0..files).map(async |name| create(&client, &name.to_string()).await)).await;
-        fill(site, &client, SERVERS, u64::MAX).await;
+        // Each server's voter has rows for these files. Beside those, `big` must be able to free room for a new file.
+        let disk_bytes = DISK_BYTES + files.len() as u64 * 1024;
+        fill(site, &client, SERVERS, disk_bytes, u64::MAX).await;
         for some in files.chunks(16) {
             let job = async |file| {
                 for nth in 1..=calls {
@@ -71,7 +73,7 @@ fn a_job_goes_on(files: u32, calls: u64, call: impl AsyncFn(&Handle, u64) -> Res
             join_all(some.iter().map(job)).await;
         }
         sleep(seconds(30)).await;
-        assert_reserve_is_kept(site, SERVERS);
+        assert_reserve_is_kept(site, SERVERS, disk_bytes);
         restart_and_empty(site, &client).await;
     });
 }
@@ -98,7 +100,7 @@ fn writes_that_go_around_a_full_server_do_not_eat_its_reserve() {
         site.link("m0").format(5, "3+2".parse().ok(), |_| {}).await.unwrap();
         let client = site.client("a").await;
         let files = join_all((0..16).map(async |name| create(&client, &name.to_string()).await)).await;
-        fill(site, &client, "s0", 30).await;
+        fill(site, &client, "s0", DISK_BYTES, 30).await;
         let job = async |file: &Handle| {
             for nth in 0..200 {
                 file.write(nth * STRIDE, b"x").await.unwrap();
@@ -106,7 +108,7 @@ fn writes_that_go_around_a_full_server_do_not_eat_its_reserve() {
         };
         join_all(files.iter().map(job)).await;
         sleep(seconds(60)).await;
-        assert_reserve_is_kept(site, "s0");
+        assert_reserve_is_kept(site, "s0", DISK_BYTES);
         restart_and_empty(site, &client).await;
         site.world.node("s0").set_capacity(8 * DISK_BYTES);
         while client.meta().call(GetStatus).await.unwrap().health != Health::Ok {
@@ -125,7 +127,7 @@ fn emptying_many_small_files_does_not_eat_the_room_for_deletes() {
             file.write(0, b"x").await.map(|_| file.id()).unwrap()
         };
         let files = join_all((0..700).map(make)).await;
-        fill(site, &client, SERVERS, u64::MAX).await;
+        fill(site, &client, SERVERS, DISK_BYTES, u64::MAX).await;
         for some in files.chunks(16) {
             for emptied in join_all(some.iter().map(|&file| client.truncate(file, 0))).await {
                 assert!(matches!(emptied, Ok(()) | Err(Error::Refused(Refusal::ServersFull))), "{emptied:?}");
@@ -262,7 +264,7 @@ fn a_client_that_dies_with_very_many_locks_does_not_eat_the_reserve() {
         for some in names.chunks(25) {
             join_all(some.iter().map(|name| create(&client, name))).await;
         }
-        fill(site, &client, SERVERS, u64::MAX).await;
+        fill(site, &client, SERVERS, DISK_BYTES, u64::MAX).await;
         let (locker, mut held) = (site.client("b").await, Vec::new());
         let hold = async |name: &String| {
             let (family, owner, mode) = (LockFamily::Range, LockOwner(1), LockMode::Exclusive);
