@@ -1,6 +1,6 @@
 # D11. `flock` on a directory holds on one node only
 
-Status: open, no fix possible
+Status: fixed
 
 ## How it showed
 
@@ -12,14 +12,12 @@ Two nodes were both granted an exclusive `flock` on one directory.
 
 ## Fix
 
-None is possible in the mount, which can neither grant nor refuse the call. It sees only the open, and a directory must be opened to be listed.
-It could hold a local lock on every open directory itself, but every `LOCK_NB` and every lock on one node would then fail or wait for that.
-The preload library refuses the call with `ENOLCK`.
+It was first closed as unfixable: the mount sees only the open, and a lock of its own on every open directory would make every `flock` wait for ever. The way out is to lift that lock on one node at a time. See [directory-locks.md](../directory-locks.md).
 
 ## Test
 
-`cli/tests/cluster/mounted/unasked.rs`: `known_bug_d11_…`. `applications/unasked.rs` has the refusal.
+`cli/tests/cluster/mounted/directory_locks.rs`, and `as_root_flock_on_a_directory_of_a_users_own_mount_…`.
 
 ## Cost
 
-Under `stripeline run`, a program that locks a directory fails, even on a single node.
+Each `opendir` waits for a thread of the mount's to open and lock the directory, which sends no message. A try can fail without need, and shared locks of different nodes take turns.

@@ -1,6 +1,6 @@
 # S30. A directory that another node had moved gave `ESTALE`
 
-Status: partly fixed. It remains for simultaneous calls of one user in one directory, on a mount that cannot see its callers
+Status: fixed
 
 ## How it showed
 
@@ -13,6 +13,11 @@ A lookup that finds a known directory in a new place has the kernel move it in i
 It retries once, and fails in the same way. Since [S21](S21-stuck-buffer-holds-the-rename-lock.md), a rename with buffered writes to wait for needed that one retry as well.
 
 ## Fix
+
+A directory's rename now returns only after the other kernels have moved it ([inode-leases.md](../inode-leases.md)). So a call that begins afterwards meets no moved directory, whoever its caller is, and the rules for unseen callers below are deleted.
+A call of theirs that runs during the rename can still give `ESTALE`, as SEMANTICS.md says. `as_root_unseen_callers_can_move_on_directories_of_any_parents_at_once` is the scene that used to fail.
+
+## The first fix
 
 The mount remembers the moved directory that each caller's last lookup has found. The second attempt begins with a request that holds no lock, and the mount then walks to the directory itself, until the
 kernel has moved it (`fuse/src/kernel/dentry/moves.rs`). A rename that may have used its retry, for this or for a directory that has gone, is not answered with `ESTALE`. It waits under the locks, as one that the mount cannot recognize does.
@@ -30,11 +35,10 @@ One more walk after such a lookup. On a mount that cannot see its callers, a use
 A `setxattr` on that parent asks about it under the parent's lock, with no lookup first. While a walk is due, it therefore holds that lock until the walk is given up, after 5 s. Beside a loop of those, four renames took 21 s, and all succeeded.
 Simultaneous renames from one parent fail more often than under the old rule: 35 of 300 against 16 of 300, in five runs of each. The new rule is kept because the old one could fail any two calls of a user, even a `stat`, and also stalled for 5 s.
 
-## What is left
+## What that left
 
 On a mount that cannot see its callers, a second attempt and a rename that holds the lock can both ask about the same parent. The two requests are alike in every field. The first must wait for the walk, and the walk must wait for the second.
-If the mount guesses wrong, the call fails. It has then changed nothing, and gives `ESTALE` and no wrong answer. `known_bug_s30_…` in `fuse/src/kernel/dentry/moves.rs` shows the short wait, because the race on a real mount cannot be had every time.
-So a longer wait would make that test pass without curing the bug: judge a fix by the scenes below.
+If the mount guesses wrong, the call fails. It has then changed nothing, and gives `ESTALE` and no wrong answer.
 
 Three rules were built, and tried with four threads that each used 15 directories which another node had just moved. The table counts the calls that failed, in one run of each on a loaded machine.
 

@@ -1,16 +1,13 @@
 //! Recognizes a descriptor on a mount, and puts questions to the mount through it.
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use layout::Layout;
 use protocol::guest::{self, AfterAppend, LARGE_BUFFER, Question, Right, SMALL_BUFFER, Shift, Told};
 use protocol::{Group, GroupId, wire};
-use rustix::fs::{
-    AtFlags, CWD, FileType, Mode, OFlags, SeekFrom, StatxFlags, fdatasync, makedev, openat, seek, statfs,
-    statx,
-};
+use rustix::fs::{AtFlags, FileType, SeekFrom, StatxFlags, fdatasync, makedev, seek, statx};
 use rustix::io::Errno;
 use transport::Credential;
 
@@ -68,43 +65,6 @@ pub fn seek_past_append(fd: BorrowedFd) {
         let _another_has_moved_it = seek(fd, SeekFrom::Data(AfterAppend::CUE));
     } else if io::Error::last_os_error().raw_os_error() == Some(libc::ENOTTY) {
         FOREIGN.store(descriptor.device, Relaxed);
-    }
-}
-
-/// Whether this is a directory on a mount.
-pub fn is_directory_of_mount(fd: BorrowedFd) -> bool {
-    Descriptor::of_kind(fd, FileType::Directory).is_some_and(|directory| directory.is_of_mount())
-}
-
-/// Has a mount correct the kernel's path for the working directory, in case another node has moved it or one above it.
-///
-/// The mount does that for each directory that a path passes through. So this walks up to the top of the mount, or to
-/// the first directory that the caller may not search.
-pub fn follow_moves() -> io::Result<()> {
-    let kept = |fd: BorrowedFd| {
-        let kept = statx(fd, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
-        Ok::<_, Errno>(((kept.stx_dev_major, kept.stx_dev_minor), kept.stx_ino))
-    };
-    let step = |from: BorrowedFd, name| openat(from, name, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
-    let Ok((device, mut below)) = kept(CWD) else { return Ok(()) };
-    let mut walk = || {
-        if !MAJORS.contains(&device.0) || statfs(c".")?.f_type != libc::FUSE_SUPER_MAGIC {
-            return Ok(());
-        }
-        let mut directory = step(CWD, c"..")?;
-        loop {
-            let (its_device, inode) = kept(directory.as_fd())?;
-            if its_device != device || std::mem::replace(&mut below, inode) == inode {
-                return Ok(());
-            }
-            directory = step(directory.as_fd(), c"..")?;
-        }
-    };
-    match walk() {
-        Err(Errno::ACCESS) => Ok(()),
-        // The directory has been removed.
-        Err(Errno::STALE) => Err(Errno::NOENT.into()),
-        outcome => Ok(outcome?),
     }
 }
 

@@ -19,6 +19,7 @@
 //! - `dirty_limit` keeps writes of mapped pages from filling the queue in which those come;
 //! - `block_device` has the kernel pass `syncfs` on;
 //! - `moves` tells the kernel where another node has moved a directory;
+//! - `flock_guards` keeps two nodes from locking one directory;
 //! - `publishing` lets a rename wait for buffered writes without the kernel's locks;
 //! - `rollbacks` keeps the kernel from truncating a file after a failed write;
 //! - `splices` keeps `sendfile` out of the page cache;

@@ -99,6 +99,11 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
         let kill = killer.upgrade().map(|volume| async move { volume.kill_lock_holder(holder).await });
         OptionFuture::from(kill).map(Option::unwrap_or_default).boxed()
     });
+    let recalled = Arc::downgrade(&volume);
+    volume.client.watch_recalls(move |recall| {
+        let volume = recalled.upgrade();
+        OptionFuture::from(volume.map(async |volume| volume.follow_recall(recall).await)).map(drop).boxed()
+    });
     let (watched, source) = (Arc::downgrade(&volume), session.as_fd().as_raw_fd());
     volume.client.watch_releases(move || {
         let releases =

@@ -14,9 +14,10 @@ use crate::caller::last_request::Trails;
 use crate::kernel::aliases::Aliases;
 use crate::kernel::append::pieces::Turns;
 use crate::kernel::append::placement::WHOLE_APPEND_MAX;
+use crate::kernel::dentry::directories::Directories;
 use crate::kernel::dentry::invalidation::Told;
 use crate::kernel::dentry::modes::Rights;
-use crate::kernel::dentry::moves::{Directories, Sightings};
+use crate::kernel::dentry::moves::Sightings;
 use crate::kernel::dentry::prefetch::Routes;
 use crate::kernel::dentry::rename_flush::Publications;
 use crate::kernel::early_answers::HeldCalls;
@@ -33,6 +34,7 @@ use crate::limits::lookup_timeout::Patience;
 use crate::limits::page_limit::least_full_request;
 use crate::limits::recent_users::RecentUsers;
 use crate::limits::write_admission::Parking;
+use crate::ops::directories::OpenDirectories;
 use crate::ops::open::OpenFiles;
 use crate::ops::set_id::SetIdFiles;
 
@@ -81,6 +83,7 @@ pub(crate) struct Volume {
     pub turns: Turns,
     pub directories: Directories,
     pub sightings: Sightings,
+    pub open_directories: OpenDirectories,
     pub padding: Padding,
     pub mappings: Mappings,
     pub announcements: Announcements,
@@ -125,6 +128,7 @@ impl Volume {
             turns: Turns::default(),
             directories: Directories::default(),
             sightings: Sightings::default(),
+            open_directories: OpenDirectories::default(),
             padding: Padding::default(),
             mappings: Mappings::default(),
             announcements: Announcements::default(),

@@ -122,6 +122,8 @@ rules! {
     FenceBesideLiveWriter,
     /// A writer that has been fenced goes on under its client's next lease.
     ResumeFencedWriter,
+    /// A new leader moves directories before every client has claimed its leases on inodes.
+    MoveBeforeClaims,
     /// A file is deleted with its last name, though it is open.
     DeleteOpenFiles,
     /// The metadata service seats an odd number of voters, and trusts those that have restarted.

@@ -180,7 +180,9 @@ fn about_groups(tape: &mut Tape, request: cluster::Request) -> Option<Bytes> {
 fn about_names(tape: &mut Tape, request: namespace::Request) -> Option<Bytes> {
     match request {
         namespace::Request::BeginLease(call) => reply(tape, &call),
-        namespace::Request::RenewLease(_) if tape.byte() < 240 => Some(wire::encode(&Ok::<u64, ()>(0))),
+        namespace::Request::RenewLease(_) if tape.byte() < 240 => {
+            Some(wire::encode(&Ok::<(u64, Vec<()>), ()>(Default::default())))
+        }
         namespace::Request::RenewLease(call) => reply(tape, &call),
         namespace::Request::Find(call) => reply(tape, &call),
         namespace::Request::ListInodes(call) => reply(tape, &call),

@@ -119,6 +119,10 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         Sabotage::WriteUnderBar => {
             stage(seed, Tracing::Off, late_calls::plan, late_calls::truncate_after_death)
         }
+        Sabotage::MoveBeforeClaims => {
+            use crate::scenarios::moves;
+            stage(seed, Tracing::Off, moves::plan, moves::claim_comes_late)
+        }
         Sabotage::GrowWithoutRoom => stage(seed, Tracing::Off, disks::six_servers, disks::fill_the_voters),
         Sabotage::WriteUnderLease
         | Sabotage::AnswerWithoutLease

@@ -4,8 +4,10 @@
 //! [`Client::as_user`] gives a view whose changes and opens the service judges as another user's.
 
 mod attributes;
+mod directory_locks;
 mod open;
 mod paths;
+mod places;
 mod publishing;
 mod recode;
 mod tree;
@@ -18,6 +20,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use host::{Host, Task};
 use parking_lot::Mutex;
+use protocol::FileId;
 use protocol::namespace::{Answer, Credentials, Refusal, Request};
 use protocol::wire::Call;
 use transport::{ClusterKey, Credential};
@@ -42,6 +45,8 @@ struct Shared {
     servers: Servers,
     session: Arc<Session>,
     keeper: Mutex<Option<Task>>,
+    /// The file that stands for directories in locks, when it was last opened.
+    lock_file: Mutex<Option<FileId>>,
 }
 
 impl Client {
@@ -62,7 +67,15 @@ impl Client {
         let kept = session.clone();
         let keeper = Mutex::new(Some(host.spawn(async move { kept.keep().await })));
         Ok(Self(
-            Arc::new(Shared { host: host.clone(), patron, meta, servers, session, keeper }),
+            Arc::new(Shared {
+                host: host.clone(),
+                patron,
+                meta,
+                servers,
+                session,
+                keeper,
+                lock_file: Mutex::default(),
+            }),
             Arc::default(),
         ))
     }

@@ -151,7 +151,11 @@ impl Client {
 
     /// Sends an open with a fresh hold, and again under the next lease if this one turns out to have lapsed. Then it
     /// waits for the buffers of other clients, if the open has ended their permits.
-    async fn with_hold<F>(&self, intent: Intent, open: impl Fn(Hold, Intent) -> F) -> Result<Committed<'_>>
+    pub(super) async fn with_hold<F>(
+        &self,
+        intent: Intent,
+        open: impl Fn(Hold, Intent) -> F,
+    ) -> Result<Committed<'_>>
     where
         F: Future<Output = Result<Opened>>,
     {
@@ -199,7 +203,7 @@ impl Client {
         ready_for(handle, access).await.map(Some)
     }
 
-    async fn adopt_or_open(&self, committed: Committed<'_>, access: Access) -> Result<Handle> {
+    pub(super) async fn adopt_or_open(&self, committed: Committed<'_>, access: Access) -> Result<Handle> {
         let id = committed.reply.inode.attributes.id;
         match self.adopt(committed, access).await? {
             Some(handle) => Ok(handle),

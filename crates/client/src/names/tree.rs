@@ -3,8 +3,8 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::FileId;
 use protocol::namespace::{
-    Attributes, Blueprint, Cookie, Entry, Find, Kind, Link, List, ListInodes, Make, Permissions, Place,
-    ReadLink, RemoveDirectory, Rename, RenameMode, Striping, Unlink, Walk, Walked,
+    Attributes, Blueprint, Cookie, Entry, Find, Kind, Link, List, ListInodes, Make, MakeLeased, Permissions,
+    Place, ReadLink, Refusal, RemoveDirectory, Rename, RenameMode, Striping, Unlink, Walk, Walked,
 };
 
 use super::{Client, Publication};
@@ -36,7 +36,7 @@ impl Client {
 
     /// Follows a path, in one request, and measures nothing.
     pub async fn walk(&self, from: FileId, names: Vec<Vec<u8>>) -> Result<Walked> {
-        self.ask(Walk { from, names }).await
+        self.ask(Walk { from, names, holder: self.holder() }).await
     }
 
     /// The next entries of a directory, starting with `.` and `..`. There are none only at the end.
@@ -64,7 +64,11 @@ impl Client {
 
     /// Makes a directory.
     pub async fn mkdir(&self, parent: FileId, name: &[u8], permissions: Permissions) -> Result<Attributes> {
-        self.make(parent, name, permissions, Blueprint::Directory).await
+        let Some(holder) = self.holder() else {
+            return self.make(parent, name, permissions, Blueprint::Directory).await;
+        };
+        let make = Make { place: Place::new(parent, name), permissions, blueprint: Blueprint::Directory };
+        Ok(self.ask(MakeLeased(make, holder)).await?.attributes)
     }
 
     /// Makes a regular file, a pipe, a socket or a device.
@@ -139,12 +143,14 @@ impl Client {
     ) -> Result<()> {
         let (from, to) = (Place::new(parent, name), Place::new(new_parent, new_name));
         self.prepare(&Publication::Rename(from.clone(), to.clone(), mode)).await?;
-        self.rename_prepared(from, to, mode).await
-    }
-
-    /// The same, for a caller that has seen to [`Self::prepare`].
-    pub async fn rename_prepared(&self, from: Place, to: Place, mode: RenameMode) -> Result<()> {
-        self.ask(Rename { from, to, mode }).await
+        let (rename, mut has_turn) = (Rename { from, to, mode }, false);
+        loop {
+            match self.rename_prepared(rename.clone(), has_turn).await {
+                Err(Error::Refused(Refusal::Recalling)) => self.take_turn().await?,
+                outcome => return outcome.map(drop),
+            }
+            has_turn = true;
+        }
     }
 
     async fn make(

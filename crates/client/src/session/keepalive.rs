@@ -115,8 +115,15 @@ impl Session {
     async fn renew(&self, lease: LeaseId, reclaimed: &mut Option<Term>) -> Result<()> {
         let renewal = self.state.lock().renewal(lease, *reclaimed);
         let (term, sent) = (renewal.term, Moment::now(&self.servers));
-        match self.patient.call(renewal).await? {
-            Ok(position) => {
+        let report = self.inode_leases.report(lease, term);
+        let reply = tokio::select! {
+            biased;
+            reply = self.patient.call(RenewLease { report: report.clone(), ..renewal }) => reply?,
+            () = self.inode_leases.outgrow(&report) => return Ok(()),
+        };
+        match reply {
+            Ok((position, recalls)) => {
+                self.inode_leases.note_reply(&self.host, &report, recalls);
                 *reclaimed = Some(term);
                 let state = &mut *self.state.lock();
                 self.note_stood(state, lease, position);
@@ -215,6 +222,6 @@ impl State {
             let locked: Vec<FileId> = locked.map(|(&id, _)| id).collect();
             locked.into_iter().map(|file| self.claim(file)).collect()
         });
-        RenewLease { lease, term: self.term, reclaim }
+        RenewLease { lease, term: self.term, reclaim, report: Default::default() }
     }
 }

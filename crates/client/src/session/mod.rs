@@ -9,6 +9,7 @@ mod changes;
 mod eviction;
 mod flock_probe;
 mod handle;
+mod inode_leases;
 mod keepalive;
 mod lock_table;
 mod locks;
@@ -35,6 +36,7 @@ pub(crate) use changes::Change;
 use eviction::Evictions;
 pub use eviction::LockHolder;
 pub use handle::Handle;
+pub use inode_leases::InodeLeases;
 use lock_table::Holdings;
 pub(crate) use permits::Granted;
 use permits::{FilePermit, Permits};
@@ -64,6 +66,7 @@ pub(crate) struct Session {
     doubts_due: Notify,
     pub releases: OnceLock<flock_probe::AwaitReleases>,
     pub kill_holder: OnceLock<eviction::KillHolder>,
+    pub inode_leases: Arc<InodeLeases>,
     buffer_memory: Arc<buffer::Memory>,
     /// Raised when the request for notices lacks a file on which a permit is wanted.
     notices_due: Notify,
@@ -175,6 +178,7 @@ impl Session {
             doubts_due: Notify::new(),
             releases: OnceLock::new(),
             kill_holder: OnceLock::new(),
+            inode_leases: Arc::default(),
             buffer_memory: Arc::default(),
             notices_due: Notify::new(),
             recall_slots: PerUser::new(permits::RECALLS_PER_USER_MAX),

@@ -278,20 +278,22 @@ pub(crate) fn unreached(error: io::Error) -> Failure {
     if error.kind() == io::ErrorKind::NotConnected { DISPLACED } else { Errno::EIO.into() }
 }
 
-/// Has the kernel look up each name of a path below the mount point. It follows no link, and enters no other mount.
-pub(crate) fn walk_below(root: Root, path: PathBuf) -> io::Result<()> {
-    finish(apart(move || {
-        let top = root.open()?;
-        let only_here = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
-        let step =
-            |directory, name| rustix::fs::openat2(directory, name, OFlags::PATH, Mode::empty(), only_here);
-        Ok(path.iter().try_fold(top.try_clone()?, step).map(drop)?)
-    })?)
+/// The same root on a mount of its own, on which nothing is mounted. Only root can make one.
+pub(crate) fn uncovered(root: OwnedFd) -> OwnedFd {
+    use rustix::mount::{OpenTreeFlags, open_tree};
+    open_tree(&root, "", OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::AT_EMPTY_PATH).unwrap_or(root)
+}
+
+/// Has the kernel look up each name of a way up to the root, last first. It follows no link, and enters no other mount.
+pub(crate) fn descend(root: &OwnedFd, way: &[client::namespace::Place]) -> io::Result<OwnedFd> {
+    let only_here = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
+    let step = |directory, name| rustix::fs::openat2(directory, name, OFlags::PATH, Mode::empty(), only_here);
+    Ok(way.iter().rev().map(|place| &place.name[..]).try_fold(root.try_clone()?, step)?)
 }
 
 /// The kernel finds an inode that it has in memory without asking the mount.
 #[allow(unsafe_code, reason = "no library of ours wraps this call")]
-fn open_by_handle(top: &File, node: INodeNo) -> io::Result<OwnedFd> {
+pub(crate) fn open_by_handle(top: &File, node: INodeNo) -> io::Result<OwnedFd> {
     const FILEID_INO64_GEN: u32 = 0x81;
     // A `file_handle`: its length and type, the two halves of the node id, and the generation.
     let handle: [u32; 5] = [12, FILEID_INO64_GEN, (node.0 >> 32) as u32, node.0 as u32, 0];

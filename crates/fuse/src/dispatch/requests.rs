@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use client::Publication;
-use client::namespace::{Access, Cookie, Lock, LockFamily, Place};
+use client::namespace::{Cookie, Lock, LockFamily, Place, Rename};
 use fuser::*;
 
 use crate::caller::last_request::Caller;
@@ -27,7 +27,7 @@ use crate::limits::page_limit::max_request;
 use crate::ops::io::Write;
 use crate::ops::ioctl::Ioctl;
 use crate::ops::locks::LockRequest;
-use crate::ops::lookup::{kind, permissions, rename_mode};
+use crate::ops::lookup::{Found, kind, permissions, rename_mode};
 use crate::volume::{Failure, Volume};
 
 /// Without the first two, the kernel would grant locks by itself, and they would hold on this node alone.
@@ -108,32 +108,31 @@ impl Filesystem for Dispatcher {
         if let Some(found) = hidden {
             return reply.send(found.map_err(|Failure(errno)| errno));
         }
+        if let Some(echo) = self.volume.echo_lookup(&Caller::of(request), &Place::new(file_of(parent), name.as_bytes())) {
+            return reply.send(echo.map(|echo| Found { node: INodeNo(echo.id.0), attributes: echo }).map_err(|Failure(errno)| errno));
+        }
         let name = owned(name);
         self.answer_question(("lookup", parent, request), reply, async move |volume, caller| {
-            let found = volume.lookup(&caller, parent, &name).await?;
-            if volume.directories.note(Place::new(file_of(parent), &name), &found.attributes) {
-                volume.sightings.note(&caller, file_of(parent), found.attributes);
-            }
-            Ok(volume.introduce(found, came))
+            Ok(volume.introduce(volume.lookup(&caller, parent, &name).await?, came))
         });
     }
 
     fn forget(&self, _: &Request, node: INodeNo, lookups: u64) {
-        self.volume.directories.forget(file_of(node), lookups);
+        self.volume.directories.forget(self.volume.client.inode_leases(), file_of(node), lookups);
         if !self.volume.inodes.is_open(node) {
             self.volume.inodes.forget(node);
             self.volume.rights.forget(node);
         }
     }
 
-    fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+    fn opendir(&self, request: &Request, node: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
         self.answer_here(("opendir", node, request), reply, async move |volume, caller| {
-            volume.client_for(&caller).check_access(file_of(node), Access::READ).await.map_err(Failure::of_inode)?;
-            Ok(volume.backlog.open_directory())
+            volume.open_directory(&caller, file_of(node), flags).await
         });
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, directory: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        self.volume.open_directories.close(directory);
         self.volume.backlog.release_directory(directory);
         reply.ok();
     }
@@ -169,10 +168,7 @@ impl Filesystem for Dispatcher {
     ) {
         let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
         self.answer(("mkdir", parent, request), reply, async move |volume, caller| {
-            let client = volume.client_for(&caller);
-            let made = client.mkdir(file_of(parent), &name, permissions).await?;
-            volume.directories.note(Place::new(file_of(parent), &name), &made);
-            Ok(volume.found(made))
+            volume.mkdir(&caller, Place::new(file_of(parent), &name), permissions).await
         });
     }
 
@@ -219,10 +215,8 @@ impl Filesystem for Dispatcher {
     ) {
         let (name, new_name) = (self.changing(parent, name), self.changing(new_parent, new_name));
         self.answer(("rename", parent, request), reply, async move |volume, caller| {
-            let (client, mode) = (volume.client_for(&caller), rename_mode(flags)?);
             let (from, to) = (Place::new(file_of(parent), &name), Place::new(file_of(new_parent), &new_name));
-            volume.prepare(&caller, &client, &Publication::Rename(from.clone(), to.clone(), mode)).await?;
-            Ok(client.rename_prepared(from, to, mode).await?)
+            volume.rename(&caller, Rename { from, to, mode: rename_mode(flags)? }).await
         });
     }
 
@@ -240,6 +234,9 @@ impl Filesystem for Dispatcher {
     fn getattr(&self, request: &Request, node: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
         if node == HIDDEN_DIRECTORY {
             return reply.send(Ok(hidden_attributes()));
+        }
+        if let Some(echo) = self.volume.echo(&Caller::of(request), file_of(node)) {
+            return reply.send(Ok(echo));
         }
         let came = Instant::now();
         let work = async move |volume: Arc<Volume>, caller| {

@@ -36,6 +36,7 @@ impl Volume {
         let attributes = current?;
         self.follow_move(caller, &attributes).await?;
         self.observe(&attributes);
+        self.outlast_echoes(attributes.id).await;
         if let Some(handle) = handle {
             let file = self.files.get(handle)?;
             self.settle_size(caller, &file, attributes.size).await?;
@@ -71,6 +72,7 @@ impl Volume {
     pub(crate) fn observe(&self, attributes: &Attributes) {
         self.set_id.observe(attributes, |file| self.inodes.is_open(node_of(file)));
         self.told.note_attributes(attributes);
+        self.directories.observe(attributes);
     }
 
     pub(crate) async fn set_attributes(

@@ -26,13 +26,22 @@ impl Volume {
         self.await_gate().await?;
         let (place, route) = (Place::new(file_of(parent), name), &mut self.routes.of(caller).route);
         self.publications.note_lookup(caller, &place);
-        self.sightings.note_lookup(caller, place.parent);
         let mut buried = None;
         loop {
             let step = self.follow(&self.reader_for(caller), route, &place).await;
             self.told.note_name(&place, step.as_ref().ok().map(|inode| inode.attributes.id));
             let inode = step?;
             let attributes = inode.attributes;
+            if attributes.kind == Kind::Directory {
+                let leases = self.client.inode_leases();
+                let keep = || leases.keep_place(attributes.id, &place, route.asked);
+                match self.directories.note(leases, &place, &attributes, keep) {
+                    Some(true) => self.sightings.note(caller, attributes),
+                    Some(false) => {}
+                    None => continue,
+                }
+                return Ok(self.found(attributes));
+            }
             let node = node_of(attributes.id);
             let measured = match self.is_surely_far(node) {
                 true => None,
@@ -64,6 +73,24 @@ impl Volume {
             self.borrow_in_time(&self.writes, caller.uid, u32::MAX as usize).await?;
         }
         Ok(())
+    }
+
+    pub(crate) async fn mkdir(
+        &self,
+        caller: &Caller,
+        place: Place,
+        permissions: Permissions,
+    ) -> Result<Found> {
+        let (client, leases) = (self.client_for(caller), self.client.inode_leases());
+        let asked = leases.now();
+        let made = client.mkdir(place.parent, &place.name, permissions).await?;
+        self.directories.note(leases, &place, &made, || {
+            if !leases.keep_place(made.id, &place, asked) {
+                leases.claim_place(made.id, &place);
+            }
+            true
+        });
+        Ok(self.found(made))
     }
 
     /// Introduces an inode to the kernel.

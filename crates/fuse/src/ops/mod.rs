@@ -1,6 +1,7 @@
 //! The file system operations.
 
 pub(crate) mod attributes;
+pub(crate) mod directories;
 pub(crate) mod io;
 pub(crate) mod ioctl;
 pub(crate) mod locks;

@@ -21,9 +21,9 @@ pub fn find(tables: &Tables, place: &Place) -> Result<Inode, Stop> {
     describe(tables, id)
 }
 
-pub fn walk(tables: &Tables, call: Walk) -> Result<Walked, Stop> {
+pub fn walk(tables: &Tables, call: &Walk) -> Result<Walked, Stop> {
     let mut walked = Walked { from: describe(tables, call.from)?, steps: Vec::new() };
-    for name in call.names.into_iter().take(MAX_WALK) {
+    for name in call.names.iter().take(MAX_WALK).cloned() {
         let parent = match walked.steps.last() {
             None => call.from,
             Some(Ok(inode)) => inode.attributes.id,

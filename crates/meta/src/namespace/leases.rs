@@ -80,7 +80,7 @@ impl Leases {
     }
 
     pub async fn renew(&self, call: RenewLease) -> Result<Result<FencingToken, LeaseError>, NotLeader> {
-        let RenewLease { lease, term, reclaim } = call;
+        let RenewLease { lease, term, reclaim, .. } = call;
         let mut ticks = self.ticks.subscribe();
         let now = *ticks.borrow();
         let admitted = self.admit(lease, term, |memory, tables| {

@@ -91,6 +91,17 @@ pub fn link(edit: &mut Edit, call: Link) -> Result<Inode, Stop> {
     node.report(edit.tables)
 }
 
+/// An empty file of root's, on as few servers as can be. The caller must hold it open, or it is never buried.
+pub fn nameless_file(edit: &mut Edit) -> Result<Node, Stop> {
+    let striping =
+        Striping { count: Some(1), buffered: Some(false), disjoint: Some(false), ..Striping::default() };
+    let (kind, device, detail) = build(edit, &Node::load(edit.tables, ROOT)?, Blueprint::File(striping), 0)?;
+    let mut node = add_inode(edit, kind, device, Permissions::default(), detail)?;
+    node.attributes.links = 0;
+    node.save(edit.tables);
+    Ok(node)
+}
+
 /// A layout for the next file to be made, whose id seeds it.
 pub fn choose_layout(tables: &Tables, striping: Striping) -> Result<Layout, Stop> {
     // A directory's striping is checked here too, perhaps before this leader has any ids.

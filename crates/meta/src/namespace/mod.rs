@@ -11,8 +11,11 @@ mod fencing;
 mod find;
 mod holds;
 mod ids;
+mod inode_leases;
+mod lease_table;
 mod leases;
 mod limbo;
+mod lock_file;
 mod locks;
 mod make;
 mod permits;
@@ -71,6 +74,7 @@ enum Change {
     Link(Link),
     Unlink(Unlink),
     RemoveDirectory(RemoveDirectory),
+    /// Only in logs of disk format 9. Its outcome does not say what it has moved.
     Rename(Rename),
     SetAttributes(SetAttributes),
     SetStriping(SetStriping),
@@ -111,6 +115,10 @@ enum Change {
     TokenComplete(FileId, protocol::FencingToken),
     BeginRecode(protocol::namespace::Recode),
     FinishRecode(protocol::namespace::FinishRecode),
+    Move(Rename),
+    /// Stands for a move that was not admitted. Like `NoSpace`, it is for a retry of one that has been committed.
+    Recalling,
+    OpenLockFile(protocol::namespace::OpenLockFile),
 }
 
 impl Change {
@@ -134,7 +142,7 @@ impl Change {
         match self {
             Self::Make(_) | Self::Create(_) | Self::Link(_) | Self::SetXattr(_) | Self::LinkOrphan(_) => true,
             Self::BeginRecode(_) => true,
-            Self::Rename(call) => call.to.name.len() > call.from.name.len(),
+            Self::Move(call) => call.to.name.len() > call.from.name.len(),
             _ => false,
         }
     }
@@ -142,7 +150,9 @@ impl Change {
     /// Whether it can add a hold or a permit. A restore that forgot one must not go unnoticed.
     fn can_open(&self) -> bool {
         match self {
-            Self::Open(_) | Self::Create(_) | Self::Exchange(_) | Self::Retake(_) => true,
+            Self::Open(_) | Self::Create(_) | Self::Exchange(_) | Self::Retake(_) | Self::OpenLockFile(_) => {
+                true
+            }
             Self::BeginLease(call) => !call.holds.is_empty(),
             _ => false,
         }
@@ -162,7 +172,14 @@ impl Change {
 
     /// Whether it can take a file id. None takes more than one.
     fn can_take_an_id(&self) -> bool {
-        matches!(self, Self::Make(_) | Self::Create(_) | Self::LinkOrphan(_) | Self::BeginRecode(_))
+        matches!(
+            self,
+            Self::Make(_)
+                | Self::Create(_)
+                | Self::LinkOrphan(_)
+                | Self::BeginRecode(_)
+                | Self::OpenLockFile(_)
+        )
     }
 
     /// The lease under which it opens a file.
@@ -176,7 +193,7 @@ impl Change {
 
     /// What to propose in its place when there is no room. A create may only open a file, and a rename may replace one.
     fn without_room(self) -> Self {
-        if matches!(self, Self::Create(_) | Self::Rename(_)) { self } else { Self::NoSpace }
+        if matches!(self, Self::Create(_) | Self::Move(_)) { self } else { Self::NoSpace }
     }
 }
 
@@ -236,6 +253,9 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::Unlink(call) => encode(remove::unlink(edit, &call.0)),
         Change::RemoveDirectory(call) => encode(remove::directory(edit, &call.0)),
         Change::Rename(call) => encode(rename::rename(edit, call)),
+        Change::Move(call) => encode(rename::rename_and_list(edit, call)),
+        Change::Recalling => encode::<()>(Err(Refusal::Recalling.into())),
+        Change::OpenLockFile(call) => encode(lock_file::open(edit, call)),
         Change::SetAttributes(call) => encode(attributes::set(edit, call)),
         Change::SetUnderLock(call) => encode(attributes::set_under_lock(edit, call)),
         Change::SetStriping(call) => encode(attributes::set_striping(edit, call)),

@@ -1,9 +1,27 @@
 //! Rename. It is one command, so it is atomic, and no two renames can together make a loop.
 
+use engine::Tables;
+use protocol::FileId;
 use protocol::namespace::{Access, Cookie, Place, Refusal, Rename, RenameMode};
 
 use super::schema::{Child, Detail, Node};
 use super::{Edit, Stop, entries, remove, require};
+
+/// The directories that a rename would move as things stand, and where to.
+pub fn directories(tables: &Tables, call: &Rename) -> Result<Vec<(FileId, Place)>, Stop> {
+    let back = (call.mode == RenameMode::Exchange).then_some((&call.to, &call.from));
+    let mut moved = Vec::new();
+    for (from, to) in [(&call.from, &call.to)].into_iter().chain(back) {
+        moved.extend(entries::child(tables, from)?.filter(Child::is_directory).map(|it| (it.id, to.clone())));
+    }
+    Ok(moved)
+}
+
+/// Renames, and returns the directories that it has moved.
+pub fn rename_and_list(edit: &mut Edit, call: Rename) -> Result<Vec<(FileId, Place)>, Stop> {
+    let moved = directories(edit.tables, &call)?;
+    rename(edit, call).map(|()| moved)
+}
 
 pub fn rename(edit: &mut Edit, call: Rename) -> Result<(), Stop> {
     let Rename { from, to, mode } = &call;

@@ -39,6 +39,8 @@ pub const ABANDONED: Table<u64, bool> = Table::new(61);
 pub const REOPENED: Table<u64, Era> = Table::new(60);
 /// By inode: the files that `fsck` has linked into `lost+found`, with a layout that it inferred.
 pub const SALVAGED: Table<u64, ()> = Table::new(93);
+/// The last file that stood for directories in locks. It may have been buried. See `lock_file`.
+pub const LOCK_FILE: Table<(), FileId> = Table::new(90);
 /// By first id: the blocks of file ids that any leadership has reserved. See `ids`.
 pub const RESERVED: Table<u64, ()> = Table::new(94);
 

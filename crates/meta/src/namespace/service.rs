@@ -13,17 +13,20 @@ use engine::Tables;
 use host::Task;
 use protocol::meta::RequestId;
 use protocol::namespace::{
-    Answer, AppendTurnId, BeginLease, Capacity, Credentials, Exchange, Fence, MAX_REQUESTS_PER_USER,
-    RaiseBar, Refusal, Request, Retake, WriteBarrier,
+    Answer, AppendTurnId, BeginLease, Capacity, Credentials, Exchange, Fence, Inode, LeaseError,
+    MAX_REQUESTS_PER_USER, MakeLeased, Move, Moved, Place, RaiseBar, Recall, Refusal, RenewLease, Request,
+    Retake, Subject, Term, WriteBarrier,
 };
 use protocol::{FileId, Sabotage, sabotaged, wire};
 use serde::Serialize;
+use tokio::sync::oneshot;
 
 use super::fencing::Fencing;
+use super::inode_leases::InodeLeases;
 use super::leases::Leases;
 use super::recalls::Recalls;
 use super::schema::COUNTS;
-use super::{Change, Command, Stop, answer, attributes, find, holds, ids, limbo, xattr};
+use super::{Change, Command, Stop, answer, attributes, find, holds, ids, limbo, rename, xattr};
 use crate::cluster::Need;
 use crate::{Leader, NotLeader, cluster};
 
@@ -36,6 +39,7 @@ pub struct Service {
     cluster: Arc<cluster::Service>,
     leases: Arc<Leases>,
     recalls: Arc<Recalls>,
+    inode_leases: Arc<InodeLeases>,
     in_progress: PerUser,
     /// How many more changes that can take a file id may be proposed, before a new block is needed.
     ids_left: tokio::sync::Mutex<u64>,
@@ -57,8 +61,19 @@ impl Command {
     }
 }
 
-async fn keep_time(leader: Leader, leases: Arc<Leases>, recalls: Arc<Recalls>) -> Result<(), NotLeader> {
-    futures::try_join!(leases.keep_time(), limbo::keep(&leader), recalls.keep_tidy()).map(drop)
+async fn keep_time(
+    leader: Leader,
+    leases: Arc<Leases>,
+    recalls: Arc<Recalls>,
+    inode_leases: Arc<InodeLeases>,
+) -> Result<(), NotLeader> {
+    futures::try_join!(
+        leases.keep_time(),
+        limbo::keep(&leader),
+        recalls.keep_tidy(),
+        inode_leases.keep_tidy()
+    )
+    .map(drop)
 }
 
 impl Service {
@@ -66,13 +81,20 @@ impl Service {
     pub fn start(leader: Leader, cluster: Arc<cluster::Service>) -> Result<Arc<Self>, NotLeader> {
         let leases = Arc::new(Leases::new(leader.clone(), cluster.clone())?);
         let recalls = Arc::new(Recalls::new(leader.clone())?);
-        let _timekeeper = leader.host().spawn(keep_time(leader.clone(), leases.clone(), recalls.clone()));
+        let inode_leases = Arc::new(InodeLeases::new(leader.clone())?);
+        let _timekeeper = leader.host().spawn(keep_time(
+            leader.clone(),
+            leases.clone(),
+            recalls.clone(),
+            inode_leases.clone(),
+        ));
         let in_progress = PerUser::new(MAX_REQUESTS_PER_USER);
         Ok(Arc::new(Self {
             leader,
             cluster,
             leases,
             recalls,
+            inode_leases,
             in_progress,
             ids_left: Default::default(),
             _timekeeper,
@@ -101,7 +123,7 @@ impl Service {
         let fencing = Fencing { leader: &self.leader, cluster: &self.cluster };
         let change = match request {
             Request::Find(call) => return self.ask(|tables| find::find(tables, &call.0)).await,
-            Request::Walk(call) => return self.ask(|tables| find::walk(tables, call)).await,
+            Request::Walk(call) => return Ok(wire::encode(&self.inode_leases.walk(call).await?)),
             Request::Describe(call) => return self.ask(|tables| find::describe(tables, call.0)).await,
             Request::List(call) => return self.ask(|tables| find::list(tables, &call)).await,
             Request::ListInodes(call) => return self.ask(|tables| find::list_inodes(tables, &call.0)).await,
@@ -113,7 +135,7 @@ impl Service {
                 return Ok(wire::encode(&self.cluster.await_cut(call.id, call.generation).await?));
             }
             Request::RaiseBar(call) => return Ok(wire::encode(&self.raise_bar(&caller, call).await?)),
-            Request::RenewLease(call) => return Ok(wire::encode(&self.leases.renew(call).await?)),
+            Request::RenewLease(call) => return Ok(wire::encode(&self.renew(call).await?)),
             Request::ConfirmLease(call) => return Ok(wire::encode(&self.leases.confirm(call.0).await?)),
             Request::Declare(call) => return Ok(wire::encode(&self.leases.declare(call).await?)),
             Request::AwaitVerdict(call) => return Ok(wire::encode(&self.leases.await_verdict(call).await?)),
@@ -150,7 +172,13 @@ impl Service {
             Request::Link(call) => Change::Link(call),
             Request::Unlink(call) => Change::Unlink(call),
             Request::RemoveDirectory(call) => Change::RemoveDirectory(call),
-            Request::Rename(call) => Change::Rename(call),
+            Request::Move(call) => return Ok(wire::encode(&self.rename(id, caller, call).await?)),
+            Request::MakeLeased(call) => return self.make_leased(id, caller, call).await,
+            Request::AwaitAcknowledgements(call) => {
+                return Ok(wire::encode(&self.inode_leases.await_acknowledgements(call).await?));
+            }
+            Request::AwaitTurn(call) => return Ok(wire::encode(&self.inode_leases.await_turn(call).await?)),
+            Request::OpenLockFile(call) => Change::OpenLockFile(call),
             Request::SetAttributes(call) => Change::SetAttributes(call),
             Request::SetStriping(call) => Change::SetStriping(call),
             Request::SetXattr(call) => Change::SetXattr(call),
@@ -167,6 +195,68 @@ impl Service {
             }
         };
         self.commit(id, caller, change).await
+    }
+
+    /// Renews a lease. The reply comes early if it has recalls to carry, or the client is waiting to report more.
+    async fn renew(
+        &self,
+        mut call: RenewLease,
+    ) -> Result<Result<(protocol::FencingToken, Vec<Recall>), LeaseError>, NotLeader> {
+        let (lease, report) = (call.lease, std::mem::take(&mut call.report));
+        if call.term != Term(self.leader.term()) {
+            return Ok(self.leases.renew(call).await?.map(|position| (position, Vec::new())));
+        }
+        self.inode_leases.note_report(lease, &report)?;
+        let early = async {
+            if !report.is_urgent() {
+                self.inode_leases.await_recall(lease, report.heard).await;
+            }
+            self.leases.confirm(lease).await.map(|stands| stands.ok_or(LeaseError::Lapsed))
+        };
+        let renewed = tokio::select! {
+            biased;
+            renewed = self.leases.renew(call) => renewed?,
+            renewed = early => renewed?,
+        };
+        Ok(renewed.map(|position| (position, self.inode_leases.recalls_after(lease, report.heard))))
+    }
+
+    async fn make_leased(
+        &self,
+        id: RequestId,
+        caller: Credentials,
+        call: MakeLeased,
+    ) -> Result<Bytes, NotLeader> {
+        let (MakeLeased(make, holder), place) = (call.clone(), call.0.place);
+        let outcome = self.commit(id, caller, Change::Make(make)).await?;
+        if let Ok(Answer::<Inode>::Ok(made)) = wire::decode(&outcome) {
+            self.inode_leases.claim(holder, made.attributes.id, Some(&place))?;
+        }
+        Ok(outcome)
+    }
+
+    async fn rename(
+        &self,
+        id: RequestId,
+        caller: Credentials,
+        call: Move,
+    ) -> Result<Answer<Moved>, NotLeader> {
+        let Move { rename, mover, has_turn } = call;
+        let directories =
+            self.leader.peek(|tables| answer(rename::directories(tables, &rename)))?.unwrap_or_default();
+        let subjects = directories.iter().map(|&(directory, _)| Subject::Place(directory)).collect();
+        let admission = self.inode_leases.admit(subjects, mover, has_turn);
+        let change = if admission.is_some() { Change::Move(rename) } else { Change::Recalling };
+        let (leases, (reply, replied)) = (self.inode_leases.clone(), oneshot::channel());
+        let recall = move |outcome: &Bytes| {
+            let moved: Answer<Vec<(FileId, Place)>> = wire::decode(outcome).unwrap_or(Err(Refusal::Invalid));
+            let moved = moved
+                .map(|directories| Moved { wait: leases.recall_moved(&directories, mover), directories });
+            drop(admission);
+            let _caller_is_gone = reply.send(moved);
+        };
+        self.commit_then(id, caller, change, recall).await?;
+        replied.await.map_err(|_| NotLeader)
     }
 
     /// A file's first cut, and each that lies beyond the last, leaves a row on every member. A member cannot refuse a cut
@@ -207,8 +297,11 @@ impl Service {
         let recalls = self.recalls.clone();
         match change {
             Change::EndLease(call) => {
-                let (leases, lease) = (self.leases.clone(), call.0);
-                Box::new(move || leases.forget(lease))
+                let (leases, inode_leases, lease) = (self.leases.clone(), self.inode_leases.clone(), call.0);
+                Box::new(move || {
+                    leases.forget(lease);
+                    inode_leases.forget(lease);
+                })
             }
             Change::Close(_) | Change::Exchange(_) => Box::new(move || recalls.wake_waiters()),
             // A client whose lease had lapsed takes its holds again. Permits may have been granted in its absence.
@@ -234,6 +327,17 @@ impl Service {
     }
 
     async fn commit(&self, id: RequestId, caller: Credentials, change: Change) -> Result<Bytes, NotLeader> {
+        self.commit_then(id, caller, change, |_| ()).await
+    }
+
+    /// The same, with one more duty.
+    async fn commit_then(
+        &self,
+        id: RequestId,
+        caller: Credentials,
+        change: Change,
+        then: impl FnOnce(&Bytes) + Send + 'static,
+    ) -> Result<Bytes, NotLeader> {
         if change.can_take_an_id() {
             self.provide_an_id().await?;
         }
@@ -260,7 +364,11 @@ impl Service {
         let may_permit = can_open && self.cluster.is_sure(cluster::Doubt::Opens)?;
         let duty = self.duty_after(&change);
         let command = Command { caller, may_grow, may_permit, ..Command::new(&self.leader, change) };
-        let outcome = self.leader.propose_then(Some(id), command, |_| duty()).await?;
+        let duties = |outcome: &Bytes| {
+            duty();
+            then(outcome);
+        };
+        let outcome = self.leader.propose_then(Some(id), command, duties).await?;
         drop(grant);
         if can_open {
             // Of a forgotten open and a later one, either may have the permit. Half and most share a server.

@@ -65,6 +65,8 @@ pub struct RenewLease {
     pub term: Term,
     /// All the client's claims, until a renewal has succeeded in this term.
     pub reclaim: Option<Vec<Claim>>,
+    /// News of its leases on inodes. The reply has the recalls of those, and comes early if there are any.
+    pub report: super::LeaseReport,
 }
 
 /// Asks whether a lease stands, and renews it if so. Unlike [`RenewLease`] it is answered at once, with `None` if it has lapsed.

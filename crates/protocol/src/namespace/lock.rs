@@ -196,3 +196,8 @@ pub struct AwaitDoubts {
     /// The last reply. The client has since heard of every close that came before it, and declared its claims on those files.
     pub answered: Vec<Doubt>,
 }
+
+/// Opens the file whose bytes stand for directories in locks: byte n for the directory with id n. It has no name, and
+/// lasts while any client has it open.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenLockFile(pub super::Hold);

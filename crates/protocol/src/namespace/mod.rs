@@ -4,6 +4,7 @@
 //! stores no sizes: a regular file is measured on the storage servers.
 
 mod inode;
+mod inode_lease;
 mod lease;
 mod lock;
 mod permission;
@@ -15,13 +16,17 @@ mod writer;
 use serde::{Deserialize, Serialize};
 
 pub use inode::{Attributes, Body, Contents, Inode, Kind, Permissions, Striping, Time};
+pub use inode_lease::{
+    AwaitAcknowledgements, AwaitTurn, Holder, LeaseReport, MakeLeased, Move, Moved, Recall, RecallId, Serial,
+    Subject,
+};
 pub use lease::{
     BeginLease, Close, ConfirmLease, EndLease, Hold, HoldId, LEASE_TIME, LeaseError, LeaseId, Open,
     RenewLease, Retake, Term,
 };
 pub use lock::{
     AppendTurnId, AwaitDoubts, AwaitVerdict, Claim, Declare, Doubt, Fence, Lock, LockFamily, LockMode,
-    LockOwner, Patience, Ticket, Verdict, Wish,
+    LockOwner, OpenLockFile, Patience, Ticket, Verdict, Wish,
 };
 pub use permission::{Access, Credentials, MAX_GROUPS, MODE_BITS, SET_ID_BITS};
 pub use permit::{
@@ -72,7 +77,7 @@ crate::calls! {
         Link => Answer<Inode>,
         Unlink => Answer<()>,
         RemoveDirectory => Answer<()>,
-        Rename => Answer<()>,
+        Move => Answer<Moved>,
         SetAttributes => Answer<Inode>,
         SetXattr => Answer<()>,
         RemoveXattr => Answer<()>,
@@ -81,7 +86,7 @@ crate::calls! {
         Close => Answer<()>,
         BeginLease => Answer<LeaseId>,
         EndLease => Answer<()>,
-        RenewLease => Result<FencingToken, LeaseError>,
+        RenewLease => Result<(FencingToken, Vec<Recall>), LeaseError>,
         Declare => Result<Option<Verdict>, LeaseError>,
         AwaitCut => Answer<()>,
         Walk => Answer<Walked>,
@@ -93,6 +98,10 @@ crate::calls! {
         FinishRecode => Answer<()>,
         UnlinkDeleted => Answer<()>,
         Fence => (),
+        OpenLockFile => Answer<Opened>,
+        MakeLeased => Answer<Inode>,
+        AwaitAcknowledgements => (),
+        AwaitTurn => bool,
         Exchange => Answer<Grant>,
         AwaitRecall => (),
         AwaitNotices => Notices,
@@ -135,6 +144,8 @@ pub struct Walk {
     pub from: FileId,
     /// Those beyond [`MAX_WALK`] are ignored.
     pub names: Vec<Vec<u8>>,
+    /// Who gets a lease on the place of each directory that a name leads to.
+    pub holder: Option<Holder>,
 }
 
 /// What a walk met.
@@ -294,7 +305,7 @@ pub struct Unlink(pub Place);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RemoveDirectory(pub Place);
 
-/// Moves a name, atomically.
+/// Moves a name, atomically. It is sent in a [`Move`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rename {
     /// The old name.

@@ -69,6 +69,8 @@ pub enum Refusal {
     ServersFull,
     #[error("the file's lapsed writers must be fenced before it is truncated")]
     Unfenced,
+    #[error("a directory cannot be moved until this client has followed another's move")]
+    Recalling,
 }
 
 impl Refusal {
@@ -91,6 +93,7 @@ impl Refusal {
             Self::TooManyXattrs | Self::NoSpace | Self::ServersFull => libc::ENOSPC,
             Self::WouldBlock | Self::Buffered(_) | Self::Unbarred(_) | Self::Unfenced => libc::EAGAIN,
             Self::InUse | Self::OtherNames => libc::EBUSY,
+            Self::Recalling => libc::ESTALE,
             Self::TooManyLocks => libc::ENOLCK,
             Self::Lapsed | Self::LockLost | Self::Forgotten => libc::EIO,
         }

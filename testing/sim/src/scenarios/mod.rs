@@ -19,6 +19,7 @@ pub(crate) mod handovers;
 pub(crate) mod late_calls;
 #[cfg(test)]
 pub(crate) mod leaders;
+pub(crate) mod moves;
 #[cfg(test)]
 pub(crate) mod overwrites;
 pub(crate) mod permissions;

@@ -4,6 +4,7 @@ mod appends;
 mod applications;
 mod buffers;
 mod coherence;
+mod directory_locks;
 mod endings;
 mod gate;
 mod growth;

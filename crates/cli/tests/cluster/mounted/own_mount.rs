@@ -78,3 +78,14 @@ fn as_root_a_users_own_mount_loses_no_bytes_to_a_rollback_an_append_or_a_buffer(
         assert_eq!(torn_lines([&here, &there]), 0);
     });
 }
+
+/// Such a mount may open no handle, so it reaches the directory by a path, which must follow renames.
+#[test]
+fn as_root_flock_on_a_directory_of_a_users_own_mount_holds_across_nodes() {
+    on_own_mount(|here, there| {
+        fs::create_dir_all(here.join("old/locked")).unwrap();
+        fs::rename(here.join("old"), here.join("new")).unwrap();
+        fs::rename(there.join("new"), there.join("last")).unwrap();
+        super::directory_locks::assert_locks_exclude(&here.join("last/locked"), &there.join("last/locked"));
+    });
+}

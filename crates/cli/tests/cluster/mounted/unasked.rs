@@ -96,14 +96,6 @@ fn as_root_fsync_still_reports_a_buffered_write_that_sync_file_range_has_passed_
 }
 
 #[test]
-#[should_panic(expected = "D11: two nodes hold one exclusive lock")]
-fn known_bug_d11_flock_on_a_directory_holds_on_one_node_only() {
-    let [here, there] = directories("locked-directory").map(|path| File::open(path).unwrap());
-    here.lock().unwrap();
-    assert!(there.try_lock().is_err(), "D11: two nodes hold one exclusive lock");
-}
-
-#[test]
 fn dot_dot_leads_to_the_new_parent_after_another_mount_moves_a_directory() {
     let [here, there] = directories("moves");
     succeed(
@@ -201,20 +193,42 @@ fn is_stale_in_some(here: &OddMount, there: &Path, parents: [&str; 4]) -> bool {
 }
 
 #[test]
-fn as_root_unseen_callers_can_move_on_directories_of_different_parents_at_once() {
+fn as_root_unseen_callers_can_move_on_directories_of_any_parents_at_once() {
     let cluster = launch(&[]);
     let (here, there) = (OddMount::blind(&cluster), &cluster.mount_points()[1]);
-    assert!(!(0..10).any(|_| is_stale_in_some(&here, there, ["a", "b", "c", "d"])));
+    for parents in [["a", "b", "c", "d"], ["a"; 4]] {
+        assert!(!(0..10).any(|_| is_stale_in_some(&here, there, parents)));
+    }
 }
 
 #[test]
-#[should_panic(expected = "D12: the working directory has its old path")]
-fn known_bug_d12_getcwd_gives_the_old_path_after_another_mount_moves_the_directory() {
+fn getcwd_gives_the_new_path_once_another_mount_has_moved_the_directory_or_one_above() {
     let [here, there] = directories("moved-cwd");
-    fs::create_dir(there.join("old")).unwrap();
-    let script = r#"mv "$1/old" "$1/new"; readlink /proc/$$/cwd"#;
-    let path = succeed(shell(script, &[&there]).current_dir(here.join("old")));
-    assert!(path.ends_with("/new\n"), "D12: the working directory has its old path");
+    fs::create_dir_all(there.join("old/job")).unwrap();
+    let script =
+        r#"mv "$1/old" "$1/new"; readlink /proc/$$/cwd; mv "$1/new/job" "$1/out"; readlink /proc/$$/cwd"#;
+    let paths = succeed(shell(script, &[&there]).current_dir(here.join("old/job")));
+    assert_eq!(paths, format!("{0}/new/job\n{0}/out\n", here.display()));
+}
+
+/// Each rename holds its kernel's lock on the parent, which its mount needs to follow the other's.
+#[test]
+fn two_mounts_can_rename_in_one_parent_at_once_and_each_follows_the_other() {
+    let tops = directories("rival-moves");
+    succeed(shell("mkdir 0.0 1.0", &[]).current_dir(&tops[0]));
+    let watched = [0, 1].map(|mover| File::open(tops[1 - mover].join(format!("{mover}.0"))).unwrap());
+    thread::scope(|scope| {
+        for (mover, (top, watched)) in tops.iter().zip(&watched).enumerate() {
+            scope.spawn(move || {
+                for step in 0..20 {
+                    let [from, to] = [step, step + 1].map(|step| format!("{mover}.{step}"));
+                    fs::rename(top.join(from), top.join(&to)).unwrap();
+                    let path = fs::read_link(format!("/proc/self/fd/{}", watched.as_raw_fd())).unwrap();
+                    assert!(path.ends_with(&to), "{path:?} after a rename to {to}");
+                }
+            });
+        }
+    });
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! The kernel's names and modes.
 
+pub(crate) mod directories;
+pub(crate) mod flock_guards;
 pub(crate) mod invalidation;
 pub(crate) mod modes;
 pub(crate) mod moves;

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use client::Client;
-use client::namespace::{Attributes, Inode, Place, ROOT, Refusal, Walked};
+use client::namespace::{Attributes, Inode, Place, ROOT, Refusal, Serial, Walked};
 use parking_lot::Mutex;
 use protocol::FileId;
 
@@ -39,6 +39,8 @@ pub(crate) struct Route {
     attributes: Vec<(Attributes, Instant)>,
     /// No later than the first fetch.
     fetched: Moment,
+    /// When the steps were asked for, by which their leases are judged.
+    pub asked: Serial,
 }
 
 impl Route {
@@ -79,6 +81,7 @@ impl Route {
         from: FileId,
         names: Vec<Vec<u8>>,
     ) -> client::Result<Attributes> {
+        self.asked = client.inode_leases().now();
         let walked = client.walk(from, names.clone()).await?;
         self.learn(names, &walked);
         client.measured(walked.from).await
@@ -168,8 +171,9 @@ impl Volume {
         }
         let rest = route.call.iter().flat_map(|call| call.names_after(&place.name));
         let names: Vec<_> = [place.name.clone()].into_iter().chain(rest).collect();
-        let walked = client.walk(place.parent, names.clone()).await?;
         route.steps.clear();
+        route.asked = client.inode_leases().now();
+        let walked = client.walk(place.parent, names.clone()).await?;
         route.learn(names, &walked);
         route.take(place);
         let first = walked.steps.into_iter().next().unwrap_or(Err(Refusal::Invalid));

@@ -13,6 +13,9 @@
 //! An outcome serves only its own call. That call may fail in the kernel, unseen by the mount, and be repeated after more
 //! writes. But each attempt asks about the directory and then looks up the name, so a second such lookup voids the outcome.
 //!
+//! A directory's rename comes back in the same way if it could keep the mount from following another node's: see
+//! [`client::namespace::AwaitTurn`]. It then waits for its turn at the same point.
+//!
 //! The kernel retries only once, and may have done so for a directory that another node has moved or removed. And the mount may be
 //! unable to tell a caller's requests from another's. Such a call waits under the locks,
 //! and fails if that holds up other users for long.
@@ -20,7 +23,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use client::namespace::Place;
+use client::namespace::{Place, Refusal, Rename};
 use client::{Client, Publication};
 use fuser::Errno;
 use parking_lot::Mutex;
@@ -56,6 +59,9 @@ pub(crate) struct Publications {
 struct Retry {
     client: Client,
     publication: Publication,
+    /// The kernel asks about the directory once for each of a rename's paths, and only the first request takes the turn.
+    needs_turn: bool,
+    has_turn: bool,
     stage: Stage,
     outcome: Option<Result<()>>,
     since: Instant,
@@ -103,29 +109,62 @@ impl Publications {
             }
             (retry.publication.place().parent == id).then(|| {
                 retry.outcome = None;
-                (retry.client.clone(), retry.publication.clone())
+                let needs_turn = retry.needs_turn && !std::mem::replace(&mut retry.has_turn, true);
+                (retry.client.clone(), retry.publication.clone(), needs_turn)
             })
         });
-        let Some((client, publication)) = due else { return };
-        let outcome = Box::pin(client.prepare(&publication)).await.map_err(Failure::from);
+        let Some((client, publication, needs_turn)) = due else { return };
+        let outcome = Box::pin(async {
+            client.prepare(&publication).await?;
+            if needs_turn { client.take_turn().await } else { Ok(()) }
+        });
+        let outcome = outcome.await.map_err(Failure::from);
         self.with(caller, |retry| retry.outcome.replace(outcome));
     }
 
     /// Returns false if the caller cannot be recognized when it comes back.
-    fn expect_retry(&self, caller: &Caller, client: &Client, publication: &Publication) -> bool {
+    fn expect_retry(
+        &self,
+        caller: &Caller,
+        client: &Client,
+        publication: &Publication,
+        needs_turn: bool,
+    ) -> bool {
         let mut retries = self.retries.lock();
         retries.retain(|_, retry| retry.since.elapsed() < ABANDONED);
         let own = retries.values().filter(|retry| retry.client.credentials().uid == caller.uid).count();
         let Some(thread) = caller.thread.filter(|_| own < RETRIES_MAX) else { return false };
         let (client, publication) = (client.clone(), publication.clone());
-        let retry =
-            Retry { client, publication, stage: Stage::Unlocked, outcome: None, since: Instant::now() };
+        let retry = Retry {
+            client,
+            publication,
+            needs_turn,
+            has_turn: false,
+            stage: Stage::Unlocked,
+            outcome: None,
+            since: Instant::now(),
+        };
         retries.insert(thread, retry);
         true
     }
 }
 
 impl Volume {
+    pub(crate) async fn rename(&self, caller: &Caller, rename: Rename) -> Result<()> {
+        let (client, publication) = (
+            self.client_for(caller),
+            Publication::Rename(rename.from.clone(), rename.to.clone(), rename.mode),
+        );
+        let has_turn = self.publications.with(caller, |retry| Some(retry.has_turn)).unwrap_or(false);
+        self.prepare(caller, &client, &publication).await?;
+        let moved = client.rename_prepared(rename, has_turn).await;
+        if matches!(moved, Err(client::Error::Refused(Refusal::Recalling))) {
+            self.publications.expect_retry(caller, &client, &publication, true);
+        }
+        moved?.iter().for_each(|&(id, _)| _ = self.directories.change(id, |known| known.found_in = None));
+        Ok(())
+    }
+
     /// Returns once a rename or a link may be sent, or fails with `ESTALE` to have the kernel come back.
     pub(crate) async fn prepare(
         &self,
@@ -145,7 +184,7 @@ impl Volume {
         if !client.must_prepare(publication).await? {
             return Ok(());
         }
-        if !has_retried && self.publications.expect_retry(caller, client, publication) {
+        if !has_retried && self.publications.expect_retry(caller, client, publication, false) {
             return Err(Errno::ESTALE.into());
         }
         tokio::select! {

@@ -1,4 +1,4 @@
-//! Calls that the kernel answers by itself, and that the preload library takes up or refuses.
+//! Calls that the kernel answers by itself, and that the preload library takes up.
 
 use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
@@ -31,23 +31,6 @@ fn sync_file_range_waits_for_buffered_writes() {
 }
 
 #[test]
-fn flock_on_a_directory_of_a_mount_is_refused() {
-    let site = Site::new();
-    assert!(!site.run("flock").args([".", "true"]).output().unwrap().status.success());
-    succeed(site.run("flock").args(["file", "true"]));
-    succeed(site.run("flock").arg(site.workshop.path()).arg("true"));
-}
-
-#[test]
-fn getcwd_gives_the_new_path_after_another_mount_moves_a_directory_above() {
-    let site = Site::new();
-    std::fs::create_dir_all(site.mount(0).join("old/job/step")).unwrap();
-    let script = r#"use Cwd; ($other, $here) = @ARGV; chdir "$here/old/job/step" or die;
-        rename "$other/old", "$other/new" or die; print getcwd(), "\n";
-        rename "$other/new/job/step", "$other/step" or die; print getcwd(), "\n";
-        rmdir "$other/step" or die; print getcwd() // $! + 0, "\n""#;
-    let mut perl = site.run("perl");
-    perl.args(["-e", script]).args([site.mount(1), site.mount(0)]);
-    let top = site.mount(0).display().to_string();
-    assert_eq!(succeed(&mut perl), format!("{top}/new/job/step\n{top}/step\n{}\n", libc::ENOENT));
+fn a_preloaded_program_can_lock_a_directory() {
+    succeed(Site::new().run("flock").args([".", "true"]));
 }

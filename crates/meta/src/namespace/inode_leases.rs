@@ -1,0 +1,272 @@
+//! The leader's half of leases on inodes: granting them with answers, recalling them, and waiting for their holders.
+//!
+//! A change takes three steps. It is *admitted*, and no lease on its subjects is granted from then until it is committed.
+//! Its holders are then recalled. Last, its client waits for their acknowledgements, in a request of its own, so that
+//! the wait uses up none of the user's share of the leader.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use engine::Tables;
+use parking_lot::Mutex;
+use protocol::namespace::{
+    Answer, AwaitAcknowledgements, AwaitTurn, Holder, Kind, LeaseId, LeaseReport, Place, Recall, RecallId,
+    Subject, Term, Walk, Walked,
+};
+use protocol::{FileId, Sabotage, sabotaged};
+use tokio::sync::{Notify, OwnedMutexGuard};
+use tokio::time::{Instant, sleep};
+
+use super::lease_table::LeaseTable;
+use super::schema::{ENTRIES, INODES};
+use super::{answer, find, holds};
+use crate::{Leader, NotLeader};
+
+/// How often the leases of clients that have lapsed are dropped.
+const TIDY_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a turn stands unused. Its caller may have been killed.
+const TURN_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct InodeLeases {
+    leader: Leader,
+    /// Taken before the tables, never after.
+    memory: Mutex<Memory>,
+    /// Wakes everything that waits, but for renewals.
+    progress: Notify,
+    /// The queue for [`Memory::turn`].
+    turns: Arc<tokio::sync::Mutex<()>>,
+}
+
+struct Memory {
+    table: LeaseTable,
+    /// Each wakes a client's renewals when it has a recall.
+    bells: BTreeMap<LeaseId, Arc<Notify>>,
+    turn: Option<Turn>,
+}
+
+/// While a client has the turn, no other is admitted to a change that would recall its leases.
+struct Turn {
+    client: LeaseId,
+    /// None until the client has acknowledged the recalls that it had.
+    ready_since: Option<Instant>,
+    _queue: OwnedMutexGuard<()>,
+}
+
+/// A change that may be committed. Dropping it lets its subjects be leased again.
+pub struct Admission {
+    leases: Arc<InodeLeases>,
+    subjects: Vec<Subject>,
+    changer: Option<LeaseId>,
+}
+
+impl InodeLeases {
+    pub fn new(leader: Leader) -> Result<Self, NotLeader> {
+        let table = LeaseTable::new(leader.peek(holds::leases)?);
+        let memory = Mutex::new(Memory { table, bells: BTreeMap::new(), turn: None });
+        Ok(Self { leader, memory, progress: Notify::new(), turns: Arc::default() })
+    }
+
+    /// Walks, and in the same step grants a lease on the place of each directory that it meets.
+    pub async fn walk(&self, call: Walk) -> Result<Answer<Walked>, NotLeader> {
+        self.leader.confirm().await?;
+        self.until(|memory, tables| {
+            let walked = answer(find::walk(tables, &call))?;
+            let (Some(holder), Ok(Walked { steps, .. })) = (call.holder, &walked) else {
+                return Ok(Some(walked));
+            };
+            let directories = steps.iter().flatten().filter(|inode| inode.attributes.kind == Kind::Directory);
+            let subjects = Vec::from_iter(directories.map(|inode| Subject::Place(inode.attributes.id)));
+            if subjects.iter().any(|&subject| memory.table.is_changing(subject)) {
+                return Ok(None);
+            }
+            // If the holder has lapsed, these last only until the next tidying. It will claim them under its next lease.
+            subjects.into_iter().for_each(|subject| memory.table.grant(holder, subject));
+            Ok(Some(walked))
+        })
+        .await
+    }
+
+    /// Grants a lease on a directory's place, and recalls it at once if the directory is not where the holder has it.
+    pub fn claim(&self, holder: Holder, directory: FileId, place: Option<&Place>) -> Result<(), NotLeader> {
+        let mut memory = self.memory.lock();
+        let is_there = |tables: &Tables, place: &Place| {
+            let child = tables.get(ENTRIES, &(place.parent.0, place.name.clone()))?;
+            Ok::<_, engine::Error>(child.is_some_and(|child| child.id == directory))
+        };
+        self.leader.peek(|tables| {
+            let is_true = place.map_or(Ok(false), |place| is_there(tables, place))?;
+            if is_true || tables.get(INODES, &directory.0)?.is_some() {
+                memory.table.grant(holder, Subject::Place(directory));
+                if !is_true {
+                    memory.recall(holder.lease, Subject::Place(directory), None, false);
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// For the report of a client that is in this term.
+    pub fn note_report(&self, lease: LeaseId, report: &LeaseReport) -> Result<(), NotLeader> {
+        for (directory, place) in &report.claims {
+            self.claim(Holder { lease, serial: report.serial }, *directory, place.as_ref())?;
+        }
+        self.memory.lock().table.note_report(lease, report);
+        self.progress.notify_waiters();
+        Ok(())
+    }
+
+    pub fn recalls_after(&self, lease: LeaseId, heard: RecallId) -> Vec<Recall> {
+        self.memory.lock().table.recalls_after(lease, heard)
+    }
+
+    /// Waits until a client has a recall that it has not heard.
+    pub async fn await_recall(&self, lease: LeaseId, heard: RecallId) {
+        let bell = self.memory.lock().bells.entry(lease).or_default().clone();
+        loop {
+            let rung = bell.notified();
+            if !self.recalls_after(lease, heard).is_empty() {
+                return;
+            }
+            rung.await;
+        }
+    }
+
+    /// None if the change must wait for [`Self::await_turn`].
+    pub fn admit(
+        self: &Arc<Self>,
+        subjects: Vec<Subject>,
+        changer: Option<LeaseId>,
+        has_turn: bool,
+    ) -> Option<Admission> {
+        let memory = &mut *self.memory.lock();
+        if has_turn && memory.turn.take_if(|turn| Some(turn.client) == changer).is_some() {
+            self.progress.notify_waiters();
+        }
+        let (table, favoured) = (&mut memory.table, memory.turn.as_ref().map(|turn| turn.client));
+        let must_yield = changer.is_some_and(|changer| table.is_awaited(changer));
+        let is_barred = |&subject: &Subject| {
+            table.awaits_claims() && !sabotaged(Sabotage::MoveBeforeClaims)
+                || must_yield && table.would_wait(subject, changer)
+                || favoured != changer && table.holders_of(subject).any(|holder| Some(holder) == favoured)
+        };
+        if subjects.iter().any(is_barred) {
+            return None;
+        }
+        subjects.iter().for_each(|&subject| table.begin_change(subject, changer));
+        Some(Admission { leases: self.clone(), subjects, changer })
+    }
+
+    /// Tells the holders of directories that have been moved. Returns what to wait for, if anything.
+    pub fn recall_moved(
+        &self,
+        moved: &[(FileId, Place)],
+        changer: Option<LeaseId>,
+    ) -> Option<AwaitAcknowledgements> {
+        let memory = &mut *self.memory.lock();
+        for (directory, place) in moved {
+            let subject = Subject::Place(*directory);
+            for holder in Vec::from_iter(memory.table.holders_of(subject)) {
+                memory.recall(holder, subject, Some(place.clone()), Some(holder) == changer);
+            }
+        }
+        self.progress.notify_waiters();
+        let subjects = moved.iter().map(|&(directory, _)| Subject::Place(directory)).collect();
+        let last = (Term(self.leader.term()), memory.table.last_recall());
+        Some(AwaitAcknowledgements { subjects, changer, last }).filter(|wait| memory.must_wait(wait, last.1))
+    }
+
+    pub async fn await_acknowledgements(&self, call: AwaitAcknowledgements) -> Result<(), NotLeader> {
+        let (term, last) = call.last;
+        let mut last = Some(last).filter(|_| term == Term(self.leader.term()));
+        self.until(|memory, _| {
+            if last.is_none() && !memory.table.awaits_claims() {
+                last = Some(memory.table.last_recall());
+            }
+            Ok(last.filter(|&last| !memory.must_wait(&call, last)).map(drop))
+        })
+        .await?;
+        // A leader that has been replaced may have heard the claims of an old term.
+        self.leader.confirm().await
+    }
+
+    pub async fn await_turn(&self, AwaitTurn { mover, holds_locks }: AwaitTurn) -> Result<bool, NotLeader> {
+        let Some(client) = mover.filter(|_| !holds_locks) else {
+            let outcome = |memory: &mut Memory, _: &Tables| {
+                let must_yield = mover.is_some_and(|mover| memory.table.is_awaited(mover));
+                let is_free = memory.turn.as_ref().is_none_or(|turn| Some(turn.client) == mover);
+                Ok((must_yield || is_free && !memory.table.awaits_claims()).then_some(!must_yield))
+            };
+            return self.until(outcome).await;
+        };
+        self.until(|memory, _| Ok((!memory.table.awaits_claims()).then_some(()))).await?;
+        let _queue = self.turns.clone().lock_owned().await;
+        self.memory.lock().turn = Some(Turn { client, ready_since: None, _queue });
+        self.until(|memory, _| Ok((!memory.table.is_awaited(client)).then_some(true))).await
+    }
+
+    /// For a client whose lease has ended.
+    pub fn forget(&self, lease: LeaseId) {
+        self.memory.lock().table.forget(lease);
+        self.progress.notify_waiters();
+    }
+
+    /// Drops the leases of clients that have lapsed, and a turn that is not used, for as long as this node leads.
+    pub async fn keep_tidy(&self) -> Result<(), NotLeader> {
+        loop {
+            sleep(TIDY_INTERVAL).await;
+            let Memory { table, bells, turn } = &mut *self.memory.lock();
+            self.leader.peek(|tables| {
+                for lease in table.clients() {
+                    if !holds::exists(tables, lease)? {
+                        table.forget(lease);
+                    }
+                }
+                Ok(())
+            })?;
+            bells.retain(|_, bell| Arc::strong_count(bell) > 1);
+            turn.take_if(|turn| {
+                !table.is_awaited(turn.client)
+                    && turn.ready_since.get_or_insert_with(Instant::now).elapsed() >= TURN_TIMEOUT
+            });
+            self.progress.notify_waiters();
+        }
+    }
+
+    async fn until<T>(
+        &self,
+        mut step: impl FnMut(&mut Memory, &Tables) -> Result<Option<T>, engine::Error>,
+    ) -> Result<T, NotLeader> {
+        loop {
+            let progress = self.progress.notified();
+            let outcome = {
+                let memory = &mut *self.memory.lock();
+                self.leader.peek(|tables| step(memory, tables))?
+            };
+            match outcome {
+                Some(outcome) => return Ok(outcome),
+                None => progress.await,
+            }
+        }
+    }
+}
+
+impl Memory {
+    fn recall(&mut self, lease: LeaseId, subject: Subject, place: Option<Place>, is_own: bool) {
+        self.table.recall(lease, subject, place, is_own);
+        self.bells.get(&lease).inspect(|bell| bell.notify_waiters());
+    }
+
+    fn must_wait(&self, call: &AwaitAcknowledgements, last: RecallId) -> bool {
+        let awaits_claims = self.table.awaits_claims() && !sabotaged(Sabotage::MoveBeforeClaims);
+        call.subjects.iter().any(|&subject| awaits_claims || self.table.is_owed(subject, call.changer, last))
+    }
+}
+
+impl Drop for Admission {
+    fn drop(&mut self) {
+        let table = &mut self.leases.memory.lock().table;
+        self.subjects.iter().for_each(|&subject| table.end_change(subject, self.changer));
+        self.leases.progress.notify_waiters();
+    }
+}

@@ -1,0 +1,33 @@
+# Leases on inodes
+
+## The problem
+
+`getcwd` gave the old path after another node's rename ([D12](bugs/D12-moved-working-directory.md)). Only telling that node before the rename returns can fix it. Caches of names and attributes will need the same, so the mechanism is general:
+a lease is on a *subject*, and a directory's place is the first kind. ARCHITECTURE.md has the rules.
+
+## Which poll carries recalls
+
+`AwaitNotices` runs only on clients that buffer, so using it would add an idle request for every mount. `RenewLease` is always under way, and already names the term and carries the locks to reclaim. It now returns early when it has a recall.
+
+## Deadlock
+
+To move a directory, the kernel needs the new parent's lock, and between parents also the old one's and the mount's lock for renames. A rename holds those until it is answered. So two mounts that each wait for the other's acknowledgement are stuck.
+
+| option | verdict |
+|---|---|
+| Unhash the old name, which needs no lock | Not built. `getcwd` checks only the last directory, so all that are below would have to go too, and the kernel detaches the mounts on them. |
+| Commit, answer `ESTALE`, and wait in the second attempt | Not built. The mount would have to fake that attempt's lookups, and a caller with no second attempt would see an error for a rename that happened. |
+| Let one of the two return early | Not built: it is the bug, for a shorter time. |
+| Refuse a rename whose mount owes an acknowledgement | Kept. Waits then lead only to earlier renames. The second attempt waits for a turn with no lock held. |
+
+## What the model found
+
+- A rename must wait only for the recalls up to its own. The first model waited for every recall on its directory, and three mounts deadlocked.
+- No lease may be granted between a rename's admission and its commit, or a late grant closes a cycle. An earlier model, in which a rename blocked all of its mount's lookups, passed without this rule. Lookups in other parents are not blocked.
+- If the leader changes while two mounts' renames of the *same* directory are both unanswered, the new leader cannot tell which came first, and they wait for each other (`recalls-rivals-wait`). The 25 s limit on a recall ends that, and one mount's
+  `getcwd` can then be old until its own rename has returned. A count of moves in each directory's inode would order them. It was not built, because it changes a stored type.
+
+## Left out
+
+- `rmdir` recalls nothing. It would make `rm -r` wait for every node that a job has used, once for each directory, and POSIX does not say what `getcwd` gives in a removed directory.
+- A place's recall follows the commit, because the holder must learn the new value. A cache must be recalled before the commit. The admission already keeps new grants away from then on, so that needs only a wait between the two.
