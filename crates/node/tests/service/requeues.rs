@@ -167,12 +167,15 @@ fn a_write_that_was_under_way_never_lands_over_the_successors() {
             let (_client, old) = old_job(site).await;
             let (machine, next) = (site.world.node("old"), site.client("next").await);
             machine.set_clock_error(3_600_000);
+            // With quick links, a whole round can arrive in no time at all, and so before the cut.
+            site.world.set_latency(simhost::Latency { usual: 40, ..simhost::Latency::QUICK });
             let mut late = pin!(old.write(0, b"stale"));
             let cut_off = async {
                 site.world.next_rare(round).await;
                 daemons(site).iter().for_each(|daemon| site.world.cut(&machine, daemon));
             };
             assert!(join(cut_off, timeout(seconds(1), &mut late)).await.1.is_err());
+            site.world.set_latency(simhost::Latency::QUICK);
             let new = after_lapse(site, open(&next, false)).await;
             new.write(0, b"fresh").await.unwrap();
             daemons(site).iter().for_each(|daemon| site.world.mend(&machine, daemon));
