@@ -41,6 +41,7 @@ crate::calls! {
         Fill => (),
         Discard => (),
         ListChunks => Chunks,
+        CountStored => (u64, Option<u64>),
         Survey => Outline,
         CheckSettled => Vec<Answer<Settlement>>,
         Deliver => Vec<Answer<MemberState>>,
@@ -619,6 +620,18 @@ pub struct Discard {
     pub at: At,
     /// The records.
     pub headers: Vec<Header>,
+}
+
+/// Asks about how many bytes of a range of a file a group stores. The answer is a count, and the offset from which to ask
+/// again if it is not for the whole range.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountStored {
+    /// The group.
+    pub group: GroupId,
+    /// The file.
+    pub file: FileId,
+    /// Its offsets.
+    pub range: Range<u64>,
 }
 
 /// For `fsck`: asks which chunks a member has records in.

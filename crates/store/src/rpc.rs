@@ -244,6 +244,10 @@ impl Server {
             }
             Request::Settle(call) => async move { reply(self.settle(call).await) }.boxed(),
             Request::Fill(call) => async move { reply(self.fill(call, bulk).await) }.boxed(),
+            Request::CountStored(call) => {
+                let counted = self.in_group(call.group, |_, shard| shard.count_stored(call.file, call.range));
+                ready(reply(counted.map(|seen| seen.value))).boxed()
+            }
             Request::ListChunks(call) => ready(reply(self.list_chunks(call))).boxed(),
             Request::Discard(call) => async move { reply(self.discard(call).await) }.boxed(),
         }

@@ -17,6 +17,9 @@ use super::truncate::Truncate;
 use crate::session::Change;
 use crate::{Error, Handle, Measure, Result};
 
+/// An `fallocate` that ends within this many bytes is not worth a request. Full servers refuse it by themselves.
+const UNCOUNTED_BYTES: u64 = 1 << 20;
+
 /// How a file is striped, or how a directory's new files will be.
 #[derive(Clone, Debug)]
 pub enum Stripes {
@@ -167,6 +170,17 @@ impl Client {
     /// Removes an extended attribute.
     pub async fn remove_xattr(&self, id: FileId, name: &[u8]) -> Result<()> {
         self.ask(RemoveXattr { id, name: name.to_vec() }).await
+    }
+
+    /// Refuses a range of a file that would not fit, and otherwise has it counted as promised. The size stays as it is.
+    pub async fn allocate(&self, id: FileId, range: std::ops::Range<u64>) -> Result<()> {
+        if range.end > layout::MAX_FILE_SIZE {
+            return Err(Error::TooLarge);
+        }
+        if range.end <= UNCOUNTED_BYTES {
+            return Ok(());
+        }
+        self.ask(protocol::namespace::Allocate { id, range }).await
     }
 
     /// How full the file system is.

@@ -366,8 +366,8 @@ impl Filesystem for Dispatcher {
         &self, request: &Request, node: INodeNo, file: FileHandle, offset: u64, length: u64,
         mode: FallocateFlags, reply: ReplyEmpty,
     ) {
-        let end = offset.saturating_add(length);
-        self.answer(("fallocate", node, request), reply, async move |volume, caller| volume.allocate(&caller, file, end, mode).await);
+        let range = offset..offset.saturating_add(length);
+        self.answer(("fallocate", node, request), reply, async move |volume, caller| volume.allocate(&caller, file, range, mode).await);
     }
 
     fn ioctl(

@@ -178,12 +178,12 @@ impl Volume {
         Ok(read.len() as u64)
     }
 
-    /// Records are never updated in place, so there is no space to reserve: only the size changes.
+    /// Records are never updated in place, so no space can be set aside. The service only counts it as promised.
     pub(crate) async fn allocate(
         &self,
         caller: &Caller,
         file: FileHandle,
-        end: u64,
+        range: std::ops::Range<u64>,
         mode: FallocateFlags,
     ) -> Result<()> {
         let file = self.files.get(file)?;
@@ -196,6 +196,10 @@ impl Volume {
         if caller.uid != 0 {
             self.observe(&self.reader_for(caller).describe(handle.id()).await.map_err(Failure::of_inode)?);
             self.clear_set_id_unless_root(caller, handle).await?;
+        }
+        let end = range.end;
+        if (mode & !FallocateFlags::FALLOC_FL_KEEP_SIZE).is_empty() {
+            self.reader_for(caller).allocate(handle.id(), range).await?;
         }
         match mode {
             FallocateFlags::FALLOC_FL_KEEP_SIZE => Ok(()),

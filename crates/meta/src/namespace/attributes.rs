@@ -25,6 +25,8 @@ pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
     }
     let cut = size.map(|size| truncate(edit, &node, &call, size)).transpose()?;
 
+    size.map(|size| super::promises::cut(edit.tables, call.id, size)).transpose()?;
+
     let attributes = &mut node.attributes;
     if let Detail::File { has_changed_owner, .. } = &mut node.detail {
         *has_changed_owner |= uid != attributes.uid;

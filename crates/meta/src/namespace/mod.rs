@@ -19,6 +19,7 @@ mod lock_file;
 mod locks;
 mod make;
 mod permits;
+mod promises;
 mod recalls;
 mod recode;
 mod remove;
@@ -119,6 +120,8 @@ enum Change {
     /// Stands for a move that was not admitted. Like `NoSpace`, it is for a retry of one that has been committed.
     Recalling,
     OpenLockFile(protocol::namespace::OpenLockFile),
+    Promise(promises::Proposal),
+    RevisePromises(Vec<(FileId, promises::Promise, promises::Promise)>),
 }
 
 impl Change {
@@ -143,6 +146,7 @@ impl Change {
             Self::Make(_) | Self::Create(_) | Self::Link(_) | Self::SetXattr(_) | Self::LinkOrphan(_) => true,
             Self::BeginRecode(_) => true,
             Self::Move(call) => call.to.name.len() > call.from.name.len(),
+            Self::Promise(_) => true,
             _ => false,
         }
     }
@@ -279,6 +283,8 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::ResumeWriting(call) => encode(writers::resume(edit.tables, call)),
         Change::FenceWriters(file) => encode(writers::fence(edit.tables, file)),
         Change::TokenComplete(file, token) => encode(writers::complete(edit.tables, file, token)),
+        Change::Promise(proposal) => encode(promises::make(edit.tables, &proposal)),
+        Change::RevisePromises(findings) => encode(promises::revise(edit.tables, findings)),
         Change::NoSpace => encode::<()>(Err(Refusal::NoSpace.into())),
         Change::BeginRecode(call) => encode(recode::begin(edit, call)),
         Change::FinishRecode(call) => encode(recode::finish(edit, call)),

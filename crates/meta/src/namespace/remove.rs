@@ -50,6 +50,7 @@ pub fn bury_if_dead(tables: &mut Tables, id: FileId) -> Result<(), Stop> {
     }
     xattr::remove_all(tables, id)?;
     super::recode::forget(tables, id)?;
+    super::promises::cut(tables, id, 0)?;
     tables.delete(INODES, &id.0);
     if tables.get(ABANDONED, &id.0)?.is_some() {
         tables.delete(ABANDONED, &id.0);

@@ -24,6 +24,7 @@ use tokio::sync::oneshot;
 use super::fencing::Fencing;
 use super::inode_leases::InodeLeases;
 use super::leases::Leases;
+use super::promises::{self, Reviewer};
 use super::recalls::Recalls;
 use super::schema::COUNTS;
 use super::{Change, Command, Stop, answer, attributes, find, holds, ids, limbo, rename, xattr};
@@ -44,6 +45,7 @@ pub struct Service {
     /// How many more changes that can take a file id may be proposed, before a new block is needed.
     ids_left: tokio::sync::Mutex<u64>,
     _timekeeper: Task<Result<(), NotLeader>>,
+    _reviewer: Task<Result<(), NotLeader>>,
 }
 
 impl Command {
@@ -88,6 +90,10 @@ impl Service {
             recalls.clone(),
             inode_leases.clone(),
         ));
+        let _reviewer = leader.host().spawn({
+            let (leader, cluster) = (leader.clone(), cluster.clone());
+            async move { Reviewer { leader: &leader, cluster: &cluster }.run().await }
+        });
         let in_progress = PerUser::new(MAX_REQUESTS_PER_USER);
         Ok(Arc::new(Self {
             leader,
@@ -98,6 +104,7 @@ impl Service {
             in_progress,
             ids_left: Default::default(),
             _timekeeper,
+            _reviewer,
         }))
     }
 
@@ -131,6 +138,12 @@ impl Service {
             Request::GetXattr(call) => return self.ask(|tables| xattr::get(tables, &caller, call)).await,
             Request::ListXattrs(call) => return self.ask(|tables| xattr::list(tables, call.0)).await,
             Request::StatFs(_) => return Ok(wire::encode(&self.capacity().await?)),
+            Request::Allocate(call) => {
+                match (Reviewer { leader: &self.leader, cluster: &self.cluster }).prepare(call).await? {
+                    Some(proposal) => Change::Promise(proposal),
+                    None => return Ok(wire::encode(&Answer::Ok(()))),
+                }
+            }
             Request::AwaitCut(call) => {
                 return Ok(wire::encode(&self.cluster.await_cut(call.id, call.generation).await?));
             }
@@ -400,6 +413,7 @@ impl Service {
     async fn capacity(&self) -> Result<Capacity, NotLeader> {
         let cluster::Capacity { total, free } = self.cluster.capacity().await?;
         let counts = self.leader.peek(|tables| tables.get(COUNTS, &()))?.unwrap_or_default();
+        let free = free.saturating_sub(self.leader.peek(promises::total)?);
         Ok(Capacity { total, free, files: counts.live_inodes })
     }
 }

@@ -72,6 +72,7 @@ crate::calls! {
         GetXattr => Answer<Vec<u8>>,
         ListXattrs => Answer<Vec<Vec<u8>>>,
         StatFs => Capacity,
+        Allocate => Answer<()>,
         Make => Answer<Inode>,
         Create => Answer<Opened>,
         Link => Answer<Inode>,
@@ -207,6 +208,15 @@ pub struct ListInodes(pub List);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadLink(pub FileId);
 
+/// For `fallocate`: asks whether a range of a file would fit, and has it counted as promised if so.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Allocate {
+    /// The file, which the caller has open for writing.
+    pub id: FileId,
+    /// Its offsets.
+    pub range: std::ops::Range<u64>,
+}
+
 /// Asks how full the file system is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StatFs;
@@ -216,7 +226,7 @@ pub struct StatFs;
 pub struct Capacity {
     /// What the servers can hold.
     pub total: u64,
-    /// What they can still take.
+    /// What they can still take, less what `fallocate` has promised.
     pub free: u64,
     /// The inodes in use.
     pub files: u64,

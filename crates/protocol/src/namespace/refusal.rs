@@ -71,6 +71,8 @@ pub enum Refusal {
     Unfenced,
     #[error("a directory cannot be moved until this client has followed another's move")]
     Recalling,
+    #[error("it does not fit in the free space that is not yet promised to other files; see `df`")]
+    DoesNotFit,
 }
 
 impl Refusal {
@@ -90,7 +92,7 @@ impl Refusal {
             Self::TooLarge => libc::EFBIG,
             Self::NoXattr => libc::ENODATA,
             Self::XattrTooLong => libc::ERANGE,
-            Self::TooManyXattrs | Self::NoSpace | Self::ServersFull => libc::ENOSPC,
+            Self::TooManyXattrs | Self::NoSpace | Self::ServersFull | Self::DoesNotFit => libc::ENOSPC,
             Self::WouldBlock | Self::Buffered(_) | Self::Unbarred(_) | Self::Unfenced => libc::EAGAIN,
             Self::InUse | Self::OtherNames => libc::EBUSY,
             Self::Recalling => libc::ESTALE,

@@ -177,6 +177,24 @@ impl Shard<'_, '_> {
         Ok(Chunks { standing, chunks, next })
     }
 
+    /// See [`protocol::store::CountStored`]. It goes by the chunks' summaries, so it counts a hole if overwrites outweigh it.
+    pub(crate) fn count_stored(&self, file: FileId, range: Range<u64>) -> Result<(u64, Option<u64>)> {
+        let (object, mut bytes) = (object_key(self.shard_id, file), 0);
+        let first = range.start.saturating_sub(MAX_CHUNK.into());
+        let mut left = self.tuning.page_limit;
+        for row in self.tables.range(CHUNKS, (object, first)..(object, range.end.max(first))) {
+            let ((_, chunk), summary) = row?;
+            if chunk > range.start {
+                let Some(fewer) = left.checked_sub(1) else { return Ok((bytes, Some(chunk))) };
+                left = fewer;
+            }
+            let hull = summary.tally.map(|cost| cost.hull).unwrap_or_default();
+            let (start, end) = (chunk + u64::from(hull.start), chunk + u64::from(hull.end));
+            bytes += end.min(range.end).saturating_sub(start.max(range.start)).min(summary.marked_length);
+        }
+        Ok((bytes, None))
+    }
+
     pub(crate) fn holding(&self, entry: &Entry) -> Holding {
         match entry.lack {
             _ if entry.is_held() => Holding::Fragment,

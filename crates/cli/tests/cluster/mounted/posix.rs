@@ -78,6 +78,16 @@ fn a_time_that_was_set_holds_until_the_next_write() {
 }
 
 #[test]
+fn fallocate_of_more_than_the_capacity_is_refused_and_leaves_the_size() {
+    let [here, there] = files("too-large");
+    let space = rustix::fs::fstatvfs(&here).unwrap();
+    for mode in [FallocateFlags::empty(), FallocateFlags::KEEP_SIZE] {
+        let outcome = rustix::fs::fallocate(&here, mode, 0, 100 * space.f_blocks * space.f_frsize);
+        assert_eq!((outcome, there.metadata().unwrap().len()), (Err(rustix::io::Errno::NOSPC), 0));
+    }
+}
+
+#[test]
 fn fallocate_grows_a_file_with_zeros_and_never_shrinks_it() {
     let [here, there] = files("fallocate");
     here.write_all_at(b"data", 0).unwrap();

@@ -1,0 +1,200 @@
+//! Counts the room that `fallocate` has promised, so that no byte is promised twice.
+//!
+//! Records are never updated in place, so no room can be set aside for them. A promise therefore binds only later promises,
+//! and shows in `statfs`. It never makes a write fail, and writes tell the service nothing.
+//!
+//! Bytes that have been written count as used, and so must cease to count as promised. The leader learns of them by asking
+//! the storage servers: every so often, and before it refuses anything.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use engine::{Table, Tables};
+use futures::{StreamExt, stream};
+use protocol::FileId;
+use protocol::namespace::{Allocate, Refusal};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::schema::Node;
+use super::{Change, Command, Stop, groups_of};
+use crate::{Leader, NotLeader, cluster};
+
+/// By inode.
+const PROMISES: Table<u64, Promise> = Table::new(85);
+/// The sum of what is outstanding of them.
+const PROMISED: Table<(), u64> = Table::new(86);
+
+/// A file that ends before one such part of the free space is checked, but not counted. That bounds the table.
+const COUNTED_PARTS: u64 = 10_000;
+const REVIEW_PERIOD: Duration = Duration::from_secs(10);
+/// How many files one command brings up to date, and how many of them are asked about at a time.
+const REVIEW_PAGE: usize = 256;
+const REVIEWS_AT_ONCE: usize = 8;
+/// How long a call that does not seem to fit waits for a review.
+const REVIEW_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// All that one file has been promised.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promise {
+    /// From the first promised byte to the last.
+    hull: Range<u64>,
+    /// The sum of the calls' lengths, up to that of the hull. That is exact if they are all the same range, or do not overlap.
+    bytes: u64,
+    /// How many bytes of the hull were last known to be stored.
+    stored: u64,
+}
+
+impl Promise {
+    fn outstanding(&self) -> u64 {
+        self.bytes.saturating_sub(self.stored)
+    }
+
+    fn with(&self, range: &Range<u64>) -> Self {
+        let old = if self.hull.is_empty() { range } else { &self.hull };
+        let hull = old.start.min(range.start)..old.end.max(range.end);
+        let bytes = self.bytes.saturating_add(length(range)).min(length(&hull));
+        Self { hull, bytes, stored: self.stored }
+    }
+}
+
+fn length(range: &Range<u64>) -> u64 {
+    range.end.saturating_sub(range.start)
+}
+
+/// An [`Allocate`], with what the leader has found out for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    call: Allocate,
+    /// The hull that the promise would have, and how much of it is stored, if the leader has asked.
+    counted: Option<(Range<u64>, u64)>,
+    free: u64,
+}
+
+impl Proposal {
+    /// The file's promise before and after, or none if it does not fit.
+    fn judge(&self, tables: &Tables) -> Result<Option<(Promise, Promise)>, engine::Error> {
+        let old = of(tables, self.call.id)?;
+        let mut new = old.with(&self.call.range);
+        if let Some((_, stored)) = self.counted.as_ref().filter(|(hull, _)| *hull == new.hull) {
+            new.stored = *stored;
+        }
+        let growth = new.outstanding().saturating_sub(old.outstanding());
+        Ok((growth <= self.free.saturating_sub(total(tables)?)).then_some((old, new)))
+    }
+}
+
+/// The bytes that are promised, and not known to be written.
+pub fn total(tables: &Tables) -> Result<u64, engine::Error> {
+    Ok(tables.get(PROMISED, &())?.unwrap_or_default())
+}
+
+fn of(tables: &Tables, file: FileId) -> Result<Promise, engine::Error> {
+    Ok(tables.get(PROMISES, &file.0)?.unwrap_or_default())
+}
+
+/// The one place where a promise changes.
+fn replace(tables: &mut Tables, file: FileId, new: Promise) -> Result<(), engine::Error> {
+    let old = of(tables, file)?;
+    if new != old {
+        let total = total(tables)? - old.outstanding() + new.outstanding();
+        tables.put(PROMISED, &(), &total);
+        if new.hull.is_empty() {
+            tables.delete(PROMISES, &file.0)
+        } else {
+            tables.put(PROMISES, &file.0, &new)
+        }
+    }
+    Ok(())
+}
+
+pub fn make(tables: &mut Tables, proposal: &Proposal) -> Result<(), Stop> {
+    Node::load(tables, proposal.call.id)?.layout()?;
+    let (_, new) = proposal.judge(tables)?.ok_or(Refusal::DoesNotFit)?;
+    Ok(replace(tables, proposal.call.id, new)?)
+}
+
+/// Gives back what lies beyond a truncate. A file that is deleted is cut to nothing.
+pub fn cut(tables: &mut Tables, file: FileId, size: u64) -> Result<(), engine::Error> {
+    let old = of(tables, file)?;
+    let hull = old.hull.start..old.hull.end.min(size);
+    let new = Promise { bytes: old.bytes.min(length(&hull)), hull, ..old };
+    replace(tables, file, if new.hull.is_empty() { Promise::default() } else { new })
+}
+
+/// Takes a review's findings: each promise as it was read, and what it is now. One that has changed meanwhile is left alone.
+pub fn revise(tables: &mut Tables, findings: Vec<(FileId, Promise, Promise)>) -> Result<(), Stop> {
+    for (file, old, new) in findings {
+        if of(tables, file)? == old {
+            replace(tables, file, new)?;
+        }
+    }
+    Ok(())
+}
+
+/// The leader's half.
+pub struct Reviewer<'a> {
+    pub leader: &'a Leader,
+    pub cluster: &'a cluster::Service,
+}
+
+impl Reviewer<'_> {
+    /// What to commit for a call. There is nothing if it fits and is too small to count, or has been promised already.
+    pub async fn prepare(&self, call: Allocate) -> Result<Option<Proposal>, NotLeader> {
+        let cluster::Capacity { total, free } = self.cluster.capacity().await?;
+        let mut proposal = Proposal { call, counted: None, free };
+        let Allocate { id, range } = proposal.call.clone();
+        if self.leader.read(|tables| proposal.judge(tables)).await?.is_none() && length(&range) <= total {
+            let review = async {
+                self.review().await?;
+                let hull = self.leader.peek(|tables| of(tables, id))?.with(&range).hull;
+                proposal.counted = self.stored(id, hull.clone()).await?.map(|stored| (hull, stored));
+                Ok(())
+            };
+            timeout(REVIEW_TIMEOUT, review).await.unwrap_or(Ok(()))?;
+            proposal.free = self.cluster.capacity().await?.free;
+        }
+        let judged = self.leader.peek(|tables| proposal.judge(tables))?;
+        let is_needless = judged.is_some_and(|(old, new)| old == new || range.end < free / COUNTED_PARTS);
+        Ok((!is_needless).then_some(proposal))
+    }
+
+    /// Reviews the promises for as long as this node leads.
+    pub async fn run(&self) -> Result<(), NotLeader> {
+        loop {
+            sleep(REVIEW_PERIOD).await;
+            self.review().await?;
+        }
+    }
+
+    async fn review(&self) -> Result<(), NotLeader> {
+        let mut from = 0;
+        loop {
+            let read = |tables: &Tables| tables.range(PROMISES, from..).take(REVIEW_PAGE).collect();
+            let page: Vec<(u64, Promise)> = self.leader.peek(read)?;
+            let Some(&(last, _)) = page.last() else { return Ok(()) };
+            let least = self.cluster.capacity().await?.free / COUNTED_PARTS;
+            let find = |(file, old): (u64, Promise)| async move {
+                let stored = self.stored(FileId(file), old.hull.clone()).await.ok()??;
+                let new = Promise { stored, ..old.clone() };
+                let new = if new.outstanding() <= least { Promise::default() } else { new };
+                (new != old).then_some((FileId(file), old, new))
+            };
+            let found: Vec<_> = stream::iter(page).map(find).buffered(REVIEWS_AT_ONCE).collect().await;
+            let findings = Vec::from_iter(found.into_iter().flatten());
+            if !findings.is_empty() {
+                self.leader
+                    .propose(None, Command::new(self.leader, Change::RevisePromises(findings)))
+                    .await?;
+            }
+            let Some(next) = last.checked_add(1) else { return Ok(()) };
+            from = next;
+        }
+    }
+
+    /// How many bytes of a range are stored, if every group of the file can tell.
+    async fn stored(&self, file: FileId, range: Range<u64>) -> Result<Option<u64>, NotLeader> {
+        let groups = self.leader.peek(|tables| groups_of(tables, file))?.unwrap_or_default();
+        self.cluster.count_stored(file, &groups, range).await
+    }
+}
