@@ -105,14 +105,15 @@ impl Daemon {
         if advertise.parse().is_ok_and(|address: SocketAddr| address.ip().is_unspecified()) {
             return Err(Usage(format!("others cannot reach {advertise}; give --advertise HOST:PORT")).into());
         }
-        process::check_directory(&self.dir)?;
+        let anchors = self.anchor_dir.clone().unwrap_or_else(default_anchor_dir);
+        [&self.dir, &anchors].into_iter().try_for_each(|dir| process::check_directory(dir))?;
         let Entrance { meta, key } = self.access.resolve()?;
         let mut tuning = Tuning::default();
         tuning.cluster.grace = self.grace.unwrap_or(tuning.cluster.grace);
         tuning.store.trusts_clock = self.trust_clocks || !host::may_be_frozen();
         Ok(Config {
             dir: self.dir.clone(),
-            anchors: self.anchor_dir.clone().unwrap_or_else(default_anchor_dir),
+            anchors,
             listen: self.listen.clone(),
             advertise,
             meta,
