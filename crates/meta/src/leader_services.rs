@@ -121,7 +121,11 @@ impl LeaderServices {
             Request::Cluster(protocol::cluster::Request::Heartbeat(mut report)) => {
                 self.count("Heartbeat");
                 let files = std::mem::take(&mut report.compacting);
+                let from = report.revocations_from;
                 let mut orders = self.cluster.heartbeat(report).await?;
+                if let Some(orders) = &mut orders {
+                    orders.revocations = self.leader.peek(|tables| namespace::revocations(tables, from))?;
+                }
                 if let Some((orders, namespace)) = orders.as_mut().zip(self.namespace.get()) {
                     orders.append_turns = namespace.append_turns(&files);
                 }

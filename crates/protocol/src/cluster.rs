@@ -216,6 +216,8 @@ pub struct Heartbeat {
     pub peer_stamps: Vec<Stamp>,
     /// Renews its serving lease.
     pub lease: crate::serving::LeaseRequest,
+    /// Where its next page of [`HeartbeatReply::revocations`] starts.
+    pub revocations_from: u64,
     /// Truncated files that it wants to compact: see [`HeartbeatReply::append_turns`].
     pub compacting: Vec<FileId>,
     /// The highest position that is on its disk.
@@ -364,6 +366,8 @@ pub struct HeartbeatReply {
     pub lease: crate::serving::LeaseReply,
     /// Who is appending to each file of [`Heartbeat::compacting`], if anyone. A file is left out if that is not known.
     pub append_turns: Vec<(FileId, Option<crate::namespace::AppendTurnId>)>,
+    /// The capabilities that have ended early.
+    pub revocations: crate::revocation::Revocations,
     /// How many inodes there are. It holds room for a cut of each.
     pub inodes: u64,
 }

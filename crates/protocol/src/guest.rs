@@ -10,6 +10,7 @@ use std::time::Duration;
 use layout::{GroupId, Layout, Placement};
 use serde::{Deserialize, Serialize};
 
+use crate::revocation::GrantId;
 use crate::store::Request;
 use crate::{FencingToken, FileId, Generation, Group, Header, Timestamp, Version, WriterId, wire};
 
@@ -53,7 +54,9 @@ pub struct Terms {
     pub generation: Generation,
     /// The token that its writes must carry. Once the file has a higher one, they go through the mount.
     pub token: FencingToken,
-    /// When it ends, by the mount's clock.
+    /// The descriptor that it ends with.
+    pub grant: GrantId,
+    /// When it ends at the latest, by the mount's clock.
     pub expires: Timestamp,
 }
 

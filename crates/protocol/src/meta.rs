@@ -193,6 +193,10 @@ impl fmt::Display for Leftovers {
 
 /// A request for the leader, by the module that serves it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "a request is decoded, served and dropped, and never kept in numbers"
+)]
 pub enum Request {
     /// About the service itself.
     Service(ServiceRequest),

@@ -53,6 +53,7 @@ impl Server {
         if !self.config.key.verify(Terms::CONTEXT, &terms.for_guest(claim), &signature) {
             return Err(Refusal::Denied);
         }
+        self.revoked.lock().check(terms.grant)?;
         if self.host.wall_nanos() > terms.expires.0 { Err(Refusal::Expired) } else { Ok(terms) }
     }
 

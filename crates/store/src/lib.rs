@@ -19,6 +19,7 @@ mod leases;
 mod membership;
 mod position;
 mod qos;
+mod revoked;
 mod rpc;
 mod server;
 mod shard;

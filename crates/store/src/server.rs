@@ -52,6 +52,7 @@ pub(crate) struct Server {
     pub(crate) shares: Shares,
     /// Whether an administrator has switched capabilities off for the whole cluster.
     pub(crate) capabilities_off: std::sync::atomic::AtomicBool,
+    pub(crate) revoked: Mutex<crate::revoked::Revoked>,
     pub(crate) disk_reads: Semaphore,
     pub(crate) decoding: Semaphore,
     /// Apart from `decoding`, which is held by the very work that gives way to a rescue.
@@ -95,6 +96,7 @@ impl Server {
             clients: Mutex::default(),
             shares: Shares::default(),
             capabilities_off: false.into(),
+            revoked: Mutex::default(),
             disk_reads: Semaphore::new(DISK_READS),
             decoding: Semaphore::new(DECODING),
             rescuing: Semaphore::new(DECODING),

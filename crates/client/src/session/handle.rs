@@ -121,8 +121,10 @@ impl Handle {
         }
         let (generation, after) = file.learnt();
         let expires = Timestamp(client.host().wall_nanos().saturating_add(LIFETIME.as_nanos() as u64));
+        let grant = watch.session.state.lock().grants.issue(*patron, watch.descriptor, expires)?;
         let (placement, spilled) = (file.layout().into(), file.is_spill_noted());
-        let terms = Terms { file: file.id(), right, user, placement, spilled, generation, token, expires };
+        let terms =
+            Terms { file: file.id(), right, user, placement, spilled, generation, token, grant, expires };
         let credential = key.delegate(user, &wire::encode(&patron));
         let claim = credential.claim()?;
         let capability = Capability { signature: key.mac(Terms::CONTEXT, &terms.for_guest(claim)), terms };
@@ -208,6 +210,7 @@ impl Drop for Opened {
     fn drop(&mut self) {
         let Watch { session, id, descriptor, .. } = &*self.watch;
         let state = &mut *session.state.lock();
+        session.end_grant(state, *descriptor);
         let Some(open) = state.files.get_mut(id) else { return };
         open.descriptors.remove(descriptor);
         open.permit.iter_mut().for_each(|permit| permit.close(*descriptor));

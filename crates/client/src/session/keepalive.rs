@@ -15,7 +15,7 @@ use super::{Moment, Session, State};
 use crate::{MetaLink, Result};
 
 /// Closes are gathered for this long, so that a stream of small files shares a commit.
-const CLOSE_DELAY: Duration = Duration::from_millis(100);
+pub(super) const CLOSE_DELAY: Duration = Duration::from_millis(100);
 /// The most holds that one request takes or closes.
 pub(super) const MAX_HOLDS: usize = 4096;
 /// The pause after an error that the link does not retry by itself, such as a wrong key.
@@ -39,6 +39,7 @@ impl Session {
             self.send_confirmations(),
             self.send_closes(),
             self.send_claims(),
+            self.send_revocations(),
             self.answer_doubts(),
             self.date_losses(),
             self.follow_notices()
@@ -54,8 +55,10 @@ impl Session {
             let is_in_doubt = state.files.values().any(|open| open.holdings.must_wait());
             self.lose_lease(state).filter(|_| !is_in_doubt)
         };
+        let link = self.meta.with_deadline(Some(FAREWELL));
+        self.end_all_grants(&link).await?;
         let Some(lease) = lease else { return Ok(()) };
-        Ok(self.meta.with_deadline(Some(FAREWELL)).call(EndLease(lease)).await??)
+        Ok(link.call(EndLease(lease)).await??)
     }
 
     /// Takes a new lease, with a hold on each file that is open here.

@@ -8,6 +8,7 @@ mod buffer;
 mod changes;
 mod eviction;
 mod flock_probe;
+mod grants;
 mod handle;
 mod inode_leases;
 mod keepalive;
@@ -62,6 +63,7 @@ pub(crate) struct Session {
     /// Ends the delay with which closes are gathered.
     closes_urgent: Notify,
     claims_due: Notify,
+    revocations_due: Notify,
     /// Raised when a lock begins to close: see [`doubts`].
     doubts_due: Notify,
     pub releases: OnceLock<flock_probe::AwaitReleases>,
@@ -101,6 +103,7 @@ struct State {
     is_ending: bool,
     permits: Permits,
     evictions: Evictions,
+    grants: grants::Grants,
 }
 
 struct OpenFile {
@@ -162,6 +165,7 @@ impl Session {
             is_ending: false,
             permits: Permits::default(),
             evictions: Evictions::default(),
+            grants: grants::Grants::default(),
         };
         let session = Self {
             host: servers.host().clone(),
@@ -175,6 +179,7 @@ impl Session {
             closes_due: Notify::new(),
             closes_urgent: Notify::new(),
             claims_due: Notify::new(),
+            revocations_due: Notify::new(),
             doubts_due: Notify::new(),
             releases: OnceLock::new(),
             kill_holder: OnceLock::new(),

@@ -25,6 +25,7 @@ mod recode;
 mod remove;
 mod rename;
 mod reopened;
+mod revocations;
 mod salvage;
 mod schema;
 mod service;
@@ -47,6 +48,7 @@ use serde::{Deserialize, Serialize};
 pub use find::find_user_of;
 pub use holds::begin_era;
 pub use reopened::reopened_after;
+pub use revocations::revocations;
 pub use service::Service;
 
 /// A change to the namespace, as the log holds it.
@@ -122,6 +124,7 @@ enum Change {
     OpenLockFile(protocol::namespace::OpenLockFile),
     Promise(promises::Proposal),
     RevisePromises(Vec<(FileId, promises::Promise, promises::Promise)>),
+    Revoke(protocol::revocation::Revoke),
 }
 
 impl Change {
@@ -281,6 +284,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::BeginWriting(call) => encode(writers::begin(edit.tables, call)),
         Change::EndWriting(call) => encode(writers::end(edit.tables, call)),
         Change::ResumeWriting(call) => encode(writers::resume(edit.tables, call)),
+        Change::Revoke(call) => encode(revocations::revoke(edit, call)),
         Change::FenceWriters(file) => encode(writers::fence(edit.tables, file)),
         Change::TokenComplete(file, token) => encode(writers::complete(edit.tables, file, token)),
         Change::Promise(proposal) => encode(promises::make(edit.tables, &proposal)),

@@ -166,6 +166,7 @@ impl Service {
             Request::Exchange(call) => return self.exchange(id, caller, call).await,
             Request::BeginWriting(call) => return fencing.begin_writing(id, call).await,
             Request::EndWriting(call) => Change::EndWriting(call),
+            Request::Revoke(call) => Change::Revoke(call),
             Request::FenceWriters(call) => return fencing.fence_writers(id, call.0).await,
             Request::ResumeWriting(call) => {
                 // As for a retake, the client cannot renew the lease yet.

@@ -36,6 +36,7 @@ pub use recode::{BeginRecode, FinishRecode, Recode, Recoding};
 pub use refusal::{Answer, Refusal};
 pub use writer::{BeginWriting, EndWriting, FenceWriters, FencedWriters, ResumeWriting};
 
+use crate::revocation::Revoke;
 use crate::{FencingToken, FileId, Generation, Timestamp};
 
 /// The root directory.
@@ -114,6 +115,7 @@ crate::calls! {
         BeginWriting => Answer<FencingToken>,
         ResumeWriting => Answer<FencedWriters>,
         EndWriting => Answer<()>,
+        Revoke => Answer<()>,
         FenceWriters => Answer<()>,
     }
 }

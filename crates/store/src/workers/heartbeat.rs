@@ -159,6 +159,7 @@ async fn report(server: &Arc<Server>) -> Result<()> {
         if let Ok(Some(orders)) = &reply {
             roll_call = orders.roll_call;
             server.appends.lock().hear(&questions, &orders.append_turns);
+            server.revoked.lock().hear(&orders.revocations, protocol::Timestamp(server.host.wall_nanos()));
         }
         match reply {
             // The old leader has delivered something meanwhile, and the new one must show that it knows of that too.
@@ -236,6 +237,7 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
     let seats = server.seats.lock();
     let tables = server.engine.lock();
     let heartbeat = Heartbeat {
+        revocations_from: server.revoked.lock().next,
         server: server.config.server,
         boot: server.boot,
         roll_call: 0,

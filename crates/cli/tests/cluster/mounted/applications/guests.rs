@@ -214,6 +214,36 @@ async fn a_capability_is_no_good_to_another_guest_or_once_it_has_expired() {
 }
 
 #[tokio::test]
+async fn a_capability_ends_with_its_descriptor_and_a_restart_does_not_revive_it() {
+    let mut guest = Guest::new(Right::Read);
+    let other = open(&guest.site.mount(0).join("own"));
+    let Ok(Told::Pass(mut pass)) = ask(&other, Question::Pass(Right::Read)) else { panic!("no pass") };
+    std::mem::swap(&mut guest.pass, &mut pass);
+    assert_eq!(guest.refusal(guest.lookup(guest.file())).await, None);
+    drop(other);
+    let refusal_after = async |guest: &Guest, meanwhile: Option<Refusal>| {
+        let began = std::time::Instant::now();
+        loop {
+            let refusal = guest.refusal(guest.lookup(guest.file())).await;
+            if refusal != meanwhile || began.elapsed().as_secs() > 60 {
+                return refusal;
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    assert_eq!(refusal_after(&guest, None).await, Some(Refusal::Expired));
+    std::mem::swap(&mut guest.pass, &mut pass);
+    assert_eq!(guest.refusal(guest.lookup(guest.file())).await, None, "its descriptor is still open");
+
+    guest.pass = pass;
+    let (cluster, address) = (&guest.site.cluster, &guest.group.member(Seat(0)).address);
+    let server = (0..5).map(harness::Node::Store).find(|&node| cluster.address(node) == *address).unwrap();
+    cluster.kill(server).and_then(|()| cluster.start(server)).unwrap();
+    guest.assert_harmless();
+    assert_eq!(refusal_after(&guest, Some(Refusal::NotReady)).await, Some(Refusal::Expired));
+}
+
+#[tokio::test]
 async fn an_administrator_can_switch_capabilities_off_for_the_cluster_and_a_restart_does_not_undo_that() {
     let guest = Guest::new(Right::Read);
     let cluster = &guest.site.cluster;

@@ -1,0 +1,34 @@
+//! The capabilities that have ended early: see [`protocol::revocation`].
+//!
+//! They are kept in memory. So a server that has started takes no capability until it has fetched them all.
+
+use std::collections::BTreeMap;
+
+use protocol::Timestamp;
+use protocol::revocation::{GrantId, Revocations, Revoke};
+use protocol::store::{Answer, Refusal};
+
+#[derive(Default)]
+pub(crate) struct Revoked {
+    by_mount: BTreeMap<u64, Revoke>,
+    /// Where the next page starts.
+    pub(crate) next: u64,
+    is_complete: bool,
+}
+
+impl Revoked {
+    pub(crate) fn hear(&mut self, page: &Revocations, now: Timestamp) {
+        self.by_mount.retain(|_, revoke| !revoke.is_spent(now));
+        self.by_mount.extend(page.news.iter().map(|revoke| (revoke.last.mount, revoke.clone())));
+        (self.next, self.is_complete) = (page.next, self.is_complete || page.is_last);
+    }
+
+    /// A guest that has another descriptor on the file gets a new capability through that, as if this one had expired.
+    pub(crate) fn check(&self, grant: GrantId) -> Answer<()> {
+        match self.by_mount.get(&grant.mount) {
+            _ if !self.is_complete => Err(Refusal::NotReady),
+            Some(revoke) if revoke.covers(grant) => Err(Refusal::Expired),
+            _ => Ok(()),
+        }
+    }
+}
