@@ -45,6 +45,10 @@ A new key separates everything, changes no disk, and needs one committed row (`m
 
 ## What is left
 
+These were found by reading, and none is staged.
+
+- A copy of a server counts toward a fence as soon as it has registered, while the original's lease may last 8 s more. Old bytes then need all of these within that time: the copy starts, the original and m other members are cut off with a reader,
+  and the seat of one of those has just been moved. A replacement for silence comes too late, unless `--grace` is under 12 s. To close it, a successor would wait a whole term where a member has registered lately. The first fix had the same gap, of 5 s.
 - The lease counts a server by its id. If a server is cloned with its anchor and the original runs on behind the partition, it counts on both sides. Force is then unsafe only if the island is exactly one server short of a majority without it.
   A service cannot tell that clone from a restart, and it must count restarted servers, or nothing could be forced out after a power cut.
 - After a restore, force takes a bare majority, where serving names unaided takes one more. If one of that majority then goes back whole and joins the old voters, every machine on their side is as it was before the restore.

@@ -23,6 +23,13 @@ All of these were found by reading. To ask the service about each file was rejec
 
 The mark is in the group's descriptor. A table at the service would have spared a migration, but a restore from an earlier backup would have forgotten it, and a reader could have entered the epoch without it.
 
+## What is left
+
+Both were found by reading.
+
+- A mount that buffers a file alone, and trusts its clock, answers a read at the end of the file from the size that it knows. That read does not fail, though the size is suspect.
+- Until a forced seat is rebuilt, members catch up from whoever is left. If the group loses so many more disks meanwhile that k + 1 seats are empty, it goes on with no new mark.
+
 ## Cost
 
 Nothing while no group has the mark. The decision uses the members that are up when the command runs, so start all that you can first: a member that returns later does not lift the mark.

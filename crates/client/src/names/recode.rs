@@ -40,6 +40,8 @@ impl Client {
         let source = self.file(order.id, contents).await?;
         let attributes = self.measured(original).await?;
 
+        // This fails if a lost write may have made the file longer. The copy would pass its size off as certain.
+        source.read(attributes.size, 1).await?;
         target.extend(attributes.size).await?;
         let spans = target.layout().pieces(0..attributes.size).map(|piece| piece.in_file());
         let copy_one = |span: Range<u64>| async {

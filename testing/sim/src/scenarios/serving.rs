@@ -131,10 +131,14 @@ pub(crate) async fn lose_a_write(cluster: &Cluster, workload: &Workload) -> Work
     set_paths(cluster, false, &all[2..3], &informers);
     worker.write(0, cluster.plan.span).await.expect("one server may be silent");
     all[..2].iter().for_each(|node| cluster.scrap(&daemon(cluster, node)));
-    all[2].reset_connections(1.0);
-    set_paths(cluster, true, &all[2..3], &informers[2..]);
     (0..2).for_each(|_| cluster.add(Role::Store));
-    sleep(SECOND * 60).await;
+    // Until the writer has given up on the third member, and on telling it of the write.
+    for _ in 0..6 {
+        sleep(SECOND * 10).await;
+        all[2].reset_connections(1.0);
+    }
+    set_paths(cluster, true, &all[2..3], &informers[2..]);
+    informers[2].reset_connections(1.0);
     for server in ids {
         assert_eq!(retire(cluster, server, Retirement::Force).await, Ok(()));
     }
