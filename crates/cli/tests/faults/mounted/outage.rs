@@ -51,7 +51,9 @@ fn every_write_that_returned_survives_a_power_cut_from_which_a_server_never_retu
 
 #[test]
 fn with_too_many_servers_down_calls_fail_at_the_deadline_but_a_truncate_waits() -> Result<()> {
-    let mut trial = Trial::start(binary(), with_deadline("3s"), PLAIN)?;
+    // Three servers tell a size only if they trust their clocks. Without one, the truncate would fail before it began.
+    let plan = Plan { store_flags: vec!["--trust-clocks".into()], ..with_deadline("3s") };
+    let mut trial = Trial::start(binary(), plan, PLAIN)?;
     let down = too_many(&trial)?;
     Job::new(&mut trial, 16)?.checkpoint("checkpoint")?;
     let (mut user, mut truncater) = (trial.recorder(0)?, trial.recorder(1)?);
