@@ -15,6 +15,9 @@ A member told watchers of a record after its wait for the disk. A handler is dro
 Whatever a change owes to anyone but its caller is queued in the step that makes the change. Only the wait for the watcher comes after the disk.
 A watcher that reads again at once loses nothing: a member that has the record shows it, and one that lacks it notes the watch, and tells when the record comes.
 
+The same could happen on the writer's own mount, which members did not tell because it evicts when its write ends. A write that is given up may still wait for a server's disk,
+and be stored after the page has been read in again. So a watch now names the highest counter that its writer has given up, and is told of records up to that. This was found by reading, and only a unit test covers it.
+
 Every other handler of the store was read. What follows their awaits is an answer, a counter, or a settler's work that its askers ask for again.
 
 The metadata service cannot act in the step, because a command is applied later and on every voter. There a duty now travels with its proposal (`meta/src/duties.rs`):

@@ -28,6 +28,8 @@ The descriptor says `unconfirmed` until then, and members refuse every call in s
 A server used to join once half of those with seats had stored its name. In a cluster of four or fewer that is two, and two old disks erased it. This entry said that no rule could help, but the join can wait:
 it now takes three servers as well as half. `a_server_joins_only_once_three_have_stored_its_name_…`, in the tests of `node`, has the scene. A cluster of three with one server down takes in no other until that one is removed.
 
+An old disk is also noticed by its own [anchor](../anchors.md), with no word from any other node.
+
 ## Test
 
 `one_old_or_empty_disk_does_not_bring_back_a_groups_stale_members`, `two_old_disks_do_not_bring_back_a_groups_stale_members` and

@@ -30,6 +30,8 @@ The old voters then have less than half, so they answer nothing about names and 
 
 ## What cannot be told
 
+A restore by hand is now noticed by each voter's [anchor](../anchors.md), and the service waits for `recover`. The cases below remain only if the anchors go back too, or are lost beside a block-level copy.
+
 - Copies are put back by hand, and reach half of the servers that they list, all of which have been down since the copy was made and were rebuilt elsewhere. Every disk that the service can reach
   is then as it was when the copy was made. A service that had merely lost power at that moment would see the same, and it must serve. `recover` is not affected, for it always begins an era.
 - Copies are put back by hand in a cluster that has shrunk to three servers, of which one is silent and another has an old disk. That looks like one loss beside a restart, which must need no operator.

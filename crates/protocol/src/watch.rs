@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::read_lease::{HolderId, SERVER_TERM};
 use crate::store::Lookup;
-use crate::{FileId, WriterId};
+use crate::{FileId, Version, WriterId};
 
 /// A watcher starts to drop its bytes this long after it sent the last renewal that was answered. The rest of
 /// [`SERVER_TERM`] is its time to do so.
@@ -44,8 +44,27 @@ pub struct WatchedLookup {
     pub session: HolderId,
     /// See [`WatchId::serial`].
     pub serial: u64,
-    /// The watcher sees to this writer's records by itself. They may be the very pages that it is dropping.
-    pub own_writer: WriterId,
+    /// The watcher sees to these records by itself. They may be the very pages that it is dropping.
+    pub own: OwnWrites,
+}
+
+/// The records whose bytes a watcher drops by itself, when their write ends.
+///
+/// A write that has failed or was given up may still wait in a server's queue, and be stored after that. So the watcher
+/// must be told of it like anybody else.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OwnWrites {
+    /// The watcher's writer.
+    pub writer: WriterId,
+    /// No write of it that ended without success had a higher counter than this.
+    pub abandoned: u64,
+}
+
+impl OwnWrites {
+    /// Whether a record is one of them.
+    pub fn include(&self, version: Version) -> bool {
+        version.writer == self.writer && version.counter > self.abandoned
+    }
 }
 
 /// Renews a session, and asks for notices. It also says that the bytes of all earlier notices have been dropped. So a

@@ -200,8 +200,8 @@ impl Server {
             Request::Lookup(call) => {
                 async move { reply_with_bulk(self.look_up(&caller, &share, call, None).await) }.boxed()
             }
-            Request::WatchedLookup(WatchedLookup { lookup, session, serial, own_writer }) => {
-                let watch = Some(Wanted { session, serial, own_writer });
+            Request::WatchedLookup(WatchedLookup { lookup, session, serial, own }) => {
+                let watch = Some(Wanted { session, serial, own });
                 async move { reply_with_bulk(self.look_up(&caller, &share, lookup, watch).await) }.boxed()
             }
             Request::Renew(call) => async move { reply(self.renew(call).await) }.boxed(),
@@ -271,7 +271,7 @@ impl Server {
             false => self.seats.lock().member_at(at)?.check(&write.header)?,
             true => self.check_fragment(at, &write.header, &fragment)?,
         }
-        let (mut told, writer) = (Told::default(), Some(write.header.version.writer));
+        let (mut told, written) = (Told::default(), Some(write.header.version));
         let stored = self.on_file(at, write.header.file, |member, shard| {
             if let Err(refusal) =
                 member.admit_record().and_then(|()| self.leases.lock().admit_write(&write.header))
@@ -333,7 +333,7 @@ impl Server {
                 Err(limit) => return refuse(limit, write.header.file),
             };
             if !sabotaged(Sabotage::TellWatchersAfterDisk) {
-                told = self.watches.lock().tell_of_record(&write.header, writer);
+                told = self.watches.lock().tell_of_record(&write.header, written);
             }
             let mut ack = Ack::new(member.word(), highest, floor);
             if ack.holds(&write.header) {
@@ -353,7 +353,7 @@ impl Server {
         }
         drop(disk_permit);
         if sabotaged(Sabotage::TellWatchersAfterDisk) && !ack.is_intent {
-            told = self.watches.lock().tell_of_record(&write.header, writer);
+            told = self.watches.lock().tell_of_record(&write.header, written);
         }
         self.await_watchers(told).await;
         Ok(ack)

@@ -549,6 +549,10 @@ impl File {
         self.shared.writer.id()
     }
 
+    pub(crate) fn own_writes(&self) -> protocol::watch::OwnWrites {
+        self.shared.writer.own_writes()
+    }
+
     /// The size, as the storage servers have it now.
     pub async fn measure(&self) -> Result<Measure> {
         self.survey(Route::Direct).await.map(Measure::from)

@@ -13,8 +13,8 @@ use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use protocol::read_lease::{HolderId, SERVER_TERM};
 use protocol::store::{Lookup, Refusal, Release};
-use protocol::watch::{Notice, Renew, WATCHER_TERM, WatchId, WatchedLookup};
-use protocol::{FileId, Seat, ServerId, WriterId};
+use protocol::watch::{Notice, OwnWrites, Renew, WATCHER_TERM, WatchId, WatchedLookup};
+use protocol::{FileId, Seat, ServerId};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -79,7 +79,7 @@ pub struct Watch {
 #[derive(Clone, Copy)]
 pub(crate) struct Watching<'a> {
     watch: &'a Watch,
-    own_writer: WriterId,
+    own: OwnWrites,
 }
 
 /// The session in which each member was last asked, during one round.
@@ -154,7 +154,7 @@ impl Watcher {
 
 impl Watch {
     pub(crate) fn for_read(&self, file: &File) -> Watching<'_> {
-        Watching { watch: self, own_writer: file.writer() }
+        Watching { watch: self, own: file.own_writes() }
     }
 }
 
@@ -167,7 +167,7 @@ impl Watching<'_> {
         lookup: Lookup,
         asked: &mut Asked,
     ) -> impl Future<Output = Reply<Lookup>> + Send + use<> {
-        let (Watch { watcher, id, cache }, own_writer) = (self.watch, self.own_writer);
+        let (Watch { watcher, id, cache }, own) = (self.watch, self.own);
         let (server, peer) = (roster.group.member(seat).server, roster.peer(seat).clone());
         let mut state = watcher.0.lock();
         let session = state.sessions.entry(server).or_insert_with(|| {
@@ -177,7 +177,7 @@ impl Watching<'_> {
         });
         session.watches.entry(*id).or_insert_with(|| Asker { cache: cache.clone(), has_relied: false });
         asked.insert(seat, session.id);
-        let call = WatchedLookup { lookup, session: session.id, serial: id.serial, own_writer };
+        let call = WatchedLookup { lookup, session: session.id, serial: id.serial, own };
         let mut has_begun = session.has_begun.clone();
         async move {
             has_begun.wait_for(|&has_begun| has_begun).await.map_err(|_| Refusal::NotReady)?;

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,6 +29,7 @@ use protocol::read_lease::SERVER_TERM;
 use protocol::size::Reach;
 use protocol::store::{Ack, Refusal, Write, WriteMode};
 use protocol::users::{Limit, ROOT};
+use protocol::watch::OwnWrites;
 use protocol::{
     At, Epoch, FencingToken, FileId, Generation, GroupId, Header, Mark, Sabotage, Seat, Seats, Timestamp,
     Version, WriterId, sabotaged,
@@ -70,6 +71,17 @@ pub(crate) struct Writer {
     after: Mutex<(Generation, Timestamp)>,
     /// The file reaches at least this far, by the sizes that were seen and the records that were written.
     reach: Mutex<Reach>,
+    /// See [`OwnWrites::abandoned`].
+    abandoned: AtomicU64,
+}
+
+/// Notes a write as abandoned, unless it is forgotten first. So that covers an error and a dropped future alike.
+struct Unfinished<'a>(&'a Writer);
+
+impl Drop for Unfinished<'_> {
+    fn drop(&mut self) {
+        self.0.abandoned.fetch_max(self.0.last.lock().counter, SeqCst);
+    }
 }
 
 /// A record that has no version yet.
@@ -136,11 +148,16 @@ impl Writer {
             last: Mutex::new(Version { generation, writer: id, ..Version::default() }),
             after: Mutex::new((generation, after)),
             reach: Mutex::default(),
+            abandoned: AtomicU64::new(0),
         }
     }
 
     pub(crate) fn id(&self) -> WriterId {
         self.last.lock().writer
+    }
+
+    pub(crate) fn own_writes(&self) -> OwnWrites {
+        OwnWrites { writer: self.id(), abandoned: self.abandoned.load(SeqCst) }
     }
 
     pub(crate) fn learn(&self, generation: Generation, after: Timestamp) {
@@ -196,7 +213,7 @@ impl Writer {
         draft: &Draft,
         admit: impl Fn(Epoch) -> Admission,
     ) -> Result<()> {
-        let mut attempts = Attempts::default();
+        let (mut attempts, unfinished) = (Attempts::default(), Unfinished(self));
         loop {
             let roster = servers.roster(draft.group)?;
             if roster.group.code != draft.stripe.code {
@@ -208,6 +225,7 @@ impl Writer {
                     self.note_reach(Reach::from(&header));
                     self.note_stamp(header.version.generation, header.time);
                     draft.turn.pass_on();
+                    mem::forget(unfinished);
                     return Ok(());
                 }
                 Err(stop) => attempts.after(stop, servers, &roster).await?,

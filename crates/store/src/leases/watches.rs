@@ -9,8 +9,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use protocol::read_lease::{HolderId, SERVER_TERM};
 use protocol::store::{Answer, Lookup, Refusal};
-use protocol::watch::{Notice, RENEWAL_WAIT, Renew, WatchId};
-use protocol::{At, FileId, Header, Truncation, WriterId};
+use protocol::watch::{Notice, OwnWrites, RENEWAL_WAIT, Renew, WatchId};
+use protocol::{At, FileId, Header, Truncation, Version};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 
@@ -25,7 +25,7 @@ const SWEEP: Duration = Duration::from_millis(100);
 pub(crate) struct Wanted {
     pub session: HolderId,
     pub serial: u64,
-    pub own_writer: WriterId,
+    pub own: OwnWrites,
 }
 
 pub(crate) struct Watches {
@@ -38,7 +38,7 @@ pub(crate) struct Watches {
 struct Watch {
     /// From the first byte that was looked up to the last.
     range: Range<u64>,
-    own_writer: WriterId,
+    own: OwnWrites,
 }
 
 /// Dropping a sender lets its change be acknowledged.
@@ -62,14 +62,14 @@ impl Watches {
 
     /// Call it in the step that reads the records.
     pub(crate) fn extend(&mut self, wanted: Wanted, lookup: &Lookup) -> Answer<()> {
-        let Wanted { session, serial, own_writer } = wanted;
+        let Wanted { session, serial, own } = wanted;
         self.sessions.get_mut(&session).ok_or(Refusal::NotReady)?.epochs.insert(lookup.at);
         self.horizon.extend();
         let range = lookup.chunk + u64::from(lookup.range.start)..lookup.chunk + u64::from(lookup.range.end);
         let key = (WatchId { file: lookup.file, serial }, session);
         let known = self.watches.get(&key).map_or(&range, |watch| &watch.range);
         let range = known.start.min(range.start)..known.end.max(range.end);
-        self.watches.insert(key, Watch { range, own_writer });
+        self.watches.insert(key, Watch { range, own });
         Ok(())
     }
 
@@ -79,11 +79,12 @@ impl Watches {
         }
     }
 
-    /// Call it in the step that stores the record. A compaction changes no byte.
-    pub(crate) fn tell_of_record(&mut self, header: &Header, writer: Option<WriterId>) -> Told {
+    /// Call it in the step that stores the record. `written` is its version, if it comes from its writer. A compaction
+    /// changes no byte.
+    pub(crate) fn tell_of_record(&mut self, header: &Header, written: Option<Version>) -> Told {
         let start = header.chunk() + u64::from(header.range().start);
         let end = if header.compacted { start } else { header.end() };
-        self.tell(header.file, start..end, writer, false)
+        self.tell(header.file, start..end, written, false)
     }
 
     /// Call it in the step that stores the cut.
@@ -91,13 +92,13 @@ impl Watches {
         self.tell(file, cut.from..u64::MAX, None, true)
     }
 
-    fn tell(&mut self, file: FileId, changed: Range<u64>, writer: Option<WriterId>, is_cut: bool) -> Told {
+    fn tell(&mut self, file: FileId, changed: Range<u64>, written: Option<Version>, is_cut: bool) -> Told {
         let key = |bound| (WatchId { file, serial: bound }, HolderId(bound));
         let mut told = Vec::new();
         for (&(id, session), watch) in self.watches.range(key(0)..=key(u64::MAX)) {
             let range = changed.start.max(watch.range.start)..changed.end.min(watch.range.end);
             if !range.is_empty()
-                && writer != Some(watch.own_writer)
+                && !written.is_some_and(|version| watch.own.include(version))
                 && let Some(session) = self.sessions.get_mut(&session)
             {
                 let (sender, receiver) = oneshot::channel();
@@ -166,5 +167,28 @@ impl Server {
         while timeout(SWEEP, &mut dropped).await.is_err() {
             self.watches.lock().sweep();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::{Epoch, GroupId, Seats, WriterId};
+
+    use super::*;
+
+    #[test]
+    fn a_watcher_is_told_of_its_own_write_only_if_it_had_given_that_up() {
+        let (mut watches, session, file) =
+            (Watches::new(LeaseHorizon::after_start()), HolderId(1), FileId(7));
+        watches.renew(Renew { session, is_first: true, ended: Vec::new() }).unwrap();
+        let (at, columns) = (At { group: GroupId(0), epoch: Epoch::FIRST }, Seats::default());
+        let lookup = Lookup { at, file, chunk: 0, range: 0..10, columns, floor: None, lease: None };
+        let own = OwnWrites { writer: WriterId(1), abandoned: 5 };
+        watches.extend(Wanted { session, serial: 1, own }, &lookup).unwrap();
+        let mut notices = |writer, counter| {
+            let version = Version { writer: WriterId(writer), counter, ..Version::default() };
+            watches.tell(file, 0..1, Some(version), false).0.len()
+        };
+        assert_eq!([notices(1, 5), notices(1, 6), notices(2, 6)], [1, 0, 1]);
     }
 }
