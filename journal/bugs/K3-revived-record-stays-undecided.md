@@ -1,6 +1,6 @@
 # K3. A revived record may stay undecided for ever
 
-Status: partly fixed. With two old disks in one group, a revived record can still be filled in. Two attempts to fix that failed.
+Status: fixed. The case of two old disks, under "What was left", is closed by [floors](../old-disks.md), after the two attempts below had failed.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ So an entrusted member has a fragment that a holder left unmarked for good, and 
 
 The wait of 61 s in an early audit (`docs/AUDIT.md`) left no logs, and was not looked into.
 
-## What is left
+## What was left
 
 At 2+2, a killed holder's record is on A and B. A is cut off, and B, C and D settle its epoch, so the lock passes on. B and C then go back in time, and D falls silent. A, B and C are a witness set in which
 two hold the record and none knows that it is settled, so they fill it in. The bytes change under the lock's next holder, which breaks P14 and P50.
@@ -46,7 +46,7 @@ Neither was kept. Nor would either close the bug: the service must bound what it
 are random walks that begin once the lock has passed on. They fail S4 with the first fix, and S1 if the mark is not handed over. None of them needs the rule that the former has left.
 
 In `store/src/workers/decide.rs`, `a_revived_record_is_dropped_…` judge given votes, and `a_formers_mark_comes_…` in `store/src/shard/tests.rs` has what a successor stores. The sequence has not been staged on simulated machines.
-`known_bug_k3_…` in `sim/src/scenarios/late_calls.rs` shows what is left, and `a_write_that_returned_is_filled_in_though_two_old_disks_have_lost_its_marks` there is the scene that the first attempt broke.
+`a_dropped_write_stays_dropped_beside_two_old_disks` in `sim/src/scenarios/late_calls.rs` is the case of two old disks, and `a_write_that_returned_is_filled_in_though_two_old_disks_have_lost_its_marks` there is the scene that the first attempt broke.
 
 ## Cost
 

@@ -35,8 +35,13 @@ macro_rules! commands {
         /// Applies a committed command, and encodes its outcome.
         pub fn apply(tables: &mut Tables, command: &[u8]) -> Result<Bytes, engine::Error> {
             let unknown = |error| std::io::Error::other(format!("the log holds a {error}"));
-            history::advance(tables)?;
-            match wire::decode(command).map_err(unknown)? {
+            let command = wire::decode(command).map_err(unknown)?;
+            // A restore that loses only floors needs no notice. If they counted, every server would store a new stamp
+            // each second, and a backup would be due, for as long as anybody wrote to a file.
+            if !matches!(command, Command::Cluster(cluster::Command::RaiseFloors(_))) {
+                history::advance(tables)?;
+            }
+            match command {
                 $(Command::$variant(command) => Ok(wire::encode(&$module::apply(tables, command)?)),)*
             }
         }

@@ -32,6 +32,7 @@ crate::calls! {
         SetCode => Result<(), CodeError>,
         AcceptLosses => u32,
         Salvage => (),
+        AcceptDisks => Result<Vec<GroupId>, AcceptError>,
     }
 }
 
@@ -76,6 +77,24 @@ pub struct Registered {
     pub capabilities_off: bool,
     /// The number of this run, and the floor of its disk.
     pub account: Account,
+}
+
+/// Lets the groups go on that wait because these servers' disks have gone back in time. The reply lists those groups.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AcceptDisks(pub Vec<ServerId>);
+
+/// Why old disks were not accepted. Nothing has changed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum AcceptError {
+    /// The server's groups can catch up without an operator, or must first hear a server that is down.
+    #[error(
+        "no group waits for an operator to accept the disk of server {0}; \
+         start or remove the servers that are down, and then see `stripeline status`"
+    )]
+    NotNeeded(ServerId),
+    /// Accepting a group's loss covers all its old disks, so the operator must name them all.
+    #[error("server {0} shares a group with these and has an old disk too; name it as well")]
+    NotNamed(ServerId),
 }
 
 /// Has every storage server refuse guests, or serve them again. Servers hear of it with their next heartbeat.
@@ -368,6 +387,8 @@ pub struct HeartbeatReply {
     pub append_turns: Vec<(FileId, Option<crate::namespace::AppendTurnId>)>,
     /// The capabilities that have ended early.
     pub revocations: crate::revocation::Revocations,
+    /// The groups in which an operator has accepted the old disks since this server joined, each with the epoch from which that holds.
+    pub accepted: Vec<At>,
     /// How many inodes there are. It holds room for a cut of each.
     pub inodes: u64,
 }

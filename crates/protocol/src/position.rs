@@ -1,4 +1,10 @@
 //! How far a storage server's disk has got, which is how a disk that has gone back in time is recognised.
+//!
+//! Each heartbeat carries the disk's [`Position`], and the metadata service stores it as the server's **floor**. A server
+//! that registers below its floor has lost changes, and is blank in every seat. The quorum rules allow for one old disk
+//! that nobody has noticed, but count at most one blank member, so any number of old disks gives a wait and no wrong answer.
+//!
+//! No write waits for a floor to be stored. A lock's fence does, because the next holder relies on what the members decided.
 
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +27,7 @@ pub struct Position {
 pub struct Account {
     /// Counts the server's registrations, from the base of the era.
     pub run: u64,
-    /// A position that the server's disk is known to have reached.
+    /// A position that the server's disk has reached. It is the lowest one until the server has reported another.
     pub floor: Position,
 }
 

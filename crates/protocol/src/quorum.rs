@@ -75,6 +75,12 @@ impl Tally {
         self.has_witness_set(group.code) || group.has_forced_removal() && is_all_that_is_left
     }
 
+    /// Whether they are every member that the group has left, and none has a former still to hear from. Once an operator has
+    /// accepted the group's old disks, that is enough to catch up from: nobody else could know more.
+    pub fn is_whole_group(&self, group: &Group) -> bool {
+        self.size() + group.vacant_seats().len() >= group.code.n() && self.waiting == 0
+    }
+
     /// Whether one of them must know of a record that all but `m` - 1 members have held.
     fn has_witnesses(&self, m: usize) -> bool {
         self.caught_up >= m || self.caught_up + self.joining + self.blank.min(1) > m

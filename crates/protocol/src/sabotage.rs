@@ -68,6 +68,14 @@ rules! {
     TrustOldDisk,
     /// A node uses a folder that lies behind its anchor.
     IgnoreAnchor,
+    /// A server that registers below its floor counts as one that has merely restarted.
+    IgnoreDiskFloor,
+    /// A server reports a position that is not on its disk yet.
+    ReportPositionEarly,
+    /// A lock passes on before the service has stored the positions of the members that know its epoch to be settled.
+    FenceWithoutFloors,
+    /// A group is told that an epoch is settled, and is not given the marks that made that true.
+    SettleWithoutMarks,
     /// A replacement counts as blank at once, though its former may yet answer.
     WaitForNoFormer,
     /// A member takes a settler's fill beneath a compaction, and stays open to that compaction.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::TombstoneCursor;
 use crate::guest::Receipt;
 use crate::history::Stamp;
+use crate::position::Position;
 use crate::quorum::MemberState;
 use crate::read_lease::HolderId;
 use crate::serving::{PeerList, Vouch};
@@ -52,11 +53,13 @@ crate::calls! {
         WatchedLookup => Found,
         Renew => Vec<Notice>,
         Vouch => Option<PeerList>,
+        ListMarks => Vec<Answer<MarkPage>>,
+        StoreMarks => Vec<Answer<MemberState>>,
     }
 }
 
 /// The most groups in a [`Measure`], which is more than any server is in, a [`Survey`] or a [`FindFrontier`]; and the most
-/// items in an [`Announce`], a [`CheckSettled`], a [`Deliver`] or a [`FindCut`].
+/// items in an [`Announce`], a [`CheckSettled`], a [`ListMarks`], a [`StoreMarks`], a [`Deliver`] or a [`FindCut`].
 pub const MAX_ITEMS: usize = 4096;
 
 /// A [`Request`], or a guest's visit, as it travels.
@@ -426,7 +429,47 @@ pub struct Settlement {
     pub standing: MemberState,
     /// It knows no such record, and has left that epoch.
     pub is_settled: bool,
+    /// It has the [`FileEvent::Settled`] of that epoch, or of a later one.
+    pub has_fact: bool,
+    /// Every disk of this server that is at this position or beyond knows what the answer says.
+    pub position: Position,
 }
+
+/// Asks for the marks of a file's writes, from the given epoch or before it, that some peer may not have heard of.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListMarks(pub Vec<(At, FileId, Epoch, RecordCursor)>);
+
+/// A place among one file's records, in the order in which every member keeps them. The default is before the first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RecordCursor {
+    /// The chunk's offset in the file.
+    pub chunk: u64,
+    /// The record's size class.
+    pub class: u8,
+    /// Where the record starts in its chunk.
+    pub start: u32,
+    /// Its version.
+    pub version: Version,
+}
+
+/// The answer to one item of a [`ListMarks`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MarkPage {
+    /// The file that was asked about.
+    pub file: FileId,
+    /// The member's standing.
+    pub standing: MemberState,
+    /// As [`Settlement::is_settled`]. Otherwise the member may yet mark more, and lists none.
+    pub is_settled: bool,
+    /// The marked records.
+    pub marks: Vec<Header>,
+    /// Where the next page begins, unless this is the last.
+    pub next: Option<RecordCursor>,
+}
+
+/// Has a member mark these writes. Unlike [`Marks`], it is answered only once they are on disk, and refused for lack of room.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreMarks(pub Vec<(At, Vec<Header>)>);
 
 /// Tells a member of an epoch. One that knows a later one says [`Refusal::Ahead`], and one that has no part in this
 /// one [`Refusal::NotReady`].

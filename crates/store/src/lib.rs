@@ -22,6 +22,7 @@ mod qos;
 mod revoked;
 mod rpc;
 mod server;
+mod settlement;
 mod shard;
 pub mod upgrade;
 mod workers;

@@ -55,6 +55,8 @@ pub(crate) struct Member {
     pub(crate) group: Arc<Group>,
     /// Never `Waiting`. Others are told [`Self::word`].
     pub(crate) standing: MemberState,
+    /// See [`Self::has_accepted_old_disks`].
+    accepted_from: Option<Epoch>,
     /// A replacement acknowledges no write while the server that it replaced could still serve a read.
     pub(crate) fenced: bool,
     /// When the read leases that its predecessor granted have ended: one term after its fence lifted.
@@ -157,6 +159,19 @@ impl Seats {
         for group in dissolved {
             self.members.remove(group);
             self.groups.remove(group);
+        }
+    }
+
+    /// What [`shard::distrust_all`] does to the disk, for the members that are running.
+    pub(crate) fn distrust_all(&mut self) {
+        self.forget_standings();
+        self.members.values_mut().for_each(|it| (it.standing, it.heir) = (MemberState::Blank, false));
+    }
+
+    /// An operator has accepted a group's old disks. That holds only from the given epoch, which records the possible loss.
+    pub(crate) fn accept_old_disks(&mut self, at: At) {
+        if let Some(member) = self.member(at.group) {
+            member.accepted_from = Some(at.epoch);
         }
     }
 
@@ -324,6 +339,12 @@ impl Member {
         } else {
             self.standing
         }
+    }
+
+    /// Whether an operator has let it catch up from whatever the whole group still knows, since it last registered.
+    pub(crate) fn has_accepted_old_disks(&self) -> bool {
+        let joined = self.group.member(self.shard_id.seat).joined;
+        self.accepted_from.is_some_and(|epoch| (joined..=self.group.epoch).contains(&epoch))
     }
 
     /// Whether a former may still have something that this member lacks. Only evidence ends the wait, never time: each
@@ -529,6 +550,7 @@ fn join(
         shard_id,
         group,
         standing,
+        accepted_from: None,
         fenced: trust.fenced,
         earlier_leases_end: None,
         peer_stamps: Vec::new(),

@@ -15,9 +15,9 @@ use protocol::guest::{Need, Visit};
 use protocol::history::Stamp;
 use protocol::quorum::MemberState;
 use protocol::store::{
-    Ack, Announce, Answer, CheckSettled, Chunks, Clock, Deliver, Envelope, Extent, Fetch, FindCut,
-    FindFrontier, Found, Frontier, HandOver, Learn, ListChunks, Lookup, MAX_ITEMS, Marks, Measure, Poll,
-    Polled, Priority, Refusal, Release, Request, Settlement, Write, WriteMode,
+    Ack, Announce, Answer, Chunks, Clock, Deliver, Envelope, Extent, Fetch, FindCut, FindFrontier, Found,
+    Frontier, HandOver, Learn, ListChunks, Lookup, MAX_ITEMS, Marks, Measure, Poll, Polled, Priority,
+    Refusal, Release, Request, Write, WriteMode,
 };
 use protocol::users::Limit;
 use protocol::watch::WatchedLookup;
@@ -108,6 +108,8 @@ fn within_limits(request: Request) -> Answer<Request> {
         Request::Survey(call) => call.groups.len(),
         Request::Announce(call) => call.0.len(),
         Request::CheckSettled(call) => call.items.len(),
+        Request::ListMarks(call) => call.0.len(),
+        Request::StoreMarks(call) => call.0.len(),
         Request::Deliver(call) => call.facts.0.len(),
         Request::FindCut(call) => call.groups.len(),
         Request::FindFrontier(call) => call.groups.len(),
@@ -239,6 +241,8 @@ impl Server {
             Request::Follow(call) => async move { reply(self.inform(call).await) }.boxed(),
             Request::Poll(call) => async move { reply(self.vote(call).await) }.boxed(),
             Request::CheckSettled(call) => async move { reply(Ok(self.check_settled(call).await)) }.boxed(),
+            Request::ListMarks(call) => async move { reply(Ok(self.list_marks(call).await)) }.boxed(),
+            Request::StoreMarks(call) => async move { reply(Ok(self.store_marks(call).await)) }.boxed(),
             Request::Rebuild(call) => {
                 async move { reply_with_bulk(self.rebuild(&caller, call).await) }.boxed()
             }
@@ -594,25 +598,6 @@ impl Server {
             self.config.meta.set_stamp(Some(shard::keep_stamp(shard.tables, stamp)?));
         }
         Ok(is_own_leader)
-    }
-
-    async fn check_settled(
-        &self,
-        CheckSettled { items, frees_staged }: CheckSettled,
-    ) -> Vec<Answer<Settlement>> {
-        let check = |(at, file, epoch): (At, _, _)| {
-            self.in_epoch(at, |member, shard| {
-                let is_settled = at.epoch > epoch && !member.fenced && !shard.has_unsettled(file, epoch)?;
-                if is_settled && frees_staged {
-                    shard.free_staged_up_to(file, epoch)?;
-                    if member.word() == MemberState::CaughtUp {
-                        shard.clear_settled(file)?;
-                    }
-                }
-                Ok(Ok(Settlement { standing: member.word(), is_settled }))
-            })
-        };
-        join_all(items.into_iter().map(|item| self.answer(check(item)))).await
     }
 
     async fn vote(&self, Poll { at, headers, first, adopts }: Poll) -> Answer<Polled> {

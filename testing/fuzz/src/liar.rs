@@ -111,6 +111,8 @@ fn as_store(tape: &mut Tape, request: store::Request) -> Option<Message> {
         Announce(call) => answer(tape, &call),
         Deliver(call) => answer(tape, &call),
         FindCut(call) => answer(tape, &call),
+        ListMarks(call) => answer(tape, &call),
+        StoreMarks(call) => answer(tape, &call),
         FindFrontier(call) => answer(tape, &call),
         Follow(call) => answer(tape, &call),
         Vouch(call) => answer(tape, &call),

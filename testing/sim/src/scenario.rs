@@ -179,7 +179,12 @@ async fn storms(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
         faults.rot();
     }
     tracing::debug!("the storm is over");
-    Ok(())
+    let losses = [Fault::OldDisk, Fault::Restore, Fault::Wipe, Fault::Rot, Fault::BadSectors];
+    if losses.into_iter().any(|fault| plan.has(fault)) {
+        Ok(())
+    } else {
+        crate::scenarios::old_disks::check_none_is_old(cluster)
+    }
 }
 
 /// Returns when the last fault has been undone, and the last loss has healed.

@@ -15,7 +15,7 @@ use crate::cluster::{Cluster, Role};
 use crate::scenario::stage;
 use crate::scenarios::serving::{self, Castaways};
 use crate::scenarios::{
-    dead_writers, disks, late_calls, permissions, permits, read_leases, requeues, voters,
+    dead_writers, disks, late_calls, old_disks, permissions, permits, read_leases, requeues, voters,
 };
 use crate::workload::{Worker, Workload};
 use crate::{Failure, Plan, Report, simulate};
@@ -26,8 +26,25 @@ pub(crate) const SECOND: Duration = Duration::from_secs(1);
 pub fn spring(rule: Sabotage, seed: u64) -> Report {
     match rule {
         Sabotage::WaitForNoFormer | Sabotage::TrustOldDisk => {
-            let trouble = async |cluster: &_, workload: &_| forget_while(cluster, workload, estrange).await;
+            let trouble =
+                async |cluster: &_, workload: &_| forget_while(cluster, workload, true, estrange).await;
             stage(seed, Tracing::Off, |dice| forgetful(dice, "1+2", 5), trouble)
+        }
+        Sabotage::IgnoreDiskFloor => {
+            stage(seed, Tracing::Off, old_disks::plan("8+2", 13), old_disks::two_forget_a_write)
+        }
+        Sabotage::ReportPositionEarly => {
+            stage(seed, Tracing::Off, old_disks::plan("2+2", 5), old_disks::power_fails_amid_commits)
+        }
+        Sabotage::FenceWithoutFloors => {
+            let plan = |dice: &Dice| late_calls::plan_with_code(dice, "2+2");
+            stage(seed, Tracing::Off, plan, async |cluster: &_, workload: &_| {
+                late_calls::revive_on_two_old_disks(cluster, workload, true).await
+            })
+        }
+        Sabotage::SettleWithoutMarks => {
+            let plan = |dice: &Dice| late_calls::plan_with_code(dice, "2+2");
+            stage(seed, Tracing::Off, plan, late_calls::lose_marks_on_two_old_disks)
         }
         Sabotage::FillUnderCompaction => stage(seed, Tracing::Off, compacting_at_once, fill_in_late),
         Sabotage::TrustCaller => {
@@ -230,9 +247,12 @@ pub(crate) async fn estrange(cluster: &Cluster, servers: &[Node]) {
 
 /// The first server acknowledges a write and then goes back in time. The second misses the write. The last is the
 /// spare of their group, and `unseat` gives it the seat of one of the others, who alone remember.
+///
+/// If `is_unnoticed`, the service does not hear how far the first server's disk had got, and so cannot tell that it is old.
 pub(crate) async fn forget_while(
     cluster: &Cluster,
     workload: &Workload,
+    is_unnoticed: bool,
     unseat: impl AsyncFn(&Cluster, &[Node]),
 ) -> Result<(), Failure> {
     let (client, all) = ([cluster.world.node("admin")], servers(cluster));
@@ -248,6 +268,8 @@ pub(crate) async fn forget_while(
     let image = traitor[0].snapshot();
     let informers = [traitor, keepers, spare, &client].concat();
     set_paths(cluster, false, absent, &informers);
+    let service = Vec::from_iter(is_unnoticed.then(|| cluster.with_role(Role::Meta)[0].node.clone()));
+    set_paths(cluster, false, traitor, &service);
     worker.write(0, span).await.expect("one server may be silent");
     client[0].reset_connections(1.0);
     set_paths(cluster, false, &[traitor, spare].concat(), keepers);
@@ -256,6 +278,7 @@ pub(crate) async fn forget_while(
     let faults = async {
         sleep(SECOND).await;
         traitor[0].restore(image);
+        set_paths(cluster, true, traitor, &service);
         // A server that starts first waits for its read leases to end.
         sleep(SERVER_TERM + SECOND * 2).await;
         set_paths(cluster, false, &client, keepers);

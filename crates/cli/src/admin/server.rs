@@ -6,8 +6,9 @@ use anyhow::{Context, Result, bail};
 use client::MetaLink;
 use host::Host;
 use protocol::ServerId;
-use protocol::cluster::{DrainError, GetStatus, Retire, Retirement};
+use protocol::cluster::{AcceptDisks, DrainError, GetStatus, Retire, Retirement};
 use protocol::status::{ServerState, ServerStatus, Status};
+use protocol::suspicion::ADVICE;
 use serde_json::json;
 
 use super::{Admin, status};
@@ -43,6 +44,17 @@ pub enum Server {
         #[arg(long, requires = "force")]
         trust_clocks: bool,
     },
+    /// Go on from disks that have been put back to older copies, when `status` says that groups wait for that
+    #[command(
+        after_help = "If the newest disks can be put back, do that instead. Writes that only they had are lost."
+    )]
+    Accept {
+        /// The servers' ids or addresses, as `stripeline status` shows them
+        #[arg(required = true, value_name = "ID")]
+        servers: Vec<String>,
+        #[command(flatten)]
+        admin: Admin,
+    },
     /// Let the metadata service go on without lost voters, when `status` says that it waits for them
     #[command(
         after_help = "If a voter can be started again with its disk, do that instead. Giving it up can undo changes to \
@@ -72,6 +84,7 @@ impl Server {
     pub fn run(self) -> Result<()> {
         process::block_on(async {
             match self {
+                Self::Accept { servers, admin } => accept(&servers, &admin).await,
                 Self::GiveUp { voters, force, admin } => give_up(&voters, force, &admin).await,
                 Self::Drain { target, cancel: false } => target.retire(Retirement::Drain).await,
                 Self::Drain { target, cancel: true } => target.retire(Retirement::Cancel).await,
@@ -93,7 +106,7 @@ impl Target {
             Retirement::Cancel => ("restore", "back in service", "Its share will be moved back to it."),
         };
         let link = self.admin.link()?;
-        let ServerStatus { id, address, .. } = self.find(&link.call(GetStatus).await?)?.clone();
+        let ServerStatus { id, address, .. } = find(&link.call(GetStatus).await?, &self.id)?.clone();
         let is_forced = matches!(how, Retirement::Force | Retirement::ForceTrustingClocks);
         // A server that only the service cannot reach has lost nothing, so force would risk its writes for nothing.
         let key = self.admin.access.resolve()?.key;
@@ -128,15 +141,28 @@ impl Target {
         let sequel = risk.as_deref().unwrap_or(sequel);
         self.admin.print(json, || format!("Server {id} ({address}) is {result}. {sequel}\n"))
     }
+}
 
-    fn find<'a>(&self, status: &'a Status) -> Result<&'a ServerStatus> {
-        let named = |server: &&ServerStatus| self.id.parse() == Ok(server.id) || self.id == server.address;
-        match status.servers.iter().filter(named).collect::<Vec<_>>()[..] {
-            [server] => Ok(server),
-            [] => bail!("no server has the id or address {:?}; `stripeline status` lists them", self.id),
-            _ => bail!("a server and its successor both have the address {}; give an id", self.id),
-        }
+fn find<'a>(status: &'a Status, name: &str) -> Result<&'a ServerStatus> {
+    let named = |server: &&ServerStatus| name.parse() == Ok(server.id) || name == server.address;
+    match status.servers.iter().filter(named).collect::<Vec<_>>()[..] {
+        [server] => Ok(server),
+        [] => bail!("no server has the id or address {name:?}; `stripeline status` lists them"),
+        _ => bail!("a server and its successor both have the address {name}; give an id"),
     }
+}
+
+async fn accept(names: &[String], admin: &Admin) -> Result<()> {
+    let link = admin.link()?;
+    let status = link.call(GetStatus).await?;
+    let servers = names.iter().map(|name| Ok(find(&status, name)?.id)).collect::<Result<Vec<_>>>()?;
+    let groups = link.call(AcceptDisks(servers.clone())).await?.context("cannot accept the disks")?;
+    let ids = Vec::from_iter(servers.iter().map(ToString::to_string));
+    let risk = format!("Writes that came after the old copies were made may be lost, so {ADVICE}.");
+    admin.print(
+        || json!({ "accepted": ids, "groups": groups, "risk": risk }),
+        || format!("{} groups go on from what their disks still have. {risk}\n", groups.len()),
+    )
 }
 
 async fn give_up(voters: &[String], force: bool, admin: &Admin) -> Result<()> {

@@ -151,6 +151,41 @@ fn current_copies_of_every_directory_serve_and_old_copies_of_the_voters_wait_for
 }
 
 #[test]
+fn old_copies_of_every_servers_records_wait_for_the_command_that_status_gives() {
+    let cluster = launch(plan(5, "2+2", "1h"));
+    let stores = || (0..5).map(Node::Store);
+    let (records, saved) =
+        (|node| cluster.home(node).join("records"), |node| cluster.home(node).with_extension("saved"));
+    cluster.kill_all(daemons(5)).unwrap();
+    stores().for_each(|node| copy(&records(node), &saved(node)));
+    start_all(&cluster, daemons(5));
+    write(&cluster, "lost", 0, &bytes(1, 24 * MIB));
+    await_groups(&cluster, 5);
+
+    // This also has every server report its position. The leader commits those before it takes a silent server for down.
+    let needless = format!("server accept {}", cluster.address(Node::Store(0)));
+    assert_refused(&mut command(&cluster, &needless), 1, "no group waits");
+    cluster.kill_all([Node::Store(0)]).unwrap();
+    await_status(&cluster, "a server to be down", |it| it["health"] == "degraded");
+
+    cluster.kill_all(daemons(5)).unwrap();
+    for node in stores() {
+        fs::remove_dir_all(records(node)).unwrap();
+        copy(&saved(node), &records(node));
+        cluster.disguise_copy(node).unwrap();
+    }
+    start_all(&cluster, daemons(5));
+    let names_all =
+        |status: &Value| status["findings"].to_string().contains("5 groups wait because the disks");
+    let findings = await_status(&cluster, "the old disks to be named", names_all)["findings"].to_string();
+    let advice = findings.split('`').find(|it| it.starts_with("stripeline server accept")).unwrap();
+    let printed = cluster.run(&Vec::from_iter(advice.split(' ').skip(1))).unwrap();
+    assert!(printed.contains("5 groups go on") && printed.contains("may be lost"), "{printed}");
+    write(&cluster, "new", 0, &bytes(3, 24 * MIB));
+    assert_holds(&cluster, "new", &bytes(3, 24 * MIB));
+}
+
+#[test]
 fn old_copies_of_every_voter_put_back_twice_free_nothing_and_repeat_no_file_id_when_mounted() {
     let cluster = launch(plan(5, "2+2", "1h"));
     let saved = |node| cluster.home(node).with_extension("saved");

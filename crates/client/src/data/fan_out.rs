@@ -1,4 +1,4 @@
-//! Putting one question to many groups: a file's size, facts to be stored, or whether old records are settled.
+//! Putting one question to many groups: a file's size, or facts to be stored. `settlement` has more questions.
 //!
 //! First each server gets one message for all its groups. A group that this leaves open is asked again alone.
 //! Before all that, a few members are asked for the size of a small file that is at rest.
@@ -15,15 +15,14 @@ use futures::{FutureExt, StreamExt};
 use layout::Layout;
 use parking_lot::Mutex;
 use protocol::history::Stamp;
-use protocol::quorum::{Doubt, MemberState, Tally, are_settled, serve_read};
+use protocol::quorum::{Doubt, MemberState, Tally, serve_read};
 use protocol::size::{self, Outline, Reach};
 use protocol::store::{
-    Announce, Answer, CheckSettled, Deliver, Extent, FindCut, FindFrontier, Frontier, MAX_ITEMS, Measure,
-    Refusal, Request, Settlement,
+    Announce, Answer, Deliver, Extent, FindCut, FindFrontier, Frontier, MAX_ITEMS, Measure, Refusal, Request,
 };
 use protocol::wire::Call;
 use protocol::{
-    At, Epoch, FencingToken, FileEvent, FileId, FormerMember, Generation, Group, GroupId, Seat, Truncation,
+    At, FencingToken, FileEvent, FileId, FormerMember, Generation, Group, GroupId, Seat, Truncation,
 };
 use tokio::time::{Instant, timeout};
 
@@ -39,7 +38,7 @@ const RETRY: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// Something to ask of each of a list of groups, which are named by their places in it.
-trait Question: Sync {
+pub(super) trait Question: Sync {
     type Call: Call<Request = Request, Reply = Vec<Answer<Self::Answer>>>;
     type Answer: Send + Sync;
 
@@ -123,9 +122,16 @@ impl Question for Remember<'_> {
     }
 
     fn judge(&self, group: &Group, answers: &[(Seat, &MemberState)]) -> Result<(), Doubt> {
-        let tally: Tally = answers.iter().map(|(_, standing)| **standing).collect();
-        if tally.completes_write(group.code) { Ok(()) } else { Err(Doubt::TooFew) }
+        complete_a_write(group, answers.iter().map(|(_, standing)| **standing))
     }
+}
+
+/// Whether something that these members have stored is as safe as a write that has returned.
+pub(super) fn complete_a_write(
+    group: &Group,
+    members: impl Iterator<Item = MemberState>,
+) -> Result<(), Doubt> {
+    if members.collect::<Tally>().completes_write(group.code) { Ok(()) } else { Err(Doubt::TooFew) }
 }
 
 /// The same, from the metadata leader.
@@ -248,65 +254,7 @@ impl Question for WhichToken {
     }
 }
 
-struct AreSettled<'a> {
-    items: &'a [(GroupId, FileId, Epoch)],
-    frees_staged: bool,
-}
-
-impl Question for AreSettled<'_> {
-    type Call = CheckSettled;
-    type Answer = Settlement;
-
-    fn call(&self, items: &[(usize, At)]) -> CheckSettled {
-        let items = items.iter().map(|&(item, at)| (at, self.items[item].1, self.items[item].2)).collect();
-        CheckSettled { items, frees_staged: self.frees_staged }
-    }
-
-    fn judge(&self, group: &Group, answers: &[(Seat, &Settlement)]) -> Result<(), Doubt> {
-        let settled = answers.iter().filter(|(_, answer)| answer.is_settled);
-        let settled = Vec::from_iter(settled.map(|(seat, answer)| (*seat, answer.standing)));
-        if are_settled(group, &settled) { Ok(()) } else { Err(Doubt::TooFew) }
-    }
-}
-
 impl Servers {
-    /// Returns once every record that a file has in a group, from that epoch or an earlier one, is either complete or
-    /// never will be. The groups must have later epochs, in which their members settle such records by themselves.
-    ///
-    /// The first check frees no staged fragment, because a settler may need them until it passes. The second makes
-    /// [`FileEvent::Settled`] true. The third is for a disk that went back in time before that fact
-    /// was complete, when a settler could still decide to fill its record in.
-    pub async fn await_settled(&self, items: &[(GroupId, FileId, Epoch)]) -> Result<(), Error> {
-        for batch in items.chunks(MAX_ITEMS) {
-            let groups: Vec<_> = batch.iter().map(|(group, ..)| *group).collect();
-            let check = async |frees_staged| {
-                self.in_time(self.canvass(&AreSettled { items: batch, frees_staged }, &groups)).await
-            };
-            check(false).await?;
-            check(true).await?;
-            let facts = batch.iter().map(|&(group, file, epoch)| (group, file, FileEvent::Settled(epoch)));
-            self.announce(facts.collect()).await?;
-            check(true).await?;
-        }
-        Ok(())
-    }
-
-    /// The files for which [`Self::await_settled`] would have to wait now. This is only a hint, and changes nothing.
-    pub async fn unsettled_files(&self, items: &[(GroupId, FileId, Epoch)]) -> BTreeSet<FileId> {
-        let mut files = BTreeSet::new();
-        for batch in items.chunks(MAX_ITEMS) {
-            let open =
-                match batch.iter().map(|(group, ..)| self.roster(*group)).collect::<Result<Vec<_>, _>>() {
-                    Ok(rosters) => {
-                        self.sweep(&AreSettled { items: batch, frees_staged: false }, &rosters).await
-                    }
-                    Err(_) => (0..batch.len()).collect(),
-                };
-            files.extend(open.into_iter().map(|item| batch[item].1));
-        }
-        files
-    }
-
     /// Returns once each fact is complete in its group.
     pub async fn announce(&self, facts: Vec<(GroupId, FileId, FileEvent)>) -> Result<(), Error> {
         for batch in facts.chunks(MAX_ITEMS) {
@@ -396,7 +344,7 @@ impl Servers {
         Ok(Some(question.known.into_inner()).filter(|outline| !outline.spilled))
     }
 
-    async fn canvass<Q: Question>(&self, question: &Q, groups: &[GroupId]) -> Result<(), Error> {
+    pub(super) async fn canvass<Q: Question>(&self, question: &Q, groups: &[GroupId]) -> Result<(), Error> {
         let rosters = groups.iter().map(|&group| self.roster(group)).collect::<Result<Vec<_>, _>>()?;
         let open = self.sweep(question, &rosters).await;
         let insisting: Vec<_> =
@@ -405,7 +353,11 @@ impl Servers {
     }
 
     /// Asks every server once, until each group is decided or the answers stop coming. Returns the other groups.
-    async fn sweep<Q: Question>(&self, question: &Q, rosters: &[Arc<GroupConns>]) -> BTreeSet<usize> {
+    pub(super) async fn sweep<Q: Question>(
+        &self,
+        question: &Q,
+        rosters: &[Arc<GroupConns>],
+    ) -> BTreeSet<usize> {
         let mut by_server = BTreeMap::<_, Vec<(usize, Seat)>>::new();
         for (item, roster) in rosters.iter().enumerate() {
             for seat in roster.group.code.seats() {

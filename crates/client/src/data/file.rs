@@ -421,7 +421,7 @@ impl File {
             let earlier = Vec::from_iter(epochs.iter().map(|at| (at.group, *id, Epoch(at.epoch.0 - 1))));
             let limit = *limit.get_or_insert_with(|| Instant::now() + LANDING_TIMEOUT);
             if *unsettled.lock() == epochs
-                || !matches!(timeout_at(limit, servers.await_settled(&earlier).boxed()).await, Ok(Ok(())))
+                || !matches!(timeout_at(limit, servers.await_settled(&earlier).boxed()).await, Ok(Ok(_)))
             {
                 *unsettled.lock() = epochs;
                 return Ok(None);

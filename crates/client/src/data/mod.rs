@@ -8,6 +8,7 @@ pub(crate) mod layout_check;
 pub(crate) mod read;
 pub(crate) mod read_ahead;
 pub(crate) mod rewinds;
+mod settlement;
 pub(crate) mod size_query;
 pub(crate) mod watches;
 pub(crate) mod write;

@@ -13,8 +13,8 @@ use protocol::{At, Epoch, FileId, FormerMember, Generation, Group, Member, Seats
 use serde::{Deserialize, Serialize};
 
 use super::placement::most_in_one_domain;
-use super::positions;
 use super::tables::{self, AdminState, CHARTER, Charter, SERVERS, STAND_INS_MAX, Server};
+use super::{old_disks, positions};
 use crate::cluster::rollback::{restarts, restore};
 use crate::cluster::truncate::cuts;
 use crate::rollback::history;
@@ -74,6 +74,10 @@ pub enum Command {
     AcceptLosses,
     /// See [`protocol::cluster::Salvage`].
     Salvage(protocol::cluster::Salvage),
+    /// Stores how far these servers' disks have got.
+    RaiseFloors(Vec<RaiseFloor>),
+    /// Lets these groups go on from their old disks, if they are still in these epochs.
+    AcceptDisks(Vec<At>),
 }
 
 /// A group's code, and its members by seat.
@@ -117,6 +121,10 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<DrainError>
         Command::Suspect(groups) => super::suspicion::declare(tables, &groups)?,
         Command::AcceptLosses => super::suspicion::accept(tables)?,
         Command::Salvage(request) => super::salvage::begin(tables, request)?,
+        Command::RaiseFloors(raises) => {
+            return raises.into_iter().try_for_each(|it| positions::raise_floor(tables, it)).map(|()| None);
+        }
+        Command::AcceptDisks(groups) => old_disks::accept(tables, &groups)?,
         Command::Register { request, settlers } => register(tables, request, &settlers)?,
         Command::Found { code, first_code, unit, chunk, groups } => {
             let charter = Charter { code, first_code, unit, chunk, groups: 0, newest: GroupId(0) };

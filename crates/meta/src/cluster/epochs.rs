@@ -102,7 +102,14 @@ impl Service {
         loop {
             let roster = self.roster()?;
             ids.iter().filter_map(|&id| roster.group(id)).for_each(|group| self.servers.learn(group.clone()));
-            let Err(error) = self.servers.await_settled(&fenced).await else { return Ok(()) };
+            let error = match self.servers.await_settled(&fenced).await {
+                Ok(_) if sabotaged(Sabotage::FenceWithoutFloors) => return Ok(()),
+                // Like the new epochs, these floors are committed even if a voter is short of room.
+                Ok(positions) if self.raise_floors(&positions).await? => return Ok(()),
+                // A member has restarted since it answered, perhaps on a disk that has forgotten it.
+                Ok(_) => continue,
+                Err(error) => error,
+            };
             let files = BTreeSet::from_iter(files.iter().map(|(file, _)| file.0).take(MAX_FILES_LOGGED));
             tracing::warn!(%error, ?files, "locks wait until their last holder's writes are settled");
             sleep(if matches!(error, client::Error::Full) { FULL_RETRY } else { RETRY }).await;

@@ -14,7 +14,7 @@ use protocol::{At, Group, Seats, ServerId};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::tables::AdminState;
-use super::{Command, Service, Tuning, positions};
+use super::{Command, Service, Tuning, old_disks, positions};
 use crate::NotLeader;
 use crate::bootstrap::addresses::check_registration;
 use crate::cluster::health::ServerHealth;
@@ -121,6 +121,8 @@ impl Service {
         }
         self.introduce(&request).await?;
         self.review_doubts()?;
+        // The run that has just ended may have reported a position since the floors last rose.
+        self.raise_reported_floors().await?;
         let address = request.address.clone();
         tracing::info!(rare = "registration", %server, address = request.address, "a storage server registers");
         {
@@ -207,6 +209,7 @@ impl Service {
                     server_list,
                     lease,
                     capabilities_off: self.roster()?.capabilities_off,
+                    accepted: self.leader.peek(|tables| old_disks::accepted(tables, &report))?,
                     inodes: self.leader.peek(crate::namespace::count_files)?,
                     ..self.leader.peek(|tables| tombstones::after(tables, report.tombstones))?
                 }));

@@ -80,4 +80,9 @@ impl ClusterMap {
     ) -> impl ExactSizeIterator<Item = &'a Group> {
         index.get(&server).map_or(&[][..], Vec::as_slice).iter().map(|&group| &self.groups[group])
     }
+
+    /// Whether this is the run of the server that registered last.
+    pub fn is_latest_run(&self, server: ServerId, boot: protocol::Boot) -> bool {
+        self.servers.get(&server).is_some_and(|known| known.boot == boot)
+    }
 }

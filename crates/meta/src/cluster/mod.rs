@@ -26,6 +26,7 @@ mod heartbeats;
 mod layouts;
 mod losses;
 mod map;
+mod old_disks;
 mod placement;
 mod positions;
 mod reconciler;

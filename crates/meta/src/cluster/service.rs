@@ -120,6 +120,7 @@ impl Service {
             self.keep_peer_list(),
             self.deliver_cuts(),
             self.end_lost_bars(),
+            self.keep_floors(),
             self.watch_voters_room()
         );
     }
@@ -152,6 +153,7 @@ impl Service {
                 encode(&(suspect as u32))
             }
             Request::Salvage(request) => encode(&self.propose(Some(id), Command::Salvage(request)).await?),
+            Request::AcceptDisks(request) => encode(&self.accept_disks(request).await?),
             Request::Remind(request) => encode(&self.remind(request).await?),
             Request::ListGroups(_) => {
                 encode(&self.leader.read(crate::cluster::rollback::restore::list_groups).await?)

@@ -39,6 +39,8 @@ pub const BARS: Table<u64, Numbers> = Table::new(46);
 pub const RESTARTS: Table<u8, BTreeSet<ServerId>> = Table::new(47);
 /// By id, of every server that has ever registered. A server that was forgotten may return, and its runs must still rise.
 pub const ACCOUNTS: Table<u64, protocol::position::Account> = Table::new(44);
+/// By group: the epoch from which an operator last accepted its old disks. That holds for members that had joined by then.
+pub const ACCEPTED: Table<u32, protocol::Epoch> = Table::new(75);
 
 /// What new files are given.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

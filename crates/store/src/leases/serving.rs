@@ -101,6 +101,8 @@ pub(crate) fn is_needed_for(request: &Request) -> bool {
             | FindFrontier(_)
             | Announce(_)
             | CheckSettled(_)
+            | ListMarks(_)
+            | StoreMarks(_)
     ) && !sabotaged(Sabotage::ServeWithoutLease)
 }
 

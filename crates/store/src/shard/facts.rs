@@ -6,7 +6,7 @@ use engine::Tables;
 use protocol::size::{Outline, Reach};
 use protocol::store::{Cursor, LogEntry};
 use protocol::{
-    FileEvent, FileId, Generation, Header, Sabotage, Seats, Timestamp, Truncation, Version, sabotaged,
+    Epoch, FileEvent, FileId, Generation, Header, Sabotage, Seats, Timestamp, Truncation, Version, sabotaged,
 };
 
 use super::schema::{CHUNKS, CUTS, Entry, OBJECTS, Object, ShardId, UNCUT, object_key};
@@ -79,6 +79,12 @@ impl Shard<'_, '_> {
     pub(crate) fn is_settled(&self, header: &Header) -> Result<bool> {
         let settled = self.object(header.file)?.settled;
         Ok(!header.compacted && settled.is_some_and(|(epoch, _)| header.epoch <= epoch))
+    }
+
+    /// The latest epoch that the shard knows to be settled for a file. For a deleted file, every epoch is.
+    pub(crate) fn settled_epoch(&self, file: FileId) -> Result<Option<Epoch>> {
+        let known = self.object(file)?.settled.map(|(epoch, _)| epoch);
+        Ok(if super::is_buried(self.tables, file)? { Some(Epoch(u32::MAX)) } else { known })
     }
 
     /// Notes that the shard has no unmarked record of the file's settled epochs, if so. Its member must be caught up.

@@ -8,7 +8,7 @@ use std::ops::{Bound, RangeBounds};
 
 use engine::Tables;
 use layout::MAX_SEATS;
-use protocol::store::{Cursor, LogEntry};
+use protocol::store::{Cursor, LogEntry, RecordCursor};
 use protocol::{Epoch, FileId, Header, Seat, Seats, Version};
 
 use super::schema::{
@@ -115,6 +115,37 @@ impl Shard<'_, '_> {
             }
         }
         Ok(false)
+    }
+
+    /// The marks of a file's writes up to an epoch that came after a place in the log, among `limit` of its records; and where
+    /// to go on. It reads the file's records and not the log, most of which is of other files if a peer has long been silent.
+    ///
+    /// The marks of an epoch that is known to be settled are left out, because the group was given them before that fact.
+    pub(crate) fn marks_logged_after(
+        &self,
+        logged: Cursor,
+        file: FileId,
+        epoch: Epoch,
+        RecordCursor { chunk, class, start, version }: RecordCursor,
+        limit: usize,
+    ) -> Result<(Vec<Header>, Option<RecordCursor>)> {
+        let (settled, mut marks) = (self.settled_epoch(file)?, Vec::new());
+        if settled >= Some(epoch) || self.head()? <= logged {
+            return Ok((marks, None));
+        }
+        let end = RecordKey::of_files(self.shard_id, file.0..=file.0).end;
+        let first = RecordKey { chunk: ((self.shard_id, file.0), chunk), class, start, version }.min(end);
+        for (nth, row) in self.tables.range(RECORDS, first..end).enumerate() {
+            let (RecordKey { chunk: (_, chunk), class, start, version }, entry) = row?;
+            if nth == limit {
+                return Ok((marks, Some(RecordCursor { chunk, class, start, version })));
+            }
+            let is_unsettled = Some(entry.header.epoch) > settled && entry.header.epoch <= epoch;
+            if is_unsettled && !entry.header.compacted && entry.logged > Some(logged) {
+                marks.push(entry.header);
+            }
+        }
+        Ok((marks, None))
     }
 
     /// How many unmarked or staged records each user has in each file.

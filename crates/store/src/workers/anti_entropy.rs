@@ -213,7 +213,9 @@ impl Member {
     /// Its own disk counts among the witnesses, for what it is worth.
     fn try_catch_up(&mut self, shard: &mut Shard) -> Result<()> {
         let witnesses: Tally = self.term.witnesses.values().copied().chain([self.word()]).collect();
-        if self.standing == MemberState::CaughtUp || !witnesses.lets_catch_up(&self.group) {
+        let has_heard_enough = witnesses.lets_catch_up(&self.group)
+            || self.has_accepted_old_disks() && witnesses.is_whole_group(&self.group);
+        if self.standing == MemberState::CaughtUp || !has_heard_enough {
             return Ok(());
         }
         tracing::debug!(group = %self.group.id, witnesses = ?self.term.witnesses, "caught up");

@@ -70,11 +70,7 @@ async fn register(server: &Arc<Server>) -> Result<()> {
                     outlast_read_leases(server).await;
                 }
                 server.capabilities_off.store(registered.capabilities_off, Relaxed);
-                let (account, era) = (registered.account, registered.stamp.era);
-                if server.progress.lock().was_superseded(account, era) {
-                    server.seats.lock().forget_standings();
-                }
-                server.progress.lock().begin_run(account);
+                server.begin_run(registered.account, registered.stamp.era)?;
                 return server.engine.durable(server.take_seats(registered.groups)?).await;
             }
             Ok(Ok(None)) => {
@@ -198,6 +194,7 @@ async fn obey(server: &Arc<Server>, mut orders: HeartbeatReply) -> Result<()> {
     server.capabilities_off.store(orders.capabilities_off, Relaxed);
     orders.groups.drain(..).for_each(|group| server.learn_or_log(group));
     server.seats.lock().leave(&orders.dissolved);
+    orders.accepted.iter().for_each(|&at| server.seats.lock().accept_old_disks(at));
     orders.free.iter().for_each(|&at| server.free_shard(at));
     // Tombstones that are passed over now come again with the next reply.
     if timeout(DISK_PATIENCE, server.engine.room()).await.is_err() {

@@ -60,7 +60,7 @@ fn no_message_changes_unnoticed() {
         + &lines! {
             store::Envelope<guest::Visit>, guest::Question, guest::Told<Credential>,
             Answer<store::Ack>, store::Found, store::Extent, store::Page, store::Polled, store::Chunks,
-            store::Settlement,
+            store::Settlement, store::MarkPage, cluster::AcceptError,
             meta::Ask, meta::Answer, meta::FormatProgress, meta::NodeReport, protocol::backup::BackupView, protocol::backup::Row, cluster::Registered, cluster::GroupList,
             cluster::Request, cluster::HeartbeatReply, cluster::DrainError, Group, status::Status,
             namespace::Request, namespace::Answer<namespace::Opened>, namespace::Entry, namespace::Capacity,

@@ -16,10 +16,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Daemon, Role};
 use crate::excuses::Target;
-use crate::scenarios::regressions::passes;
+use crate::scenarios::regressions::{pass_seed, passes, with_old_disks_unnoticed};
 use crate::traps::{SECOND, after_intent, members_then_spares, servers, set_paths};
 use crate::workload::{Worker, Workload};
-use crate::{Plan, inspection};
+use crate::{Failure, Plan, inspection};
 
 /// The file is this long, and the write in doubt covers `IN_DOUBT` bytes from there on. All lie in the first chunk.
 const SIZE: u64 = 100;
@@ -28,6 +28,15 @@ const IN_DOUBT: u64 = 300;
 
 fn plan(code: &str, servers: usize) -> impl Fn(&Dice) -> Plan {
     move |dice| Plan { deadline: SECOND * 30, buffered: false, ..Plan::quiet(dice, code, servers) }
+}
+
+/// For scenes in which the write is ruled out once the silent server is removed. That needs the old disk to pass for current.
+fn passes_unnoticed(
+    seeds: u64,
+    plan: impl Fn(&Dice) -> Plan,
+    trouble: impl AsyncFn(&Cluster, &Workload) -> Result<(), Failure>,
+) {
+    with_old_disks_unnoticed(|| passes(seeds, plan, trouble));
 }
 
 /// Cuts the power of every server and of a writer who holds a lock. Returns the server that is to stay off.
@@ -113,7 +122,7 @@ async fn use_all_the_rest(cluster: &Cluster, workload: &Workload, silent: &Daemo
 #[test]
 fn a_write_in_doubt_holds_up_only_its_bytes_and_its_lock_and_is_dropped_once_its_server_is_removed() {
     for (code, count) in [("2+2", 5), ("4+2", 7), ("2+1", 5), ("3+3", 7)] {
-        passes(2, plan(code, count), async |cluster, workload| {
+        passes_unnoticed(2, plan(code, count), async |cluster, workload| {
             let dead = cut_power_during_a_write(cluster, workload).await;
             cluster.scrap(&dead);
             let mut worker = use_all_the_rest(cluster, workload, &dead).await;
@@ -131,6 +140,24 @@ fn a_write_in_doubt_holds_up_only_its_bytes_and_its_lock_and_is_dropped_once_its
             Ok(())
         });
     }
+}
+
+/// The removed server and the old disk may both have acknowledged the write, so it must not pass for one that never was.
+#[test]
+fn a_write_in_doubt_is_not_ruled_out_by_a_removal_if_the_other_disk_is_known_to_be_old() {
+    let trouble = async |cluster: &Cluster, workload: &Workload| {
+        let dead = cut_power_during_a_write(cluster, workload).await;
+        cluster.scrap(&dead);
+        let worker = use_all_the_rest(cluster, workload, &dead).await;
+        remove_awaited(cluster).await;
+        sleep(SECOND * 120).await;
+        let findings = inspection::status(cluster).await.expect("the service is up").findings;
+        assert!(findings.iter().any(|it| it.contains("lost two members during a write")), "{findings:?}");
+        assert!(worker.read(SIZE, IN_DOUBT).await.is_none(), "the write may have returned");
+        worker.write(0, SIZE + IN_DOUBT).await.expect("that ends the doubt");
+        Ok(())
+    };
+    (0..2).for_each(|seed| drop(pass_seed(seed, &plan("2+2", 5), &trouble)));
 }
 
 #[test]
@@ -358,7 +385,7 @@ async fn remove_awaited(cluster: &Cluster) {
 
 #[test]
 fn the_bytes_of_a_dropped_write_that_a_size_has_covered_never_read_as_zeros() {
-    passes(2, plan("2+2", 5), async |cluster, workload| {
+    passes_unnoticed(2, plan("2+2", 5), async |cluster, workload| {
         let dead = cut_power_during_a_write(cluster, workload).await;
         cluster.scrap(&dead);
         let worker = use_all_the_rest(cluster, workload, &dead).await;
@@ -390,7 +417,7 @@ fn the_bytes_of_a_dropped_write_that_a_size_has_covered_never_read_as_zeros() {
 
 #[test]
 fn a_dropped_write_that_no_size_has_covered_leaves_nothing_behind() {
-    passes(2, plan("2+2", 5), async |cluster, workload| {
+    passes_unnoticed(2, plan("2+2", 5), async |cluster, workload| {
         // An open asks for the size.
         let mut worker = workload.worker(cluster).await;
         worker.create("a", false).await.expect("all is well");
@@ -450,7 +477,7 @@ fn a_file_whose_last_write_awaits_room_can_be_measured_read_shortened_and_delete
 
 #[test]
 fn a_member_that_no_spare_can_replace_is_awaited_and_its_removal_ends_the_doubt() {
-    passes(2, plan("4+2", 6), async |cluster, workload| {
+    passes_unnoticed(2, plan("4+2", 6), async |cluster, workload| {
         let dead = cut_power_during_a_write(cluster, workload).await;
         cluster.scrap(&dead);
         sleep(SECOND * 120).await;

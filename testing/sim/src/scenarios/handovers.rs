@@ -26,7 +26,7 @@ fn forget_while(unseat: impl AsyncFn(&Cluster, &[Node])) {
         passes(
             3,
             |dice| traps::forgetful(dice, code, count),
-            async |cluster, workload| traps::forget_while(cluster, workload, &unseat).await,
+            async |cluster, workload| traps::forget_while(cluster, workload, false, &unseat).await,
         );
     }
 }

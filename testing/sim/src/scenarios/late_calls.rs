@@ -4,6 +4,7 @@
 
 use client::namespace::{LEASE_TIME, Lock, LockFamily, LockMode};
 use futures::future::join;
+use protocol::namespace::Fence;
 use simhost::{Dice, Node};
 use tokio::time::{sleep, timeout};
 
@@ -232,10 +233,107 @@ async fn hold_up_after_the_bar(cluster: &Cluster, machine: &Node, receivers: &[N
     receivers.iter().for_each(|receiver| cluster.world.cut(machine, receiver));
 }
 
+/// The killed holder's record is on two members of four. One of them is cut off while the other three settle its epoch.
+/// Two of those then go back in time, and the third falls silent.
+///
+/// If `is_recent`, they go back only to just before the drop, and the leader dies with all that heartbeats have told it.
+pub(crate) async fn revive_on_two_old_disks(
+    cluster: &Cluster,
+    workload: &Workload,
+    is_recent: bool,
+) -> Result<(), Failure> {
+    let mut scene = Scene::set(cluster, workload, LockFamily::Range).await;
+    let all = members_then_spares(cluster, &scene.holder);
+    let outsiders = [scene.leader(), vec![cluster.world.node("admin")]].concat();
+    let connect = |nth: usize, is_open| {
+        let others = [&all[..nth], &all[nth + 1..], &outsiders].concat();
+        set_paths(cluster, is_open, &all[nth..=nth], &others);
+    };
+    if is_recent {
+        // The leader commits floors once a second, and some seeds must end the fence between two of those commits.
+        sleep(cluster.world.dice().millis(0..=999)).await;
+    }
+    scene.kill_in_overwrite(&all[2..4]).await;
+    scene.machine.reset_connections(1.0);
+    let copy = || [1, 2].map(|nth| (&all[nth], all[nth].snapshot()));
+    let images = std::cell::RefCell::new(copy());
+    let copy_until_the_drop = async {
+        while is_recent && cluster.world.count_rare("settled by dropping") == 0 {
+            images.replace(copy());
+            sleep(SECOND / 50).await;
+        }
+    };
+    connect(0, false);
+    scene.holder.open = None;
+    let revive = async {
+        assert_ne!(cluster.world.count_rare("settled by dropping"), 0);
+        images.borrow().iter().for_each(|(node, image)| node.restore(image.clone()));
+        if is_recent {
+            outsiders[0].power_off();
+        }
+        all[0].reset_connections(1.0);
+        connect(0, true);
+        set_paths(cluster, false, &all[3..4], &all[..3]);
+        sleep(SECOND * 60).await;
+        connect(3, true);
+        let_go(cluster, &scene.machine, &all).await;
+    };
+    join(copy_until_the_drop, watch(&scene.next, LockFamily::Range, revive)).await;
+    Ok(())
+}
+
+/// The other outcome that those three members must allow for. The write has returned, only the two that go back in time
+/// had its mark, and the fourth has heard nothing from its peers. To know that the epoch is settled would lose it.
+pub(crate) async fn lose_marks_on_two_old_disks(
+    cluster: &Cluster,
+    workload: &Workload,
+) -> Result<(), Failure> {
+    let mut scene = Scene::set(cluster, workload, LockFamily::Range).await;
+    let (all, machine) = (members_then_spares(cluster, &scene.holder), [scene.machine.clone()]);
+    let outsiders = [scene.leader(), vec![cluster.world.node("admin")]].concat();
+    let strangers = [&all[1..3], &all[4..], &outsiders].concat();
+    // By then every member has marked the first write.
+    sleep(SECOND * 10).await;
+    let (lacking_image, is_sent) = (std::cell::OnceCell::new(), tokio::sync::Notify::new());
+    let write = scene.holder.edit_in_turn(scene.turn, OVERWRITE);
+    let write = after_intent(cluster, &scene.machine, write, || {
+        set_paths(cluster, false, &all[3..4], &[&all[..3], &machine].concat());
+        all[..3].iter().for_each(|server| cluster.world.cut(server, &scene.machine));
+        lacking_image.get_or_init(|| all[2].snapshot());
+        is_sent.notify_one();
+    });
+    let let_it_return = async {
+        is_sent.notified().await;
+        sleep(SECOND / 10).await;
+        let unmarked_image = all[1].snapshot();
+        scene.hold_up(&all[..1]);
+        set_paths(cluster, false, &all[..1], &strangers);
+        all[..3].iter().for_each(|server| cluster.world.mend(server, &scene.machine));
+        unmarked_image
+    };
+    let (written, unmarked_image) = join(write, let_it_return).await;
+    written.expect("three members have it");
+    // Its marks go out. Then the file is fenced, as after another write that fails.
+    sleep(SECOND).await;
+    scene.machine.reset_connections(1.0);
+    let open = scene.holder.open.take().expect("it is open");
+    let fence = Fence { file: open.id(), groups: vec![open.file().layout().first_group()] };
+    cluster.service().with_deadline(None).call(fence).await.expect("the service is up");
+    drop(open);
+    let revive = async {
+        all[1].restore(unmarked_image);
+        all[2].restore(lacking_image.into_inner().expect("it was sent"));
+        all[0].reset_connections(1.0);
+        set_paths(cluster, true, &all[..1], &strangers);
+        sleep(SECOND * 60).await;
+        set_paths(cluster, true, &all[3..4], &all[..3]);
+    };
+    watch(&scene.next, LockFamily::Range, revive).await;
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
-    use protocol::namespace::Fence;
-
     use super::*;
     use crate::scenarios::regressions::passes;
 
@@ -256,96 +354,20 @@ mod tests {
         }
     }
 
-    /// The killed holder's record is on two members of four. One of them is cut off while the other three settle its epoch.
-    /// Two of those then go back in time, and the third falls silent.
     #[test]
-    #[should_panic(expected = "K3: two old disks revive a dropped write under the next holder")]
-    fn known_bug_k3_a_dropped_write_stays_dropped_beside_two_old_disks() {
-        let trouble = async |cluster: &Cluster, workload: &Workload| {
-            let mut scene = Scene::set(cluster, workload, LockFamily::Range).await;
-            let all = members_then_spares(cluster, &scene.holder);
-            let outsiders = [scene.leader(), vec![cluster.world.node("admin")]].concat();
-            let connect = |nth: usize, is_open| {
-                let others = [&all[..nth], &all[nth + 1..], &outsiders].concat();
-                set_paths(cluster, is_open, &all[nth..=nth], &others);
-            };
-            scene.kill_in_overwrite(&all[2..4]).await;
-            scene.machine.reset_connections(1.0);
-            let images = [1, 2].map(|nth| (&all[nth], all[nth].snapshot()));
-            connect(0, false);
-            scene.holder.open = None;
-            let revive = async {
-                assert_ne!(cluster.world.count_rare("settled by dropping"), 0);
-                images.into_iter().for_each(|(node, image)| node.restore(image));
-                all[0].reset_connections(1.0);
-                connect(0, true);
-                set_paths(cluster, false, &all[3..4], &all[..3]);
-                sleep(SECOND * 60).await;
-                connect(3, true);
-                let_go(cluster, &scene.machine, &all).await;
-            };
-            watch(&scene.next, LockFamily::Range, revive).await;
-            Ok(())
-        };
-        let plan = |dice: &Dice| plan_with_code(dice, "2+2");
-        for seed in 0..8 {
-            let outcome = crate::scenario::stage(seed, simhost::Tracing::Off, plan, trouble).outcome;
-            let is_revived =
-                outcome.as_ref().is_err_and(|it| it.to_string().contains("changed under the holder"));
-            assert!(!is_revived, "K3: two old disks revive a dropped write under the next holder");
-            outcome.expect("nothing else goes wrong");
+    fn a_dropped_write_stays_dropped_beside_two_old_disks() {
+        for is_recent in [false, true] {
+            passes(
+                8,
+                |dice| plan_with_code(dice, "2+2"),
+                async |cluster, workload| revive_on_two_old_disks(cluster, workload, is_recent).await,
+            );
         }
     }
 
-    /// The other outcome that those three members must allow for. The write has returned, only the two that go back in time
-    /// had its mark, and the fourth has heard nothing from its peers. To know that the epoch is settled would lose it.
     #[test]
     fn a_write_that_returned_is_filled_in_though_two_old_disks_have_lost_its_marks() {
-        let plan = |dice: &Dice| plan_with_code(dice, "2+2");
-        passes(3, plan, async |cluster, workload| {
-            let mut scene = Scene::set(cluster, workload, LockFamily::Range).await;
-            let (all, machine) = (members_then_spares(cluster, &scene.holder), [scene.machine.clone()]);
-            let outsiders = [scene.leader(), vec![cluster.world.node("admin")]].concat();
-            let strangers = [&all[1..3], &all[4..], &outsiders].concat();
-            // By then every member has marked the first write.
-            sleep(SECOND * 10).await;
-            let (lacking_image, is_sent) = (std::cell::OnceCell::new(), tokio::sync::Notify::new());
-            let write = scene.holder.edit_in_turn(scene.turn, OVERWRITE);
-            let write = after_intent(cluster, &scene.machine, write, || {
-                set_paths(cluster, false, &all[3..4], &[&all[..3], &machine].concat());
-                all[..3].iter().for_each(|server| cluster.world.cut(server, &scene.machine));
-                lacking_image.get_or_init(|| all[2].snapshot());
-                is_sent.notify_one();
-            });
-            let let_it_return = async {
-                is_sent.notified().await;
-                sleep(SECOND / 10).await;
-                let unmarked_image = all[1].snapshot();
-                scene.hold_up(&all[..1]);
-                set_paths(cluster, false, &all[..1], &strangers);
-                all[..3].iter().for_each(|server| cluster.world.mend(server, &scene.machine));
-                unmarked_image
-            };
-            let (written, unmarked_image) = join(write, let_it_return).await;
-            written.expect("three members have it");
-            // Its marks go out. Then the file is fenced, as after another write that fails.
-            sleep(SECOND).await;
-            scene.machine.reset_connections(1.0);
-            let open = scene.holder.open.take().expect("it is open");
-            let fence = Fence { file: open.id(), groups: vec![open.file().layout().first_group()] };
-            cluster.service().with_deadline(None).call(fence).await.expect("the service is up");
-            drop(open);
-            let revive = async {
-                all[1].restore(unmarked_image);
-                all[2].restore(lacking_image.into_inner().expect("it was sent"));
-                all[0].reset_connections(1.0);
-                set_paths(cluster, true, &all[..1], &strangers);
-                sleep(SECOND * 60).await;
-                set_paths(cluster, true, &all[3..4], &all[..3]);
-            };
-            watch(&scene.next, LockFamily::Range, revive).await;
-            Ok(())
-        });
+        passes(3, |dice| plan_with_code(dice, "2+2"), lose_marks_on_two_old_disks);
     }
 
     #[test]

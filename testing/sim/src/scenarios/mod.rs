@@ -20,6 +20,7 @@ pub(crate) mod late_calls;
 #[cfg(test)]
 pub(crate) mod leaders;
 pub(crate) mod moves;
+pub(crate) mod old_disks;
 #[cfg(test)]
 pub(crate) mod overwrites;
 pub(crate) mod permissions;

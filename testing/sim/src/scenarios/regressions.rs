@@ -7,27 +7,50 @@ use futures::future::{join, join_all};
 use protocol::cluster::{FetchGroups, NewEpoch};
 use protocol::namespace::{Permissions, ROOT};
 use protocol::status::Health;
+use protocol::{SABOTAGE, Sabotage};
 use simhost::{Dice, Latency, Node, Spoil, Tracing};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Role};
 use crate::scenario::stage;
+use crate::scenarios::old_disks::FOUND_OLD;
 use crate::traps::members_then_spares;
 pub(crate) use crate::traps::{SECOND, servers};
 use crate::workload::{Worker, Workload};
-use crate::{Failure, Plan, inspection, traps};
+use crate::{Failure, Plan, Report, inspection, traps};
 
+/// A seed in which the service has recognised one old disk is run again with that disk unnoticed, as it would be if it had
+/// gone back by only a second. The quorum rules must hold either way.
 pub(crate) fn passes(
     seeds: u64,
     plan: impl Fn(&Dice) -> Plan,
     trouble: impl AsyncFn(&Cluster, &Workload) -> Result<(), Failure>,
 ) {
     for seed in 0..seeds {
-        if let Err(failure) = stage(seed, Tracing::Off, &plan, &trouble).outcome {
-            stage(seed, Tracing::Debug, &plan, &trouble);
-            panic!("seed {seed}: {failure}");
+        if pass_seed(seed, &plan, &trouble).rare.get(FOUND_OLD) == Some(&1) {
+            with_old_disks_unnoticed(|| drop(pass_seed(seed, &plan, &trouble)));
         }
     }
+}
+
+pub(crate) fn pass_seed(
+    seed: u64,
+    plan: &impl Fn(&Dice) -> Plan,
+    trouble: &impl AsyncFn(&Cluster, &Workload) -> Result<(), Failure>,
+) -> Report {
+    let report = stage(seed, Tracing::Off, plan, trouble);
+    if let Err(failure) = &report.outcome {
+        stage(seed, Tracing::Debug, plan, trouble);
+        panic!("seed {seed}, with the sabotage {:?}: {failure}", SABOTAGE.get());
+    }
+    report
+}
+
+/// Runs scenes as if each old disk had gone back by less than the service had heard of.
+pub(crate) fn with_old_disks_unnoticed(scenes: impl FnOnce()) {
+    let before = SABOTAGE.replace(Some(Sabotage::IgnoreDiskFloor));
+    scenes();
+    SABOTAGE.set(before);
 }
 
 /// Has the clients write something, and gives it time to reach the index.
@@ -586,11 +609,12 @@ fn a_disk_that_went_back_once_is_not_called_old_at_its_next_restart() {
 
             victim.restore(image);
             sleep(SECOND * 60).await;
-            let accusations = cluster.world.count_rare("disk went back");
+            let count = || cluster.world.count_rare("disk went back") + cluster.world.count_rare(FOUND_OLD);
+            let accusations = count();
             assert!(accusations > 0);
             victim.kill();
             sleep(SECOND * 60).await;
-            assert_eq!(cluster.world.count_rare("disk went back"), accusations);
+            assert_eq!(count(), accusations);
             Ok(())
         },
     );

@@ -113,6 +113,7 @@ pub fn of(status: &Status, survey: &ClusterSnapshot, laggards: &Laggards) -> Vec
     let mut findings = Vec::new();
     findings
         .extend(status.servers.iter().filter(|it| it.awaited).map(|it| awaited_advice(it.id, &it.address)));
+    findings.extend(crate::cluster::old_disks::finding(survey));
     if status.unavailable_groups > 0 {
         let (count, groups) = (status.unavailable_groups, status.groups);
         findings.push(format!(

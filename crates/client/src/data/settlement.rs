@@ -1,0 +1,196 @@
+//! Waiting until a file's records from earlier epochs are decided for good, as a lock must before it passes on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parking_lot::Mutex;
+use protocol::position::Position;
+use protocol::quorum::{Doubt, MemberState, are_settled};
+use protocol::store::{CheckSettled, ListMarks, MAX_ITEMS, MarkPage, RecordCursor, Settlement, StoreMarks};
+use protocol::{
+    At, Boot, Epoch, FileEvent, FileId, Group, GroupId, Header, Sabotage, Seat, ServerId, Version, sabotaged,
+};
+
+use super::fan_out::{Question, complete_a_write};
+use crate::{Error, Servers};
+
+/// A file in one of its groups, and the last of the epochs that are to be settled.
+type Item = (GroupId, FileId, Epoch);
+
+/// The runs of the servers whose word a settlement rests on, and how far each one's disk had got when it gave that word.
+type Positions = BTreeMap<(ServerId, Boot), Position>;
+
+struct AreSettled<'a> {
+    items: &'a [Item],
+    frees_staged: bool,
+}
+
+impl Question for AreSettled<'_> {
+    type Call = CheckSettled;
+    type Answer = Settlement;
+
+    fn call(&self, items: &[(usize, At)]) -> CheckSettled {
+        let items = items.iter().map(|&(item, at)| (at, self.items[item].1, self.items[item].2)).collect();
+        CheckSettled { items, frees_staged: self.frees_staged }
+    }
+
+    fn judge(&self, group: &Group, answers: &[(Seat, &Settlement)]) -> Result<(), Doubt> {
+        enough_are_settled(
+            group,
+            answers.iter().filter(|(_, it)| it.is_settled).map(|(seat, it)| (*seat, it.standing)),
+        )
+    }
+}
+
+fn enough_are_settled(
+    group: &Group,
+    settled: impl Iterator<Item = (Seat, MemberState)>,
+) -> Result<(), Doubt> {
+    if are_settled(group, &Vec::from_iter(settled)) { Ok(()) } else { Err(Doubt::TooFew) }
+}
+
+/// The last check, which also hears enough members that have the fact.
+struct KnowSettled<'a>(AreSettled<'a>, &'a Mutex<Positions>);
+
+impl Question for KnowSettled<'_> {
+    type Call = CheckSettled;
+    type Answer = Settlement;
+
+    fn call(&self, items: &[(usize, At)]) -> CheckSettled {
+        self.0.call(items)
+    }
+
+    fn judge(&self, group: &Group, answers: &[(Seat, &Settlement)]) -> Result<(), Doubt> {
+        self.0.judge(group, answers)?;
+        complete_a_write(group, answers.iter().filter(|(_, it)| it.has_fact).map(|(_, it)| it.standing))?;
+        let mut positions = self.1.lock();
+        for (member, answer) in answers.iter().map(|(seat, answer)| (group.member(*seat), answer)) {
+            let known = positions.entry((member.server, member.boot)).or_default();
+            *known = answer.position.max(*known);
+        }
+        Ok(())
+    }
+}
+
+/// What the settled members of one group have listed of one file's marks.
+#[derive(Default)]
+struct Listed {
+    marks: BTreeMap<Version, Header>,
+    /// The earliest place at which one of their pages ended.
+    next: Option<RecordCursor>,
+}
+
+/// One page of each item's marks.
+struct NextMarks<'a> {
+    items: &'a [(Item, RecordCursor)],
+    listed: Mutex<BTreeMap<(GroupId, FileId), Listed>>,
+}
+
+impl Question for NextMarks<'_> {
+    type Call = ListMarks;
+    type Answer = MarkPage;
+
+    fn call(&self, items: &[(usize, At)]) -> ListMarks {
+        let item = |&(item, at): &(usize, At)| {
+            let ((_, file, epoch), from) = self.items[item];
+            (at, file, epoch, from)
+        };
+        ListMarks(items.iter().map(item).collect())
+    }
+
+    fn judge(&self, group: &Group, answers: &[(Seat, &MarkPage)]) -> Result<(), Doubt> {
+        let settled = || answers.iter().filter(|(_, page)| page.is_settled);
+        enough_are_settled(group, settled().map(|(seat, page)| (*seat, page.standing)))?;
+        let mut all = self.listed.lock();
+        for (_, page) in settled() {
+            let listed = all.entry((group.id, page.file)).or_default();
+            listed.marks.extend(page.marks.iter().map(|header| (header.version, header.clone())));
+            listed.next = listed.next.into_iter().chain(page.next).min();
+        }
+        Ok(())
+    }
+}
+
+struct KeepMarks(Vec<Vec<Header>>);
+
+impl Question for KeepMarks {
+    type Call = StoreMarks;
+    type Answer = MemberState;
+
+    fn call(&self, items: &[(usize, At)]) -> StoreMarks {
+        StoreMarks(items.iter().map(|&(item, at)| (at, self.0[item].clone())).collect())
+    }
+
+    fn judge(&self, group: &Group, answers: &[(Seat, &MemberState)]) -> Result<(), Doubt> {
+        complete_a_write(group, answers.iter().map(|(_, standing)| **standing))
+    }
+}
+
+impl Servers {
+    /// Returns once every record that a file has in a group, from that epoch or an earlier one, is either complete or
+    /// never will be. The groups must have later epochs, in which their members settle such records by themselves.
+    ///
+    /// 1. A check that frees no staged fragment, because a settler may need them until it passes.
+    /// 2. A check that frees them, and so makes [`FileEvent::Settled`] true.
+    /// 3. The marks are handed on, and then the fact is announced. A record of a settled epoch is dropped if no member
+    ///    has its mark, so the marks must be as safe from old disks as the fact is.
+    /// 4. A check for a disk that went back in time before the fact was complete, when a settler could still decide to fill
+    ///    its record in.
+    ///
+    /// The result holds beside one old disk. It holds beside any number once the returned positions are
+    /// [floors](protocol::position), if those runs of the servers have not ended by then.
+    pub async fn await_settled(&self, items: &[Item]) -> Result<Positions, Error> {
+        let positions = Mutex::default();
+        for batch in items.chunks(MAX_ITEMS) {
+            let groups: Vec<_> = batch.iter().map(|(group, ..)| *group).collect();
+            let check = |frees_staged| AreSettled { items: batch, frees_staged };
+            self.in_time(self.canvass(&check(false), &groups)).await?;
+            self.in_time(self.canvass(&check(true), &groups)).await?;
+            if !sabotaged(Sabotage::SettleWithoutMarks) {
+                self.hand_on_marks(batch).await?;
+            }
+            let facts = batch.iter().map(|&(group, file, epoch)| (group, file, FileEvent::Settled(epoch)));
+            self.announce(facts.collect()).await?;
+            self.in_time(self.canvass(&KnowSettled(check(true), &positions), &groups)).await?;
+        }
+        Ok(positions.into_inner())
+    }
+
+    /// Has k + 1 members store each mark that a settled member has, unless every peer has read that from its log.
+    async fn hand_on_marks(&self, items: &[Item]) -> Result<(), Error> {
+        let mut items = Vec::from_iter(items.iter().map(|&item| (item, RecordCursor::default())));
+        while !items.is_empty() {
+            let question = NextMarks { items: &items, listed: Mutex::default() };
+            self.in_time(
+                self.canvass(&question, &Vec::from_iter(items.iter().map(|((group, ..), _)| *group))),
+            )
+            .await?;
+            let listed = question.listed.into_inner();
+
+            let unread = listed.iter().filter(|(_, it)| !it.marks.is_empty());
+            let (groups, marks): (Vec<_>, _) =
+                unread.map(|((group, _), it)| (*group, Vec::from_iter(it.marks.values().cloned()))).unzip();
+            self.in_time(self.canvass(&KeepMarks(marks), &groups)).await?;
+
+            let resume =
+                |(item @ (group, file, _), _): (Item, _)| Some((item, listed.get(&(group, file))?.next?));
+            items = items.into_iter().filter_map(resume).collect();
+        }
+        Ok(())
+    }
+
+    /// The files for which [`Self::await_settled`] would have to wait now. This is only a hint, and changes nothing.
+    pub async fn unsettled_files(&self, items: &[Item]) -> BTreeSet<FileId> {
+        let mut files = BTreeSet::new();
+        for batch in items.chunks(MAX_ITEMS) {
+            let open =
+                match batch.iter().map(|(group, ..)| self.roster(*group)).collect::<Result<Vec<_>, _>>() {
+                    Ok(rosters) => {
+                        self.sweep(&AreSettled { items: batch, frees_staged: false }, &rosters).await
+                    }
+                    Err(_) => (0..batch.len()).collect(),
+                };
+            files.extend(open.into_iter().map(|item| batch[item].1));
+        }
+        files
+    }
+}

@@ -1,0 +1,244 @@
+//! Several disks of one group go back in time at once. The service's floors show each of them to be old.
+
+use futures::future::{join, join_all};
+use simhost::{Dice, Latency, Node};
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::Cluster;
+use crate::traps::{SECOND, members_then_spares, set_paths};
+use crate::workload::{Worker, Workload};
+use crate::{Failure, Plan};
+
+/// The rare path that a server takes when it finds that its disk is old.
+pub(crate) const FOUND_OLD: &str = "disk below its floor";
+/// A heartbeat and a commit take less than this.
+const FLOOR_LAG: std::time::Duration = std::time::Duration::from_secs(3);
+
+/// The file is one chunk, in which each member has a unit or two.
+pub(crate) fn plan(code: &str, servers: usize) -> impl Fn(&Dice) -> Plan {
+    move |dice| {
+        let quiet = Plan::quiet(dice, code, servers);
+        Plan { span: 256, unit: 16, chunk: 256, deadline: SECOND * 30, buffered: false, ..quiet }
+    }
+}
+
+/// A writer and a reader on two machines, with a file that every member has; and the servers, its members first.
+async fn share_a_file(cluster: &Cluster, workload: &Workload) -> (Worker, Worker, Vec<Node>) {
+    let mut writer = workload.worker(cluster).await;
+    let mut reader = workload.worker_on(cluster, &cluster.world.node("reader")).await;
+    writer.create("a", false).await.expect("all is well");
+    reader.create("a", false).await.expect("all is well");
+    writer.write(0, cluster.plan.span).await.expect("all is well");
+    sleep(SECOND * 30).await;
+    let all = members_then_spares(cluster, &writer);
+    (writer, reader, all)
+}
+
+/// A write misses the first member. The next two go back in time, and with a reader they hear only the first.
+pub(crate) async fn two_forget_a_write(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let (writer, reader, all) = share_a_file(cluster, workload).await;
+    let informed = [&all[3..cluster.plan.code.n()], &[cluster.world.node("admin")]].concat();
+    let island = [&all[..3], &[cluster.world.node("reader")]].concat();
+    let images = [all[1].snapshot(), all[2].snapshot()];
+    set_paths(cluster, false, &all[..1], &[&all[1..3], &informed].concat());
+    writer.write(0, cluster.plan.span).await.expect("one server may be silent");
+    sleep(FLOOR_LAG).await;
+
+    set_paths(cluster, false, &island[1..], &informed);
+    all[1..3].iter().zip(images).for_each(|(node, image)| node.restore(image));
+    all[0].reset_connections(1.0);
+    set_paths(cluster, true, &all[..1], &all[1..3]);
+    sleep(SECOND * 15).await;
+    join_all((0..8).map(|unit| reader.read(unit * 16, 16))).await;
+
+    // Too few fragments of the write are left, so the group is whole only once it has been made again.
+    set_paths(cluster, true, &island, &informed);
+    all.iter().chain(&informed).for_each(|node| node.reset_connections(1.0));
+    sleep(SECOND * 60).await;
+    writer.write(0, cluster.plan.span).await.expect("all are up");
+    Ok(())
+}
+
+/// The power fails again and again, each time with commits under way on slow disks.
+pub(crate) async fn power_fails_amid_commits(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let (writer, _, all) = share_a_file(cluster, workload).await;
+    let dice = cluster.world.dice();
+    for _ in 0..6 {
+        let victim = &all[dice.range(0..=cluster.plan.code.n() - 1)];
+        victim.set_disk_latency(Latency { usual: 900, ..cluster.plan.disk_latency });
+        let writes = async {
+            while writer.write(0, cluster.plan.span).await.is_some() {
+                sleep(SECOND / 10).await;
+            }
+        };
+        let cut = async {
+            sleep(dice.millis(2000..=5000)).await;
+            victim.power_off();
+            victim.set_disk_latency(cluster.plan.disk_latency);
+        };
+        let _never_done = join(timeout(SECOND * 5, writes), cut).await;
+        sleep(SECOND * 15).await;
+    }
+    check_none_is_old(cluster)
+}
+
+/// For a run in which no disk has lost anything that it had synced.
+pub(crate) fn check_none_is_old(cluster: &Cluster) -> Result<(), Failure> {
+    match cluster.world.count_rare(FOUND_OLD) {
+        0 => Ok(()),
+        count => Err(Failure::Error(format!("a sound disk was taken for an old one, {count} times"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::ServerId;
+    use protocol::cluster::{AcceptDisks, AcceptError};
+
+    use super::*;
+    use crate::inspection;
+    use crate::scenarios::props::{accept_losses, daemon, row, status};
+    use crate::scenarios::regressions::passes;
+
+    #[test]
+    fn two_old_disks_hide_no_write() {
+        for (code, servers) in [("8+2", 13), ("3+2", 9)] {
+            passes(3, plan(code, servers), two_forget_a_write);
+        }
+    }
+
+    #[test]
+    fn a_power_cut_makes_no_disk_old() {
+        passes(4, plan("2+2", 5), power_fails_amid_commits);
+    }
+
+    #[test]
+    fn an_old_image_is_recognised_each_time_that_it_is_put_back_and_not_after_that() {
+        passes(2, plan("2+2", 5), async |cluster, workload| {
+            let (writer, _, all) = share_a_file(cluster, workload).await;
+            let image = all[0].snapshot();
+            writer.write(0, cluster.plan.span).await.expect("all is well");
+            sleep(FLOOR_LAG).await;
+            for times in 1..=2 {
+                all[0].restore(image.clone());
+                sleep(SECOND * 20).await;
+                all[0].power_off();
+                sleep(SECOND * 20).await;
+                assert_eq!(cluster.world.count_rare(FOUND_OLD), times);
+            }
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn floors_are_committed_once_a_second_at_most_and_never_while_the_cluster_is_idle() {
+        passes(1, plan("8+2", 13), async |cluster, workload| {
+            let (writer, _, _) = share_a_file(cluster, workload).await;
+            let commits = || cluster.world.count_rare("floors raised");
+            let at_first = commits();
+            for _ in 0..100 {
+                join(writer.write(0, cluster.plan.span), sleep(SECOND / 10)).await;
+            }
+            assert!((5..=11).contains(&(commits() - at_first)), "{}", commits() - at_first);
+            sleep(SECOND * 120).await;
+            let at_rest = commits();
+            sleep(SECOND * 300).await;
+            assert_eq!(commits(), at_rest);
+            Ok(())
+        });
+    }
+
+    /// The servers in the command that `status` gives.
+    async fn named_by_status(cluster: &Cluster) -> Vec<ServerId> {
+        let findings = status(cluster).await.findings;
+        let ids =
+            findings.iter().filter_map(|it| it.split_once("`stripeline server accept ")?.1.split_once('`'));
+        ids.flat_map(|(ids, _)| ids.split(' ')).map(|id| id.parse().expect("an id")).collect()
+    }
+
+    async fn accept(cluster: &Cluster, servers: &[ServerId]) -> Result<usize, AcceptError> {
+        let answer = cluster.service().call(AcceptDisks(servers.to_vec())).await;
+        answer.expect("the service is up").map(|groups| groups.len())
+    }
+
+    /// Overwrites the file. Then `old` members go back to before that, and the others restart, while none
+    /// of them reaches another. Returns their ids, sorted.
+    async fn put_back(cluster: &Cluster, writer: &Worker, all: &[Node], old: usize) -> Vec<ServerId> {
+        let members = &all[..cluster.plan.code.n()];
+        let images = Vec::from_iter(all[..old].iter().map(Node::snapshot));
+        writer.write(0, cluster.plan.span).await.expect("all is well");
+        sleep(FLOOR_LAG).await;
+        set_paths(cluster, false, members, members);
+        all[..old].iter().zip(images).for_each(|(node, image)| node.restore(image));
+        sleep(SECOND * 10).await;
+        members[old..].iter().for_each(Node::power_off);
+        set_paths(cluster, true, members, members);
+        sleep(SECOND * 60).await;
+        let mut ids = join_all(all[..old].iter().map(async |node| row(cluster, node).await.id)).await;
+        ids.sort();
+        ids
+    }
+
+    fn patient(dice: &Dice) -> Plan {
+        Plan { grace: SECOND * 3600, ..plan("2+2", 14)(dice) }
+    }
+
+    #[test]
+    fn a_group_with_too_many_old_disks_waits_until_an_operator_accepts_them() {
+        for old in [3, 4] {
+            passes(2, patient, async |cluster, workload| {
+                let (writer, reader, all) = share_a_file(cluster, workload).await;
+                let ids = put_back(cluster, &writer, &all, old).await;
+                assert!(reader.read(0, cluster.plan.span).await.is_none(), "the write may be lost");
+                assert_eq!(named_by_status(cluster).await, ids);
+
+                assert_eq!(
+                    accept(cluster, &ids[..old - 1])
+                        .await
+                        .map_err(|it| matches!(it, AcceptError::NotNamed(_))),
+                    Err(true)
+                );
+                let spare = row(cluster, &all[5]).await.id;
+                let with_spare = [&ids[..], &[spare]].concat();
+                assert_eq!(accept(cluster, &with_spare).await, Err(AcceptError::NotNeeded(spare)));
+                assert!(accept(cluster, &ids).await.is_ok_and(|groups| groups > 0));
+                let suspect = reader.open.as_ref().expect("it is open").read(0, 16).await;
+                // With three old disks, the fourth still knows of the write, which cannot be decoded.
+                assert!(
+                    suspect.is_err() && (old == 3 || matches!(suspect, Err(client::Error::Suspect(0)))),
+                    "{suspect:?}"
+                );
+                writer.write(0, cluster.plan.span).await.expect("the group goes on");
+                reader.read(0, cluster.plan.span).await.expect("those bytes are new");
+                accept_losses(cluster).await;
+                inspection::await_health(cluster).await?;
+                assert_eq!(named_by_status(cluster).await, []);
+
+                // That acceptance does not cover the next time.
+                let ids = put_back(cluster, &writer, &all, old).await;
+                assert!(reader.read(0, cluster.plan.span).await.is_none(), "the write may be lost");
+                assert!(accept(cluster, &ids).await.is_ok_and(|groups| groups > 0));
+                writer.write(0, cluster.plan.span).await.expect("the group goes on");
+                accept_losses(cluster).await;
+                Ok(())
+            });
+        }
+    }
+
+    #[test]
+    fn old_disks_are_not_accepted_while_a_member_that_may_know_better_is_silent() {
+        passes(2, patient, async |cluster, workload| {
+            let (writer, reader, all) = share_a_file(cluster, workload).await;
+            let silent = daemon(cluster, &all[3]);
+            let refusal = async {
+                let ids = put_back(cluster, &writer, &all, 2).await;
+                assert_eq!(named_by_status(cluster).await, []);
+                assert_eq!(accept(cluster, &ids).await, Err(AcceptError::NotNeeded(ids[0])));
+            };
+            cluster.hold_down_while(&silent, refusal).await;
+            inspection::await_health(cluster).await?;
+            reader.read(0, cluster.plan.span).await.expect("two members have the write");
+            Ok(())
+        });
+    }
+}
