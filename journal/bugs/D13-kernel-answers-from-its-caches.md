@@ -46,8 +46,8 @@ The [watchdog](../watchdog.md) has closed the cases of a paused or killed daemon
 
 - **A mapping beyond the kept size.** `filemap_fault` returns `SIGBUS` there before it asks for anything. `fsnotify_mmap_perm` sends only pre-content events, which FUSE does not allow, so the mount cannot even know of that mapping.
 - **An eviction that takes more than half a second**, as one of many gigabytes may, can end after the write has stopped waiting.
-- **Mounts with no gate.** `fanotify_init` gives permission events only with `CAP_SYS_ADMIN` in the first user namespace.
-- **Some copies.** The event does not say which call it is, nor which size the kernel went by. So an unseen caller's copy is not refused, nor one that takes over 2 s to reach the gate while another call raises the size.
+- **Mounts with no gate,** for files whose size must be [near](../far-size.md). `fanotify_init` gives permission events only with `CAP_SYS_ADMIN` in the first user namespace.
+- **Some copies.** The event does not say which call it is, nor which size the kernel went by. So an unseen caller's opens get the far size, but its copy is not refused once the size must be near. Nor is one that takes over 2 s to reach the gate while another call raises the size.
 
 In none of these can the call be made to wait or fail. Most send the mount nothing at all. A copy does stop at the gate, but an unseen caller's looks like every other read there, and each read at the end of a file that has grown
 would have to be refused. And the writer cannot wait for the eviction in place of the reader, because it cannot tell a slow mount from one that is gone for good.

@@ -70,6 +70,17 @@ fn as_root_the_reads_of_unseen_callers_see_another_mounts_writes() {
     assert_eq!(missing_overwrite(|name| beside(&blind, &format!("unseen-mapped-{name}"))), [""; 0]);
 }
 
+/// The gate cannot tell that read from a plain one, so only a far size helps.
+#[test]
+fn as_root_an_unseen_callers_copy_goes_beyond_the_old_end() {
+    let blind = OddMount::blind(&HEALTHY);
+    let [here, there] = beside(&blind, "unseen-copied");
+    let (writer, source, target) =
+        (open(&here), File::open(there).unwrap(), open(&blind.join("unseen-copy")));
+    writer.write_all_at(b"new", 0).unwrap();
+    assert_eq!(rustix::fs::copy_file_range(&source, None, &target, None, 100), Ok(3));
+}
+
 #[test]
 fn as_root_libaio_follows_a_growing_file_on_each_lane_while_others_stat_it() {
     let ([here, there], done) = (on_both(&HEALTHY, "followed"), AtomicBool::new(false));

@@ -97,7 +97,7 @@ impl Volume {
         /// The kernel's value, which `libc` gives as 0 on 64-bit systems. A descriptor without it cannot reach a far offset.
         const O_LARGEFILE: i32 = rustix::fs::OFlags::LARGEFILE.bits() as i32;
         let may_write = has(flags, libc::O_WRONLY | libc::O_RDWR);
-        let is_wanted = !self.gate.is_on() || may_write && !can_probably_trace(caller);
+        let is_wanted = !self.gate.is_on() || !can_probably_trace(caller);
         let must_fall = self.inodes.with(file.node(), |inode| {
             let size = &mut inode.size;
             file.note_open(size, flags);
