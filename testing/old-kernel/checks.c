@@ -15,6 +15,7 @@
 #include <string.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/mount.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -334,6 +335,20 @@ static void replaced_file_stays_open(void) {
     IS(pread(here, bytes, 999, 0), 100);
 }
 
+// The kernel takes a new mode for an open file only by a `stat` of the mount's own.
+static void covered_mount_reaches_itself(void) {
+    char link[64], *top = strdup(here_path);
+    *strrchr(top, '/') = 0;
+    open_both();
+    sprintf(link, "/proc/self/fd/%d", here);
+    IS(access(link, X_OK), -1);
+    IS(fchmod(there, 0755), 0);
+    IS(mount("cover", top, "tmpfs", 0, NULL), 0);
+    int outcome = access(link, X_OK);
+    IS(umount(top), 0);
+    IS(outcome, 0);
+}
+
 static void survives(int by_syncfs) {
     int file = opened(here_path, O_WRONLY | O_CREAT);
     fill(file, 'o', 100, 0);
@@ -397,6 +412,7 @@ int main(int count, char **words) {
     failures += FAILS(modes_hold);
     failures += FAILS(working_directory_follows_a_move);
     failures += FAILS(replaced_file_stays_open);
+    failures += FAILS(covered_mount_reaches_itself);
     failures += FAILS(mapping_of_a_paused_mount);
     return failures != 0;
 }
