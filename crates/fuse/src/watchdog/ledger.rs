@@ -58,6 +58,8 @@ pub(crate) enum Use {
 pub(super) struct Shared {
     /// In nanoseconds of [`uptime`], or 0 if there is no lease.
     deadline: AtomicU64,
+    /// How often the watchdog has begun to evict. It writes nothing else.
+    pub(super) evictions: AtomicU64,
     rows_used: AtomicU64,
     /// A [`Use`], or 0 if the row is free, and a number.
     rows: [[AtomicU64; 2]; ROWS],
@@ -101,6 +103,10 @@ impl Ledger {
             None => ends.remove(&lease),
         };
         self.shared.deadline.store(ends.values().min().map_or(0, |end| end.as_nanos() as u64), SeqCst);
+    }
+
+    pub(crate) fn evictions(&self) -> u64 {
+        self.shared.evictions.load(SeqCst)
     }
 
     /// If not, the watchdog may have evicted already, and would not do so again.

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, OwnedFd, RawFd};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::Duration;
 
@@ -48,6 +49,7 @@ pub fn run_watchdog() -> io::Result<()> {
         let deadline = ledger.deadline().filter(|&deadline| Some(deadline) != handled);
         let left = deadline.map_or(LONGEST_SLEEP, |deadline| (deadline + GRACE).saturating_sub(uptime()));
         if left.is_zero() {
+            ledger.evictions.fetch_add(1, SeqCst);
             let (connection, nodes) = (connection.clone(), ledger.listed(Use::Leased));
             thread::Builder::new().spawn(move || evict_around_locks(&connection, nodes))?;
             handled = deadline;

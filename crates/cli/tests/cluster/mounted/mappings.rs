@@ -72,6 +72,11 @@ for offset in sys.stdin: print(ctypes.string_at(start + int(offset), 3).decode()
     /// Whether it dies of `SIGBUS` at this offset.
     pub(super) fn dies_at(mut self, offset: u64) -> bool {
         self.ask(offset);
+        self.dies()
+    }
+
+    /// Whether it dies of `SIGBUS` at what it has been asked.
+    pub(super) fn dies(mut self) -> bool {
         drop(self.process.stdin.take());
         self.process.wait().unwrap().signal() == Some(libc::SIGBUS)
     }
@@ -87,13 +92,9 @@ for offset in sys.stdin: print(ctypes.string_at(start + int(offset), 3).decode()
 
     /// Whether any page of the file is mapped.
     pub(super) fn has_pages_of(&self, path: &Path) -> bool {
-        self.kibibytes_of(path) > 0
-    }
-
-    pub(super) fn kibibytes_of(&self, path: &Path) -> usize {
         let maps = fs::read_to_string(format!("/proc/{}/smaps", self.process.id())).unwrap();
         let mut lines = maps.lines().skip_while(|line| !line.ends_with(path.to_str().unwrap()));
-        lines.find_map(|line| line.strip_prefix("Rss:")?.strip_suffix("kB")?.trim().parse().ok()).unwrap()
+        !lines.find(|line| line.starts_with("Rss:")).unwrap().ends_with(" 0 kB")
     }
 }
 
@@ -324,10 +325,13 @@ fn as_root_an_unseen_callers_splice_gives_no_zeros_on_a_mount_that_has_moved() {
 #[test]
 fn an_open_ends_at_the_deadline_beside_a_fault_that_outwaits_it() {
     let (code, mount_flags) = (Some("4+2".into()), vec!["--deadline".into(), "10s".into()]);
-    let cluster = crate::fixture::launch(Plan { code, mount_flags, ..Plan::servers(6).mounts(1) });
+    // Servers that cannot trust their clocks give no size without as many answers as the bytes need.
+    let plan = Plan { code, mount_flags, ..Plan::servers(6).mounts(1) }.trusting_clocks();
+    let cluster = crate::fixture::launch(plan);
     let path = cluster.mount_points()[0].join("file");
-    let file = open(&path);
-    file.write_all_at(&vec![b'x'; 2 * FAR as usize], 0).unwrap();
+    // While it is open for writing its size is far, and the kernel drops the first pages as that is lowered.
+    fs::write(&path, vec![b'x'; 2 * FAR as usize]).unwrap();
+    let file = File::open(&path).unwrap();
     let (voters, mut servers) =
         (cluster.status().unwrap()["voters"].to_string(), Vec::from_iter(servers(&cluster)));
     servers.sort_by_key(|&server| !voters.contains(&cluster.address(server)));
@@ -340,7 +344,7 @@ fn an_open_ends_at_the_deadline_beside_a_fault_that_outwaits_it() {
     })
     .unwrap();
     let mut mapper = Mapper::start(&path, libc::MAP_PRIVATE);
-    assert_eq!(mapper.look(FAR), "xxx");
+    assert_eq!([mapper.look(FAR), mapper.look(FAR)], ["xxx"; 2]);
     freeze(&cluster);
     wait_until("the page to be evicted", || Ok(!mapper.has_pages_of(&path))).unwrap();
     mapper.ask(FAR);

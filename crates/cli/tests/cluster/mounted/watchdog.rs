@@ -66,6 +66,26 @@ fn a_paused_mount_loses_its_pages_even_behind_a_locked_one() {
     assert_paused_mount_shows_no_old_page(&launch(&[]));
 }
 
+/// The fault reaches the daemon before that has noticed its own lapse.
+#[test]
+fn a_page_that_the_watchdog_has_taken_is_waited_for_beyond_the_deadline() {
+    let cluster = launch(&["--deadline", "10s"]);
+    let [elsewhere, path] = on_both(&cluster, "file");
+    open(&elsewhere).write_all_at(b"old", FAR).unwrap();
+    let file = File::open(&path).unwrap();
+    let mut mapper = Mapper::start(&path, libc::MAP_PRIVATE);
+    pause_with_page(&cluster, &mut mapper, &path);
+    freeze(&cluster);
+    let evicted = wait_until("the page to be evicted", || Ok(!mapper.has_pages_of(&path)));
+    mapper.ask(FAR);
+    mapper.await_fault();
+    cluster.resume(Node::Mount(1));
+    let reads = [0; 3].map(|_| file.read_at(&mut [0], 0).is_ok());
+    thaw(&cluster);
+    evicted.unwrap();
+    assert_eq!((reads, mapper.answer()), ([false; 3], "old".into()));
+}
+
 #[test]
 fn a_watchdog_outlasts_signals_is_replaced_if_killed_and_ends_with_its_mount() {
     let cluster = launch(&[]);
@@ -156,9 +176,10 @@ fn a_fault_that_waits_for_a_paused_mount_ends_when_that_is_killed() {
     pause_with_page(&cluster, &mut mapper, &there);
     waiter.ask(0);
     waiter.await_fault();
-    wait_until("the page to be evicted", || Ok(!mapper.has_pages_of(&there))).unwrap();
+    let evicted = wait_until("the page to be evicted", || Ok(!mapper.has_pages_of(&there)));
     cluster.kill(Node::Mount(1)).unwrap();
-    assert!(waiter.dies_at(0));
+    evicted.unwrap();
+    assert!(waiter.dies());
     wait_until("the watchdog to end", || Ok(has_ended(watchdog))).unwrap();
 }
 
@@ -173,13 +194,12 @@ while True: pages[0] = ord('x'); time.sleep(0.001)";
     open(&path).write_all_at(b"old", FAR).unwrap();
     let _storer =
         Running::start(Command::new("python3").args(["-c", script]).arg(&path).stdin(Stdio::null()));
-    let mut mapper = Mapper::start(&path, libc::MAP_SHARED);
-    wait_until("a store", || Ok(mapper.look(0).starts_with('x'))).unwrap();
+    let [mut witness, mut mapper] = [0; 2].map(|_| Mapper::start(&path, libc::MAP_SHARED));
+    assert_eq!(mapper.look(FAR), "old");
+    wait_until("a store", || Ok(witness.look(0).starts_with('x'))).unwrap();
     assert_eq!(mapper.look(FAR), "old");
     freeze(&cluster);
-    let evicted = wait_until("the clean page to be evicted", || {
-        Ok(mapper.kibibytes_of(&path) <= rustix::param::page_size() >> 10)
-    });
+    let evicted = wait_until("the clean page to be evicted", || Ok(!mapper.has_pages_of(&path)));
     thaw(&cluster);
     evicted.unwrap();
 }

@@ -95,6 +95,8 @@ struct State {
     served: Runs,
     /// Those that were evicted only because a server was out of reach, and have not been served since.
     withdrawn: Runs,
+    /// How many of the watchdog's evictions have been counted as withdrawals.
+    watchdog_evictions: u64,
     /// The reads that are under way, by the date of their present try.
     reads: BTreeMap<u64, Read>,
     date: u64,
@@ -146,6 +148,10 @@ impl Mappings {
             Mapped { watch: Arc::new(self.watcher.watch(file_of(node), pages.clone())), pages }
         });
         let mut state = mapped.pages.state.lock();
+        let evictions = LEDGER.evictions();
+        if std::mem::replace(&mut state.watchdog_evictions, evictions) != evictions {
+            state.served.clone().iter().for_each(|run| state.withdrawn.add(run));
+        }
         state.served.take(&range);
         Fault { mapped: mapped.clone(), date: state.begin_read(range.clone()), range }
     }
