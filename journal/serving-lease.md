@@ -25,6 +25,9 @@ These were rejected by reasoning, and not built:
   The price is that a lease arrives a heartbeat or two after it was earned, which is why the term is 8 s and not 5.
 - **List every server that was never removed.** Deaths that come one at a time would in the end leave no majority, as they once did for names. A server with no seat is listed only while it is up.
 
+A restored service counts only servers whose seats it can vouch for, as it does for names. That refused a removal with three intact servers and two emptied ones of six at 3+3, since no group had a read quorum.
+So it is also enough that the silent servers are too few for half of the widest group.
+
 ## Frozen clocks
 
 A frozen server wakes with its lease intact. The simulator had hidden that, because its timers ran on in a freeze ([simulator.md](simulator.md#clocks-that-stop)).

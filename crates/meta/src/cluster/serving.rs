@@ -11,7 +11,7 @@ use std::time::Duration;
 use engine::{Error, Table, Tables};
 use protocol::cluster::{DrainError, Heartbeat};
 use protocol::serving::{FORCE_WAIT, LeaseReply, LeaseRequest, PeerList, PeerListId, Round};
-use protocol::{Boot, Sabotage, ServerId, sabotaged};
+use protocol::{Boot, Group, Sabotage, ServerId, sabotaged};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -215,7 +215,17 @@ impl Service {
         }
         let turnout = self.turnout()?;
         let (up, all) = (turnout.seated, turnout.seated + turnout.silent.len());
-        Ok(if up * 2 > all { Ok(()) } else { Err(DrainError::Minority { up, needed: all / 2 + 1, all }) })
+        // Wherever the old voters have moved the seats, they have as many witnesses as the widest group has members.
+        let roster = self.roster()?;
+        let width = |group: &Group| group.members.iter().filter(|member| !member.address.is_empty()).count();
+        let widest = roster.groups.iter().map(width).max().unwrap_or(0);
+        let (silent, displaced) = (all - up, roster.servers.values().filter(|it| it.is_displaced()).count());
+        let are_too_few = silent * 2 < widest && (silent + displaced) * 2 <= widest;
+        Ok(if up * 2 > all || are_too_few {
+            Ok(())
+        } else {
+            Err(DrainError::Minority { up, needed: all / 2 + 1, all })
+        })
     }
 
     /// Returns once a server has no lease, and can get none while the result is held. Refuses if too few servers are up.
