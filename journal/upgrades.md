@@ -40,7 +40,8 @@ ever notice a difference.
 - *Have the leader's state sent to all.* openraft ignores a snapshot that is not ahead of what is committed.
 - **Keep the effect of old commands.** A new rule hangs on a new field, whose default is the old rule. A test replays real old logs from their first entry, and compares the tables.
 
-The last is chosen. Its weakness is that the test knows only the commands and cases that are in those logs.
+The last is chosen. Its weakness is that the test knows only the commands and cases that are in those logs. A reading of every change to `apply` since format 9 found one that
+is not gated: an old `Register` from a new address no longer raises that server's floor. The row only rises, and the next position that is committed levels it on every voter.
 
 ## `migrate`
 
