@@ -50,6 +50,9 @@ A file's id is its key on the storage servers, and tombstones free by id. So the
 To compare size and mtime before the swap is not enough: a whole open, write and close fits between that look and the commit. So any open cancels the copy, in the open's own commit. Readers cancel it too,
 because the service does not hear of a node's second open of a file.
 
+The first version lost writes, and every simulated test passed. Sixteen programs that appended through two real mounts, while `migrate` moved their files back and forth, lost 4 of 779 appends. The copy is made
+in limbo, so that it can be opened, and it stayed there after the swap. A second swap within those seconds could then not bury it, and an open that had already looked it up wrote to a file with no name. With that fixed, the same load lost none of 1,034.
+
 The mount does the copying, because a command that takes a path needs no key, and a nameless file cannot be opened through the kernel. One long call would show no progress, and could not be ended where the
 mount cannot see its caller. So the command polls, and a job that is not polled is dropped.
 

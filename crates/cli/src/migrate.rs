@@ -116,7 +116,9 @@ impl Migrate {
                 Err(error) if path == top => {
                     return Err(error.context(format!("cannot migrate {}", top.display())));
                 }
-                Err(error) if !is_gone(&path) => tally.fail(&path, &error),
+                Err(error) if !error.downcast_ref().is_some_and(is_not_found) && !is_gone(&path) => {
+                    tally.fail(&path, &error)
+                }
                 _ => {}
             }
         }
@@ -127,7 +129,11 @@ impl Migrate {
 }
 
 fn is_gone(path: &Path) -> bool {
-    path.symlink_metadata().is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound)
+    path.symlink_metadata().is_err_and(|error| is_not_found(&error))
+}
+
+fn is_not_found(error: &std::io::Error) -> bool {
+    error.kind() == std::io::ErrorKind::NotFound
 }
 
 impl Tally {

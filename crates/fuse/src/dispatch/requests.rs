@@ -191,7 +191,12 @@ impl Filesystem for Dispatcher {
             let client = volume.client_for(&caller);
             let (file, place) = (file_of(node), Place::new(file_of(parent), &name));
             volume.prepare(&caller, &client, &Publication::Link(file, place.clone())).await?;
-            Ok(volume.introduce(volume.found(client.link_prepared(file, place).await?), came))
+            let linked = client.link_prepared(file, place).await;
+            if linked.as_ref().is_err_and(|error| error.errno() == libc::ENOENT) {
+                // If it is the inode that has gone, as in a `migrate`, its name may lead to another by now.
+                client.describe(file).await.map_err(crate::volume::Failure::of_inode)?;
+            }
+            Ok(volume.introduce(volume.found(linked?), came))
         });
     }
 

@@ -10,7 +10,7 @@ use protocol::namespace::{
 use protocol::{FileId, Generation, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::schema::{Child, Detail, ENTRIES, LISTINGS, Node};
+use super::schema::{Child, Detail, ENTRIES, LIMBO, LISTINGS, Node};
 use super::{Edit, Stop, attributes, entries, holds, limbo, make, remove, require, writers, xattr};
 use crate::cluster;
 use crate::rollback::history;
@@ -87,6 +87,8 @@ pub fn finish(edit: &mut Edit, FinishRecode { copy, names }: FinishRecode) -> Re
         *new = *old;
     }
     node.save_changed(edit);
+    // If it stayed, and were itself replaced at once, it would outlive its names, and a late open could write to it.
+    edit.tables.delete(LIMBO, &copy.0);
 
     original.attributes.links = 0;
     original.save(edit.tables);

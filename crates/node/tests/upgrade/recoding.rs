@@ -229,6 +229,19 @@ fn a_writer_whose_lease_has_lapsed_gets_an_error_and_not_a_lost_write() {
     });
 }
 
+/// A copy spends its first seconds in limbo, where a file with no name can still be opened.
+#[test]
+fn a_file_that_is_moved_twice_at_once_leaves_no_inode_that_a_late_open_could_write_to() {
+    with_both_codes(async |_, client| {
+        for code in [code(2, 2), code(1, 2)] {
+            let order = Recode { code, ..order(&client, &["/kept/cut"]).await };
+            let original = order.id;
+            assert!(client.recode(order, |_| {}).await.unwrap());
+            assert!(matches!(client.open(original).await, Err(Error::Refused(Refusal::NotFound))));
+        }
+    });
+}
+
 #[test]
 fn a_truncate_during_the_copy_is_kept() {
     beside_a_copy(
