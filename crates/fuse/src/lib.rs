@@ -12,7 +12,6 @@
 //! - `mappings` evicts the pages of mappings when their bytes change;
 //! - `gate` prepares for the reads that the kernel would answer by itself, which `fanotify` holds for it;
 //! - `rises` tells it of a size that has risen while a copy was on its way;
-//! - `programs` gives `ETXTBSY`, which the kernel then does not;
 //! - `resizes` keeps `stat` true during a truncate or an `fallocate`;
 //! - `appends` sees the flags and the whole length of the call behind a write, and `turns` does without the length;
 //! - `backlog` waits for the last closes that the kernel has yet to report;

@@ -21,7 +21,6 @@ use crate::kernel::dentry::moves::Sightings;
 use crate::kernel::dentry::prefetch::Routes;
 use crate::kernel::dentry::rename_flush::Publications;
 use crate::kernel::early_answers::HeldCalls;
-use crate::kernel::etxtbsy::Uses;
 use crate::kernel::inodes::Inodes;
 use crate::kernel::pages::mappings::Mappings;
 use crate::kernel::pages::read_gate::Gate;
@@ -73,7 +72,6 @@ pub(crate) struct Volume {
     pub least_full_request: usize,
     pub files: OpenFiles,
     pub gate: Gate,
-    pub uses: Uses,
     pub backlog: Backlog,
     pub inodes: Inodes,
     pub held_calls: HeldCalls,
@@ -118,7 +116,6 @@ impl Volume {
             least_full_request: least_full_request(),
             files: OpenFiles::default(),
             gate: Gate::default(),
-            uses: Uses::default(),
             raises: Raises::default(),
             backlog: Backlog::default(),
             inodes: Inodes::default(),

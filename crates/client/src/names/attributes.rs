@@ -6,8 +6,9 @@ use futures::TryFutureExt;
 use layout::Layout;
 use protocol::cluster::FetchGroups;
 use protocol::namespace::{
-    Access, Attributes, Body, Capacity, Changes, Contents, Describe, GetXattr, Inode, ListXattrs, Refusal,
-    RemoveXattr, SetAttributes, SetStriping, SetTime, SetUnderLock, SetXattr, StatFs, Striping, XattrMode,
+    Access, Attributes, Body, Capacity, Changes, Contents, Describe, GetXattr, Inode, Kind, ListXattrs,
+    RecallMode, Refusal, RemoveXattr, SET_ID_BITS, SetAttributes, SetStriping, SetTime, SetUnderLock,
+    SetXattr, StatFs, Striping, XattrMode,
 };
 use protocol::{FileId, Group, Timestamp};
 
@@ -87,7 +88,9 @@ impl Client {
         let change = change.inspect_ok(|_| {
             changes.size.into_iter().for_each(|size| self.session().note_truncated(id, size))
         });
-        if needs_writes_first { self.session().around_buffer(id, change).await } else { change.await }
+        let changed =
+            if needs_writes_first { self.session().around_buffer(id, change).await } else { change.await }?;
+        Box::pin(self.announce_set_id(changes, &changed)).await.map(|()| changed)
     }
 
     /// A new mtime must outrank the writes that other clients have buffered. A truncate recalls those under its bar.
@@ -145,6 +148,15 @@ impl Client {
             file.learn(contents.generation, contents.mtime_order);
         }
         Ok(combine(&inode, Some(Measure { size, written })))
+    }
+
+    /// Returns once every other client that has the file open knows of its set-id bits, so that its writes clear them.
+    async fn announce_set_id(&self, changes: Changes, file: &Attributes) -> Result<()> {
+        if changes.mode.is_some() && file.kind == Kind::File && file.mode & SET_ID_BITS != 0 {
+            let recall = RecallMode { file: file.id, changer: self.session().current_lease() };
+            self.session().despite_a_lapse(self.meta().with_deadline(None).call(recall)).await??;
+        }
+        Ok(())
     }
 
     /// Sets a file's length. It returns once no reader anywhere can see what was cut off.

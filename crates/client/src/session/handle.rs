@@ -31,6 +31,7 @@ pub(super) struct Opened {
     file: File,
     /// See [`protocol::namespace::Contents::only_owner`]. It is as of this open.
     only_owner: OnceLock<u32>,
+    judged_by: OnceLock<Attributes>,
 }
 
 /// Watches over the locks of one descriptor.
@@ -104,7 +105,7 @@ impl Handle {
     /// Nor is there any while this client may buffer the file, or the file lacks buffered writes.
     /// Only root and the file's only owner get one to read.
     pub fn pass(&self, user: u32, right: Right) -> Option<Pass<Credential>> {
-        let Opened { client, watch, file, only_owner } = &*self.0;
+        let Opened { client, watch, file, only_owner, .. } = &*self.0;
         if right == Right::Read && user != ROOT && only_owner.get() != Some(&user) {
             return None;
         }
@@ -132,8 +133,14 @@ impl Handle {
         Some(Pass { credential, capability, after, era: file.era()?, deadline })
     }
 
+    /// The attributes by which this open was judged, unless it needed none.
+    pub fn judged_by(&self) -> Option<&Attributes> {
+        self.0.judged_by.get()
+    }
+
     /// Takes note of the inode by which this open was judged.
     pub(crate) fn note_only_owner(&self, inode: &Inode) {
+        self.0.judged_by.get_or_init(|| inode.attributes);
         if let Body::File(Contents { only_owner: Some(owner), .. }) = inode.body {
             self.0.only_owner.get_or_init(|| owner);
         }
@@ -194,7 +201,13 @@ impl Handle {
         let standing = OnceLock::new();
         let watch = Arc::new(Watch { session, id, descriptor, user, buffer, opened, standing });
         let file = file.guarded(watch.clone()).for_user(user);
-        Self(Arc::new(Opened { client: client.clone(), file, watch, only_owner: OnceLock::new() }))
+        Self(Arc::new(Opened {
+            client: client.clone(),
+            file,
+            watch,
+            only_owner: OnceLock::new(),
+            judged_by: OnceLock::new(),
+        }))
     }
 }
 

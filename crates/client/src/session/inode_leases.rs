@@ -175,7 +175,7 @@ impl InodeLeases {
             let Recall { id, subject, .. } = recall;
             state.heard = state.heard.max(id);
             state.outdate(subject);
-            if !state.places.contains_key(&subject.inode()) {
+            if matches!(subject, Subject::Place(directory) if !state.places.contains_key(&directory)) {
                 state.release(subject);
                 state.acknowledged.insert(id);
                 continue;

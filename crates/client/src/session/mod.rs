@@ -16,6 +16,7 @@ mod lock_table;
 mod locks;
 mod lost_writes;
 mod permits;
+mod programs;
 mod validity;
 mod writers;
 
@@ -41,6 +42,7 @@ pub use inode_leases::InodeLeases;
 use lock_table::Holdings;
 pub(crate) use permits::Granted;
 use permits::{FilePermit, Permits};
+pub use programs::Running;
 use validity::Moment;
 
 use crate::{File, Liveness, MetaLink, PerUser, Result, Servers};
@@ -69,6 +71,7 @@ pub(crate) struct Session {
     pub releases: OnceLock<flock_probe::AwaitReleases>,
     pub kill_holder: OnceLock<eviction::KillHolder>,
     pub inode_leases: Arc<InodeLeases>,
+    programs: programs::Programs,
     buffer_memory: Arc<buffer::Memory>,
     /// Raised when the request for notices lacks a file on which a permit is wanted.
     notices_due: Notify,
@@ -184,6 +187,7 @@ impl Session {
             releases: OnceLock::new(),
             kill_holder: OnceLock::new(),
             inode_leases: Arc::default(),
+            programs: Default::default(),
             buffer_memory: Arc::default(),
             notices_due: Notify::new(),
             recall_slots: PerUser::new(permits::RECALLS_PER_USER_MAX),

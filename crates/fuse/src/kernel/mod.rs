@@ -5,7 +5,6 @@ pub(crate) mod append;
 pub(crate) mod block_device;
 pub(crate) mod dentry;
 pub(crate) mod early_answers;
-pub(crate) mod etxtbsy;
 pub(crate) mod inodes;
 pub(crate) mod pages;
 pub(crate) mod release_barrier;

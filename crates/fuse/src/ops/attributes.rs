@@ -8,7 +8,6 @@ use protocol::guest::Right;
 
 use crate::caller::last_request::{Caller, Step};
 use crate::caller::syscall::Glance;
-use crate::kernel::etxtbsy::Use;
 use crate::kernel::inodes::{file_of, node_of};
 use crate::kernel::size::rollbacks::Origin;
 use crate::kernel::size::state::Holder;
@@ -88,7 +87,6 @@ impl Volume {
             Some(size) => self.origin_of_truncate(caller, node, size, announced).await?,
             None => Origin::Program,
         };
-        let _in_use = self.begin_use(file_of(node), wanted.size.map(|_| Use::Write)).await?;
         let _truncating = wanted.size.and_then(|_| self.begin_truncate(file_of(node)));
         let changed = match (truncated, origin) {
             (Some(file), Origin::Either(movers)) => {
@@ -98,7 +96,10 @@ impl Volume {
             (Some(file), _) if file.allows(Right::Write) => {
                 file.handle.set_attributes_as(caller.credentials(), changes(wanted)).await
             }
-            _ => self.client_for(caller).set_attributes(file_of(node), changes(wanted)).await,
+            _ => {
+                let client = self.client_for(caller);
+                client.despite_late_closes(|| client.set_attributes(file_of(node), changes(wanted))).await
+            }
         };
         let mut attributes = changed.map_err(Failure::of_inode)?;
         self.observe(&attributes);

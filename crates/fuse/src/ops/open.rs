@@ -6,9 +6,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use client::namespace::{Access, Attributes, OpenOptions, Permissions};
-use client::{Handle, PerUser};
+use client::{Handle, PerUser, Running};
 use fuser::{Errno, FileHandle, INodeNo, LockOwner, OpenAccMode, OpenFlags};
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use parking_lot::RwLock;
 use protocol::guest::Right;
 use tokio::sync::OwnedSemaphorePermit;
@@ -18,7 +19,6 @@ use crate::caller::blocking_pool::JOB_TIMEOUT;
 use crate::caller::last_request::{Caller, Step};
 use crate::caller::syscall::can_trace_everyone;
 use crate::kernel::append::placement::Remainder;
-use crate::kernel::etxtbsy::{InUse, Use};
 use crate::kernel::inodes::{Opened, file_of, node_of};
 use crate::kernel::size::state::KernelSize;
 use crate::ops::locks::announce_close;
@@ -43,7 +43,7 @@ pub(crate) struct OpenFile {
     _slot: OwnedSemaphorePermit,
     _row: Row,
     opened: Opened,
-    _use: Option<InUse>,
+    _running: Option<Running>,
     /// As it was opened, which is when permissions were checked.
     flags: OpenFlags,
     pub remainder: Remainder,
@@ -60,14 +60,19 @@ impl Drop for OpenFile {
 }
 
 impl OpenFile {
-    fn new(slot: Slot, handle: Handle, (opened, in_use): (Opened, Option<InUse>), flags: OpenFlags) -> Self {
+    fn new(
+        slot: Slot,
+        handle: Handle,
+        (opened, running): (Opened, Option<Running>),
+        flags: OpenFlags,
+    ) -> Self {
         Self {
             handle,
             user: slot.user,
             _slot: slot.permit,
             _row: LEDGER.list(opened.node.0, ledger::Use::Open),
             opened,
-            _use: in_use,
+            _running: running,
             flags,
             remainder: Remainder::default(),
             drift: Drift::default(),
@@ -193,18 +198,22 @@ impl Volume {
         let inode = self.inodes.open(node, flags.acc_mode() != OpenAccMode::O_RDONLY);
         let client = self.client_for(caller);
         let file = file_of(node);
-        let in_use = self.begin_use(file, use_of(flags)).await?;
-        let opened = if has(flags, libc::O_TRUNC) {
-            let _truncating = self.begin_truncate(file);
-            client.open_truncated_for(file, access(flags)).await
-        } else {
-            client.open_for(file, access(flags)).await
+        let open = || async {
+            if has(flags, libc::O_TRUNC) {
+                let _truncating = self.begin_truncate(file);
+                client.open_truncated_for(file, access(flags)).await
+            } else {
+                client.open_for(file, access(flags)).await
+            }
         };
-        let handle = opened.map_err(Failure::of_inode)?;
+        let run = OptionFuture::from((access(flags) == Access::EXECUTE).then(|| Box::pin(client.run(file))));
+        let opened = futures::try_join!(client.despite_late_closes(open), run.map(Option::transpose));
+        let (handle, running) = opened.map_err(Failure::of_inode)?;
+        handle.judged_by().inspect(|attributes| self.set_id.observe(attributes, |_| true));
         if has(flags, libc::O_TRUNC) {
             self.trails.leave(caller, Step::OpenedTruncated);
         }
-        self.admit(caller, OpenFile::new(slot, handle, (inode, in_use), flags), flags).await
+        self.admit(caller, OpenFile::new(slot, handle, (inode, running), flags), flags).await
     }
 
     /// The kernel believes that the name is free, but another node may have just taken it. Unless that file
@@ -222,14 +231,13 @@ impl Volume {
         let options = OpenOptions { exclusive, access: access(flags), ..OpenOptions::default() };
         let created = client.create(file_of(parent), name, permissions, options).await;
         let created = created.map_err(|error| match error.into() {
-            Failure(Errno::EEXIST) if !options.exclusive => Failure(Errno::ESTALE),
+            Failure(Errno::EEXIST | Errno::ETXTBSY) if !options.exclusive => Failure(Errno::ESTALE),
             failure => failure,
         })?;
         let mut attributes = created.attributes;
         if created.existed && !is_plainly_allowed(caller, &attributes) {
             return Err(Errno::ESTALE.into());
         }
-        let in_use = self.begin_use(attributes.id, use_of(flags)).await?;
         if created.existed && has(flags, libc::O_TRUNC) {
             client.truncate(attributes.id, 0).await?;
             attributes.size = 0;
@@ -239,7 +247,7 @@ impl Volume {
         self.trails.leave(caller, Step::Created);
         let node = node_of(attributes.id);
         let inode = self.inodes.open(node, flags.acc_mode() != OpenAccMode::O_RDONLY);
-        let file = OpenFile::new(slot, created.handle, (inode, in_use), flags);
+        let file = OpenFile::new(slot, created.handle, (inode, None), flags);
         // The kernel takes this reply's size, and does not truncate.
         let file = self.admit(caller, file, OpenFlags(flags.0 & !libc::O_TRUNC)).await?;
         Ok((Found { node, attributes }, file))
@@ -284,14 +292,6 @@ async fn until_exit_is_stuck(caller: &Caller, handle: &Handle) {
 
 pub(crate) fn has(flags: OpenFlags, flag: i32) -> bool {
     flags.0 & flag != 0
-}
-
-fn use_of(flags: OpenFlags) -> Option<Use> {
-    if access(flags) == Access::EXECUTE {
-        Some(Use::Run)
-    } else {
-        has(flags, libc::O_WRONLY | libc::O_RDWR | libc::O_TRUNC).then_some(Use::Write)
-    }
 }
 
 /// The rights that an open needs.

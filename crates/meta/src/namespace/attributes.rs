@@ -9,7 +9,7 @@ use protocol::namespace::{
 use protocol::{Generation, Sabotage, Timestamp, sabotaged};
 
 use super::schema::{Detail, Directory, Node};
-use super::{Edit, Stop, holds, make, permits, require, writers};
+use super::{Edit, Stop, holds, make, permits, programs, require, writers};
 use crate::cluster;
 use crate::rollback::history;
 
@@ -21,6 +21,7 @@ pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
     let atime = resolve(atime, edit.now)?;
     let mtime = resolve(mtime.or(size.map(|_| SetTime::Now)), edit.now)?;
     if mtime.is_some() && size.is_none() && edit.orders_times {
+        programs::check_change(edit.tables, call.id)?;
         permits::check_truncate(edit.tables, call.id, call.lease)?;
     }
     let cut = size.map(|size| truncate(edit, &node, &call, size)).transpose()?;
@@ -81,6 +82,7 @@ pub fn check_bar(tables: &Tables, call: &RaiseBar) -> Result<Vec<GroupId>, Stop>
     if let Some(lease) = call.lease {
         require(history::era(tables)?.contains(lease.0) && holds::exists(tables, lease)?, Refusal::Lapsed)?;
     }
+    programs::check_change(tables, call.id)?;
     permits::check_truncate(tables, call.id, call.lease)?;
     // The fence comes before the bar, so that nothing of a lapsed writer lands after the cut.
     require(!writers::needs_fence(tables, &node)?, Refusal::Unfenced)?;

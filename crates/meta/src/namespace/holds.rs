@@ -14,7 +14,7 @@ use protocol::namespace::{
 use protocol::{FileId, Timestamp};
 
 use super::schema::{HOLDERS, HOLDS, INODES, LEASES, Node};
-use super::{Edit, Stop, attributes, limbo, permits, remove, reopened, require, writers};
+use super::{Edit, Stop, attributes, limbo, permits, programs, remove, reopened, require, writers};
 use crate::cluster;
 
 pub fn begin_lease(edit: &mut Edit, call: BeginLease) -> Result<LeaseId, Stop> {
@@ -115,6 +115,9 @@ pub fn open(edit: &mut Edit, call: Open) -> Result<Opened, Stop> {
     let node = Node::load(edit.tables, id)?;
     node.layout()?;
     edit.caller.may_access(&node.attributes, if truncate { access | Access::WRITE } else { access })?;
+    if intent.is_writer {
+        programs::check_change(edit.tables, id)?;
+    }
     let usage = permits::usage_of(intent, &node);
     let inode = if truncate {
         let (changes, written) = (Changes { size: Some(0), ..Changes::default() }, Timestamp::default());
@@ -197,6 +200,12 @@ pub fn all(tables: &Tables) -> Result<Vec<(FileId, LeaseId)>, engine::Error> {
         .collect()
 }
 
+/// The clients that have a file open.
+pub fn holders(tables: &Tables, file: FileId) -> Result<BTreeSet<LeaseId>, engine::Error> {
+    let rows = tables.range(HOLDERS, (file.0, false, 0, 0)..=(file.0, true, u64::MAX, u64::MAX));
+    rows.map(|row| Ok(LeaseId(row?.0.2))).collect()
+}
+
 pub fn is_held(tables: &Tables, file: FileId) -> Result<bool, engine::Error> {
     let mut holders = tables.range(HOLDERS, (file.0, false, 0, 0)..=(file.0, true, u64::MAX, u64::MAX));
     Ok(holders.next().transpose()?.is_some())
@@ -271,6 +280,7 @@ fn release(tables: &mut Tables, hold: Hold, file: Option<FileId>) -> Result<(), 
     let Some(file) = file else { return Ok(()) };
     delete_holder(tables, hold, file)?;
     writers::take(tables, file, hold)?;
+    programs::end(tables, file, hold)?;
     permits::end(tables, file, hold)?;
     remove::bury_if_dead(tables, file)
 }

@@ -12,7 +12,7 @@ use engine::Tables;
 use parking_lot::Mutex;
 use protocol::namespace::{
     Answer, AwaitAcknowledgements, AwaitTurn, Holder, Kind, LeaseId, LeaseReport, Place, Recall, RecallId,
-    Subject, Term, Walk, Walked,
+    RecallMode, SET_ID_BITS, Subject, Term, Walk, Walked,
 };
 use protocol::{FileId, Sabotage, sabotaged};
 use tokio::sync::{Notify, OwnedMutexGuard};
@@ -174,6 +174,32 @@ impl InodeLeases {
         let subjects = moved.iter().map(|&(directory, _)| Subject::Place(directory)).collect();
         let last = (Term(self.leader.term()), memory.table.last_recall());
         Some(AwaitAcknowledgements { subjects, changer, last }).filter(|wait| memory.must_wait(wait, last.1))
+    }
+
+    /// The holds say who has this lease, so a new leader needs no claims: the caller asks it again.
+    pub async fn recall_mode(&self, RecallMode { file, changer }: RecallMode) -> Result<(), NotLeader> {
+        let (subject, mut holders) =
+            (Subject::Mode(file), self.leader.read(|tables| holds::holders(tables, file)).await?);
+        holders.retain(|&holder| Some(holder) != changer);
+        let last = {
+            let mut memory = self.memory.lock();
+            holders.into_iter().for_each(|holder| memory.recall(holder, subject, None, false));
+            memory.table.last_recall()
+        };
+        self.until(|memory, _| Ok((!memory.table.is_owed(subject, changer, last)).then_some(()))).await
+    }
+
+    /// For the files that a client writes again after a lapse, during which it got no recalls.
+    pub fn recall_missed_modes(&self, lease: LeaseId, files: &[FileId]) -> Result<(), NotLeader> {
+        let mut memory = self.memory.lock();
+        self.leader.peek(|tables| {
+            for &file in files {
+                if tables.get(INODES, &file.0)?.is_some_and(|node| node.attributes.mode & SET_ID_BITS != 0) {
+                    memory.recall(lease, Subject::Mode(file), None, false);
+                }
+            }
+            Ok(())
+        })
     }
 
     pub async fn await_acknowledgements(&self, call: AwaitAcknowledgements) -> Result<(), NotLeader> {

@@ -121,12 +121,12 @@ impl LeaseTable {
         debts.any(|&(.., debtor)| Some(debtor) != changer)
     }
 
-    /// Whether another client's change waits for this one, or is about to.
+    /// Whether another client's rename waits for this one, or is about to. Only a move needs the kernel's locks.
     pub fn is_awaited(&self, lease: LeaseId) -> bool {
         let Some(client) = self.clients.get(&lease) else { return false };
         let holds =
             |subject| client.held.contains_key(subject) || self.holders_of_everything.contains(&lease);
-        client.recalls.values().any(|recall| !recall.is_own)
+        client.recalls.values().any(|recall| !recall.is_own && matches!(recall.subject, Subject::Place(_)))
             || self.changing.iter().any(|(subject, changer)| *changer != Some(lease) && holds(subject))
     }
 

@@ -19,6 +19,7 @@ mod lock_file;
 mod locks;
 mod make;
 mod permits;
+mod programs;
 mod promises;
 mod recalls;
 mod recode;
@@ -125,6 +126,7 @@ enum Change {
     Promise(promises::Proposal),
     RevisePromises(Vec<(FileId, promises::Promise, promises::Promise)>),
     Revoke(protocol::revocation::Revoke),
+    Run(protocol::namespace::Run),
 }
 
 impl Change {
@@ -262,6 +264,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::Rename(call) => encode(rename::rename(edit, call)),
         Change::Move(call) => encode(rename::rename_and_list(edit, call)),
         Change::Recalling => encode::<()>(Err(Refusal::Recalling.into())),
+        Change::Run(call) => encode(programs::run(edit.tables, call)),
         Change::OpenLockFile(call) => encode(lock_file::open(edit, call)),
         Change::SetAttributes(call) => encode(attributes::set(edit, call)),
         Change::SetUnderLock(call) => encode(attributes::set_under_lock(edit, call)),

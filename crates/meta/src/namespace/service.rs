@@ -192,6 +192,10 @@ impl Service {
                 return Ok(wire::encode(&self.inode_leases.await_acknowledgements(call).await?));
             }
             Request::AwaitTurn(call) => return Ok(wire::encode(&self.inode_leases.await_turn(call).await?)),
+            Request::RecallMode(call) => {
+                return Ok(wire::encode(&self.inode_leases.recall_mode(call).await?));
+            }
+            Request::Run(call) => Change::Run(call),
             Request::OpenLockFile(call) => Change::OpenLockFile(call),
             Request::SetAttributes(call) => Change::SetAttributes(call),
             Request::SetStriping(call) => Change::SetStriping(call),
@@ -316,6 +320,12 @@ impl Service {
                     leases.forget(lease);
                     inode_leases.forget(lease);
                 })
+            }
+            Change::ResumeWriting(call) => {
+                let (leases, lease) = (self.inode_leases.clone(), call.lease);
+                let files = Vec::from_iter(call.writers.iter().map(|&(_, file)| file));
+                // It fails only if this node no longer leads.
+                Box::new(move || _ = leases.recall_missed_modes(lease, &files))
             }
             Change::Close(_) | Change::Exchange(_) => Box::new(move || recalls.wake_waiters()),
             // A client whose lease had lapsed takes its holds again. Permits may have been granted in its absence.

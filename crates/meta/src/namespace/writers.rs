@@ -50,6 +50,7 @@ pub fn open(
 pub fn begin(tables: &mut Tables, BeginWriting { file, writer }: BeginWriting) -> Result<FencingToken, Stop> {
     holds::check(tables, writer)?;
     Node::load(tables, file)?.layout()?;
+    super::programs::check_change(tables, file)?;
     if !has_other_live_writer(tables, file, writer.lease)? || sabotaged(Sabotage::FenceBesideLiveWriter) {
         fence(tables, file)?;
     }
@@ -145,6 +146,10 @@ fn may_have_lapsed_writer(tables: &Tables, file: &Node) -> Result<bool, Error> {
         || made_in < era
             && token(tables, id)?.value.0 < era.base()
             && !holds::has_lease_below(tables, era.base())?)
+}
+
+pub fn has_live_writer(tables: &Tables, file: FileId) -> Result<bool, Error> {
+    Ok(writers(tables, file, false).next().transpose()?.is_some())
 }
 
 /// A client sends no new open while it has a writer. So any writer of its own has been closed, or is just being opened.

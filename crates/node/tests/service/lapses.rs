@@ -345,3 +345,22 @@ fn a_lapse_under_a_shared_lock_or_an_append_stops_no_other_change() {
         user.truncate(data.id(), 0).await.unwrap();
     });
 }
+
+#[test]
+fn a_lapse_ends_a_running_programs_claim_on_its_file_until_its_client_returns() {
+    scenario(async |site| {
+        let (a, b) = clients(site, false).await;
+        let file = open(&b, "program").await.id();
+        let _running = a.run(file).await.unwrap();
+        let is_busy = async || b.open(file).await.err().map(|error| error.errno()) == Some(libc::ETXTBSY);
+        assert!(is_busy().await);
+        let meanwhile = async {
+            sleep(LEASE_TIME * 2).await;
+            assert!(!is_busy().await);
+            sleep(seconds(1)).await;
+        };
+        site.world.node("a").freeze(meanwhile).await;
+        sleep(LEASE_TIME).await;
+        assert!(is_busy().await);
+    });
+}

@@ -16,12 +16,14 @@ use crate::FileId;
 pub enum Subject {
     /// A directory's parent and name.
     Place(FileId),
+    /// That a file gets no set-id bit, which a write would have to clear. Whoever has the file open holds this one.
+    Mode(FileId),
 }
 
 impl Subject {
     /// The inode.
     pub fn inode(self) -> FileId {
-        let Self::Place(inode) = self;
+        let (Self::Place(inode) | Self::Mode(inode)) = self;
         inode
     }
 }
@@ -118,6 +120,15 @@ pub struct AwaitAcknowledgements {
     pub changer: Option<LeaseId>,
     /// The leader that made the recalls, and the last of them. Another leader waits for all that it makes on these subjects.
     pub last: (Term, RecallId),
+}
+
+/// Recalls [`Subject::Mode`] from the other clients that have a file open, and waits until they have acknowledged or lapsed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecallMode {
+    /// The file.
+    pub file: FileId,
+    /// The client that has changed its mode.
+    pub changer: Option<LeaseId>,
 }
 
 /// Waits until a [`Move`] that was refused may be sent again.

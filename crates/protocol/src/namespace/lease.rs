@@ -101,6 +101,16 @@ pub struct Open {
     pub bar: Option<super::WriteBarrier>,
 }
 
+/// Takes a hold for a program that runs from a file. It is refused with [`super::Refusal::TextBusy`] if the file has a live
+/// writer, and while it stands, so are opens for writing and truncates.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Run {
+    /// The file.
+    pub file: FileId,
+    /// A hold that has no other use.
+    pub hold: Hold,
+}
+
 /// Lets go of holds, even ones whose open is still on its way.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Close {

@@ -17,12 +17,12 @@ use serde::{Deserialize, Serialize};
 
 pub use inode::{Attributes, Body, Contents, Inode, Kind, Permissions, Striping, Time};
 pub use inode_lease::{
-    AwaitAcknowledgements, AwaitTurn, Holder, LeaseReport, MakeLeased, Move, Moved, Recall, RecallId, Serial,
-    Subject,
+    AwaitAcknowledgements, AwaitTurn, Holder, LeaseReport, MakeLeased, Move, Moved, Recall, RecallId,
+    RecallMode, Serial, Subject,
 };
 pub use lease::{
     BeginLease, Close, ConfirmLease, EndLease, Hold, HoldId, LEASE_TIME, LeaseError, LeaseId, Open,
-    RenewLease, Retake, Term,
+    RenewLease, Retake, Run, Term,
 };
 pub use lock::{
     AppendTurnId, AwaitDoubts, AwaitVerdict, Claim, Declare, Doubt, Fence, Lock, LockFamily, LockMode,
@@ -104,6 +104,8 @@ crate::calls! {
         MakeLeased => Answer<Inode>,
         AwaitAcknowledgements => (),
         AwaitTurn => bool,
+        RecallMode => (),
+        Run => Answer<()>,
         Exchange => Answer<Grant>,
         AwaitRecall => (),
         AwaitNotices => Notices,

@@ -73,6 +73,8 @@ pub enum Refusal {
     Recalling,
     #[error("it does not fit in the free space that is not yet promised to other files; see `df`")]
     DoesNotFit,
+    #[error("a file cannot be run and written at once")]
+    TextBusy,
 }
 
 impl Refusal {
@@ -95,6 +97,7 @@ impl Refusal {
             Self::TooManyXattrs | Self::NoSpace | Self::ServersFull | Self::DoesNotFit => libc::ENOSPC,
             Self::WouldBlock | Self::Buffered(_) | Self::Unbarred(_) | Self::Unfenced => libc::EAGAIN,
             Self::InUse | Self::OtherNames => libc::EBUSY,
+            Self::TextBusy => libc::ETXTBSY,
             Self::Recalling => libc::ESTALE,
             Self::TooManyLocks => libc::ENOLCK,
             Self::Lapsed | Self::LockLost | Self::Forgotten => libc::EIO,

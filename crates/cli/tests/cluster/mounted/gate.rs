@@ -315,15 +315,20 @@ fn as_root_no_thread_of_the_gate_can_take_a_sigterm() {
 
 #[test]
 fn as_root_a_running_program_cannot_be_written_nor_one_run_that_is_open_for_writing() {
-    let [program, _] = on_both(&HEALTHY, "cat");
-    // By another process, because this one's children would inherit the descriptor for a moment.
-    succeed(&mut shell(r#"cp /bin/cat "$1""#, &[&program]));
-    let mut running = Command::new(&program).stdin(Stdio::piped()).spawn().unwrap();
-    assert_eq!(errno(File::create(&program)), Some(libc::ETXTBSY));
-    assert_eq!(errno(syscalls::truncate(&program, 0)), Some(libc::ETXTBSY));
-    assert!(running.wait().unwrap().success());
-    let _writer = open(&program);
-    assert_eq!(errno(Command::new(&program).arg("/dev/null").status()), Some(libc::ETXTBSY));
+    for (name, writing_mount) in [("cat", 0), ("remote-cat", 1)] {
+        let paths = on_both(&HEALTHY, name);
+        let (program, written) = (&paths[0], &paths[writing_mount]);
+        // By another process, because this one's children would inherit the descriptor for a moment.
+        succeed(&mut shell(r#"cp /bin/cat "$1""#, &[written]));
+        let mut running = Command::new(program).stdin(Stdio::piped()).spawn().unwrap();
+        assert_eq!(errno(File::create(written)), Some(libc::ETXTBSY));
+        assert_eq!(errno(syscalls::truncate(written, 0)), Some(libc::ETXTBSY));
+        let _reader = File::open(written).unwrap();
+        assert_eq!(errno(File::options().write(true).open(written)), Some(libc::ETXTBSY));
+        assert!(running.wait().unwrap().success());
+        let _writer = open(written);
+        assert_eq!(errno(Command::new(program).arg("/dev/null").status()), Some(libc::ETXTBSY));
+    }
 }
 
 /// The splice's read is answered short, and the size rises before the kernel has taken that answer.

@@ -220,3 +220,15 @@ fn clearing_set_id_bits_goes_by_the_mode_that_another_mount_has_just_set() {
     as_user(ANN, || rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, 100).unwrap());
     assert_eq!(owner_and_mode(&there), (0, 0o750));
 }
+
+#[test]
+fn as_root_a_write_clears_a_set_uid_bit_that_another_mount_has_set_since_the_open() {
+    let [here, there] = super::on_both(&super::HEALTHY, "late-set-uid");
+    let file = super::open(&here);
+    for _ in 0..2 {
+        std::fs::set_permissions(&there, std::os::unix::fs::PermissionsExt::from_mode(0o4777)).unwrap();
+        super::syscalls::as_user(61_002, || std::os::unix::fs::FileExt::write_all_at(&file, b"changed", 0))
+            .unwrap();
+        assert_eq!(std::os::unix::fs::MetadataExt::mode(&there.metadata().unwrap()) & 0o7777, 0o777);
+    }
+}

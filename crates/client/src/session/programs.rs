@@ -1,0 +1,103 @@
+//! Keeps a running program from being written, and a file that is being written from being run: see [`Run`].
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use host::Task;
+use parking_lot::Mutex;
+use protocol::FileId;
+use protocol::namespace::{Hold, Refusal, Run};
+use tokio::sync::OnceCell;
+use tokio::time::sleep;
+
+use super::Session;
+use crate::{Client, Error, Result};
+
+/// The kernel reports a last close after the call has returned, and closes are then gathered. So an obstacle gets a series of
+/// pauses to go away, which double from the first of these until they reach the second.
+const PAUSE_MIN: Duration = Duration::from_millis(8);
+const PAUSE_MAX: Duration = Duration::from_secs(1);
+
+/// The files that run on this client.
+#[derive(Default)]
+pub(super) struct Programs(Mutex<BTreeMap<FileId, Weak<OnceCell<Task>>>>);
+
+/// Keeps a file from being written until it is dropped. All of a client's programs from one file share a hold.
+pub struct Running(#[allow(dead_code, reason = "only its end matters")] Arc<OnceCell<Task>>);
+
+/// Closes its hold when it is dropped.
+struct RunHold(Arc<Session>, Hold);
+
+impl Drop for RunHold {
+    fn drop(&mut self) {
+        self.0.close_later(&mut self.0.state.lock(), self.1.id);
+    }
+}
+
+impl Session {
+    async fn take_run_hold(self: &Arc<Self>, file: FileId) -> Result<RunHold> {
+        loop {
+            let mut reservation = self.reserve_hold().await?;
+            let hold = reservation.hold;
+            let Err(refusal) = self.meta.call(Run { file, hold }).await? else {
+                reservation.in_doubt = false;
+                return Ok(RunHold(self.clone(), hold));
+            };
+            reservation.refused(&refusal);
+            if refusal != Refusal::Lapsed {
+                return Err(refusal.into());
+            }
+        }
+    }
+
+    /// A lapse ends the hold. It is taken again, unless the file has got a writer meanwhile.
+    async fn keep_run_hold(self: Arc<Self>, file: FileId, mut held: RunHold) {
+        loop {
+            self.until(|state| state.lease.filter(|&lease| lease != held.1.lease)).await;
+            match self.take_run_hold(file).await {
+                Ok(again) => held = again,
+                Err(error) => {
+                    return tracing::warn!(%error, %file, "a running program can now be overwritten");
+                }
+            }
+        }
+    }
+}
+
+impl Client {
+    /// Call it before a program is run from a file. It is refused if any client has the file open for writing.
+    pub async fn run(&self, file: FileId) -> Result<Running> {
+        let session = self.session();
+        let shared = {
+            let mut programs = session.programs.0.lock();
+            programs.retain(|_, program| program.strong_count() > 0);
+            let shared = programs.get(&file).and_then(Weak::upgrade).unwrap_or_default();
+            programs.insert(file, Arc::downgrade(&shared));
+            shared
+        };
+        let begin = async {
+            let held = self.despite_late_closes(|| session.take_run_hold(file)).await?;
+            Ok::<_, Error>(session.host.spawn(session.clone().keep_run_hold(file, held)))
+        };
+        shared.get_or_try_init(|| begin).await?;
+        Ok(Running(shared))
+    }
+
+    /// Repeats a call for two seconds while a writer or a program is in its way, because that may have ended already.
+    pub async fn despite_late_closes<T, F: Future<Output = Result<T>>>(
+        &self,
+        call: impl Fn() -> F,
+    ) -> Result<T> {
+        let mut pause = PAUSE_MIN;
+        loop {
+            match call().await {
+                Err(Error::Refused(Refusal::TextBusy)) if pause < PAUSE_MAX * 2 => {}
+                outcome => return outcome,
+            }
+            self.session().closes_urgent.notify_one();
+            sleep(pause).await;
+            pause *= 2;
+        }
+    }
+}

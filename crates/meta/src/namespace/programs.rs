@@ -1,0 +1,38 @@
+//! The files that programs run from, which nobody may write: see [`Run`].
+
+use engine::{Error, Table, Tables};
+use protocol::FileId;
+use protocol::namespace::{Hold, LeaseId, Refusal, Run};
+
+use super::schema::Node;
+use super::{Stop, holds, require, writers};
+
+/// By file, lease and hold. A row ends with its hold.
+const RUNS: Table<(u64, u64, u64), ()> = Table::new(91);
+
+pub fn run(tables: &mut Tables, Run { file, hold }: Run) -> Result<(), Stop> {
+    holds::check(tables, hold)?;
+    Node::load(tables, file)?.layout()?;
+    require(!writers::has_live_writer(tables, file)?, Refusal::TextBusy)?;
+    // As write-only, it ends nobody's permit to buffer. The program's own open does that.
+    holds::take(tables, hold, file, true);
+    tables.put(RUNS, &(file.0, hold.lease.0, hold.id.0), &());
+    Ok(())
+}
+
+/// Refuses a writer or a truncate while a program runs from the file. A lease that is lapsing may keep its holds for long.
+pub fn check_change(tables: &Tables, file: FileId) -> Result<(), Stop> {
+    for row in tables.range(RUNS, (file.0, 0, 0)..=(file.0, u64::MAX, u64::MAX)) {
+        require(!holds::exists(tables, LeaseId(row?.0.1))?, Refusal::TextBusy)?;
+    }
+    Ok(())
+}
+
+/// For any hold that ends.
+pub fn end(tables: &mut Tables, file: FileId, hold: Hold) -> Result<(), Error> {
+    let key = (file.0, hold.lease.0, hold.id.0);
+    if tables.get(RUNS, &key)?.is_some() {
+        tables.delete(RUNS, &key);
+    }
+    Ok(())
+}
