@@ -102,7 +102,7 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
     let recalled = Arc::downgrade(&volume);
     volume.client.watch_recalls(move |recall| {
         let volume = recalled.upgrade();
-        OptionFuture::from(volume.map(async |volume| volume.follow_recall(recall).await)).map(drop).boxed()
+        OptionFuture::from(volume.map(async |volume| volume.act_on(recall).await)).map(drop).boxed()
     });
     let (watched, source) = (Arc::downgrade(&volume), session.as_fd().as_raw_fd());
     volume.client.watch_releases(move || {

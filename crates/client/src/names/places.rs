@@ -3,7 +3,8 @@
 use futures::future::BoxFuture;
 use protocol::FileId;
 use protocol::namespace::{
-    AwaitTurn, Cookie, Holder, MAX_DEPTH, MAX_PAGE, Move, Moved, Place, ROOT, Recall, Refusal, Rename,
+    Attributes, AwaitTurn, Cookie, Describe, Holder, MAX_DEPTH, MAX_PAGE, Move, Moved, Place, ROOT, Recall,
+    Refusal, Rename,
 };
 
 use super::Client;
@@ -13,7 +14,7 @@ impl Client {
     /// From now on, [`Self::walk`] and [`Self::mkdir`] come with leases. A change waits until `act` has ended for each
     /// lease that has been [kept](InodeLeases::keep_place).
     pub fn watch_recalls(&self, act: impl Fn(Recall) -> BoxFuture<'static, ()> + Send + Sync + 'static) {
-        self.inode_leases().on_recall.get_or_init(|| Box::new(act));
+        self.inode_leases().watch(Box::new(act));
     }
 
     /// This client's leases on inodes.
@@ -23,7 +24,7 @@ impl Client {
 
     /// None between a lapse and the next lease. What is kept meanwhile is claimed under that one.
     pub(super) fn holder(&self) -> Option<Holder> {
-        self.inode_leases().on_recall.get()?;
+        self.inode_leases().is_watched().then_some(())?;
         Some(Holder { lease: self.session().current_lease()?, serial: self.inode_leases().now() })
     }
 
@@ -74,6 +75,14 @@ impl Client {
             places.push(place);
         }
         Ok(Some(places))
+    }
+
+    /// Like [`Self::describe`], with no deadline. None if the inode has gone, or the service refuses this client.
+    pub async fn describe_patiently(&self, id: FileId) -> Option<Attributes> {
+        let reply = self.meta().with_deadline(None).call(Describe(id)).await;
+        let reply =
+            reply.inspect_err(|error| tracing::warn!("cannot fetch an inode that has changed: {error}"));
+        Some(reply.ok()?.ok()?.attributes)
     }
 
     /// What has a name, if anything.

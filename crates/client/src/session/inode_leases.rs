@@ -24,7 +24,7 @@ pub(crate) type OnRecall = Box<dyn Fn(Recall) -> BoxFuture<'static, ()> + Send +
 pub struct InodeLeases {
     state: Mutex<State>,
     /// A client without one asks for no leases.
-    pub(crate) on_recall: OnceLock<OnRecall>,
+    on_recall: OnceLock<OnRecall>,
     /// Raised when there is something to report that others may be waiting for.
     report_due: Notify,
 }
@@ -77,6 +77,15 @@ impl State {
 }
 
 impl InodeLeases {
+    pub(crate) fn watch(&self, act: OnRecall) {
+        self.on_recall.get_or_init(|| act);
+        self.report_due.notify_one();
+    }
+
+    pub(crate) fn is_watched(&self) -> bool {
+        self.on_recall.get().is_some()
+    }
+
     /// Dates a request. Call it before sending one whose answer may be [kept](Self::keep_place).
     pub fn now(&self) -> Serial {
         self.state.lock().tick()
@@ -146,6 +155,7 @@ impl InodeLeases {
                 .take(LeaseReport::PAGE)
                 .collect(),
             acknowledged: state.acknowledged.iter().copied().take(LeaseReport::PAGE).collect(),
+            is_mount: self.is_watched(),
             heard: state.heard,
         }
     }
@@ -155,7 +165,10 @@ impl InodeLeases {
         loop {
             self.report_due.notified().await;
             let state = self.state.lock();
-            if !(report.is_urgent() || state.acknowledged.is_empty() && state.unclaimed.is_empty()) {
+            let has_news = !state.acknowledged.is_empty()
+                || !state.unclaimed.is_empty()
+                || report.is_mount != self.is_watched();
+            if has_news && !report.is_urgent() {
                 return;
             }
         }

@@ -21,6 +21,7 @@ use crate::kernel::append::placement::Placement;
 use crate::kernel::dentry::invalidation::Changing;
 use crate::kernel::inodes::file_of;
 use crate::kernel::pages::read_gate::EVENT_FILE;
+use crate::kernel::recalls::is_lease_break;
 use crate::kernel::release_barrier::PROBE;
 use crate::kernel::size::state::Offset;
 use crate::limits::page_limit::max_request;
@@ -298,6 +299,9 @@ impl Filesystem for Dispatcher {
         if self.volume.gate.listeners.note_open(Caller::of(request).thread, node) {
             let quietly = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
             return reply.opened(EVENT_FILE, quietly);
+        }
+        if is_lease_break(&Caller::of(request), flags) {
+            return reply.error(Errno::EAGAIN);
         }
         self.answer(("open", node, request), reply, async move |volume, caller| volume.open(&caller, node, flags).await);
     }

@@ -7,6 +7,7 @@ pub(crate) mod dentry;
 pub(crate) mod early_answers;
 pub(crate) mod inodes;
 pub(crate) mod pages;
+pub(crate) mod recalls;
 pub(crate) mod release_barrier;
 pub(crate) mod root;
 pub(crate) mod size;

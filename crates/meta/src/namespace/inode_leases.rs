@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use super::lease_table::LeaseTable;
 use super::schema::{ENTRIES, INODES};
-use super::{answer, find, holds};
+use super::{answer, find, holds, writers};
 use crate::{Leader, NotLeader};
 
 /// How often the leases of clients that have lapsed are dropped.
@@ -187,6 +187,22 @@ impl InodeLeases {
             memory.table.last_recall()
         };
         self.until(|memory, _| Ok((!memory.table.is_owed(subject, changer, last)).then_some(()))).await
+    }
+
+    /// Tells the other mounts that have a file open of its first writer, or of a truncate. Call it before the commit, because
+    /// nothing waits for them.
+    pub fn recall_unwritten(&self, file: FileId, writer: Option<LeaseId>) -> Result<(), NotLeader> {
+        let readers = self.leader.peek(|tables| match writers::has_live_writer(tables, file)? {
+            true => Ok(Default::default()),
+            false => holds::holders(tables, file),
+        })?;
+        let mut memory = self.memory.lock();
+        for reader in readers {
+            if Some(reader) != writer && memory.table.is_mount(reader) {
+                memory.recall(reader, Subject::Unwritten(file), None, false);
+            }
+        }
+        Ok(())
     }
 
     /// For the files that a client writes again after a lapse, during which it got no recalls.

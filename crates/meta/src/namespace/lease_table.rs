@@ -29,6 +29,7 @@ pub struct LeaseTable {
 
 #[derive(Default)]
 struct Client {
+    is_mount: bool,
     /// Each with the highest serial that it was granted to.
     held: BTreeMap<Subject, Serial>,
     /// Those that it has not acknowledged.
@@ -43,6 +44,10 @@ impl LeaseTable {
     /// Every client that it knows of.
     pub fn clients(&self) -> Vec<LeaseId> {
         self.clients.keys().chain(&self.unclaimed).copied().collect()
+    }
+
+    pub fn is_mount(&self, lease: LeaseId) -> bool {
+        self.clients.get(&lease).is_some_and(|client| client.is_mount)
     }
 
     pub fn last_recall(&self) -> RecallId {
@@ -71,7 +76,8 @@ impl LeaseTable {
         if report.has_claimed_all {
             self.unclaimed.remove(&lease);
         }
-        let Some(client) = self.clients.get_mut(&lease) else { return };
+        let client = self.clients.entry(lease).or_default();
+        client.is_mount = report.is_mount;
         for &(subject, serial) in &report.released {
             if client.held.get(&subject).is_some_and(|&granted| granted < serial) {
                 client.held.remove(&subject);
@@ -85,7 +91,7 @@ impl LeaseTable {
 
     /// For a client whose lease has ended.
     pub fn forget(&mut self, lease: LeaseId) {
-        let Client { held, recalls } = self.clients.remove(&lease).unwrap_or_default();
+        let Client { held, recalls, .. } = self.clients.remove(&lease).unwrap_or_default();
         held.into_keys().for_each(|subject| _ = self.holders.remove(&(subject, lease)));
         recalls.into_values().for_each(|recall| _ = self.debts.remove(&(recall.subject, recall.id, lease)));
         self.holders_of_everything.remove(&lease);

@@ -128,6 +128,16 @@ impl Service {
         // Root has no limit, because leases, locks and closes are sent as root, and some of those wait for long.
         let _permit = if caller.is_root() { None } else { Some(self.in_progress.acquire(caller.uid).await) };
         let fencing = Fencing { leader: &self.leader, cluster: &self.cluster };
+        match &request {
+            Request::Open(call) if call.intent.is_writer => {
+                self.inode_leases.recall_unwritten(call.id, Some(call.hold.lease))?
+            }
+            Request::BeginWriting(call) => {
+                self.inode_leases.recall_unwritten(call.file, Some(call.writer.lease))?
+            }
+            Request::RaiseBar(call) => self.inode_leases.recall_unwritten(call.id, call.lease)?,
+            _ => {}
+        }
         let change = match request {
             Request::Find(call) => return self.ask(|tables| find::find(tables, &call.0)).await,
             Request::Walk(call) => return Ok(wire::encode(&self.inode_leases.walk(call).await?)),

@@ -352,7 +352,9 @@ fn a_lapse_ends_a_running_programs_claim_on_its_file_until_its_client_returns() 
         let (a, b) = clients(site, false).await;
         let file = open(&b, "program").await.id();
         let _running = a.run(file).await.unwrap();
-        let is_busy = async || b.open(file).await.err().map(|error| error.errno()) == Some(libc::ETXTBSY);
+        let is_busy = async || {
+            matches!(b.open(file).await, Err(client::Error::Refused(client::namespace::Refusal::TextBusy)))
+        };
         assert!(is_busy().await);
         let meanwhile = async {
             sleep(LEASE_TIME * 2).await;

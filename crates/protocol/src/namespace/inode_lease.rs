@@ -18,12 +18,14 @@ pub enum Subject {
     Place(FileId),
     /// That a file gets no set-id bit, which a write would have to clear. Whoever has the file open holds this one.
     Mode(FileId),
+    /// That a file has no writer, and is not truncated. Whoever has it open holds this one too. No change waits for its recall.
+    Unwritten(FileId),
 }
 
 impl Subject {
     /// The inode.
     pub fn inode(self) -> FileId {
-        let (Self::Place(inode) | Self::Mode(inode)) = self;
+        let (Self::Place(inode) | Self::Mode(inode) | Self::Unwritten(inode)) = self;
         inode
     }
 }
@@ -72,6 +74,8 @@ pub struct LeaseReport {
     pub released: Vec<(Subject, Serial)>,
     /// The recalls that it has acted on.
     pub acknowledged: Vec<RecallId>,
+    /// Whether it has a kernel to pass recalls on to.
+    pub is_mount: bool,
     /// The last recall that it has had. The reply has only later ones.
     pub heard: RecallId,
 }

@@ -6,6 +6,7 @@ mod buffers;
 mod coherence;
 mod directory_locks;
 mod endings;
+mod file_leases;
 mod gate;
 mod growth;
 mod health_check;

@@ -14,7 +14,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
-use client::namespace::{Attributes, LEASE_TIME, MAX_NAME, Place, ROOT, Recall, Refusal, Subject};
+use client::namespace::{Attributes, LEASE_TIME, MAX_NAME, Place, ROOT, Recall};
 use fuser::Errno;
 use parking_lot::Mutex;
 use protocol::{FileId, users};
@@ -81,20 +81,17 @@ impl Volume {
         Box::pin(self.walk_to(caller.uid, directory, None, JOB_TIMEOUT)).await
     }
 
-    pub(crate) async fn follow_recall(&self, Recall { subject, place, is_own, .. }: Recall) {
+    /// Acts on the recall of a directory's place.
+    pub(crate) async fn follow_recall(&self, id: FileId, Recall { place, is_own, .. }: Recall) {
         if is_own {
             tokio::time::sleep(OWN_RECALL_DELAY).await;
-        }
-        let id = subject.inode();
-        if let Subject::Mode(_) = subject {
-            return self.describe_recalled(id).await.iter().for_each(|file| self.observe(file));
         }
         let Some(known) = self.directories.get(id) else { return };
         let leased = self.client.inode_leases().place(id);
         if known.found_in.is_none() && place.is_some() && place == leased {
             return;
         }
-        let Some(directory) = self.describe_recalled(id).await else { return };
+        let Some(directory) = self.client.describe_patiently(id).await else { return };
         // A lookup that was answered before the recall may have yet to put the directory in its old place.
         if let Some(parent) = known.found_in.or(leased.map(|place| place.parent))
             && let Ok(Some(way)) = self.client.way_up(parent, None).await
@@ -103,18 +100,6 @@ impl Volume {
         }
         if self.walk_to(users::ROOT, &directory, place, RECALL_TIMEOUT).await.is_ok() {
             self.directories.change(id, |known| known.found_in = None);
-        }
-    }
-
-    /// None if the inode has gone.
-    async fn describe_recalled(&self, id: FileId) -> Option<Attributes> {
-        loop {
-            match self.client.describe(id).await {
-                Ok(attributes) => return Some(attributes),
-                Err(client::Error::Refused(Refusal::NotFound)) => return None,
-                Err(error) => tracing::warn!("cannot fetch an inode that another node has changed: {error}"),
-            }
-            tokio::time::sleep(OWN_RECALL_DELAY).await;
         }
     }
 
