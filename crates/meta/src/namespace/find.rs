@@ -65,7 +65,7 @@ pub fn find_user_of(
     let mut next = None;
     for row in tables.range(INODES, first..).take(MAX_PAGE as usize) {
         let (id, node) = row?;
-        if node.detail.codes().contains(&code) {
+        if node.detail.codes().contains(&code) && super::lock_file::id(tables)? != Some(FileId(id)) {
             return Ok(Ok(FileId(id)));
         }
         next = id.checked_add(1);

@@ -448,6 +448,7 @@ impl Memory {
         if self.files.values().any(|locks| locks.may_guard_others_for(lease)) {
             files.extend(holds::files_of(tables, lease)?);
         }
+        super::lock_file::id(tables)?.inspect(|file| _ = files.remove(file));
         let mut groups = Vec::new();
         for file in files {
             if let Some(Detail::File { layout, .. }) = tables.get(INODES, &file.0)?.map(|node| node.detail) {

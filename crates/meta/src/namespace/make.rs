@@ -14,6 +14,10 @@ use crate::cluster;
 /// Directories have no bytes, but some programs distrust a size of zero.
 const DIRECTORY_SIZE: u64 = 4096;
 
+/// On as few servers as can be, and never buffered.
+pub const NARROW: Striping =
+    Striping { unit: None, count: Some(1), code: None, buffered: Some(false), disjoint: Some(false) };
+
 /// Makes the root, unless there is one.
 pub fn root(edit: &mut Edit) -> Result<(), Stop> {
     if edit.tables.get(INODES, &ROOT.0)?.is_none() {
@@ -91,11 +95,9 @@ pub fn link(edit: &mut Edit, call: Link) -> Result<Inode, Stop> {
     node.report(edit.tables)
 }
 
-/// An empty file of root's, on as few servers as can be. The caller must hold it open, or it is never buried.
+/// An empty file of root's. The caller must hold it open, or it is never buried.
 pub fn nameless_file(edit: &mut Edit) -> Result<Node, Stop> {
-    let striping =
-        Striping { count: Some(1), buffered: Some(false), disjoint: Some(false), ..Striping::default() };
-    let (kind, device, detail) = build(edit, &Node::load(edit.tables, ROOT)?, Blueprint::File(striping), 0)?;
+    let (kind, device, detail) = build(edit, &Node::load(edit.tables, ROOT)?, Blueprint::File(NARROW), 0)?;
     let mut node = add_inode(edit, kind, device, Permissions::default(), detail)?;
     node.attributes.links = 0;
     node.save(edit.tables);

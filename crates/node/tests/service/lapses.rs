@@ -366,3 +366,19 @@ fn a_lapse_ends_a_running_programs_claim_on_its_file_until_its_client_returns() 
         assert!(is_busy().await);
     });
 }
+
+#[test]
+fn a_directorys_lock_passes_on_at_a_lapse_and_its_last_holder_then_writes_nothing() {
+    scenario(async |site| {
+        let (a, b) = clients(site, false).await;
+        let (file, lock) = (open(&a, "f").await, a.lock_directory(ROOT, false).await.unwrap());
+        assert!(b.lock_directory(ROOT, false).await.is_err());
+        let meanwhile = async {
+            let _lock = b.lock_directory(ROOT, true).await.unwrap();
+            sleep(seconds(1)).await;
+        };
+        assert!(halt(site, Halt::Freeze, meanwhile, async { file.write(0, b"late").await }).await.is_err());
+        drop(lock);
+        a.lock_directory(ROOT, true).await.unwrap();
+    });
+}
