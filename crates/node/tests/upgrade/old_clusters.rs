@@ -34,7 +34,14 @@ fn serves_everything(name: &str) {
         assert_takes_writes(&client, "/unfinished").await;
         await_health(&client).await;
         assert!(old.world.count_rare("migrated") > old.hosts.len() as u64);
-        for damage in ["index rebuilt", "log salvaged", "records refused", "damaged voter set aside"] {
+        for damage in [
+            "index rebuilt",
+            "log salvaged",
+            "records refused",
+            "damaged voter set aside",
+            "disk below its floor",
+            "old copy noticed",
+        ] {
             assert_eq!(old.world.count_rare(damage), 0, "{damage}");
         }
 
