@@ -29,6 +29,7 @@ const OUT_OF_REACH: &[(&str, &str)] = &[
     ("service reminded", "drawn seeds restore no backup; staged in restores.rs"),
     ("service restored", "drawn seeds restore no backup; staged in restores.rs"),
     ("shard disputed", "needs a restored service that has placed a group anew; see the tests of seats.rs"),
+    ("writer fenced", "needs a node that wakes after its file was taken over; `--requeues` draws it"),
 ];
 
 #[derive(Default)]

@@ -233,7 +233,6 @@ impl Drop for Opened {
         }
         state.forget_evictions(*id, *descriptor);
         session.leave_writer(state, *id, *descriptor);
-        session.close_if_unused(state, *id);
         session.review_permit(state, *id);
     }
 }

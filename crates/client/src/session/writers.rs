@@ -108,20 +108,20 @@ impl Session {
         Ok(())
     }
 
-    /// Takes a descriptor from its writer, and ends that if it was the last.
+    /// Takes a closed descriptor from its writer, and ends that if it was the last. Then it closes the file, if that is unused.
     pub(super) fn leave_writer(self: &Arc<Self>, state: &mut State, file: FileId, descriptor: Descriptor) {
         let Some(open) = state.files.get_mut(&file) else { return };
         let is_last = |it: &mut Writer| it.descriptors.remove(&descriptor) && it.descriptors.is_empty();
-        if let Some(writer) = open.writer.take_if(is_last) {
-            self.end_writer(state, file, writer.hold.id);
-        }
+        let (writer, own) = (open.writer.take_if(is_last), open.hold);
+        self.close_if_unused(state, file);
+        writer.into_iter().for_each(|writer| self.end_writer(state, file, own, writer.hold.id));
     }
 
-    fn end_writer(self: &Arc<Self>, state: &mut State, file: FileId, id: HoldId) {
-        let Some(open) = state.files.get(&file) else { return };
-        if open.hold != id {
+    /// A writer that is the file's `own` hold needs a request only if the file stays open.
+    fn end_writer(self: &Arc<Self>, state: &mut State, file: FileId, own: HoldId, id: HoldId) {
+        if id != own {
             self.close_later(state, id);
-        } else if !open.descriptors.is_empty() {
+        } else if state.files.contains_key(&file) {
             let session = self.clone();
             self.host.detach(async move {
                 let lease = session.until(|state| state.lease).await;
@@ -144,8 +144,8 @@ impl Session {
         let Some(open) = state.files.get_mut(&file) else { return };
         open.file.learn_token(token);
         let writer = Writer { hold, descriptors: BTreeSet::new(), standing: Arc::default() };
-        if let Some(fenced) = open.writer.replace(writer) {
-            self.end_writer(state, file, fenced.hold.id);
+        if let (own, Some(fenced)) = (open.hold, open.writer.replace(writer)) {
+            self.end_writer(state, file, own, fenced.hold.id);
         }
     }
 }

@@ -112,6 +112,16 @@ mod tests {
     use crate::scenarios::regressions::passes;
 
     #[test]
+    fn a_woken_node_writes_nothing_in_a_storm_either() {
+        for seed in 0..8 {
+            let plan = |dice: &_| crate::Plan::draw(dice).with_requeue(true);
+            if let Err(failure) = crate::simulate(seed, simhost::Tracing::Off, plan).outcome {
+                panic!("seed {seed}: {failure}");
+            }
+        }
+    }
+
+    #[test]
     fn a_woken_node_writes_only_if_its_job_is_still_running() {
         for sequel in [Sequel::SuccessorOpens, Sequel::SuccessorTruncates, Sequel::RankJoins] {
             for code in ["2+2", "5+4"] {
