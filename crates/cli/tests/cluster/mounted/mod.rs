@@ -16,6 +16,7 @@ mod locks;
 mod mappings;
 mod migration;
 mod odd_mounts;
+mod old_kernel;
 mod own_mount;
 mod permissions;
 mod posix;
