@@ -21,7 +21,7 @@ A second process has a descriptor of the connection, by which it can send the sa
 The halving also closes the case of a dirty page on a mount that is cut off: the daemon's own eviction sticks there, so its deadline passes.
 
 Our first build forgot that a page which is taken for a lapse must be waited for without limit. If the watchdog came before the daemon, the next fault failed at the deadline, and its program died of `SIGBUS`.
-An existing test caught that at a load average of 100. The watchdog now counts its evictions, and the daemon looks at the count at each fault.
+The watchdog now counts its evictions, and the daemon looks at the count at each fault.
 
 It needs no privilege, so a user's own mount has one too. It adds a row in memory to each open, and no system call.
 
