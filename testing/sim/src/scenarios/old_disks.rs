@@ -14,12 +14,9 @@ pub(crate) const FOUND_OLD: &str = "disk below its floor";
 /// A heartbeat and a commit take less than this.
 const FLOOR_LAG: std::time::Duration = std::time::Duration::from_secs(3);
 
-/// The file is one chunk, in which each member has a unit or two.
+/// The servers trust their clocks, so that three of them are enough for a read.
 pub(crate) fn plan(code: &str, servers: usize) -> impl Fn(&Dice) -> Plan {
-    move |dice| {
-        let quiet = Plan::quiet(dice, code, servers);
-        Plan { span: 256, unit: 16, chunk: 256, deadline: SECOND * 30, buffered: false, ..quiet }
-    }
+    super::serving::plan(code, servers, true)
 }
 
 /// A writer and a reader on two machines, with a file that every member has; and the servers, its members first.
