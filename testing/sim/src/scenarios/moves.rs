@@ -14,7 +14,7 @@ use simhost::{Dice, Node};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, Role};
+use crate::cluster::Cluster;
 use crate::traps::SECOND;
 use crate::workload::Workload;
 use crate::{Failure, Plan};
@@ -107,7 +107,7 @@ impl Mount {
     }
 }
 
-/// Two mounts that both know the directory `old`. The metadata node leads.
+/// Two mounts that both know the directory `old`.
 async fn two_mounts(cluster: &Cluster, workload: &Workload) -> [Mount; 2] {
     let mounts =
         [Mount::start(cluster, workload, "mover").await, Mount::start(cluster, workload, "other").await];
@@ -127,7 +127,10 @@ async fn while_cut_off<T>(cluster: &Cluster, mount: &Mount, meanwhile: impl Futu
 /// The leader dies, and a holder hears of the next one only after a rename has been sent.
 pub(crate) async fn claim_comes_late(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     let [mover, other] = two_mounts(cluster, workload).await;
-    let leader = &cluster.with_role(Role::Meta)[0];
+    let address = mover.client.meta().leader().expect("it has just answered");
+    let leader =
+        &cluster.daemons().into_iter().find(|daemon| daemon.address() == address).expect("a daemon leads");
+    leader.node.kill();
     let trouble =
         join(cluster.hold_down(leader, SECOND * 20), while_cut_off(cluster, &other, sleep(SECOND * 10)));
     let rename = async {
