@@ -37,6 +37,45 @@ Our first plan was to refuse all others. But a rank that fills its slab in order
 - A constant far size would let a program lock its last page by a splice. The store that raises the size waits for that page, on a thread that reads requests. So the size is random.
 - Lanes also kept the rename of a user at a limit from waiting for a stuck write under the mount's rename lock ([S21](bugs/S21-stuck-buffer-holds-the-rename-lock.md)). That rename now waits for its user's writes during its walk.
 
+## Writers before Linux 6.2
+
+Those kernels hold the inode's lock alone through every write, whatever the size. So the mount answers at once, and holds the caller by `ptrace` until its bytes are on disk (`fuse/src/kernel/early_answers.rs`).
+One test showed that lanes had a second use: with one inode, a stuck write kept another descriptor's `fsync` waiting. So on any kernel a write that has waited a second is answered in the same way, while several users are active.
+At first any file with two writers was enough. But a held caller dies with its mount, and that killed fault tests whose stalled ranks should have got errors.
+Holding only when `/proc` showed a waiting `fsync` still killed two of them. So a lone user's `fsync` now waits behind a stuck write, which it did not with lanes. That costs time, and the hold would cost the process.
+
+The kernel then frees a shared file position early too. A second process's write could land first, or follow one that failed, and leave zeros. It now waits for the held write, and fails if that does.
+
+## Measurements
+
+All are of development builds with 5 servers, on a shared machine at a load of 60 to 90, so only large ratios mean anything. Calls are of 47,008 bytes, to one file through one mount.
+This kernel has no `netem`, so the servers were slowed by stopping and resuming them.
+
+Linux 7.3, with the servers stopped for 20 ms in every 25. Writes a second, in three runs taken in turn, with every byte read back:
+
+| | lanes | one inode |
+|---|---|---|
+| 1 writer | 113, 205, 203 | 304, 199, 248 |
+| 16 writers | 224, 224, 197 | 559, 521, 342 |
+| 16 writers beside an `O_APPEND` descriptor, each held | 176, 228, 140 | 79, 81, 56 |
+
+The last row is a loss. We had hoped that holding callers would also help a new kernel while the size is near. But a hold takes several thread hand-overs under the inode's lock, and on a busy machine that was slower
+than one writer alone. So there such writers now simply take turns. That was not measured again.
+
+Linux 6.1 in an emulated guest, with the servers stopped for 200 ms in every 204. Seconds for ten calls by each writer, one run each, with only the size checked:
+
+| | lanes | one inode, callers held |
+|---|---|---|
+| 1 writer | 6.4 | 7.0 |
+| 16 writers | 19.7 | 18.9 |
+
+Writers that took turns would need about 16 times as long as one. With fast servers and busy processors, the hold may cost an old kernel more than lanes did. That needs a real machine.
+
+## What it did not do
+
+The mount has grown. Lanes, the extra byte for copies, the tracking of resizers and the look at each write are gone. But the size must be near for appenders and mappings, so the gate's work on sizes and the look at
+an append's caller stay, and the hold is new.
+
 ## The other candidate: BPF notes
 
 A program on the tracepoint `fuse_request_send` can note each write's flags. We did not build it again, and compare it by what it can do at best:

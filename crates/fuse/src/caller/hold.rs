@@ -23,7 +23,7 @@ pub(crate) struct Stopped {
 }
 
 impl Volume {
-    /// Returns whether the caller will stop. `finish` then runs [`apart`], and is given nothing if the caller has died.
+    /// Returns the caller's call, if the caller will stop. `finish` then runs [`apart`], and is given nothing if the caller has died.
     /// It takes a call that is about this file, and that `is_such`.
     ///
     /// If `is_vital`, the caller is killed unless `finish` succeeds, even if the mount is killed first.
@@ -33,8 +33,8 @@ impl Volume {
         is_such: fn(&Call) -> bool,
         is_vital: bool,
         finish: impl FnOnce(Option<&Stopped>) -> io::Result<()> + Send + 'static,
-    ) -> bool {
-        let (Some(thread), Ok(Some(call))) = (caller.thread, Call::of(caller).await) else { return false };
+    ) -> Option<Call> {
+        let (Some(thread), Ok(Some(call))) = (caller.thread, Call::of(caller).await) else { return None };
         let wanted = (self.device.get().copied(), file.handle.id());
         let (report, reported) = mpsc::sync_channel(1);
         let run = move || {
@@ -60,7 +60,7 @@ impl Volume {
             finished
         };
         let start = move || apart(run).is_ok() && reported.recv().is_ok();
-        is_such(&call) && blocking_pool::run(caller.uid, JOB_TIMEOUT, start).await == Some(true)
+        (is_such(&call) && blocking_pool::run(caller.uid, JOB_TIMEOUT, start).await?).then_some(call)
     }
 }
 

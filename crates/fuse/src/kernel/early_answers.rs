@@ -1,11 +1,12 @@
 //! Keeps writers parallel where the kernel holds the inode's lock alone for each write.
 //!
-//! Before Linux 6.2 it always does, and later for a write past a [near](super::size::state) size. So the mount answers
+//! Before Linux 6.2 it always does. So if a file has several writers, the mount answers
 //! such a request at once, which frees the lock, and [holds](crate::caller::hold) the caller until its bytes are on disk.
 //! If they fail, the mount puts that in the call's result. If the mount dies, so does the caller. So no program sees a
 //! write return early. A caller that cannot be held takes its turn.
 //!
-//! Even a write that shares the lock keeps an `fsync` or a rename waiting. So one that is slow is answered in the same way.
+//! Even a write that shares the lock keeps an `fsync` or a rename waiting. So one that is slow is answered in the same way,
+//! but only if other users are active, since a held caller dies with its mount.
 
 use std::collections::HashMap;
 use std::io;
@@ -49,18 +50,48 @@ struct HeldCall {
     /// Succeeds when the last of those has been stored.
     stored: Option<oneshot::Receiver<()>>,
     room: Arc<Semaphore>,
+    /// If the call has moved its descriptor's position.
+    position: Option<SharedPosition>,
+}
+
+/// The held thread that has moved an open file's position, and whether its write has failed.
+///
+/// The kernel lets another process write on from there. That write must not land first, nor at all if the position is
+/// about to be put back: either would leave zeros in a file that is written in order.
+#[derive(Clone, Default)]
+pub(crate) struct SharedPosition(Arc<Mutex<Option<(Thread, bool)>>>);
+
+impl SharedPosition {
+    /// It polls, because the thread that ends a hold must wake no task.
+    async fn outlast_others(&self, own: Option<Thread>) -> Outcome {
+        loop {
+            let mover = self.0.lock().filter(|&(thread, _)| Some(thread) != own);
+            match mover {
+                None => return Ok(()),
+                Some((_, true)) => return Err(Errno::EIO),
+                Some((_, false)) => tokio::time::sleep(Duration::from_millis(1)).await,
+            }
+        }
+    }
+}
+
+impl Drop for HeldCall {
+    fn drop(&mut self) {
+        self.position.iter().for_each(|position| *position.0.lock() = None);
+    }
 }
 
 impl Volume {
     /// Whether this write keeps others waiting for the inode's lock. Pages would show its bytes too soon, as zeros.
     fn holds_others_up(&self, write: &Write, is_slow: bool) -> bool {
-        let (node, end) = (write.file.node(), write.offset.saturating_add(write.length as u64));
-        let is_parallel = self.has_parallel_writes.get() == Some(&true) && !is_slow;
-        let is_in_the_way = self.inodes.size(node, |size| {
-            size.writers > 1 && !(is_parallel && (size.far().is_some() || size.likely() >= Some(end)))
-        });
-        let is_in_the_way =
-            is_in_the_way == Some(true) || is_slow && self.recent_users.are_several(SHARED_FOR);
+        let node = write.file.node();
+        let is_in_the_way = match is_slow {
+            true => self.recent_users.are_several(SHARED_FOR),
+            false => {
+                self.has_parallel_writes.get() != Some(&true)
+                    && self.inodes.size(node, |size| size.writers > 1) == Some(true)
+            }
+        };
         let is_plain =
             write.placement == Placement::AtOffset && !write.is_of_mapped_pages() && !write.may_buffer();
         is_plain && is_in_the_way && !self.padding.may_have_pages(node)
@@ -74,6 +105,9 @@ impl Volume {
         store: impl Future<Output = Outcome>,
         answer: impl FnOnce(Outcome),
     ) {
+        if let Err(errno) = write.file.position.outlast_others(write.caller.thread).await {
+            return answer(Err(errno));
+        }
         let (mut store, mut is_slow) = (pin!(store), false);
         while !self.holds_others_up(&write, is_slow) {
             if let Ok(outcome) = timeout(SLOW, &mut store).await {
@@ -92,15 +126,19 @@ impl Volume {
         answer: impl FnOnce(Outcome),
     ) {
         let Some(thread) = write.caller.thread else { return answer(store.await) };
-        let calls = self.held_calls.clone();
+        let (calls, mut position) = (self.held_calls.clone(), None);
         if !calls.0.lock().contains_key(&thread) {
             let finish = move |stopped: Option<&Stopped>| {
                 let call = calls.0.lock().remove(&thread);
                 stopped.zip(call).map_or(Ok(()), |(stopped, call)| finish(stopped, call))
             };
-            if !self.hold((&write.caller, &write.file), Call::is_64_bit_write, true, finish).await {
+            let Some(call) =
+                self.hold((&write.caller, &write.file), Call::is_64_bit_write, true, finish).await
+            else {
                 return answer(store.await);
-            }
+            };
+            position = call.writes_at_position().then(|| write.file.position.clone());
+            position.iter().for_each(|position| *position.0.lock() = Some((thread, false)));
         }
         let ((report, reported), (pass_on, stored)) = (mpsc::channel(), oneshot::channel());
         let (earlier, room) = {
@@ -109,6 +147,7 @@ impl Volume {
                 pieces: Vec::new(),
                 stored: None,
                 room: Arc::new(Semaphore::new(PIECES_AHEAD)),
+                position,
             };
             let call = calls.entry(thread).or_insert_with(new);
             call.pieces.push((write.length as u64, reported));
@@ -130,7 +169,7 @@ impl Volume {
 
 fn finish(stopped: &Stopped, call: HeldCall) -> io::Result<()> {
     let (answered, mut stored) = (call.pieces.iter().map(|(length, _)| length).sum::<u64>(), 0);
-    for (length, outcome) in call.pieces {
+    for (length, outcome) in &call.pieces {
         let outcome = loop {
             match outcome.recv_timeout(DEATH_POLL) {
                 Err(mpsc::RecvTimeoutError::Timeout) if stopped.has_died() => return Ok(()),
@@ -140,7 +179,8 @@ fn finish(stopped: &Stopped, call: HeldCall) -> io::Result<()> {
         };
         if let Err(errno) = outcome {
             let lost = (answered - stored) as i64;
-            if stopped.call.writes_at_position() {
+            if let Some(position) = &call.position {
+                position.0.lock().iter_mut().for_each(|(_, has_failed)| *has_failed = true);
                 rustix::fs::seek(stopped.file()?, SeekFrom::Current(-lost))?;
             }
             return stopped

@@ -19,6 +19,7 @@ use crate::caller::blocking_pool::JOB_TIMEOUT;
 use crate::caller::last_request::{Caller, Step};
 use crate::caller::syscall::can_trace_everyone;
 use crate::kernel::append::placement::Remainder;
+use crate::kernel::early_answers::SharedPosition;
 use crate::kernel::inodes::{Opened, file_of, node_of};
 use crate::kernel::size::state::KernelSize;
 use crate::ops::locks::announce_close;
@@ -48,6 +49,7 @@ pub(crate) struct OpenFile {
     flags: OpenFlags,
     pub remainder: Remainder,
     pub drift: Drift,
+    pub position: SharedPosition,
     /// Whether it counts among [`KernelSize::appenders`], and among [`KernelSize::truncators`].
     appends: AtomicBool,
     is_truncating: AtomicBool,
@@ -76,6 +78,7 @@ impl OpenFile {
             flags,
             remainder: Remainder::default(),
             drift: Drift::default(),
+            position: SharedPosition::default(),
             appends: AtomicBool::new(false),
             is_truncating: AtomicBool::new(false),
         }

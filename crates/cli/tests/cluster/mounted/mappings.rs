@@ -39,7 +39,10 @@ import ctypes, os, resource, sys
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 mmap = ctypes.CDLL(None).mmap
 mmap.restype, mmap.argtypes = ctypes.c_void_p, [ctypes.c_long] * 6
-start = mmap(0, 2 << 20, 1, int(sys.argv[2]), os.open(sys.argv[1], os.O_RDONLY), 0)
+file = os.open(sys.argv[1], os.O_RDONLY)
+# Otherwise the first fault would lower a far size, and the kernel would then drop that page once, unasked.
+os.lseek(file, 0, os.SEEK_END)
+start = mmap(0, 2 << 20, 1, int(sys.argv[2]), file, 0)
 for offset in sys.stdin: print(ctypes.string_at(start + int(offset), 3).decode(), flush=True)";
         let mut python = Command::new("python3");
         python.args(["-c", script]).arg(path).arg(flags.to_string());

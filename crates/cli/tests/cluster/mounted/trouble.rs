@@ -72,12 +72,13 @@ fn a_process_that_waits_for_the_cluster_can_be_killed() {
     }
 }
 
-/// The fsync needs the inode's lock, which the write has until the mount answers it.
+/// The fsync needs the inode's lock, which the write has until the mount answers it. It does so early only for others' sake.
 #[test]
-fn a_stuck_writer_holds_up_no_other_descriptor_of_its_file() {
+fn as_root_a_stuck_writer_holds_up_no_other_descriptor_of_its_file_while_several_users_are_active() {
     let cluster = launch(&["--deadline", "1h"]);
     let [path, _] = on_both(&cluster, "file");
     let (own, other) = (open(&path), thread::scope(|scope| scope.spawn(|| open(&path)).join().unwrap()));
+    super::syscalls::as_user_in(1000, &[], || own.metadata().unwrap());
     freeze(&cluster);
     thread::scope(|scope| {
         let (started, writer) = mpsc::channel();

@@ -1,7 +1,7 @@
 //! A file has one inode in the kernel however many write it, and they still write side by side.
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::{Read, Seek, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -10,6 +10,7 @@ use std::thread;
 
 use harness::{Cluster, Node, wait_until};
 
+use super::syscalls::{as_user_in, wait_until_in};
 use super::trouble::{freeze, thaw};
 use super::{HEALTHY, launch, on_both, open, shell, succeed};
 
@@ -59,10 +60,12 @@ fn writers_that_grow_one_file_are_all_in_the_mount_at_once() {
     assert_eq!(file.metadata().unwrap().len(), (WRITERS << 20) + 4);
 }
 
-/// A descriptor with `O_APPEND` keeps the kernel's size near. The kernel then treats writers as it did before Linux 6.2.
+/// A descriptor with `O_APPEND` keeps the kernel's size near. The kernel then makes writers take turns, as before Linux 6.2.
+/// With a second user active, the mount holds a writer that is stuck.
 fn beside_an_appender(cluster: &Cluster) -> (PathBuf, File) {
     let [path, _] = on_both(cluster, "file");
     let appender = File::options().create(true).append(true).open(&path).unwrap();
+    as_user_in(1000, &[], || appender.metadata().unwrap());
     (path, appender)
 }
 
@@ -88,10 +91,7 @@ fn hold_all(cluster: &Cluster, writers: &mut [Child]) {
     freeze(cluster);
     for writer in writers {
         writer.stdin.as_mut().unwrap().write_all(b"\n").unwrap();
-        let is_held = || {
-            Ok(fs::read_to_string(format!("/proc/{}/status", writer.id())).unwrap().contains("tracing stop"))
-        };
-        wait_until("a writer to be held", is_held).unwrap();
+        wait_until("a writer to be held", || Ok(is_held(writer))).unwrap();
     }
 }
 
@@ -139,4 +139,26 @@ fn as_root_a_held_write_does_not_return_if_its_mount_is_killed() {
     hold_all(&cluster, &mut writers);
     cluster.kill(Node::Mount(0)).unwrap();
     assert_eq!(writers.map(printed), [""]);
+}
+
+/// The second starts from the position that the first has left, before the first has failed.
+#[test]
+fn as_root_a_write_after_a_held_one_that_fails_leaves_no_gap() {
+    let cluster = launch(&["--deadline", "3s"]);
+    let (path, _appender) = beside_an_appender(&cluster);
+    let file = open(&path);
+    freeze(&cluster);
+    let start = || shell("printf x", &[]).stdout(file.try_clone().unwrap()).spawn().unwrap();
+    let mut first = start();
+    wait_until("a writer to be held", || Ok(is_held(&first))).unwrap();
+    let mut second = start();
+    wait_until_in(libc::SYS_write, second.id());
+    assert!(!first.wait().unwrap().success());
+    thaw(&cluster);
+    assert!(!second.wait().unwrap().success());
+    assert_eq!((&file).stream_position().unwrap(), 0);
+}
+
+fn is_held(writer: &Child) -> bool {
+    fs::read_to_string(format!("/proc/{}/status", writer.id())).unwrap().contains("tracing stop")
 }
