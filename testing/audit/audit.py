@@ -7,8 +7,8 @@ ROLES = ('slab over relay blind cut heir heir heir grow grow-b grow-c watch watc
          'shrink shrink shrink shrink counter append names').split()
 OF_SERVERS = 'restart pause cutoff leader wipe old-disk old-voter drain grow stall outage loss+restart loss+drain blackout'.split()
 OF_MOUNTS = 'client-kill mount-kill mount-pause mount-freeze mount-cutoff hold hold-long hold-step'.split()
-DISASTERS = 'recover by-hand misplaced late-mount unmounted two-old-disks fill'.split()  # these, and the next two, only if asked for
-OF_DATA = 'hold-data mount-kill-held'.split()
+DISASTERS = 'recover by-hand misplaced late-mount unmounted two-old-disks old-disks fill migrate'.split()  # these, and the next two, only if asked for
+OF_DATA = 'hold-data mount-kill-held mount-lapse'.split()
 OF_DISKS = 'blackout-step rot'.split()
 p = argparse.ArgumentParser(description=__doc__)
 p.add_argument('--seed', type=int, default=1)
@@ -30,6 +30,7 @@ A = p.parse_args()
 ROLES = A.roles + A.also
 os.makedirs(A.record)
 PARITIES, last_loss = int(A.code.split('+')[1]) if A.code else 2, None
+MIGRATED_CODES = '2+2', '3+2'
 now, sleep = time.monotonic, time.sleep
 events = open(A.record + '/nemesis.log', 'a', buffering=1)
 clients, numbers, tables, mounts_lane = {}, itertools.count(1), itertools.count(), threading.Lock()
@@ -53,7 +54,7 @@ def kill_clients(slots):
         process.wait()
         note(op='reaped', client=n, t1=now())
     for m, i in slots:
-        if not ROLES[i].startswith(('heir', 'shrink', 'fumble')):  # these use two mounts, and go on
+        if not ROLES[i].startswith(('heir', 'shrink', 'fumble', 'requeue', 'stamp')):  # these use two mounts, and go on
             threading.Thread(target=reap, args=(*clients.pop((m, i)), m), daemon=True).start()
 
 
@@ -267,6 +268,34 @@ def two_old_disks(kind, r):
             times.update(up=now()), revive(old), only_names.close(), sleep(15), revive(late)
 
 
+def old_disks(kind, r):
+    """More disks than the code has parities go back in time together, under load and with their anchors. Writes are lost for good.
+    The operator accepts the old disks as `status` says, but not the losses, so no read may ever show the older bytes."""
+    if not healthy(kind): return
+    old = r.sample(c.stores, PARITIES + 1 + A.seed % 3)
+    sleep(10)
+    with fault('pause', *old), stopped(*old):
+        for x in old: sh(f'cp -a {c.dir(x)} {c.dir(x)}.old')
+    sleep(12)
+    with fault(kind, *old) as times:
+        c.kill(*old)
+        for x in old: shutil.rmtree(c.dir(x)), os.rename(c.dir(x) + '.old', c.dir(x))
+        times.update(up=now()), revive(old), sleep(A.deadline + 5)
+        for command in set(re.findall(r'`stripeline (server accept[^`]+)`', ' '.join(c.cli('status --timeout 5s').split()))): operate(command)
+        sleep(10)
+    sleep(45)  # new files must work
+
+
+def migrate(kind, r):
+    """Moves the files of one directory from code to code, through any mount, and kills some of those commands part way."""
+    with fault(kind):
+        end = now() + 10
+        while now() < end:
+            words = [BIN, 'migrate', r.choice(c.mnt) + '/w/moving', '--code', r.choice(MIGRATED_CODES)]
+            with contextlib.suppress(sp.TimeoutExpired): sp.run(words, capture_output=True, timeout=r.choice([r.uniform(.02, .4), 10]))
+            sleep(.1)
+
+
 @contextlib.contextmanager
 def next_round_misses(x, some, r):
     """Lets a mount's calls gather at the end of a round, the first or the second, and keeps their next round from some servers."""
@@ -297,7 +326,8 @@ def hit_servers(kind, r):
         if kind in ('misplaced', 'late-mount', 'unmounted'):
             if not healthy(kind): return
             last_loss = kind
-        stage = {'recover': restore, 'by-hand': restore, 'misplaced': misplace, 'two-old-disks': two_old_disks, 'fill': fill}
+        stage = {'recover': restore, 'by-hand': restore, 'misplaced': misplace, 'two-old-disks': two_old_disks, 'fill': fill,
+                 'old-disks': old_disks, 'migrate': migrate}
         return stage.get(kind, without_disks)(kind, r)
     x, y, z = r.sample(c.stores, 3)
     status = c.status(15)
@@ -367,6 +397,14 @@ def hit_mounts(kind, r):
                 lockstep(table, r.choice([1, 1, 2]))
                 if A.deadline < 10 and r.random() < .6: sleep(A.deadline + 1)  # they fail first, and the lease does not lapse
                 with flag(f'kill{m}'): sleep(1.5)
+        elif kind == 'mount-lapse':  # long enough for a successor to take its files over
+            with fault(kind, x) as times, flag(f'soon{m}'):
+                sleep(.5)
+                with r.choice([stopped, dark])(x):
+                    sleep(20)
+                    with flag(f'lapsed{m}'): sleep(5)
+                    times.update(woke=now())
+            sleep(6)
         elif kind in OF_DATA:  # its writes are held up, and TCP delivers them after their callers, or the mount too, have been killed
             with fault(kind, x):
                 with flag(f'soon{m}'), dark(x, c.stores), flag(f'held{m}'):
@@ -404,7 +442,8 @@ def finish(processes, seconds):
 c = Cluster(A.servers, A.code, A.deadline, A.mounts, lambda **e: note(op='exit', **e), A.disk)
 os.mkdir(c.mnt[0] + '/w'), os.chmod(c.mnt[0] + '/w', 0o777)
 if A.buffered: must(sh(f'{BIN} setstripe {c.mnt[0]}/w --buffered'))
-for folder in 'names', 'race', 'slabs': os.mkdir(f'{c.mnt[0]}/w/{folder}')
+for folder in 'names', 'race', 'slabs', 'moving': os.mkdir(f'{c.mnt[0]}/w/{folder}')
+for code in MIGRATED_CODES if 'migrate' in A.faults else []: operate(f'code add {code}')
 if A.buffered and '--disjoint' in sh(f'{BIN} setstripe --help'):  # true of the slabs alone
     must(sh(f'{BIN} setstripe {c.mnt[0]}/w/slabs --buffered --disjoint'))
 start = now()
@@ -420,7 +459,7 @@ open(A.record + '/stop', 'w').close()
 finish(clients.values(), 3 * A.deadline)
 for n, process in clients.values():
     if process.poll(): note(op='crashed', client=n)
-healed = heal(120)
+healed = heal(10 if 'old-disks' in A.faults else 120)
 note(op='heal', what='health', ok=healed, says=c.brief())
 if healed: confirm_losses()
 so_far = judge.load(A.record)

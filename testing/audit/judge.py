@@ -6,14 +6,16 @@ import bisect, collections, glob, json, re, sys, types
 from data import ZERO, cuts, line, pattern, tag, unpack
 
 RULES = ('saved disjoint fresh size garbage outage woken old-disk late buffered readable zeros agree locks append names '
-         'no-error deadline killable alive heals write-only restored misplaced full advice async flags caches unsynced ranges rot').split()
-NUMBERS = [*range(1, 23), 34, 46, 33, 47, 48, 49, 40, 39, 66, 31]
+         'no-error deadline killable alive heals write-only restored misplaced full advice async flags caches unsynced ranges rot '
+         'fenced mapped migrated position mtime').split()
+NUMBERS = [*range(1, 23), 34, 46, 33, 47, 48, 49, 40, 39, 66, 31, 70, 71, 72, 73, 74]
 OF_ANSWERS = 'saved disjoint fresh size garbage outage woken old-disk zeros agree append unsynced'.split()
 OF_FAULTS = {'wipe': 'old-disk', 'old-disk': 'old-disk', 'old-voter': 'old-disk', 'loss': 'old-disk', 'two-old-disks': 'old-disk',
              'recover': 'restored', 'by-hand': 'restored', 'misplaced': 'misplaced', 'late-mount': 'misplaced', 'unmounted': 'misplaced',
-             'rot': 'rot'}
+             'rot': 'rot', 'old-disks': 'old-disk'}
 NEVER = float('inf')
 SHORTEST_LAPSE = 10  # seconds; a lease lasts 15 from its last renewal
+CLOCK_SLACK = .02  # seconds by which the clocks that date files may differ
 CHANGES = ('write', 'truncate', 'fallocate', 'add', 'append')
 EMPTY = dict(id=0, op='truncate', how='the empty file', size=0, t0=-2, t1=-2, ok=True, buffered=False, done=-2, synced=-2)
 
@@ -57,8 +59,8 @@ def overtaking(e): return 'write-only' if e['file'].startswith('blind') else 'bu
 
 def own_rule(e):
     """Wrong answers to these calls have rules of their own, so that they hide no others."""
-    if e['op'] == 'read' and e.get('way'): return 'caches'
-    return next((rule for rule in ('async', 'flags', 'ranges') if e.get('file', '').endswith('.' + rule)), None)
+    if e['op'] == 'read' and e.get('way') not in (None, 'mmap'): return 'caches'
+    return next((rule for rule in ('async', 'flags', 'ranges', 'fenced', 'mapped', 'migrated') if e.get('file', '').endswith('.' + rule)), None)
 
 
 class Judge:
@@ -68,6 +70,7 @@ class Judge:
         s.final = min([e['t0'] for e in s.events['final']], default=NEVER)
         s.patient = s.run['deadline'] >= 20  # a shorter one may end a wait for a lease or an election
         s.judged, s.broken = collections.defaultdict(set), collections.defaultdict(dict)
+        s.takeovers, s.refused = 0, set()
         s.files = collections.defaultdict(list)
         for e in s.calls: s.files[e['file']].append(e)
         s.restores, s.forgotten = [f for f in s.events['fault'] if 'copied' in f], {}
@@ -76,7 +79,7 @@ class Judge:
             for calls in s.lives(all_calls) if '.' in name else []:
                 if kind == 'counter': s.counter(calls)
                 elif kind == 'log': s.log(calls)
-                else: s.data(name, calls)
+                else: s.data(name, s.fence(calls)), s.times(calls)
         s.names(), s.errors(), s.processes()
 
     def undone(s, x, e):
@@ -96,6 +99,36 @@ class Judge:
             gone = number in nameless or first is not [*firsts.values()][-1]
             s.check('restored', first, not gone or s.forgotten[number] < NEVER, lambda: 'has lost its name, which no restore explains')
         return [[e for e in calls if e['inode'] in (number, None)] for number in firsts]
+
+    def fence(s, calls):
+        """Judges the changes of a job whose lease lapsed. Returns the calls as they may take effect: once a successor has taken the
+        file over, the old job's changes that were under way are over, and its later ones count for nothing."""
+        for old in (e for e in calls if 'spared' in e and e['ok']):
+            lapses = [f for f in s.events['fault'] if 'woke' in f and f'f{old["mount"]}' in f['nodes'] and old['t1'] < f['t0']]
+            changes = [e for e in calls if e['fd'] == old['fd'] and e['op'] in CHANGES]
+            for e in changes:
+                if old['spared'] and any(f['t1'] < e['t0'] for f in lapses) and not s.faults(e):
+                    s.check('fenced', e, e['ok'], lambda: 'though nobody took its file over')
+            for new in (e for e in calls if e.get('succeeds') == old['fd'] and e['ok']):
+                if not any(f['t0'] < new['t0'] and new['t1'] < f['woke'] for f in lapses): continue
+                s.takeovers += 1
+                late = [e for e in changes if e['t0'] > new['t1']]
+                for e in late: s.check('fenced', e, e.get('error') == 'EIO', lambda: f'after {s.say(new)} took its file over')
+                s.refused.update(e['id'] for e in late)
+                calls = [dict(e, t1=min(e['t1'], new['t1'])) if e in changes else e for e in calls if e not in late]
+        return calls
+
+    def times(s, calls):
+        """An mtime is no older than the last change that returned, and not in the future."""
+        for e in (e for e in calls if e['op'] == 'mtime' and e['ok']):
+            last = max((x for x in [EMPTY, *calls] if x['op'] in CHANGES and x['done'] < e['t0']), key=lambda x: x['t0'])
+            s.check('mtime', e, last['t0'] - CLOCK_SLACK <= e['got'] <= e['t1'] + CLOCK_SLACK, lambda: (
+                f'gives {e["got"] - s.run["start"]:.3f}, after {s.say(last)}'))
+
+    def meets_old_disks(s, e):
+        """Whether `e` may give EIO because too many disks went back in time: its file is older than their acceptance."""
+        return e.get('error') == 'EIO' and any(
+            f['kind'] == 'old-disks' and f['t0'] < e['t1'] and s.files[e['file']][0]['t0'] < f['t1'] for f in s.events['fault'])
 
     def say(s, e):
         def t(k): return f'{e[k] - s.run["start"]:.3f}'
@@ -219,7 +252,8 @@ class Judge:
         return e.get('error') == 'EIO' and e['op'] in ('read', 'fsync', 'unlock') and any(is_lost(x) and is_met(x) for x in s.files[e['file']])
 
     def readable(s, e):
-        if s.passes_a_loss(e): return
+        if s.passes_a_loss(e) or s.meets_old_disks(e): return
+        if e.get('error') == 'EFAULT' and 'mapped' in e and s.mount_died(dict(e, t0=e['mapped'])): return
         faults = s.faults(e)
         down = {x for f in faults for x in f['nodes'] if x[0] == 's'}
         if len(down) > 1 or any(f'f{e["mount"]}' in f['nodes'] for f in faults) or e.get('error') in ('killed', 'ENOTCONN'): return
@@ -249,6 +283,9 @@ class Judge:
                 n = text.count(lines[e['id']])
                 s.check('append', e, n == 1 or n == 0 and e['done'] == NEVER, lambda: f'is in the file {n} times')
                 if n: found.append((text.index(lines[e['id']]), e))
+                if n and 'position' in e:
+                    end = found[-1][0] + len(lines[e['id']])
+                    s.check('position', e, e['position'] == end, lambda: f'ends at {end}, but left the position at {e["position"]}')
                 rest = rest.replace(lines[e['id']], b'|')
             begun = EMPTY
             for _, e in sorted(found, key=lambda x: x[0]):
@@ -289,9 +326,8 @@ class Judge:
     def errors(s):
         for e in s.calls:
             fine = e['ok'] or e['error'] == 'killed' or e['op'] == 'race' and e['error'] == 'EEXIST'
-            fine |= s.passes_a_loss(e)
+            fine |= s.passes_a_loss(e) or s.meets_old_disks(e) or e['id'] in s.refused
             fine |= e['op'] == 'fumble' and e.get('error') == 'EFAULT'
-            fine |= e.get('way') in ('RWF_APPEND', 'RWF_NOAPPEND') and e.get('error') in ('EOPNOTSUPP', 'EINVAL')  # refusing is no wrong answer
             takes_room = e['op'] in ('open', 'create', 'rename', 'race', 'write', 'add', 'append', 'fallocate') or e['op'] == 'truncate' and e['size']
             fine |= bool(takes_room and e.get('error') == 'ENOSPC' and s.run.get('disk'))
             if e['op'] == 'free': s.check('full', e, e['ok'], lambda: 'on disks that had been filled')
@@ -309,7 +345,8 @@ class Judge:
                 (s.say(x) for x in reversed(s.calls) if x['client'] == e['client']), 'no call'))
         for e in s.events['end']: s.judged['alive'].update(range(e['nodes'] - len(s.events['exit'])))
         for e in s.events['exit']: s.check('alive', e, False, lambda: f'{e["node"]} ended with {e["code"]}: {e["log"]}')
-        for e in s.events['heal']: s.check('heals', e, e['ok'], lambda: f'{e["what"]}: {e["says"]}')
+        has_lost_writes = any(f['kind'] == 'old-disks' for f in s.events['fault'])
+        for e in s.events['heal'] * (not has_lost_writes): s.check('heals', e, e['ok'], lambda: f'{e["what"]}: {e["says"]}')
         for e in s.events['filled']: s.check('full', e, e['error'] == 'ENOSPC', lambda: f'filling the disks ended with {e["error"]}')
         for e in s.events['operator']:
             if e['owed']: s.check('advice', e, e['ok'], lambda: f'`{e["command"]}` failed: {e["says"]}')
@@ -325,7 +362,10 @@ def report(r, witnesses=1):
         judged, broken = len(j.judged[rule]), list(j.broken[rule].values())
         print(f'P{n:<2} {rule:9}', f'BROKEN ({len(broken)} of {judged})' if broken else f'held ({judged} judged)' if judged else 'not tried')
         for witness in broken[:witnesses]: print('     ', witness)
+    swaps = sum(len({e['inode'] for e in calls} - {None}) - 1 for name, calls in j.files.items() if name.endswith('.migrated'))
+    if swaps or j.takeovers: print(f'{swaps} swaps by migrate were seen, and {j.takeovers} takeovers')
     if any(j.broken.values()): return 1
+    if kinds['migrate'] and swaps < 1 or kinds['mount-lapse'] and not j.takeovers: return print('INCONCLUSIVE: no swap or takeover') or 2
     if j.events['crashed'] or not j.judged['saved']: return print('INCONCLUSIVE: a client crashed, or nothing was read back') or 2
     return 0
 

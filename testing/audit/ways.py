@@ -51,9 +51,12 @@ def uring(writes, fd, where, n, at):
     return result(n)
 
 
+def moves_position(way, data): return way in (None, 'writev') or way == 'RWF_APPEND' and len(data) % 2
+
+
 def write(way, fd, data, at):
     """`at` is None for an append."""
-    if way == 'RWF_APPEND': return os.pwritev(fd, [data], 0, os.RWF_APPEND)
+    if way == 'RWF_APPEND': return os.pwritev(fd, [data], -1 if moves_position(way, data) else 0, os.RWF_APPEND)
     if way == 'RWF_NOAPPEND': return os.pwritev(fd, [data], at, RWF_NOAPPEND)
     if way == 'writev':  # each piece in a page of its own
         step = len(data) // 600 + 1
@@ -67,6 +70,13 @@ def write(way, fd, data, at):
 def sync(only_its_range, fd):
     wait_write_wait = 7
     if libc.sync_file_range(fd, ctypes.c_long(0), ctypes.c_long(0), wait_write_wait) if only_its_range else libc.syncfs(fd): result(-ctypes.get_errno())
+
+
+def read_mapped(pages, n, at):
+    """The kernel makes the copy, so that a page that would raise SIGBUS gives EFAULT instead."""
+    with open(os.memfd_create('copy'), 'rb') as copy, memoryview(pages)[at:at + n] as view:
+        if os.write(copy.fileno(), view) < n: result(-errno.EFAULT)
+        return os.pread(copy.fileno(), n, 0)
 
 
 def read(way, fd, n, at):
