@@ -1,6 +1,6 @@
 # K1. Rare stale sizes and attributes
 
-Status: partly fixed
+Status: fixed, but for the zeros of a splice, which are now listed under [D13](D13-kernel-answers-from-its-caches.md)
 
 ## How it showed
 
