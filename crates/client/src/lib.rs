@@ -2,7 +2,7 @@
 //!
 //! A [`File`] cuts calls into records. `write` sends a record to its group, and `read` resolves a range
 //! to records and puts their bytes together. Both talk through a `round` to the group's members, each a
-//! `peer` whose `gauge` tells if it is an outlier, and `stragglers` picks the fragments that a write defers. Storage
+//! `peer` whose `health` tells if it is an outlier, and `stragglers` picks the fragments that a write defers. Storage
 //! servers heal and compact through this code too. `read_ahead` fetches ahead of sequential reads, under short leases.
 //! `watches` has the servers tell of changes to bytes that a mount has left in the kernel.
 //!

@@ -23,14 +23,14 @@ const MAX_ENTRIES: usize = 64;
 
 /// A cheap handle on one node's hints.
 #[derive(Clone, Default)]
-pub(crate) struct AddressShard(Arc<Mutex<BTreeMap<VoterId, Hint>>>);
+pub(crate) struct AddressBook(Arc<Mutex<BTreeMap<VoterId, Hint>>>);
 
 struct Hint {
     address: String,
     expires: Instant,
 }
 
-impl AddressShard {
+impl AddressBook {
     /// Where to call a voter whose address in the membership is `recorded`.
     pub fn resolve(&self, id: VoterId, recorded: &str) -> String {
         let hints = self.0.lock();

@@ -13,7 +13,7 @@ use serde::Serialize;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::addresses::AddressShard;
+use crate::addresses::AddressBook;
 use crate::leadership;
 use crate::leadership::Leadership;
 use crate::log::Log;
@@ -61,7 +61,7 @@ impl Seat {
     pub async fn resume(
         host: &Host,
         config: &Config,
-        addresses: &AddressShard,
+        addresses: &AddressBook,
         engine: &Engine,
     ) -> Result<Option<Self>, Failure> {
         snapshot::recover(engine).await?;
@@ -75,7 +75,7 @@ impl Seat {
     pub async fn create(
         host: &Host,
         config: &Config,
-        addresses: &AddressShard,
+        addresses: &AddressBook,
         engine: &Engine,
     ) -> Result<Self, Failure> {
         let id = VoterId(host.random());
@@ -88,7 +88,7 @@ impl Seat {
     async fn start(
         host: &Host,
         config: &Config,
-        addresses: &AddressShard,
+        addresses: &AddressBook,
         engine: &Engine,
         id: VoterId,
         proof: Proof,
@@ -261,7 +261,7 @@ mod tests {
             };
             let grants = host.clone().spawn(async move {
                 let engine = Engine::open(&host, &config.dir, engine::Options::tiny()).await.unwrap();
-                let seat = Seat::create(&host, &config, &AddressShard::default(), &engine).await.unwrap();
+                let seat = Seat::create(&host, &config, &AddressBook::default(), &engine).await.unwrap();
                 let ask =
                     async |term| seat.vote(VoteRequest::new(Vote::new(term, VoterId(7)), None)).await.is_ok();
                 (tokio::join!(biased; ask(1), ask(1)), ask(1).await, ask(2).await)

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use transport::{ClusterKey, Link, Message, Service};
 
-use crate::addresses::AddressShard;
+use crate::addresses::AddressBook;
 use crate::ancestry::{self, Anchor};
 use crate::proof::{self, Clearance, Doubt, Election, Proof};
 use crate::snapshot::{Image, Page, Snapshot};
@@ -109,7 +109,7 @@ pub(crate) struct Network {
     key: ClusterKey,
     pub id: VoterId,
     address: String,
-    pub addresses: AddressShard,
+    pub addresses: AddressBook,
     message_bytes: usize,
     links: Arc<Mutex<BTreeMap<String, Link>>>,
     engine: Engine,
@@ -124,7 +124,7 @@ impl Network {
     pub fn new(
         host: &Host,
         config: &crate::Config,
-        addresses: &AddressShard,
+        addresses: &AddressBook,
         id: VoterId,
         engine: &Engine,
         proof: Proof,

@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use transport::{Caller, Handler, Message};
 
-use crate::addresses::AddressShard;
+use crate::addresses::AddressBook;
 use crate::disk_watchdog::DiskWatchdog;
 use crate::instance::{Failure, Seat};
 use crate::network::{RaftMessage, Reply, Silence};
@@ -50,7 +50,7 @@ struct Shared {
     seat: watch::Sender<Option<Arc<Seat>>>,
     tenure: watch::Sender<Option<Leadership>>,
     pulse: DiskWatchdog,
-    addresses: AddressShard,
+    addresses: AddressBook,
     /// Why the voter failed, until its engine is open again.
     fault: watch::Sender<Option<String>>,
     /// The latest recovery that this node has heard of, and whether its group has grown.
@@ -90,7 +90,7 @@ impl Replica {
             seat: watch::Sender::new(None),
             tenure: watch::Sender::new(None),
             pulse: DiskWatchdog::default(),
-            addresses: AddressShard::default(),
+            addresses: AddressBook::default(),
             fault: watch::Sender::new(None),
             recovery: watch::Sender::default(),
             engine: Mutex::default(),

@@ -6,8 +6,8 @@
 //! 1. `commit` appends it to the log, in a `batch` with every other change that is waiting, and notes that in the `receipts`. It is now
 //!    durable, and blobs never move again. Small batches land on a `prealloc` of zeros.
 //! 2. `checkpoint` moves table changes from the `memtable` in memory to the `row_log` and the `index` on disk.
-//!    `shrink` copies the index afresh once it is mostly empty.
-//! 3. `sweep` gives back the parts of the log that hold no live blob and that `recover` no longer needs.
+//!    `vacuum` copies the index afresh once it is mostly empty.
+//! 3. `gc` gives back the parts of the log that hold no live blob and that `recover` no longer needs.
 //!
 //! After a crash the engine holds the changes of a prefix of the guards, which includes every durable one.
 //!

@@ -3,34 +3,16 @@
 //! The kernel is allowed to cache nothing. Names and attributes expire at once and file data bypasses the
 //! page cache, so a call on one mount sees every call that has returned on another.
 //!
-//! A request comes in through `requests`, and `dispatcher` hands it to a task and goes back for the next. The task
-//! calls a method of `volume::Volume`, in `names`, `attributes`, `files`, `data`, `locks`, `xattrs` or
-//! `guests`, and `replies` turns the result into the kernel's terms. These modules make up for what FUSE lacks:
+//! | folder | job |
+//! |---|---|
+//! | `dispatch` | Hands each request to a task, which calls a method of `volume::Volume`, and turns the result into a reply. |
+//! | `ops` | The file system's operations. |
+//! | `kernel` | Makes up for what FUSE lacks: the kernel's cached `size`, each `append`, its `pages`, and its names (`dentry`). `inodes` holds each file's state. |
+//! | `caller` | What the mount finds out about the calling process, and does to it. |
+//! | `limits` | Bounds on memory and on waiting. |
+//! | `watchdog` | A second process, which empties the kernel's caches if this one is paused or killed. |
 //!
-//! - `inodes` holds each file's state, and `size` decides which size the kernel has for it;
-//! - `routes` fetches a call's whole path at once, and `told` keeps that from overtaking later news;
-//! - `mappings` evicts the pages of mappings when their bytes change;
-//! - `gate` prepares for the reads that the kernel would answer by itself, which `fanotify` holds for it;
-//! - `rises` tells it of a size that has risen while a copy was on its way;
-//! - `resizes` keeps `stat` true during a truncate or an `fallocate`;
-//! - `appends` sees the flags and the whole length of the call behind a write, and `turns` does without the length;
-//! - `backlog` waits for the last closes that the kernel has yet to report;
-//! - `dirty_limit` keeps writes of mapped pages from filling the queue in which those come;
-//! - `block_device` has the kernel pass `syncfs` on;
-//! - `moves` tells the kernel where another node has moved a directory;
-//! - `flock_guards` keeps two nodes from locking one directory;
-//! - `publishing` lets a rename wait for buffered writes without the kernel's locks;
-//! - `rollbacks` keeps the kernel from truncating a file after a failed write;
-//! - `splices` keeps `sendfile` out of the page cache;
-//! - `descriptors` acts for `sizes`, `resizes` and `splices` on a caller's own open file;
-//! - `aliases` reaches the file of a caller that cannot be traced;
-//! - `seeks` lets a guest compare and move a file position in one step;
-//! - `trails` tells what a request is for from the one before it, and `calls` from its caller's state;
-//! - `isolation` keeps a caller from blocking the mount through any of those;
-//! - `credentials` finds a caller's groups, and `set_id` clears the bits that a write must;
-//! - `lock_holders` kills the processes whose lost lock stops other users;
-//! - `processes` tells whether a caller has died, so that the rest of its change is not sent;
-//! - `signals` lets a waiting caller be killed, and `patience` keeps a lookup from holding others up meanwhile.
+//! `striping`, `recoding` and `health` let commands that have no cluster key ask the mount, through extended attributes.
 
 mod caller;
 mod dispatch;

@@ -5,9 +5,9 @@
 //! the tables through a `Leader`.
 //!
 //! ```text
-//!  a request --> front --> office --> namespace, cluster --> leader --> Raft --> command::apply
-//!                  |          `--> voters, format
-//!                  `--> lobby <-- greeter                    (while the node belongs to no cluster)
+//!  a request --> rpc --> leader_services --> namespace, cluster --> leader --> Raft --> command::apply
+//!                 |             `--> voters
+//!                 `--> bootstrap                             (while the node belongs to no cluster)
 //! ```
 
 pub mod backup;

@@ -1,7 +1,7 @@
 //! The storage server.
 //!
 //! It has a seat in each of several groups, and keeps a `shard` for each: the records and facts that it
-//! knows. `serve` answers requests from those shards, and `seats` says which epoch each is in. Requests
+//! knows. `rpc` answers requests from those shards, and `membership` says which epoch each is in. Requests
 //! from users' processes pass through `guests` first. `shares` divides the server's time among users, and
 //! `unfinished` bounds the records that each may leave unmarked. `read_leases` holds writes back while a client has read
 //! ahead, and `position` counts how far the disk has got. Everything else is one of the `workers`, by which the

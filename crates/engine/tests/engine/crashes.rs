@@ -128,7 +128,7 @@ fn a_change_that_nobody_waits_for_is_soon_durable() {
 }
 
 #[test]
-fn a_engine_that_has_stopped_reads_no_page_that_the_next_has_reused() {
+fn an_engine_that_has_stopped_reads_no_page_that_the_next_has_reused() {
     simulate(0, async |node| {
         let host = node.boot();
         let open = async || Engine::open(&host, Path::new(DIRECTORY), Options::tiny()).await.unwrap();

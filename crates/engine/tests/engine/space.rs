@@ -49,7 +49,7 @@ fn crowd(node: &Node, host: &Host) {
 }
 
 #[test]
-fn a_engine_that_was_begun_on_a_full_disk_opens_once_there_is_room() {
+fn an_engine_that_was_begun_on_a_full_disk_opens_once_there_is_room() {
     for blocks in 0..12 {
         simulate(0, async |node| {
             node.set_capacity(blocks * BLOCK as u64);
@@ -447,7 +447,7 @@ fn many_engines_that_share_a_disk_do_not_fill_it_with_their_provisions() {
 }
 
 #[test]
-fn a_engine_that_fills_its_own_disk_provides_about_a_64th_of_it_and_keeps_that_over_a_restart() {
+fn an_engine_that_fills_its_own_disk_provides_about_a_64th_of_it_and_keeps_that_over_a_restart() {
     simulate(0, async |node| {
         const DISK_BYTES: u64 = 128 << 20;
         node.set_capacity(DISK_BYTES);
