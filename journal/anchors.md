@@ -25,8 +25,17 @@ So if most voters are old there is no quorum, and `status` says why and names `r
 
 The cost is one rename and one sync of a directory each second for each busy engine, on another disk and in the background. It was not timed.
 
+## An old voter must say why it is silent
+
+At first an old voter answered as if no voter were there. Seed 5310051 at `9d8b19c1` then left four voters without a leader for good: one was an old copy, and two others had restarted.
+Three ayes, two of them unproven, cannot outvote two old disks and a silent voter. Before the anchors the old voter had answered, and four of four are always enough.
+
+Now it answers that it is an old copy, and an election or poll that hears this allows for one more old disk instead of two. Any majority of an even set outvotes one.
+A copy with no anchor does not say so, because it may be current. Running the old voter as an unproven one would also serve two old copies of four, but it must then never count toward "all answer", across restarts too. That was not built.
+
 ## What remains
 
+- Half of the voters as noticed old copies, such as two of four, leave no majority. The service then waits for `recover`.
 - A machine that goes back whole, with its anchors, or a block-level copy on a machine that has lost them. Each is bit for bit what a power cut at that moment would have left.
 - A copy that lacks only the last second before a crash.
 

@@ -6,6 +6,7 @@
 //
 //   - An election needs the votes of a sufficient set. If that is a bare majority, the candidate asks each again.
 //   - An unproven voter follows no leader until that leader has polled a sufficient set and found no later ballot.
+//   - A voter whose anchor shows that its disk is old only says so. Whoever hears that allows for one more old disk.
 //
 //   V1  A committed entry is never replaced, and no two entries have the same ballot and index.
 //   V2  A read that the leader confirms with a majority sees every entry that was committed before the read began.
@@ -37,6 +38,7 @@ struct Rules {
   int vouch = 1;         // An unproven voter follows only a leader that has polled a sufficient set since it restarted.
   int catchUp = 1;       // It is proven only once it has that leader's log. Otherwise the poll is enough.
   int oldDisks = 2;      // How many disks go back. The same disk may go back any number of times.
+  int anchors = 0;       // Half of the old disks are noticed, and their voters take no further part.
   int walks = 100'000;
 } rules;
 
@@ -58,9 +60,10 @@ struct Membership {
     return carries(outgoing) && carries(incoming);
   }
 
-  bool isSufficient(Set nodes, Set unproven) const {
+  bool isSufficient(Set nodes, Set unproven, Set noticed) const {
     auto suffices = [&](Set voters) {
-      int silent = std::popcount(voters & ~nodes), suspects = std::min(2, std::popcount(voters & nodes & unproven));
+      int most = noticed ? 1 : 2;
+      int silent = std::popcount(voters & ~nodes), suspects = std::min(most, std::popcount(voters & nodes & unproven));
       return silent == 0 || silent + suspects <= std::popcount(voters) / 2;
     };
     return isQuorum(nodes) && suffices(outgoing) && suffices(incoming);
@@ -134,6 +137,7 @@ class Walk {
   std::vector<Node> nodes;
   std::vector<Message> network;
   Set forgetful = 0;  // The nodes whose disks may go back.
+  Set noticed = 0;    // The nodes that know their disks to be old.
   int calm = 1 << below(3);  // The higher, the fewer restarts.
   bool reshuffles = oneIn(2);  // Whether the voters change.
   Set reachable = ~0u;  // A partition: messages flow only within this set, or within the rest.
@@ -147,6 +151,7 @@ class Walk {
     // Leaders act more often than other nodes, or few walks would commit anything.
     for (int tries = 2; tries > 0 && nodes[id].memory.role != LEADER; tries--) id = below(nodes.size());
     Node& node = nodes[id];
+    if (noticed & only(id)) return;
     switch (below(14)) {
       case 0: if (oneIn(calm)) copyDisks(); break;
       case 1: if (oneIn(calm)) restartSome(id); break;
@@ -174,6 +179,7 @@ class Walk {
   void restart(int id, bool withOldDisk) {
     Node& node = nodes[id];
     if (withOldDisk) node.disk = node.copy;
+    if (withOldDisk && rules.anchors && oneIn(2)) noticed |= only(id);
     node.boot++;
     node.memory = {};
     node.proven = false;
@@ -192,7 +198,7 @@ class Walk {
     tally(id);
   }
 
-  Set side(int id) const { return reachable & only(id) ? reachable : ~reachable; }
+  Set side(int id) const { return (reachable & only(id) ? reachable : ~reachable) & ~noticed; }
 
   // Hears from some of `whom`, and counts those whose ballot passes the test. One call need not finish the poll.
   void poll(int id, Set whom, auto counts) {
@@ -224,7 +230,7 @@ class Walk {
       }
     }
     poll(id, ~0u, [&](Ballot ballot) { return ballot <= disk.promised; });
-    if (!disk.membership().isSufficient(memory.answered, memory.unproven)) return;
+    if (!disk.membership().isSufficient(memory.answered, memory.unproven, noticed)) return;
     for (size_t other = 0; other < nodes.size(); other++) {
       Node& node = nodes[other];
       if (!(memory.asked & only(other)) || node.boot != memory.askedBoot[other] || node.follows < disk.promised) continue;
@@ -279,7 +285,7 @@ class Walk {
   void deliver(const Message& message, int id) {
     Node &node = nodes[id], &sender = nodes[message.sender];
     Ballot ballot = message.disk.promised;
-    if (id == message.sender || ballot < node.disk.promised) return;
+    if (id == message.sender || noticed & only(id) || ballot < node.disk.promised) return;
     bool replyArrives = sender.boot == message.boot && sender.disk.promised == ballot && !oneIn(8);
     if (message.kind == CANDIDATE) {
       if (message.disk.end() < node.disk.end() || (rules.ballotOnce && ballot == node.disk.promised)) return;
@@ -309,11 +315,11 @@ class Walk {
     }
   }
 
-  static bool hasWon(Membership voters, const Memory& memory) {
+  bool hasWon(Membership voters, const Memory& memory) const {
     if (!rules.sufficient) return voters.isQuorum(memory.votes);
     // Any of them may have forgotten its vote since, so without asking again they all count as unproven.
-    return voters.isSufficient(memory.votes, rules.askAgain ? ~0u : memory.unproven) ||
-           voters.isSufficient(memory.answered, memory.unproven);
+    return voters.isSufficient(memory.votes, rules.askAgain ? ~0u : memory.unproven, 0) ||
+           voters.isSufficient(memory.answered, memory.unproven, noticed);
   }
 
   // Counts a candidate's votes, or a leader's acknowledgements.
@@ -349,7 +355,8 @@ int main(int count, char** arguments) {
       {"joint", &rules.joint},       {"oldDisks", &rules.oldDisks}, {"neverResume", &rules.neverResume},
       {"walks", &rules.walks},       {"readMajority", &rules.readMajority},
       {"vouch", &rules.vouch},       {"sufficient", &rules.sufficient},
-      {"catchUp", &rules.catchUp},   {"askAgain", &rules.askAgain}};
+      {"catchUp", &rules.catchUp},   {"askAgain", &rules.askAgain},
+      {"anchors", &rules.anchors}};
   for (std::string setting : std::vector<std::string>(arguments + 1, arguments + count)) {
     size_t equals = setting.find('=');
     *names.at(setting.substr(0, equals)) = std::stoi(setting.substr(equals + 1));

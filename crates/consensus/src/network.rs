@@ -94,6 +94,8 @@ pub(crate) enum Silence {
     Unproven,
     #[error("its log contradicts this one")]
     Contradicts,
+    #[error("its disk is an old copy")]
+    OldCopy,
 }
 
 impl Silence {
@@ -266,7 +268,8 @@ impl Peer {
                     .ok_or_else(|| Silence::failed("too few voters that have caught up voted"))
             }
             refusal => {
-                election.miss(refusal.as_ref().is_ok_and(|it| it.reply.last_log_id > own_log));
+                let has_better_log = refusal.as_ref().is_ok_and(|it| it.reply.last_log_id > own_log);
+                election.miss(has_better_log, refusal.as_ref().err());
                 refusal.map(|it| it.reply)
             }
         }

@@ -14,6 +14,7 @@
 //! | five answer, and one is unproven | at once | a majority has two of these five, and one of those is proven |
 //! | six answer, all unproven | after [`WAIT_FOR_ALL`] | a majority has three of these six, which outvotes two old disks |
 //! | five answer, all unproven | once an operator gives one up | two old disks and three silent voters are a majority |
+//! | five answer, all unproven, and a sixth is an old copy | after [`WAIT_FOR_ALL`] | at most one of the five is old |
 //!
 //! The waits only add slack for a third old disk. With two, safety needs no clock. `testing/model/voters.cc` checks the rules.
 
@@ -151,12 +152,25 @@ struct Tally {
     others: usize,
     /// Whether a voter refused because it knows more.
     is_contested: bool,
+    /// Whether a node refused because its anchor shows that its disk is old.
+    has_met_old_copy: bool,
 }
 
 impl Tally {
     fn new(network: &Network) -> Result<Self, Silence> {
         let ayes = BTreeMap::from([(network.id, network.doubt()?)]);
-        Ok(Self { began: Instant::now(), ayes, others: 0, is_contested: false })
+        Ok(Self { began: Instant::now(), ayes, others: 0, is_contested: false, has_met_old_copy: false })
+    }
+
+    fn miss(&mut self, silence: Option<&Silence>) {
+        self.others += 1;
+        self.has_met_old_copy |= matches!(silence, Some(Silence::OldCopy));
+    }
+
+    /// How many of the ayes may have old disks. A known old copy never votes, so it is one of the [`OLD_DISKS`] that
+    /// cannot be among them. Otherwise one old copy and a power cut would stop four voters until an operator came.
+    fn unnoticed_old_disks(&self) -> usize {
+        OLD_DISKS - usize::from(self.has_met_old_copy)
     }
 
     fn is_complete(&self, members: &Membership) -> bool {
@@ -185,10 +199,11 @@ impl Tally {
         let waited = self.ayes.values().flatten().map(|doubt| doubt.age).max().unwrap_or_default();
         let has_heard_enough = self.is_complete(members) || self.began.elapsed() >= WAIT_FOR_REPLIES;
         let has_waited = waited >= if self.is_contested { WAIT_FOR_BETTER_LOG } else { WAIT_FOR_ALL };
-        let is_sufficient = outvotes(usize::MAX) || outvotes(OLD_DISKS) && has_heard_enough && has_waited;
+        let outvotes_old_disks = outvotes(self.unnoticed_old_disks());
+        let is_sufficient = outvotes(usize::MAX) || outvotes_old_disks && has_heard_enough && has_waited;
         if is_sufficient {
             proof.0.lock().fell_short = None;
-        } else if has_heard_enough && outvotes(0) && !outvotes(OLD_DISKS) {
+        } else if has_heard_enough && outvotes(0) && !outvotes_old_disks {
             proof.0.lock().fell_short = Some(Instant::now());
         }
         is_sufficient
@@ -208,9 +223,9 @@ impl Election {
     }
 
     /// Counts a voter that refused or was silent.
-    pub fn miss(&self, has_better_log: bool) {
+    pub fn miss(&self, has_better_log: bool, silence: Option<&Silence>) {
         self.tally.send_modify(|tally| {
-            tally.others += 1;
+            tally.miss(silence);
             tally.is_contested |= has_better_log;
         });
     }
@@ -269,7 +284,7 @@ async fn poll(
             Ok(Some((id, Ok(it)))) if agrees(id, it.reply) && network.holds(it.anchor)? => {
                 tally.ayes.insert(id, it.doubt);
             }
-            Ok(Some(_)) => tally.others += 1,
+            Ok(Some((_, answer))) => tally.miss(answer.as_ref().err()),
             Err(_) => {}
         }
     }

@@ -8,9 +8,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use engine::{Engine, Tables};
+use engine::{Engine, OldCopy, Tables};
 use futures::future::BoxFuture;
 use host::{Host, Task};
 use openraft::async_runtime::WatchReceiver;
@@ -53,6 +54,8 @@ struct Shared {
     addresses: AddressBook,
     /// Why the voter failed, until its engine is open again.
     fault: watch::Sender<Option<String>>,
+    /// Whether the engine last failed to open because it lies behind its anchor.
+    is_old_copy: AtomicBool,
     /// The latest recovery that this node has heard of, and whether its group has grown.
     recovery: watch::Sender<Stage>,
     /// The engine, while it is open. Its voter may be superseded, and so not running.
@@ -92,6 +95,7 @@ impl Replica {
             pulse: DiskWatchdog::default(),
             addresses: AddressBook::default(),
             fault: watch::Sender::new(None),
+            is_old_copy: AtomicBool::new(false),
             recovery: watch::Sender::default(),
             engine: Mutex::default(),
             contents: Mutex::new(Contents { has_engine: true, has_set_aside: false }),
@@ -355,11 +359,15 @@ impl Shared {
     async fn open_and_run(&self) -> Result<(), Failure> {
         if !self.list().await.has_engine && *self.wish.borrow() != Wish::Enlist {
             self.fault.send_replace(None);
+            self.is_old_copy.store(false, Ordering::Relaxed);
             self.wished(|wish| matches!(wish, Wish::Enlist | Wish::Stop)).await;
             return Ok(());
         }
         self.contents.lock().has_engine = true;
-        let engine = Engine::open(&self.host, &self.config.dir, self.config.tuning.engine.clone()).await?;
+        let opened = Engine::open(&self.host, &self.config.dir, self.config.tuning.engine.clone()).await;
+        let is_old_copy = matches!(opened, Err(engine::Error::OldCopy(OldCopy::Behind(_))));
+        self.is_old_copy.store(is_old_copy, Ordering::Relaxed);
+        let engine = opened?;
         self.fault.send_replace(None);
         *self.engine.lock() = Some(engine.clone());
         let outcome = self.occupy(&engine).await.map_err(|failure| match failure {
@@ -439,6 +447,9 @@ impl Shared {
     async fn answer(&self, request: Message) -> Reply {
         let letter: RaftMessage = wire::decode(&request.head).map_err(Silence::failed)?;
         self.addresses.heard_from(letter.from, letter.address.clone());
+        if self.is_old_copy.load(Ordering::Relaxed) {
+            return Err(Silence::OldCopy);
+        }
         let seat = self.seat.borrow().clone().ok_or(Silence::Stranger)?;
         seat.proof().hear_from(letter.from);
         seat.answer(letter).await

@@ -102,6 +102,26 @@ mod tests {
         }
     }
 
+    /// Three restarted voters of four cannot outvote two old disks. They need not, because the fourth is one of the two.
+    #[test]
+    fn one_old_copy_among_four_voters_needs_no_operator_after_a_power_cut() {
+        let plan = |dice: &Dice| Plan { buffered: false, metadata_nodes: 1, ..Plan::quiet(dice, "2+2", 4) };
+        crate::scenarios::regressions::passes(2, plan, async |cluster, workload| {
+            cluster.may_be_old_copies.set(true);
+            let voters = crate::inspection::status(cluster).await.map_err(Failure::Error)?.voters;
+            assert_eq!(voters.len(), 4);
+            let victim = cluster.daemons().into_iter().find(|it| it.address() == voters[0]).unwrap();
+            let swap = |node: &Node, old: &Image| {
+                if *node == victim.node {
+                    node.restore_directory_alone(old, DIR);
+                }
+            };
+            assert_eq!(read_after(cluster, workload, swap).await.as_deref(), Some(&b"new"[..]));
+            assert!(cluster.world.count_rare("old copy noticed") > 0);
+            Ok(())
+        });
+    }
+
     #[test]
     fn current_directories_serve_if_they_were_copied_or_if_their_anchors_are_lost() {
         reads(Some(b"new"), false, |_, node, _| node.copy_files());
