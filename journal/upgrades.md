@@ -53,6 +53,10 @@ because the service does not hear of a node's second open of a file.
 The first version lost writes, and every simulated test passed. Sixteen programs that appended through two real mounts, while `migrate` moved their files back and forth, lost 4 of 779 appends. The copy is made
 in limbo, so that it can be opened, and it stayed there after the swap. A second swap within those seconds could then not bury it, and an open that had already looked it up wrote to a file with no name. With that fixed, the same load lost none of 1,034.
 
+A second reading found two more ways to lose a file, and `sim/src/scenarios/recodes.rs` stages both. A backup from during the copy has the copy with no name. A service that was restored from it after the swap
+buried the copy, and learnt of the original's tombstone, so the file was gone and `fsck` reported no problem. A new era now forgets such copies without a tombstone, so `fsck` links them.
+And a copy that had lost bytes in a forced removal was swapped in, though its original had more parity and was whole. Force and `server accept` now cancel every copy.
+
 The mount does the copying, because a command that takes a path needs no key, and a nameless file cannot be opened through the kernel. One long call would show no progress, and could not be ended where the
 mount cannot see its caller. So the command polls, and a job that is not polled is dropped.
 

@@ -147,7 +147,10 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<DrainError>
         }
         Command::Amend(amendments) => amendments.iter().try_for_each(|amendment| amend(tables, amendment))?,
         Command::Assign(id, duty) => assign(tables, id, duty, &[])?,
-        Command::Force(id, groups) => assign(tables, id, AdminState::Gone, &groups)?,
+        Command::Force(id, groups) => {
+            crate::namespace::cancel_recodes(tables)?;
+            assign(tables, id, AdminState::Gone, &groups)?;
+        }
         Command::SwitchCapabilities { off: true } => tables.put(tables::CAPABILITIES_OFF, &(), &()),
         Command::SwitchCapabilities { off: false } => tables.delete(tables::CAPABILITIES_OFF, &()),
         Command::NominateCode(code, attempt) => super::code_removal::nominate(tables, code, attempt),

@@ -73,6 +73,7 @@ pub fn accept(tables: &mut Tables, groups: &[At]) -> Result<(), Error> {
     let current = tables::groups(tables, &Vec::from_iter(groups.iter().map(|at| at.group)))?;
     let ids = Vec::from_iter(current.iter().filter(|it| groups.contains(&it.at())).map(|it| it.id));
     suspicion::declare(tables, &ids)?;
+    crate::namespace::cancel_recodes(tables)?;
     for group in tables::groups(tables, &ids)? {
         tables.put(ACCEPTED, &group.id.0, &group.epoch);
     }

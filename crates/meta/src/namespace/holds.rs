@@ -85,6 +85,10 @@ pub fn last_holds(tables: &Tables, file: FileId) -> Result<Vec<Hold>, engine::Er
     if !is_deleted || limbo::contains(tables, file)? {
         return Ok(Vec::new());
     }
+    holds_on(tables, file)
+}
+
+fn holds_on(tables: &Tables, file: FileId) -> Result<Vec<Hold>, engine::Error> {
     let rows = tables.range(HOLDERS, (file.0, false, 0, 0)..=(file.0, true, u64::MAX, u64::MAX));
     rows.map(|row| row.map(|((_, _, lease, id), ())| Hold { lease: LeaseId(lease), id: HoldId(id) }))
         .collect()
@@ -278,9 +282,22 @@ fn delete_holder(tables: &mut Tables, hold: Hold, file: FileId) -> Result<(), en
 fn release(tables: &mut Tables, hold: Hold, file: Option<FileId>) -> Result<(), Stop> {
     tables.delete(HOLDS, &(hold.lease.0, hold.id.0));
     let Some(file) = file else { return Ok(()) };
+    end_uses(tables, hold, file)?;
+    remove::bury_if_dead(tables, file)
+}
+
+/// Ends every hold on a file, and does not bury it.
+pub fn release_all(tables: &mut Tables, file: FileId) -> Result<(), engine::Error> {
+    for hold in holds_on(tables, file)? {
+        tables.delete(HOLDS, &(hold.lease.0, hold.id.0));
+        end_uses(tables, hold, file)?;
+    }
+    Ok(())
+}
+
+fn end_uses(tables: &mut Tables, hold: Hold, file: FileId) -> Result<(), engine::Error> {
     delete_holder(tables, hold, file)?;
     writers::take(tables, file, hold)?;
     programs::end(tables, file, hold)?;
-    permits::end(tables, file, hold)?;
-    remove::bury_if_dead(tables, file)
+    permits::end(tables, file, hold)
 }

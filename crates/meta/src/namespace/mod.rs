@@ -48,6 +48,7 @@ use serde::{Deserialize, Serialize};
 
 pub use find::find_user_of;
 pub use holds::begin_era;
+pub use recode::{cancel_all as cancel_recodes, orphan_copies};
 pub use reopened::reopened_after;
 pub use revocations::revocations;
 pub use service::Service;

@@ -104,6 +104,26 @@ pub fn cancel(tables: &mut Tables, original: FileId) -> Result<(), Error> {
     Ok(())
 }
 
+/// For when an operator gives up disks. A copy may have lost bytes with them that its original, in other groups, still has.
+pub fn cancel_all(tables: &mut Tables) -> Result<(), Error> {
+    under_way(tables)?.into_iter().try_for_each(|(original, _)| cancel(tables, FileId(original)))
+}
+
+/// For a restore, which may have forgotten a swap. The original then has a tombstone, and the copy is all that is left of
+/// the file. So it must not be buried for want of a name. It is forgotten instead, and `fsck` links it like any newer file.
+pub fn orphan_copies(tables: &mut Tables) -> Result<(), Error> {
+    for (_, copy) in under_way(tables)? {
+        holds::release_all(tables, copy)?;
+        tables.delete(LIMBO, &copy.0);
+        remove::erase(tables, copy)?;
+    }
+    Ok(())
+}
+
+fn under_way(tables: &Tables) -> Result<Vec<(u64, FileId)>, Error> {
+    tables.range(COPIES, ..).collect()
+}
+
 /// Drops the rows of a file that is being buried, whether it is an original or a copy.
 pub fn forget(tables: &mut Tables, file: FileId) -> Result<(), Error> {
     let original = tables.get(ORIGINALS, &file.0)?.map_or(file, |(original, _)| original);

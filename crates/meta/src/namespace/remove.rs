@@ -48,6 +48,12 @@ pub fn bury_if_dead(tables: &mut Tables, id: FileId) -> Result<(), Stop> {
     {
         return Ok(());
     }
+    erase(tables, id)?;
+    Ok(cluster::bury(tables, id)?)
+}
+
+/// Drops the rows of an inode that has no name and no hold. Without a tombstone, its bytes stay on the servers.
+pub fn erase(tables: &mut Tables, id: FileId) -> Result<(), engine::Error> {
     xattr::remove_all(tables, id)?;
     super::recode::forget(tables, id)?;
     super::promises::cut(tables, id, 0)?;
@@ -62,6 +68,5 @@ pub fn bury_if_dead(tables: &mut Tables, id: FileId) -> Result<(), Stop> {
         tables.delete(schema::SALVAGED, &id.0);
     }
     writers::forget(tables, id)?;
-    schema::count(tables, |counts| counts.live_inodes -= 1)?;
-    Ok(cluster::bury(tables, id)?)
+    schema::count(tables, |counts| counts.live_inodes -= 1).map(drop)
 }

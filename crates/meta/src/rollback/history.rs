@@ -154,6 +154,7 @@ fn move_past(tables: &mut Tables, forgotten: Option<Era>) -> Result<(), Error> {
     );
     update(tables, |present| present.stamp.era = era)?;
     crate::namespace::begin_era(tables, era);
+    crate::namespace::orphan_copies(tables)?;
     cluster::begin_era(tables, era)
 }
 

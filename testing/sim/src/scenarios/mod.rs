@@ -28,6 +28,8 @@ pub(crate) mod permits;
 pub(crate) mod props;
 pub(crate) mod read_leases;
 #[cfg(test)]
+pub(crate) mod recodes;
+#[cfg(test)]
 pub(crate) mod regressions;
 #[cfg(test)]
 pub(crate) mod removals;
