@@ -25,10 +25,10 @@ The mark is in the group's descriptor. A table at the service would have spared 
 
 ## What is left
 
-Both were found by reading.
+- `stat` gives a suspect size with no error. A program that reads only that many bytes, as `tar` does, misses the error at the end of the file. That is a choice: a mount must `stat` a file to rewrite or delete it.
+- Until a forced seat is rebuilt, members catch up from whoever is left. If k + 1 seats are then empty, the group goes on with no new mark ([O50](bugs/O50-old-disks-beside-a-forced-seat.md)).
 
-- A mount that buffers a file alone, and trusts its clock, answers a read at the end of the file from the size that it knows. That read does not fail, though the size is suspect.
-- Until a forced seat is rebuilt, members catch up from whoever is left. If the group loses so many more disks meanwhile that k + 1 seats are empty, it goes on with no new mark.
+At first a mount that buffered a file alone answered a read at the end from the size that it knew. Such a mount now reads a suspect file around its buffer.
 
 ## Cost
 

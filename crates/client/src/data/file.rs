@@ -17,8 +17,8 @@ use protocol::read_lease::HolderId;
 use protocol::size::{Outline, Reach};
 use protocol::users::ROOT;
 use protocol::{
-    At, Epoch, FencingToken, FileEvent, FileId, Generation, Group, GroupId, Sabotage, Timestamp, Version,
-    WriterId, sabotaged,
+    At, Epoch, FencingToken, FileEvent, FileId, Generation, GroupId, Sabotage, Timestamp, Version, WriterId,
+    sabotaged,
 };
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout_at};
@@ -515,19 +515,21 @@ impl File {
         if let Some(span) = coverage.suspect.clone().filter(|span| span.start < found.end) {
             return Err(Error::Suspect(span.start));
         }
-        if !found.is_empty() || wanted == 0 {
-            return Ok(());
-        }
-        let (layout, file) = (&self.shared.layout, self.shared.id);
-        let groups =
-            if self.shared.spill_seen.load(SeqCst) { &layout.groups[..] } else { &[layout.first_group()] };
-        let rosters = groups.iter().filter_map(|&group| self.servers().roster(group).ok());
-        let is_suspect =
-            |group: &Group| group.suspicion.as_ref().is_some_and(|it| it.covers_size(file, size.generation));
-        match rosters.into_iter().any(|roster| is_suspect(&roster.group)) {
+        match found.is_empty() && wanted > 0 && self.is_suspect_in(size.generation) {
             true => Err(Error::Suspect(found.start)),
             false => Ok(()),
         }
+    }
+
+    /// Whether any of its bytes, or its size, may be [suspect](protocol::suspicion).
+    pub(crate) fn may_be_suspect(&self) -> bool {
+        self.is_suspect_in(Generation::default())
+    }
+
+    fn is_suspect_in(&self, generation: Generation) -> bool {
+        let Shared { servers, id, layout, spill_seen, .. } = &*self.shared;
+        let groups = if spill_seen.load(SeqCst) { &layout.groups[..] } else { &[layout.first_group()] };
+        servers.suspects_size(groups, *id, generation)
     }
 
     /// The generation that was begun by the last truncate to `offset` bytes or fewer.

@@ -15,7 +15,7 @@ use protocol::history::Era;
 use protocol::quorum::{read_quorum, unsure_read_quorum};
 use protocol::store::{Learn, Priority, Refusal, Request};
 use protocol::wire::Call;
-use protocol::{Group, GroupId, Seat, Seats, ServerId};
+use protocol::{FileId, Generation, Group, GroupId, Seat, Seats, ServerId};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use transport::{Credential, Link, Service};
@@ -102,6 +102,8 @@ struct Shared {
     skipped: AtomicU64,
     /// Whether the last read had an answer from a member that was unsure of its epoch.
     expects_unsure: AtomicBool,
+    /// Whether any group that it has learnt had a [suspicion](protocol::suspicion).
+    has_met_suspicion: AtomicBool,
     /// When a server last refused each user's write at one of that user's limits.
     held_back: Mutex<BTreeMap<u32, Instant>>,
     read_ahead_memory: Arc<Memory>,
@@ -163,6 +165,7 @@ impl Servers {
             usual_read: AtomicU64::new(100_000),
             skipped: AtomicU64::new(0),
             expects_unsure: false.into(),
+            has_met_suspicion: false.into(),
             held_back: Mutex::default(),
             read_ahead_memory: Arc::default(),
             unfinished: watch::Sender::new(()),
@@ -201,7 +204,17 @@ impl Servers {
         });
         let formers = formers.collect();
         self.0.epochs_learnt.fetch_add(1, Relaxed);
+        self.0.has_met_suspicion.fetch_or(group.suspicion.is_some(), Relaxed);
         rosters.insert(group.id, Arc::new(GroupConns { group, members, formers }));
+    }
+
+    /// Whether one of these groups may have lost a write that changed the size of a file in this generation.
+    pub(crate) fn suspects_size(&self, groups: &[GroupId], file: FileId, generation: Generation) -> bool {
+        let is_suspect = |roster: Arc<GroupConns>| {
+            roster.group.suspicion.as_ref().is_some_and(|it| it.covers_size(file, generation))
+        };
+        self.0.has_met_suspicion.load(Relaxed)
+            && groups.iter().filter_map(|&group| self.roster(group).ok()).any(is_suspect)
     }
 
     /// Counts the epochs of all groups that it has ever learnt.

@@ -230,6 +230,20 @@ mod tests {
         });
     }
 
+    /// Another leader may have been elected at once, and may force them out.
+    #[test]
+    fn a_leader_that_is_cut_off_with_two_members_does_not_prolong_their_reads() {
+        passes(4, plan("1+2", 5, true), async |cluster, workload| {
+            let (_worker, all) = write_a_file(cluster, workload).await;
+            let leader = cluster.with_role(Role::Meta)[0].node.clone();
+            let island = Island::cut_off(cluster, workload, &[&all[..2], &[leader]].concat()).await;
+            sleep(TERM).await;
+            assert!(island.reader.read(0, 16).await.is_none(), "they have taken the leader's word");
+            island.read_and_rejoin().await;
+            Ok(())
+        });
+    }
+
     #[test]
     fn force_ends_a_lease_that_peers_have_been_renewing() {
         passes(2, plan("2+2", 24, true), force_out_servers_that_their_peers_hear);
@@ -346,6 +360,31 @@ mod tests {
             accept_losses(cluster).await;
             assert_eq!(file.read(16, 4).await.expect("it is not suspect").len(), 4);
             worker.write(16, 4).await.expect("all is well");
+            Ok(())
+        });
+    }
+
+    /// A file's only opener remembers its size, and would answer a read at the end without asking the servers.
+    #[test]
+    fn a_mount_that_buffers_takes_no_suspect_size_for_the_end_of_the_file() {
+        let plan = |dice: &Dice| Plan { buffered: true, ..plan("1+2", 8, true)(dice) };
+        passes(2, plan, async |cluster, workload| {
+            let (mut worker, all) = write_a_file(cluster, workload).await;
+            let id = worker.open.take().expect("it is open").id();
+            let ids = join_all(all[..2].iter().map(async |node| row(cluster, node).await.id)).await;
+            all[..2].iter().for_each(|node| cluster.scrap(&daemon(cluster, node)));
+            sleep(SECOND * 30).await;
+            for server in ids {
+                assert_eq!(retire(cluster, server, Retirement::Force).await, Ok(()));
+            }
+            sleep(SECOND * 30).await;
+
+            let file = worker.client.open(id).await.expect("the group has new members");
+            assert_eq!(file.buffering(), client::Buffering::Exclusive);
+            assert_eq!(file.measure().await.expect("a size is still given").size, 256);
+            assert!(matches!(file.read(256, 1).await, Err(Error::Suspect(256))), "it may have been longer");
+            accept_losses(cluster).await;
+            assert_eq!(file.read(0, 257).await.expect("it is not suspect").len(), 256);
             Ok(())
         });
     }
