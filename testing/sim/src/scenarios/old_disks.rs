@@ -90,18 +90,77 @@ pub(crate) fn check_none_is_old(cluster: &Cluster) -> Result<(), Failure> {
 #[cfg(test)]
 mod tests {
     use protocol::ServerId;
-    use protocol::cluster::{AcceptDisks, AcceptError};
+    use protocol::cluster::{AcceptDisks, AcceptError, Retirement};
+    use simhost::Tracing;
 
     use super::*;
+    use crate::cluster::{DIR, Role};
+    use crate::faults::Fault;
     use crate::inspection;
-    use crate::scenarios::props::{accept_losses, daemon, row, status};
-    use crate::scenarios::regressions::passes;
+    use crate::scenarios::props::{accept_losses, daemon, retire, row, status};
+    use crate::scenarios::regressions::{passes, with_old_disks_unnoticed};
 
     #[test]
     fn two_old_disks_hide_no_write() {
         for (code, servers) in [("8+2", 13), ("3+2", 9)] {
             passes(3, plan(code, servers), two_forget_a_write);
         }
+    }
+
+    /// A storm's old disks are nearly all recognised, which would leave the quorum rules for one that is not untested.
+    #[test]
+    fn storms_pass_though_no_old_disk_is_noticed() {
+        let plan = |dice: &Dice| {
+            let mut plan = Plan::draw_stormy(dice).with_shipped_timers();
+            plan.faults
+                .push((plan.faults.iter().map(|(weight, _)| weight).sum::<u32>() / 4 + 1, Fault::OldDisk));
+            plan
+        };
+        with_old_disks_unnoticed(|| {
+            for seed in 0..12 {
+                let outcome = crate::simulate(seed, Tracing::Off, plan).outcome;
+                outcome.unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+            }
+        });
+    }
+
+    /// One server is forced out while its peers cannot vouch for it, and there is no spare. A later write misses one member,
+    /// and the other four then go back to before it.
+    #[test]
+    #[should_panic(expected = "O50: old disks beside a forced seat give old bytes")]
+    fn known_bug_o50_old_disks_beside_a_forced_seat_give_no_old_bytes() {
+        let trouble = async |cluster: &Cluster, workload: &Workload| {
+            let (writer, reader, all) = share_a_file(cluster, workload).await;
+            let (lost, admin) = (row(cluster, &all[0]).await.id, [cluster.world.node("admin")]);
+            let (holders, lacker) = (&all[1..5], &all[5..]);
+            cluster.scrap(&daemon(cluster, &all[0]));
+            set_paths(cluster, false, &all[1..], &all[1..]);
+            writer.write(0, cluster.plan.span).await.expect("one server is lost");
+            sleep(SECOND * 10).await;
+            assert_eq!(retire(cluster, lost, Retirement::Force).await, Ok(()));
+            set_paths(cluster, true, &all[1..], &all[1..]);
+            accept_losses(cluster).await;
+            sleep(SECOND * 60).await;
+
+            let images = Vec::from_iter(holders.iter().map(Node::snapshot));
+            set_paths(cluster, false, lacker, &[holders, &admin].concat());
+            writer.write(0, cluster.plan.span).await.expect("two servers may be silent");
+            sleep(SECOND * 30).await;
+            admin[0].reset_connections(1.0);
+            for (holder, image) in holders.iter().zip(&images) {
+                holder.restore_directory(image, &format!("{DIR}/records"));
+            }
+            set_paths(cluster, true, lacker, holders);
+            sleep(SECOND * 60).await;
+            reader.read(0, cluster.plan.span).await;
+            set_paths(cluster, true, lacker, &admin);
+            cluster.add(Role::Store);
+            Ok(())
+        };
+        let outcome = crate::scenario::stage(0, Tracing::Off, plan("3+3", 6), trouble).outcome;
+        let is_stale = matches!(outcome, Err(Failure::Broken(_)));
+        assert!(!is_stale, "O50: old disks beside a forced seat give old bytes");
+        outcome.expect("nothing else goes wrong");
     }
 
     #[test]
@@ -220,6 +279,24 @@ mod tests {
                 Ok(())
             });
         }
+    }
+
+    /// The other three are a witness set, so nothing waits for an acceptance. But they cannot decode the last write.
+    #[test]
+    fn status_says_what_to_do_when_old_disks_have_left_a_write_too_few_fragments() {
+        let plan = |dice: &Dice| Plan { grace: SECOND * 3600, ..plan("4+2", 14)(dice) };
+        passes(2, plan, async |cluster, workload| {
+            let (writer, reader, all) = share_a_file(cluster, workload).await;
+            put_back(cluster, &writer, &all, 3).await;
+            assert!(reader.read(0, cluster.plan.span).await.is_none(), "the write is lost");
+            let findings = status(cluster).await.findings;
+            assert!(
+                findings.iter().any(|it| it.contains("`stripeline fsck` names the files")),
+                "{findings:?}"
+            );
+            writer.write(0, cluster.plan.span).await.expect("the group goes on");
+            Ok(())
+        });
     }
 
     #[test]

@@ -157,6 +157,7 @@ pub fn of(status: &Status, survey: &ClusterSnapshot, laggards: &Laggards) -> Vec
         );
     }
     findings.extend(catching_up(status));
+    findings.extend(unhealable(survey));
     findings
 }
 
@@ -209,6 +210,22 @@ fn stranded(survey: &ClusterSnapshot) -> Option<String> {
     let (count, all) = (groups.count(), survey.roster.groups.len());
     (count > 0).then(|| {
         format!("{count} of {all} groups lost two members during a write, whose bytes cannot be read; `stripeline fsck` names them")
+    })
+}
+
+/// A write that more than m members lack cannot be decoded, so they never finish healing. Reports only count what each lacks,
+/// and for a while those may be different writes.
+fn unhealable(survey: &ClusterSnapshot) -> Option<String> {
+    let is_short = |group: &&Group| {
+        let lacks_some = |&seat: &_| survey.report(group, seat).is_some_and(|report| report.wanted > 0);
+        group.code.seats().filter(lacks_some).count() > group.code.m()
+    };
+    let (count, all) = (survey.roster.groups.iter().filter(is_short).count(), survey.roster.groups.len());
+    (count > 0).then(|| {
+        format!(
+            "in {count} of {all} groups more members are healing than the code has parities; if that makes no progress, \
+             some writes are lost: `stripeline fsck` names the files, and rewriting or deleting those ends it"
+        )
     })
 }
 
