@@ -1,0 +1,29 @@
+# Changed fault tests
+
+A second reading of the existing tests that were changed or deleted after `1ce8a0a3`, by a reader who changed none of them.
+
+## The cluster's tests
+
+These are in `testing/sim`, `testing/simhost`, `crates/node/tests` and `meta/src/cluster/tests`. The checker did not change, no seed count fell, and no wrong answer gained an excuse.
+
+| change | verdict |
+|---|---|
+| Old disks in storms are now recognised by their floors, and three in ten keep their anchors | Weaker, and **mended**. Staged scenes are run again with one old disk unnoticed, but storms were not, so they had stopped testing the quorum rules for it. `storms_pass_though_no_old_disk_is_noticed` runs 12 such seeds, and 150 passed once. |
+| `a_leader_that_is_cut_off_with_two_members_…` was deleted | Weaker, and **undone**: the promise stands under the serving lease. It now waits for the lease's 8 s, where the old bound was 5 s. |
+| `a_keeper_is_not_sure_…` and the keepers' unit test were deleted | Sound: there are no keepers. The first was run once more. It read no old bytes, and ended in a wait for `server accept`, because both of its old disks are now recognised. |
+| Three tests of a loss beside restarts went from 1+2 to 2+2, and a copy beside a running original must now refuse a write | Weaker for 1+2, on purpose: that code now waits for an operator there, which A12 lists and a new test demands. No old bytes are allowed in either. |
+| The scenes of A30, F1, K3, M2, M6 and O21 became passing tests | Sound. K3's has 16 runs for one. M2's and M6's now demand a refusal or a wait. O21's moved to `serving.rs`, with the case of 1+2 from `fewer_than_k_servers_…`, and they add suspends and freezes. |
+| Force in `removals.rs`, and the storms' operator, trust clocks and then accept the losses | Sound: no machine that they remove is frozen, and the checker still demands every acknowledged write. `serving.rs` tests plain force, and the `EIO` before the acceptance. |
+| `Suspect` is excused in a staged scene, and in a storm once its operator has tried force | Wide, since it then holds for every file and for the rest of the run. So no storm shows a suspicion that is needless. `a_dead_server_is_forced_out_at_no_cost_…` does. |
+| `Fenced` is excused if the client may have lapsed | Wide, since it does not ask whether another node took the file over. So no storm shows a paused rank that is fenced in error. `requeues.rs` does, and catches `FenceBesideLiveWriter`. |
+| A pause in a storm is now a pause, a suspend or a freeze | Stricter, with a third as many plain pauses. The timers of a client that a scene calls itself still run in a freeze, as all did before. |
+| A voter's damaged files are no leak after an old copy was noticed | Sound, and the same check fails if a sound directory is accused. |
+| Four scenes in `doubts.rs` run with their old disk unnoticed | Sound: their demands are the same, and a new test has the other case. So is the scene for two sabotages that keeps its old disk from the service. |
+| With three servers, `a_server_that_is_lost_amid_writes_is_rebuilt_unaided_…` gained a forced removal | Weaker for three servers, which is the cost of M2's fix. The other sizes still have no operator. |
+| After a restore, seven servers of fourteen and five of twelve can no longer force others out | Stricter: each demands the refusal, and then goes on by starting a server or by a salvage. |
+| `full_disks.rs`: a job's disks grew by 1 KiB for each of its files, which is from 8 to 10.4 MiB for 2,500 | Sound, though it changes the load. The disks are still filled, and the reserve and its bound are the same. At the old size seeds 0 and 6 failed and seed 5 passed. Both failed only in the last write of 1 MiB, after the reserve, the truncate and the delete had passed. Nothing bounds the room that an open file takes on a voter, which has grown by a tenth. |
+| A node that was suspended refuses its lost bytes though another has overwritten them (`lapses.rs`, `losses.rs`) | It follows F1's new rule. It is weaker in what must succeed, which A11 lists, and `losses.rs` demands that a later overwrite can be read. |
+| A lost lock stops every user of its mount (`lapses.rs`) | Stricter against late writes. The demand that other users go on became one that they do once the holder is killed. |
+| A lapsed opener's write fails after another node's open (`permits.rs`) | Sound: it follows the fence, and the test now demands directly that nobody buffers. |
+| `a_new_leader_holds_up_no_open_…` deletes its two files | Sound: it is for the check that nothing is left, and comes after the opens. |
+| Unit tests name the code that four or six servers used to get, and `watches.rs` moved into a module | No change. |
