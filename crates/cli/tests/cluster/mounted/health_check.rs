@@ -32,5 +32,6 @@ fn check_passes_only_on_a_live_mount_that_can_write() {
     assert_refused(&mut check(&mount), 1, "cannot be written");
 
     cluster.kill(Node::Mount(0)).unwrap();
-    assert_refused(&mut check(&mount), 1, "not connected");
+    // "Not connected", or "connection abort" if the watchdog is ending the connection just then.
+    assert_refused(&mut check(&mount), 1, "connect");
 }
