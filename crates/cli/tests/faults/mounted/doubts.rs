@@ -226,15 +226,28 @@ fn use_all_the_rest(trial: &mut Trial, absent: Node) -> Result<()> {
 
 /// A dropped write that `stat` had covered must fail to read, rather than give zeros, until it is made again.
 fn redo_dropped_writes(trial: &mut Trial) -> Result<()> {
+    redo(trial, &problems(trial)?, &["unwritten"])
+}
+
+fn problems(trial: &Trial) -> Result<Vec<Value>> {
     let fsck = trial.cluster.command().args(["fsck", "--json", "/load/interrupted"]).output()?;
     let report: Value = serde_json::from_slice(&fsck.stdout)?;
+    Ok(report["problems"].as_array().context("no list of problems")?.clone())
+}
+
+/// Each range must be of one of these kinds, and fail to read. It is then written again.
+fn redo(trial: &mut Trial, problems: &[Value], kinds: &[&str]) -> Result<()> {
     let mut user = trial.recorder(1)?;
     let file = user.open("interrupted")?.context("it is gone")?;
-    for problem in report["problems"].as_array().context("no list of problems")? {
-        ensure!(problem["kind"] == "unwritten", "{problem}");
+    let first_stranded = problems.iter().find(|problem| problem["kind"] == "stranded");
+    for problem in problems {
+        ensure!(kinds.iter().any(|kind| problem["kind"] == *kind), "{problem}");
         let Range::<u64> { start, end } = serde_json::from_value(problem["range"].clone())?;
-        let outcome = trial.excusing_errors(|_| user.read(&file, start, end - start))?;
-        ensure!(matches!(outcome, Outcome::Failed(_)), "bytes that nobody wrote were read: {outcome}");
+        // A read of stranded bytes fails only at the deadline, so one such read stands for all.
+        if problem["kind"] != "stranded" || Some(problem) == first_stranded {
+            let outcome = trial.excusing_errors(|_| user.read(&file, start, end - start))?;
+            ensure!(matches!(outcome, Outcome::Failed(_)), "bytes that nobody wrote were read: {outcome}");
+        }
         succeeded(user.write(&file, start, end - start)?)?;
     }
     Ok(())
@@ -242,6 +255,14 @@ fn redo_dropped_writes(trial: &mut Trial) -> Result<()> {
 
 fn remove(mut trial: Trial, absent: Node) -> Result<()> {
     trial.cluster.run(&["server", "remove", &trial.cluster.address(absent), "--force"])?;
+    // If the service has recognised the old disk, then it and the removed server may both have acknowledged a write. Such
+    // a write is stranded, and not dropped.
+    let mut left = Vec::new();
+    harness::wait_until("every write in doubt to be dropped or stranded", || {
+        left = problems(&trial).expect("fsck reports");
+        Ok(left.iter().all(|problem| problem["kind"] != "in_doubt"))
+    })?;
+    redo(&mut trial, &left, &["unwritten", "stranded"])?;
     await_rebuilt(&trial, absent)?;
     redo_dropped_writes(&mut trial)?;
     trial.start_load()?;
