@@ -65,7 +65,11 @@ fn a_mounted_file_takes_its_layout_from_setstripe_or_from_its_directory() {
         );
         assert!(!std::fs::exists(format!("{root}/impossible")).unwrap());
     }
-    assert_refused(&mut command(&cluster, &format!("setstripe {root}/plain --count 4")), 1, "never changes");
+    assert_refused(
+        &mut command(&cluster, &format!("setstripe {root}/plain --count 4")),
+        1,
+        "exists, so give a new name",
+    );
     assert_eq!(std::fs::read(format!("{root}/plain")).unwrap(), b"bytes");
     assert_refused(command(&cluster, "getstripe").arg(cluster.dir()), 1, "inside a Stripeline mount");
 }

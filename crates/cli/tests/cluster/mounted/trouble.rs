@@ -158,7 +158,9 @@ fn a_new_mount_takes_the_place_of_a_dead_one_but_not_of_a_live_one() {
     assert!(refused.to_string().contains("already a mount"), "{refused}");
 
     cluster.kill(Node::Mount(0)).unwrap();
-    assert_eq!(errno(fs::read(&path)), Some(libc::ENOTCONN));
+    // The kernel aborts a call that is under way as the watchdog ends the connection.
+    let mut errors = (0..2).map(|_| errno(fs::read(&path)));
+    assert_eq!(errors.find(|&error| error != Some(libc::ECONNABORTED)), Some(Some(libc::ENOTCONN)));
     let mut mount = cluster.command().arg("mount").arg(&points[0]).stderr(Stdio::null()).spawn().unwrap();
     let revived =
         harness::wait_until("the new mount", || Ok(fs::read(&path).is_ok_and(|seen| seen == b"kept")));
