@@ -30,4 +30,5 @@ To move a directory, the kernel needs the new parent's lock, and between parents
 ## Left out
 
 - `rmdir` recalls nothing. It would make `rm -r` wait for every node that a job has used, once for each directory, and POSIX does not say what `getcwd` gives in a removed directory.
+  The preload library still checks the directory before each `getcwd`, which gives `ENOENT` there.
 - A place's recall follows the commit, because the holder must learn the new value. A cache must be recalled before the commit. The admission already keeps new grants away from then on, so that needs only a wait between the two.

@@ -17,7 +17,7 @@ If it has moved, the mount finds the new path, and walks it from a thread of its
 or the lock for renames, so the mount tries for up to 5 s. If that fails, the call gives `ESTALE`.
 
 That left `getcwd`, which asks the file system nothing. So a mount holds a lease on each directory that its kernel knows, and a directory's rename waits until the holders have walked to the new place: see [inode-leases.md](../inode-leases.md).
-The preload library's own `getcwd` and `realpath` are gone.
+The preload library keeps its own `getcwd` and `realpath`, because `rmdir` recalls nothing.
 
 ## What no system can fix
 

@@ -1,13 +1,16 @@
 //! Recognizes a descriptor on a mount, and puts questions to the mount through it.
 
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use layout::Layout;
 use protocol::guest::{self, AfterAppend, LARGE_BUFFER, Question, Right, SMALL_BUFFER, Shift, Told};
 use protocol::{Group, GroupId, wire};
-use rustix::fs::{AtFlags, FileType, SeekFrom, StatxFlags, fdatasync, makedev, seek, statx};
+use rustix::fs::{
+    AtFlags, CWD, FileType, Mode, OFlags, SeekFrom, StatxFlags, fdatasync, makedev, openat, seek, statfs,
+    statx,
+};
 use rustix::io::Errno;
 use transport::Credential;
 
@@ -65,6 +68,39 @@ pub fn seek_past_append(fd: BorrowedFd) {
         let _another_has_moved_it = seek(fd, SeekFrom::Data(AfterAppend::CUE));
     } else if io::Error::last_os_error().raw_os_error() == Some(libc::ENOTTY) {
         FOREIGN.store(descriptor.device, Relaxed);
+    }
+}
+
+/// Has a mount correct the kernel's path for the working directory, in case it has missed the recall for a move. Fails
+/// if another node has removed the directory, for which there is no recall.
+///
+/// The mount does that for each directory that a path passes through. So this walks up to the top of the mount, or to
+/// the first directory that the caller may not search.
+pub fn follow_moves() -> io::Result<()> {
+    let kept = |fd: BorrowedFd| {
+        let kept = statx(fd, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
+        Ok::<_, Errno>(((kept.stx_dev_major, kept.stx_dev_minor), kept.stx_ino))
+    };
+    let step = |from: BorrowedFd, name| openat(from, name, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+    let Ok((device, mut below)) = kept(CWD) else { return Ok(()) };
+    let mut walk = || {
+        if !MAJORS.contains(&device.0) || statfs(c".")?.f_type != libc::FUSE_SUPER_MAGIC {
+            return Ok(());
+        }
+        let mut directory = step(CWD, c"..")?;
+        loop {
+            let (its_device, inode) = kept(directory.as_fd())?;
+            if its_device != device || std::mem::replace(&mut below, inode) == inode {
+                return Ok(());
+            }
+            directory = step(directory.as_fd(), c"..")?;
+        }
+    };
+    match walk() {
+        Err(Errno::ACCESS) => Ok(()),
+        // The directory has been removed.
+        Err(Errno::STALE) => Err(Errno::NOENT.into()),
+        outcome => Ok(outcome?),
     }
 }
 

@@ -34,3 +34,17 @@ fn sync_file_range_waits_for_buffered_writes() {
 fn a_preloaded_program_can_lock_a_directory() {
     succeed(Site::new().run("flock").args([".", "true"]));
 }
+
+#[test]
+fn getcwd_follows_another_mounts_moves_and_fails_after_its_rmdir() {
+    let site = Site::new();
+    std::fs::create_dir_all(site.mount(0).join("old/job/step")).unwrap();
+    let script = r#"use Cwd; ($other, $here) = @ARGV; chdir "$here/old/job/step" or die;
+        rename "$other/old", "$other/new" or die; print getcwd(), "\n";
+        rename "$other/new/job/step", "$other/step" or die; print getcwd(), "\n";
+        rmdir "$other/step" or die; print getcwd() // $! + 0, "\n""#;
+    let mut perl = site.run("perl");
+    perl.args(["-e", script]).args([site.mount(1), site.mount(0)]);
+    let top = site.mount(0).display().to_string();
+    assert_eq!(succeed(&mut perl), format!("{top}/new/job/step\n{top}/step\n{}\n", libc::ENOENT));
+}
