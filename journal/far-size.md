@@ -36,6 +36,11 @@ Our first plan was to refuse all others. But a rank that fills its slab in order
   cannot trace has a thread of its own queue for the lock and raise it. This was found by reading.
 - A constant far size would let a program lock its last page by a splice. The store that raises the size waits for that page, on a thread that reads requests. So the size is random.
 - Lanes also kept the rename of a user at a limit from waiting for a stuck write under the mount's rename lock ([S21](bugs/S21-stuck-buffer-holds-the-rename-lock.md)). That rename now waits for its user's writes during its walk.
+- A copy waited for its source's lock, to make the size far again after a resize. But the kernel holds the target's lock for the copy. So a copy within one file waited for itself until the deadline, and fsx never finished.
+  Copies both ways between two files could do the same. Now only a source that has no writer is waited for: it can be no copy's target.
+- An open for writing that found a seek or a resize under way repeated its `stat` until the size was near. If the next write had made it far again, that went on until the deadline. It now stops once the size need not fall.
+- We missed that the kernel turns a lock's `SEEK_END` into an offset by its own size. Each node has its own far size, so two nodes' locks on a file's last bytes did not conflict. The mount now moves a range that starts within 1 TiB of a far size to the true end.
+- The kernel checks `fallocate` against `ulimit -f` only beyond its own size, so the limit was not applied. The mount now checks it. What still shows is [D90](bugs/D90-far-size-shows.md).
 
 ## Writers before Linux 6.2
 

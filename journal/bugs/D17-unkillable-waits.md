@@ -39,9 +39,11 @@ With 100 ms for that, four processes of a user who may not even write the direct
 A directory cannot have lanes, because the kernel allows it only one place in the tree. The fixes of [D7](D7-eintr-repeats-append.md) and [D9](D9-killed-mapper-drops-pages.md) add two cases.
 Each ends when the calls ahead of it do, and killing the whole job ends this one at once. Otherwise it can take many deadlines: see [U1](U1-queued-calls-outlast-the-deadline.md).
 
+Since lanes were [removed](../far-size.md), an `fsync` also waits for that lock behind another descriptor's stuck write. The mount can answer the write early, but the writer then dies if the mount does. So it does that only while several users are active.
+
 ## Test
 
-`cli/tests/cluster/mounted/stalls.rs`: `known_bug_d17_…`.
+`cli/tests/cluster/mounted/stalls.rs` and `trouble.rs`: `known_bug_d17_…`.
 
 ## Cost
 

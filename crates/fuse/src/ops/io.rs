@@ -12,6 +12,7 @@ use futures::future::{BoxFuture, OptionFuture};
 use crate::caller::last_request::{Caller, Step};
 use crate::kernel::append::placement::{Intent, Placement};
 use crate::kernel::pages::mappings::Fault;
+use crate::kernel::size::far::file_size_limit;
 use crate::kernel::size::state::Offset;
 use crate::limits::budget::{Budget, Charge};
 use crate::limits::page_limit::max_request;
@@ -148,7 +149,7 @@ impl Volume {
 
     /// Copies the first part of a range. Left to itself, the kernel would do that in writes of 64 KiB.
     pub(crate) async fn copy(
-        &self,
+        self: &Arc<Self>,
         caller: &Caller,
         from: (FileHandle, u64),
         to: (FileHandle, u64),
@@ -198,6 +199,11 @@ impl Volume {
             self.clear_set_id_unless_root(caller, handle).await?;
         }
         let end = range.end;
+        // The kernel checks the limit only for a call that goes beyond its own size, which may be far.
+        let is_over_limit = mode.is_empty() && file_size_limit(caller).is_some_and(|limit| end > limit);
+        if is_over_limit && end > handle.measure().await?.size {
+            return Err(Errno::EFBIG.into());
+        }
         if (mode & !FallocateFlags::FALLOC_FL_KEEP_SIZE).is_empty() {
             self.reader_for(caller).allocate(handle.id(), range).await?;
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use client::Handle;
 use client::namespace::{Lock, LockFamily, LockMode, LockOwner};
-use fuser::{FileHandle, LockType};
+use fuser::{Errno, FileHandle, LockType};
 
 use crate::volume::{Result, Volume};
 
@@ -45,8 +45,20 @@ impl LockRequest {
 }
 
 impl Volume {
+    /// The kernel turns `SEEK_END` into an offset by its own size. If that was far, this moves the range to the true end.
+    async fn at_true_offsets(&self, mut request: LockRequest) -> Result<LockRequest> {
+        let (file, (first, last)) = (self.files.get(request.file)?, request.range.clone().into_inner());
+        if let Some(far) = self.inodes.size(file.node(), |size| size.far_origin_of(first)).flatten() {
+            let size = file.handle.measure().await?.size;
+            let moved = |offset: u64| (offset + size).checked_sub(far).ok_or(Errno::EINVAL);
+            request.range = moved(first)?..=if last == i64::MAX as u64 { last } else { moved(last)? };
+        }
+        Ok(request)
+    }
+
     /// Finds a lock that is in the way.
     pub(crate) async fn test_lock(&self, request: LockRequest) -> Result<Option<Lock>> {
+        let request = self.at_true_offsets(request).await?;
         let Some(lock) = request.lock() else { return Ok(None) };
         Ok(self.files.get(request.file)?.handle.test_lock(lock).await?)
     }
@@ -63,6 +75,7 @@ impl Volume {
     }
 
     pub(crate) async fn set_lock(&self, request: LockRequest, wait: bool) -> Result<()> {
+        let request = self.at_true_offsets(request).await?;
         let handle = &self.files.get(request.file)?.handle;
         Ok(match request.lock() {
             Some(lock) if wait => handle.lock(lock).await,

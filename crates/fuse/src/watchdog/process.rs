@@ -20,6 +20,7 @@ use crate::caller::descriptors::block_signals;
 use crate::caller::liveness::is_connected;
 use crate::kernel::pages::fanotify;
 use crate::kernel::size::refresh::grow;
+use crate::kernel::size::state::FAR;
 use crate::limits::page_limit::max_request;
 
 /// The daemon does not wake the watchdog for a new lease, so it looks at the ledger this often.
@@ -70,8 +71,9 @@ fn wind_up(connection: &OwnedFd, ledger: &Shared) -> io::Result<()> {
     let open = ledger.listed(Use::Open);
     // No page stays locked now. A failure means that the kernel has forgotten the inode, or has ended the connection.
     ledger.listed(Use::Leased).union(&open).for_each(|&node| _ = evict_whole(connection, node));
-    // A read at or beyond the kernel's size would end there with no request, and so with no error.
-    open.into_iter().for_each(|node| _ = grow(connection, INodeNo(node), i64::MAX as u64));
+    // A read at or beyond the kernel's size would end there with no request, and so with no error. At the
+    // largest size, the kernel would refuse an append as too big.
+    open.into_iter().for_each(|node| _ = grow(connection, INodeNo(node), FAR));
     // The gate opens when this process ends, and a copy that waits there has already been cut off at the old size.
     if let Some(&gate) = ledger.listed(Use::Gate).first().filter(|_| is_connected(connection)) {
         fanotify::refuse_all(gate as RawFd, ledger.listed(Use::HeldRead))?;

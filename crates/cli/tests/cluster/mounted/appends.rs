@@ -478,7 +478,7 @@ fn kept_size(file: &File) -> u64 {
 fn as_root_an_unseen_callers_append_is_not_split_by_a_truncate_and_a_stat() {
     let cluster = crate::fixture::launch(Plan::servers(5).mounts(3));
     let (mount, [_, there]) = (OddMount::blind(&cluster), on_both(&cluster, "log"));
-    for _ in 0..5 {
+    for _ in 0..20 {
         let (_, log) = append_around(&cluster, [&mount.join("log"), &there], writev, empty_and_look);
         assert_eq!(log.len(), 0);
     }
@@ -520,6 +520,36 @@ fn a_limit_on_the_size_of_files_stops_no_small_append_after_a_plain_write() {
         r#"ulimit -f 100; exec > "$1"; echo one; echo two | dd oflag=append status=none; echo three >> "$1""#;
     succeed(&mut shell(script, &[&here]));
     assert_eq!(fs::read_to_string(there).unwrap(), "one\ntwo\nthree\n");
+}
+
+#[test]
+fn a_limit_on_the_size_of_files_stops_a_fallocate_of_a_file_that_is_being_written() {
+    let [here, _] = on_both(&HEALTHY, "limited-fallocate");
+    let mut own = open(&here);
+    own.write_all(&[0; 100_000]).unwrap();
+    let script = r#"ulimit -f 1; ! fallocate -l 100001 "$1" && fallocate -l 100000 "$1""#;
+    succeed(&mut shell(script, &[&here]));
+    assert_eq!(own.metadata().unwrap().len(), 100_000);
+}
+
+/// `dd` sets `O_APPEND` on the output that it inherits, as `make` does.
+#[test]
+#[should_panic(expected = "D90: a small append was over the limit")]
+fn known_bug_d90_a_limit_that_is_set_after_a_plain_write_stops_a_small_append() {
+    let [here, _] = on_both(&HEALTHY, "late-limit");
+    let script =
+        r#"exec > "$1"; echo one; ulimit -c 0; ulimit -f 100; echo two | dd oflag=append status=none"#;
+    assert!(shell(script, &[&here]).status().unwrap().success(), "D90: a small append was over the limit");
+}
+
+#[test]
+#[should_panic(expected = "D90: FIONREAD went by the far size")]
+fn known_bug_d90_fionread_finds_nothing_in_a_file_that_is_being_written() {
+    let [here, _] = on_both(&HEALTHY, "unread");
+    let mut own = open(&here);
+    own.write_all(b"new").unwrap();
+    let unread = rustix::io::ioctl_fionread(File::open(here).unwrap()).unwrap();
+    assert_eq!(unread, 3, "D90: FIONREAD went by the far size");
 }
 
 /// An append would be the same request, to the bit.

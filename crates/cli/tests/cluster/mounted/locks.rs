@@ -52,6 +52,25 @@ fn range_locks_conflict_only_where_they_overlap_and_one_is_exclusive() {
     lock(&there, F_SETLK, F_WRLCK, 50..60).unwrap();
 }
 
+/// The kernel's size is far after the write.
+#[test]
+fn a_range_that_is_counted_from_the_end_of_a_written_file_is_locked_at_its_true_end() {
+    let [here, there] = on_both(&HEALTHY, "from-end");
+    let script = r#"
+import fcntl, os, struct, sys
+own, other = (os.open(path, os.O_RDWR | os.O_CREAT) for path in sys.argv[1:])
+os.write(own, bytes(200))
+def obstacle():
+    everything = struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0)
+    print(*struct.unpack("hhqqi4x", fcntl.fcntl(other, fcntl.F_OFD_GETLK, everything))[2:4])
+fcntl.lockf(own, fcntl.LOCK_EX, 10, -30, os.SEEK_END); obstacle()
+fcntl.lockf(own, fcntl.LOCK_UN, 0, -25, os.SEEK_END); obstacle()
+fcntl.lockf(own, fcntl.LOCK_UN)
+fcntl.lockf(own, fcntl.LOCK_EX, 0, -40, os.SEEK_END); obstacle()"#;
+    let shown = succeed(Command::new("python3").args(["-c", script]).args([here, there]));
+    assert_eq!(shown, "170 10\n170 5\n160 0\n");
+}
+
 #[test]
 fn closing_any_descriptor_releases_a_processs_range_locks() {
     let [here, there] = on_both(&HEALTHY, "close");

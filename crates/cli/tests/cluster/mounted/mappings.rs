@@ -321,7 +321,7 @@ fn as_root_an_unseen_callers_splice_gives_no_zeros_on_a_mount_that_has_moved() {
         sent.unwrap() > 3
     };
     // A round shows nothing if the eviction comes before the splice has begun.
-    assert!(!(0..3).map(|round| round.to_string()).any(has_zeros));
+    assert!(!(0..10).map(|round| round.to_string()).any(has_zeros));
 }
 
 /// The kernel empties the page cache at each open, and no signal ends its wait for a page.

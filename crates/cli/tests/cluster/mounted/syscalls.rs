@@ -235,12 +235,20 @@ pub fn copy_to_end(source: &File, target: &File) -> io::Result<()> {
 
 /// Waits until a thread or process is in this system call, and waiting for a mount to answer.
 pub fn wait_until_in(call: i64, thread: u32) {
+    wait_until_asleep(call, thread, &["request_wait_answer", "fuse"]);
+}
+
+/// The same for a read, which may also be waiting at the gate.
+pub fn wait_until_in_or_at_gate(call: i64, thread: u32) {
+    wait_until_asleep(call, thread, &["request_wait_answer", "fuse", "fanotify"]);
+}
+
+fn wait_until_asleep(call: i64, thread: u32, places: &[&str]) {
     let is_in_call = || {
         let [doing, place] = ["syscall", "wchan"]
             .map(|file| std::fs::read_to_string(format!("/proc/{thread}/{file}")).unwrap());
         // A kernel that hides its symbols gives 0.
-        let is_with_mount =
-            ["request_wait_answer", "fuse", "fanotify"].iter().any(|it| place.contains(it)) || place == "0";
+        let is_with_mount = places.iter().any(|it| place.contains(it)) || place == "0";
         Ok(doing.starts_with(&format!("{call} ")) && is_with_mount)
     };
     harness::wait_until("a system call to block", is_in_call).unwrap();

@@ -7,6 +7,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Stdio};
 use std::sync::{Barrier, mpsc};
 use std::thread;
+use std::time::Duration;
 
 use harness::{Cluster, Node};
 
@@ -75,10 +76,23 @@ fn a_process_that_waits_for_the_cluster_can_be_killed() {
 /// The fsync needs the inode's lock, which the write has until the mount answers it. It does so early only for others' sake.
 #[test]
 fn as_root_a_stuck_writer_holds_up_no_other_descriptor_of_its_file_while_several_users_are_active() {
+    let stat_as_another =
+        |file: &File| assert!(super::syscalls::as_user_in(1000, &[], || file.metadata().is_ok()));
+    assert!(syncs_beside_stuck_write(stat_as_another, harness::PATIENCE));
+}
+
+#[test]
+#[should_panic(expected = "D17: an fsync waited for another descriptor's write")]
+fn known_bug_d17_a_lone_users_stuck_writer_holds_up_no_other_descriptor_of_its_file() {
+    let has_synced = syncs_beside_stuck_write(|_| {}, Duration::from_secs(5));
+    assert!(has_synced, "D17: an fsync waited for another descriptor's write");
+}
+
+fn syncs_beside_stuck_write(prepare: fn(&File), patience: Duration) -> bool {
     let cluster = launch(&["--deadline", "1h"]);
     let [path, _] = on_both(&cluster, "file");
     let (own, other) = (open(&path), thread::scope(|scope| scope.spawn(|| open(&path)).join().unwrap()));
-    super::syscalls::as_user_in(1000, &[], || own.metadata().unwrap());
+    prepare(&own);
     freeze(&cluster);
     thread::scope(|scope| {
         let (started, writer) = mpsc::channel();
@@ -87,11 +101,12 @@ fn as_root_a_stuck_writer_holds_up_no_other_descriptor_of_its_file_while_several
             other.write_all_at(b"grows the file", 0).unwrap();
         });
         wait_until_in(libc::SYS_pwrite64, writer.recv().unwrap());
-        let sync = scope.spawn(|| own.sync_all().unwrap());
-        let synced = harness::wait_until("an fsync beside a stuck write", || Ok(sync.is_finished()));
+        let (report, reported) = mpsc::channel();
+        scope.spawn(move || report.send(own.sync_all()));
+        let synced = reported.recv_timeout(patience);
         thaw(&cluster);
-        synced.unwrap();
-    });
+        synced.map(Result::unwrap).is_ok()
+    })
 }
 
 #[test]

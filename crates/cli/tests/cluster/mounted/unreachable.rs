@@ -25,7 +25,14 @@ fn on_moved_mount<T>(name: &str, (prefix, flags): (&str, &str), work: impl FnOnc
     let script = format!(r#"exec unshare --pid --fork --kill-child {prefix} "$2" mount {flags} "$1""#);
     let (elsewhere, mount) = (open(&on_both(&HEALTHY, name)[0]), OddMount::start(&HEALTHY, &script));
     let file = open(&mount.join(name));
-    mount.while_moved(|| work(&file, &elsewhere))
+    let outcome = mount.while_moved(|| work(&file, &elsewhere));
+    // Whatever it has refused meanwhile, it is right again once it is back.
+    let truth = elsewhere.metadata().unwrap();
+    assert_eq!(
+        (end_of(&file).unwrap(), may_run(&file).is_ok()),
+        (truth.len(), truth.permissions().mode() & 0o111 != 0)
+    );
+    outcome
 }
 
 fn end_after_truncate(file: &File, elsewhere: &File) -> std::io::Result<u64> {
@@ -33,11 +40,14 @@ fn end_after_truncate(file: &File, elsewhere: &File) -> std::io::Result<u64> {
     end_after(100).and_then(|end| Ok((assert_eq!(end, 100), end_after(10)?).1))
 }
 
+fn may_run(file: &File) -> Result<(), Errno> {
+    rustix::fs::access(format!("/proc/self/fd/{}", file.as_raw_fd()), Access::EXEC_OK)
+}
+
 fn access_after_chmod(file: &File, elsewhere: &File) -> Result<(), Errno> {
-    let may_run = || rustix::fs::access(format!("/proc/self/fd/{}", file.as_raw_fd()), Access::EXEC_OK);
-    assert_eq!(may_run(), Err(Errno::ACCESS));
+    assert_eq!(may_run(file), Err(Errno::ACCESS));
     elsewhere.set_permissions(PermissionsExt::from_mode(0o755)).unwrap();
-    may_run()
+    may_run(file)
 }
 
 #[test]

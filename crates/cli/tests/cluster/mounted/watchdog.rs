@@ -1,6 +1,7 @@
 //! What the kernel answers by itself once the mount's daemon has been paused or killed.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -12,7 +13,7 @@ use rustix::process::{Pid, Signal, getsid, kill_process};
 
 use super::mappings::{FAR, Mapper, with_old_bytes};
 use super::trouble::{freeze, thaw};
-use super::{launch, on_both, open, syscalls};
+use super::{errno, launch, on_both, open, syscalls};
 use crate::fixture::Running;
 
 /// Waits until the second mount has one that has left its session, and is not `former`.
@@ -101,6 +102,19 @@ fn a_watchdog_outlasts_signals_is_replaced_if_killed_and_ends_with_its_mount() {
 }
 
 #[test]
+fn an_append_to_a_killed_mount_fails_as_any_other_call_does() {
+    let cluster = launch(&[]);
+    let mut log = File::options().create(true).append(true).open(&on_both(&cluster, "log")[1]).unwrap();
+    log.write_all(b"a").unwrap();
+    let watchdog = watchdog_after(&cluster, None);
+    kill_process(Pid::from_raw(cluster.pid(Node::Mount(1)).unwrap() as i32).unwrap(), Signal::KILL).unwrap();
+    wait_until("the watchdog to end", || Ok(has_ended(watchdog))).unwrap();
+    // The second is for a call that is under way as the connection ends.
+    let error = errno(log.write(b"b"));
+    assert!(matches!(error, Some(libc::ENOTCONN | libc::ECONNABORTED)), "{error:?}");
+}
+
+#[test]
 fn a_killed_mount_gives_no_old_page_and_no_false_end() {
     let cluster = launch(&[]);
     let ([here, there], [empty, other]) = (on_both(&cluster, "file"), on_both(&cluster, "empty"));
@@ -133,7 +147,7 @@ fn as_root_reads_that_wait_at_the_gate_fail_when_the_mount_is_killed() {
         let start = |call| {
             let (introduce, introduced) = mpsc::channel();
             let caller = scope.spawn(move || (introduce.send(syscalls::this_thread()), has_failed(call)).1);
-            syscalls::wait_until_in(call, introduced.recv().unwrap());
+            syscalls::wait_until_in_or_at_gate(call, introduced.recv().unwrap());
             caller
         };
         // The daemon takes the first two, and waits for the servers. The others stay in the queue.

@@ -1,14 +1,17 @@
 //! A file has one inode in the kernel however many write it, and they still write side by side.
 
 use std::fs::{self, File};
-use std::io::{Read, Seek, Write};
+use std::io::{Read, Seek, SeekFrom, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::thread;
+use std::time::Duration;
 
 use harness::{Cluster, Node, wait_until};
+use rustix::fs::copy_file_range;
 
 use super::syscalls::{as_user_in, wait_until_in};
 use super::trouble::{freeze, thaw};
@@ -161,4 +164,63 @@ fn as_root_a_write_after_a_held_one_that_fails_leaves_no_gap() {
 
 fn is_held(writer: &Child) -> bool {
     fs::read_to_string(format!("/proc/{}/status", writer.id())).unwrap().contains("tracing stop")
+}
+
+/// A copy holds its target's lock, and the mount needs a source's lock to make its size far again after a resize.
+#[test]
+fn copies_within_a_file_and_both_ways_between_two_do_not_wait_for_each_other() {
+    let cluster = launch(&["--deadline", "1h"]);
+    let files = ["one", "two"].map(|name| open(&on_both(&cluster, name)[0]));
+    let copy = |from: usize, to: usize| {
+        for _ in 0..20 {
+            files[from].set_len(100).unwrap();
+            assert_eq!(copy_file_range(&files[from], Some(&mut 0), &files[to], Some(&mut 50), 10), Ok(10));
+        }
+    };
+    thread::scope(|scope| {
+        for pairs in [[(0, 0), (1, 1)], [(0, 1), (1, 0)]] {
+            let copies = pairs.map(|(from, to)| scope.spawn(move || copy(from, to)));
+            if wait_until("the copies", || Ok(copies.iter().all(|copy| copy.is_finished()))).is_err() {
+                cluster.kill(Node::Mount(0)).unwrap();
+            }
+        }
+    });
+}
+
+/// The write makes the kernel's size far, so the kernel asks for a page that the file does not have.
+#[test]
+fn the_first_fault_after_a_write_gives_the_files_bytes_or_sigbus_beyond_its_end() {
+    let script = "
+import ctypes, os, resource, sys
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+mmap = ctypes.CDLL(None).mmap
+mmap.restype, mmap.argtypes = ctypes.c_void_p, [ctypes.c_long] * 6
+file = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+os.write(file, b'new')
+print(ctypes.string_at(mmap(0, 8192, 1, 2, file, 0) + int(sys.argv[2]), 3).decode())";
+    let look = |offset: &str| {
+        let [here, _] = on_both(&HEALTHY, &format!("far-fault-{offset}"));
+        Command::new("python3").args(["-c", script]).arg(here).arg(offset).output().unwrap()
+    };
+    assert_eq!(look("0").stdout, b"new\n");
+    assert_eq!(look("4096").status.signal(), Some(libc::SIGBUS));
+}
+
+/// An open that finds a seek under way helps to lower the kernel's size, which the next write raises again.
+#[test]
+fn opens_return_beside_a_seek_to_the_end_and_a_write() {
+    let cluster = launch(&["--deadline", "1h"]);
+    let [path, _] = on_both(&cluster, "file");
+    let mut file = open(&path);
+    for round in 0..50 {
+        file.write_all(b"x").unwrap();
+        thread::scope(|scope| {
+            let opens = [(); 4].map(|()| scope.spawn(|| open(&path)));
+            thread::sleep(Duration::from_micros(60 * round));
+            file.seek(SeekFrom::End(0)).and_then(|_| file.write_all(b"x")).unwrap();
+            if wait_until("the opens", || Ok(opens.iter().all(|open| open.is_finished()))).is_err() {
+                cluster.kill(Node::Mount(0)).unwrap();
+            }
+        });
+    }
 }

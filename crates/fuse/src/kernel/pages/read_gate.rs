@@ -115,7 +115,7 @@ impl Volume {
         read.decide(verdict.map_err(|Failure(errno)| Some(errno).filter(is_refusal).unwrap_or(Errno::EIO)));
     }
 
-    async fn prepare_read(&self, read: &HeldRead) -> Result<()> {
+    async fn prepare_read(self: &Arc<Self>, read: &HeldRead) -> Result<()> {
         let owner = |thread: Thread| std::fs::metadata(format!("/proc/{}", thread.0)).ok();
         let uid = read.thread.and_then(owner).map(|process| process.uid());
         let file = self.files.any_of(read.node, uid)?;

@@ -139,18 +139,32 @@ impl Volume {
 
     /// Makes the size far if that does no harm, for a call that will go by it. Returns whether it is.
     pub(crate) async fn want_far(&self, caller: &Caller, node: INodeNo) -> bool {
-        let needs_lock = self.inodes.with(node, |inode| {
-            let size = &mut inode.size;
-            size.is_far_wanted |= !is_lone_and_limited(size, caller);
-            self.rise(node, size, size.writers == 0);
-            size.needs_lock()
-        });
-        if needs_lock {
+        if self.start_rise(caller, node) {
             let alias = self.alias(node);
             let probe = move || alias.pinned(|path| Ok(rustix::fs::removexattr(path, LOCK_PROBE).ok()));
             let _already_logged = self.await_alias(caller, move || run_apart(probe)).await;
         }
         self.is_surely_far(node)
+    }
+
+    /// The same for a copy's source. The copy holds its target's lock, and a source that is open for writing may be that
+    /// target, or the target of a copy in the other direction. So this does not wait for such a source's lock.
+    pub(crate) async fn want_far_source(self: &Arc<Self>, caller: &Caller, node: INodeNo) {
+        if self.inodes.size(node, |size| size.writers) == Some(0) {
+            self.want_far(caller, node).await;
+        } else if self.start_rise(caller, node) {
+            self.settle_soon(caller.uid, node);
+        }
+    }
+
+    /// Returns whether it takes the inode's lock to finish.
+    fn start_rise(&self, caller: &Caller, node: INodeNo) -> bool {
+        self.inodes.with(node, |inode| {
+            let size = &mut inode.size;
+            size.is_far_wanted |= !is_lone_and_limited(size, caller);
+            self.rise(node, size, size.writers == 0);
+            size.needs_lock()
+        })
     }
 
     pub(crate) fn is_surely_far(&self, node: INodeNo) -> bool {
@@ -241,6 +255,11 @@ impl Volume {
             let _lull = self.rights.begin_lull(node).await;
             self.void_replies(node)?;
             loop {
+                // An open does not hold the inode's lock. So the seek or resize that needed a near size may end
+                // meanwhile, and the size rise again.
+                if self.inodes.size(node, |size| size.far()).flatten().is_some() {
+                    return Ok(());
+                }
                 let lead = self.lead_by_node(user, node).await?.ok_or(Errno::ESTALE)?;
                 let is_far = |kept| self.inodes.size(node, |size| size.classify(kept)) == Some(Offset::Far);
                 if !is_far(lead.kept.size) {
@@ -269,8 +288,13 @@ enum Told {
 
 /// The kernel checks an append's offset against `RLIMIT_FSIZE` before the mount hears of it, and a program can turn to
 /// appending at any time, as `make` does with its output. Only parallel writers make that worth the risk of `SIGXFSZ`.
-#[allow(unsafe_code, reason = "no library of ours reads another process's limit without setting it")]
 fn is_lone_and_limited(size: &KernelSize, caller: &Caller) -> bool {
+    size.writers == 1 && file_size_limit(caller) != Some(libc::RLIM_INFINITY)
+}
+
+/// The caller's `RLIMIT_FSIZE`.
+#[allow(unsafe_code, reason = "no library of ours reads another process's limit without setting it")]
+pub(crate) fn file_size_limit(caller: &Caller) -> Option<u64> {
     let limit_of = |process: u32| {
         let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
         // SAFETY: the kernel writes one `rlimit`.
@@ -279,7 +303,5 @@ fn is_lone_and_limited(size: &KernelSize, caller: &Caller) -> bool {
         (outcome == 0).then_some(limit.rlim_cur)
     };
     // A caller that cannot be seen probably has the mount's own limits.
-    size.writers == 1
-        && caller.thread.and_then(|thread| limit_of(thread.0)).or_else(|| limit_of(0))
-            != Some(libc::RLIM_INFINITY)
+    caller.thread.and_then(|thread| limit_of(thread.0)).or_else(|| limit_of(0))
 }

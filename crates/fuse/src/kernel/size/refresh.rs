@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::Arc;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
@@ -73,7 +74,7 @@ impl Volume {
     }
 
     /// For a copy that may end at the kernel's size. The kernel would cut the next one to nothing.
-    pub(crate) async fn make_way_for_copy(&self, caller: &Caller, file: &OpenFile) -> Result<()> {
+    pub(crate) async fn make_way_for_copy(self: &Arc<Self>, caller: &Caller, file: &OpenFile) -> Result<()> {
         let node = file.node();
         let Some(near) = self.inodes.size(node, |size| size.far().is_none().then(|| size.likely())).flatten()
         else {
@@ -81,7 +82,7 @@ impl Volume {
         };
         // Until the file has been measured, another thread's copy may have been cut off anywhere.
         self.note_rise(node, near, FAR);
-        self.want_far(caller, node).await;
+        self.want_far_source(caller, node).await;
         let size = self.catch_up_size(caller, file).await?;
         self.gate.rises.limit(node, size);
         self.gate.rises.note_told(node, caller.thread, size);

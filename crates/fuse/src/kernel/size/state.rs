@@ -88,6 +88,12 @@ impl KernelSize {
         self.likely.map(|(size, _)| size)
     }
 
+    /// The far size from which the kernel has counted this offset, as it does for a lock with `SEEK_END`. Far sizes are
+    /// random, so hardly any other offset is that close to one.
+    pub(crate) fn far_origin_of(&self, offset: u64) -> Option<u64> {
+        self.far.iter().flatten().map(|far| *far.end()).find(|far| far.abs_diff(offset) < 1 << 40)
+    }
+
     /// The largest size that the kernel may hold.
     pub(crate) fn most(&self) -> u64 {
         self.near.as_ref().filter(|_| !self.may_be_far).map_or(u64::MAX, |near| *near.end())
