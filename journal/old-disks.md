@@ -41,11 +41,8 @@ and lets a member catch up only from all of them. All that the group holds then 
 Two disks that both lose a write within the time that the service takes to hear of it, about two seconds. Then only they and the writer ever knew how far they had got, and the cluster is in a state that it could also be in had the
 write never reached them. To tell a third party first is one more round for each write. The window is longer while the service is down, unreachable or short of room, because writes must go on then, and a restore takes floors back to its backup.
 
-Two more cases are not proved to be unfixable. Each needs at least two old disks:
-
-- A dropped write that one member still holds can stay undecided, if two old disks inherit its header while they are blank. They then count as two lost holders, so its bytes fail until they are rewritten, and `status` says so.
-  The first version of the scene for `FenceWithoutFloors` met this when the settler's own image was taken just after its drop. A member that has the fact could rule the record out alone, but only if it never took the fact without the marks, which is not so today.
-- While a group still names a server that was removed by force, its members catch up from all that is left, with no `server accept` and no new suspicion. By reading, that hides a write if every one of its holders goes back in that time.
+One more case is not proved to be unfixable. A dropped write that one member still holds can stay undecided, if two old disks inherit its header while they are blank. They then count as two lost holders, so its bytes fail until they are rewritten, and `status` says so.
+The first version of the scene for `FenceWithoutFloors` met this when the settler's own image was taken just after its drop. A member that has the fact could rule the record out alone, but only if it never took the fact without the marks, which is not so today.
 
 ## Wrong guesses
 

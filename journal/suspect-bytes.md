@@ -26,7 +26,6 @@ The mark is in the group's descriptor. A table at the service would have spared 
 ## What is left
 
 - `stat` gives a suspect size with no error. A program that reads only that many bytes, as `tar` does, misses the error at the end of the file. That is a choice: a mount must `stat` a file to rewrite or delete it.
-- Until a forced seat is rebuilt, members catch up from whoever is left. If k + 1 seats are then empty, the group goes on with no new mark ([O50](bugs/O50-old-disks-beside-a-forced-seat.md)).
 
 At first a mount that buffered a file alone answered a read at the end from the size that it knew. Such a mount now reads a suspect file around its buffer.
 

@@ -1,6 +1,6 @@
 # O50. Old disks beside a forced seat give old bytes
 
-Status: open. The write is lost in any case, since every disk that had it is. The bug is that its bytes give no error.
+Status: fixed. The write is lost in any case, since every disk that had it is. The bug is that its bytes gave no error.
 
 ## How it showed
 
@@ -9,15 +9,21 @@ All four are recognised as old. They catch up from the member that missed the wr
 
 ## Cause
 
-While a descriptor names a forced removal, `Tally::lets_catch_up` lets members catch up from all that is left. The removal decided whether to make the group suspect by the disks that were lost then, and nothing decides again.
+While a descriptor names a forced removal, `Tally::lets_catch_up` let members catch up from all that is left. The removal decided whether to make the group suspect by the disks that were lost then, and nothing decided again.
 
-## What is left
+## Fix
 
-A write has k + 1 holders, so that rule is safe while at most k seats are blank or vacant. Beyond that it is needed only for the forced seats themselves: those that are vacant, or whose successor has not restarted since it was seated.
-Any other case could wait for `server accept`, if a removal that makes a group suspect also accepted the disks that are old at that moment.
+A write has k + 1 holders, so that rule is safe while at most k seats are blank or vacant. Beyond that, `awaits_acceptance` in `protocol/src/quorum.rs` asks whether each blank member is accounted for:
+it has followed a removed server and not restarted since, or it had registered when the group became suspect. If one is not, the group waits, `status` names its blank members, and `server accept` makes it suspect.
 
-That has not been tried. It adds a wait for an operator, and the reconciler asks the same function whether a replacement could catch up.
+The first idea was that a removal should also accept the disks that are old at that moment. The suspicion's epoch says as much, is already in the descriptor, and ends when the losses are accepted, which an acceptance would not.
+
+At first all of a seat's formers had to be removed. That made `a_forced_out_member_is_replaced_though_a_former_of_its_seat_lives` wait with every disk intact. The last former is enough, since the others took no write after it.
+
+The reconciler still asks only `lets_catch_up`. A seat with a living former must get its successor before the whole group can be heard, and so before anything can be accepted.
+
+The wait can be needless: a successor that restarts while it is still blank looks like an old disk. The model does not have this rule.
 
 ## Test
 
-`known_bug_o50_…` in `sim/src/scenarios/old_disks.rs`.
+`old_disks_beside_a_forced_seat_give_no_old_bytes_and_wait_to_be_accepted` in `sim/src/scenarios/old_disks.rs`.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use layout::{Code, Seat};
 use serde::{Deserialize, Serialize};
 
-use crate::{Group, Header, Holding, Sabotage, Seats, Sighting, Version, sabotaged};
+use crate::{FormerMember, Group, Header, Holding, Sabotage, Seats, Sighting, Version, sabotaged};
 
 /// How far a member's word can be trusted, least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -63,7 +63,7 @@ impl Tally {
         self.has_witnesses(code.m())
     }
 
-    /// Whether a member that has inherited what these members know is caught up. None of them may be in a vacant seat.
+    /// Whether these members are enough to catch up from, unless [`awaits_acceptance`]. None may be in a vacant seat.
     ///
     /// A vacant seat counts as the blank member that would fill it. After a forced removal there may be no witness set
     /// any more, and then it is enough to have heard all that is left. Somebody must be left, though: with only blank
@@ -103,6 +103,24 @@ impl FromIterator<MemberState> for Tally {
         standings.into_iter().for_each(|standing| tally.add(standing));
         tally
     }
+}
+
+/// Whether these members, though they are all that is left, may have lost a write that no forced removal accounts for.
+/// Nobody may then catch up from them until an operator has accepted their disks.
+///
+/// A write has k + 1 holders, so it takes that many blank or vacant seats to hide one. A removal accounts for the seat that it
+/// empties, until its successor restarts. A suspicion accounts for every disk that had registered by then.
+pub fn awaits_acceptance(group: &Group, standings: &[(Seat, MemberState)]) -> bool {
+    let is_accounted_for = |seat| {
+        let member = group.member(seat);
+        member.formers.last().is_some_and(FormerMember::is_lost) && member.joined == member.since
+            || group.suspicion.as_ref().is_some_and(|suspicion| member.joined <= suspicion.since)
+    };
+    let mut tally: Tally = standings.iter().map(|&(_, standing)| standing).collect();
+    tally.blank += group.vacant_seats().len();
+    !tally.has_witness_set(group.code)
+        && tally.blank > group.code.k()
+        && standings.iter().any(|&(seat, standing)| standing == MemberState::Blank && !is_accounted_for(seat))
 }
 
 /// Whether a record that this many members hold is complete.

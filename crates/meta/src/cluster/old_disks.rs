@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use engine::{Error, Tables};
 use layout::GroupId;
 use protocol::cluster::{AcceptDisks, AcceptError, Heartbeat};
-use protocol::quorum::{MemberState, Tally};
+use protocol::quorum::{MemberState, Tally, awaits_acceptance};
 use protocol::{At, Group, ServerId};
 
 use super::snapshot::ClusterSnapshot;
@@ -18,12 +18,13 @@ use crate::NotLeader;
 
 /// The blank members of a group, if they are why it cannot catch up and no other server is still to be heard.
 fn old_members(survey: &ClusterSnapshot, group: &Group) -> BTreeSet<ServerId> {
-    let standing = |seat| Some((group.member(seat).server, survey.report(group, seat)?.standing));
+    let standing = |seat| Some((seat, survey.report(group, seat)?.standing));
     let standings = Vec::from_iter(group.code.seats().filter_map(standing));
     let tally: Tally = standings.iter().map(|&(_, standing)| standing).collect();
-    let is_stuck = tally.is_whole_group(group) && !tally.lets_catch_up(group);
+    let is_stuck =
+        tally.is_whole_group(group) && (!tally.lets_catch_up(group) || awaits_acceptance(group, &standings));
     let blank = standings.into_iter().filter(|&(_, standing)| is_stuck && standing == MemberState::Blank);
-    blank.map(|(server, _)| server).collect()
+    blank.map(|(seat, _)| group.member(seat).server).collect()
 }
 
 /// What `status` says of such groups.

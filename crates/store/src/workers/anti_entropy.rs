@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use protocol::cluster::TombstoneCursor;
-use protocol::quorum::{MemberState, Tally, fence_quorum};
+use protocol::quorum::{MemberState, Tally, awaits_acceptance, fence_quorum};
 use protocol::store::{Answer, Cursor, Follow, Learn, LogEntry, Page, Refusal, Start};
 use protocol::{Sabotage, Seat, sabotaged};
 use tokio::task::yield_now;
@@ -212,8 +212,11 @@ impl Member {
 
     /// Its own disk counts among the witnesses, for what it is worth.
     fn try_catch_up(&mut self, shard: &mut Shard) -> Result<()> {
-        let witnesses: Tally = self.term.witnesses.values().copied().chain([self.word()]).collect();
+        let peers = self.term.witnesses.iter().map(|(&seat, &standing)| (seat, standing));
+        let standings = Vec::from_iter(peers.chain([(self.shard_id.seat, self.word())]));
+        let witnesses: Tally = standings.iter().map(|&(_, standing)| standing).collect();
         let has_heard_enough = witnesses.lets_catch_up(&self.group)
+            && !awaits_acceptance(&self.group, &standings)
             || self.has_accepted_old_disks() && witnesses.is_whole_group(&self.group);
         if self.standing == MemberState::CaughtUp || !has_heard_enough {
             return Ok(());

@@ -127,8 +127,7 @@ mod tests {
     /// One server is forced out while its peers cannot vouch for it, and there is no spare. A later write misses one member,
     /// and the other four then go back to before it.
     #[test]
-    #[should_panic(expected = "O50: old disks beside a forced seat give old bytes")]
-    fn known_bug_o50_old_disks_beside_a_forced_seat_give_no_old_bytes() {
+    fn old_disks_beside_a_forced_seat_give_no_old_bytes_and_wait_to_be_accepted() {
         let trouble = async |cluster: &Cluster, workload: &Workload| {
             let (writer, reader, all) = share_a_file(cluster, workload).await;
             let (lost, admin) = (row(cluster, &all[0]).await.id, [cluster.world.node("admin")]);
@@ -152,15 +151,23 @@ mod tests {
             }
             set_paths(cluster, true, lacker, holders);
             sleep(SECOND * 60).await;
-            reader.read(0, cluster.plan.span).await;
+            assert!(reader.read(0, cluster.plan.span).await.is_none(), "the write is lost");
             set_paths(cluster, true, lacker, &admin);
+            sleep(SECOND * 30).await;
+
+            let named = named_by_status(cluster).await;
+            assert_eq!(named.len(), holders.len());
+            assert!(accept(cluster, &named).await.is_ok_and(|groups| groups > 0));
+            let suspect = reader.open.as_ref().expect("it is open").read(0, 16).await;
+            assert!(matches!(suspect, Err(client::Error::Suspect(0))), "{suspect:?}");
+            writer.write(0, cluster.plan.span).await.expect("the group goes on");
+            reader.read(0, cluster.plan.span).await.expect("those bytes are new");
+            accept_losses(cluster).await;
             cluster.add(Role::Store);
             Ok(())
         };
         let outcome = crate::scenario::stage(0, Tracing::Off, plan("3+3", 6), trouble).outcome;
-        let is_stale = matches!(outcome, Err(Failure::Broken(_)));
-        assert!(!is_stale, "O50: old disks beside a forced seat give old bytes");
-        outcome.expect("nothing else goes wrong");
+        outcome.expect("no read gives old bytes");
     }
 
     #[test]
