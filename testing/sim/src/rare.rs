@@ -12,15 +12,17 @@ const OUT_OF_REACH: &[(&str, &str)] = &[
     ("awaited server removed", "needs a destroyed server beside restarts; staged in handovers.rs"),
     ("broken invariant", "only a bug reaches it"),
     ("buffer lost with its lease", "needs an unsent write at a lapse; staged in the node's tests of buffers"),
+    ("code removed", "drawn seeds remove no code; staged in the node's tests of upgrades"),
     ("file extended over a write in doubt", "needs a silent server beside restarts; staged in doubts.rs"),
     ("fill refused under a compaction", "needs an old disk during a compaction; staged in traps.rs"),
     ("filled in under a floor", "needs a failed write beneath a compaction: about 1 seed in 400"),
     ("group learnt", "drawn seeds restore no backup; staged in restores.rs"),
     (
         "last batch repaired",
-        "needs a bad sector in the last batch of a log; staged in the tests of the vault",
+        "needs a bad sector in the last batch of a log; staged in the tests of the engine",
     ),
     ("log salvaged", "needs damage in the part of a log that is replayed: about 1 seed in 300"),
+    ("migrated", "drawn seeds have no directory of an older format; staged in the node's tests of upgrades"),
     ("new epoch to decide afresh", "needs a record with too few staged fragments; staged in regressions.rs"),
     ("outdated voter elected", "needs `stripeline recover`, which only `--restores` runs"),
     ("recovered from a backup", "only `--restores` draws it"),
@@ -28,7 +30,10 @@ const OUT_OF_REACH: &[(&str, &str)] = &[
     ("salvaged from damaged copies", "needs m + 1 damaged fragments of one record; staged in disks.rs"),
     ("service reminded", "drawn seeds restore no backup; staged in restores.rs"),
     ("service restored", "drawn seeds restore no backup; staged in restores.rs"),
-    ("shard disputed", "needs a restored service that has placed a group anew; see the tests of seats.rs"),
+    (
+        "shard disputed",
+        "needs a restored service that has placed a group anew; see the tests of membership.rs",
+    ),
     ("writer fenced", "needs a node that wakes after its file was taken over; `--requeues` draws it"),
 ];
 
