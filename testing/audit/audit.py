@@ -307,7 +307,7 @@ def next_round_misses(x, some, r):
 
 def rot(x, r):
     """Garbles one block in each of a dead node's larger files."""
-    for name in sorted(glob.glob(c.dir(x) + '/*/*')):
+    for name in sorted(filter(os.path.isfile, glob.glob(c.dir(x) + '/*/*'))):
         with open(name, 'r+b') as f:
             if blocks := len(f.read().rstrip(b'\0')) // 4096: os.pwrite(f.fileno(), r.randbytes(4096), r.randrange(blocks) * 4096)
 

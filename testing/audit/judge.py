@@ -119,11 +119,10 @@ class Judge:
         return calls
 
     def times(s, calls):
-        """An mtime is no older than the last change that returned, and not in the future."""
+        """An mtime is no older than the wall clock `before` the last change, and no newer than that clock `after` it was asked for."""
         for e in (e for e in calls if e['op'] == 'mtime' and e['ok']):
-            last = max((x for x in [EMPTY, *calls] if x['op'] in CHANGES and x['done'] < e['t0']), key=lambda x: x['t0'])
-            s.check('mtime', e, last['t0'] - CLOCK_SLACK <= e['got'] <= e['t1'] + CLOCK_SLACK, lambda: (
-                f'gives {e["got"] - s.run["start"]:.3f}, after {s.say(last)}'))
+            s.check('mtime', e, e['before'] - CLOCK_SLACK <= e['got'] <= e['after'] + CLOCK_SLACK, lambda: (
+                f'gives {e["got"]:.3f}, which is not from {e["before"]:.3f} to {e["after"]:.3f}'))
 
     def meets_old_disks(s, e):
         """Whether `e` may give EIO because too many disks went back in time: its file is older than their acceptance."""
