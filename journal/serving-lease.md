@@ -41,6 +41,13 @@ k is not enough at 2+2, where three members are a read quorum either way. With t
 - Refuse the command while that many members may be frozen (`meta/src/cluster/freezes.rs`). This was chosen. It takes more than m silent members, so the group is beyond its code anyway.
   The operator goes on by switching the machines off and adding `--trust-clocks`, or by a salvage.
 
+## Copies
+
+A copy of a server counted toward a fence as soon as it had registered, while its original's lease could last 8 s more. That was staged at 4+2 with the shipped timers: a member is drained, and is cut off at once with two others and a reader.
+A copy of one of those starts. A write returned 5 s later, and the reader then got the bytes from before it. A replacement for silence came too late for that even with `--grace 1s`, where the write took 7.1 s.
+
+Now a server that registers with seats counts toward no fence for a term and its margin, as a member or as a former. It cannot tell a restart from a copy, so every restart pays that, but only a successor that needs its word waits.
+
 ## Salvage
 
 With most servers gone, force now refuses. The first idea was an offline step that gives each survivor a new cluster id. But a storage request names only its server and proves only the key, so an old client could still have mixed the two sides.
@@ -50,11 +57,13 @@ A new key separates everything, changes no disk, and needs one committed row (`m
 
 These were found by reading, and none is staged.
 
-- A copy of a server counts toward a fence as soon as it has registered, while the original's lease may last 8 s more. Old bytes then need all of these within that time: the copy starts, the original and m other members are cut off with a reader,
-  and the seat of one of those has just been moved. A replacement for silence comes too late, unless `--grace` is under 12 s. To close it, a successor would wait a whole term where a member has registered lately. The first fix had the same gap, of 5 s.
+- A copy waits one term, counted from its own start. That assumes that the original's peers hear of the new list at once. If most of them lose the service just then, they renew the original's lease until they hear of it.
+  Nor does a successor wait before it counts its own seat, should it be a copy itself.
 - The lease counts a server by its id. If a server is cloned with its anchor and the original runs on behind the partition, it counts on both sides. Force is then unsafe only if the island is exactly one server short of a majority without it.
   A service cannot tell that clone from a restart, and it must count restarted servers, or nothing could be forced out after a power cut.
 - After a restore, force takes a bare majority, where serving names unaided takes one more. If one of that majority then goes back whole and joins the old voters, every machine on their side is as it was before the restore.
+  To close it, `check_turnout` would ask for `Turnout::needed`, and allow one silent server fewer in its other case. Then four servers of six at 2+2, or two of three, could go on only by a salvage.
+  The findings that advise force there would have to advise that, and the simulator's operator would have to learn it.
 
 ## Cost
 

@@ -538,7 +538,8 @@ pub struct Page {
     pub fenced: bool,
     /// Whether it is a replacement that has lost nothing of its own, so that its formers know the rest.
     pub heir: bool,
-    /// Whether it is a replacement that has heard from its formers that they have left the earlier epochs.
+    /// Whether its seat counts toward a fence: no former and no copy of it can serve in an earlier epoch. A former speaks
+    /// only for its copies.
     pub formers_left: bool,
     /// The entries.
     pub news: Vec<LogEntry>,

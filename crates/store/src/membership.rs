@@ -12,6 +12,7 @@ use engine::Tables;
 use host::Task;
 use protocol::history::Era;
 use protocol::quorum::MemberState;
+use protocol::serving::FORCE_WAIT;
 use protocol::store::{Answer, Cursor, Refusal};
 use protocol::{At, Epoch, Group, GroupId, Header, Sabotage, Seat, ServerId, sabotaged};
 use tokio::sync::{Notify, watch};
@@ -40,6 +41,8 @@ pub(crate) struct Seats {
     /// The shards of the seats that it left while caught up and unfenced. This is never stored, because after a restart
     /// the disk may be an old one.
     left_caught_up: BTreeSet<ShardId>,
+    /// See [`Self::has_outlived_copies`].
+    copies_lease_end: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -135,11 +138,18 @@ impl Seats {
             shard_ids,
             members: BTreeMap::new(),
             left_caught_up: BTreeSet::new(),
+            copies_lease_end: Instant::now(),
         })
     }
 
     pub(crate) fn is_registered(&self) -> bool {
         self.phase == Phase::Registered
+    }
+
+    /// Whether a serving lease that another copy of this server had when this one registered has ended. Until then that copy may
+    /// serve reads in an earlier epoch, so this one does not count toward a fence.
+    pub(crate) fn has_outlived_copies(&self) -> bool {
+        Instant::now() >= self.copies_lease_end
     }
 
     /// Ends the members' workers, and refuses all that comes.
@@ -375,6 +385,9 @@ impl Server {
         let (mut seats, mut tables) = (self.seats.lock(), self.engine.lock());
         if seats.phase == Phase::Unregistered {
             seats.phase = Phase::Registered;
+        }
+        if !groups.is_empty() {
+            seats.copies_lease_end = Instant::now() + FORCE_WAIT;
         }
         for group in groups {
             self.enter(&mut seats, &mut tables, group)?;
@@ -617,6 +630,7 @@ mod tests {
             shard_ids: [(id, ShardId { group: id, since: Epoch::FIRST, seat: Seat(0) })].into(),
             members: BTreeMap::new(),
             left_caught_up: BTreeSet::new(),
+            copies_lease_end: Instant::now(),
         };
         assert!(!seats.accepts(&group(restored.1, &[backed_up, restored], ServerId(4)), own));
         assert!(seats.accepts(&group(restored.1, &[backed_up, restored], own), own), "it keeps its seat");

@@ -175,7 +175,7 @@ impl Member {
             self.term.witnesses.clear();
             shard.set_trust(self.trust());
         }
-        if !page.fenced || page.formers_left || self.group.member(peer).follows_forced_removal() {
+        if page.formers_left {
             self.note_unfenced(peer, shard);
         }
     }
@@ -243,6 +243,7 @@ impl Server {
             let mut news = self.seats.lock().member_at(at)?.note_collected(seat, cursor)?.subscribe();
             let _ = timeout(LONG_POLL, news.wait_for(|&latest| latest > cursor)).await;
         }
+        let has_outlived_copies = self.seats.lock().has_outlived_copies();
         let page = self.in_epoch(at, |member, shard| {
             let page = match &from {
                 Start::LogEntry(cursor) if *member.term.news[seat.index()].borrow() <= *cursor => {
@@ -253,7 +254,11 @@ impl Server {
                 }
                 _ => page_of(shard, seat, &from, member.word(), member.trust()),
             };
-            Ok(Page { formers_left: member.term.unfenced.contains(member.shard_id.seat), ..page? })
+            let own = member.shard_id.seat;
+            let have_formers_left = !member.fenced
+                || member.term.unfenced.contains(own)
+                || member.group.member(own).follows_forced_removal();
+            Ok(Page { formers_left: have_formers_left && has_outlived_copies, ..page? })
         });
         self.durable(page?).await
     }

@@ -156,7 +156,10 @@ async fn await_shard(
     former: &FormerMember,
 ) -> Option<(Page, Vec<(Header, Holding)>)> {
     while context.step(|member, shard| member.needs_formers(shard)).ok()? {
-        if let Some(shard) = read_shard(context, former).await {
+        // A copy of the former may still serve, and then this one's word must not lift the fence.
+        if let Some(shard) = read_shard(context, former).await
+            && (shard.0.formers_left || !context.step(|member, _| Ok(member.fenced)).ok()?)
+        {
             return Some(shard);
         }
         sleep(PAUSE).await;
@@ -219,7 +222,8 @@ impl Server {
             };
             let mut shard = Shard::new(&mut tables, shard_id, at.epoch, &self.config.tuning);
             shard.awaits_formers = trust.heir;
-            (page_of(&shard, seat, &from, standing, trust), tables.lsn())
+            let page = page_of(&shard, seat, &from, standing, trust);
+            (page.map(|page| Page { formers_left: seats.has_outlived_copies(), ..page }), tables.lsn())
         };
         self.engine.durable(lsn).await.and(page).map_err(refusal)
     }

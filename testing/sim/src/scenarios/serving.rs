@@ -230,6 +230,32 @@ mod tests {
         });
     }
 
+    /// One of the two is being drained, so its seat moves just as the three are cut off. The copy then completes the fence.
+    #[test]
+    fn a_running_original_and_two_members_serve_no_old_bytes_just_after_its_copy_has_started() {
+        passes(3, plan("4+2", 14, true), async |cluster, workload| {
+            let (worker, all) = write_a_file(cluster, workload).await;
+            let leaver = row(cluster, &all[1]).await.id;
+            let island = Island::cut_off(cluster, workload, &all[..3]).await;
+            set_paths(cluster, true, &island.sides[0], &island.sides[1]);
+            assert_eq!(retire(cluster, leaver, Retirement::Drain).await, Ok(()));
+            set_paths(cluster, false, &island.sides[0], &island.sides[1]);
+            let copy = [start_a_copy(cluster, &all[0])];
+            daemon(cluster, &copy[0]).twin_of.replace(Some(all[0].clone()));
+            cluster.world.share_name(&all[0], &copy[0]);
+            set_paths(cluster, false, &island.sides[0], &copy);
+            island.sides[1].iter().for_each(|node| node.reset_connections(1.0));
+            worker.write(0, cluster.plan.span).await.expect("the seat has moved");
+            join_all((0..8).map(|unit| island.reader.read(unit * 16, 16))).await;
+            cluster.scrap(&daemon(cluster, &all[0]));
+            set_paths(cluster, true, &island.sides[0], &copy);
+            island.read_and_rejoin().await;
+            sleep(SECOND * 60).await;
+            assert_eq!(retire(cluster, leaver, Retirement::Cancel).await, Ok(()));
+            Ok(())
+        });
+    }
+
     /// Another leader may have been elected at once, and may force them out.
     #[test]
     fn a_leader_that_is_cut_off_with_two_members_does_not_prolong_their_reads() {
