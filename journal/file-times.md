@@ -32,6 +32,9 @@ If writes ever take one round, a member must refuse a stamp that is far from its
 
 ## Wrong guesses
 
+A buffered write whose caller had been killed at first kept a wrong stamp, because a new version would need the caller. But only a higher one does. Such a write goes on only in a vacant range,
+so it now stages again one counter beneath its first intent.
+
 We first meant to stage again whenever a member named a higher stamp. In a shared file that is nearly every write, since a concurrent write may be stamped later and arrive sooner.
 Letting the slower of two sound clocks creep forward did not help either: it stops exactly where the error can no longer be seen, but still matters.
 
@@ -39,7 +42,6 @@ Letting the slower of two sound clocks creep forward did not help either: it sto
 
 - Two changes that are closer together than their nodes' clocks differ can get either order. To prove which came first, the later would have to ask the servers of the earlier, which may be any group.
 - For the same reason a writer passes a future stamp only once it has learnt of it. It learns from a write to that group, from a `stat`, and from the lookup before an open (`client/src/data/rewinds.rs`).
-- A buffered write whose caller has been killed is not staged again, because that would need the caller. If its node's clock has just gone wrong, its stamp is wrong.
 
 ## Tests
 

@@ -9,8 +9,6 @@ A write can be on just the servers that are forced out. The rest then served the
 If the members that are left are a witness set, one of them knows of each acknowledged write, and a read of one that cannot be decoded already fails. So one dead server costs nothing.
 Otherwise nobody knows what is missing. Any byte of any older file in that group may have been overwritten, any hole filled, and any file extended or cut. No smaller set can be justified.
 
-A file's size is still given, because a mount must `stat` a file before it can open it to rewrite it. A read that finds only the end of the file fails instead.
-
 ## Telling new from old
 
 | what | first idea | why it failed | chosen |
@@ -23,9 +21,17 @@ All of these were found by reading. To ask the service about each file was rejec
 
 The mark is in the group's descriptor. A table at the service would have spared a migration, but a restore from an earlier backup would have forgotten it, and a reader could have entered the epoch without it.
 
-## What is left
+## A size that may be too small
 
-- `stat` gives a suspect size with no error. A program that reads only that many bytes, as `tar` does, misses the error at the end of the file. That is a choice: a mount must `stat` a file to rewrite or delete it.
+At first `stat` gave the size that was left. `tar` and `rsync` read only that many bytes, and do not open an empty file, so they made short copies with no error.
+
+| option | verdict |
+|---|---|
+| `stat` fails | The kernel sends the same `GETATTR` to check an open's permissions, and `cp` and `mv` give up on a target that they cannot `stat`. The file could not be overwritten. |
+| An open for reading fails | It misses empty files, and makes rewritten bytes unreadable. |
+| **`stat` counts one more byte, and a read that runs past the end fails** | Chosen. Whoever trusts the size reads that byte. `rsync` also sees that the size differs from its older copy's. |
+
+A write at the size that is shown would leave a gap of one byte, so it fails too. `O_APPEND` writes at the end of what is left.
 
 At first a mount that buffered a file alone answered a read at the end from the size that it knew. Such a mount now reads a suspect file around its buffer.
 

@@ -504,7 +504,7 @@ impl File {
     }
 
     /// Fails a read of `wanted` bytes that has found `found`, if a write to them may be lost. A lost write may also have
-    /// made the file longer, in any of its groups, so a read that finds only the end of the file fails too.
+    /// made the file longer, in any of its groups, so a read that runs past the end of the file fails too.
     fn refuse_suspect(
         &self,
         coverage: &Coverage,
@@ -515,10 +515,22 @@ impl File {
         if let Some(span) = coverage.suspect.clone().filter(|span| span.start < found.end) {
             return Err(Error::Suspect(span.start));
         }
-        match found.is_empty() && wanted > 0 && self.is_suspect_in(size.generation) {
-            true => Err(Error::Suspect(found.start)),
+        match found.end - found.start < wanted as u64 && self.is_suspect_in(size.generation) {
+            true => Err(Error::Suspect(found.end)),
             false => Ok(()),
         }
+    }
+
+    /// The size that `stat` shows for one that has just been measured. If that is suspect, it shows one byte more, which
+    /// cannot be read. So a program that reads only as far as `stat` says, or does not open an empty file, gets the error.
+    pub(crate) fn shown_size(&self, size: u64) -> u64 {
+        size + u64::from(size < MAX_FILE_SIZE && self.is_suspect_in(self.shared.reach.lock().generation))
+    }
+
+    /// Fails a write that takes a [shown size](Self::shown_size) for the end of the file, and would leave a gap.
+    async fn refuse_write_at_suspect_end(&self, offset: u64) -> Result<()> {
+        let size = self.measure().await?.size;
+        if offset > size && offset == self.shown_size(size) { Err(Error::Suspect(size)) } else { Ok(()) }
     }
 
     /// Whether any of its bytes, or its size, may be [suspect](protocol::suspicion).
@@ -604,6 +616,11 @@ impl File {
         // Each record has a deadline of its own, which begins with its turn.
         draft.turn.wait(writer.learnt().0, writer.reach()).await;
         let write = async {
+            if !draft.stripe.range.is_empty() && servers.suspects_size(&layout.groups, *id, writer.learnt().0)
+            {
+                let offset = draft.stripe.chunk.start + u64::from(draft.stripe.range.start);
+                Box::pin(self.refuse_write_at_suspect_end(offset)).await?;
+            }
             if !self.is_spill_noted() && draft.group != layout.first_group() {
                 self.note_spill().await?;
             }

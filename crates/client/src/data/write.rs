@@ -272,22 +272,30 @@ impl Writer {
         };
         // A record with no bytes is staged too, because a settler counts fragments, even empty ones.
         let is_staged = !sabotaged(Sabotage::SkipIntent);
+        let mut was_vacant = false;
         loop {
             let (mut above, mut stagers, mut is_harmless) = Default::default();
             if is_staged {
                 let mut heard = attempt(&header, WriteMode::Stage, Stagers::default(), has_returned).await?;
-                // This starts the write afresh, which needs its caller. One that must go higher gets a new stamp anyway.
+                // A write that must go higher gets a new stamp anyway.
                 if mem::take(&mut may_redate)
                     && self.is_misdated(servers, &header, drawn.elapsed(), &mut heard)
                     && heard.highest.max(heard.floor) <= header.version
-                    && Liveness::check().is_ok()
                 {
                     tracing::debug!(rare = "write stamped again", ?header);
-                    header = self.header(servers, roster, draft, Version::default());
+                    was_vacant = has_returned && !heard.overwrites;
+                    if was_vacant {
+                        // A higher version would need the caller. Later writers go above the first intent, and so above this.
+                        to_beat(&heard);
+                        header.version.counter -= 1;
+                        header.time = self.next_stamp(servers, header.version.generation);
+                    } else {
+                        header = self.header(servers, roster, draft, Version::default());
+                    }
                     continue;
                 }
                 (above, stagers, is_harmless) =
-                    (to_beat(&heard), heard.stagers, has_returned && !heard.overwrites);
+                    (to_beat(&heard), heard.stagers, has_returned && (was_vacant || !heard.overwrites));
             }
             if above <= header.version {
                 if is_staged {
@@ -314,7 +322,8 @@ impl Writer {
         if !sabotaged(Sabotage::IgnoreGeneration) {
             last.generation = last.generation.max(above.generation);
         }
-        last.counter = now.max(last.counter.max(above.counter).saturating_add(1));
+        // The counter beneath it stays free, for a buffered write that has to be stamped again.
+        last.counter = now.max(last.counter.max(above.counter).saturating_add(2));
         let time = self.next_stamp(servers, last.generation);
         let mut header = Header {
             file: self.file,

@@ -390,6 +390,23 @@ mod tests {
         });
     }
 
+    /// `tar` and `rsync` read only as many bytes as `stat` gives, and do not open an empty file at all.
+    #[test]
+    fn a_program_that_trusts_a_suspect_size_gets_an_error_and_no_short_file() {
+        passes(2, plan("1+2", 8, true), async |cluster, workload| {
+            let mut worker = lose_a_write(cluster, workload).await;
+            worker.write(0, 256).await.expect("the group has new members");
+            let file = worker.open.take().expect("it is open");
+            let size = async || worker.client.stat(file.id()).await.expect("it can still be listed").size;
+            assert!(matches!(file.read(0, size().await as usize).await, Err(Error::Suspect(256))));
+            assert!(matches!(file.write_through(size().await, b"x").await, Err(Error::Suspect(256))));
+            assert_eq!(file.read(0, 256).await.expect("they are rewritten").len(), 256);
+            accept_losses(cluster).await;
+            assert_eq!(size().await, 256);
+            Ok(())
+        });
+    }
+
     /// A file's only opener remembers its size, and would answer a read at the end without asking the servers.
     #[test]
     fn a_mount_that_buffers_takes_no_suspect_size_for_the_end_of_the_file() {

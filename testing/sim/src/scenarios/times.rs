@@ -231,6 +231,35 @@ mod tests {
     }
 
     #[test]
+    fn a_killed_callers_buffered_write_gets_the_present_time_from_a_node_with_a_wrong_clock() {
+        passes(plan, async |cluster, workload| {
+            let observer = workload.worker(cluster).await.client;
+            sleep(SECOND * 30).await;
+            let (machine, truth) = (cluster.world.node("writer"), cluster.world.node("truth").boot());
+            let connect = async |host: Host| {
+                let options =
+                    client::Options { buffered: true, disjoint: true, ..client::Options::default() };
+                Client::connect(&host, &cluster.contacts(), cluster.key.clone(), options).await.unwrap()
+            };
+            let (writer, other) = (connect(machine.boot()).await, connect(truth.clone()).await);
+            let file = writer.create_path("timed", OpenOptions::default()).await.unwrap();
+            let _shared = other.open(file.id()).await.unwrap();
+            sleep(SECOND * 5).await;
+            assert_eq!(file.buffering(), client::Buffering::WriteOnly);
+            machine.set_clock_error(HOUR_MILLIS);
+            file.write(0, b"x").await.unwrap();
+            file.leave_buffered_writes(Duration::ZERO).await;
+            sleep(SECOND).await;
+            let file = observer.open(file.id()).await.unwrap();
+            assert_eq!(file.read(0, 2).await.unwrap(), b"x"[..]);
+            let scene = Scene { observer, truth, file, last: Cell::new(None) };
+            scene.expect_change("a killed caller's write").await?;
+            futures::join!(writer.shutdown(), other.shutdown());
+            scene.end().await
+        });
+    }
+
+    #[test]
     fn sound_clocks_cost_no_round_however_many_write_at_once_and_a_wrong_one_costs_one() {
         passes(plan, async |cluster, workload| {
             let (scene, mut files) = (Scene::new(cluster, workload).await, Vec::new());
