@@ -28,7 +28,7 @@ reply: it reads the kernel's size back, and the far size ends at the first page 
 | The only writer has `ulimit -f` | `(echo; make) > log` would die of `SIGXFSZ`. With several writers we take that risk, since a batch system may set the limit on all ranks. |
 
 While the size is near, a write at that size is still ambiguous. The mount looks at its caller. If it cannot, it takes the append lock and measures. If the file ends there, both readings agree.
-Our first plan was to refuse all others. But a rank that fills its slab in order sends exactly that request while other nodes write beyond it, so a write that replaces only zeros is taken for plain.
+Our first plan was to refuse all others. But a rank that fills its slab in order sends exactly that request while other nodes write beyond it, so a write into a hole is taken for plain.
 
 ## What we got wrong on the way
 

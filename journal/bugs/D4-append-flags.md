@@ -1,6 +1,6 @@
 # D4. `RWF_APPEND` overwrote other nodes' bytes, and `RWF_NOAPPEND` appended
 
-Status: partly fixed. What is left needs a caller that the mount cannot see, and a kernel size that is near
+Status: fixed. Two cases that no FUSE file system can see are in the fault model, with the proof below. Neither replaces a byte.
 
 ## How it showed
 
@@ -14,12 +14,26 @@ A write request has the descriptor's flags, and of the call's only `O_SYNC` and 
 
 The kernel's size is now [far](../far-size.md) while a file is written, so the offset shows an append whoever makes it, and a plain write takes no look at its caller.
 
-While the size must be near, an unseen write at that size is the same request as an append, as the first attempt below shows. It is written if the file ends there, and refused with `EBUSY` if it would replace anything but zeros. Two cases are left:
+While the size must be near, an unseen write at that size may be an append or not. It is written if the file ends there, or if no write has ever put bytes there. Otherwise it is refused with `EBUSY`,
+and the mount raises the kernel's size, so the same call succeeds when it is repeated. At first zeros counted as a hole, and another node's appended zeros could be replaced.
+An unseen write beyond a near size also raises it to the true end. Otherwise a rank's second write over fill values would be refused.
 
-- **`RWF_APPEND` onto zeros** goes to the old end. To refuse it would refuse each write of a rank that fills its slab in order.
-- **`RWF_NOAPPEND` at exactly the kernel's size**, on a descriptor with `O_APPEND`, appends. To refuse it would refuse each append that follows another node's.
+On a descriptor with `O_APPEND`, an unseen write at any offset that the kernel was never given as a size has `RWF_NOAPPEND`, and is refused with `EOPNOTSUPP`.
 
-A far size would tell both apart. But with `O_APPEND` it would give every such caller a position of 6 EiB, and with pages it would give zeros. After a seek or a truncate, the kernel sends nothing before the next write at which to raise it.
+## Proof for what is left
+
+**The mount cannot tell an unseen append from a plain write at the kernel's size S.** `fuse_direct_write_iter` sends nothing before `generic_write_checks` has turned `IOCB_APPEND` into the offset S.
+`fuse_write_flags` gives the descriptor's flags, and of the call's only `O_SYNC` and `O_DSYNC`. `fuse_dio_wr_exclusive_lock` takes the lock alone for both, since both go past S. No answer makes the kernel repeat the call.
+
+**S can be an old end.** It must be the true end when a seek to the end returns (`fuse_file_llseek` gives `i_size`), when a resize is answered (a `stat` is given `i_size` until `FUSE_I_SIZE_UNSTABLE` is cleared),
+while pages are read (`filemap_fault`, `filemap_splice_read`), and for a lone appender's position and `RLIMIT_FSIZE`. Pause the mount's daemon at such a moment. Another node's write must still return, and the caller's next request has S.
+
+So in each row the mount gets the same request, with the same file, and must give one answer:
+
+| The request | The common call | The rare call | We answer |
+|---|---|---|---|
+| At S, with no `O_APPEND`, into a hole | A rank asks for the size and writes its slab there, after another node's rank has written beyond it. | `RWF_APPEND` | It is written at S. To refuse or move it would fail MPI-IO on that mount ([D40](D40-overwrites-were-interrupted.md)). |
+| At S, with `O_APPEND` | A line for a log to which another node has appended. | `RWF_NOAPPEND` at exactly S | It is appended. To refuse it would fail shared logs, and to write it at S would destroy the other node's line. |
 
 ## The first attempt
 
@@ -55,7 +69,7 @@ offset, before the answer and after it. It must write both at the offset, or ref
 
 ## Test
 
-`cli/tests/cluster/mounted/appends.rs`: the tests with `rwf_append` and `rwf_noappend` in their names, `as_root_an_unseen_write_at_an_old_end_is_refused_…`, and `known_bug_d4_…` for what is left.
+`cli/tests/cluster/mounted/appends.rs`: the tests with `rwf_append` and `rwf_noappend` in their names, `as_root_an_unseen_write_at_an_old_end_is_refused_…`, and `as_root_an_unseen_writer_fills_its_slab_…`.
 
 ## Cost
 

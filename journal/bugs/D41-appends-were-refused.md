@@ -24,4 +24,4 @@ With the fix reverted, the first failed in three runs of three, and the unit tes
 
 ## Cost
 
-If a `stat` on the same node comes between two pieces of an unseen caller's append as well as a truncate, the rest goes to the new end. That is where a program puts it after a short write. It is listed as part of [D5](D5-append-in-pieces-is-torn.md#what-is-left).
+None now. [D5](D5-append-in-pieces-is-torn.md) has the present rule for later pieces.

@@ -1,6 +1,6 @@
 # D5. An append that came in pieces was torn
 
-Status: partly fixed. An unseen caller's append can be split by a truncate or a plain write, beside a read on its node.
+Status: fixed. In one race with a mapping or a splice, the call is short or refused.
 
 ## How it showed
 
@@ -34,27 +34,21 @@ follow too. The truncate is ordered after the whole append, and cuts it off. Nob
 The first form of that also wrote over what a plain write had put in the piece's range, though that write had returned and been synced. No order of the two calls gives that. Now each piece measures the file,
 and reads its range if the file reaches into it. If there are bytes that it would replace, it is not written, and the call is short. To write around them would be wrong if they were a dead writer's, which had landed late.
 
-A new call that was placed so would be lost, so the request must surely be a later piece. Either of two things shows that:
+A new call that was placed so would be lost, so the request must surely be a later piece. A new call starts at the kernel's size, and a call changes that size only when it is over.
+**So the mount keeps the kernel's size still during a turn, and a request at any other offset is a later piece.** It has the kernel drop the replies to `stat` and lookups. A read at the gate, a poll or a seek for data,
+which must raise the size, waits for the turn to end, as a read on XFS waits for a write.
 
-- The thread is the same, and so is its `write_bytes` in `/proc`, to which `fuse_direct_write_iter` adds each call's length before the first piece. That covers `io_uring` too. Linux has done so since 6.9 (commit 2e3f7dd08d70).
-  The mount keeps the thread's file in `/proc` open. When it went by the id, a later thread with the same id and count lost its append beneath a truncate. That was seen with the mount's own thread delayed by 20 s.
-- The kernel's size is still below the request's offset, and the mount has not lowered it ([D41](D41-appends-were-refused.md)).
+Before, such a read raised the size at once, and the rest of the call then went to the new end. A second sign covered traced callers on Linux 6.9 and later: the thread's `write_bytes` in `/proc`. It is no longer needed, and is gone.
 
 ## What is left
 
-The first two of these are true answers, which a local file system gives too:
+All of these are true answers:
 
 - A plain write where the rest of the call belongs makes it short. That write may not ask the metadata service, so it cannot wait for the turn. For the same reason, one that lands while a piece is under way overlaps it,
   as it does an append in one step: each byte comes from one of the two.
 - A caller that is killed leaves the pieces that it has sent. SEMANTICS.md allows that of any call, and a local file system does the same.
-- A call can be split, as follows.
-
-If the mount may not trace the caller, or Linux is older than 6.9, only the second sign of a later piece is there. A `stat` or a lookup on the same node used to take it away, by giving the kernel a new size between two pieces.
-The mount now has the kernel drop those replies while it keeps a turn. But a read at the gate must raise that size, or it would miss bytes, and so must a mapping's `stat`.
-If the end has moved as well, the rest of the call goes to the new end.
-
-Two histories then look the same to the mount. In one, a call is over, a truncate returns, and a second call takes the inode's lock ahead of the mount's thread. In the other, the first call is still going on. The request
-has no field that differs. The bytes belong at the new end in the first, and would be lost beneath the truncate. To refuse them fails healthy appends, which was D41.
+- A page fault or a splice can lower the kernel's size, and cannot wait, because the append's own buffer may be that page. If the end has moved too, the request is refused with `EBUSY`. The kernel reports a later piece's refusal as a short count.
+  To refuse after every read as well would fail a log that is followed and rotated, which was [D41](D41-appends-were-refused.md).
 
 Two other fixes were built, and taken out:
 
@@ -68,11 +62,11 @@ Two other fixes were built, and taken out:
 `cli/tests/cluster/mounted/appends.rs`: the five tests with `not_torn` in their names, which fail without the fix.
 `a_write_through_io_uring_takes_…` and two tests in `endings.rs` each showed one of the three faults.
 The two with `not_cut_short` and the one with `not_split` hold back the last piece of a 33 MiB append until another mount has changed the file. So does `a_later_piece_of_an_append_does_not_overwrite_…`.
-The unit test in `fuse/src/kernel/append/pieces.rs` is of a thread's id that is used again. `known_bug_d5_…` shows what is left.
+`…_is_cut_short_by_a_truncate_and_a_page_fault` shows the refusal.
 
 ## Cost
 
 Three more looks at the caller for an append by `writev`, and up to 32 MiB of memory for each user. An append whose later buffers cannot be read now fails with `EFAULT`, where it was short.
 
-A full request can have as few as 256 bytes, one from each page. So each append of that length whose call cannot be seen is unbuffered, and takes a thread, one more metadata request and a look at `/proc` for each piece. A piece is preceded by a read if another node has made the file reach into it. It fails with `EIO` if the mount
+A full request can have as few as 256 bytes, one from each page. So each append of that length whose call cannot be seen is unbuffered, and takes a thread and one more metadata request. A piece is preceded by a read if another node has made the file reach into it. It fails with `EIO` if the mount
 has been detached, moved or covered. See also [D41](D41-appends-were-refused.md).

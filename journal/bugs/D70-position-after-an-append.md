@@ -1,6 +1,6 @@
 # D70. The position after an append ignores other nodes' writes
 
-Status: partly fixed. The position is right unless the mount cannot hold the caller
+Status: fixed. The position of a caller that the mount cannot hold is in the fault model, with the proof below.
 
 ## How it showed
 
@@ -18,9 +18,8 @@ For any other caller the mount makes that seek itself (`fuse/src/caller/hold.rs`
 The C API refuses `O_APPEND`, and has no position.
 
 The mount also raises the kernel's size to the end of an append. Before, one append by another node put every later position out. Now it puts out only the next.
-That is not done after a piece that may not be the last of its call, because [D5](D5-append-in-pieces-is-torn.md) needs the kernel's size there.
 
-## What is left
+## Proof for what is left
 
 A caller that the mount may not trace, or that has a debugger, cannot be held, and nor can a write through `io_uring`. Its position is wrong if another node has changed the size since this kernel last learnt it, or if that size is [far](../far-size.md).
 To refuse those appends would fail a shell's `>>` from two nodes, and `lseek(fd, 0, SEEK_CUR)` sends no request that could be refused. No answer of the mount can prevent that:
@@ -36,7 +35,7 @@ To refuse those appends would fail a shell's `>>` from two nodes, and `lseek(fd,
 
 ## Test
 
-`the_position_after_an_append_is_at_its_end_…` in `cli/tests/cluster/mounted/applications/preload.rs`. `the_position_after_an_append_…`, `a_descriptor_that_turns_to_appending_…` and `known_bug_d70_…` in `cli/tests/cluster/mounted/appends.rs`.
+`the_position_after_an_append_is_at_its_end_…` in `cli/tests/cluster/mounted/applications/preload.rs`. `the_position_after_an_append_…`, `a_descriptor_that_turns_to_appending_…` and `as_root_the_position_of_an_unseen_appender_…` in `cli/tests/cluster/mounted/appends.rs`.
 
 ## Cost
 

@@ -6,7 +6,6 @@
 use std::collections::HashMap;
 use std::fs;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use fuser::{INodeNo, Request};
@@ -42,11 +41,6 @@ impl Thread {
         fs::File::open(format!("/proc/{}/mem", self.0)).ok()
     }
 
-    /// A recent kernel adds the whole length of a write to this before it sends the first piece. This can block too.
-    pub(crate) fn write_counter(self) -> Option<WriteCounter> {
-        fs::File::open(format!("/proc/{0}/task/{0}/io", self.0)).ok().map(WriteCounter)
-    }
-
     /// Whether it is past the point of running its own code again. This can block too.
     pub(crate) fn is_exiting(self) -> bool {
         const PF_EXITING: u64 = 4;
@@ -58,18 +52,6 @@ impl Thread {
         let shown = fs::read(format!("/proc/{0}/task/{0}/stat", self.0)).ok()?;
         let after_name = str::from_utf8(shown.rsplit(|&byte| byte == b')').next()?).ok()?;
         after_name.split_whitespace().nth(place)?.parse().ok()
-    }
-}
-
-/// One thread's count of bytes written. It cannot be read once that thread has gone, whoever has its id then.
-pub(crate) struct WriteCounter(fs::File);
-
-impl WriteCounter {
-    pub(crate) fn read(&self) -> Option<u64> {
-        let mut shown = [0; 512];
-        let length = self.0.read_at(&mut shown, 0).ok()?;
-        let mut lines = str::from_utf8(&shown[..length]).ok()?.lines();
-        lines.find_map(|line| line.strip_prefix("write_bytes:"))?.trim().parse().ok()
     }
 }
 

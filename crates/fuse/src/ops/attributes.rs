@@ -82,6 +82,7 @@ impl Volume {
         handle: Option<FileHandle>,
     ) -> Result<Attributes> {
         let truncated = wanted.size.and(handle).map(|handle| self.files.get(handle)).transpose()?;
+        self.turns.end(node);
         let announced = self.announcements.withdraw(node);
         let origin = match wanted.size.filter(|_| truncated.is_some()) {
             Some(size) => self.origin_of_truncate(caller, node, size, announced).await?,

@@ -98,7 +98,7 @@ impl Volume {
             // The kernel's offset for an append comes from its cached size, and is ignored.
             let append = match volume.intent_of(&write, &bytes).await? {
                 Intent::Append(append) => append,
-                Intent::Either => return volume.write_if_at_end(&write, &bytes).await,
+                Intent::Either => return volume.write_if_vacant(&write, &bytes).await,
                 Intent::Plain if may_buffer => return Ok(handle.write_all(write.offset, &bytes).await?),
                 Intent::Plain => return Ok(handle.write_through(write.offset, &bytes).await?),
             };
@@ -108,10 +108,11 @@ impl Volume {
                 volume.append_in_turn(&write, &append).await?
             };
             write.file.drift.note(write.offset, place, append.bytes.len());
-            // The next append's position starts from the kernel's size. But that size is also what shows a later piece.
+            // The next append's position starts from the kernel's size.
             if place > write.offset && !append.may_go_on {
                 let end = place + append.bytes.len() as u64;
-                let _is_appended_anyway = volume.raise_size(&write.caller, write.file.node(), end).await;
+                let _is_appended_anyway =
+                    volume.store_size(&write.caller, write.file.node(), end, None).await;
             }
             write.note_appended(append);
             Ok(())
@@ -157,6 +158,7 @@ impl Volume {
     ) -> Result<u64> {
         let (source, target) = (self.files.get(from.0)?, self.files.get(to.0)?);
         self.announcements.withdraw(target.node());
+        self.turns.end(target.node());
         let read = self.read(from.0, from.1, length.min(max_request() as u64) as usize).await?;
         if read.len() > 0 {
             self.clear_set_id_unless_root(caller, &target.handle).await?;

@@ -7,7 +7,8 @@ use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::process::Command;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, mpsc};
+use std::time::Duration;
 use std::{mem, thread};
 
 use harness::{Cluster, Node, Plan, wait_until};
@@ -447,9 +448,27 @@ fn as_root_an_unseen_write_at_an_old_end_is_refused_rather_than_let_an_append_ov
     let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "near-append"));
     let (_log, own) = (appender(&mount.join("near-append")), open(&mount.join("near-append")));
     write_with(&own, b"a", 0, libc::RWF_APPEND);
-    appender(&there).write_all(b"BB").unwrap();
-    assert_eq!(pwritev2(&own, &[IoSlice::new(b"a")], 0, ReadWriteFlags::APPEND), Err(Errno::BUSY));
-    assert_eq!(fs::read_to_string(there).unwrap(), "aBB");
+    for other in [b"BB", b"\0\0"] {
+        appender(&there).write_all(other).unwrap();
+        assert_eq!(pwritev2(&own, &[IoSlice::new(b"a")], 0, ReadWriteFlags::APPEND), Err(Errno::BUSY));
+        write_with(&own, b"a", 0, libc::RWF_APPEND);
+    }
+    assert_eq!(fs::read_to_string(there).unwrap(), "aBBa\0\0a");
+}
+
+/// As a rank does, while something else on its node keeps the kernel's size near.
+#[test]
+fn as_root_an_unseen_writer_fills_its_slab_in_order_over_a_hole_or_over_fill_values() {
+    let mount = OddMount::blind(&HEALTHY);
+    for (name, start, fill) in
+        [("slab-hole", 5, &b"B"[..]), ("slab-zeros", 0, b"\0\0\0\0\0B"), ("slab-fill", 2, b"BBBB")]
+    {
+        let (_log, own) = (appender(&mount.join(name)), open(&mount.join(name)));
+        let [_, there] = on_both(&HEALTHY, name);
+        open(&there).write_all_at(fill, start).unwrap();
+        (2..5).for_each(|offset| write_with(&own, b"a", offset, 0));
+        assert_eq!(fs::read_to_string(there).unwrap(), "\0\0aaaB");
+    }
 }
 
 /// As MPI-IO does when it asks for a file's size or sets it, before its ranks overwrite each other's fill values.
@@ -552,42 +571,70 @@ fn known_bug_d90_fionread_finds_nothing_in_a_file_that_is_being_written() {
     assert_eq!(unread, 3, "D90: FIONREAD went by the far size");
 }
 
-/// An append would be the same request, to the bit.
+/// The fault model's case: an ordinary append to a shared log is the same request, to the bit.
 #[test]
-#[should_panic(expected = "D4: a write with RWF_NOAPPEND was appended")]
-fn known_bug_d4_as_root_an_unseen_callers_rwf_noappend_at_the_old_end_appends() {
+fn as_root_an_unseen_callers_rwf_noappend_appends_at_an_old_end_and_is_refused_elsewhere() {
     let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "old-end-noappend"));
     let own = appender(&mount.join("old-end-noappend"));
     fs::write(&there, "BBBB").unwrap();
-    write_with(&own, b"a", 0, libc::RWF_NOAPPEND);
-    assert_eq!(fs::read_to_string(there).unwrap(), "aBBB", "D4: a write with RWF_NOAPPEND was appended");
+    own.metadata().unwrap();
+    let flags = ReadWriteFlags::from_bits_retain(libc::RWF_NOAPPEND as u32);
+    assert_eq!(pwritev2(&own, &[IoSlice::new(b"c")], 2, flags), Err(Errno::OPNOTSUPP));
+    appender(&there).write_all(b"BB").unwrap();
+    write_with(&own, b"a", 4, libc::RWF_NOAPPEND);
+    assert_eq!(fs::read_to_string(there).unwrap(), "BBBBBBa");
 }
 
-/// The read raises the kernel's size. The scene is played again if that has come before an earlier piece than the last.
+/// The read would raise the kernel's size, so it waits for the append.
 #[test]
-#[should_panic(expected = "D5: a truncate came in the middle of an append")]
-fn known_bug_d5_as_root_an_unseen_callers_append_is_split_by_a_read_and_a_truncate() {
+fn as_root_an_unseen_callers_append_is_not_split_by_a_read_and_a_truncate() {
     let cluster = crate::fixture::launch(Plan::servers(5).mounts(3));
     let (mount, [_, there]) = (OddMount::blind(&cluster), on_both(&cluster, "log"));
-    let read_and_empty = |_: &File, other: &File| {
-        open(&mount.join("log")).read_exact_at(&mut [0], 0).and_then(|()| other.set_len(0)).unwrap()
-    };
     for _ in 0..20 {
-        let (_, log) = append_around(&cluster, [&mount.join("log"), &there], writev, read_and_empty);
-        assert!(log.is_empty(), "D5: a truncate came in the middle of an append");
+        let log = open(&mount.join("log"));
+        thread::scope(|scope| {
+            let read_and_empty = |_: &File, other: &File| {
+                let (reading, read) = mpsc::channel::<()>();
+                scope.spawn(move || (log.read_at(&mut [0], 0).unwrap(), drop(reading)));
+                let _is_done_or_waits = read.recv_timeout(Duration::from_millis(300));
+                other.set_len(0).unwrap();
+            };
+            let (written, left) =
+                append_around(&cluster, [&mount.join("log"), &there], writev, read_and_empty);
+            assert_eq!((written, left.len()), (HELD_APPEND.len(), 0));
+        });
     }
 }
 
-/// The mount cannot hold this caller. Its second append is right again.
+/// A short read into the page cache lowers the kernel's size, which then cannot tell a later piece from a new call.
 #[test]
-#[should_panic(expected = "D70: the position is not at the end of the append")]
-fn known_bug_d70_as_root_the_position_of_an_unseen_appender_ignores_another_mounts_append() {
+fn as_root_an_unseen_callers_append_is_cut_short_by_a_truncate_and_a_page_fault() {
+    let cluster = crate::fixture::launch(Plan::servers(5).mounts(3));
+    let (mount, [_, there]) = (OddMount::blind(&cluster), on_both(&cluster, "log"));
+    let cut_and_touch = |_: &File, other: &File| {
+        other.set_len(1).unwrap();
+        let touch = |page: &mut [u8]| assert_eq!(page[0], b'a');
+        syscalls::with_map(&open(&mount.join("log")), 4096, libc::MAP_PRIVATE, touch).unwrap();
+    };
+    // The first write gives the kernel a size that covers the page.
+    let append =
+        |mut file: &File, buffers: &[IoSlice]| file.write_all(b"aa").map(|()| writev(file, buffers)).unwrap();
+    let (written, log) = append_around(&cluster, [&mount.join("log"), &there], append, cut_and_touch);
+    assert!(written < HELD_APPEND.len() && log == b"a", "{written} written, {} left", log.len());
+}
+
+/// The fault model's case: the mount cannot hold this caller.
+#[test]
+fn as_root_the_position_of_an_unseen_appender_counts_from_the_last_end_that_its_node_saw() {
     let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "unseen-position"));
-    let mut own = appender(&mount.join("unseen-position"));
-    appender(&there).write_all(b"BBBB").unwrap();
-    own.write_all(b"a").unwrap();
-    let position = own.stream_position().unwrap();
-    own.write_all(b"a").unwrap();
-    assert_eq!((fs::read_to_string(there).unwrap(), own.stream_position().unwrap()), ("BBBBaa".into(), 6));
-    assert_eq!(position, 5, "D70: the position is not at the end of the append");
+    let (mut own, mut end) = (appender(&mount.join("unseen-position")), 0);
+    for length in [1, 300] {
+        appender(&there).write_all(b"BBBB").unwrap();
+        for position in [end + length, end + 4 + 2 * length] {
+            own.write_all(&vec![b'a'; length as usize]).unwrap();
+            end = own.stream_position().unwrap();
+            assert_eq!(end, position);
+        }
+    }
+    assert_eq!(fs::read_to_string(there).unwrap(), "BBBBaaBBBB".to_owned() + &"a".repeat(600));
 }

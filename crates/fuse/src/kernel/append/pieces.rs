@@ -6,29 +6,43 @@
 //! Until then it serves every append to the inode. No other can come between two pieces, and nothing rests on time.
 //!
 //! A truncate or a plain write does not wait for the turn. If one has moved the end, a later piece still follows the piece
-//! before it, as the records of an append in one step do. Only a request that is surely a later piece is placed so.
-//! If a plain write has put bytes where the piece belongs, they stay, and the call is short.
+//! before it, as the records of an append in one step do. If a plain write has put bytes there, the call is short.
+//!
+//! A new call can take the lock ahead of the mount's thread, with the offset that a later piece would have. It belongs at
+//! the new end. The kernel's size tells the two apart, because a new call starts at that size, and a call changes it only
+//! when it is over. So the mount leaves that size alone during a turn: it has the kernel drop replies to `stat`, and it
+//! makes raises wait. The page cache can still lower the size. A request that could then be either is refused.
 
 use std::collections::HashMap;
-use std::sync::{Arc, LazyLock};
 
 use client::{AppendTurn, Sequel};
 use fuser::{Errno, INodeNo};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use protocol::size::Reach;
+use tokio::sync::watch;
 
-use crate::caller::blocking_pool;
-use crate::caller::blocking_pool::JOB_TIMEOUT;
 use crate::caller::descriptors::Kept;
-use crate::caller::last_request::{Thread, WriteCounter};
-use crate::caller::syscall::is_our_proc;
 use crate::kernel::append::placement::Append;
+use crate::kernel::size::refresh::Raises;
 use crate::ops::io::Write;
 use crate::volume::{Result, Volume};
 
-/// The nodes whose locks the mount is waiting for. A turn is taken out while it is used.
 #[derive(Default)]
-pub(crate) struct Turns(Mutex<HashMap<INodeNo, Option<Held>>>);
+pub(crate) struct Turns {
+    /// The nodes whose locks the mount is waiting for.
+    nodes: Mutex<HashMap<INodeNo, Slot>>,
+    /// The raises of the kernel's size that began outside a turn.
+    raises: Raises,
+}
+
+#[derive(Default)]
+struct Slot {
+    /// It is taken out while it is used.
+    held: Option<Held>,
+    /// Nothing is sent. It is dropped when the turn ends.
+    end: watch::Sender<()>,
+}
 
 struct Held {
     turn: AppendTurn,
@@ -36,62 +50,55 @@ struct Held {
     next: Option<NextPiece>,
 }
 
+#[derive(Clone, Copy)]
 struct NextPiece {
     /// The offset that the kernel will give it.
     offset: u64,
     /// Where it belongs.
     place: Reach,
-    /// None if the mount cannot see that.
-    call: Option<Arc<CountedCall>>,
-}
-
-/// What is the same for all pieces of a call, and differs for the next call.
-struct CountedCall {
-    thread: Thread,
-    counter: WriteCounter,
-    count: u64,
-}
-
-impl CountedCall {
-    fn of(thread: Thread) -> Option<Self> {
-        let counter = thread.write_counter()?;
-        Some(Self { thread, count: counter.read()?, counter })
-    }
-
-    /// Whether a request of `thread` is surely of this call. Another thread may have the same id by now, and the same count.
-    fn goes_on_in(&self, thread: Thread) -> bool {
-        thread == self.thread && self.counter.read() == Some(self.count)
-    }
+    /// How often the mount had changed the kernel's size by then. None if that size was already `offset`.
+    size_changes: Option<u64>,
 }
 
 impl Turns {
     /// While this is so, an append must not go into the file's buffer.
     pub(crate) fn has(&self, node: INodeNo) -> bool {
-        self.0.lock().contains_key(&node)
+        self.nodes.lock().contains_key(&node)
     }
 
     /// The turn ends here, unless a thread is queued for the lock to end it later.
     fn keep(&self, node: INodeNo, held: Held) {
-        if let Some(kept) = self.0.lock().get_mut(&node) {
-            *kept = Some(held);
+        if let Some(slot) = self.nodes.lock().get_mut(&node) {
+            slot.held = Some(held);
         }
     }
 
     /// Whether this write can be a later piece of an append.
     pub(crate) fn expects(&self, write: &Write) -> bool {
-        let nodes = self.0.lock();
-        let next = nodes.get(&write.file.node()).and_then(|held| held.as_ref()?.next.as_ref());
+        let nodes = self.nodes.lock();
+        let next = nodes.get(&write.file.node()).and_then(|slot| slot.held.as_ref()?.next.as_ref());
         next.is_some_and(|next| next.offset == write.offset)
+    }
+
+    /// Waits until the node has no turn. The next one does not begin until the result is dropped.
+    pub(crate) async fn admit_raise(&self, node: INodeNo) -> watch::Sender<()> {
+        loop {
+            let mut ended = match self.nodes.lock().get(&node) {
+                Some(slot) => slot.end.subscribe(),
+                None => return self.raises.begin(node),
+            };
+            let _always_closed = ended.changed().await;
+        }
     }
 
     /// For a moment at which no append to this node is under way.
     pub(crate) fn end(&self, node: INodeNo) {
-        let ended = self.0.lock().remove(&node);
+        let ended = self.nodes.lock().remove(&node);
         drop(ended);
     }
 
     pub(crate) fn end_if(&self, node: INodeNo, is_closed: impl FnOnce() -> bool) {
-        let mut nodes = self.0.lock();
+        let mut nodes = self.nodes.lock();
         let ended = (nodes.contains_key(&node) && is_closed()).then(|| nodes.remove(&node));
         drop((nodes, ended));
     }
@@ -106,22 +113,15 @@ impl Volume {
         }
         let Held { mut turn, next } = self.take_turn(write, append.may_go_on).await?;
         let expected = next.filter(|next| next.offset == write.offset);
-        let call = call_of(write, expected.as_ref().and_then(|next| next.call.clone())).await?;
-        let mut sequel = match expected {
-            Some(NextPiece { place, call: Some(earlier), .. })
-                if call.as_ref().is_some_and(|call| Arc::ptr_eq(call, &earlier)) =>
-            {
-                Sequel::Surely(place)
-            }
-            Some(next) => Sequel::IfAtEnd(next.place),
-            None => Sequel::No,
-        };
+        let mut sequel = expected.map_or(Sequel::No, |next| Sequel::IfAtEnd(next.place));
         let place = loop {
             let place;
             (place, turn) = handle.append_in_turn(turn, &append.bytes, sequel).await?;
             sequel = match (place, sequel) {
                 (Some(place), _) => break place,
-                (None, Sequel::IfAtEnd(place)) if self.is_later_piece(write).await? => Sequel::Surely(place),
+                (None, Sequel::IfAtEnd(place)) if self.is_later_piece(write, expected).await? => {
+                    Sequel::Surely(place)
+                }
                 // The program does not see this error: the kernel reports the call as short.
                 (None, Sequel::Surely(_)) => {
                     tracing::info!(
@@ -134,97 +134,86 @@ impl Volume {
         };
         let length = append.bytes.len() as u64;
         let (offset, after) = (write.offset + length, Reach { end: place.end + length, ..place });
-        let next = append.may_go_on.then_some(NextPiece { offset, place: after, call });
+        let next = if append.may_go_on { Some(self.expect_piece(write, offset, after).await) } else { None };
         self.turns.keep(node, Held { turn, next });
         Ok(place.end)
+    }
+
+    /// Before the answer to a piece that may not be the last. That piece is in the file, so nothing here may fail it.
+    async fn expect_piece(&self, write: &Write, offset: u64, place: Reach) -> NextPiece {
+        let node = write.file.node();
+        let settle = async {
+            // The next call's position starts from the kernel's size.
+            if place.end > offset {
+                self.store_size(&write.caller, node, place.end, None).await.ok()?;
+            }
+            let (changes, may_hold) =
+                self.inodes.size(node, |size| (size.changes(), size.may_hold(offset)))?;
+            if may_hold {
+                self.void_replies(node).ok()?;
+            }
+            (!may_hold || self.kept_size(write).await.ok()? != offset).then_some(changes)
+        };
+        NextPiece { offset, place, size_changes: settle.await }
     }
 
     /// For a write that the mount cannot tell from an append, because its offset may be the kernel's size. It is written
     /// there if both belong there. A hole will do too: appends leave none, so plain writes are filling the file, and
     /// this one replaces nothing.
-    pub(crate) async fn write_if_at_end(&self, write: &Write, bytes: &[u8]) -> Result<()> {
-        let (node, handle) = (write.file.node(), &write.file.handle);
+    pub(crate) async fn write_if_vacant(&self, write: &Write, bytes: &[u8]) -> Result<()> {
         let turn = self.take_turn(write, bytes.len() >= self.least_full_request).await?.turn;
-        let size = handle.measure().await?.size;
-        let is_free = size == write.offset
-            || size > write.offset
-                && handle
-                    .read_parts(write.offset, bytes.len())
-                    .await?
-                    .iter()
-                    .all(|part| part.iter().all(|&it| it == 0));
-        if is_free {
-            handle.write_through(write.offset, bytes).await?;
-        }
-        self.turns.keep(node, Held { turn, next: None });
-        if !is_free {
+        let (place, turn) =
+            write.file.handle.append_in_turn(turn, bytes, Sequel::IfVacant(write.offset)).await?;
+        self.turns.keep(write.file.node(), Held { turn, next: None });
+        if place.is_none() {
             tracing::warn!(
                 "refused a write at what was just the file's end, because the mount cannot trace its caller to see whether \
-                 it has RWF_APPEND; repeat it, once no process on this node maps the file or has it open with O_APPEND"
+                 it has RWF_APPEND; repeat it"
             );
+            self.pass_old_end(write).await?;
             return Err(Errno::EBUSY.into());
         }
+        Ok(())
+    }
+
+    /// Raises the kernel's size to the true end, so that the next write below that is known to be no append.
+    pub(crate) async fn pass_old_end(&self, write: &Write) -> Result<()> {
+        let (node, end) = (write.file.node(), write.file.handle.measure().await?.size);
+        self.turns.end(node);
+        self.store_size(&write.caller, node, end, None).await?;
+        self.inodes.size(node, |size| size.note_written(0, end));
         Ok(())
     }
 
     /// If the call `may_go_on`, the turn can be kept until the call is over.
     async fn take_turn(&self, write: &Write, may_go_on: bool) -> Result<Held> {
         let node = write.file.node();
-        if let Some(held) = self.turns.0.lock().get_mut(&node).and_then(Option::take) {
+        if let Some(held) = self.turns.nodes.lock().get_mut(&node).and_then(|slot| slot.held.take()) {
             return Ok(held);
         }
         if may_go_on {
             self.queue_for_lock(&write.caller, node).await?;
-            self.turns.0.lock().insert(node, None);
+            self.turns.nodes.lock().entry(node).or_default();
+            self.client.servers().in_time(self.turns.raises.outlast(node).map(Ok)).await?;
         }
         Ok(Held { turn: write.file.handle.await_append_turn().await?, next: None })
     }
 
-    /// For an append whose call cannot be seen. False unless it is surely a later piece of that call.
-    ///
-    /// The kernel raises its size only when a call is over. So it is a later piece if that size is still below the
-    /// request's offset, and the mount has given the kernel no such size since the piece before.
-    async fn is_later_piece(&self, write: &Write) -> Result<bool> {
-        let node = write.file.node();
-        let kept = self.through_alias(&write.caller, node, Kept::at).await?.size;
-        Ok(kept < write.offset && !self.inodes.with(node, |inode| inode.size.may_be_below(write.offset)))
+    /// Whether a request at the `expected` offset is a later piece of the last call, and not the start of a new one.
+    async fn is_later_piece(&self, write: &Write, expected: Option<NextPiece>) -> Result<bool> {
+        let kept = self.kept_size(write).await?;
+        let changes = self.inodes.with(write.file.node(), |inode| inode.size.changes());
+        if expected.and_then(|next| next.size_changes) != Some(changes) {
+            tracing::warn!(
+                "refused an append or its rest, because the file's end has moved while a mapping or a splice on this node \
+                 hid whether the last call was over; repeat it"
+            );
+            return Err(Errno::EBUSY.into());
+        }
+        Ok(kept != write.offset)
     }
-}
 
-/// The call behind a write, which is `earlier` itself if that goes on.
-async fn call_of(write: &Write, earlier: Option<Arc<CountedCall>>) -> Result<Option<Arc<CountedCall>>> {
-    let Some(thread) = write.caller.thread.filter(|_| *COUNTS_WRITES && is_our_proc()) else {
-        return Ok(None);
-    };
-    let length = write.length as u64;
-    let begun = move || CountedCall::of(thread).filter(|call| call.count >= length).map(Arc::new);
-    let look = move || earlier.filter(|call| call.goes_on_in(thread)).or_else(begun);
-    blocking_pool::require(write.caller.uid, JOB_TIMEOUT, look).await
-}
-
-/// Whether this kernel is known to add each call on a mount to [`Thread::write_counter`].
-static COUNTS_WRITES: LazyLock<bool> = LazyLock::new(|| {
-    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default();
-    let mut numbers = release.split(|it: char| !it.is_ascii_digit()).map(|it| it.parse::<u32>().ok());
-    (numbers.next().flatten(), numbers.next().flatten()) >= (Some(6), Some(9))
-});
-
-#[cfg(test)]
-mod tests {
-    use std::process::{Command, Stdio};
-
-    use super::*;
-
-    #[test]
-    fn a_call_does_not_go_on_in_a_later_thread_with_the_same_id_and_count() {
-        let mut first = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
-        let call = CountedCall::of(Thread(first.id())).unwrap();
-        first.wait().unwrap();
-        // No test can choose an id, so the call is given that of a thread which is there.
-        let later = Thread(rustix::thread::gettid().as_raw_pid() as u32);
-        let call =
-            CountedCall { thread: later, count: later.write_counter().unwrap().read().unwrap(), ..call };
-        assert!(!call.goes_on_in(later));
-        assert!(CountedCall::of(later).unwrap().goes_on_in(later));
+    pub(crate) async fn kept_size(&self, write: &Write) -> Result<u64> {
+        Ok(self.through_alias(&write.caller, write.file.node(), Kept::at).await?.size)
     }
 }

@@ -188,8 +188,7 @@ impl Volume {
         match call.and_then(Asked::by) {
             _ if call.is_some_and(|call| call.number == libc::SYS_io_submit) => Placement::Undecided,
             _ if write.offset_is == Offset::Far && !has_append_flag => Placement::Undecided,
-            None if has_append_flag || write.offset_is == Offset::Near => Placement::Undecided,
-            None => Placement::AtOffset,
+            None => Placement::Undecided,
             Some(asked) if asked.appends(has_append_flag) != has_append_flag => Placement::Undecided,
             Some(_) if !has_append_flag => Placement::AtOffset,
             Some(Asked { memory: Memory::Whole(span), .. }) if span.length == write.length as u64 => {
@@ -238,14 +237,21 @@ impl Volume {
     }
 
     async fn intent_of_unseen(&self, write: &Write, bytes: &Bytes) -> Result<Intent> {
-        let node = write.file.node();
+        let (most, may_be_size) = self
+            .inodes
+            .with(write.file.node(), |inode| (inode.size.most(), inode.size.may_hold(write.offset)));
         match write.offset_is {
             Offset::Far => {}
             Offset::Near if !write.has_append_flag() => return Ok(Intent::Either),
-            _ if !write.has_append_flag() => return Ok(Intent::Plain),
-            Offset::Near => {}
-            _ if self.turns.expects(write) => {}
-            _ if self.through_alias(&write.caller, node, Kept::at).await?.size == write.offset => {}
+            _ if !write.has_append_flag() => {
+                // Otherwise this write would end at the kernel's size, and the next in order would be in doubt.
+                if write.offset > most && !write.may_buffer() {
+                    self.pass_old_end(write).await?;
+                }
+                return Ok(Intent::Plain);
+            }
+            Offset::Near if may_be_size => {}
+            _ if self.turns.expects(write) || self.kept_size(write).await? == write.offset => {}
             // It is refused and not placed, so that no mistake here can make an append overwrite.
             _ => {
                 tracing::warn!(

@@ -126,8 +126,21 @@ impl Volume {
         kernel.inval_inode(node, NO_PAGES, 0).map_err(untold("to drop old attributes"))
     }
 
-    /// Makes the kernel's size at least `size`.
+    /// Makes the kernel's size at least `size`. It waits for an append that is coming in [pieces](crate::kernel::append::pieces).
     pub(crate) async fn raise_size(&self, caller: &Caller, node: INodeNo, size: u64) -> Result<()> {
+        let admission =
+            self.client.servers().in_time(async { Ok(self.turns.admit_raise(node).await) }).await?;
+        self.store_size(caller, node, size, Some(admission)).await
+    }
+
+    /// The same with no wait. Only a write, which holds the inode's lock, needs no `admission`.
+    pub(crate) async fn store_size(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        size: u64,
+        admission: Option<watch::Sender<()>>,
+    ) -> Result<()> {
         let (Some(kernel), Some(connection)) = (self.kernel.get().cloned(), self.connection.get().cloned())
         else {
             return Ok(());
@@ -145,7 +158,7 @@ impl Volume {
         let exposed = pages.zeros.filter(|&start| start < size);
         let raising = self.announcements.note_raise(node, size);
         let raise = move || {
-            let _raising = raising;
+            let _held = (raising, admission);
             exposed.map_or(Ok(()), |start| kernel.inval_inode(node, start as i64, TO_THE_END))?;
             grow(&connection, node, size)
         };

@@ -18,11 +18,15 @@
 //! The kernel drops a reply's attributes if anything has changed the inode since it made the request, and does not tell
 //! the mount. So the near size is known only as a range. A write inside that range may be an append or not.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Instant;
 
 /// Every far size is at least this. A file that is really so large keeps its near size.
 pub(crate) const FAR: u64 = 3 << 61;
+
+/// Each `stat` of a file that grows elsewhere adds a size that the kernel may hold, until this node writes past it.
+const GIVEN_SIZES_MAX: usize = 1024;
 
 /// What a write's offset shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +74,10 @@ pub(crate) struct KernelSize {
     far: [Option<RangeInclusive<u64>>; 2],
     /// The near sizes that the kernel may hold, or may have held when it made a request that is still on its way.
     near: Option<RangeInclusive<u64>>,
+    /// Those of them that the kernel was given, and whether there were too many to list.
+    given: BTreeSet<u64>,
+    forgot_given: bool,
+    changes: u64,
     /// The likeliest of those, and when it was set. The kernel drops the reply to a request that it made before then.
     likely: Option<(u64, Instant)>,
 }
@@ -99,9 +107,15 @@ impl KernelSize {
         self.near.as_ref().filter(|_| !self.may_be_far).map_or(u64::MAX, |near| *near.end())
     }
 
-    /// Whether the kernel may have been given a size below this one.
-    pub(crate) fn may_be_below(&self, size: u64) -> bool {
-        self.near.as_ref().is_some_and(|near| *near.start() < size)
+    /// Whether this may be the near size itself, and not only an offset between two sizes that the kernel was given.
+    pub(crate) fn may_hold(&self, size: u64) -> bool {
+        let is_inside = self.near.as_ref().is_some_and(|near| *near.start() < size && size < *near.end());
+        self.classify(size) == Offset::Near && (!is_inside || self.given.contains(&size) || self.forgot_given)
+    }
+
+    /// How often the mount may have changed the kernel's size.
+    pub(crate) fn changes(&self) -> u64 {
+        self.changes
     }
 
     pub(crate) fn is_resizing(&self) -> bool {
@@ -138,6 +152,7 @@ impl KernelSize {
             self.far = [Some(size..=size), self.far[0].take()];
         }
         (self.is_far, self.may_be_far) = (true, true);
+        self.changes += 1;
         if is_quiet && self.truncators == 0 && self.holder.is_none() {
             self.near = None;
         }
@@ -157,6 +172,7 @@ impl KernelSize {
 
     pub(crate) fn note_failed_rise(&mut self) {
         self.near = Some(0..=FAR);
+        self.forgot_given = true;
         self.keep_near();
     }
 
@@ -244,6 +260,13 @@ impl KernelSize {
     fn allow(&mut self, size: u64) {
         let (least, most) = self.near.as_ref().map_or((size, size), |near| (*near.start(), *near.end()));
         self.near = Some(size.min(least)..=size.max(most));
+        self.changes += 1;
+        if least == most || self.given.len() > GIVEN_SIZES_MAX {
+            (self.given, self.forgot_given) = (BTreeSet::new(), least != most);
+        }
+        if (least, most) != (size, size) {
+            self.given.extend([least, most, size]);
+        }
         if size >= FAR {
             self.keep_near();
         }
