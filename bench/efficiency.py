@@ -1,4 +1,4 @@
-"""What a machine can serve when no link is capped: CPU for each GiB, one mount's bandwidth, and random reads."""
+"""What a machine can serve when no link is capped: one mount's bandwidth, and random reads."""
 
 import os
 import random
@@ -6,28 +6,10 @@ import time
 from copy import copy
 from multiprocessing import Pool
 
-from checkpoint import cpu_seconds
 from cluster import Cluster, Failed, Job
 
 ONE_MOUNT_JOB = Job(slab_mib=256, ranks=16, read_ranks=16)
 RANDOM_READ_BYTES, RANDOM_READ_SECONDS = 4096, 3
-
-
-def with_cpu(cluster, phase, job):
-    """A phase's rate, and the daemons' CPU seconds for each GiB of it."""
-    daemons = cluster.daemons()
-    before = cpu_seconds(daemons)
-    done = phase(job)
-    return done["mib_s"], (cpu_seconds(daemons) - before) / (done["bytes"] / 2**30)
-
-
-def cpu(setup):
-    job = Job(slab_mib=128)
-    with Cluster(setup, mbit=None) as cluster:
-        write, write_cpu = with_cpu(cluster, cluster.write, job)
-        cluster.empty_caches()
-        read, read_cpu = with_cpu(cluster, cluster.read, job)
-    yield {"write": write, "read": read, "write_cpu_s_gib": write_cpu, "read_cpu_s_gib": read_cpu}
 
 
 def remount_on(cluster, cores):

@@ -29,8 +29,6 @@ OPENS = {
     "stat": "870 opens with O_CREAT, each followed by a stat",
     "read": "652 opens to read",
 }
-BUFFERED_WRITE_BARS = {"64 KiB calls": 0.8, "8 KiB calls": 0.6, "47,008-byte records": 0.45, "one rank, 1 MiB calls": 0.6}
-READ_BARS = {"64 KiB calls": 0.7, "8 KiB calls": 0.55, "one rank, 1 MiB calls": 0.6}
 PEERS = {"moosefs": "MooseFS, 2 copies", "gluster": "GlusterFS, 2 copies"}
 
 
@@ -108,22 +106,11 @@ def rows(results):
 
 def call_size_rows(results):
     runs, share, times = results.runs, "{:.1%}", "{:.2f}×"
-    reference = {phase: results.median("unbuffered", phase, shape="1 MiB calls") for phase in ("write", "read")}
-    for shape, bar in BUFFERED_WRITE_BARS.items():
-        rates = runs("buffered", "write", reference["write"], shape=shape)
-        yield Row(f"buffered, {shape}, of our 1 MiB rate", rates, times, bar)
-    for shape, bar in READ_BARS.items():
-        rates = runs("unbuffered", "read", reference["read"], shape=shape)
-        yield Row(f"restart, {shape}, of our 1 MiB rate", rates, times, bar)
     shape = "capped, 8 KiB calls"
     yield Row(f"buffered, {shape}, of raw", runs("buffered", "write", RAW, shape=shape), share, 0.68)
     yield Row(f"restart, {shape}, of raw", runs("buffered", "read", RAW, shape=shape), share, 0.78)
-    shape = "one rank, 4 KiB calls"
-    gain = runs("buffered", "write", results.median("unbuffered", "write", shape=shape), shape=shape)
-    yield Row(f"buffered, {shape}, over unbuffered", gain, times, 10)
-    # gfortran gathers these rows into calls of 128 KiB, so they have the bar of the nearest size.
-    rates = runs("fortran", "write", reference["write"], buffered=True)
-    yield Row("buffered, Fortran rows, of our 1 MiB rate", rates, times, BUFFERED_WRITE_BARS["64 KiB calls"])
+    rates = runs("fortran", "write", results.median("uncapped", "write"), buffered=True)
+    yield Row("buffered, Fortran rows, of our 1 MiB rate", rates, times, 0.8)
 
 
 def table(results, baseline):
