@@ -24,8 +24,8 @@ reply: it reads the kernel's size back, and the far size ends at the first page 
 |---|---|
 | A descriptor has `O_APPEND` | Each append would leave a position of 6 EiB, which only `ptrace` can correct. Under `ulimit -f`, `generic_write_checks` would raise `SIGXFSZ` before the mount heard of the write. |
 | A page has been read | A splice would go on with zeros if the kernel dropped the short read, and a fault beyond the end would not give `SIGBUS`. |
-| Root's mount, until the first write | `losetup` and `finit_module` take the kept size. And `make` and `fdopen` set `O_APPEND` after the open, which the first write shows in time. |
-| The only writer has `ulimit -f` | `(echo; make) > log` would die of `SIGXFSZ`. With several writers we take that risk, since a batch system may set the limit on all ranks. |
+| Root's mount, while the writers take turns anyway | `losetup`, `finit_module` and `stat --cached=always` take the kept size. And `make` and `fdopen` set `O_APPEND` after the open. |
+| A writer has `ulimit -f` | `(echo; make) > log` would die of `SIGXFSZ`. Root's mount keeps several such writers parallel by holding them. Any other mount takes the risk for several, since a batch system may set the limit on all ranks. |
 
 While the size is near, a write at that size is still ambiguous. The mount looks at its caller. If it cannot, it takes the append lock and measures. If the file ends there, both readings agree.
 Our first plan was to refuse all others. But a rank that fills its slab in order sends exactly that request while other nodes write beyond it, so a write into a hole is taken for plain.

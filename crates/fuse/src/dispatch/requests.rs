@@ -392,7 +392,10 @@ impl Filesystem for Dispatcher {
     }
 
     fn fsync(&self, request: &Request, node: INodeNo, file: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.answer(("fsync", node, request), reply, async move |volume, _| Ok(volume.files.get(file)?.handle.sync().await?));
+        self.answer(("fsync", node, request), reply, async move |volume, caller| {
+            volume.note_fsync(&caller, node).await;
+            Ok(volume.files.get(file)?.handle.sync().await?)
+        });
     }
 
     fn syncfs(&self, request: &Request, node: INodeNo, reply: ReplyEmpty) {

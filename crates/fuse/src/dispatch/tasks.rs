@@ -140,7 +140,7 @@ impl Dispatcher {
         self.volume.recent_users.note(file.user);
         let end = (!write.is_of_mapped_pages()).then_some(write.offset + u64::from(length));
         if end.is_some() {
-            write.offset_is = self.volume.note_write(&caller, &file, write.offset, write.open_flags);
+            write.offset_is = self.volume.note_write(&write);
         }
         let (volume, node) = (self.volume.clone(), file.node());
         // Where an append lands is not known here.
@@ -150,7 +150,7 @@ impl Dispatcher {
         let (offset, is_far, appended) = (write.offset, write.offset_is == Offset::Far, file);
         let conclude = move |outcome: std::result::Result<(), Errno>| {
             if let Some(end) = end.filter(|_| outcome.is_ok()) {
-                volume.inodes.size(node, |size| size.note_written(offset, end));
+                volume.note_written(node, offset, end);
             }
             if is_far {
                 volume.settle_soon(caller.uid, node);

@@ -1,6 +1,7 @@
 //! Keeps writers parallel where the kernel holds the inode's lock alone for each write.
 //!
-//! Before Linux 6.2 it always does. So if a file has several writers, the mount answers
+//! Before Linux 6.2 it always does, and later ones do for writers whose `ulimit -f` rules out the far size.
+//! So if a file has several writers, the mount answers
 //! such a request at once, which frees the lock, and [holds](crate::caller::hold) the caller until its bytes are on disk.
 //! If they fail, the mount puts that in the call's result. If the mount dies, so does the caller. So no program sees a
 //! write return early. A caller that cannot be held takes its turn.
@@ -88,8 +89,9 @@ impl Volume {
         let is_in_the_way = match is_slow {
             true => self.recent_users.are_several(SHARED_FOR),
             false => {
-                self.has_parallel_writes.get() != Some(&true)
-                    && self.inodes.size(node, |size| size.writers > 1) == Some(true)
+                let is_old = self.has_parallel_writes.get() != Some(&true);
+                self.inodes.size(node, |it| it.writers > 1 && (is_old || it.is_limited && it.is_far_wanted))
+                    == Some(true)
             }
         };
         let is_plain =

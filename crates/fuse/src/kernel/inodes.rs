@@ -87,6 +87,7 @@ impl Drop for Opened {
         self.inodes.with(self.node, |inode| {
             inode.opens -= 1;
             inode.size.writers -= usize::from(self.may_write);
+            inode.size.last_writer.take_if(|_| inode.size.writers == 0);
             if inode.opens == 0 {
                 inode.size.note_last_close();
             }

@@ -168,7 +168,7 @@ impl Volume {
             let range = to.1..to.1.saturating_add(read.len() as u64);
             OptionFuture::from(self.mappings.evict_written(target.handle.id(), range)).await;
             written?;
-            self.inodes.size(target.node(), |size| size.note_written(to.1, to.1 + read.len() as u64));
+            self.note_written(target.node(), to.1, to.1 + read.len() as u64);
         }
         if length > max_request() as u64 {
             // The kernel's size covers the whole range, of which the last byte may not be the file's.

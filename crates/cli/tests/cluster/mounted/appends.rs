@@ -489,6 +489,13 @@ fn as_root_an_unseen_writers_size_is_far_again_after_a_seek_or_a_truncate() {
     }
 }
 
+/// Beside another thread's open for writing, it makes the kernel's size far.
+fn second_writer(path: &Path) -> File {
+    let file = thread::scope(|scope| scope.spawn(|| open(path)).join()).unwrap();
+    assert!(kept_size(&file) > 1 << 62);
+    file
+}
+
 fn kept_size(file: &File) -> u64 {
     statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).unwrap().stx_size
 }
@@ -523,7 +530,7 @@ fn a_descriptor_that_turns_to_appending_has_true_positions() {
     let [here, _] = on_both(&HEALTHY, "late-append");
     let mut own = open(&here);
     own.write_all(b"a").unwrap();
-    assert!(kept_size(&own) > 1 << 62);
+    let _second = second_writer(&here);
     rustix::fs::fcntl_setfl(&own, OFlags::APPEND).unwrap();
     for position in 2..5 {
         own.write_all(b"a").unwrap();
@@ -546,6 +553,7 @@ fn a_limit_on_the_size_of_files_stops_a_fallocate_of_a_file_that_is_being_writte
     let [here, _] = on_both(&HEALTHY, "limited-fallocate");
     let mut own = open(&here);
     own.write_all(&[0; 100_000]).unwrap();
+    let _second = second_writer(&here);
     let script = r#"ulimit -f 1; ! fallocate -l 100001 "$1" && fallocate -l 100000 "$1""#;
     succeed(&mut shell(script, &[&here]));
     assert_eq!(own.metadata().unwrap().len(), 100_000);
@@ -553,22 +561,49 @@ fn a_limit_on_the_size_of_files_stops_a_fallocate_of_a_file_that_is_being_writte
 
 /// `dd` sets `O_APPEND` on the output that it inherits, as `make` does.
 #[test]
-#[should_panic(expected = "D90: a small append was over the limit")]
-fn known_bug_d90_a_limit_that_is_set_after_a_plain_write_stops_a_small_append() {
-    let [here, _] = on_both(&HEALTHY, "late-limit");
-    let script =
-        r#"exec > "$1"; echo one; ulimit -c 0; ulimit -f 100; echo two | dd oflag=append status=none"#;
-    assert!(shell(script, &[&here]).status().unwrap().success(), "D90: a small append was over the limit");
+fn as_root_a_limit_that_is_set_late_or_beside_a_second_open_stops_no_small_append() {
+    let [here, there] = on_both(&HEALTHY, "late-limit");
+    for start in [
+        r#"exec > "$1"; echo one; ulimit -f 100"#,
+        r#"exec > "$1"; /bin/echo -n o; /bin/echo ne; ulimit -f 100"#,
+        r#"ulimit -f 100; exec > "$1" 2> "$1"; echo one"#,
+        r#"ulimit -f 100; exec > "$1"; echo one; (echo one 1<> "$1")"#,
+    ] {
+        succeed(&mut shell(
+            &format!("ulimit -c 0; {start}; echo two | dd oflag=append conv=notrunc status=none"),
+            &[&here],
+        ));
+        assert_eq!(fs::read_to_string(&there).unwrap(), "one\ntwo\n");
+    }
 }
 
 #[test]
-#[should_panic(expected = "D90: FIONREAD went by the far size")]
-fn known_bug_d90_fionread_finds_nothing_in_a_file_that_is_being_written() {
-    let [here, _] = on_both(&HEALTHY, "unread");
+fn as_root_a_lone_writers_file_has_its_true_size_in_the_kernel() {
+    let [here, _] = on_both(&HEALTHY, "cached-size");
     let mut own = open(&here);
-    own.write_all(b"new").unwrap();
-    let unread = rustix::io::ioctl_fionread(File::open(here).unwrap()).unwrap();
-    assert_eq!(unread, 3, "D90: FIONREAD went by the far size");
+    for size in [3, 6] {
+        own.write_all(b"new").unwrap();
+        assert_eq!(kept_size(&File::open(&here).unwrap()), size);
+    }
+}
+
+#[test]
+fn as_root_fionread_counts_what_this_node_has_written_though_the_size_is_far() {
+    let (blind, [here, _]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "unread"));
+    for path in [here, blind.join("unread-unseen")] {
+        fs::write(&path, "old").unwrap();
+        let (own, _second, mut reader) = (open(&path), second_writer(&path), File::open(&path).unwrap());
+        reader.seek(SeekFrom::Start(1)).unwrap();
+        let unread = || rustix::io::ioctl_fionread(&reader).unwrap();
+        assert_eq!(unread(), 2);
+        for (offset, expected) in [(3, 5), (0, 5), (1 << 30, (1 << 30) + 2)] {
+            own.write_all_at(b"new", offset).unwrap();
+            assert_eq!((unread(), kept_size(&reader) > 1 << 62), (expected, true));
+        }
+        write_with(&own, b"a", 0, libc::RWF_APPEND);
+        own.write_all_at(b"new", 0).unwrap();
+        assert_eq!(unread(), (1 << 30) + 3);
+    }
 }
 
 /// The fault model's case: an ordinary append to a shared log is the same request, to the bit.

@@ -42,6 +42,9 @@ fn writers_that_grow_one_file_are_all_in_the_mount_at_once() {
     let cluster = launch(&[]);
     let file = open(&on_both(&cluster, "file")[0]);
     file.write_all_at(b"header", 0).unwrap();
+    thread::scope(|scope| scope.spawn(|| file.write_all_at(b"a second writer", 100)).join())
+        .unwrap()
+        .unwrap();
     let in_request = |thread: &fs::DirEntry| {
         let shown = |name| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
         shown("comm") == "grower\n" && shown("wchan") == "request_wait_answer"
@@ -116,6 +119,18 @@ fn as_root_writers_that_the_kernel_makes_take_turns_wait_for_the_servers_togethe
         fs::read(&on_both(&cluster, "file")[1]).unwrap()[..18 << 20]
             == [vec![1; 9 << 20], vec![2; 9 << 20]].concat()
     );
+}
+
+#[test]
+fn as_root_writers_with_a_limit_on_the_size_of_files_wait_for_the_servers_together() {
+    let cluster = launch(&[]);
+    let [path, _] = on_both(&cluster, "file");
+    let _open = open(&path);
+    succeed(&mut shell(r#"ulimit -f 100000; : <> "$1""#, &[&path]));
+    let mut writers = [0, 1].map(|rank| start_writer(&path, rank));
+    hold_all(&cluster, &mut writers);
+    thaw(&cluster);
+    assert_eq!(writers.map(printed), ["9437184 9437184\n"; 2]);
 }
 
 #[test]

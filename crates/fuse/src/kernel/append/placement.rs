@@ -208,6 +208,9 @@ impl Volume {
         let (Some(thread), Some(call)) = (write.caller.thread, Call::of(&write.caller).await?) else {
             return self.intent_of_unseen(write, bytes).await;
         };
+        if [libc::SYS_io_submit, libc::SYS_io_uring_enter].contains(&call.number) {
+            self.note_asynchronous_write(write.file.node());
+        }
         let (has_flag, is_far) = (write.has_append_flag(), write.offset_is == Offset::Far);
         let mut candidates = match Asked::by(call) {
             // The usual case, in which the call and the descriptor agree on a plain write.

@@ -2,8 +2,9 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use client::namespace::{Attributes, Kind};
 use fuser::{Errno, INodeNo, OpenFlags};
@@ -14,8 +15,9 @@ use super::state::{FAR, KernelSize, Offset};
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::descriptors::{apart, run_apart};
 use crate::caller::last_request::{Caller, Thread};
-use crate::caller::syscall::can_probably_trace;
+use crate::caller::syscall::{Call, can_probably_trace};
 use crate::kernel::inodes::file_of;
+use crate::ops::io::Write;
 use crate::ops::lookup::Found;
 use crate::ops::open::{OpenFile, has};
 use crate::volume::{Result, Volume};
@@ -89,15 +91,12 @@ impl Volume {
         Told::Truth
     }
 
-    /// Before the reply to an open.
-    ///
-    /// Where it can, the mount waits with the far size for the first write, and looks at that one's caller. A file that is
-    /// opened only to be handed to the kernel, as by `losetup`, then keeps its true size.
+    /// Before the reply to an open. A mount that cannot hold reads, or cannot look at writes, needs the far size at once.
     pub(crate) async fn prepare_size(self: &Arc<Self>, caller: &Caller, file: &OpenFile, flags: OpenFlags) {
         /// The kernel's value, which `libc` gives as 0 on 64-bit systems. A descriptor without it cannot reach a far offset.
         const O_LARGEFILE: i32 = rustix::fs::OFlags::LARGEFILE.bits() as i32;
         let may_write = has(flags, libc::O_WRONLY | libc::O_RDWR);
-        let is_wanted = !self.gate.is_on() || !can_probably_trace(caller);
+        let is_wanted = self.is_blind_to(caller);
         let must_fall = self.inodes.with(file.node(), |inode| {
             let size = &mut inode.size;
             file.note_open(size, flags);
@@ -105,6 +104,9 @@ impl Volume {
                 size.keep_near();
             }
             size.is_far_wanted |= is_wanted && !(may_write && is_lone_and_limited(size, caller));
+            if may_write && !is_wanted {
+                note_writer(size, caller, 0..=u64::MAX);
+            }
             self.rise(file.node(), size, size.writers == usize::from(may_write));
             size.must_fall()
         });
@@ -117,24 +119,56 @@ impl Volume {
     }
 
     /// For a write that is not of mapped pages, and so holds the inode's lock.
-    pub(crate) fn note_write(
-        &self,
-        caller: &Caller,
-        file: &OpenFile,
-        offset: u64,
-        flags: OpenFlags,
-    ) -> Offset {
+    pub(crate) fn note_write(&self, write: &Write) -> Offset {
+        let Write { caller, file, offset, .. } = write;
         self.announcements.withdraw(file.node());
         self.inodes.with(file.node(), |inode| {
             let size = &mut inode.size;
-            file.note_use(size, flags);
-            let kind = size.classify(offset);
+            file.note_use(size, write.open_flags);
+            let kind = size.classify(*offset);
             size.note_lock(None);
-            size.is_far_wanted =
-                size.is_far_wanted || size.appenders == 0 && !is_lone_and_limited(size, caller);
+            if self.is_blind_to(caller) {
+                size.is_far_wanted =
+                    size.is_far_wanted || size.appenders == 0 && !is_lone_and_limited(size, caller);
+            } else {
+                note_writer(size, caller, *offset..=offset + write.length as u64);
+            }
             self.rise(file.node(), size, true);
             kind
         })
+    }
+
+    /// For a write through `libaio` or `io_uring`, by which one thread can have many under way.
+    pub(crate) fn note_asynchronous_write(&self, node: INodeNo) {
+        self.inodes.size(node, |size| {
+            size.is_far_wanted = true;
+            self.rise(node, size, true);
+        });
+    }
+
+    /// A worker of `io_uring` makes a write that is linked behind an `fsync` without the poll that would have warned the mount.
+    pub(crate) async fn note_fsync(&self, caller: &Caller, node: INodeNo) {
+        let is_stranger = |size: &mut KernelSize| {
+            !size.is_far_wanted
+                && size.last_writer.as_ref().is_some_and(|(thread, _)| *thread != caller.thread)
+        };
+        if self.inodes.size(node, is_stranger) == Some(true) && matches!(Call::of(caller).await, Ok(None)) {
+            self.note_asynchronous_write(node);
+        }
+    }
+
+    /// Before the reply to a write or a copy, which holds the inode's lock. So no seek or resize is under way.
+    pub(crate) fn note_written(&self, node: INodeNo, offset: u64, end: u64) {
+        let far = self.inodes.size(node, |size| (size.note_written(offset, end), size.follow()).1);
+        let Some((far, connection)) = far.flatten().zip(self.connection.get()) else { return };
+        if let Err(error) = grow(connection, node, far) {
+            tracing::warn!("cannot raise a file's size in the kernel: {error}");
+        }
+        self.inodes.size(node, |size| size.stores -= 1);
+    }
+
+    fn is_blind_to(&self, caller: &Caller) -> bool {
+        !self.gate.is_on() || !can_probably_trace(caller)
     }
 
     /// Makes the size far if that does no harm, for a call that will go by it. Returns whether it is.
@@ -179,9 +213,7 @@ impl Volume {
 
     /// After a seek or a resize. Where the mount can look at the next write and hold the next read, it waits for those.
     pub(crate) fn settle_if_blind(self: &Arc<Self>, caller: &Caller, node: INodeNo) {
-        if (!can_probably_trace(caller) || !self.gate.is_on())
-            && self.inodes.size(node, KernelSize::needs_lock) == Some(true)
-        {
+        if self.is_blind_to(caller) && self.inodes.size(node, KernelSize::needs_lock) == Some(true) {
             self.settle_soon(caller.uid, node);
         }
     }
@@ -253,6 +285,13 @@ impl Volume {
         let fall = async {
             // The end of each write would make the kernel drop the reply.
             let _lull = self.rights.begin_lull(node).await;
+            // A store could be waiting for the very page that the caller is to fill.
+            let stored = async {
+                while self.inodes.size(node, |size| size.stores > 0 && size.far().is_none()) == Some(true) {
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+            };
+            tokio::time::timeout(JOB_TIMEOUT, stored).await.map_err(|_| Errno::EIO)?;
             self.void_replies(node)?;
             loop {
                 // An open does not hold the inode's lock. So the seek or resize that needed a near size may end
@@ -286,10 +325,25 @@ enum Told {
     Nothing,
 }
 
+/// For an open or a write by a caller that the mount can see. Only writers that could run side by side need the far size.
+/// Processes that share one position, as a script's commands do, take turns anyway.
+fn note_writer(size: &mut KernelSize, caller: &Caller, offsets: RangeInclusive<u64>) {
+    let last = size.last_writer.replace((caller.thread, offsets.clone()));
+    if last.as_ref().is_none_or(|(thread, _)| *thread != caller.thread) {
+        size.is_limited |= is_limited(caller);
+        size.is_far_wanted |= size.appenders == 0
+            && last.is_some_and(|(_, last)| size.writers > 1 || !last.contains(offsets.start()));
+    }
+}
+
 /// The kernel checks an append's offset against `RLIMIT_FSIZE` before the mount hears of it, and a program can turn to
 /// appending at any time, as `make` does with its output. Only parallel writers make that worth the risk of `SIGXFSZ`.
 fn is_lone_and_limited(size: &KernelSize, caller: &Caller) -> bool {
-    size.writers == 1 && file_size_limit(caller) != Some(libc::RLIM_INFINITY)
+    size.writers == 1 && is_limited(caller)
+}
+
+fn is_limited(caller: &Caller) -> bool {
+    file_size_limit(caller) != Some(libc::RLIM_INFINITY)
 }
 
 /// The caller's `RLIMIT_FSIZE`.

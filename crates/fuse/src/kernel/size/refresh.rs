@@ -4,6 +4,7 @@
 //! unlike a reply with attributes, is never dropped. The mount's stores carry no bytes: see [`grow`].
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
@@ -49,7 +50,10 @@ impl Volume {
         if (wanted.contains(PollEvents::POLLIN) && file.allows(Right::Read))
             || (may_append && !Call::of(caller).await?.is_some_and(|call| call.is_poll()))
         {
-            if self.want_far(caller, file.node()).await {
+            let is_plain =
+                async { Ok::<_, Failure>(Call::of(caller).await?.is_some_and(|call| call.is_poll())) };
+            if self.is_surely_far(file.node()) || !is_plain.await? && self.want_far(caller, file.node()).await
+            {
                 return Ok(READY);
             }
             // `io_uring` cannot be told of a failure: it would poll a few more times, and then go by the old size.
@@ -246,10 +250,13 @@ impl Raises {
     }
 }
 
-/// Raises the kernel's size by a store of the file's last byte that fails.
+/// Raises the kernel's size by a store of the file's last bytes that fails.
 ///
 /// `fuse_notify_store` raises the size first, and only then copies the bytes. This store's byte is at an address that is
 /// not mapped, so the page cache stays as it was. The true byte could be in doubt, or be changed in a shared mapping.
+///
+/// The store waits for its first page, and leaves it in the cache, empty. Below a far size each thread has a secret page for
+/// that, which no program can keep locked, and which serves for the next 512 MiB.
 #[allow(unsafe_code, reason = "no slice can name memory that is not there")]
 pub(crate) fn grow(connection: &OwnedFd, node: INodeNo, size: u64) -> io::Result<()> {
     const FUSE_NOTIFY_STORE: u32 = 4;
@@ -265,12 +272,17 @@ pub(crate) fn grow(connection: &OwnedFd, node: INodeNo, size: u64) -> io::Result
         padding: u32,
     }
 
-    let Some(offset) = size.checked_sub(1) else { return Ok(()) };
-    let (length, code) = (size_of::<Store>() as u32 + 1, FUSE_NOTIFY_STORE);
-    let mut store = Store { length, code, request: 0, node: node.0, offset, bytes: 1, padding: 0 };
+    const STEP: u64 = 1 << 29;
+    thread_local!(static SECRET: u64 = RandomState::new().hash_one(()) % STEP);
+
+    let Some(last) = size.checked_sub(1) else { return Ok(()) };
+    let offset = if size < FAR { last } else { last / STEP * STEP - SECRET.with(u64::clone) };
+    let bytes = (size - offset) as u32;
+    let (length, code) = (size_of::<Store>() as u32 + bytes, FUSE_NOTIFY_STORE);
+    let mut store = Store { length, code, request: 0, node: node.0, offset, bytes, padding: 0 };
     let parts = [
         libc::iovec { iov_base: (&raw mut store).cast(), iov_len: size_of::<Store>() },
-        libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
+        libc::iovec { iov_base: std::ptr::null_mut(), iov_len: bytes as usize },
     ];
     // SAFETY: only the kernel follows the pointers, and it only reads.
     let written = unsafe { libc::writev(connection.as_raw_fd(), parts.as_ptr(), 2) };

@@ -1,13 +1,14 @@
 //! Decides which size the kernel should hold for a file, and follows which sizes it may hold. Nothing here does I/O.
 //!
 //! Other nodes change a file's size without telling this kernel, so the size that it holds is never to be trusted. The
-//! mount therefore gives it a *far* size, of several EiB, wherever that does no harm. Then:
+//! mount therefore gives it a *far* size, of several EiB, where it has no other way to get these:
 //!
 //! - an append arrives at the far offset, so any other write is known to be plain with no look at its caller;
 //! - no write extends the file, so the kernel lets writers run side by side;
 //! - no read stops in the kernel at an old end.
 //!
-//! Some calls use the kernel's size for their result. For those it must be *near*, a size that the file has had:
+//! `FIONREAD` returns an `int`, so it stays right because the low 32 bits of a far size are those of the near one.
+//! Other calls use the whole size for their result. For those it must be *near*, a size that the file has had:
 //!
 //! | call | the size is near |
 //! |---|---|
@@ -21,6 +22,8 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Instant;
+
+use crate::caller::last_request::Thread;
 
 /// Every far size is at least this. A file that is really so large keeps its near size.
 pub(crate) const FAR: u64 = 3 << 61;
@@ -60,6 +63,12 @@ pub(crate) struct KernelSize {
     pub truncators: usize,
     /// Whether any call since the first open has had a use for the far size.
     pub is_far_wanted: bool,
+    /// Who last wrote the file or opened it for writing, and where that may have left the position.
+    pub last_writer: Option<(Option<Thread>, RangeInclusive<u64>)>,
+    /// Whether a writer has had a finite `RLIMIT_FSIZE`, against which the kernel would check a far append.
+    pub is_limited: bool,
+    /// How many results of [`Self::follow`] have not reached the kernel yet.
+    pub stores: usize,
     /// Whether the size must stay near until the last close.
     needs_near: bool,
     holder: Option<Holder>,
@@ -123,7 +132,7 @@ impl KernelSize {
     }
 
     fn suits_far(&self) -> bool {
-        self.is_far_wanted && !self.needs_near && self.appenders == 0
+        self.is_far_wanted && !self.needs_near && !self.is_limited && self.appenders == 0
     }
 
     /// Whether the kernel may hold a far size that it should not.
@@ -147,8 +156,7 @@ impl KernelSize {
         }
         // A store only raises, so a far size that the kernel may still hold is used again.
         if !self.may_be_far {
-            // With the low 32 bits clear, `FIONREAD` gives 0 or less, which its users take for "unknown".
-            let size = FAR + (random() >> 36 << 32);
+            let size = FAR + (random() >> 36 << 32) + u64::from(self.likely().unwrap_or(0) as u32);
             self.far = [Some(size..=size), self.far[0].take()];
         }
         (self.is_far, self.may_be_far) = (true, true);
@@ -157,6 +165,15 @@ impl KernelSize {
             self.near = None;
         }
         self.far()
+    }
+
+    /// After a write. Returns the far size to store in the kernel, if its low 32 bits must change.
+    pub(crate) fn follow(&mut self) -> Option<u64> {
+        let (far, near) = (self.far()?, self.likely()?);
+        let size = Some(far + u64::from(near.wrapping_sub(far) as u32)).filter(|&size| size != far)?;
+        self.far[0] = self.far[0].take().map(|far| *far.start()..=size);
+        self.stores += 1;
+        Some(size)
     }
 
     /// For a request that holds the inode's lock. Whoever held it before has finished.
@@ -191,6 +208,7 @@ impl KernelSize {
 
     pub(crate) fn note_last_close(&mut self) {
         (self.is_far, self.is_far_wanted, self.needs_near) = (false, false, false);
+        self.is_limited = false;
     }
 
     pub(crate) fn classify(&self, offset: u64) -> Offset {
@@ -247,6 +265,7 @@ impl KernelSize {
     pub(crate) fn note_written(&mut self, offset: u64, end: u64) {
         if let Some(far) = self.far.iter_mut().flatten().find(|far| far.contains(&offset)) {
             *far = *far.start()..=end.max(*far.end());
+            self.likely = self.likely.map(|(size, since)| (size + (end - offset), since));
             self.may_be_far = true;
             return;
         }
