@@ -24,6 +24,7 @@ mod read_ahead;
 mod rollbacks;
 mod splices;
 mod stalls;
+mod suspects;
 mod syscalls;
 mod tools;
 mod trouble;
