@@ -24,7 +24,7 @@ The holder of a write lease gets `SIGIO` at its first read, and `EPERM` until it
 - FUSE does not tell the mount of a lease, so it can neither refuse one nor exempt that file before the first read.
 
 The kernel would refuse the lease itself, with `EAGAIN`, if the mount kept a second open of every file. We did not build that. It would only change which call fails, and since a close is reported late, every
-unmount that follows one could find the mount busy. A lease is of little use here in any case, because no other node's open breaks it.
+unmount that follows one could find the mount busy. A write lease is of little use here in any case, because another node's reader does not break it.
 
 ## Test
 

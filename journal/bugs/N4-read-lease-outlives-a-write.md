@@ -1,6 +1,6 @@
 # N4. A read lease stands after another node's write
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
@@ -8,25 +8,32 @@ A program took a read lease (`F_SETLEASE`), as Samba does before it lets its cli
 
 ## Cause
 
-The kernel grants the lease by itself. FUSE has no request for it, and there is no `fsnotify` event.
+The kernel grants the lease by itself (`generic_add_lease`). FUSE has no request for it, and there is no `fsnotify` event. So an exact rule must act on every file that *could* have one.
+The kernel asks only whether the inode is open for writing, and for a write lease whether it has a second open (`check_conflicting_open`).
+
+## Options
+
+| rule | verdict |
+|---|---|
+| Break the leases in `/proc/locks` when a file gets its first writer, and let nobody wait | The first fix. A write could return before the break, and a later lease was never broken. |
+| Refuse all leases, by keeping every open file open for writing | Not built. Every open would cost a hand-over and more requests, every reader would cause `IN_CLOSE_WRITE` and make `insmod` fail, and a create cannot be covered (see below). |
+| Have root's mount set `fs.leases-enable=0` | Not built. It is exact and free, but it holds for all of the machine's file systems, so it is the administrator's choice. |
+| Keep a file open for writing only while another node writes it | Kept. |
 
 ## Fix
 
-When a file gets its first writer or is truncated, the leader recalls the other mounts that have it open, before it commits. A mount that finds a lease in `/proc/locks` opens the file for writing without blocking, which breaks it (`fuse/src/kernel/recalls.rs`).
-The writer sends no more messages, and waits for nothing.
+A mount *mirrors* another node's writer with an open of its own (`fuse/src/kernel/file_leases.rs`). That breaks the leases, waits for their holders, and bars new ones until the file is closed there.
 
-## What is left
+- The reply to an open says whether another client writes the file. A read-only open then returns only with the mirror in place.
+- A file's first two writers, and a truncate by name, recall the other mounts that have it open. Every writer's open waits for those recalls, for 2.2 s at most. That also bounds the time that a holder has to flush.
 
-The first write can return before the lease is broken. A lease that is taken while the writer has the file open is not broken at all, and nor is a write lease by another node's reader.
+## What no mount can do
 
-A mount learns of a lease only after it has been granted. So an exact rule must act on every file that *could* have one, in one of two ways:
-
-| rule | what it costs |
-|---|---|
-| Refuse leases. The kernel does that only while the file is open for writing, so the mount would open it so itself, before it answers a read-only open. | A hand-over to another thread and two more requests from the kernel, for a node's first open of each file. |
-| Break them in time. An open for writing would wait until every node that has the file open to read has opened it for writing in its own kernel. | A round trip for such an open, and a whole lease of 15 s if a reader is dead. |
-
-Neither was built, because each slows an ordinary open. Once read-only files are cached under leases, an open for writing must wait for their recall anyway, and the second rule is then free.
+- **Break a lease while its daemon is paused or dead.** `may_open` asks the daemon for attributes before `do_dentry_open` breaks leases, so not even the watchdog could. To wait longer would help only a node that is cut off,
+  which looks the same, and a stopped reader must not hold a writer up for longer than its mappings can.
+- **Bar a write lease without slowing every shared open.** A second node's open to *read* would have to wait for a recall of the first, and each rank of a checkpoint would need a mirror. A rank whose open arrives as a create cannot have one in time at all,
+  because `fuse_create_open` makes the inode only from the reply, and then asks nothing more. So a write lease is broken only by a writer that comes after it.
+- **Open a file that its user may not write, on that user's own mount,** or any file once that mount is detached. The log names the file.
 
 ## Test
 
@@ -34,4 +41,4 @@ Neither was built, because each slows an ordinary open. Once read-only files are
 
 ## Cost
 
-Two messages and a read of `/proc/locks` for each node that has a file open when it gets its first writer.
+None for a file that only one node has open, or that nobody writes. A mirror takes a `stat` of the root and of the file. If N nodes open a file for writing, that falls on those that were there before the second, and runs while its open waits for the storage servers.

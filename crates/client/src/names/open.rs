@@ -4,7 +4,7 @@
 use protocol::FileId;
 use protocol::namespace::{
     Access, Attributes, Body, Changes, Contents, Create, Credentials, Describe, Grant, Hold, Intent, Open,
-    OpenOptions, Opened, Permissions, Place, Refusal,
+    OpenOptions, Opened, Permissions, Place, Refusal, Serial,
 };
 
 use super::truncate::Truncate;
@@ -16,6 +16,7 @@ use crate::{Error, File, Handle, LayoutCheck, Result};
 pub(super) struct Committed<'a> {
     reservation: Reservation<'a>,
     intent: Intent,
+    asked: Serial,
     reply: Opened,
 }
 
@@ -161,6 +162,7 @@ impl Client {
     {
         loop {
             let reservation = self.session().reserve_hold().await?;
+            let asked = self.inode_leases().now();
             match open(reservation.hold(), intent).await {
                 Err(Error::Refused(refusal)) => {
                     reservation.refused(&refusal);
@@ -175,7 +177,7 @@ impl Client {
                             .await_recall(reply.inode.attributes.id, self.credentials().uid)
                             .await?;
                     }
-                    return Ok(Committed { reservation, intent, reply });
+                    return Ok(Committed { reservation, intent, asked, reply });
                 }
             }
         }
@@ -188,7 +190,8 @@ impl Client {
     }
 
     async fn adopt(&self, committed: Committed<'_>, access: Access) -> Result<Option<Handle>> {
-        let Committed { reservation, intent, reply: Opened { inode, grant, token, .. } } = committed;
+        let Committed { reservation, intent, asked, reply } = committed;
+        let Opened { inode, grant, token, is_written_elsewhere, .. } = reply;
         let id = inode.attributes.id;
         let Body::File(contents) = &inode.body else { return Err(Refusal::Invalid.into()) };
         let is_disjoint = contents.disjoint || intent.disjoint_mount;
@@ -199,6 +202,9 @@ impl Client {
         else {
             return Ok(None);
         };
+        if is_written_elsewhere || self.inode_leases().may_be_recalled(id, asked) {
+            self.set_written_elsewhere(id, true);
+        }
         handle.note_only_owner(&inode);
         ready_for(handle, access).await.map(Some)
     }

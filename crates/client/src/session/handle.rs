@@ -138,6 +138,11 @@ impl Handle {
         self.0.judged_by.get()
     }
 
+    /// Whether this client has lost, or never had, the lease on [`protocol::namespace::Subject::Unwritten`].
+    pub fn is_written_elsewhere(&self) -> bool {
+        self.0.watch.session.state.lock().files.get(&self.id()).is_some_and(|open| open.is_written_elsewhere)
+    }
+
     /// Takes note of the inode by which this open was judged.
     pub(crate) fn note_only_owner(&self, inode: &Inode) {
         self.0.judged_by.get_or_init(|| inode.attributes);
@@ -181,6 +186,7 @@ impl Handle {
                 }),
                 permit: None,
                 writer: None,
+                is_written_elsewhere: false,
             }
         });
         if !reservation.in_doubt {
@@ -208,6 +214,18 @@ impl Handle {
             only_owner: OnceLock::new(),
             judged_by: OnceLock::new(),
         }))
+    }
+}
+
+impl Client {
+    /// Sets [`Handle::is_written_elsewhere`], if the file is open.
+    pub fn set_written_elsewhere(&self, file: FileId, is_written: bool) {
+        self.session()
+            .state
+            .lock()
+            .files
+            .entry(file)
+            .and_modify(|open| open.is_written_elsewhere = is_written);
     }
 }
 

@@ -106,6 +106,11 @@ impl InodeLeases {
         stands
     }
 
+    /// Whether a recall of some aspect of this inode may have come since `asked`.
+    pub(crate) fn may_be_recalled(&self, inode: FileId, asked: Serial) -> bool {
+        self.state.lock().dates.get(&(inode.0 as usize % DATES)).is_some_and(|&date| date > asked)
+    }
+
     /// Takes a lease in the background, for a caller that cannot ask again.
     pub fn claim_place(&self, directory: FileId, place: &Place) {
         let mut state = self.state.lock();

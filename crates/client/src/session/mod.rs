@@ -121,6 +121,8 @@ struct OpenFile {
     permit: Option<FilePermit>,
     /// `None` unless a descriptor is open for writing.
     writer: Option<writers::Writer>,
+    /// See [`Handle::is_written_elsewhere`].
+    is_written_elsewhere: bool,
 }
 
 /// Names one open of a file on this client.

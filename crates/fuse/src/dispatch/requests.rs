@@ -19,9 +19,9 @@ use crate::dispatch::tasks::Dispatcher;
 use crate::kernel::aliases::{HIDDEN_DIRECTORY, hidden_attributes};
 use crate::kernel::append::placement::Placement;
 use crate::kernel::dentry::invalidation::Changing;
+use crate::kernel::file_leases::is_mirror;
 use crate::kernel::inodes::file_of;
 use crate::kernel::pages::read_gate::EVENT_FILE;
-use crate::kernel::recalls::is_lease_break;
 use crate::kernel::release_barrier::PROBE;
 use crate::kernel::size::state::Offset;
 use crate::limits::page_limit::max_request;
@@ -296,12 +296,9 @@ impl Filesystem for Dispatcher {
     // Open files.
 
     fn open(&self, request: &Request, node: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        if self.volume.gate.listeners.note_open(Caller::of(request).thread, node) {
+        if is_mirror(&Caller::of(request), flags) || self.volume.gate.listeners.note_open(Caller::of(request).thread, node) {
             let quietly = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
             return reply.opened(EVENT_FILE, quietly);
-        }
-        if is_lease_break(&Caller::of(request), flags) {
-            return reply.error(Errno::EAGAIN);
         }
         self.answer(("open", node, request), reply, async move |volume, caller| volume.open(&caller, node, flags).await);
     }

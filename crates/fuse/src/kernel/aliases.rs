@@ -17,7 +17,7 @@ use protocol::FileId;
 use rustix::fs::{Mode, OFlags};
 
 use crate::caller::blocking_pool;
-use crate::caller::descriptors::{path_of, run_apart, unreached};
+use crate::caller::descriptors::{path_of, run_apart, uncovered, unreached};
 use crate::caller::last_request::Caller;
 use crate::kernel::inodes::file_of;
 use crate::kernel::root::Root;
@@ -46,7 +46,16 @@ pub(crate) struct Alias(Root, PathBuf);
 impl Alias {
     /// Opens it with `O_PATH`. This waits for the mount: see [`run_apart`].
     pub(crate) fn pin(&self) -> io::Result<OwnedFd> {
-        Ok(rustix::fs::openat(self.0.open()?, &self.1, OFlags::PATH | OFlags::NOFOLLOW, Mode::empty())?)
+        self.pin_below(self.0.open()?)
+    }
+
+    /// The same on a mount of its own, if it can make one, so that it does not keep `umount` busy.
+    pub(crate) fn pin_uncovered(&self) -> io::Result<OwnedFd> {
+        self.pin_below(uncovered(self.0.open()?))
+    }
+
+    fn pin_below(&self, root: OwnedFd) -> io::Result<OwnedFd> {
+        Ok(rustix::fs::openat(root, &self.1, OFlags::PATH | OFlags::NOFOLLOW, Mode::empty())?)
     }
 
     /// Lends a path that asks the mount nothing more.

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use protocol::FileId;
+use tokio::sync::OnceCell;
 
+use crate::kernel::file_leases::Mirror;
 use crate::kernel::size::state::KernelSize;
 
 /// The file that a kernel inode stands for. Only the mount's hidden nodes have higher bits.
@@ -26,6 +28,7 @@ pub(crate) fn node_of(file: FileId) -> INodeNo {
 pub(crate) struct Inode {
     pub opens: usize,
     pub size: KernelSize,
+    pub mirror: Option<Arc<OnceCell<Mirror>>>,
 }
 
 #[derive(Clone, Default)]
@@ -47,6 +50,10 @@ impl Inodes {
     /// None unless the kernel has the node, and it is a regular file.
     pub(crate) fn size<T>(&self, node: INodeNo, work: impl FnOnce(&mut KernelSize) -> T) -> Option<T> {
         self.0.lock().get_mut(&node).map(|inode| work(&mut inode.size))
+    }
+
+    pub(crate) fn if_open<T>(&self, node: INodeNo, work: impl FnOnce(&mut Inode) -> T) -> Option<T> {
+        self.0.lock().get_mut(&node).filter(|inode| inode.opens > 0).map(work)
     }
 
     pub(crate) fn open(&self, node: INodeNo, may_write: bool) -> Opened {
@@ -90,6 +97,7 @@ impl Drop for Opened {
             inode.size.last_writer.take_if(|_| inode.size.writers == 0);
             if inode.opens == 0 {
                 inode.size.note_last_close();
+                inode.mirror = None;
             }
         });
     }

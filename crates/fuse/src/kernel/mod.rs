@@ -5,6 +5,7 @@ pub(crate) mod append;
 pub(crate) mod block_device;
 pub(crate) mod dentry;
 pub(crate) mod early_answers;
+pub(crate) mod file_leases;
 pub(crate) mod inodes;
 pub(crate) mod pages;
 pub(crate) mod recalls;

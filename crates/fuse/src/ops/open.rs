@@ -16,6 +16,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::caller::blocking_pool;
 use crate::caller::blocking_pool::JOB_TIMEOUT;
+use crate::caller::descriptors::unreached;
 use crate::caller::last_request::{Caller, Step};
 use crate::caller::syscall::can_trace_everyone;
 use crate::kernel::append::placement::Remainder;
@@ -212,6 +213,11 @@ impl Volume {
         let run = OptionFuture::from((access(flags) == Access::EXECUTE).then(|| Box::pin(client.run(file))));
         let opened = futures::try_join!(client.despite_late_closes(open), run.map(Option::transpose));
         let (handle, running) = opened.map_err(Failure::of_inode)?;
+        if running.is_some() {
+            self.end_mirror(node).await.map_err(unreached)?;
+        } else if is_reader_beside_writer(&handle, flags) {
+            Box::pin(self.mirror_writer(caller.uid, node)).await;
+        }
         handle.judged_by().inspect(|attributes| self.set_id.observe(attributes, |_| true));
         if has(flags, libc::O_TRUNC) {
             self.trails.leave(caller, Step::OpenedTruncated);
@@ -238,7 +244,9 @@ impl Volume {
             failure => failure,
         })?;
         let mut attributes = created.attributes;
-        if created.existed && !is_plainly_allowed(caller, &attributes) {
+        // A mirror needs the kernel's inode, which only this reply would make.
+        let needs_mirror = is_reader_beside_writer(&created.handle, flags);
+        if created.existed && (needs_mirror || !is_plainly_allowed(caller, &attributes)) {
             return Err(Errno::ESTALE.into());
         }
         if created.existed && has(flags, libc::O_TRUNC) {
@@ -295,6 +303,10 @@ async fn until_exit_is_stuck(caller: &Caller, handle: &Handle) {
 
 pub(crate) fn has(flags: OpenFlags, flag: i32) -> bool {
     flags.0 & flag != 0
+}
+
+fn is_reader_beside_writer(handle: &Handle, flags: OpenFlags) -> bool {
+    flags.acc_mode() == OpenAccMode::O_RDONLY && handle.is_written_elsewhere()
 }
 
 /// The rights that an open needs.

@@ -145,7 +145,8 @@ pub fn open(edit: &mut Edit, call: Open) -> Result<Opened, Stop> {
         && cluster::truncate_under_way(edit.tables, id)?.is_some_and(|cut| Some(cut) != own_cut);
     let grant = permits::grant(edit, id, hold, usage.wanted.filter(|_| !may_be_cut))?;
     let token = writers::open(edit.tables, &node, hold, intent)?;
-    Ok(Opened { inode, existed: true, grant, token })
+    let is_written_elsewhere = writers::has_other_live_writer(edit.tables, id, hold.lease)?;
+    Ok(Opened { inode, existed: true, grant, token, is_written_elsewhere })
 }
 
 pub fn close(edit: &mut Edit, call: Close) -> Result<(), Stop> {

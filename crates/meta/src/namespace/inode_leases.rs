@@ -4,7 +4,7 @@
 //! Its holders are then recalled. Last, its client waits for their acknowledgements, in a request of its own, so that
 //! the wait uses up none of the user's share of the leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use protocol::namespace::{
 };
 use protocol::{FileId, Sabotage, sabotaged};
 use tokio::sync::{Notify, OwnedMutexGuard};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::lease_table::LeaseTable;
 use super::schema::{ENTRIES, INODES};
@@ -27,6 +27,8 @@ use crate::{Leader, NotLeader};
 const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a turn stands unused. Its caller may have been killed.
 const TURN_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a new writer waits for another mount. It is as long as a silent reader's mappings can hold up a write.
+const UNWRITTEN_TIMEOUT: Duration = Duration::from_millis(2200);
 
 pub struct InodeLeases {
     leader: Leader,
@@ -43,6 +45,8 @@ struct Memory {
     /// Each wakes a client's renewals when it has a recall.
     bells: BTreeMap<LeaseId, Arc<Notify>>,
     turn: Option<Turn>,
+    /// Files of which every holder has been told that another client writes them. Further writers recall nothing.
+    known_written: BTreeSet<FileId>,
 }
 
 /// While a client has the turn, no other is admitted to a change that would recall its leases.
@@ -63,7 +67,8 @@ pub struct Admission {
 impl InodeLeases {
     pub fn new(leader: Leader) -> Result<Self, NotLeader> {
         let table = LeaseTable::new(leader.peek(holds::leases)?);
-        let memory = Mutex::new(Memory { table, bells: BTreeMap::new(), turn: None });
+        let memory =
+            Mutex::new(Memory { table, bells: BTreeMap::new(), turn: None, known_written: BTreeSet::new() });
         Ok(Self { leader, memory, progress: Notify::new(), turns: Arc::default() })
     }
 
@@ -189,20 +194,64 @@ impl InodeLeases {
         self.until(|memory, _| Ok((!memory.table.is_owed(subject, changer, last)).then_some(()))).await
     }
 
-    /// Tells the other mounts that have a file open of its first writer, or of a truncate. Call it before the commit, because
-    /// nothing waits for them.
-    pub fn recall_unwritten(&self, file: FileId, writer: Option<LeaseId>) -> Result<(), NotLeader> {
-        let readers = self.leader.peek(|tables| match writers::has_live_writer(tables, file)? {
-            true => Ok(Default::default()),
-            false => holds::holders(tables, file),
-        })?;
+    /// For an open that has found no writer on another client, and so holds [`Subject::Unwritten`].
+    pub fn note_unwritten(&self, file: FileId) {
+        self.memory.lock().known_written.remove(&file);
+    }
+
+    /// Tells the other mounts that have a file open of a writer or a truncate that has been committed. However many
+    /// clients open it for writing, only the first two cause recalls. `is_told` says that this writer knows of another.
+    pub fn recall_unwritten(
+        &self,
+        file: FileId,
+        writer: Option<LeaseId>,
+        is_told: bool,
+    ) -> Result<(), NotLeader> {
         let mut memory = self.memory.lock();
-        for reader in readers {
-            if Some(reader) != writer && memory.table.is_mount(reader) {
-                memory.recall(reader, Subject::Unwritten(file), None, false);
+        self.leader.peek(|tables| {
+            let has_company =
+                writer.map_or(Ok(false), |it| writers::has_other_live_writer(tables, file, it))?;
+            let spared = writer.filter(|_| is_told || !has_company);
+            if has_company && !memory.known_written.insert(file) {
+                return Ok(());
             }
-        }
-        Ok(())
+            for holder in holds::holders(tables, file)? {
+                if Some(holder) != spared && memory.table.may_be_mount(holder) {
+                    memory.recall(holder, Subject::Unwritten(file), None, false);
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Waits for those recalls, whichever writer has caused them. A silent mount is waited for only once.
+    pub async fn await_unwritten(&self, file: FileId, writer: Option<LeaseId>) -> Result<(), NotLeader> {
+        let (subject, last) = (Subject::Unwritten(file), self.memory.lock().table.last_recall());
+        let awaited = |table: &LeaseTable| {
+            table.debtors(subject, last).find(|&debtor| Some(debtor) != writer && !table.is_silent(debtor))
+        };
+        let acknowledged = self.until(|memory, _| Ok(awaited(&memory.table).is_none().then_some(())));
+        timeout(UNWRITTEN_TIMEOUT, acknowledged).await.unwrap_or_else(|_| {
+            let table = &mut self.memory.lock().table;
+            while let Some(debtor) = awaited(table) {
+                table.note_silent(debtor);
+            }
+            Ok(())
+        })
+    }
+
+    /// For the files that a client holds again after a lapse, during which it heard of no writers.
+    pub fn recall_missed_writers(&self, lease: LeaseId, files: &[FileId]) -> Result<(), NotLeader> {
+        let mut memory = self.memory.lock();
+        self.leader.peek(|tables| {
+            for &file in files {
+                match writers::has_other_live_writer(tables, file, lease)? {
+                    true => memory.recall(lease, Subject::Unwritten(file), None, false),
+                    false => _ = memory.known_written.remove(&file),
+                }
+            }
+            Ok(())
+        })
     }
 
     /// For the files that a client writes again after a lapse, during which it got no recalls.
@@ -257,12 +306,15 @@ impl InodeLeases {
     pub async fn keep_tidy(&self) -> Result<(), NotLeader> {
         loop {
             sleep(TIDY_INTERVAL).await;
-            let Memory { table, bells, turn } = &mut *self.memory.lock();
+            let Memory { table, bells, turn, known_written } = &mut *self.memory.lock();
             self.leader.peek(|tables| {
                 for lease in table.clients() {
                     if !holds::exists(tables, lease)? {
                         table.forget(lease);
                     }
+                }
+                for file in std::mem::take(known_written) {
+                    known_written.extend(writers::has_live_writer(tables, file)?.then_some(file));
                 }
                 Ok(())
             })?;

@@ -29,7 +29,10 @@ pub struct LeaseTable {
 
 #[derive(Default)]
 struct Client {
-    is_mount: bool,
+    /// None until its first report.
+    is_mount: Option<bool>,
+    /// Whether a writer has given up waiting for it since its last report.
+    is_silent: bool,
     /// Each with the highest serial that it was granted to.
     held: BTreeMap<Subject, Serial>,
     /// Those that it has not acknowledged.
@@ -46,8 +49,16 @@ impl LeaseTable {
         self.clients.keys().chain(&self.unclaimed).copied().collect()
     }
 
-    pub fn is_mount(&self, lease: LeaseId) -> bool {
-        self.clients.get(&lease).is_some_and(|client| client.is_mount)
+    pub fn may_be_mount(&self, lease: LeaseId) -> bool {
+        self.clients.get(&lease).is_none_or(|client| client.is_mount != Some(false))
+    }
+
+    pub fn note_silent(&mut self, lease: LeaseId) {
+        self.clients.entry(lease).and_modify(|client| client.is_silent = true);
+    }
+
+    pub fn is_silent(&self, lease: LeaseId) -> bool {
+        self.clients.get(&lease).is_some_and(|client| client.is_silent)
     }
 
     pub fn last_recall(&self) -> RecallId {
@@ -77,7 +88,7 @@ impl LeaseTable {
             self.unclaimed.remove(&lease);
         }
         let client = self.clients.entry(lease).or_default();
-        client.is_mount = report.is_mount;
+        (client.is_mount, client.is_silent) = (Some(report.is_mount), false);
         for &(subject, serial) in &report.released {
             if client.held.get(&subject).is_some_and(|&granted| granted < serial) {
                 client.held.remove(&subject);
@@ -123,8 +134,12 @@ impl LeaseTable {
 
     /// Whether a client other than `changer` has yet to acknowledge a recall of the subject, up to `last`.
     pub fn is_owed(&self, subject: Subject, changer: Option<LeaseId>, last: RecallId) -> bool {
-        let mut debts = self.debts.range((subject, RecallId(0), ANYONE)..=(subject, last, LAST));
-        debts.any(|&(.., debtor)| Some(debtor) != changer)
+        self.debtors(subject, last).any(|debtor| Some(debtor) != changer)
+    }
+
+    /// The clients that have yet to acknowledge a recall of the subject, up to `last`.
+    pub fn debtors(&self, subject: Subject, last: RecallId) -> impl Iterator<Item = LeaseId> {
+        self.debts.range((subject, RecallId(0), ANYONE)..=(subject, last, LAST)).map(|&(.., debtor)| debtor)
     }
 
     /// Whether another client's rename waits for this one, or is about to. Only a move needs the kernel's locks.

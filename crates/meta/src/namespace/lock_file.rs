@@ -25,7 +25,13 @@ pub fn open(edit: &mut Edit, OpenLockFile(hold): OpenLockFile) -> Result<Opened,
     }
     edit.tables.put(LOCK_FILE, &(), &node.attributes.id);
     holds::take(edit.tables, hold, node.attributes.id, false);
-    Ok(Opened { inode: node.report(edit.tables)?, existed, grant: Grant::Nothing, token: None })
+    Ok(Opened {
+        inode: node.report(edit.tables)?,
+        existed,
+        grant: Grant::Nothing,
+        token: None,
+        is_written_elsewhere: false,
+    })
 }
 
 /// Its id, or that of the last one.

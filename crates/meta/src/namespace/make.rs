@@ -60,7 +60,8 @@ pub fn create(edit: &mut Edit, call: Create) -> Result<Opened, Stop> {
             let usage = permits::usage_of(intent, &node);
             holds::take(edit.tables, hold, id, usage.write_only);
             let token = writers::open(edit.tables, &node, hold, intent)?;
-            Ok(Opened { inode, existed: false, grant: permits::grant(edit, id, hold, usage.wanted)?, token })
+            let grant = permits::grant(edit, id, hold, usage.wanted)?;
+            Ok(Opened { inode, existed: false, grant, token, is_written_elsewhere: false })
         }
         Some(child) if !options.exclusive && matches!(child.kind, Kind::File | Kind::Directory) => {
             holds::open(

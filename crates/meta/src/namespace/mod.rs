@@ -32,6 +32,7 @@ mod schema;
 mod service;
 #[cfg(test)]
 mod tests;
+mod unwritten;
 mod writers;
 mod xattr;
 

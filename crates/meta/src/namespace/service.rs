@@ -27,6 +27,7 @@ use super::leases::Leases;
 use super::promises::{self, Reviewer};
 use super::recalls::Recalls;
 use super::schema::COUNTS;
+use super::unwritten::Sharing;
 use super::{Change, Command, Stop, answer, attributes, find, holds, ids, limbo, rename, xattr};
 use crate::cluster::Need;
 use crate::{Leader, NotLeader, cluster};
@@ -128,16 +129,6 @@ impl Service {
         // Root has no limit, because leases, locks and closes are sent as root, and some of those wait for long.
         let _permit = if caller.is_root() { None } else { Some(self.in_progress.acquire(caller.uid).await) };
         let fencing = Fencing { leader: &self.leader, cluster: &self.cluster };
-        match &request {
-            Request::Open(call) if call.intent.is_writer => {
-                self.inode_leases.recall_unwritten(call.id, Some(call.hold.lease))?
-            }
-            Request::BeginWriting(call) => {
-                self.inode_leases.recall_unwritten(call.file, Some(call.writer.lease))?
-            }
-            Request::RaiseBar(call) => self.inode_leases.recall_unwritten(call.id, call.lease)?,
-            _ => {}
-        }
         let change = match request {
             Request::Find(call) => return self.ask(|tables| find::find(tables, &call.0)).await,
             Request::Walk(call) => return Ok(wire::encode(&self.inode_leases.walk(call).await?)),
@@ -174,7 +165,12 @@ impl Service {
                 return Ok(wire::encode(&self.recalls.await_notices(call, &self.cluster).await?));
             }
             Request::Exchange(call) => return self.exchange(id, caller, call).await,
-            Request::BeginWriting(call) => return fencing.begin_writing(id, call).await,
+            Request::BeginWriting(call) => {
+                let (file, writer) = (call.file, Some(call.writer.lease));
+                let outcome = fencing.begin_writing(id, call).await?;
+                self.inode_leases.recall_unwritten(file, writer, false)?;
+                return self.inode_leases.await_unwritten(file, writer).await.map(|()| outcome);
+            }
             Request::EndWriting(call) => Change::EndWriting(call),
             Request::Revoke(call) => Change::Revoke(call),
             Request::FenceWriters(call) => return fencing.fence_writers(id, call.0).await,
@@ -335,7 +331,10 @@ impl Service {
                 let (leases, lease) = (self.inode_leases.clone(), call.lease);
                 let files = Vec::from_iter(call.writers.iter().map(|&(_, file)| file));
                 // It fails only if this node no longer leads.
-                Box::new(move || _ = leases.recall_missed_modes(lease, &files))
+                Box::new(move || {
+                    _ = leases.recall_missed_modes(lease, &files);
+                    _ = files.iter().try_for_each(|&file| leases.recall_unwritten(file, Some(lease), false));
+                })
             }
             Change::Close(_) | Change::Exchange(_) => Box::new(move || recalls.wake_waiters()),
             // A client whose lease had lapsed takes its holds again. Permits may have been granted in its absence.
@@ -361,7 +360,16 @@ impl Service {
     }
 
     async fn commit(&self, id: RequestId, caller: Credentials, change: Change) -> Result<Bytes, NotLeader> {
-        self.commit_then(id, caller, change, |_| ()).await
+        let Some(sharing) = Sharing::of(&change) else {
+            return self.commit_then(id, caller, change, |_| ()).await;
+        };
+        let (leases, (tell, told)) = (self.inode_leases.clone(), oneshot::channel());
+        let recall = move |outcome: &Bytes| _ = tell.send(sharing.recall(&leases, outcome));
+        let outcome = self.commit_then(id, caller, change, recall).await?;
+        if let Some((file, writer)) = told.await.map_err(|_| NotLeader)?? {
+            self.inode_leases.await_unwritten(file, writer).await?;
+        }
+        Ok(outcome)
     }
 
     /// The same, with one more duty.

@@ -153,7 +153,7 @@ pub fn has_live_writer(tables: &Tables, file: FileId) -> Result<bool, Error> {
 }
 
 /// A client sends no new open while it has a writer. So any writer of its own has been closed, or is just being opened.
-fn has_other_live_writer(tables: &Tables, file: FileId, lease: LeaseId) -> Result<bool, Error> {
+pub fn has_other_live_writer(tables: &Tables, file: FileId, lease: LeaseId) -> Result<bool, Error> {
     let mut others = writers(tables, file, false).filter(|it| !matches!(it, Ok(it) if it.lease == lease));
     Ok(others.next().transpose()?.is_some())
 }

@@ -18,7 +18,7 @@ pub enum Subject {
     Place(FileId),
     /// That a file gets no set-id bit, which a write would have to clear. Whoever has the file open holds this one.
     Mode(FileId),
-    /// That a file has no writer, and is not truncated. Whoever has it open holds this one too. No change waits for its recall.
+    /// That no other client opens a file for writing, or truncates it. Whoever has it open holds this one too, until its recall.
     Unwritten(FileId),
 }
 

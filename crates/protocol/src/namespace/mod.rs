@@ -300,6 +300,8 @@ pub struct Opened {
     /// The file's token, if the hold has become a writer. Despite [`Intent::is_writer`] it does not if lapsed writers may have to be fenced first,
     /// and the client then sends [`BeginWriting`].
     pub token: Option<FencingToken>,
+    /// Whether another client has it open for writing. The hold then has no lease on [`Subject::Unwritten`].
+    pub is_written_elsewhere: bool,
 }
 
 /// Gives an inode one more name.

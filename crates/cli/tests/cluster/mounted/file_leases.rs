@@ -1,43 +1,80 @@
 //! Leases of the kernel's (`F_SETLEASE`), of which it tells the mount nothing.
 
-use std::path::Path;
 use std::process::Command;
 
 use super::{HEALTHY, on_both, succeed};
 
-/// Runs `before`, takes a read lease on the first path, and runs `after`. Returns whether the lease is then broken within
-/// so many seconds, or was refused. The statements know the second path as `there`.
-fn is_broken([here, there]: [&Path; 2], before: &str, after: &str, seconds: u32) -> bool {
+/// Runs statements that know one new file as `here` and, on another mount, as `there`. `lease` says whether it got one.
+/// A thread then waits for its break, dawdles, runs `flush`, adds the descriptor to `broken`, and gives the lease up.
+fn check(name: &str, statements: &str) {
     let script = format!(
         "
-import fcntl, os, signal, sys
+import fcntl, os, signal, subprocess, sys, threading, time
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
 here, there = sys.argv[1:]
-os.mknod(there)
-{before}
-try: fcntl.fcntl(os.open(here, os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_RDLCK)
-except BlockingIOError: sys.exit(print(True))
-{after}
-print(signal.sigtimedwait([signal.SIGIO], {seconds}) is not None)"
+os.mknod(there, 0o700)
+broken = []
+def give_up(file, flush):
+    signal.sigwait([signal.SIGIO]), time.sleep(0.1), flush(), broken.append(file)
+    fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+def lease(file, kind=fcntl.F_RDLCK, flush=list):
+    try: fcntl.fcntl(file, fcntl.F_SETLEASE, kind)
+    except BlockingIOError: return False
+    threading.Thread(target=give_up, args=(file, flush), daemon=True).start()
+    return True
+{statements}"
     );
-    succeed(Command::new("python3").args(["-c", &script]).args([here, there])) == "True\n"
+    succeed(Command::new("python3").args(["-c", &script]).args(on_both(&HEALTHY, name)));
 }
 
 #[test]
-fn a_read_lease_is_broken_when_another_mount_opens_the_file_to_write_or_truncates_it() {
-    for (name, change) in
-        [("leased-open", "os.open(there, os.O_WRONLY)"), ("leased-cut", "os.truncate(there, 9)")]
-    {
-        let [here, there] = on_both(&HEALTHY, name);
-        assert!(is_broken([&here, &there], "", change, 60), "{change}");
+fn a_read_lease_is_given_up_before_another_mounts_open_to_write_or_truncate_returns() {
+    for (name, change) in [
+        ("leased-open", "os.open(there, os.O_WRONLY)"),
+        ("leased-emptied", "os.open(there, os.O_WRONLY | os.O_TRUNC)"),
+        ("leased-reopened", "os.open(there, os.O_RDONLY); assert not broken; os.open(there, os.O_RDWR)"),
+        ("leased-cut", "os.truncate(there, 9)"),
+    ] {
+        check(name, &format!("assert lease(os.open(here, os.O_RDONLY))\n{change}\nassert broken"));
     }
 }
 
 #[test]
-#[should_panic(expected = "N4: a read lease stands after another node's write")]
-fn known_bug_n4_a_read_lease_is_granted_beside_another_mounts_writer() {
-    let [here, there] = on_both(&HEALTHY, "leased-late");
-    let is_broken =
-        is_broken([&here, &there], "writer = os.open(there, os.O_WRONLY)", "os.write(writer, b'new')", 1);
-    assert!(is_broken, "N4: a read lease stands after another node's write");
+fn a_write_leases_holder_flushes_before_another_mounts_open_to_write_returns() {
+    let statements = "
+file = os.open(here, os.O_WRONLY)
+assert lease(file, fcntl.F_WRLCK, lambda: os.write(file, b'cached'))
+assert os.read(os.open(there, os.O_RDWR), 9) == b'cached'";
+    check("leased-to-write", statements);
+}
+
+#[test]
+fn a_reader_gets_no_lease_beside_another_mounts_writer_whichever_opened_first() {
+    let (reader, writer) = ("file = os.open(here, os.O_RDONLY)", "os.open(there, os.O_WRONLY)");
+    let refused = "assert not lease(file) and not lease(file, fcntl.F_WRLCK)";
+    check("leased-late", &[writer, reader, refused].join("\n"));
+    check("leased-early", &[reader, writer, refused].join("\n"));
+    let own = ["own = os.open(here, os.O_WRONLY)", "os.close(own)"];
+    check("leased-after-writing", &[writer, own[0], reader, own[1], refused].join("\n"));
+    check("leased-after-writing-first", &[own[0], reader, writer, own[1], refused].join("\n"));
+}
+
+#[test]
+fn a_file_that_was_read_while_another_mount_wrote_it_can_be_run() {
+    let statements = "
+reader = os.open(here, os.O_RDONLY)
+with open(there, 'wb') as program: program.write(open('/bin/true', 'rb').read())
+subprocess.run([here], check=True)";
+    check("leased-program", statements);
+}
+
+#[test]
+fn leases_are_granted_again_once_the_file_has_been_closed_everywhere() {
+    let statements = "
+for file in [os.open(here, os.O_RDONLY), os.open(there, os.O_WRONLY)]: os.close(file)
+def is_granted():
+    time.sleep(0.1)
+    with open(here) as file: return lease(file)
+assert any(is_granted() for _ in range(600))";
+    check("leased-again", statements);
 }
