@@ -57,7 +57,7 @@ impl Sharing {
                 }
                 (file, Some(client), opened.is_written_elsewhere)
             }
-            Self::Truncate(file, client) => (file, client, false),
+            Self::Truncate(file, client) => (file, client, true),
             Self::Retake(lease, files) => {
                 let lease = lease.or_else(|| wire::decode::<Answer<LeaseId>>(outcome).ok()?.ok());
                 return lease
