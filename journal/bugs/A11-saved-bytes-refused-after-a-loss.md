@@ -16,14 +16,20 @@ gives old bytes a new one.
 
 ## Fix
 
-(The dating by age in the next two paragraphs was removed to fix [F1](F1-clocks-date-a-lost-write-too-early.md). The leader now always names the present epochs, so an overwrite that came before the mount reported its loss is refused.)
-
-After a loss, the mount asks the leader in the background which epochs the file's groups were in when the last lost write was accepted. It names that moment by its age, and the leader keeps the last 64 epochs of
-each group with their times (`meta/src/cluster/past_epochs.rs`). A lapse ends those epochs before any other node gets the file. So another writer's record of a later epoch, unless it is a compaction, came after the lost write.
+After a loss, the mount asks the leader in the background for epochs that the file's groups had not gone beyond when the last lost write was accepted (`meta/src/cluster/losses.rs`).
+Another writer's record of a later epoch, unless it is a compaction, came after the lost write.
 A read that meets lost bytes looks up their records, and those bytes become readable for good. If that happens to any bytes during a read, the read is made again.
 
-The fence's own epochs would not do. A virtual machine that was frozen with its clocks accepts writes after its lapse, above whatever was written meanwhile. By age, such a write seems later than it was, which only refuses more.
-So does a delay, or a leader that has forgotten. Clocks that disagreed could make it seem earlier, which was [F1](F1-clocks-date-a-lost-write-too-early.md).
+The leader remembers the epochs in which each lease began to lapse, and the lapse ends those before any other node gets the file. They are the answer if the write was surely accepted before that.
+A virtual machine that was frozen with its clocks accepts writes after its lapse, so this takes a trusted clock:
+
+| trusted clock | why the write came before the lapse |
+|---|---|
+| The mount's | It buffers only while its lease stands by that clock. |
+| The leader's | Nine tenths of the write's age exceed the time since the lapse. A frozen mount only understates the age. |
+| Neither | Nothing can show it ([F1](F1-clocks-date-a-lost-write-too-early.md) has the proof). The answer is the present epochs. |
+
+Two other rules were tried. Dating by age with any clock gave F1. Always naming the present epochs broke P11 again, in the promise check's run `lapses`, seed 86103.
 
 If the epoch that the leader names still lasts, it now ends it. So an overwrite that follows the report of the loss is in a later one, even if nothing has fenced the file, as after a full disk, or if the leader is new, or the mount's clocks stood still.
 Losses end one epoch of a group in 30 s at most, or any user could keep the group from deciding its writes.
@@ -35,8 +41,7 @@ What is left is refused as before:
 - Bytes that are compacted before this mount reads them. A compaction's record would have to say how old each of its bytes is. Comparing them with a copy of what lay beneath the lost write cannot work:
   an overwrite may repeat some of those bytes, and a byte that differs may come from an older write that failed and landed late.
 - An overwrite in the epoch that the leader names. That is one that was made before the mount could ask, if the loss had no lapse or the leader has changed since, or within 30 s of another loss in that group.
-- An overwrite in an epoch that began within a tenth of the time for which the mount was away.
-- An overwrite during a freeze that stopped the mount's clocks. Nothing can tell a write just before that freeze from one just after it.
+- With only the leader's clock trusted, an overwrite while the mount was away, if it was frozen or was away for more than about ten leases.
 
 An `O_TRUNC` or `ftruncate` by a caller that the mount cannot see is refused too, if it names the size that the file has without the lost bytes. It may be the kernel's own ([D1](D1-failed-async-write-truncates.md)),
 and to forget the loss for that would let a later `fsync` succeed. A truncate by name ends the loss, and so does deleting the file.

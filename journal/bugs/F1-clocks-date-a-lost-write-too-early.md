@@ -39,4 +39,5 @@ The choice was reversed, because a refusal is better than a wrong answer. A loss
 
 ## Cost
 
-Bytes that another node overwrote while this one was away give `EIO` here until they are written again, or the file is emptied or deleted. That widens A11.
+Bytes that another node overwrote while this one was away give `EIO` here until they are written again, or the file is emptied or deleted. That broke P11, so
+[A11](A11-saved-bytes-refused-after-a-loss.md) now dates a loss by its lapse wherever the mount or the leader has a clock that is never frozen. The scene above needs both to freeze.

@@ -18,6 +18,7 @@ p.add_argument('--mounts', type=int, default=3)
 p.add_argument('--deadline', type=int, default=20)
 p.add_argument('--code')
 p.add_argument('--buffered', action='store_true')
+p.add_argument('--trust-clocks', action='store_true', help='for the mounts')
 p.add_argument('--preload', action='store_true', help="run the first mount's clients under `stripeline run`")
 p.add_argument('--no-operator', action='store_true', help='never tell the cluster that a server is lost')
 p.add_argument('--signals', action='store_true', help='the clients catch 20 signals a second')
@@ -439,7 +440,7 @@ def finish(processes, seconds):
         with contextlib.suppress(sp.TimeoutExpired): process.wait(max(0, end - now()))
 
 
-c = Cluster(A.servers, A.code, A.deadline, A.mounts, lambda **e: note(op='exit', **e), A.disk)
+c = Cluster(A.servers, A.code, A.deadline, A.mounts, lambda **e: note(op='exit', **e), A.disk, A.trust_clocks)
 os.mkdir(c.mnt[0] + '/w'), os.chmod(c.mnt[0] + '/w', 0o777)
 if A.buffered: must(sh(f'{BIN} setstripe {c.mnt[0]}/w --buffered'))
 for folder in 'names', 'race', 'slabs', 'moving': os.mkdir(f'{c.mnt[0]}/w/{folder}')

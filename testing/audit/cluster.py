@@ -16,7 +16,8 @@ def sh(command, seconds=120):
 
 class Cluster:
     """`m` is the metadata node, `s0`.. are storage servers and `f0`.. are mounts. Each has a gid of its own, by which nft knows its packets."""
-    def __init__(s, servers, code, deadline, mounts, on_exit, disk=None):
+    def __init__(s, servers, code, deadline, mounts, on_exit, disk=None, trust_clocks=False):
+        s.trust = ['--trust-clocks'] * trust_clocks
         assert os.getpid() == 1, 'start this through testing/audit/run'
         s.root, s.deadline, s.on_exit, s.p = SCRATCH + '/cluster', deadline, on_exit, {}
         s.key, s.stores = s.root + '/key', [f's{i}' for i in range(servers)]
@@ -50,7 +51,7 @@ class Cluster:
     def mount(s, i):
         d, x = f'{s.root}/mnt{i}', f'f{i}'
         if x not in s.p: os.mkdir(d)
-        s.launch(x, 'mount', d, '--deadline', f'{s.deadline}s', '--keep-page-limit', '--threads', '2')
+        s.launch(x, 'mount', d, '--deadline', f'{s.deadline}s', '--keep-page-limit', '--threads', '2', *s.trust)
         for _ in range(300):  # a dead mount stays listed until the new one has cleared it
             if not sh(f'stat -f {d} >/dev/null && grep -q "{d} " /proc/mounts || echo no', 5): break
             time.sleep(.2)

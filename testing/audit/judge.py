@@ -246,7 +246,9 @@ class Judge:
         def is_lost(x):
             return x['buffered'] and x['ok'] and x['mount'] == e['mount'] and x['t0'] < e['t1'] and x['synced'] == NEVER and any(
                 map(cuts_off, s.faults(dict(x, t1=x['t1'] + 5)))) and not is_over(x)
-        def is_latest(x, at): return x in possible([EMPTY, *(y for y in s.files[e['file']] if covers(y, at))], e)
+        def is_undated(x, y):  # with no trusted clock, `y` may have come before `x` until the mount is back and has reported its loss
+            return not s.run.get('trust_clocks') and any(cuts_off(f) and y['t0'] < f['t1'] + 5 for f in s.faults(dict(x, t1=x['t1'] + 5)))
+        def is_latest(x, at): return x in possible([EMPTY, *(y for y in s.files[e['file']] if covers(y, at) and (y is x or not is_undated(x, y)))], e)
         def is_met(x): return e['op'] != 'read' or any(is_latest(x, at) for at in cuts(e['file']) if e['at'] <= at < e['size'])
         return e.get('error') == 'EIO' and e['op'] in ('read', 'fsync', 'unlock') and any(is_lost(x) and is_met(x) for x in s.files[e['file']])
 

@@ -111,6 +111,7 @@ impl Daemon {
         let mut tuning = Tuning::default();
         tuning.cluster.grace = self.grace.unwrap_or(tuning.cluster.grace);
         tuning.store.trusts_clock = self.trust_clocks || !host::may_be_frozen();
+        tuning.cluster.trusts_clock = tuning.store.trusts_clock;
         Ok(Config {
             dir: self.dir.clone(),
             anchors,

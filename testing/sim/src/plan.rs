@@ -279,6 +279,7 @@ impl Plan {
         tuning.cluster.grace = self.grace;
         tuning.cluster.unit = self.unit;
         tuning.store.trusts_clock = self.trusts_clocks;
+        tuning.cluster.trusts_clock = self.trusts_clocks;
         tuning.cluster.chunk = Some(self.chunk);
         if !self.shrunken {
             return tuning;

@@ -34,7 +34,11 @@ impl Session {
                 })
                 .await;
             let epochs = match latest {
-                Some(_) => self.patient.call(DateLoss(groups)).await,
+                Some((accepted, lease)) => {
+                    let (age, trusts_clock) =
+                        (self.host.uptime().saturating_sub(accepted), self.servers.options().trusts_clocks);
+                    self.patient.call(DateLoss { groups, lease, age, trusts_clock }).await
+                }
                 None => Ok(Vec::new()),
             };
             let Ok(epochs) = epochs.inspect_err(|error| tracing::warn!(%error, "cannot report lost writes"))

@@ -75,11 +75,13 @@ pub struct Tuning {
     pub unit: u32,
     /// The size of a chunk, if not the usual; rounded down to whole rows of units. Fixed likewise.
     pub chunk: Option<u32>,
+    /// Whether this machine is never frozen with its clocks stopped.
+    pub trusts_clock: bool,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { grace: Duration::from_secs(60), unit: layout::DEFAULT_UNIT, chunk: None }
+        Self { grace: Duration::from_secs(60), unit: layout::DEFAULT_UNIT, chunk: None, trusts_clock: false }
     }
 }
 

@@ -47,7 +47,7 @@ pub struct Service {
     pub(super) attendance: Mutex<Attendance>,
     pub(super) reconciler: Mutex<Reconciler>,
     pub(super) fence_pacer: Mutex<super::epochs::FencePacer>,
-    pub(super) loss_pacer: Mutex<super::losses::LossPacer>,
+    pub(super) loss_dating: Mutex<super::losses::LossDating>,
     pub(super) chronicle: Mutex<Chronicle>,
     /// Wakes the heartbeats that are held: a group has changed, or the roll is called.
     pub(super) summons: watch::Sender<()>,
@@ -90,7 +90,7 @@ impl Service {
             attendance: Mutex::default(),
             reconciler: Mutex::default(),
             fence_pacer: Mutex::default(),
-            loss_pacer: Mutex::default(),
+            loss_dating: Mutex::default(),
             chronicle: Mutex::default(),
             summons: watch::Sender::new(()),
             reports: watch::Sender::new(()),

@@ -307,6 +307,7 @@ impl Leases {
     /// The files to fence are chosen only once the revocations are committed, because an open may be on its way until
     /// then. All the fences start from the same epochs, so a whole job's death costs each group one.
     async fn lapse_all(&self, leases: Vec<LeaseId>) -> Result<(), NotLeader> {
+        self.cluster.note_lapses(&leases)?;
         let revoke = |&lease| {
             let change = Change::LapseInPart { lease, settled: BTreeSet::new(), kept: BTreeSet::new() };
             self.leader.propose(None, Command::new(&self.leader, change))

@@ -106,8 +106,8 @@ fn a_woken_node_answers_nothing_from_its_dead_buffer() {
             let late =
                 futures::future::join4(file.read(0, 5), file.read(0, 14), file.measure(), a.stat(file.id()));
             let (overwritten, read, measure, stat) = halt(site, how, overwrite(&b, "f"), late).await;
-            // The node cannot tell which write was the later.
-            assert!(overwritten.is_err(), "{how:?}");
+            // A node that may have been frozen cannot tell which write was the later.
+            assert_eq!(overwritten.ok(), trusts_clocks.then(|| "fresh".into()), "{how:?}");
             assert!(read.is_err() && measure.is_err(), "{how:?}: {read:?} {measure:?}");
             assert_eq!(stat.unwrap().size, 5);
         });

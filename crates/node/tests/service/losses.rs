@@ -14,8 +14,12 @@ use crate::site::{Site, await_leader, scenario, seconds};
 
 /// A buffering client, and its descriptor on `directory/new`, which holds "saved".
 async fn writer(site: &mut Site) -> (Client, Handle) {
+    writer_with(site, false).await
+}
+
+async fn writer_with(site: &mut Site, trusts_clocks: bool) -> (Client, Handle) {
     await_leader(&site.cluster(5).await, "m0").await;
-    let client = site.client_with("a", Options { buffered: true, ..Options::default() }).await;
+    let client = site.client_with("a", Options { buffered: true, trusts_clocks, ..Options::default() }).await;
     client.mkdir(ROOT, b"top", Permissions::default()).await.unwrap();
     let top = client.find(ROOT, b"top").await.unwrap().id;
     client.mkdir(top, b"directory", Permissions::default()).await.unwrap();
@@ -299,7 +303,39 @@ fn an_overwrite_can_be_read_though_the_leader_that_knew_the_time_of_the_loss_has
     });
 }
 
-/// Only a clock could tell such an overwrite from one that came before the lost write.
+#[test]
+fn lost_bytes_that_were_overwritten_while_their_node_was_away_can_be_read_if_a_clock_is_trusted() {
+    for is_the_nodes in [true, false] {
+        scenario(async |site| {
+            site.leader_trusts_clock = !is_the_nodes;
+            let ((_client, file), machine) = (writer_with(site, is_the_nodes).await, site.world.node("a"));
+            file.write(0, b"lost!").await.unwrap();
+            machine.pause();
+            overwrite(site, 1, b"new").await;
+            sleep(seconds(20)).await;
+            machine.resume();
+            assert_eq!(file.read(1, 3).await.unwrap(), "new");
+            assert!(file.read(0, 4).await.is_err() && file.read_into(1, &mut [0; 4]).await.is_err());
+            assert!(file.check_end(5).await.is_err() && file.sync().await.is_err());
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_trusts_its_clock_sees_that_a_frozen_node_accepted_its_write_after_the_lapse() {
+    scenario(async |site| {
+        site.leader_trusts_clock = true;
+        let machine = site.world.node("a");
+        machine.set_clock_rate(110);
+        let (client, file) = writer(site).await;
+        machine.freeze(overwrite(site, 5, b"old!")).await;
+        lose_a_write(site, &file).await;
+        let read = reopen(&client).await.read(5, 4).await;
+        assert!(read.is_err(), "{read:?}");
+    });
+}
+
+/// Only a trusted clock could tell such an overwrite from one that came before the lost write.
 #[test]
 fn lost_bytes_that_were_overwritten_while_their_node_was_away_are_refused_there_until_they_are_written_again()
 {
@@ -348,10 +384,12 @@ fn what_another_node_wrote_during_a_freeze_is_not_read_in_place_of_a_later_write
 /// client's, as when it has been frozen, that epoch seems to have begun after the lost write.
 #[test]
 fn an_earlier_write_is_not_read_in_place_of_a_lost_one_though_the_clocks_run_at_different_rates() {
-    for (machine, percent) in [("a", 110), ("m0", 90), ("m0", 10)] {
+    for (machine, percent, trusts_clocks) in
+        [("a", 110, false), ("a", 110, true), ("m0", 90, false), ("m0", 10, false)]
+    {
         scenario(async |site| {
             site.world.node(machine).set_clock_rate(percent);
-            let (client, file) = writer(site).await;
+            let (client, file) = writer_with(site, trusts_clocks).await;
             let group = file.layout().first_group();
             drop(file);
             sleep(seconds(10)).await;

@@ -35,6 +35,7 @@ pub fn scenario(test: impl AsyncFn(&mut Site)) {
                 clients: 0,
                 pile_limit,
                 page_limit,
+                leader_trusts_clock: false,
                 engine,
                 key: key(),
             };
@@ -51,6 +52,7 @@ pub struct Site {
     /// For the servers that are started from now on.
     pub pile_limit: usize,
     pub page_limit: usize,
+    pub leader_trusts_clock: bool,
     /// Likewise, for all nodes.
     pub engine: engine::Options,
     /// For the nodes and clients that are started from now on.
@@ -79,6 +81,7 @@ impl Site {
             tuning.store.engine = self.engine.clone();
             tuning.store.pile_limit = self.pile_limit;
             tuning.store.page_limit = self.page_limit;
+            tuning.cluster.trusts_clock = self.leader_trusts_clock;
             let (listen, meta) = (address.clone(), addresses(known));
             let config = Config {
                 dir: "/node".into(),

@@ -110,7 +110,16 @@ pub struct Notices {
     pub offers: Vec<FileId>,
 }
 
-/// Asks for the present epoch of each group, and has it ended. A client that has lost buffered writes can then tell the records
-/// that came after them. Groups that the service does not know are left out of the reply.
+/// Asks, for each group, for an epoch that it had not gone beyond when a lost buffered write was accepted, and has that
+/// epoch ended. The client can then tell the records that came after the write.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct DateLoss(pub Vec<crate::GroupId>);
+pub struct DateLoss {
+    /// Those that the service does not know are left out of the reply.
+    pub groups: Vec<crate::GroupId>,
+    /// The lease under which the write was accepted.
+    pub lease: LeaseId,
+    /// How long ago that was, by the client's clock.
+    pub age: std::time::Duration,
+    /// Whether that clock is never frozen, so that the lease really stood.
+    pub trusts_clock: bool,
+}

@@ -12,19 +12,20 @@
 //!
 //! A truncate to nothing, by any client, ends all but the first, and so does deleting the file.
 //!
-//! Another client's write is known to be later if its version is of an epoch that began after the last loss was
-//! reported to the service. It mends nothing but reads, because it may have been an append.
+//! Another client's write is known to be later if its version is of an epoch that began after the last lost write,
+//! by the word of the service. It mends nothing but reads, because it may have been an append.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use protocol::namespace::LeaseId;
 use protocol::{At, Epoch, Generation, GroupId, Version, WriterId};
 
 use crate::{Error, Result};
 
-/// When a write was accepted, by the host's uptime. It only tells a later loss from more news of an earlier one.
-pub(in crate::session) type Moment = Duration;
+/// When a write was accepted: the host's uptime, and the lease that the client had.
+pub(in crate::session) type Moment = (Duration, LeaseId);
 
 #[derive(Clone, Default)]
 pub(in crate::session) struct Losses {
