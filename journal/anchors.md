@@ -28,6 +28,7 @@ The cost is one rename and one sync of a directory each second for each busy eng
 ## An old voter must say why it is silent
 
 At first an old voter answered as if no voter were there. Seed 5310051 at `9d8b19c1` then left four voters without a leader for good: one was an old copy, and two others had restarted.
+Seed 2464 at `fa7442f6` was the same, after a power cut. It showed as a read that found too few storage servers, because none could register.
 Three ayes, two of them unproven, cannot outvote two old disks and a silent voter. Before the anchors the old voter had answered, and four of four are always enough.
 
 Now it answers that it is an old copy, and an election or poll that hears this allows for one more old disk instead of two. Any majority of an even set outvotes one.

@@ -71,6 +71,7 @@ pub(crate) struct Cluster {
     pub(crate) has_operator: Cell<bool>,
     /// Whether that operator, too, must leave an awaited server alone.
     pub(crate) forbids_force: Cell<bool>,
+    pub(crate) excuses: crate::excuses::Excuses,
 }
 
 impl Cluster {
@@ -91,6 +92,7 @@ impl Cluster {
             may_be_old_copies: Cell::new(false),
             has_operator,
             forbids_force: Cell::default(),
+            excuses: crate::excuses::Excuses::new(world),
         };
         (0..plan.metadata_nodes).for_each(|_| cluster.add(Role::Meta));
         (0..plan.servers.max(MIN_DOMAINS)).for_each(|_| cluster.add(Role::Store));

@@ -39,6 +39,8 @@ pub(crate) enum Target {
     Everything,
     /// The metadata service's history. A restore ends every lease, however soon it is over.
     History,
+    /// The operator forces a server out.
+    Force,
 }
 
 /// A call that returned an error.
@@ -119,11 +121,9 @@ impl Excuses {
             Error::Unwritten(range) => call
                 .open
                 .is_some_and(|(file, _)| has_unfinished_write(history, file, range.start, call.began, plan)),
-            Error::Fenced => may_have_lapsed(),
+            Error::Fenced => !call.only_looks && may_have_lapsed() && may_have_a_successor(history, call),
             // Only force makes bytes suspect.
-            Error::Suspect(_) => {
-                met(&Target::Everything) || self.world.count_rare("awaited server removed") > 0
-            }
+            Error::Suspect(_) => met(&Target::Everything) || self.was_forced_since_emptied(history, call),
             Error::Refused(Refusal::LockLost) => self.may_have_lost_a_lock(call.machine, call.began),
             Error::Refused(Refusal::Forgotten) => met(&Target::History),
             Error::Lost(file) => self
@@ -184,6 +184,17 @@ impl Excuses {
             || self
                 .disturbed_for(&Target::Client(machine.clone()), since)
                 .is_some_and(|time| time >= SHORTEST_LAPSE)
+    }
+
+    /// Whether a server has been forced out since the call's file was created, or last emptied.
+    fn was_forced_since_emptied(&self, history: &History, call: &FailedCall) -> bool {
+        let Some((file, _)) = call.open else { return false };
+        let events = || history.events().iter();
+        let created = events().find(|it| matches!(it.call, Call::Create { .. }) && may_name(it, file));
+        let emptied = events()
+            .rfind(|it| it.call == Call::Truncate { file, size: 0 } && it.outcome == checker::Outcome::Done);
+        let since = Duration::from_nanos(emptied.or(created).map_or(0, |event| event.start));
+        self.disturbed_for(&Target::Force, since).is_some()
     }
 
     /// Whether a descriptor that was open after `since` may have lost its lock.
@@ -248,6 +259,19 @@ fn has_unfinished_write(history: &History, file: u64, byte: u64, now: Duration, 
     events().any(|event| writes_it(event) && !is_stored(event) && event.end >= repaired)
 }
 
+/// Whether the call's file may have been truncated, or opened again, since its descriptor was opened.
+fn may_have_a_successor(history: &History, call: &FailedCall) -> bool {
+    let Some((file, opened)) = call.open else { return false };
+    let since = || history.events().iter().filter(|event| event.end >= opened.as_nanos() as u64);
+    since().any(|event| matches!(event.call, Call::Truncate { file: cut, .. } if cut == file))
+        || since().filter(|it| matches!(it.call, Call::Create { .. }) && may_name(it, file)).count() > 1
+}
+
+fn may_name(event: &Event, file: u64) -> bool {
+    use checker::Outcome::{Failed, File, Pending};
+    event.outcome == File(file) || matches!(event.outcome, Pending | Failed(_))
+}
+
 fn may_remove_a_name(event: &Event) -> bool {
     matches!(event.call, Call::Rename { .. } | Call::Unlink { .. })
 }
@@ -295,6 +319,12 @@ mod tests {
         assert!(!is_excused_after(0, Call::Sync { file: 1 }));
         assert!(is_excused_after(1, Call::Sync { file: 1 }));
         assert!(is_excused_after(0, Call::Truncate { file: 1, size: 1 }));
+    }
+
+    #[test]
+    fn suspect_bytes_need_a_forced_removal_and_a_fence_needs_a_lapse() {
+        let cut = [(1, Call::Truncate { file: 1, size: 1 }, Outcome::Done)];
+        assert!(!is_excused(Error::Suspect(0), true, &cut) && !is_excused(Error::Fenced, false, &cut));
     }
 
     #[test]

@@ -83,6 +83,7 @@ async fn remove_servers(cluster: &Cluster) -> Infallible {
         let named: BTreeSet<_> = awaited.map(|server| server.id).collect();
         for &server in named.intersection(&named_before) {
             tracing::debug!(rare = "awaited server removed", %server);
+            let _forcing = cluster.excuses.disturb(crate::excuses::Target::Force);
             let answer =
                 cluster.service().call(Retire { server, how: Retirement::ForceTrustingClocks }).await;
             tracing::debug!(%server, ?answer, "has forced a server out");

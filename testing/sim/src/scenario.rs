@@ -95,7 +95,8 @@ async fn run(
     trouble: impl AsyncFnOnce(&Cluster, &Workload) -> Result<(), Failure>,
 ) -> Result<Summary, Failure> {
     tracing::debug!("{plan:?}");
-    let (cluster, workload) = (Cluster::start(world, &plan), Workload::new(world, &plan));
+    let cluster = Cluster::start(world, &plan);
+    let workload = Workload::new(world, &plan, cluster.excuses.clone());
     let life = async {
         Box::pin(begin(&cluster, &workload)).await?;
         Box::pin(trouble(&cluster, &workload)).await?;

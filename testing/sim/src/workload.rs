@@ -113,7 +113,7 @@ impl Ledger {
 }
 
 impl Workload {
-    pub(crate) fn new(world: &World, plan: &Plan) -> Self {
+    pub(crate) fn new(world: &World, plan: &Plan, excuses: Excuses) -> Self {
         let dice = world.dice().fork();
         let hot = [0; 2].map(|_| dice.range(0..plan.span));
         let (ledger, storm) = (Mutex::default(), watch::Sender::new(true));
@@ -123,7 +123,7 @@ impl Workload {
             dice,
             hot,
             ledger,
-            excuses: Excuses::new(world),
+            excuses,
             storm,
             acknowledged: Notify::new(),
         }))
