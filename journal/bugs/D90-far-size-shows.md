@@ -1,6 +1,6 @@
 # D90. A few calls go by the far size
 
-Status: open
+Status: fixed, but for a remainder that is part of the fault model
 
 ## How it showed
 
