@@ -50,6 +50,8 @@ An idle watchdog has 1.8 MiB of memory of its own.
 
 ## Not built: pages that another node has added
 
+The second way was [built later](bugs/D13-kernel-answers-from-its-caches.md#the-last-four-fixes).
+
 A fault at or beyond the kernel's size gives `SIGBUS` with no request. Two ways were worked out, and neither closes it.
 
 - **Keep the size far for mapped files**, and fail each read that covers a page wholly beyond the end. But `splice` uses the same size and the same pages, and would give the zeros that pad the last page, every time, wherever the mount cannot set `O_DIRECT` first.

@@ -1,6 +1,6 @@
 # D13. Calls that the kernel answers from its kept size or pages
 
-Status: partly fixed
+Status: fixed, but for [what no mount can close](#what-no-mount-can-close), which is in the fault model
 
 ## How it showed
 
@@ -20,7 +20,7 @@ and raises the kernel's size for the rest. The reader waits, so this is right ev
 - It raised the size by `fstat`, whose answer the kernel can drop. A store is never dropped.
 - The kernel gives no `ETXTBSY` for such files. The mount now does (`programs.rs`).
 - A copy's length is cut to the kept size before the event. If that has left nothing of a file that has more, the mount refuses the call.
-  Another thread may raise the size in between, so a copy that starts in a rise of the last 2 s is refused too, unless its thread was told of it (`rises.rs`).
+  Another thread may raise the size in between, so a copy that starts in a rise is refused too, unless its thread was told of it (`rises.rs`).
 
 ### Mappings
 
@@ -40,17 +40,52 @@ We did not use read leases, which refuse the write. A fault cannot do without on
 | The mount gave up that `stat` after 8 tries or 5 s, and answered all the same. Across three stalls of 6.5 s, 11 touches below the size that `fstat` had given then failed. | It goes on until the kernel's size is large enough, and fails with `EIO` at the deadline. No touch of 646 then failed. `the_kernel_keeps_the_size_…` in `mounted/mappings.rs` stalls the servers at that very step. |
 | An open waits in the kernel, unkillably, for the pages that are being read, and some reads now have no deadline. | The open waits for those in the mount, until the deadline. |
 
-## What is left
+## The last four fixes
 
-The [watchdog](../watchdog.md) has closed the cases of a paused or killed daemon and of a dirty page, and lists what it leaves. A mount that is detached or covered now [reaches itself](../reaching-the-mount.md).
+The [watchdog](../watchdog.md) had closed the cases of a paused or killed daemon. These were left.
 
-- **A mapping beyond the kept size.** `filemap_fault` returns `SIGBUS` there before it asks for anything. `fsnotify_mmap_perm` sends only pre-content events, which FUSE does not allow, so the mount cannot even know of that mapping.
-- **An eviction that takes more than half a second**, as one of many gigabytes may, can end after the write has stopped waiting.
-- **Mounts with no gate,** for files whose size must be [near](../far-size.md). `fanotify_init` gives permission events only with `CAP_SYS_ADMIN` in the first user namespace.
-- **Some copies.** The event does not say which call it is, nor which size the kernel went by. So an unseen caller's opens get the far size, but its copy is not refused once the size must be near. Nor is one that takes over 2 s to reach the gate while another call raises the size.
+| what was wrong | the rule now | what else was considered |
+|---|---|---|
+| A mapping gave `SIGBUS` in added pages, and reads of a mapped file stopped at its old end. | From the first fault, every measure of the file watches its end. At a notice the mount measures again and raises the size, and only then does the write return. | Raising to the end of the notified record saves the measure. But that record may never complete, and a `stat` that finds it absent lowers the size after the last notice. Watching only the mount's own measures has the same hole. A far size makes every splice give the last page's padding. |
+| With no gate, a first splice could give zeros, and left the size near until the last close. | A splice that the mount can see is never given a page. The mount sets `O_DIRECT`, fails the request, and restarts the call as it leaves the kernel. This deleted the queued eviction and the search of the caller's mappings. | Failing it with no restart gives `EIO` to every `cp` to another file system. Holding rises back until the caller has left needs a hook in every reply that has a size. |
+| An eviction of over 1.7 s ended its session, so the write went on. | The mount goes on renewing, and says that it has not finished. The write waits for up to 20 s. | With no limit, one stuck page would block a file's writers for good. |
+| A copy that stalled for 2 s before the gate returned 0. | Rises are remembered until the last close. | |
 
-In none of these can the call be made to wait or fail. Most send the mount nothing at all. A copy does stop at the gate, but an unseen caller's looks like every other read there, and each read at the end of a file that has grown
-would have to be refused. And the writer cannot wait for the eviction in place of the reader, because it cannot tell a slow mount from one that is gone for good.
+## What no mount can close
+
+Each case rests on two facts. `fuse_file_mmap`, `io_submit`, `splice` and `copy_file_range` send no request before they use the kernel's size, and the `OPEN` before them is the same as one for plain reads. And the kernel has one size for each inode.
+
+### An old end, with no gate or for an unseen caller
+
+`fuse_direct_IO`, `generic_copy_file_checks` and `filemap_splice_read` return 0 at or beyond the size. With no gate nothing reaches the mount, and `fanotify_init` gives permission events only with `CAP_SYS_ADMIN` in the first user namespace.
+So the size must be large enough before the call, and there are two ways to see to that.
+
+- **Keep it far.** The mount does, except while another call needs it near: `generic_write_checks` takes an append's position and its test of `RLIMIT_FSIZE` from it, `generic_file_llseek` a seek's result, and `filemap_splice_read` the end of a page's data.
+- **Have each write that makes the file longer wait for this node.** The mount does that for files that it knows to be mapped. For the others it would have to do so for every descriptor that can read, beside `>>`, a seek to the end or `ulimit -f`.
+  That adds a round trip to each such node to ordinary appends and checkpoints (figures below). It would still fail on a node that is paused or cut off, whose size can then only be old or far.
+
+To refuse such opens would forbid `tail -f` beside `>>`, and MPI-IO across nodes under a limit on file size.
+
+An unseen caller's copy does stop at the gate, but `generic_copy_file_checks` has cut its length to 0 before `rw_verify_area`. Its event is the same as that of a plain read, so to refuse it is to refuse every read of a file that has grown.
+A seen copy has one such case: its event is the same whether it began just before or after a write on its own node raised the size, and to refuse both would fail one thread's copy of what another has written.
+
+### `SIGBUS` before the first fault
+
+`filemap_fault` returns `SIGBUS` beyond the size before it asks for anything, and `fsnotify_mmap_perm` sends only pre-content events, which FUSE does not allow. So a mapping whose first touch is beyond the size is unknown to the mount.
+To serve it, every open would need a watch, or the far size, which `losetup` and `finit_module` take for the truth. It is a refusal and gives no wrong byte. It needs a program that touches bytes beyond every size that it has been told.
+
+### Zeros from a splice
+
+`filemap_splice_read` takes its pages, and then reads the size, with no lock between. If the size rises there, it gives the last page's padding. The mount must serve that page to faults, or no program could run, and it must
+let the size rise. An unseen splice sends the same `READ` as a fault. With no gate, a splice that finds a mapping's page sends nothing. Nor is the mount told when the splice has read the size.
+So an unseen caller's fault starts no watch on the end: that would turn an early end, which `fstat` avoids, into zeros, which nothing avoids.
+
+Linux has spliced from such files through the page cache since 6.5. Joanne Koong has posted a patch that uses `copy_splice_read` for `FOPEN_DIRECT_IO` (it is tagged `Fixes: 2cb1e08985e3`), which would end this case. Our 7.3 lacks it.
+
+### A silent node that evicts late
+
+A mapped page is read with no call, and only a process on that node can evict it. A node that is cut off and slow, or whose mount and watchdog are both dead, sends the servers exactly what a node without power does: nothing.
+Writers must not wait for that one for ever, and any limit can be exceeded by a node that has no CPU.
 
 ## Pushing sizes: built roughly, and taken out
 
@@ -83,7 +118,7 @@ notice the zeros. So we took it out. It would also leave a mount that is cut off
 
 ## Test
 
-`cli/tests/cluster/mounted/gate.rs`. Its `as_root_…` tests fail without the gate, except that of `ETXTBSY`, which fails with the gate alone. The race of a copy showed once in 300 without `rises.rs`. `known_bug_d13_…` show what is left.
+`cli/tests/cluster/mounted/gate.rs`. Its `as_root_…` tests fail without the gate, except that of `ETXTBSY`, which fails with the gate alone. The race of a copy showed once in 300 without `rises.rs`.
 Mappings are in `cli/tests/cluster/mounted/mappings.rs`. `sim/src/scenarios/watches.rs` has restarts, a replacement and a mount that is cut off. Watches are not in `testing/model/`.
 
 ## Cost

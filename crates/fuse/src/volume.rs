@@ -24,6 +24,7 @@ use crate::kernel::early_answers::HeldCalls;
 use crate::kernel::inodes::Inodes;
 use crate::kernel::pages::mappings::Mappings;
 use crate::kernel::pages::read_gate::Gate;
+use crate::kernel::pages::splices::HeldSplices;
 use crate::kernel::release_barrier::Backlog;
 use crate::kernel::root::Root;
 use crate::kernel::size::refresh::{Padding, Raises};
@@ -83,6 +84,7 @@ pub(crate) struct Volume {
     pub sightings: Sightings,
     pub open_directories: OpenDirectories,
     pub padding: Padding,
+    pub held_splices: HeldSplices,
     pub mappings: Mappings,
     pub announcements: Announcements,
     pub patience: Patience,
@@ -127,6 +129,7 @@ impl Volume {
             sightings: Sightings::default(),
             open_directories: OpenDirectories::default(),
             padding: Padding::default(),
+            held_splices: HeldSplices::default(),
             mappings: Mappings::default(),
             announcements: Announcements::default(),
             parking: Parking::outside(&mount_point),

@@ -17,7 +17,7 @@ use crate::read_lease::HolderId;
 use crate::serving::{PeerList, Vouch};
 use crate::size::{Outline, Reach};
 use crate::users::Limit;
-use crate::watch::{Notice, Renew, WatchedLookup};
+use crate::watch::{Notice, Renew, WatchedLookup, WatchedMeasure};
 use crate::{
     At, Epoch, FencingToken, FileEvent, FileId, Generation, Group, Header, Holding, Mark, Seats, ServerId,
     Sighting, Truncation, Unwritten, Version,
@@ -51,6 +51,7 @@ crate::calls! {
         HandOver => bool,
         FindFrontier => Vec<Answer<Frontier>>,
         WatchedLookup => Found,
+        WatchedMeasure => Vec<Answer<Extent>>,
         Renew => Vec<Notice>,
         Vouch => Option<PeerList>,
         ListMarks => Vec<Answer<MarkPage>>,

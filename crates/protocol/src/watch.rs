@@ -4,6 +4,9 @@
 //! one that overlaps only once the watcher has dropped those bytes, or its *session* has run out. A record that the
 //! watcher did not see is lacked by m of the members that answered, so its writer needs the word of one of them.
 //!
+//! A file's *end* is watched in the same way, from the step that answers a measure. The kernel ends a mapping at the size
+//! that it keeps, so a write that makes the file longer must wait until the mount has raised that.
+//!
 //! A session is a read lease that can be renewed, and it rests on the same waits after a restart or a replacement: see
 //! [`crate::read_lease`]. It is renewed only in the epochs of its lookups. So a member that answered has left the epoch,
 //! and stopped renewing, before any replacement's fence lifts.
@@ -14,7 +17,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::read_lease::{HolderId, SERVER_TERM};
-use crate::store::Lookup;
+use crate::size::Reach;
+use crate::store::{Lookup, Measure};
 use crate::{FileId, Version, WriterId};
 
 /// A watcher starts to drop its bytes this long after it sent the last renewal that was answered. The rest of
@@ -23,6 +27,9 @@ pub const WATCHER_TERM: Duration = Duration::from_millis(1700);
 
 /// A server that has no notice for a watcher answers its renewal after this long.
 pub const RENEWAL_WAIT: Duration = Duration::from_millis(300);
+
+/// A watcher that needs long to drop its bytes, because gigabytes are mapped, keeps its session for up to this long meanwhile.
+pub const DROP_TIME_MAX: Duration = Duration::from_secs(20);
 
 const _: () = assert!(WATCHER_TERM.as_millis() + 500 <= SERVER_TERM.as_millis());
 
@@ -40,6 +47,24 @@ pub struct WatchId {
 pub struct WatchedLookup {
     /// What is asked.
     pub lookup: Lookup,
+    /// The watch.
+    pub watch: Wanted,
+}
+
+/// A measure that also watches the file's end. It is refused unless the session stands.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WatchedMeasure {
+    /// What is asked.
+    pub measure: Measure,
+    /// The watch.
+    pub watch: Wanted,
+    /// The watcher knows that the file reaches this far, and need not be told of records that reach no further.
+    pub known: Reach,
+}
+
+/// The watch that a request asks for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Wanted {
     /// The watcher's session at this server.
     pub session: HolderId,
     /// See [`WatchId::serial`].
@@ -67,14 +92,17 @@ impl OwnWrites {
     }
 }
 
-/// Renews a session, and asks for notices. It also says that the bytes of all earlier notices have been dropped. So a
-/// watcher sends one at a time, and none after one has failed.
+/// Renews a session, and asks for notices. It also speaks of all earlier notices, so a watcher sends one at a time, and
+/// none after one has failed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renew {
     /// It is random.
     pub session: HolderId,
     /// Whether it begins the session. It is then answered at once.
     pub is_first: bool,
+    /// Whether the bytes of all earlier notices have been dropped. If not, their changes go on waiting, and this is
+    /// answered at once and with no notice.
+    pub has_dropped: bool,
     /// Watches that are no longer needed.
     pub ended: Vec<WatchId>,
 }
@@ -86,6 +114,19 @@ pub struct Notice {
     pub watch: WatchId,
     /// Their file offsets.
     pub range: Range<u64>,
-    /// Whether a truncate has taken them.
-    pub is_cut: bool,
+    /// What has happened to them.
+    pub cause: Cause,
+}
+
+/// Why a cache must act.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// The bytes have been written.
+    Write,
+    /// The file has been truncated.
+    Truncation,
+    /// The file may have grown, so its end must be measured again. The range is empty.
+    Growth,
+    /// A server will no longer tell of changes. No server sends this.
+    Lapse,
 }

@@ -14,13 +14,14 @@ use layout::{MAX_CHUNK, MAX_FILE_SIZE};
 use protocol::guest::{Need, Visit};
 use protocol::history::Stamp;
 use protocol::quorum::MemberState;
+use protocol::size::Reach;
 use protocol::store::{
     Ack, Announce, Answer, Chunks, Clock, Deliver, Envelope, Extent, Fetch, FindCut, FindFrontier, Found,
     Frontier, HandOver, Learn, ListChunks, Lookup, MAX_ITEMS, Marks, Measure, Poll, Polled, Priority,
     Refusal, Release, Request, Write, WriteMode,
 };
 use protocol::users::Limit;
-use protocol::watch::WatchedLookup;
+use protocol::watch::{Wanted, WatchedLookup, WatchedMeasure};
 use protocol::{At, FileEvent, FileId, Header, Mark, Sabotage, Timestamp, Truncation, sabotaged, wire};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -28,7 +29,7 @@ use tokio::time::Instant;
 use transport::{Caller, Handler, Message};
 
 use crate::leases::serving;
-use crate::leases::watches::{Told, Wanted};
+use crate::leases::watches::Told;
 use crate::membership::Member;
 use crate::qos::shares::Share;
 use crate::server::{Seen, Server};
@@ -92,12 +93,11 @@ impl Handler for Server {
 
 /// The file that a request reads, writes or measures for a user. The servers' own traffic is paced instead.
 fn file_of_user_request(request: &Request) -> Option<FileId> {
-    if let Request::WatchedLookup(call) = request {
-        return Some(call.lookup.file);
-    }
-    match Need::of(request) {
-        Need::Any(file) | Need::Right(file, _) => Some(file),
-        Need::Nothing | Need::Key => None,
+    match (request, Need::of(request)) {
+        (Request::WatchedLookup(call), _) => Some(call.lookup.file),
+        (Request::WatchedMeasure(call), _) => Some(call.measure.file),
+        (_, Need::Any(file) | Need::Right(file, _)) => Some(file),
+        (_, Need::Nothing | Need::Key) => None,
     }
 }
 
@@ -202,9 +202,12 @@ impl Server {
             Request::Lookup(call) => {
                 async move { reply_with_bulk(self.look_up(&caller, &share, call, None).await) }.boxed()
             }
-            Request::WatchedLookup(WatchedLookup { lookup, session, serial, own }) => {
-                let watch = Some(Wanted { session, serial, own });
-                async move { reply_with_bulk(self.look_up(&caller, &share, lookup, watch).await) }.boxed()
+            Request::WatchedLookup(WatchedLookup { lookup, watch }) => {
+                async move { reply_with_bulk(self.look_up(&caller, &share, lookup, Some(watch)).await) }
+                    .boxed()
+            }
+            Request::WatchedMeasure(WatchedMeasure { measure, watch, known }) => {
+                async move { reply(Ok(self.measure(&share, measure, Some((watch, known))).await)) }.boxed()
             }
             Request::Renew(call) => async move { reply(self.renew(call).await) }.boxed(),
             // At once, so that a write behind it does not find the leases.
@@ -224,7 +227,9 @@ impl Server {
             Request::HandOver(call) => {
                 async move { reply_with_bulk(self.hand_over(&caller, &share, call).await) }.boxed()
             }
-            Request::Measure(call) => async move { reply(Ok(self.measure(&share, call).await)) }.boxed(),
+            Request::Measure(call) => {
+                async move { reply(Ok(self.measure(&share, call, None).await)) }.boxed()
+            }
             Request::FindFrontier(call) => async move { reply(Ok(self.find_frontier(call).await)) }.boxed(),
             Request::Survey(call) => {
                 async move { reply(self.proxy.survey(call).await.map_err(|_| Refusal::NotReady)) }.boxed()
@@ -489,10 +494,15 @@ impl Server {
         self.fetch(caller, share, fetch).await.map(|((), fragment)| (is_marked, fragment))
     }
 
-    async fn measure(&self, share: &Share, Measure { file, groups }: Measure) -> Vec<Answer<Extent>> {
+    async fn measure(
+        &self,
+        share: &Share,
+        Measure { file, groups }: Measure,
+        watch: Option<(Wanted, Reach)>,
+    ) -> Vec<Answer<Extent>> {
         let mut room = SizeBudget::new(self.config.tuning.pile_limit);
         let listed = share.list(|| {
-            let seen = Vec::from_iter(groups.iter().map(|&at| self.extent(at, file, &mut room)));
+            let seen = Vec::from_iter(groups.iter().map(|&at| self.extent(at, file, watch, &mut room)));
             let beyond = seen.iter().flatten().flat_map(|seen| &seen.value).map(|extent| extent.beyond.len());
             // Each group's answer takes memory too.
             let records = beyond.sum::<usize>() + 4 * seen.len();
@@ -508,8 +518,23 @@ impl Server {
         extents
     }
 
-    /// Waits for no write to reach the disk: see [`crate::arrivals`].
-    fn extent(&self, at: At, file: FileId, room: &mut SizeBudget) -> Answer<Seen<Answer<Extent>>> {
+    /// Waits for no write to reach the disk: see [`crate::arrivals`]. For a watch it does, because a record that it left out
+    /// would be acknowledged with no notice.
+    fn extent(
+        &self,
+        at: At,
+        file: FileId,
+        watch: Option<(Wanted, Reach)>,
+        room: &mut SizeBudget,
+    ) -> Answer<Seen<Answer<Extent>>> {
+        if let Some(watch) = watch {
+            return self.on_file(at, file, |member, shard| {
+                match self.watches.lock().watch_end(watch, at, file) {
+                    Ok(()) => shard.extent(file, member.word(), &BTreeSet::new(), room),
+                    Err(refusal) => Ok(Err(refusal)),
+                }
+            });
+        }
         let seen = self.on_file(at, file, |member, shard| {
             let left_out = self.arrivals.lock().unacknowledged(member.shard_id, self.engine.on_disk());
             shard.extent(file, member.word(), &left_out, room)
@@ -566,11 +591,7 @@ impl Server {
                 if matches!(fact, FileEvent::Settled(_)) && member.word() == MemberState::CaughtUp {
                     shard.clear_settled(file)?;
                 }
-                let told = match fact {
-                    FileEvent::Truncation(cut) => self.watches.lock().tell_of_cut(file, &cut),
-                    _ => Told::default(),
-                };
-                Ok(Ok((member.word(), told)))
+                Ok(Ok((member.word(), self.watches.lock().tell_of_event(file, &fact))))
             })
         };
         let answer = async |step| {

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use layout::Layout;
@@ -26,8 +26,9 @@ use protocol::{
 };
 use tokio::time::{Instant, timeout};
 
+use crate::data::watches::Watching;
 use crate::data::write::BAR_GRACE;
-use crate::rpc::peer::RpcError;
+use crate::rpc::peer::{Peer, Reply, RpcError};
 use crate::rpc::round::{Attempts, Event, Round, Stop};
 use crate::rpc::servers::GroupConns;
 use crate::{Error, Servers};
@@ -40,9 +41,28 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// Something to ask of each of a list of groups, which are named by their places in it.
 pub(super) trait Question: Sync {
     type Call: Call<Request = Request, Reply = Vec<Answer<Self::Answer>>>;
-    type Answer: Send + Sync;
+    type Answer: Send + Sync + 'static;
 
     fn call(&self, items: &[(usize, At)]) -> Self::Call;
+
+    /// Sends the call under a watch, if the question has one.
+    fn send_watched(
+        &self,
+        _: &Servers,
+        _: &Arc<Peer>,
+        _: &Self::Call,
+    ) -> Option<BoxFuture<'static, Reply<Self::Call>>> {
+        None
+    }
+
+    fn send(
+        &self,
+        servers: &Servers,
+        peer: &Arc<Peer>,
+        call: Self::Call,
+    ) -> BoxFuture<'static, Reply<Self::Call>> {
+        self.send_watched(servers, peer, &call).unwrap_or_else(|| peer.call(call, Bytes::new()).boxed())
+    }
 
     /// Whether one group has said enough. That may change with what others have said since.
     fn judge(&self, group: &Group, answers: &[(Seat, &Self::Answer)]) -> Result<(), Doubt>;
@@ -53,8 +73,9 @@ pub(super) trait Question: Sync {
     }
 }
 
-struct HowLong {
+struct HowLong<'a> {
     file: FileId,
+    watch: Option<Watching<'a>>,
     /// What the groups that are decided know together.
     known: Mutex<Outline>,
     /// The reach of the record that has kept each of the others undecided.
@@ -63,15 +84,15 @@ struct HowLong {
     stops_at_spill: bool,
 }
 
-impl HowLong {
-    fn of(file: FileId) -> Self {
-        Self { file, known: Mutex::default(), doubted: Mutex::default(), stops_at_spill: false }
+impl<'a> HowLong<'a> {
+    fn of(file: FileId, watch: Option<Watching<'a>>) -> Self {
+        Self { file, watch, known: Mutex::default(), doubted: Mutex::default(), stops_at_spill: false }
     }
 
     /// Asks a read quorum and one spare. Returns whether that was enough, as it is once the last record is marked.
     async fn sample(&self, servers: &Servers, roster: &GroupConns) -> bool {
         let (code, call) = (roster.group.code, self.call(&[(0, roster.group.at())]));
-        let ask = |seat| roster.peer(seat).call(call.clone(), Bytes::new()).map(move |reply| (seat, reply));
+        let ask = |seat| self.send(servers, roster.peer(seat), call.clone()).map(move |reply| (seat, reply));
         let seats = code.seats().chain(code.seats()).skip(self.file.0 as usize % code.n());
         let mut calls: FuturesUnordered<_> =
             seats.take(code.n().min(servers.read_width(code) + 1)).map(ask).collect();
@@ -88,9 +109,18 @@ impl HowLong {
     }
 }
 
-impl Question for HowLong {
+impl Question for HowLong<'_> {
     type Call = Measure;
     type Answer = Extent;
+
+    fn send_watched(
+        &self,
+        servers: &Servers,
+        peer: &Arc<Peer>,
+        call: &Measure,
+    ) -> Option<BoxFuture<'static, Reply<Measure>>> {
+        self.watch.map(|watch| watch.measure(servers, peer, call.clone()))
+    }
 
     fn call(&self, items: &[(usize, At)]) -> Measure {
         Measure { file: self.file, groups: items.iter().map(|(_, at)| *at).collect() }
@@ -324,7 +354,16 @@ impl Servers {
 
     /// What these groups together know of a file's size.
     pub async fn outline(&self, file: FileId, groups: &[GroupId]) -> Result<Outline, Error> {
-        let question = HowLong::of(file);
+        self.outline_under(file, groups, None).await
+    }
+
+    pub(crate) async fn outline_under(
+        &self,
+        file: FileId,
+        groups: &[GroupId],
+        watch: Option<Watching<'_>>,
+    ) -> Result<Outline, Error> {
+        let question = HowLong::of(file, watch);
         self.canvass(&question, groups).await?;
         Ok(question.known.into_inner())
     }
@@ -334,8 +373,9 @@ impl Servers {
         &self,
         file: FileId,
         first: GroupId,
+        watch: Option<Watching<'_>>,
     ) -> Result<Option<Outline>, Error> {
-        let question = HowLong { stops_at_spill: true, ..HowLong::of(file) };
+        let question = HowLong { stops_at_spill: true, ..HowLong::of(file, watch) };
         let roster = self.roster(first)?;
         let is_at_rest = !roster.group.code.seats().any(|seat| roster.peer(seat).may_lack_marks(file));
         if !is_at_rest || !timeout(self.hedge(), question.sample(self, &roster)).await.unwrap_or(false) {
@@ -369,7 +409,7 @@ impl Servers {
         for seats in by_server.into_values() {
             let items: Vec<_> = seats.iter().map(|&(item, _)| (item, rosters[item].group.at())).collect();
             let peer = rosters[seats[0].0].peer(seats[0].1);
-            calls.push(peer.call(question.call(&items), Bytes::new()).map(|reply| (seats, reply)));
+            calls.push(question.send(self, peer, question.call(&items)).map(|reply| (seats, reply)));
         }
 
         let mut answers: Vec<_> = rosters.iter().map(|_| BTreeMap::new()).collect();
@@ -415,7 +455,11 @@ impl Servers {
         let group = &roster.group;
         let mut round = Round::new(self, roster, RETRY);
         let ask = |round: &mut Round<Q::Call>, seat| {
-            round.ask(seat, question.call(&[(item, group.at())]), Bytes::new())
+            let call = question.call(&[(item, group.at())]);
+            match question.send_watched(self, roster.peer(seat), &call) {
+                Some(reply) => round.expect(seat, reply),
+                None => round.ask(seat, call, Bytes::new()),
+            }
         };
         group.code.seats().for_each(|seat| ask(&mut round, seat));
         let (mut answers, mut full) = (BTreeMap::new(), protocol::Seats::default());

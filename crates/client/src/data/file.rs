@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
@@ -27,6 +27,7 @@ use crate::data::read;
 use crate::data::read::{Coverage, ReadOptions};
 use crate::data::read_ahead::{ReadAhead, Reader};
 use crate::data::size_query::Surveys;
+use crate::data::watches::Watching;
 use crate::data::write::{Draft, Pinned, Writer};
 use crate::rpc::peer::READER;
 use crate::rpc::round::Attempts;
@@ -108,6 +109,8 @@ struct Shared {
     /// For each route, so that a read never waits for a proxy.
     surveys: [Surveys; 2],
     read_ahead: Arc<ReadAhead>,
+    /// What every survey is made under: see [`Watch::follow_end`].
+    end_watch: Mutex<Weak<Watch>>,
 }
 
 /// How a survey reaches the groups.
@@ -143,6 +146,7 @@ impl File {
             unsettled: Mutex::default(),
             surveys: Default::default(),
             read_ahead: Arc::default(),
+            end_watch: Mutex::default(),
         };
         if let Some((generation, stamp)) = servers.rewinds().stamp_of(id) {
             shared.writer.note_stamp(generation, stamp);
@@ -586,6 +590,13 @@ impl File {
         self.survey(if is_wide { Route::ByProxy } else { Route::Direct }).await.map(Measure::from)
     }
 
+    /// The reach, under a watch that every later survey is made under too. An unwatched one could find a record absent
+    /// after the last notice of it, and so take the cache's size back.
+    pub(crate) async fn measure_watched(&self, watch: &Arc<Watch>) -> Result<Reach> {
+        *self.shared.end_watch.lock() = Arc::downgrade(watch);
+        Ok(self.survey(Route::Direct).await?.reach)
+    }
+
     fn draft(&self, piece: &Piece, bytes: &[u8], allocate: Allocate, turn: Turn) -> Draft {
         let salt = self.shared.servers.host().random() as u32;
         let code = self.shared.layout.code_at(piece.chunk.start);
@@ -699,13 +710,14 @@ impl File {
 
     /// Asks the first group alone, unless the file has gone beyond it.
     async fn ask_groups(&self, route: Route) -> Result<Outline> {
-        let Shared { servers, id, layout, spill_seen, .. } = &*self.shared;
-        let mut attempts = Attempts::default();
+        let Shared { servers, id, layout, spill_seen, end_watch, .. } = &*self.shared;
+        let (mut attempts, watch) = (Attempts::default(), end_watch.lock().upgrade());
+        let watch = watch.as_ref().map(|watch| watch.for_read(self));
         loop {
             let outline = if spill_seen.load(SeqCst) {
-                Some(self.ask_all(route).await?)
+                Some(self.ask_all(route, watch).await?)
             } else {
-                servers.outline_if_small(*id, layout.first_group()).await?
+                servers.outline_if_small(*id, layout.first_group(), watch).await?
             };
             match outline {
                 None => spill_seen.store(true, SeqCst),
@@ -715,15 +727,15 @@ impl File {
         }
     }
 
-    async fn ask_all(&self, route: Route) -> Result<Outline> {
+    async fn ask_all(&self, route: Route, watch: Option<Watching<'_>>) -> Result<Outline> {
         let Shared { servers, id, layout, .. } = &*self.shared;
-        if let Route::ByProxy = route {
+        if let (Route::ByProxy, None) = (route, watch) {
             match servers.outline_by_proxy(*id, layout).await {
                 Some(outline) => return Ok(outline),
                 None => tracing::debug!(rare = "no proxy answered", file = %id),
             }
         }
-        servers.outline(*id, &layout.groups).await
+        servers.outline_under(*id, &layout.groups, watch).await
     }
 }
 

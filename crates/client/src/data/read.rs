@@ -17,7 +17,7 @@ use protocol::{FileId, Generation, Ranges, Seat, Seats, Timestamp, Version};
 use tokio::time::Instant;
 
 use crate::data::degraded_read::{Blocks, Gathering};
-use crate::data::watches::{Asked, Watching};
+use crate::data::watches::Watching;
 use crate::rpc::health::Threshold;
 use crate::rpc::round::{Attempts, Event, Round, Stop};
 use crate::rpc::servers::GroupConns;
@@ -208,8 +208,7 @@ impl Reading<'_> {
         let avoided = self.roster.outliers(Threshold::TO_AVOID);
         let mut asked = self.first_wave(range.clone(), avoided);
         let mut round = Round::new(self.servers, self.roster, self.servers.hedge());
-        let mut sessions = Asked::new();
-        let ask = |round: &mut Round<Lookup>, sessions: &mut Asked, seat, columns| {
+        let ask = |round: &mut Round<Lookup>, seat, columns| {
             let (at, chunk) = (self.roster.group.at(), self.piece.chunk.start);
             let lookup = Lookup {
                 at,
@@ -223,11 +222,11 @@ impl Reading<'_> {
             match self.options.watch {
                 None => round.ask(seat, lookup, Bytes::new()),
                 Some(watch) => {
-                    round.expect(seat, watch.look_up((self.servers, self.roster), seat, lookup, sessions))
+                    round.expect(seat, watch.look_up(self.servers, self.roster.peer(seat), lookup))
                 }
             }
         };
-        asked.iter().for_each(|(&seat, &columns)| ask(&mut round, &mut sessions, seat, columns));
+        asked.iter().for_each(|(&seat, &columns)| ask(&mut round, seat, columns));
 
         // The code cannot do without more than m, and asking them twice would only lengthen their queues.
         let mut late = if avoided.len() > code.m() { Seats::default() } else { avoided };
@@ -235,13 +234,11 @@ impl Reading<'_> {
         let outcome = loop {
             let event = round.next().await?;
             let impatient = matches!(event, Event::Tick) && round.is_overdue();
-            let is_watched =
-                |seat| self.options.watch.is_none_or(|it| it.rely_on(self.roster, seat, &sessions));
             match event {
-                Event::Answer(seat, found, bulk) if found.fits(code, range.start) && is_watched(seat) => {
+                Event::Answer(seat, found, bulk) if found.fits(code, range.start) => {
                     drop(answers.insert(seat, (found, bulk)))
                 }
-                Event::Told(seat) => ask(&mut round, &mut sessions, seat, asked[&seat]),
+                Event::Told(seat) => ask(&mut round, seat, asked[&seat]),
                 Event::Answer(..) | Event::Missed(..) | Event::Tick => {}
             }
             let waiting = round.waiting();
@@ -270,7 +267,7 @@ impl Reading<'_> {
             }
             for seat in code.seats().filter(|&seat| !answers.contains_key(&seat) && !waiting.contains(seat)) {
                 if impatient || !asked.contains_key(&seat) {
-                    ask(&mut round, &mut sessions, seat, *asked.entry(seat).or_default());
+                    ask(&mut round, seat, *asked.entry(seat).or_default());
                 }
             }
         };

@@ -12,26 +12,19 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use protocol::read_lease::{HolderId, SERVER_TERM};
-use protocol::store::{Lookup, Refusal, Release};
-use protocol::watch::{Notice, OwnWrites, Renew, WATCHER_TERM, WatchId, WatchedLookup};
-use protocol::{FileId, Seat, ServerId};
+use protocol::size::Reach;
+use protocol::store::{Lookup, Measure, Refusal, Release};
+pub use protocol::watch::Cause;
+use protocol::watch::{
+    DROP_TIME_MAX, Notice, OwnWrites, RENEWAL_WAIT, Renew, WATCHER_TERM, Wanted, WatchId, WatchedLookup,
+    WatchedMeasure,
+};
+use protocol::{FileId, ServerId};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::rpc::peer::{Peer, Reply};
-use crate::rpc::servers::GroupConns;
+use crate::rpc::peer::{Peer, Reply, RpcError};
 use crate::{File, Servers};
-
-/// Why bytes must be dropped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Cause {
-    /// They have been written.
-    Write,
-    /// The file has been truncated.
-    Truncation,
-    /// A server will no longer tell of changes.
-    Lapse,
-}
 
 /// Whatever keeps the bytes that are read under a [`Watch`].
 pub trait Cache: Send + Sync {
@@ -73,6 +66,8 @@ pub struct Watch {
     watcher: Watcher,
     id: WatchId,
     cache: Arc<dyn Cache>,
+    /// How far the cache knows the file to reach.
+    known_end: Mutex<Reach>,
 }
 
 /// One read under a watch.
@@ -81,9 +76,6 @@ pub(crate) struct Watching<'a> {
     watch: &'a Watch,
     own: OwnWrites,
 }
-
-/// The session in which each member was last asked, during one round.
-pub(crate) type Asked = BTreeMap<Seat, HolderId>;
 
 impl Watcher {
     /// `backstop` is told when each session ends, before anything is read in it and at each renewal. It must have the
@@ -96,19 +88,26 @@ impl Watcher {
     pub fn watch(&self, file: FileId, cache: Arc<dyn Cache>) -> Watch {
         let mut state = self.0.lock();
         state.serial += 1;
-        Watch { watcher: self.clone(), id: WatchId { file, serial: state.serial }, cache }
+        Watch {
+            watcher: self.clone(),
+            id: WatchId { file, serial: state.serial },
+            cache,
+            known_end: Mutex::default(),
+        }
     }
 
     /// Runs a session until it fails or has no watch left.
     async fn keep(self, server: ServerId, peer: Arc<Peer>, id: HolderId, begun: watch::Sender<bool>) {
         let (mut ends, backstop) =
             (Instant::now() + WATCHER_TERM, self.0.lock().backstop.unwrap_or(|_, _| {}));
+        // The evictions that are under way, and when the session stops waiting for them.
+        let mut dropping = None;
         let session = loop {
             let renew = match self.0.lock().sessions.entry(server) {
                 Entry::Occupied(session) if session.get().watches.is_empty() => break session.remove(),
                 Entry::Occupied(mut session) => {
                     let ended = std::mem::take(&mut session.get_mut().ended);
-                    Renew { session: id, is_first: !*begun.borrow(), ended }
+                    Renew { session: id, is_first: !*begun.borrow(), has_dropped: dropping.is_none(), ended }
                 }
                 Entry::Vacant(_) => unreachable!("only this task ends the session"),
             };
@@ -117,7 +116,13 @@ impl Watcher {
                 ends = sent + WATCHER_TERM;
                 backstop(id, Some(ends));
                 begun.send_replace(true);
-                if timeout_at(ends, join_all(self.evictions(server, notices))).await.is_ok() {
+                let (mut evictions, limit) = dropping
+                    .take()
+                    .unwrap_or_else(|| (join_all(self.evictions(server, notices)), sent + DROP_TIME_MAX));
+                if timeout_at(ends.min(Instant::now() + RENEWAL_WAIT), &mut evictions).await.is_err() {
+                    dropping = Some((evictions, limit));
+                }
+                if dropping.is_none() || sent < limit {
                     continue;
                 }
             }
@@ -139,8 +144,7 @@ impl Watcher {
     fn evictions(&self, server: ServerId, notices: Vec<Notice>) -> Vec<BoxFuture<'static, ()>> {
         let mut due = Vec::new();
         if let Some(session) = self.0.lock().sessions.get_mut(&server) {
-            for Notice { watch, range, is_cut } in notices {
-                let cause = if is_cut { Cause::Truncation } else { Cause::Write };
+            for Notice { watch, range, cause } in notices {
                 match session.watches.get(&watch) {
                     Some(asker) => due.push((asker.cache.clone(), range, cause)),
                     // Its last lookup may have come after its end.
@@ -156,42 +160,74 @@ impl Watch {
     pub(crate) fn for_read(&self, file: &File) -> Watching<'_> {
         Watching { watch: self, own: file.own_writes() }
     }
+
+    /// Measures the file and gives its size to `take`. The cache is told if the file grows beyond that, or beyond any size
+    /// that this client measures later. It must then call this again, and so it must after a lapse.
+    pub async fn follow_end<F, E>(self: &Arc<Self>, file: &File, take: impl FnOnce(u64) -> F) -> Result<(), E>
+    where
+        F: Future<Output = Result<(), E>>,
+        E: From<crate::Error>,
+    {
+        let reach = file.measure_watched(self).await?;
+        take(reach.end).await?;
+        let mut known = self.known_end.lock();
+        *known = reach.max(*known);
+        Ok(())
+    }
 }
 
 impl Watching<'_> {
-    /// Sends a lookup, in a session that is begun if there is none.
     pub(crate) fn look_up(
         self,
-        (servers, roster): (&Servers, &GroupConns),
-        seat: Seat,
+        servers: &Servers,
+        peer: &Arc<Peer>,
         lookup: Lookup,
-        asked: &mut Asked,
-    ) -> impl Future<Output = Reply<Lookup>> + Send + use<> {
-        let (Watch { watcher, id, cache }, own) = (self.watch, self.own);
-        let (server, peer) = (roster.group.member(seat).server, roster.peer(seat).clone());
-        let mut state = watcher.0.lock();
+    ) -> BoxFuture<'static, Reply<Lookup>> {
+        self.ask(servers, peer, |peer, watch| peer.gauged(WatchedLookup { lookup, watch }, Bytes::new()))
+    }
+
+    pub(crate) fn measure(
+        self,
+        servers: &Servers,
+        peer: &Arc<Peer>,
+        measure: Measure,
+    ) -> BoxFuture<'static, Reply<Measure>> {
+        let known = *self.watch.known_end.lock();
+        self.ask(servers, peer, move |peer, watch| {
+            peer.call(WatchedMeasure { measure, watch, known }, Bytes::new())
+        })
+    }
+
+    /// Makes a call in a session, which is begun if there is none. If it gives an answer, the end of that session will empty
+    /// the cache.
+    fn ask<T, F: Future<Output = Result<T, RpcError>> + Send>(
+        self,
+        servers: &Servers,
+        peer: &Arc<Peer>,
+        call: impl FnOnce(&Arc<Peer>, Wanted) -> F + Send + 'static,
+    ) -> BoxFuture<'static, Result<T, RpcError>> {
+        let (watcher, id, peer, server) =
+            (self.watch.watcher.clone(), self.watch.id, peer.clone(), peer.server());
+        let mut state = self.watch.watcher.0.lock();
         let session = state.sessions.entry(server).or_insert_with(|| {
             let (id, (begun, has_begun)) = (HolderId(servers.host().random()), watch::channel(false));
             servers.host().detach(watcher.clone().keep(server, peer.clone(), id, begun));
             Session { id, has_begun, watches: BTreeMap::new(), ended: Vec::new() }
         });
-        session.watches.entry(*id).or_insert_with(|| Asker { cache: cache.clone(), has_relied: false });
-        asked.insert(seat, session.id);
-        let call = WatchedLookup { lookup, session: session.id, serial: id.serial, own };
+        session
+            .watches
+            .entry(id)
+            .or_insert_with(|| Asker { cache: self.watch.cache.clone(), has_relied: false });
+        let wanted = Wanted { session: session.id, serial: id.serial, own: self.own };
         let mut has_begun = session.has_begun.clone();
-        async move {
+        Box::pin(async move {
             has_begun.wait_for(|&has_begun| has_begun).await.map_err(|_| Refusal::NotReady)?;
-            peer.gauged(call, Bytes::new()).await
-        }
-    }
-
-    /// Whether an answer that has just come may be used. If so, the end of its session will empty the cache.
-    pub(crate) fn rely_on(self, roster: &GroupConns, seat: Seat, asked: &Asked) -> bool {
-        let mut state = self.watch.watcher.0.lock();
-        let session = state.sessions.get_mut(&roster.group.member(seat).server);
-        let session = session.filter(|session| asked.get(&seat) == Some(&session.id));
-        let asker = session.and_then(|session| session.watches.get_mut(&self.watch.id));
-        asker.map(|asker| asker.has_relied = true).is_some()
+            let answer = call(&peer, wanted).await?;
+            let mut state = watcher.0.lock();
+            let session = state.sessions.get_mut(&server).filter(|session| session.id == wanted.session);
+            session.and_then(|it| it.watches.get_mut(&id)).ok_or(Refusal::NotReady)?.has_relied = true;
+            Ok(answer)
+        })
     }
 }
 

@@ -91,6 +91,10 @@ impl Peer {
         }
     }
 
+    pub(crate) fn server(&self) -> ServerId {
+        self.server
+    }
+
     /// Sends a request now. Dropping the future withdraws it, if it has not left.
     pub(crate) fn call<C: Call<Request = Request>>(
         &self,
@@ -122,7 +126,8 @@ impl Peer {
         if matches!(request, Request::ReadClock(_) | Request::Renew(_) | Request::Vouch(_)) {
             return &self.bypass;
         }
-        let is_about_size = matches!(request, Request::Measure(_) | Request::Survey(_));
+        let is_about_size =
+            matches!(request, Request::Measure(_) | Request::WatchedMeasure(_) | Request::Survey(_));
         if is_about_size && self.gauge.lock().is_awaited() {
             tracing::debug!(rare = "size asked past a busy link", server = %self.server);
             return &self.bypass;

@@ -7,7 +7,6 @@ use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -25,9 +24,8 @@ use crate::kernel::inodes::file_of;
 use crate::kernel::root::Root;
 use crate::volume::{Failure, Result, Volume};
 
-/// How often an eviction is looked at while it gets ready, and for how long.
+/// How often the kernel's size is looked at during a `stat`.
 const GLANCE: Duration = Duration::from_micros(100);
-const PATIENCE: Duration = Duration::from_secs(1);
 
 /// For a call that needs the mount to reach itself, where it cannot: see [`Root::open`].
 pub(crate) const DISPLACED: Failure = Failure(Errno::ENOTCONN);
@@ -165,22 +163,6 @@ impl Descriptor {
             let file = borrow_descriptor(self.thread, self.number)?;
             Ok(rustix::fs::fcntl_setfl(&file, rustix::fs::fcntl_getfl(&file)? | OFlags::DIRECT)?)
         })?)
-    }
-
-    /// Opens the file once more, which empties its page cache. Returns when that is done, or is waiting for
-    /// a locked page.
-    pub(crate) fn queue_eviction(self) -> io::Result<()> {
-        let ((introduce, introduced), since) = (mpsc::sync_channel(1), Instant::now());
-        let opener = apart(move || {
-            let _ = introduce.send(fs::canonicalize("/proc/thread-self/status")?);
-            self.lead().pinned(|path| File::open(path).map(drop))
-        })?;
-        let status = introduced.recv().map_err(io::Error::other)?;
-        let is_queued = || fs::read_to_string(&status).is_ok_and(|status| status.contains("State:\tD"));
-        while !opener.is_finished() && !is_queued() && since.elapsed() < PATIENCE {
-            std::thread::sleep(GLANCE);
-        }
-        Ok(())
     }
 }
 

@@ -38,7 +38,7 @@ impl Volume {
         let wanted = (self.device.get().copied(), file.handle.id());
         let (report, reported) = mpsc::sync_channel(1);
         let run = move || {
-            let kept = Kept::behind(thread, call.descriptor(0))?;
+            let kept = Kept::behind(thread, call.subject())?;
             if (Some(kept.device), kept.file) != wanted {
                 return Ok(());
             }
@@ -77,6 +77,26 @@ impl Stopped {
 
     /// Changes what a 64-bit call returns.
     pub(crate) fn change_result(&self, change: impl FnOnce(i64) -> i64) -> io::Result<()> {
+        self.change_registers(|result, _| *result = change(*result as i64) as u64)
+    }
+
+    /// Has a 64-bit call start again if it has failed with this error, as the kernel does after a signal.
+    pub(crate) fn restart_after(&self, errno: i32) -> io::Result<()> {
+        // What the result's register held as the call began, and the length of the instruction.
+        let (before, length) = if cfg!(target_arch = "x86_64") {
+            (self.call.number as u64, 2)
+        } else {
+            (self.call.argument(0), 4)
+        };
+        self.change_registers(|result, next| {
+            if *result as i64 == -i64::from(errno) {
+                (*result, *next) = (before, *next - length);
+            }
+        })
+    }
+
+    /// `change` is given the call's result, and the address of the next instruction.
+    fn change_registers(&self, change: impl FnOnce(&mut u64, &mut u64)) -> io::Result<()> {
         // SAFETY: registers are plain integers.
         let mut registers: libc::user_regs_struct = unsafe { std::mem::zeroed() };
         let exchange = |request, registers: &mut libc::user_regs_struct| {
@@ -86,10 +106,9 @@ impl Stopped {
         };
         exchange(libc::PTRACE_GETREGSET, &mut registers)?;
         #[cfg(target_arch = "x86_64")]
-        let register = &mut registers.rax;
+        change(&mut registers.rax, &mut registers.rip);
         #[cfg(target_arch = "aarch64")]
-        let register = &mut registers.regs[0];
-        *register = change(*register as i64) as u64;
+        change(&mut registers.regs[0], &mut registers.pc);
         exchange(libc::PTRACE_SETREGSET, &mut registers)
     }
 }

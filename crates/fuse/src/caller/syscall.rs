@@ -78,9 +78,19 @@ impl Call {
         }
     }
 
+    /// Whether the thread sleeps in no system call, and so in a page fault. This can block.
+    pub(crate) fn is_in_none(thread: Thread) -> bool {
+        shown(thread).is_some_and(|line| line.starts_with("-1 "))
+    }
+
     /// False if that is not sure. This can block.
     pub(crate) fn is_in_plain_read(thread: Thread) -> bool {
         shown(thread).and_then(|line| Self::parse(&line, |_| None)).is_some_and(|call| call.is_plain_read())
+    }
+
+    /// The descriptor that the call is about. For a copy, that is the source.
+    pub(crate) fn subject(&self) -> RawFd {
+        self.descriptor(usize::from(self.number == libc::SYS_sendfile))
     }
 
     /// Whether the kernel sends all of this call's reads to the mount.

@@ -414,6 +414,7 @@ impl Filesystem for Dispatcher {
         self.volume.files.close(file);
         let is_closed = || !self.volume.inodes.is_open(node);
         self.volume.padding.forget_if(node, is_closed);
+        self.volume.gate.rises.forget_if(node, is_closed);
         self.volume.mappings.forget_if(node, is_closed);
         self.volume.announcements.forget_if(node, is_closed);
         self.volume.turns.end_if(node, is_closed);

@@ -97,7 +97,7 @@ impl Volume {
                 self.check_right(caller, &file, Right::Write)?;
                 self.raise_size(caller, file.node(), last.min(MAX_FILE_SIZE - 1) + 1).await?;
                 // As after a write through the kernel, any thread may copy these bytes.
-                self.gate.rises.forget(file.node());
+                self.gate.rises.forget_if(file.node(), || true);
                 Told::Noted
             }
             Question::Spill => {

@@ -45,7 +45,7 @@ pub(crate) struct OpenFile {
     _slot: OwnedSemaphorePermit,
     _row: Row,
     opened: Opened,
-    _running: Option<Running>,
+    running: Option<Running>,
     /// As it was opened, which is when permissions were checked.
     flags: OpenFlags,
     pub remainder: Remainder,
@@ -75,7 +75,7 @@ impl OpenFile {
             _slot: slot.permit,
             _row: LEDGER.list(opened.node.0, ledger::Use::Open),
             opened,
-            _running: running,
+            running,
             flags,
             remainder: Remainder::default(),
             drift: Drift::default(),
@@ -83,6 +83,10 @@ impl OpenFile {
             appends: AtomicBool::new(false),
             is_truncating: AtomicBool::new(false),
         }
+    }
+
+    pub(crate) fn is_running(&self) -> bool {
+        self.running.is_some()
     }
 
     pub(crate) fn node(&self) -> INodeNo {

@@ -96,6 +96,7 @@ pub(crate) fn is_needed_for(request: &Request) -> bool {
         Write(_)
             | Lookup(_)
             | WatchedLookup(_)
+            | WatchedMeasure(_)
             | Renew(_)
             | Measure(_)
             | FindFrontier(_)

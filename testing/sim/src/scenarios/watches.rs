@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use client::namespace::{OpenOptions, Permissions, ROOT};
@@ -19,15 +20,16 @@ use crate::{Failure, Plan};
 
 const SIZE: usize = 200;
 
-/// What is kept, and how many evictions there have been.
+/// What is kept and how many evictions there have been, and how much longer than usual an eviction takes.
 #[derive(Default)]
-struct Page(Mutex<(Option<Bytes>, u64)>);
+struct Page(Mutex<(Option<Bytes>, u64)>, Mutex<Duration>);
 
 impl Cache for Page {
     /// It is slower than any write that does not wait for it.
     fn evict(self: Arc<Self>, _: Range<u64>, _: Cause) -> BoxFuture<'static, ()> {
+        let time = SECOND / 5 + *self.1.lock();
         let eviction = async move {
-            sleep(SECOND / 5).await;
+            sleep(time).await;
             let mut page = self.0.lock();
             *page = (None, page.1 + 1);
         };
@@ -114,8 +116,6 @@ pub(crate) async fn writer_dies_before_the_disks_answer(
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures::future::join;
     use simhost::Tracing;
     use tokio::time::Instant;
@@ -186,6 +186,35 @@ mod tests {
             scene.touch().await;
             scene.client.truncate(scene.writer.id(), 0).await.unwrap();
             scene.assert_shows(&[]);
+        });
+    }
+
+    #[test]
+    fn a_write_waits_for_an_eviction_that_outlasts_the_watchers_term() {
+        passes(async |_, scene| {
+            scene.touch().await;
+            *scene.page.1.lock() = SECOND * 8;
+            scene.overwrite(1).await;
+        });
+    }
+
+    #[test]
+    fn a_watcher_of_the_end_hears_of_each_growth_before_it_returns_and_of_no_write_below() {
+        passes(async |_, scene| {
+            let evictions = || scene.page.0.lock().1;
+            for end in [1000, 2000, 40 << 20, 90 << 20] {
+                let take = async |_| Ok::<_, client::Error>(());
+                // Servers learn what the watcher knows from its next measure.
+                for _ in 0..2 {
+                    scene.watch.follow_end(&scene.reader, take).await.unwrap();
+                }
+                sleep(SECOND * 2).await;
+                let before = evictions();
+                scene.writer.write_through(0, b"below").await.unwrap();
+                assert_eq!(evictions(), before);
+                scene.writer.write_through(end, b"beyond").await.unwrap();
+                assert!(evictions() > before, "no notice of a write at {end}");
+            }
         });
     }
 

@@ -168,6 +168,17 @@ fn as_root_a_copy_finds_no_early_end_while_other_threads_raise_the_size() {
     assert_eq!(early, [0; 0]);
 }
 
+/// To the gate, this copy looks the same as one that was cut off before the rise and has stalled since.
+#[test]
+fn as_root_a_copy_that_starts_in_another_threads_rise_is_refused_however_late_it_comes() {
+    let ([here, there], [_, target]) = (files("risen"), files("risen-copy"));
+    here.write_all_at(b"new", 0).unwrap();
+    thread::scope(|scope| drop(scope.spawn(|| there.metadata().unwrap())));
+    thread::sleep(std::time::Duration::from_secs(3));
+    let copy = |_| rustix::fs::copy_file_range(&there, Some(&mut 0), &target, None, 100);
+    assert_eq!([0; 2].map(copy), [Err(rustix::io::Errno::PERM), Ok(3)]);
+}
+
 /// The outcomes of three copies in a row, with another mount's appends between them, and of those that finish the file.
 /// `between` is given the source's path before each append.
 fn copy_between_appends(
@@ -362,6 +373,23 @@ fn a_first_splice_gives_zeros(paths: [PathBuf; 2], mut rounds: impl Iterator<Ite
 #[test]
 fn as_root_a_first_splice_gives_no_zeros_beside_a_seek() {
     assert!(!a_first_splice_gives_zeros(on_both(&HEALTHY, "no-zeros"), 0..1000));
+}
+
+#[test]
+fn without_the_gate_a_first_splice_gives_no_zeros_beside_a_seek() {
+    let cluster = launch(&["--no-read-gate"]);
+    assert!(!a_first_splice_gives_zeros(on_both(&cluster, "file"), 0..1000));
+}
+
+#[test]
+fn without_the_gate_a_splice_leaves_no_other_descriptor_with_an_old_end() {
+    let cluster = launch(&["--no-read-gate"]);
+    let [here, there] = on_both(&cluster, "file");
+    let (writer, spliced, other) = (open(&here), open(&there), open(&there));
+    writer.write_all_at(b"old", 0).unwrap();
+    assert_eq!(syscalls::read_by_splice(&spliced).unwrap(), b"old");
+    writer.write_all_at(b"new", 3).unwrap();
+    assert_eq!(syscalls::read_asynchronously(&other, 3).unwrap(), b"new");
 }
 
 #[test]

@@ -398,11 +398,43 @@ fn a_permission_is_checked_by_another_mounts_new_mode_beside_seeks_and_writes() 
 }
 
 #[test]
-#[should_panic(expected = "D13: a page that another node had added gave SIGBUS")]
-fn known_bug_d13_a_mapping_ends_at_the_size_that_the_kernel_keeps() {
+fn a_mapping_reaches_the_pages_that_another_mount_adds_by_any_call() {
     let [here, there] = on_both(&HEALTHY, "mapped-and-grown");
     let (writer, mut mapper) = (with_old_bytes(&here), Mapper::start(&there, libc::MAP_PRIVATE));
     assert_eq!(mapper.look(0), "old");
     writer.write_all_at(b"far", FAR).unwrap();
-    assert!(!mapper.dies_at(FAR), "D13: a page that another node had added gave SIGBUS");
+    assert_eq!(mapper.look(FAR), "far");
+    writer.set_len(FAR + 8192).unwrap();
+    assert_eq!(mapper.look(FAR + 4096), "\0\0\0");
+    rustix::fs::fallocate(&writer, rustix::fs::FallocateFlags::empty(), FAR, 16384).unwrap();
+    assert_eq!(mapper.look(FAR + 12288), "\0\0\0");
+    assert!(mapper.dies_at(FAR + 16384));
+}
+
+#[test]
+fn a_first_fault_reaches_as_far_as_a_stat_has_just_said() {
+    let [here, there] = on_both(&HEALTHY, "grown-before-the-first-fault");
+    let (writer, reader) = (with_old_bytes(&here), File::open(&there).unwrap());
+    let mut mapper = Mapper::start(&there, libc::MAP_PRIVATE);
+    let maps = format!("/proc/{}/maps", mapper.process.id());
+    wait_until("the mapping", || Ok(fs::read_to_string(&maps).unwrap().contains("first-fault"))).unwrap();
+    writer.write_all_at(b"far", FAR).unwrap();
+    assert_eq!((reader.metadata().unwrap().len(), mapper.look(FAR)), (FAR + 3, "far".into()));
+}
+
+/// The file outgrows its first group on the way.
+#[test]
+fn without_the_gate_no_read_of_a_mapped_file_stops_at_an_old_end() {
+    let cluster = launch(&["--no-read-gate"]);
+    let [here, there] = on_both(&cluster, "file");
+    let (writer, reader, copy) =
+        (with_old_bytes(&here), File::open(&there).unwrap(), open(&there.with_extension("copy")));
+    let mut mapper = Mapper::start(&there, libc::MAP_PRIVATE);
+    assert_eq!(mapper.look(0), "old");
+    for offset in (0..20).map(|nth| 3 + nth * 3 * FAR) {
+        writer.write_all_at(b"new", offset).unwrap();
+        assert_eq!(syscalls::read_asynchronously(&reader, offset as i64).unwrap(), b"new");
+        writer.write_all_at(b"more", offset + 3).unwrap();
+        assert_eq!(rustix::fs::copy_file_range(&reader, Some(&mut (offset + 3)), &copy, None, 100), Ok(4));
+    }
 }

@@ -3,6 +3,9 @@
 //! The kernel does not report a mapping, but it must ask for each page. Those reads are made under a [`Watch`], so the
 //! servers tell of other nodes' writes and of all truncates. The mount sees to its own writes by itself.
 //!
+//! A fault beyond the kernel's size gives `SIGBUS` with no request. So from a mapping's first fault the file's end is
+//! watched too, and the size is raised before a write that passes it returns.
+//!
 //! If the daemon cannot evict in time, its [watchdog](crate::watchdog) does.
 //!
 //! An eviction waits for each page's lock, which the kernel holds while it asks for that page. It could then keep later
@@ -15,7 +18,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,6 +30,7 @@ use futures::future::{BoxFuture, OptionFuture, join_all};
 use layout::MAX_FILE_SIZE;
 use parking_lot::Mutex;
 use protocol::FileId;
+use protocol::watch::WATCHER_TERM;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
@@ -87,6 +91,8 @@ struct Pages {
     settling: tokio::sync::Mutex<()>,
     /// Held by [`Volume::size_after_stat`]. A second `stat` could raise the size over the zeros of the first read.
     lowering: tokio::sync::Mutex<()>,
+    /// Set once the file's end is watched.
+    follower: OnceLock<Weak<Volume>>,
 }
 
 #[derive(Default)]
@@ -127,6 +133,11 @@ impl Mappings {
         self.nodes.lock().contains_key(&(file_of(node), node))
     }
 
+    /// See [`Volume::begin_following`].
+    pub(crate) fn is_followed(&self, node: INodeNo) -> bool {
+        self.pages(node).is_some_and(|pages| pages.follower.get().is_some())
+    }
+
     /// Call it as soon as the kernel asks for pages.
     pub(crate) fn begin_fault(&self, kernel: Option<&Notifier>, node: INodeNo, range: Range<u64>) -> Fault {
         let mut nodes = self.nodes.lock();
@@ -144,6 +155,7 @@ impl Mappings {
                 turn,
                 settling,
                 lowering,
+                follower: OnceLock::new(),
             });
             Mapped { watch: Arc::new(self.watcher.watch(file_of(node), pages.clone())), pages }
         });
@@ -192,7 +204,11 @@ impl Mappings {
     }
 
     fn pages(&self, node: INodeNo) -> Option<Arc<Pages>> {
-        Some(self.nodes.lock().get(&(file_of(node), node))?.pages.clone())
+        Some(self.get(node)?.pages)
+    }
+
+    fn get(&self, node: INodeNo) -> Option<Mapped> {
+        self.nodes.lock().get(&(file_of(node), node)).cloned()
     }
 
     /// The next open empties the page cache, so a node needs its watch only until its last close.
@@ -305,6 +321,45 @@ impl Volume {
         self.client.servers().in_time(settle.map(Ok).boxed()).await?
     }
 
+    /// For a fault that ends at `end`. If it is the node's first, this has the kernel's size follow the file's from now on.
+    pub(crate) async fn begin_following(self: &Arc<Self>, node: INodeNo, end: u64) {
+        if self.mappings.pages(node).is_some_and(|pages| pages.follower.set(Arc::downgrade(self)).is_ok()) {
+            self.clone().follow_end(node, end).await;
+        }
+    }
+
+    /// Raises the kernel's size to the file's, and goes on trying until the node is closed. Nobody waits longer than a lapse
+    /// would take, nor for a raise that needs a page below `locked_below`.
+    fn follow_end(self: Arc<Self>, node: INodeNo, locked_below: u64) -> BoxFuture<'static, ()> {
+        let (waiter, waited) = oneshot::channel::<()>();
+        tokio::spawn(async move {
+            let mut waiter = Some(waiter);
+            while let (Some(Mapped { watch, pages }), Ok(open)) =
+                (self.mappings.get(node), self.files.any_of(node, None))
+            {
+                let caller = Caller { thread: None, uid: open.user, gid: u32::MAX, previous: None };
+                let (volume, waiter, _raising) = (&self, &mut waiter, self.raises.begin(node));
+                let raise = |size| async move {
+                    waiter.take_if(|_| size <= locked_below);
+                    // A reply that is on its way may have been measured before the growth.
+                    let turn = pages.turn.lock().await;
+                    volume.void_replies(node)?;
+                    drop(turn);
+                    match volume.inodes.size(node, |kept| kept.may_be_below(size)) {
+                        Some(true) => volume.raise_size(&caller, node, size).await,
+                        _ => Ok(()),
+                    }
+                };
+                if watch.follow_end(open.handle.file(), raise).await.is_ok() || !open.is_only_stalled().await
+                {
+                    return;
+                }
+                sleep(PATIENCE).await;
+            }
+        });
+        timeout(WATCHER_TERM, waited).map(drop).boxed()
+    }
+
     /// The kernel lowers its size at a short read, but not if an eviction has come between. A splice would then give zeros up
     /// to the old size. So the mount lowers it first. None if the node has been closed.
     async fn size_after_stat(&self, user: u32, pages: &Pages, end: u64) -> Result<Option<u64>> {
@@ -410,6 +465,12 @@ impl State {
 
 impl Cache for Pages {
     fn evict(self: Arc<Self>, range: Range<u64>, cause: Cause) -> BoxFuture<'static, ()> {
+        let follow = || Some(self.follower.get()?.upgrade()?.follow_end(self.node, 0));
+        match cause {
+            Cause::Growth => return OptionFuture::from(follow()).map(drop).boxed(),
+            Cause::Lapse => drop(follow()),
+            Cause::Write | Cause::Truncation => {}
+        }
         if cause == Cause::Truncation && self.truncates.lock().contains(&file_of(self.node)) {
             return async {}.boxed();
         }
@@ -506,18 +567,18 @@ impl Pages {
 
 /// A set of file offsets, as disjoint runs from start to end. It may come to hold more than was added.
 #[derive(Clone, Default)]
-struct Runs(BTreeMap<u64, u64>);
+pub(crate) struct Runs(BTreeMap<u64, u64>);
 
 impl Runs {
     fn iter(&self) -> impl Iterator<Item = Range<u64>> {
         self.0.iter().map(|(&start, &end)| start..end)
     }
 
-    fn overlaps(&self, range: &Range<u64>) -> bool {
+    pub(crate) fn overlaps(&self, range: &Range<u64>) -> bool {
         self.0.range(..range.end).next_back().is_some_and(|(_, &end)| end > range.start)
     }
 
-    fn add(&mut self, mut range: Range<u64>) {
+    pub(crate) fn add(&mut self, mut range: Range<u64>) {
         let is_full = self.0.len() >= RUNS_MAX;
         let reach = if is_full { 0..u64::MAX } else { range.clone() };
         while let Some((&start, &end)) =
@@ -530,7 +591,7 @@ impl Runs {
     }
 
     /// Removes a range, and returns what it had of that.
-    fn take(&mut self, range: &Range<u64>) -> Self {
+    pub(crate) fn take(&mut self, range: &Range<u64>) -> Self {
         let mut taken = Self::default();
         while !range.is_empty()
             && let Some((&start, &end)) =

@@ -144,8 +144,12 @@ impl Volume {
                 let start = start.ok_or(Errno::EIO)?;
                 let may_be_cut_off =
                     start >= kept || self.gate.rises.may_have_missed(read.node, thread, start);
-                if may_be_cut_off && call.argument(4) > 0 && start < self.catch_up_size(caller, &file).await?
+                if may_be_cut_off
+                    && call.argument(4) > 0
+                    && let size = self.catch_up_size(caller, &file).await?
+                    && start < size
                 {
+                    self.gate.rises.note_told(read.node, caller.thread, size);
                     // Of the errors that the kernel passes on, these make the most programs go on by plain reads.
                     let is_copying = matches!(self.trails.last(thread), Some(Step::Copied));
                     return Err(if is_copying { Errno::ETXTBSY } else { Errno::EPERM }.into());

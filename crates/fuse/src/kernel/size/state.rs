@@ -116,6 +116,11 @@ impl KernelSize {
         self.near.as_ref().filter(|_| !self.may_be_far).map_or(u64::MAX, |near| *near.end())
     }
 
+    /// Whether the kernel may have been given a size below this one.
+    pub(crate) fn may_be_below(&self, size: u64) -> bool {
+        self.near.as_ref().is_some_and(|near| *near.start() < size)
+    }
+
     /// Whether this may be the near size itself, and not only an offset between two sizes that the kernel was given.
     pub(crate) fn may_hold(&self, size: u64) -> bool {
         let is_inside = self.near.as_ref().is_some_and(|near| *near.start() < size && size < *near.end());
