@@ -46,24 +46,43 @@ k is not enough at 2+2, where three members are a read quorum either way. With t
 A copy of a server counted toward a fence as soon as it had registered, while its original's lease could last 8 s more. That was staged at 4+2 with the shipped timers: a member is drained, and is cut off at once with two others and a reader.
 A copy of one of those starts. A write returned 5 s later, and the reader then got the bytes from before it. A replacement for silence came too late for that even with `--grace 1s`, where the write took 7.1 s.
 
-Now a server that registers with seats counts toward no fence for a term and its margin, as a member or as a former. It cannot tell a restart from a copy, so every restart pays that, but only a successor that needs its word waits.
+Now a server that registers with seats counts toward no fence until its original's lease must have ended: as a member, as a former, or for its own seat. It cannot tell a restart from a copy, so every restart pays that, but only a successor that needs its word waits.
+
+At first it waited one term from its own start. That assumed that the original's peers hear of the new list at once. With eleven of eighteen servers cut off from the service, they renewed the original's lease for as long as that lasted.
+So the term now begins when the leader says that every earlier list has lapsed, as it does for force.
+
+A copy acknowledges writes at once. One is harmless, because the k other members of a write quorum leave too few for a read. Two are not. So a blank disk that registers at another address first has its original's lease ended, as force would.
+That covers every copy that was made file by file.
+
+### Clones
+
+A block-level clone is not blank, and no rule can tell it from its original. Take a cluster, clone every machine, and cut the originals off from the clones and from their own voters.
+
+- The clones are exactly as the cluster would be after a power cut, at the same addresses or at others. Promise 1 says that they serve.
+- The originals are exactly as they would be in an outage of the service. Promise 6 says that they serve.
+
+So two sides serve, whatever the protocol. A rule can only choose how many clones that takes. Today one is harmless unless its original makes up a majority with the servers that are silent, and two in one group need their originals to be cut off with m - 1 more members and a reader, within one term.
+
+To count one restarted server fewer was weighed. It would tolerate one more clone. But after a power cut that two of five servers do not survive, no fence would lift and force would be refused, though the code tolerates that loss.
+
+## A blank disk beside the old voters
+
+After a restore, force takes a bare majority, where serving names unaided takes one more. So one of that majority could get an empty or an old disk, register with the old voters, and give them their half. That was staged on twelve servers, and both sides answered.
+
+| option | why not |
+|---|---|
+| Have force ask for one more | Three servers of four, or four of six, could go on only by a salvage. And two blank disks would still do it. |
+| Have every leader count a restarted server only beside half of the others | A cluster that was never restored would stop when one server restarts while two of five are down. |
+
+Instead, a server whose disk is new, or known to have lost commits, shows no stamp, and registers only once half of the witnesses have shown that they follow this leader (`Quorum::HalfOrAll`). That holds for any number of such disks.
+If most disks are blank, they register once no witness is silent, so that `server accept` can be reached. Force also counts its majority again after its wait, among the runs that have lasted.
+
+A machine that goes back whole, with its anchor, is not blank. Every machine on the old side is then as it was before the restore, which is the case that [anchors.md](anchors.md) proves nobody can see.
 
 ## Salvage
 
 With most servers gone, force now refuses. The first idea was an offline step that gives each survivor a new cluster id. But a storage request names only its server and proves only the key, so an old client could still have mixed the two sides.
 A new key separates everything, changes no disk, and needs one committed row (`meta/src/cluster/salvage.rs`). The command makes the key itself, so that an ordinary change of key unlocks nothing.
-
-## What is left
-
-These were found by reading, and none is staged.
-
-- A copy waits one term, counted from its own start. That assumes that the original's peers hear of the new list at once. If most of them lose the service just then, they renew the original's lease until they hear of it.
-  Nor does a successor wait before it counts its own seat, should it be a copy itself.
-- The lease counts a server by its id. If a server is cloned with its anchor and the original runs on behind the partition, it counts on both sides. Force is then unsafe only if the island is exactly one server short of a majority without it.
-  A service cannot tell that clone from a restart, and it must count restarted servers, or nothing could be forced out after a power cut.
-- After a restore, force takes a bare majority, where serving names unaided takes one more. If one of that majority then goes back whole and joins the old voters, every machine on their side is as it was before the restore.
-  To close it, `check_turnout` would ask for `Turnout::needed`, and allow one silent server fewer in its other case. Then four servers of six at 2+2, or two of three, could go on only by a salvage.
-  The findings that advise force there would have to advise that, and the simulator's operator would have to learn it.
 
 ## Cost
 

@@ -22,7 +22,7 @@ At first all of a seat's formers had to be removed. That made `a_forced_out_memb
 
 The reconciler still asks only `lets_catch_up`. A seat with a living former must get its successor before the whole group can be heard, and so before anything can be accepted.
 
-The wait can be needless: a successor that restarts while it is still blank looks like an old disk. The model does not have this rule.
+The wait can be needless: a successor that restarts while it is still blank looks like an old disk. The model does not have this rule. A second reading found no fault in it.
 
 ## Test
 

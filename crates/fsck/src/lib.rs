@@ -23,7 +23,7 @@ use std::time::Duration;
 use client::{Client, Result};
 use futures::{StreamExt, stream};
 use protocol::cluster::GetStatus;
-use protocol::status::awaited_advice;
+use protocol::status::{awaited_advice, force_flags};
 
 use members::Members;
 use records::Findings;
@@ -93,8 +93,11 @@ pub async fn check(
         }
     }
     report.silent_servers = members.silent();
-    let awaited = client.meta().call(GetStatus).await?.servers.into_iter().filter(|server| server.awaited);
-    report.awaited_servers = awaited.map(|server| awaited_advice(server.id, &server.address)).collect();
+    let status = client.meta().call(GetStatus).await?;
+    let flags = force_flags(status.may_be_frozen);
+    let awaited = status.servers.into_iter().filter(|server| server.awaited);
+    report.awaited_servers =
+        awaited.map(|server| awaited_advice(server.id, &server.address, flags)).collect();
     report.put_in_order();
     Ok(report)
 }

@@ -64,6 +64,9 @@ pub struct Register {
     /// Whether its machine is never frozen with its clocks stopped.
     #[serde(default)]
     pub trusts_clock: bool,
+    /// Whether its disk is new, or is known to have lost commits. It may then have forgotten that it followed another service.
+    #[serde(default)]
+    pub is_blank: bool,
 }
 
 /// The reply to a [`Register`].

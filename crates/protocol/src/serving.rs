@@ -87,6 +87,8 @@ pub struct LeaseReply {
     pub arrived_in: u64,
     /// Each of the server's heartbeats that arrived in a round below this one has earned a lease.
     pub backed: u64,
+    /// Whether every earlier list has lapsed, and the latest names this run. No other run of the server can then renew a lease.
+    pub is_only_run: bool,
 }
 
 /// Asks a peer whether it knows a later list than this. It answers with that list, or else vouches for the asker.

@@ -17,6 +17,8 @@ pub struct Status {
     pub health: Health,
     /// What is wrong or slow, worst first, as sentences that name the server.
     pub findings: Vec<String>,
+    /// Whether so many members of a group are silent virtual machines that a forced removal needs `--trust-clocks`.
+    pub may_be_frozen: bool,
     /// The erasure code of new files, once the cluster is formatted.
     pub code: Option<Code>,
     /// The code of their first chunk, if that differs.
@@ -125,12 +127,18 @@ pub struct ServerStatus {
     pub displaced_from: Option<String>,
 }
 
+/// The flags that a forced removal needs. See [`Status::may_be_frozen`].
+pub fn force_flags(may_be_frozen: bool) -> &'static str {
+    if may_be_frozen { "--force --trust-clocks" } else { "--force" }
+}
+
 /// What `status`, `fsck` and the log say of an [awaited](ServerStatus::awaited) server.
-pub fn awaited_advice(id: ServerId, address: &str) -> String {
+pub fn awaited_advice(id: ServerId, address: &str, flags: &str) -> String {
     format!(
         "server {id} ({address}) is awaited: it may have the only proof that a write was acknowledged, so some calls or \
-         repairs wait for it. Start it again with its disk, or if that is lost for good run `stripeline server remove \
-         {id} --force`. That can lose acknowledged writes if another server's disk was also lost or put back to an older copy"
+         repairs wait for it. Start it again with its disk, or if that is lost for good switch it off and run \
+         `stripeline server remove {id} {flags}`. That can lose acknowledged writes \
+         if another server's disk was also lost or put back to an older copy"
     )
 }
 

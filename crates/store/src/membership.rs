@@ -41,8 +41,8 @@ pub(crate) struct Seats {
     /// The shards of the seats that it left while caught up and unfenced. This is never stored, because after a restart
     /// the disk may be an old one.
     left_caught_up: BTreeSet<ShardId>,
-    /// See [`Self::has_outlived_copies`].
-    copies_lease_end: Instant,
+    /// See [`Self::has_outlived_copies`]. It is unknown while a copy might still renew its lease.
+    copies_lease_end: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -138,7 +138,7 @@ impl Seats {
             shard_ids,
             members: BTreeMap::new(),
             left_caught_up: BTreeSet::new(),
-            copies_lease_end: Instant::now(),
+            copies_lease_end: None,
         })
     }
 
@@ -146,10 +146,15 @@ impl Seats {
         self.phase == Phase::Registered
     }
 
-    /// Whether a serving lease that another copy of this server had when this one registered has ended. Until then that copy may
-    /// serve reads in an earlier epoch, so this one does not count toward a fence.
+    /// Whether no other copy of this server can have a serving lease any more. Until then such a copy may serve reads in an
+    /// earlier epoch, so this one does not count toward a fence.
     pub(crate) fn has_outlived_copies(&self) -> bool {
-        Instant::now() >= self.copies_lease_end
+        self.copies_lease_end.is_some_and(|end| Instant::now() >= end)
+    }
+
+    /// Notes that no other copy can renew its lease from now on.
+    pub(crate) fn note_only_run(&mut self) {
+        self.copies_lease_end.get_or_insert_with(|| Instant::now() + FORCE_WAIT);
     }
 
     /// Ends the members' workers, and refuses all that comes.
@@ -386,9 +391,7 @@ impl Server {
         if seats.phase == Phase::Unregistered {
             seats.phase = Phase::Registered;
         }
-        if !groups.is_empty() {
-            seats.copies_lease_end = Instant::now() + FORCE_WAIT;
-        }
+        seats.copies_lease_end = groups.is_empty().then(Instant::now);
         for group in groups {
             self.enter(&mut seats, &mut tables, group)?;
         }
@@ -630,7 +633,7 @@ mod tests {
             shard_ids: [(id, ShardId { group: id, since: Epoch::FIRST, seat: Seat(0) })].into(),
             members: BTreeMap::new(),
             left_caught_up: BTreeSet::new(),
-            copies_lease_end: Instant::now(),
+            copies_lease_end: None,
         };
         assert!(!seats.accepts(&group(restored.1, &[backed_up, restored], ServerId(4)), own));
         assert!(seats.accepts(&group(restored.1, &[backed_up, restored], own), own), "it keeps its seat");

@@ -78,7 +78,9 @@ impl Server {
         let options = client::Options { priority: Priority::Background, ..Default::default() };
         let seats = Seats::load(&engine.lock())?;
         let progress = Mutex::new(Progress::load(&engine.lock())?);
-        config.meta.set_stamp(crate::shard::stamp(&engine.lock())?);
+        // A disk that has lost commits may have had a later stamp, so its own endorses no leader.
+        let is_whole = crate::shard::has_registered(&engine.lock())?;
+        config.meta.set_stamp(crate::shard::stamp(&engine.lock())?.filter(|_| is_whole));
         crate::shard::descriptors(&engine.lock())?.iter().for_each(|group| config.meta.note_peers(group));
         Ok(Self {
             host: host.clone(),

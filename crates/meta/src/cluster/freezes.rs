@@ -5,10 +5,13 @@
 //! each forced removal leaves one more. For example, at 2+2 three members are frozen and forced out, and wake behind a
 //! partition with a client. Nothing could tell them that the group has gone on, so the first of those removals is refused.
 
+use std::collections::BTreeSet;
+
 use engine::{Error, Table, Tables};
 use protocol::cluster::DrainError;
 use protocol::quorum::unsure_read_quorum;
-use protocol::{At, Group, Seat, ServerId};
+use protocol::status::force_flags;
+use protocol::{At, Epoch, Group, Seat, ServerId};
 
 use super::Service;
 use super::snapshot::ClusterSnapshot;
@@ -27,27 +30,58 @@ pub fn note(tables: &mut Tables, server: ServerId, trusts_clock: bool) -> Result
     Ok(())
 }
 
+/// The servers whose machines are never frozen.
+pub fn trusted_clocks(tables: &Tables) -> Result<BTreeSet<ServerId>, Error> {
+    tables.range(TRUSTED_CLOCKS, ..).map(|row| Ok(ServerId(row?.0))).collect()
+}
+
+impl ClusterSnapshot {
+    /// Whether some forced removal would be refused without the operator's promise that no server is only frozen.
+    pub fn may_be_frozen(&self) -> bool {
+        self.roster.groups.iter().any(|group| check(self, group, Epoch::default(), &BTreeSet::new()).is_err())
+    }
+
+    /// The flags with which `status` advises a forced removal.
+    pub fn force_flags(&self) -> &'static str {
+        force_flags(self.may_be_frozen())
+    }
+}
+
 impl Service {
+    /// How a finding ends that names silent servers.
+    pub fn force_advice(&self) -> Result<String, NotLeader> {
+        Ok(format!(
+            "`stripeline server remove {}` those that are gone for good",
+            self.survey()?.force_flags()
+        ))
+    }
+
     /// Checks each group against the last epoch that the leaver may be in.
     pub(super) fn check_freezes(
         &self,
         survey: &ClusterSnapshot,
         ended: impl Iterator<Item = At>,
     ) -> Result<Result<(), DrainError>, NotLeader> {
-        let trusted =
-            self.leader.peek(|tables| tables.range(TRUSTED_CLOCKS, ..).collect::<Result<Vec<_>, _>>())?;
         let outsiders = self.outsiders()?;
-        let may_be_frozen = |id: ServerId| !outsiders.contains(&id) && !trusted.contains(&(id.0, ()));
-        for at in ended {
-            let Some(group) = survey.roster.group(at.group) else { continue };
-            let may_serve = |&seat: &Seat| holders_left_behind(survey, group, seat, at).any(may_be_frozen);
-            let members = group.code.seats().filter(may_serve).count();
-            if members >= unsure_read_quorum(group.code).min(group.code.k() + 1) {
-                return Ok(Err(DrainError::MayBeFrozen { group: group.id, members }));
-            }
-        }
-        Ok(Ok(()))
+        let mut groups = ended.filter_map(|at| Some((survey.roster.group(at.group)?, at.epoch)));
+        Ok(groups.try_for_each(|(group, ended)| check(survey, group, ended, &outsiders)))
     }
+}
+
+fn check(
+    survey: &ClusterSnapshot,
+    group: &Group,
+    ended: Epoch,
+    outsiders: &BTreeSet<ServerId>,
+) -> Result<(), DrainError> {
+    let may_be_frozen =
+        |id: ServerId| !outsiders.contains(&id) && !survey.roster.trusted_clocks.contains(&id);
+    let may_serve = |&seat: &Seat| holders_left_behind(survey, group, seat, ended).any(may_be_frozen);
+    let members = group.code.seats().filter(may_serve).count();
+    if members >= unsure_read_quorum(group.code).min(group.code.k() + 1) {
+        return Err(DrainError::MayBeFrozen { group: group.id, members });
+    }
+    Ok(())
 }
 
 /// Those who have had a seat, and may still be in the epoch `ended` or an earlier one.
@@ -55,10 +89,10 @@ fn holders_left_behind(
     survey: &ClusterSnapshot,
     group: &Group,
     seat: Seat,
-    ended: At,
+    ended: Epoch,
 ) -> impl Iterator<Item = ServerId> {
     let member = group.member(seat);
-    let report = survey.report(group, seat).filter(|report| report.at.epoch > ended.epoch);
+    let report = survey.report(group, seat).filter(|report| report.at.epoch > ended);
     // Once a successor's fence has lifted, the epochs of its formers can serve nothing.
     let formers = member.formers.iter().filter(move |_| report.is_none_or(|report| report.fenced));
     let silent_formers = formers.map(|former| former.server).filter(|&id| !survey.is_up(id));

@@ -120,6 +120,7 @@ impl Service {
             return Ok(Err(error));
         }
         self.introduce(&request).await?;
+        let _exclusion = self.end_lease_of_original(&request).await?;
         self.review_doubts()?;
         // The run that has just ended may have reported a position since the floors last rose.
         self.raise_reported_floors().await?;

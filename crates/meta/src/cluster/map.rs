@@ -1,6 +1,6 @@
 //! The servers and groups at one revision, decoded and indexed, so that a heartbeat reads no table.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use engine::{Error, Tables};
 use layout::{Code, GroupId};
@@ -18,6 +18,8 @@ pub struct ClusterMap {
     pub capabilities_off: bool,
     pub charter: Option<Charter>,
     pub servers: BTreeMap<ServerId, Server>,
+    /// The servers whose machines are never frozen.
+    pub trusted_clocks: BTreeSet<ServerId>,
     /// In order of id.
     pub groups: Vec<Group>,
     /// The indexes in `groups` of those that have each code.
@@ -35,6 +37,7 @@ impl ClusterMap {
             capabilities_off: tables.get(tables::CAPABILITIES_OFF, &())?.is_some(),
             charter: tables.get(CHARTER, &())?,
             servers: tables::all_servers(tables)?.into_iter().map(|server| (server.id, server)).collect(),
+            trusted_clocks: super::freezes::trusted_clocks(tables)?,
             groups: tables::all_groups(tables)?,
             ..Self::default()
         };

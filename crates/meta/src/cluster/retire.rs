@@ -38,7 +38,7 @@ impl Service {
             && !survey.is_up(server);
         // One that lacks the cluster key can serve nobody.
         let may_be_serving = is_removal && !self.outsiders()?.contains(&server);
-        let mut consent = if may_be_serving { self.check_turnout()?.map(|()| None) } else { Ok(None) };
+        let mut consent = if may_be_serving { self.check_turnout(&survey)?.map(|()| None) } else { Ok(None) };
         let mut ended = Vec::new();
         if is_removal && consent.is_ok() {
             ended = self.end_epochs_of(&survey, server).await?;
@@ -48,7 +48,15 @@ impl Service {
                 if may_be_serving {
                     consent = self.end_lease(&survey, server).await?.map(Some);
                 }
-                survey = self.call_the_roll().await?;
+                let before = std::mem::replace(&mut survey, self.call_the_roll().await?);
+                if may_be_serving {
+                    // One that has restarted since may have gone over to the old voters while they still had their half.
+                    let has_stayed =
+                        |it: &&Server| survey.is_up(it.id) && survey.roster.is_latest_run(it.id, it.boot);
+                    let gone = before.roster.servers.values().filter(|it| !has_stayed(it)).map(|it| it.id);
+                    let absent = gone.chain(before.absent.iter().copied()).collect();
+                    consent = self.check_turnout(&ClusterSnapshot { absent, ..before })?.and(consent);
+                }
             }
         }
         // The exclusion is held until the removal is committed.
@@ -187,7 +195,7 @@ pub fn decide(survey: &ClusterSnapshot, request: &Retire) -> Result<Command, Dra
 pub fn advice(survey: &ClusterSnapshot, server: ServerId) -> String {
     match decide(survey, &Retire { server, how: Retirement::Remove }) {
         Ok(_) => format!("`stripeline server remove {server}`"),
-        Err(_) => format!("`stripeline server remove {server} --force`"),
+        Err(_) => format!("`stripeline server remove {server} {}`", survey.force_flags()),
     }
 }
 

@@ -64,7 +64,7 @@ pub struct Service {
     /// The turn to wait until it is sure.
     pub(super) doubting: tokio::sync::Mutex<()>,
     /// For each [`super::Quorum`], the turn to wait for one.
-    pub(super) testifying: [tokio::sync::Mutex<()>; 3],
+    pub(super) testifying: [tokio::sync::Mutex<()>; 4],
     /// Keeps each user's proposals of bars as few as that user's other requests.
     pub(super) raising: client::PerUser,
     /// Held by each truncate that must go slowly, because a server is full.
@@ -263,7 +263,7 @@ impl Service {
 fn log_awaited(survey: &ClusterSnapshot, logged: &mut BTreeSet<ServerId>) {
     let awaited = crate::cluster::reconciler::awaited(survey);
     for server in awaited.difference(logged).filter_map(|id| survey.roster.servers.get(id)) {
-        tracing::warn!("{}", awaited_advice(server.id, &server.address));
+        tracing::warn!("{}", awaited_advice(server.id, &server.address, survey.force_flags()));
     }
     logged.difference(&awaited).for_each(|server| tracing::info!(%server, "a server is no longer awaited"));
     *logged = awaited;

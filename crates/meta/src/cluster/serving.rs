@@ -9,14 +9,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use engine::{Error, Table, Tables};
-use protocol::cluster::{DrainError, Heartbeat};
+use protocol::cluster::{DrainError, Heartbeat, Register};
 use protocol::serving::{FORCE_WAIT, LeaseReply, LeaseRequest, PeerList, PeerListId, Round};
 use protocol::{Boot, Group, Sabotage, ServerId, sabotaged};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::heartbeats::HOLD;
-use super::rollback::witnesses::place;
+use super::rollback::witnesses::{Turnout, place};
 use super::snapshot::ClusterSnapshot;
 use super::{Command, Service};
 use crate::NotLeader;
@@ -113,7 +113,10 @@ impl Service {
             true => true,
             false => list.is_some() || leases.wanted > leases.backed && request.round != round,
         };
-        (LeaseReply { list, round, arrived_in, backed }, is_due)
+        (
+            LeaseReply { list, round, arrived_in, backed, is_only_run: is_listed && leases.is_only_list },
+            is_due,
+        )
     }
 
     fn round(&self, number: u64) -> Round {
@@ -209,11 +212,14 @@ impl Service {
 
     /// Refuses to remove a server from a restored service that most servers have yet to join. The others might follow the
     /// old voters, and serve beside it.
-    pub(super) fn check_turnout(&self) -> Result<Result<(), DrainError>, NotLeader> {
+    pub(super) fn check_turnout(
+        &self,
+        survey: &ClusterSnapshot,
+    ) -> Result<Result<(), DrainError>, NotLeader> {
         if self.leader.peek(history::is_established)? && !self.leader.is_alone() {
             return Ok(Ok(()));
         }
-        let turnout = self.turnout()?;
+        let turnout = Turnout::of(survey);
         let (up, all) = (turnout.seated, turnout.seated + turnout.silent.len());
         // Wherever the old voters have moved the seats, they have as many witnesses as the widest group has members.
         let roster = self.roster()?;
@@ -228,23 +234,52 @@ impl Service {
         })
     }
 
-    /// Returns once a server has no lease, and can get none while the result is held. Refuses if too few servers are up.
-    pub(super) async fn end_lease(
-        &self,
-        survey: &ClusterSnapshot,
-        leaver: ServerId,
-    ) -> Result<Result<Exclusion<'_>, DrainError>, NotLeader> {
+    /// How many servers are up, and how many there are, in the list that a forced removal would wait for longest.
+    fn count_weakest_list(&self, survey: &ClusterSnapshot) -> Result<(usize, usize), NotLeader> {
         let lists = self.leader.peek(|tables| tables.get(PEER_LISTS, &()))?.unwrap_or_default();
         let (latest, outsiders) =
             (peers(survey, &lists.latest, |_| false).into_keys().collect(), self.outsiders()?);
         let count =
             |list: &BTreeSet<ServerId>| (list.iter().filter(|&&id| survey.is_up(id)).count(), list.len());
         let counts = [latest, lists.latest.into_keys().collect()].into_iter().chain(lists.earlier);
-        let (up, all) = counts
-            .map(|list| count(&(&list - &outsiders)))
-            .min_by_key(|&(up, all)| 2 * up as i64 - all as i64)
-            .unwrap_or_default();
-        let minority = DrainError::Minority { up, needed: all.div_ceil(2), all };
+        let counts = counts.map(|list| count(&(&list - &outsiders)));
+        Ok(counts.min_by_key(|&(up, all)| 2 * up as i64 - all as i64).unwrap_or_default())
+    }
+
+    /// What `status` says while too few servers are up for the forced removals that it advises.
+    pub(super) fn minority_finding(&self, survey: &ClusterSnapshot) -> Result<Option<String>, NotLeader> {
+        let ((up, all), outsiders) = (self.count_weakest_list(survey)?, self.outsiders()?);
+        let may_be_serving =
+            |&id: &ServerId| !survey.is_up(id) && !survey.is_gone(id) && !outsiders.contains(&id);
+        let refusal = self.check_turnout(survey)?.err().or((up * 2 < all).then(|| minority(up, all)));
+        let refusal = refusal.filter(|_| survey.roster.servers.keys().any(may_be_serving));
+        Ok(refusal.map(|refusal| format!("no server can be removed by force yet: {refusal}")))
+    }
+
+    /// A blank disk at another address may be a copy of a server that runs on. Two such copies could complete a write while
+    /// their originals served reads without it, so the original's lease ends first.
+    ///
+    /// With most servers silent no lease can be ended. The copy goes on then, because they may all have moved.
+    pub(super) async fn end_lease_of_original(
+        &self,
+        request: &Register,
+    ) -> Result<Option<Exclusion<'_>>, NotLeader> {
+        let survey = self.survey()?;
+        let known = survey.roster.servers.get(&request.server).and_then(place);
+        if !request.is_blank || known.is_none_or(|address| *address == request.address) {
+            return Ok(None);
+        }
+        Ok(self.end_lease(&survey, request.server).await?.ok())
+    }
+
+    /// Returns once a server has no lease, and can get none while the result is held. Refuses if too few servers are up.
+    pub(super) async fn end_lease(
+        &self,
+        survey: &ClusterSnapshot,
+        leaver: ServerId,
+    ) -> Result<Result<Exclusion<'_>, DrainError>, NotLeader> {
+        let (up, all) = self.count_weakest_list(survey)?;
+        let minority = minority(up, all);
         // Even to leave servers off the list for a moment could give a minority a list of its own.
         if up * 2 < all {
             return Ok(Err(minority));
@@ -269,6 +304,10 @@ impl Service {
         }
         Ok(Ok(exclusion))
     }
+}
+
+fn minority(up: usize, all: usize) -> DrainError {
+    DrainError::Minority { up, needed: all.div_ceil(2), all }
 }
 
 /// The servers that the list should have: those that a group names, and the others while they are up. One that died and

@@ -32,6 +32,7 @@ impl Tree {
             let address = server.to_string();
             let request = Register {
                 trusts_clock: true,
+                is_blank: false,
                 server,
                 boot: Boot(1),
                 process: Default::default(),

@@ -163,10 +163,10 @@ impl Witnesses {
             let all = turnout.seated + silent.len();
             (all, turnout.needed(), "the metadata was restored, and the old voters might still be serving")
         };
+        let advice = self.cluster.force_advice()?;
         Ok((!silent.is_empty() && all - silent.len() < needed).then(|| {
             let finding = format!(
-                "names wait until {needed} of the {all} storage servers answer, because {reason}; start {}, or \
-                 `stripeline server remove --force` those that are gone for good",
+                "names wait until {needed} of the {all} storage servers answer, because {reason}; start {}, or {advice}",
                 silent.join(", ")
             );
             (finding, if is_established { Vec::new() } else { silent })

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::site::{Site, await_voters, count, make, scenario, seconds, voters};
 use crate::voters::{await_health, cold_copies, everyone, names, restore, without};
 
-fn partition(site: &Site, these: &[String], change: fn(&World, &simhost::Node, &simhost::Node)) {
+pub fn partition(site: &Site, these: &[String], change: fn(&World, &simhost::Node, &simhost::Node)) {
     for (inside, outside) in
         these.iter().flat_map(|it| everyone(site).into_iter().map(move |other| (it, other)))
     {
@@ -389,6 +389,35 @@ fn the_old_voters_keep_no_server_serving_that_a_restored_service_has_forced_out(
             "{answer:?}"
         );
     });
+}
+
+/// Seven of twelve follow the restored service, which forces the rest out. One of the seven then forgets that, and changes sides.
+#[test]
+fn a_blank_disk_does_not_give_the_old_voters_their_half_after_a_forced_removal() {
+    for is_empty in [false, true] {
+        scenario(async |site| {
+            let mut old_disk = None;
+            let copy = |site: &Site| old_disk = Some(site.world.node("s1").snapshot());
+            let (mut old_side, old_link, new_link) = restore_beside_an_old_majority(site, 1, copy).await;
+            sleep(seconds(30)).await;
+            for name in old_side.iter().filter(|name| name.starts_with('s')) {
+                let force = Retire { server: site.nodes[name].id(), how: Retirement::ForceTrustingClocks };
+                new_link.call(force).await.unwrap().unwrap();
+            }
+            make(&new_link, 1).await;
+            match is_empty {
+                true => site.wipe("s1"),
+                false => site.world.node("s1").restore_directory_alone(&old_disk.unwrap(), "/node"),
+            }
+            old_side.push("client2".into());
+            partition(site, &old_side, World::mend);
+            old_side.push("s1".into());
+            partition(site, &old_side, World::cut);
+            site.world.cut(&site.world.node("client3"), &site.world.node("s1"));
+            site.start("s1").await;
+            assert!(timeout(seconds(60), count(&old_link)).await.is_err(), "both sides answered");
+        });
+    }
 }
 
 /// Restarts these nodes under the key of a salvage, and gives a link that has it.

@@ -97,6 +97,10 @@ async fn copy(context: &ShardContext, former: &FormerMember, header: &Header) ->
 
 /// Goes back through the formers. One that was itself still blank or fenced passes the question on.
 async fn take_over(context: &ShardContext, formers: &[FormerMember]) -> Option<()> {
+    // Taking over counts this seat toward its own fence. But a copy of this server may have lifted that, and be serving.
+    while !context.server.seats.lock().has_outlived_copies() && is_fenced(context)? {
+        sleep(PAUSE).await;
+    }
     let mut held = BTreeSet::new();
     // What a former has lost of its own, those before it never knew. They can then vouch for nothing.
     let mut unbroken = true;
@@ -150,6 +154,10 @@ async fn take_over(context: &ShardContext, formers: &[FormerMember]) -> Option<(
         .ok()
 }
 
+fn is_fenced(context: &ShardContext) -> Option<bool> {
+    context.step(|member, _| Ok(member.fenced)).ok()
+}
+
 /// Tries to read a former's shard for as long as this member needs it.
 async fn await_shard(
     context: &ShardContext,
@@ -158,7 +166,7 @@ async fn await_shard(
     while context.step(|member, shard| member.needs_formers(shard)).ok()? {
         // A copy of the former may still serve, and then this one's word must not lift the fence.
         if let Some(shard) = read_shard(context, former).await
-            && (shard.0.formers_left || !context.step(|member, _| Ok(member.fenced)).ok()?)
+            && (shard.0.formers_left || !is_fenced(context)?)
         {
             return Some(shard);
         }

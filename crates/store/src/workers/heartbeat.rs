@@ -42,7 +42,7 @@ pub(super) async fn run(server: Arc<Server>) {
 async fn register(server: &Arc<Server>) -> Result<()> {
     let config = &server.config;
     server.serving.lock().surrender();
-    let mut seen = config.meta.stamp();
+    let mut seen = shard::stamp(&server.engine.lock())?;
     loop {
         let shards = server.seats.lock().shards();
         if !shards.is_empty() {
@@ -61,6 +61,7 @@ async fn register(server: &Arc<Server>) -> Result<()> {
             seen,
             shards,
             trusts_clock: config.tuning.trusts_clock,
+            is_blank: !shard::has_registered(&server.engine.lock())?,
         };
         match config.meta.with_deadline(None).call(register).await {
             Ok(Ok(Some(registered))) => {
@@ -104,7 +105,8 @@ async fn remind(server: &Server) -> Result<Option<Stamp>> {
         let next = tombstones.get(REMIND_PAGE - 1).and_then(|tombstone| tombstone.last.0.checked_add(1));
         let groups = shard::descriptors(&server.engine.lock())?;
         let server_list = shard::server_list(&server.engine.lock())?;
-        match (meta.call(Remind { seen: meta.stamp(), groups, tombstones, server_list }).await, next) {
+        let seen = shard::stamp(&server.engine.lock())?;
+        match (meta.call(Remind { seen, groups, tombstones, server_list }).await, next) {
             (Ok(Ok(_)), Some(next)) => from = FileId(next),
             (Ok(Ok(stamp)), None) => return Ok(Some(stamp)),
             (Ok(Err(file)), _) => {
@@ -172,6 +174,9 @@ async fn report(server: &Arc<Server>) -> Result<()> {
                 }
                 let lease = std::mem::take(&mut orders.lease);
                 obey(server, orders).await?;
+                if lease.is_only_run {
+                    server.seats.lock().note_only_run();
+                }
                 server.serving.lock().hear(uptime, lease);
                 server.lease_renewed.send_replace(());
                 for member in server.seats.lock().members_mut() {

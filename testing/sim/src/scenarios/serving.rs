@@ -197,6 +197,12 @@ mod tests {
                         let answer = retire(cluster, server, Retirement::Force).await;
                         assert!(matches!(answer, Err(DrainError::MayBeFrozen { .. })), "{answer:?}");
                     }
+                    let mut advice = status(cluster).await.findings;
+                    advice.retain(|finding| finding.contains("--force"));
+                    assert!(
+                        !advice.is_empty() && advice.iter().all(|it| it.contains("--force --trust-clocks`")),
+                        "{advice:?}"
+                    );
                     assert!(worker.write(0, 1).await.is_none(), "the group has gone on");
                 };
                 island.pass(Castaways::AreFrozen, try_to_go_on).await;
@@ -317,6 +323,7 @@ mod tests {
             sleep(SECOND * 10).await;
             let refusal = DrainError::Minority { up: 16 - count, needed: 8, all: 16 };
             assert_eq!(retire(cluster, leaver, Retirement::Force).await, Err(refusal));
+            assert!(status(cluster).await.findings.iter().any(|it| it.contains("stripeline salvage")));
             assert!(cluster.world.count_rare("serving lease from peers") > 0);
             island.read_and_rejoin().await;
             Ok(())

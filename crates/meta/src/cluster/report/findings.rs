@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use protocol::meta::MIN_DOMAINS;
-use protocol::status::{Rates, ServerState, ServerStatus, Status, awaited_advice};
+use protocol::status::{Rates, ServerState, ServerStatus, Status, awaited_advice, force_flags};
 use protocol::{Group, ServerId};
 use tokio::time::Instant;
 
@@ -110,15 +110,16 @@ fn slow_servers(survey: &ClusterSnapshot) -> BTreeMap<ServerId, Slowness> {
 
 /// What an administrator should know, worst first.
 pub fn of(status: &Status, survey: &ClusterSnapshot, laggards: &Laggards) -> Vec<String> {
-    let mut findings = Vec::new();
-    findings
-        .extend(status.servers.iter().filter(|it| it.awaited).map(|it| awaited_advice(it.id, &it.address)));
+    let (mut findings, flags) = (Vec::new(), force_flags(status.may_be_frozen));
+    findings.extend(
+        status.servers.iter().filter(|it| it.awaited).map(|it| awaited_advice(it.id, &it.address, flags)),
+    );
     findings.extend(crate::cluster::old_disks::finding(survey));
     if status.unavailable_groups > 0 {
         let (count, groups) = (status.unavailable_groups, status.groups);
         findings.push(format!(
             "{count} of {groups} groups have too few members up: calls wait until servers return; \
-             if they are gone for good, `stripeline server remove --force` them and add others"
+             if they are gone for good, `stripeline server remove {flags}` them and add others"
         ));
     }
     findings.extend(stranded(survey));

@@ -67,14 +67,14 @@ impl Chronicle {
 impl Service {
     pub async fn status(&self) -> Result<Status, NotLeader> {
         self.leader.confirm().await?;
-        let status = self.describe(&self.call_the_roll().await?);
+        let status = self.describe(&self.call_the_roll().await?)?;
         if status.health != Health::Ok {
             return Ok(status);
         }
-        Ok(self.describe(&self.call_the_roll().await?))
+        self.describe(&self.call_the_roll().await?)
     }
 
-    fn describe(&self, survey: &ClusterSnapshot) -> Status {
+    fn describe(&self, survey: &ClusterSnapshot) -> Result<Status, NotLeader> {
         let voters = self.leader.voters();
         let voting: Vec<ServerId> = voters.iter().filter_map(|voter| voter.server).collect();
         let plan = self.reconciler.lock().plan(survey).to_vec();
@@ -99,7 +99,8 @@ impl Service {
         }
         status.findings.extend(findings::of_voters(&status, survey));
         status.findings.extend(findings::of_full_voters(&self.admission.short_voters()));
-        status
+        status.findings.extend(self.minority_finding(survey)?);
+        Ok(status)
     }
 }
 
@@ -125,6 +126,7 @@ pub fn describe(
     let mut status = Status {
         health: healths.iter().copied().max().unwrap_or(Health::Unavailable).max(moving),
         findings: Vec::new(),
+        may_be_frozen: survey.may_be_frozen(),
         code: survey.roster.charter.map(|charter| charter.code),
         first_code: survey.roster.charter.and_then(|charter| charter.first_code),
         groups_by_code: survey.roster.by_code.iter().map(|(&code, groups)| (code, groups.len())).collect(),

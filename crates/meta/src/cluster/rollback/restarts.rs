@@ -139,14 +139,17 @@ impl Service {
         if !follows_a_restart || self.is_sure(doubt)? {
             return Ok(None);
         }
-        let (effect, command) = match doubt {
-            Doubt::Grants => ("opens and new files wait", "remove --force"),
-            Doubt::Opens => ("no file that is opened is buffered", "remove"),
+        let (effect, advice) = match doubt {
+            Doubt::Grants => ("opens and new files wait", self.force_advice()?),
+            Doubt::Opens => (
+                "no file that is opened is buffered",
+                "`stripeline server remove` those that are gone for good".into(),
+            ),
         };
         let silent = Vec::from_iter(silent);
         let finding = format!(
             "{effect} until {needed} of the {all} storage servers answer, because the metadata and one of the others \
-             might have old disks; start {}, or `stripeline server {command}` those that are gone for good",
+             might have old disks; start {}, or {advice}",
             silent.join(", ")
         );
         Ok(Some((finding, silent)))

@@ -1,16 +1,17 @@
 //! Has the storage servers put on disk what a restored service must not be ignorant of.
 //!
-//! Stamps reach the servers within a second, which is too late for four steps. Each therefore waits until enough of the
+//! Stamps reach the servers within a second, which is too late for these steps. Each therefore waits until enough of the
 //! [witnesses](crate::rollback::witnesses) have stored a new [`ServerList`], and with it the leader's stamp.
 //!
 //! | step | waits for | so that |
 //! |---|---|---|
 //! | A server joins at a new address. | half, and three servers | a restored service counts it among those that may follow the old voters |
+//! | A server returns with a blank disk. | half, or all the rest | one that has forgotten a restored service cannot give the old voters their half |
 //! | The voters that grew from a recovered one answer about names. | half | an old copy of that voter finds that it is one |
 //! | File ids are taken from a new block. | most | a service that lacks the block begins an era before it takes any |
 //! | An open is answered. | half, or most if it may buffer | a service that has forgotten it begins an era, and so lets nobody buffer that file |
 //!
-//! Half is enough for the first two, because a restored service hears from more than the other half, and one more.
+//! Half is enough for the first three, because a restored service hears from more than the other half, and one more.
 //! The other two also wait until the leader is [sure](super::restarts) that it has forgotten no such step itself.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,12 +39,14 @@ pub enum Quorum {
     Most,
     /// Half, and three servers in all, so that two old disks cannot erase it.
     HalfAndThree,
+    /// Half, or else all but those that wait to register. No witness is then left that could follow another service.
+    HalfOrAll,
 }
 
 impl Quorum {
     fn of(self, all: usize) -> usize {
         match self {
-            Self::Half | Self::HalfAndThree => all.div_ceil(2),
+            Self::Half | Self::HalfAndThree | Self::HalfOrAll => all.div_ceil(2),
             Self::Most => (all / 2 + 1).min(all),
         }
     }
@@ -82,14 +85,18 @@ impl Service {
             if all - silent.len() >= needed && matches!(quorum, Quorum::HalfAndThree) {
                 (all, needed, silent) = (known, known.min(3), lacking.into_iter().cloned().collect());
             }
-            if all - silent.len() >= needed {
+            let is_applicant = |address| self.server_lists.lock().applicants.contains_key(address);
+            if all - silent.len() >= needed
+                || matches!(quorum, Quorum::HalfOrAll) && silent.iter().all(is_applicant)
+            {
                 return Ok(());
             }
             if began.elapsed() >= SHOWN_AFTER {
                 let finding = format!(
                     "{waiters} wait until {needed} of the {all} storage servers answer, because the metadata might have \
-                     been restored elsewhere; start {}, or `stripeline server remove --force` those that are gone for good",
-                    Vec::from_iter(silent).join(", ")
+                     been restored elsewhere; start {}, or {}",
+                    Vec::from_iter(silent).join(", "),
+                    self.force_advice()?
                 );
                 self.server_lists.lock().stall = Some((finding, Instant::now()));
             }
@@ -110,18 +117,23 @@ impl Service {
         self.server_list_id()
     }
 
-    /// Makes a server known to the others before it may register, and so before it can have a seat.
+    /// Makes a server known to the others before it may register, and so before it can have a seat or be a witness.
     pub(in crate::cluster) async fn introduce(&self, request: &Register) -> Result<(), NotLeader> {
         let (roster, address) = (self.roster()?, &request.address);
         let is_known =
             |it: &tables::Server| place(it).is_some_and(|at| it.id == request.server || at == address);
+        let is_known = roster.servers.values().any(is_known);
         // A restored service has no witnesses until those that are newer than its copy have registered.
-        let is_returning = request.seen.is_some() && !self.leader.peek(history::is_established)?;
-        if is_returning || roster.charter.is_none() || roster.servers.values().any(is_known) {
+        let is_returning =
+            (is_known || request.seen.is_some()) && !self.leader.peek(history::is_established)?;
+        if is_returning || roster.charter.is_none() || is_known && !request.is_blank {
             return Ok(());
         }
         self.server_lists.lock().applicants.insert(address.clone(), request.server);
-        self.testify(Quorum::HalfAndThree, "new storage servers").await
+        match is_known {
+            true => self.testify(Quorum::HalfOrAll, "storage servers with new or old disks").await,
+            false => self.testify(Quorum::HalfAndThree, "new storage servers").await,
+        }
     }
 
     /// Notes that the tables have a server that was introduced.

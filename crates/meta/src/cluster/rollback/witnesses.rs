@@ -22,6 +22,19 @@ pub struct Turnout {
 }
 
 impl Turnout {
+    pub(in crate::cluster) fn of(survey: &ClusterSnapshot) -> Self {
+        let (roster, servers) = (&survey.roster, survey.roster.servers.values());
+        let heard = BTreeSet::from_iter(servers.clone().filter(|it| beats(survey, it)).filter_map(place));
+        let is_seated = |it: &&Server| roster.groups_of(it.id).any(|group| has_latest_members(survey, group));
+        let seated = BTreeSet::from_iter(servers.clone().filter(is_seated).filter_map(place));
+        // One that has no seat here may have been given one since the copy was made.
+        let known = servers.filter(|it| !it.is_displaced()).filter_map(place);
+        Self {
+            seated: seated.intersection(&heard).count(),
+            silent: BTreeSet::from_iter(known).difference(&heard).map(|&it| it.clone()).collect(),
+        }
+    }
+
     /// How many must be seated, of so many in all. The old history then has less than half, even if one of them gets an old or
     /// an empty disk and goes over to it.
     pub fn needed(&self) -> usize {
@@ -39,18 +52,7 @@ impl Service {
 
     /// Counts the servers for and against a restored service.
     pub fn turnout(&self) -> Result<Turnout, NotLeader> {
-        let survey = self.survey()?;
-        let (roster, servers) = (&survey.roster, survey.roster.servers.values());
-        let heard = BTreeSet::from_iter(servers.clone().filter(|it| beats(&survey, it)).filter_map(place));
-        let is_seated =
-            |it: &&Server| roster.groups_of(it.id).any(|group| has_latest_members(&survey, group));
-        let seated = BTreeSet::from_iter(servers.clone().filter(is_seated).filter_map(place));
-        // One that has no seat here may have been given one since the copy was made.
-        let known = servers.filter(|it| !it.is_displaced()).filter_map(place);
-        Ok(Turnout {
-            seated: seated.intersection(&heard).count(),
-            silent: BTreeSet::from_iter(known).difference(&heard).map(|&it| it.clone()).collect(),
-        })
+        Ok(Turnout::of(&self.survey()?))
     }
 }
 

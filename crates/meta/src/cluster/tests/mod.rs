@@ -90,6 +90,7 @@ impl Cluster {
         let boot = Boot(self.roster().revision);
         let request = Register {
             trusts_clock: true,
+            is_blank: false,
             server: ServerId(server),
             boot,
             process: Default::default(),
