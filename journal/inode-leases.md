@@ -24,8 +24,9 @@ To move a directory, the kernel needs the new parent's lock, and between parents
 
 - A rename must wait only for the recalls up to its own. The first model waited for every recall on its directory, and three mounts deadlocked.
 - No lease may be granted between a rename's admission and its commit, or a late grant closes a cycle. An earlier model, in which a rename blocked all of its mount's lookups, passed without this rule. Lookups in other parents are not blocked.
-- If the leader changes while two mounts' renames of the *same* directory are both unanswered, the new leader cannot tell which came first, and they wait for each other (`recalls-rivals-wait`). The 25 s limit on a recall ends that, and one mount's
-  `getcwd` can then be old until its own rename has returned. A count of moves in each directory's inode would order them. It was not built, because it changes a stored type.
+- If the leader changes while two mounts' renames of the *same* directory are both unanswered, the new leader cannot tell which came first, and they wait for each other (`recalls-without-ranks`). At first a 25 s limit on a recall ended that,
+  and left one mount's `getcwd` old. A count of moves in each directory would order them, but every lookup and claim would have to carry it. The order of admission is enough, and travels in the rename's command.
+  With no cycle left, the limit has gone too: a mount acknowledges only once it has followed.
 
 ## Left out
 

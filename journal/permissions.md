@@ -23,6 +23,18 @@ The kernel used to clear set-id bits by sending a whole mode. The service would 
 from the owner it could undo a `chmod` made in between. With `FUSE_HANDLE_KILLPRIV` the kernel sends no mode. Version 2 of that flag was
 not tried, because it lets the kernel skip the probe by which the mount tells a truncate from the rollback of a failed write.
 
+## A bit that is added while the file is open
+
+A write asks the service nothing, so its mount must know of the bit beforehand.
+
+| option | verdict |
+|---|---|
+| The `chmod` recalls every mount that has the file open | Built first. The bit survived the writes of a node that was cut off, and those under a capability that had been issued earlier. |
+| The same before the commit, and then a new fencing token | Not built. A mount that opens the file between the two needs a committed mark, and a `chmod` that dies between them leaves every writer asking. |
+| **Refuse it beside another node's writer, and fence the rest** | Kept. It deleted the recall and the mount's table of such files. |
+
+The `chmod`'s own node may be a writer, because `tar`, `cp -p` and `install` set the mode through the descriptor that they wrote. Such a call costs three more commits and a message to each of the file's servers. No other `chmod` costs more than it did.
+
 ## Depth
 
 The first fix bounded only the walk: no directory could be made or moved below level 256. That bounds every command, but moving

@@ -22,4 +22,8 @@ None but the last was built.
 Closes of descriptors that have issued a capability share one commit for each 100 ms. The capability works until the server's next heartbeat is answered, which is about a second. It could not end sooner than
 the kernel reports the close in any case. A server that has just started refuses guests until its first heartbeat is answered.
 
-A mount that is killed or cut off reports nothing, so its capabilities expire as before.
+## A mount that reports nothing
+
+At first the capabilities of a mount that was killed or cut off lasted their ten minutes. A grant now names the mount's lease, and the lapse commits one last row that covers them all. A restore ends the leases of earlier eras without any row.
+A mount that is only cut off goes on issuing capabilities under the dead lease. Servers deny those, and do not call them expired, so that the guest goes through the kernel and does not wait for a better one.
+Refusing to issue any after 15 s of silence would have been simpler, but would slow every job down during an outage of the service. The mount stops after ten minutes, which bounds how long the row must be kept.

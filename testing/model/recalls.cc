@@ -17,7 +17,6 @@
 
 struct Rules {
   int mounts = 2, lookups = 4, renames = 2, forgets = 1, elections = 1;
-  int rivals = 0;        // the leader may change while two mounts rename one directory, which R2 does not survive
   int check = 3;         // a bit for each property
   int waits = 1;         // a rename returns only after the other holders' acknowledgements
   int checksAnswer = 1;  // a mount uses no answer that a recall, a release or a new term has overtaken
@@ -26,6 +25,7 @@ struct Rules {
   int verifies = 1;      // a claim of an outdated place is recalled
   int yields = 1;        // a mount that others wait for, or are about to, begins no rename that would wait
   int holdsGrants = 1;   // no lease is granted on a directory between its rename's admission and its commit
+  int ranks = 1;         // a rename waits for no mount whose own was admitted later, and for none if it had no holders
 } rules;
 
 constexpr int MOUNTS = 3, DIRECTORIES = 2, UNKNOWN = -1;
@@ -47,7 +47,7 @@ struct Mount {
   char sought = 0, answer = 0;
   bool isOvertaken = false, mustClaim = false;
   Rename rename = IDLE;
-  char moved = 0, movedTo = 0;
+  char moved = 0, movedTo = 0, rank = 0;
   char awaited = 0;  // a bit for each mount whose acknowledgement its rename still needs
   auto operator<=>(const Mount&) const = default;
   void overtake(int directory) { isOvertaken |= lookup != NONE && sought == directory; }
@@ -127,12 +127,13 @@ void progress(const State& state, std::vector<State>& all) {
       }
     }
     bool isOwed = state.awaitsClaims();
-    for (int o = 0; o < rules.mounts; o++) isOwed |= o != m && mount.awaited >> o & 1 && state.mounts[o].of[d].owes;
+    for (int o = 0; o < rules.mounts; o++)
+      isOwed |= o != m && mount.awaited >> o & 1 && state.mounts[o].of[d].owes && (!rules.ranks || state.mounts[o].rank < mount.rank);
     if (mount.rename == COMMITTED && !(rules.waits && isOwed)) {
       Mount& it = next();
       all.back().returned[d] = std::max(state.returned[d], it.movedTo);
       it.of[d].kernel = it.movedTo;
-      it.overtake(d), it.rename = IDLE, it.moved = it.movedTo = it.awaited = 0;
+      it.overtake(d), it.rename = IDLE, it.moved = it.movedTo = it.awaited = it.rank = 0;
     }
   }
 }
@@ -156,20 +157,17 @@ void begin(const State& state, std::vector<State>& all) {
       bool isRefused = state.awaitsClaims() || (rules.yields && wouldWait && state.isWanted(m));
       if (isKnown && mount.rename == IDLE && !isRefused && state.renames < rules.renames) {
         Mount& it = next();
-        it.rename = ADMITTED, it.moved = d, all.back().renames++;
+        it.rename = ADMITTED, it.moved = d, it.rank = ++all.back().renames * wouldWait;
       }
     }
   }
-  auto sharesDirectory = [&](const Mount& one) {
-    return one.rename != IDLE && state.any(&one - state.mounts, [&](auto& it) { return it.rename != IDLE && it.moved == one.moved; });
-  };
-  if (state.elections < rules.elections && (rules.rivals || !state.any(-1, sharesDirectory))) {
+  if (state.elections < rules.elections) {
     State& it = all.emplace_back(state);
     it.elections++;
     for (int m = 0; m < rules.mounts; m++) {
       Mount& mount = it.mounts[m];
       mount.mustClaim = true;
-      if (mount.rename == ADMITTED) mount.rename = IDLE, mount.moved = 0;
+      if (mount.rename == ADMITTED) mount.rename = IDLE, mount.moved = mount.rank = 0;
       if (mount.rename == COMMITTED) mount.awaited = (1 << MOUNTS) - 1;
       for (View& view : mount.of) view.isHolder = view.owes = false;
     }
@@ -182,7 +180,7 @@ int main(int argc, char** argv) {
       {"forgets", &rules.forgets},   {"elections", &rules.elections},       {"waits", &rules.waits},
       {"serials", &rules.serials},   {"checksAnswer", &rules.checksAnswer}, {"awaitsClaims", &rules.awaitsClaims},
       {"verifies", &rules.verifies}, {"yields", &rules.yields},             {"holdsGrants", &rules.holdsGrants},
-      {"rivals", &rules.rivals},     {"check", &rules.check}};
+      {"ranks", &rules.ranks},       {"check", &rules.check}};
   for (std::string argument : std::vector<std::string>(argv + 1, argv + argc)) {
     size_t equals = argument.find('=');
     *switches.at(argument.substr(0, equals)) = std::stoi(argument.substr(equals + 1));

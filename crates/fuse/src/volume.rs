@@ -36,7 +36,6 @@ use crate::limits::recent_users::RecentUsers;
 use crate::limits::write_admission::Parking;
 use crate::ops::directories::OpenDirectories;
 use crate::ops::open::OpenFiles;
-use crate::ops::set_id::SetIdFiles;
 
 /// Encoded bytes of one user's writes that have not been answered.
 const WRITE_BUDGET: usize = 72 << 20;
@@ -94,7 +93,6 @@ pub(crate) struct Volume {
     pub recent_users: RecentUsers,
     pub routes: Routes,
     pub told: Told,
-    pub set_id: SetIdFiles,
     pub writes: Budget,
     pub reads: Budget,
     pub parked: Budget,
@@ -141,7 +139,6 @@ impl Volume {
             recent_users: RecentUsers::default(),
             routes: Routes::new(mount_point),
             told: Told::default(),
-            set_id: SetIdFiles::default(),
             writes: Budget::shrinking(WRITE_BUDGET, FULL_SHARES),
             reads: Budget::shrinking(READ_BUDGET, FULL_SHARES),
             writebacks: PerUser::new(WRITEBACKS),

@@ -6,9 +6,9 @@ use futures::TryFutureExt;
 use layout::Layout;
 use protocol::cluster::FetchGroups;
 use protocol::namespace::{
-    Access, Attributes, Body, Capacity, Changes, Contents, Describe, GetXattr, Inode, Kind, ListXattrs,
-    RecallMode, Refusal, RemoveXattr, SET_ID_BITS, SetAttributes, SetStriping, SetTime, SetUnderLock,
-    SetXattr, StatFs, Striping, XattrMode,
+    Access, Attributes, Body, Capacity, Changes, Contents, Describe, ExcludeWriters, GetXattr, Inode,
+    ListXattrs, Refusal, RemoveXattr, SetAttributes, SetStriping, SetTime, SetUnderLock, SetXattr, StatFs,
+    Striping, XattrMode,
 };
 use protocol::{FileId, Group, Timestamp};
 
@@ -88,9 +88,7 @@ impl Client {
         let change = change.inspect_ok(|_| {
             changes.size.into_iter().for_each(|size| self.session().note_truncated(id, size))
         });
-        let changed =
-            if needs_writes_first { self.session().around_buffer(id, change).await } else { change.await }?;
-        Box::pin(self.announce_set_id(changes, &changed)).await.map(|()| changed)
+        if needs_writes_first { self.session().around_buffer(id, change).await } else { change.await }
     }
 
     /// A new mtime must outrank the writes that other clients have buffered. A truncate recalls those under its bar.
@@ -131,7 +129,8 @@ impl Client {
         // A truncate ends the stamps of all earlier writes.
         let written = before.filter(|_| changes.size.is_none()).map_or(Timestamp::default(), |it| it.written);
         let open_for_writing = matches!(through, Through::Descriptor(_));
-        let change = SetAttributes { id, changes, written, open_for_writing, lease: None, bar: None };
+        let change =
+            SetAttributes { id, changes, written, open_for_writing, lease: None, bar: None, token: None };
         let change = self.send_change(under_lock, change, through);
         if let Some(file) = open.filter(|_| before.is_none() && changes.size.is_none()) {
             let ((inode, _), measure) = futures::try_join!(change, self.session().measure(&file))?;
@@ -150,13 +149,18 @@ impl Client {
         Ok(combine(&inode, Some(Measure { size, written })))
     }
 
-    /// Returns once every other client that has the file open knows of its set-id bits, so that its writes clear them.
-    async fn announce_set_id(&self, changes: Changes, file: &Attributes) -> Result<()> {
-        if changes.mode.is_some() && file.kind == Kind::File && file.mode & SET_ID_BITS != 0 {
-            let recall = RecallMode { file: file.id, changer: self.session().current_lease() };
-            self.session().despite_a_lapse(self.meta().with_deadline(None).call(recall)).await??;
+    /// Sends a change that adds a set-id bit: see [`ExcludeWriters`].
+    async fn add_set_id(&self, change: SetAttributes) -> Result<Inode> {
+        let expected = self.session().expect_set_id(change.id);
+        let exclude = ExcludeWriters { file: change.id, except: expected.as_ref().map(|it| it.writer) };
+        let outcome = match self.meta().call(exclude).await? {
+            Ok(token) => self.ask(SetAttributes { token: Some(token), ..change }).await,
+            Err(refusal) => Err(refusal.into()),
+        };
+        if let (Some(expected), Ok(_) | Err(Error::Refused(_))) = (expected, &outcome) {
+            expected.conclude(outcome.as_ref().ok().map(|inode| inode.attributes));
         }
-        Ok(())
+        outcome
     }
 
     /// Sets a file's length. It returns once no reader anywhere can see what was cut off.
@@ -249,7 +253,14 @@ impl Client {
         };
         let outcome = match change.changes.size {
             Some(size) => self.under_bar(Truncate { id: change.id, size, through }, send).await,
-            None => send(None).await.map(|inode| (inode, None)),
+            None => match send(None).await {
+                Err(Error::Refused(Refusal::Unfenced)) => {
+                    let lease = self.session().current_lease();
+                    Box::pin(self.add_set_id(SetAttributes { lease, ..change.clone() })).await
+                }
+                outcome => outcome,
+            }
+            .map(|inode| (inode, None)),
         };
         if matches!(outcome, Ok(_) | Err(Error::Refused(_))) {
             under_lock.into_iter().for_each(Change::conclude);

@@ -197,8 +197,9 @@ impl Client {
         let is_disjoint = contents.disjoint || intent.disjoint_mount;
         let usage = intent.usage(contents.buffered, contents.disjoint);
         let granted = usage.map(|usage| Granted { usage, grant, is_disjoint });
+        let writer = token.map(|token| (token, inode.attributes));
         let Some(handle) =
-            Handle::adopt(self, reservation, id, self.file(id, contents).await?, granted, token)
+            Handle::adopt(self, reservation, id, self.file(id, contents).await?, granted, writer)
         else {
             return Ok(None);
         };

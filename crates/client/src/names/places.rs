@@ -41,14 +41,8 @@ impl Client {
                 moved => break moved?,
             }
         };
-        // The rename has taken effect, so an error would be the worse answer.
-        if let Some(wait) = wait
-            && !matches!(
-                self.session().despite_a_lapse(self.meta().with_deadline(None).call(wait)).await,
-                Ok(Ok(()))
-            )
-        {
-            tracing::warn!("a rename returns, though other nodes may not have heard of it yet");
+        if let Some(wait) = wait {
+            self.session().despite_a_lapse(self.meta().with_deadline(None).call(wait)).await??;
         }
         directories.iter().for_each(|(directory, place)| self.inode_leases().note_move(*directory, place));
         Ok(directories)

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use protocol::Timestamp;
+use protocol::namespace::LeaseId;
 use protocol::revocation::{GrantId, MAX_GRANTS, Revoke};
 use tokio::time::sleep;
 
@@ -24,12 +25,13 @@ pub(super) struct Grants {
 
 impl Grants {
     /// The grant for a capability of this mount's that lasts until `expires`. `None` if there are too many.
-    pub fn issue(&mut self, mount: u64, descriptor: Descriptor, expires: Timestamp) -> Option<GrantId> {
+    pub fn issue(&mut self, mount: LeaseId, descriptor: Descriptor, expires: Timestamp) -> Option<GrantId> {
         if !self.open.contains_key(&descriptor) && self.open.len() < MAX_GRANTS {
             let number = self.last.map_or(0, |last| last.number + 1);
             self.last = Some(GrantId { mount, number });
             self.open.insert(descriptor, number);
         }
+        self.last = self.last.map(|last| GrantId { mount, ..last });
         self.expires = expires.max(self.expires);
         Some(GrantId { mount, number: *self.open.get(&descriptor)? })
     }

@@ -31,7 +31,6 @@ pub(super) struct Opened {
     file: File,
     /// See [`protocol::namespace::Contents::only_owner`]. It is as of this open.
     only_owner: OnceLock<u32>,
-    judged_by: OnceLock<Attributes>,
 }
 
 /// Watches over the locks of one descriptor.
@@ -122,7 +121,11 @@ impl Handle {
         }
         let (generation, after) = file.learnt();
         let expires = Timestamp(client.host().wall_nanos().saturating_add(LIFETIME.as_nanos() as u64));
-        let grant = watch.session.state.lock().grants.issue(*patron, watch.descriptor, expires)?;
+        let grant = {
+            let state = &mut *watch.session.state.lock();
+            let lease = watch.session.lease_vouched_within(state, LIFETIME)?;
+            state.grants.issue(lease, watch.descriptor, expires)?
+        };
         let (placement, spilled) = (file.layout().into(), file.is_spill_noted());
         let terms =
             Terms { file: file.id(), right, user, placement, spilled, generation, token, grant, expires };
@@ -133,11 +136,6 @@ impl Handle {
         Some(Pass { credential, capability, after, era: file.era()?, deadline })
     }
 
-    /// The attributes by which this open was judged, unless it needed none.
-    pub fn judged_by(&self) -> Option<&Attributes> {
-        self.0.judged_by.get()
-    }
-
     /// Whether this client has lost, or never had, the lease on [`protocol::namespace::Subject::Unwritten`].
     pub fn is_written_elsewhere(&self) -> bool {
         self.0.watch.session.state.lock().files.get(&self.id()).is_some_and(|open| open.is_written_elsewhere)
@@ -145,7 +143,6 @@ impl Handle {
 
     /// Takes note of the inode by which this open was judged.
     pub(crate) fn note_only_owner(&self, inode: &Inode) {
-        self.0.judged_by.get_or_init(|| inode.attributes);
         if let Body::File(Contents { only_owner: Some(owner), .. }) = inode.body {
             self.0.only_owner.get_or_init(|| owner);
         }
@@ -164,7 +161,7 @@ impl Handle {
         id: FileId,
         file: File,
         granted: Option<Granted>,
-        token: Option<FencingToken>,
+        writer: Option<(FencingToken, Attributes)>,
     ) -> Option<Self> {
         let mut state = client.session().state.lock();
         if state.lease != Some(reservation.hold.lease) {
@@ -192,8 +189,8 @@ impl Handle {
         if !reservation.in_doubt {
             state.bypass_new_buffer(id);
         }
-        if let Some(token) = token.filter(|_| !reservation.in_doubt) {
-            client.session().add_writer(&mut state, id, reservation.hold, token);
+        if let Some(writer) = writer.filter(|_| !reservation.in_doubt) {
+            client.session().add_writer(&mut state, id, reservation.hold, writer);
         }
         if let Some(granted) = granted.filter(|_| !reservation.in_doubt) {
             client.session().begin_permit(&mut state, id, granted);
@@ -207,13 +204,7 @@ impl Handle {
         let standing = OnceLock::new();
         let watch = Arc::new(Watch { session, id, descriptor, user, buffer, opened, standing });
         let file = file.guarded(watch.clone()).for_user(user);
-        Self(Arc::new(Opened {
-            client: client.clone(),
-            file,
-            watch,
-            only_owner: OnceLock::new(),
-            judged_by: OnceLock::new(),
-        }))
+        Self(Arc::new(Opened { client: client.clone(), file, watch, only_owner: OnceLock::new() }))
     }
 }
 

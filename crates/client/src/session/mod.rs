@@ -17,6 +17,7 @@ mod locks;
 mod lost_writes;
 mod permits;
 mod programs;
+mod set_id;
 mod validity;
 mod writers;
 

@@ -39,9 +39,13 @@ impl Moment {
 impl Session {
     /// The lease, if by both clocks it cannot have lapsed.
     pub(super) fn unexpired_lease(&self, state: &State) -> Option<LeaseId> {
+        self.lease_vouched_within(state, LEASE_TIME)
+    }
+
+    /// The lease, if by both clocks it stood no longer ago than this.
+    pub(super) fn lease_vouched_within(&self, state: &State, age: Duration) -> Option<LeaseId> {
         let Moment { monotonic, uptime, .. } = state.vouched;
-        let is_recent =
-            self.host.monotonic() < monotonic + LEASE_TIME && self.host.uptime() < uptime + LEASE_TIME;
+        let is_recent = self.host.monotonic() < monotonic + age && self.host.uptime() < uptime + age;
         state.lease.filter(|_| is_recent)
     }
 

@@ -11,18 +11,21 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 use protocol::history::Era;
-use protocol::namespace::{BeginWriting, EndWriting, Hold, HoldId, LeaseId, Refusal, ResumeWriting};
+use protocol::namespace::{
+    Attributes, BeginWriting, EndWriting, Hold, HoldId, LeaseId, Refusal, ResumeWriting,
+};
 use protocol::{FencingToken, FileId};
 
 use super::keepalive::MAX_HOLDS;
+use super::set_id::SetIdBits;
 use super::{Descriptor, Handle, Session, State};
 use crate::{Error, MetaLink, Result};
 
 /// The write descriptors of one file, as the service knows them.
 pub(super) struct Writer {
-    hold: Hold,
+    pub hold: Hold,
     descriptors: BTreeSet<Descriptor>,
-    standing: Arc<Standing>,
+    pub standing: Arc<Standing>,
 }
 
 /// Whether a writer has been fenced. Its descriptors keep this after the file has got a new writer.
@@ -32,6 +35,7 @@ pub(super) struct Standing {
     /// The parts of the service's history that a restore has forgotten since the writer's lease last stood. Only the
     /// storage servers know of a token from there.
     forgotten: Mutex<Vec<Range<FencingToken>>>,
+    pub set_id: Mutex<SetIdBits>,
 }
 
 impl Writer {
@@ -52,7 +56,7 @@ impl Standing {
 
 impl State {
     /// The file's writer, unless it has none or that has been fenced.
-    fn live_writer(&mut self, file: FileId) -> Option<&mut Writer> {
+    pub(super) fn live_writer(&mut self, file: FileId) -> Option<&mut Writer> {
         self.files.get_mut(&file)?.writer.as_mut().filter(|writer| writer.is_live())
     }
 }
@@ -138,12 +142,13 @@ impl Session {
         state: &mut State,
         file: FileId,
         hold: Hold,
-        token: FencingToken,
+        (token, attributes): (FencingToken, Attributes),
     ) {
         self.note_stood(state, hold.lease, token);
         let Some(open) = state.files.get_mut(&file) else { return };
         open.file.learn_token(token);
         let writer = Writer { hold, descriptors: BTreeSet::new(), standing: Arc::default() };
+        writer.standing.set_id.lock().learn(attributes);
         if let (own, Some(fenced)) = (open.hold, open.writer.replace(writer)) {
             self.end_writer(state, file, own, fenced.hold.id);
         }
@@ -158,12 +163,12 @@ impl Handle {
             let mut reservation = session.reserve_hold().await?;
             let writer = reservation.hold;
             match session.meta.call(BeginWriting { file, writer }).await? {
-                Ok(token) => {
+                Ok(registered) => {
                     let state = &mut *session.state.lock();
                     // If another open came first, the reservation stays in doubt, and so is closed.
                     if state.lease == Some(writer.lease) && state.live_writer(file).is_none() {
                         reservation.in_doubt = false;
-                        session.add_writer(state, file, writer, token);
+                        session.add_writer(state, file, writer, registered);
                     }
                 }
                 Err(refusal) => {

@@ -32,7 +32,7 @@ use crate::ops::lookup::{Found, kind, permissions, rename_mode};
 use crate::volume::{Failure, Volume};
 
 /// Without the first two, the kernel would grant locks by itself, and they would hold on this node alone.
-/// Without the last, it would send modes of its own to clear set-id bits: see `set_id`.
+/// Without the last, it would send modes of its own to clear set-id bits, which could be out of date.
 const NEEDED: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_FLOCK_LOCKS)
     .union(InitFlags::FUSE_PARALLEL_DIROPS)

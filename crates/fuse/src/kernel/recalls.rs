@@ -10,9 +10,6 @@ impl Volume {
     pub(crate) async fn act_on(&self, recall: Recall) {
         match recall.subject {
             Subject::Place(directory) => self.follow_recall(directory, recall).await,
-            Subject::Mode(file) => {
-                self.client.describe_patiently(file).await.iter().for_each(|it| self.observe(it))
-            }
             Subject::Unwritten(file) => {
                 self.client.set_written_elsewhere(file, true);
                 let user = self.files.any_of(node_of(file), None).map_or(users::ROOT, |open| open.user);

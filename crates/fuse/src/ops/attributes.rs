@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use client::Handle;
 use client::namespace::{Attributes, Changes, SetTime};
 use fuser::{FileHandle, INodeNo, SetAttr, TimeOrNow};
 use protocol::guest::Right;
 
 use crate::caller::last_request::{Caller, Step};
 use crate::caller::syscall::Glance;
-use crate::kernel::inodes::{file_of, node_of};
+use crate::kernel::inodes::file_of;
 use crate::kernel::size::rollbacks::Origin;
 use crate::kernel::size::state::Holder;
 use crate::volume::{Failure, Result, Volume};
@@ -69,9 +70,16 @@ impl Volume {
 
     /// Takes note of attributes that the kernel is about to be given.
     pub(crate) fn observe(&self, attributes: &Attributes) {
-        self.set_id.observe(attributes, |file| self.inodes.is_open(node_of(file)));
         self.told.note_attributes(attributes);
         self.directories.observe(attributes);
+    }
+
+    /// For the calls of which the kernel does not say whether their caller is privileged.
+    pub(crate) async fn clear_set_id_unless_root(&self, caller: &Caller, handle: &Handle) -> Result<()> {
+        if caller.uid != 0 && handle.must_clear_set_id(|| caller.credentials()) {
+            handle.clear_set_id(caller.credentials()).await?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn set_attributes(

@@ -17,7 +17,7 @@ use crate::kernel::size::state::Offset;
 use crate::limits::budget::{Budget, Charge};
 use crate::limits::page_limit::max_request;
 use crate::ops::open::{OpenFile, has};
-use crate::volume::{Failure, Result, Volume};
+use crate::volume::{Result, Volume};
 
 /// A write, without its bytes.
 #[derive(Clone)]
@@ -74,7 +74,7 @@ impl Volume {
 
     fn drops_privileges(&self, write: &Write) -> bool {
         write.write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
-            && self.set_id.must_clear(&write.caller, write.file.handle.id())
+            && write.file.handle.must_clear_set_id(|| write.caller.credentials())
     }
 
     /// Encodes the bytes, or copies them if it is too soon for that, and returns the rest of the work.
@@ -93,7 +93,7 @@ impl Volume {
         Box::pin(async move {
             let handle = &write.file.handle;
             if drops_privileges {
-                volume.clear_set_id(&write.caller, handle).await?;
+                handle.clear_set_id(write.caller.credentials()).await?;
             }
             // The kernel's offset for an append comes from its cached size, and is ignored.
             let append = match volume.intent_of(&write, &bytes).await? {
@@ -196,10 +196,7 @@ impl Volume {
         if self.inodes.size(file.node(), |size| size.must_fall() && size.is_resizing()) == Some(true) {
             return Err(Errno::EIO.into());
         }
-        if caller.uid != 0 {
-            self.observe(&self.reader_for(caller).describe(handle.id()).await.map_err(Failure::of_inode)?);
-            self.clear_set_id_unless_root(caller, handle).await?;
-        }
+        self.clear_set_id_unless_root(caller, handle).await?;
         let end = range.end;
         // The kernel checks the limit only for a call that goes beyond its own size, which may be far.
         let is_over_limit = mode.is_empty() && file_size_limit(caller).is_some_and(|limit| end > limit);

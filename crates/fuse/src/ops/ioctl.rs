@@ -129,7 +129,7 @@ impl Volume {
             return Err(Errno::EBADF.into());
         }
         // Only the kernel keeps a mapping coherent, and asks for set-id bits to be cleared.
-        let is_set_id = right == Right::Write && self.set_id.must_clear(caller, file.handle.id());
+        let is_set_id = right == Right::Write && file.handle.must_clear_set_id(|| caller.credentials());
         if self.options.no_capabilities || self.options.shared_maps || is_set_id {
             Err(Errno::EOPNOTSUPP.into())
         } else {

@@ -8,5 +8,4 @@ pub(crate) mod locks;
 pub(crate) mod lookup;
 pub(crate) mod open;
 pub(crate) mod seeks;
-pub(crate) mod set_id;
 pub(crate) mod xattrs;

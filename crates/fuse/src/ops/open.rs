@@ -222,7 +222,6 @@ impl Volume {
         } else if is_reader_beside_writer(&handle, flags) {
             Box::pin(self.mirror_writer(caller.uid, node)).await;
         }
-        handle.judged_by().inspect(|attributes| self.set_id.observe(attributes, |_| true));
         if has(flags, libc::O_TRUNC) {
             self.trails.leave(caller, Step::OpenedTruncated);
         }

@@ -16,8 +16,11 @@ use crate::rollback::history;
 pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
     let Changes { size, atime, mtime, .. } = call.changes;
     let mut node = Node::load(edit.tables, call.id)?;
-    let Permissions { mode, uid, gid } =
+    let wanted @ Permissions { mode, uid, gid } =
         edit.caller.may_change(&node.attributes, &call.changes, call.open_for_writing)?;
+    if wanted.adds_set_id(&node.attributes) && edit.guards_set_id {
+        writers::check_excluded(edit.tables, call.id, call.token)?;
+    }
     let atime = resolve(atime, edit.now)?;
     let mtime = resolve(mtime.or(size.map(|_| SetTime::Now)), edit.now)?;
     if mtime.is_some() && size.is_none() && edit.orders_times {

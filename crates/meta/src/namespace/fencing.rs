@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::meta::RequestId;
-use protocol::namespace::{Answer, BeginWriting};
+use protocol::namespace::{Answer, Attributes, BeginWriting, ExcludeWriters};
 use protocol::{FencingToken, FileId, Sabotage, sabotaged, wire};
 use tokio::time::sleep;
 
@@ -30,7 +30,7 @@ impl Fencing<'_> {
             sleep(CLOSE_ALLOWANCE).await;
         }
         let outcome = self.propose(Some(id), Change::BeginWriting(call)).await?;
-        if let Ok(Answer::<FencingToken>::Ok(_)) = wire::decode(&outcome) {
+        if let Ok(Answer::<(FencingToken, Attributes)>::Ok(_)) = wire::decode(&outcome) {
             self.deliver(file).await?;
         }
         Ok(outcome)
@@ -38,6 +38,12 @@ impl Fencing<'_> {
 
     pub async fn fence_writers(&self, id: RequestId, file: FileId) -> Result<Bytes, NotLeader> {
         let outcome = self.propose(Some(id), Change::FenceWriters(file)).await?;
+        self.deliver(file).await.map(|()| outcome)
+    }
+
+    pub async fn exclude_writers(&self, id: RequestId, call: ExcludeWriters) -> Result<Bytes, NotLeader> {
+        let file = call.file;
+        let outcome = self.propose(Some(id), Change::ExcludeWriters(call)).await?;
         self.deliver(file).await.map(|()| outcome)
     }
 

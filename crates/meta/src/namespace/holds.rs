@@ -127,7 +127,15 @@ pub fn open(edit: &mut Edit, call: Open) -> Result<Opened, Stop> {
         let (changes, written) = (Changes { size: Some(0), ..Changes::default() }, Timestamp::default());
         attributes::set(
             edit,
-            SetAttributes { id, changes, written, open_for_writing: true, lease: Some(hold.lease), bar },
+            SetAttributes {
+                id,
+                changes,
+                written,
+                open_for_writing: true,
+                lease: Some(hold.lease),
+                bar,
+                token: None,
+            },
         )?
     } else {
         node.clone().report(edit.tables)?

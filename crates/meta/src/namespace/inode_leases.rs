@@ -11,8 +11,8 @@ use std::time::Duration;
 use engine::Tables;
 use parking_lot::Mutex;
 use protocol::namespace::{
-    Answer, AwaitAcknowledgements, AwaitTurn, Holder, Kind, LeaseId, LeaseReport, Place, Recall, RecallId,
-    RecallMode, SET_ID_BITS, Subject, Term, Walk, Walked,
+    Answer, AwaitAcknowledgements, AwaitTurn, Holder, Kind, LeaseId, LeaseReport, Place, Rank, Recall,
+    RecallId, Subject, Term, Walk, Walked,
 };
 use protocol::{FileId, Sabotage, sabotaged};
 use tokio::sync::{Notify, OwnedMutexGuard};
@@ -62,6 +62,8 @@ pub struct Admission {
     leases: Arc<InodeLeases>,
     subjects: Vec<Subject>,
     changer: Option<LeaseId>,
+    /// None if it will have nobody to wait for.
+    pub rank: Option<Rank>,
 }
 
 impl InodeLeases {
@@ -158,8 +160,10 @@ impl InodeLeases {
         if subjects.iter().any(is_barred) {
             return None;
         }
+        let waits = subjects.iter().any(|&subject| table.would_wait(subject, changer));
+        let rank = waits.then(|| Rank(Term(self.leader.term()), table.next_rank()));
         subjects.iter().for_each(|&subject| table.begin_change(subject, changer));
-        Some(Admission { leases: self.clone(), subjects, changer })
+        Some(Admission { leases: self.clone(), subjects, changer, rank })
     }
 
     /// Tells the holders of directories that have been moved. Returns what to wait for, if anything.
@@ -167,6 +171,7 @@ impl InodeLeases {
         &self,
         moved: &[(FileId, Place)],
         changer: Option<LeaseId>,
+        rank: Option<Rank>,
     ) -> Option<AwaitAcknowledgements> {
         let memory = &mut *self.memory.lock();
         for (directory, place) in moved {
@@ -178,20 +183,8 @@ impl InodeLeases {
         self.progress.notify_waiters();
         let subjects = moved.iter().map(|&(directory, _)| Subject::Place(directory)).collect();
         let last = (Term(self.leader.term()), memory.table.last_recall());
-        Some(AwaitAcknowledgements { subjects, changer, last }).filter(|wait| memory.must_wait(wait, last.1))
-    }
-
-    /// The holds say who has this lease, so a new leader needs no claims: the caller asks it again.
-    pub async fn recall_mode(&self, RecallMode { file, changer }: RecallMode) -> Result<(), NotLeader> {
-        let (subject, mut holders) =
-            (Subject::Mode(file), self.leader.read(|tables| holds::holders(tables, file)).await?);
-        holders.retain(|&holder| Some(holder) != changer);
-        let last = {
-            let mut memory = self.memory.lock();
-            holders.into_iter().for_each(|holder| memory.recall(holder, subject, None, false));
-            memory.table.last_recall()
-        };
-        self.until(|memory, _| Ok((!memory.table.is_owed(subject, changer, last)).then_some(()))).await
+        Some(AwaitAcknowledgements { subjects, changer, rank: rank?, last })
+            .filter(|wait| memory.must_wait(wait, last.1))
     }
 
     /// For an open that has found no writer on another client, and so holds [`Subject::Unwritten`].
@@ -254,20 +247,9 @@ impl InodeLeases {
         })
     }
 
-    /// For the files that a client writes again after a lapse, during which it got no recalls.
-    pub fn recall_missed_modes(&self, lease: LeaseId, files: &[FileId]) -> Result<(), NotLeader> {
-        let mut memory = self.memory.lock();
-        self.leader.peek(|tables| {
-            for &file in files {
-                if tables.get(INODES, &file.0)?.is_some_and(|node| node.attributes.mode & SET_ID_BITS != 0) {
-                    memory.recall(lease, Subject::Mode(file), None, false);
-                }
-            }
-            Ok(())
-        })
-    }
-
     pub async fn await_acknowledgements(&self, call: AwaitAcknowledgements) -> Result<(), NotLeader> {
+        call.changer.into_iter().for_each(|changer| self.memory.lock().table.note_rank(changer, call.rank));
+        self.progress.notify_waiters();
         let (term, last) = call.last;
         let mut last = Some(last).filter(|_| term == Term(self.leader.term()));
         self.until(|memory, _| {
@@ -353,7 +335,9 @@ impl Memory {
 
     fn must_wait(&self, call: &AwaitAcknowledgements, last: RecallId) -> bool {
         let awaits_claims = self.table.awaits_claims() && !sabotaged(Sabotage::MoveBeforeClaims);
-        call.subjects.iter().any(|&subject| awaits_claims || self.table.is_owed(subject, call.changer, last))
+        call.subjects
+            .iter()
+            .any(|&subject| awaits_claims || self.table.is_owed(subject, call.changer, last, Some(call.rank)))
     }
 }
 

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use protocol::namespace::{Holder, LeaseId, LeaseReport, Place, Recall, RecallId, Serial, Subject};
+use protocol::namespace::{Holder, LeaseId, LeaseReport, Place, Rank, Recall, RecallId, Serial, Subject};
 
 /// A client that takes more leases than this holds *everything* instead: it needs no rows, and gets every recall.
 const LEASES_PER_CLIENT_MAX: usize = 1 << 16;
@@ -25,6 +25,7 @@ pub struct LeaseTable {
     /// The subjects of the changes that are admitted and not yet committed, each with its client.
     changing: Vec<(Subject, Option<LeaseId>)>,
     last_recall: RecallId,
+    last_rank: u64,
 }
 
 #[derive(Default)]
@@ -33,6 +34,8 @@ struct Client {
     is_mount: Option<bool>,
     /// Whether a writer has given up waiting for it since its last report.
     is_silent: bool,
+    /// The highest that its renames have shown.
+    rank: Rank,
     /// Each with the highest serial that it was granted to.
     held: BTreeMap<Subject, Serial>,
     /// Those that it has not acknowledged.
@@ -63,6 +66,16 @@ impl LeaseTable {
 
     pub fn last_recall(&self) -> RecallId {
         self.last_recall
+    }
+
+    pub fn next_rank(&mut self) -> u64 {
+        self.last_rank += 1;
+        self.last_rank
+    }
+
+    pub fn note_rank(&mut self, lease: LeaseId, rank: Rank) {
+        let client = self.clients.entry(lease).or_default();
+        client.rank = client.rank.max(rank);
     }
 
     pub fn awaits_claims(&self) -> bool {
@@ -132,9 +145,18 @@ impl LeaseTable {
             .collect()
     }
 
-    /// Whether a client other than `changer` has yet to acknowledge a recall of the subject, up to `last`.
-    pub fn is_owed(&self, subject: Subject, changer: Option<LeaseId>, last: RecallId) -> bool {
-        self.debtors(subject, last).any(|debtor| Some(debtor) != changer)
+    /// Whether a client other than `changer` has yet to acknowledge a recall of the subject, up to `last`. A rename of
+    /// this `rank` is owed nothing by a client that has a higher one.
+    pub fn is_owed(
+        &self,
+        subject: Subject,
+        changer: Option<LeaseId>,
+        last: RecallId,
+        rank: Option<Rank>,
+    ) -> bool {
+        self.debtors(subject, last).any(|debtor| {
+            Some(debtor) != changer && rank.is_none_or(|rank| self.clients[&debtor].rank < rank)
+        })
     }
 
     /// The clients that have yet to acknowledge a recall of the subject, up to `last`.
@@ -154,7 +176,7 @@ impl LeaseTable {
     /// Whether a change of the subject would wait for another client.
     pub fn would_wait(&self, subject: Subject, changer: Option<LeaseId>) -> bool {
         self.holders_of(subject).any(|holder| Some(holder) != changer)
-            || self.is_owed(subject, changer, self.last_recall)
+            || self.is_owed(subject, changer, self.last_recall, None)
     }
 
     pub fn is_changing(&self, subject: Subject) -> bool {
@@ -203,11 +225,13 @@ mod tests {
         let mut table = LeaseTable::default();
         table.recall(A, X, None, false);
         table.recall(A, X, None, false);
-        assert!(table.is_owed(X, Some(B), RecallId(1)) && !table.is_owed(X, Some(A), RecallId(2)));
+        assert!(
+            table.is_owed(X, Some(B), RecallId(1), None) && !table.is_owed(X, Some(A), RecallId(2), None)
+        );
         table.note_report(A, &LeaseReport { acknowledged: vec![RecallId(1)], ..LeaseReport::default() });
-        assert!(!table.is_owed(X, Some(B), RecallId(1)) && table.is_awaited(A));
+        assert!(!table.is_owed(X, Some(B), RecallId(1), None) && table.is_awaited(A));
         table.forget(A);
-        assert!(!table.is_owed(X, Some(B), RecallId(2)) && table.clients().is_empty());
+        assert!(!table.is_owed(X, Some(B), RecallId(2), None) && table.clients().is_empty());
     }
 
     #[test]

@@ -30,6 +30,7 @@ use protocol::namespace::{
     AppendTurnId, AwaitDoubts, AwaitVerdict, Claim, Declare, Doubt, LEASE_TIME, LeaseError, LeaseId,
     Patience, RenewLease, Term, Ticket, Verdict,
 };
+use protocol::revocation::Revoke;
 use protocol::{FencingToken, FileId};
 use tokio::sync::watch;
 
@@ -308,9 +309,10 @@ impl Leases {
     /// then. All the fences start from the same epochs, so a whole job's death costs each group one.
     async fn lapse_all(&self, leases: Vec<LeaseId>) -> Result<(), NotLeader> {
         self.cluster.note_lapses(&leases)?;
-        let revoke = |&lease| {
-            let change = Change::LapseInPart { lease, settled: BTreeSet::new(), kept: BTreeSet::new() };
-            self.leader.propose(None, Command::new(&self.leader, change))
+        let revoke = |&lease| async move {
+            let propose = |change| self.leader.propose(None, Command::new(&self.leader, change));
+            propose(Change::LapseInPart { lease, settled: BTreeSet::new(), kept: BTreeSet::new() }).await?;
+            propose(Change::Revoke(Revoke::of_lapsed(lease, self.leader.now()))).await
         };
         try_join_all(leases.iter().map(revoke)).await?;
         let mut by_fence = BTreeMap::<_, Vec<_>>::new();

@@ -69,6 +69,9 @@ pub struct Command {
     /// False in commands of disk format 9, in which a new mtime waited for no buffers, and a truncate kept its order.
     #[serde(default)]
     orders_times: bool,
+    /// False in commands of disk format 9, in which a file could get a set-id bit beside its writers.
+    #[serde(default)]
+    guards_set_id: bool,
     change: Change,
 }
 
@@ -117,11 +120,13 @@ enum Change {
     ResumeWriting(protocol::namespace::ResumeWriting),
     EndWriting(protocol::namespace::EndWriting),
     FenceWriters(FileId),
+    ExcludeWriters(protocol::namespace::ExcludeWriters),
     /// A file's token is complete in all its groups.
     TokenComplete(FileId, protocol::FencingToken),
     BeginRecode(protocol::namespace::Recode),
     FinishRecode(protocol::namespace::FinishRecode),
-    Move(Rename),
+    /// It has no rank if no other client knew its directories.
+    Move(Rename, Option<protocol::namespace::Rank>),
     /// Stands for a move that was not admitted. Like `NoSpace`, it is for a retry of one that has been committed.
     Recalling,
     OpenLockFile(protocol::namespace::OpenLockFile),
@@ -152,7 +157,7 @@ impl Change {
         match self {
             Self::Make(_) | Self::Create(_) | Self::Link(_) | Self::SetXattr(_) | Self::LinkOrphan(_) => true,
             Self::BeginRecode(_) => true,
-            Self::Move(call) => call.to.name.len() > call.from.name.len(),
+            Self::Move(call, _) => call.to.name.len() > call.from.name.len(),
             Self::Promise(_) => true,
             _ => false,
         }
@@ -204,7 +209,7 @@ impl Change {
 
     /// What to propose in its place when there is no room. A create may only open a file, and a rename may replace one.
     fn without_room(self) -> Self {
-        if matches!(self, Self::Create(_) | Self::Move(_)) { self } else { Self::NoSpace }
+        if matches!(self, Self::Create(_) | Self::Move(..)) { self } else { Self::NoSpace }
     }
 }
 
@@ -254,6 +259,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         may_grow: command.may_grow,
         may_permit: command.may_permit,
         orders_times: command.orders_times,
+        guards_set_id: command.guards_set_id,
         limits_inheritance: command.limits_inheritance,
     };
     match command.change {
@@ -264,7 +270,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::Unlink(call) => encode(remove::unlink(edit, &call.0)),
         Change::RemoveDirectory(call) => encode(remove::directory(edit, &call.0)),
         Change::Rename(call) => encode(rename::rename(edit, call)),
-        Change::Move(call) => encode(rename::rename_and_list(edit, call)),
+        Change::Move(call, rank) => encode(rename::rename_and_list(edit, call).map(|moved| (moved, rank))),
         Change::Recalling => encode::<()>(Err(Refusal::Recalling.into())),
         Change::Run(call) => encode(programs::run(edit.tables, call)),
         Change::OpenLockFile(call) => encode(lock_file::open(edit, call)),
@@ -291,6 +297,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::ResumeWriting(call) => encode(writers::resume(edit.tables, call)),
         Change::Revoke(call) => encode(revocations::revoke(edit, call)),
         Change::FenceWriters(file) => encode(writers::fence(edit.tables, file)),
+        Change::ExcludeWriters(call) => encode(writers::exclude(edit.tables, call)),
         Change::TokenComplete(file, token) => encode(writers::complete(edit.tables, file, token)),
         Change::Promise(proposal) => encode(promises::make(edit.tables, &proposal)),
         Change::RevisePromises(findings) => encode(promises::revise(edit.tables, findings)),
@@ -311,6 +318,7 @@ struct Edit<'a, 'engine> {
     may_grow: bool,
     may_permit: bool,
     orders_times: bool,
+    guards_set_id: bool,
     limits_inheritance: bool,
 }
 

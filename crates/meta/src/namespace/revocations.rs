@@ -18,13 +18,16 @@ const SWEPT: usize = 2;
 
 pub fn revoke(edit: &mut Edit, call: Revoke) -> Result<(), Stop> {
     require(edit.caller.is_root(), Refusal::NotPermitted)?;
-    let (tables, mount) = (&mut *edit.tables, call.last.mount);
+    let (tables, mount) = (&mut *edit.tables, call.last.mount.0);
     let oldest = tables.range(REVOCATIONS, ..).take(SWEPT).collect::<Result<Vec<_>, _>>()?;
     for (position, spent) in oldest.into_iter().filter(|(_, old)| old.is_spent(edit.now)) {
         tables.delete(REVOCATIONS, &position);
-        tables.delete(POSITIONS, &spent.last.mount);
+        tables.delete(POSITIONS, &spent.last.mount.0);
     }
     if let Some(earlier) = tables.get(POSITIONS, &mount)? {
+        if tables.get(REVOCATIONS, &earlier)?.is_some_and(|earlier| earlier.is_final()) {
+            return Ok(());
+        }
         tables.delete(REVOCATIONS, &earlier);
     }
     let position = writers::position(tables)?.0;
@@ -35,7 +38,9 @@ pub fn revoke(edit: &mut Edit, call: Revoke) -> Result<(), Stop> {
 
 /// A page of those that came at `from` or later.
 pub fn revocations(tables: &Tables, from: u64) -> Result<Revocations, Error> {
-    let (mut page, mut items) = (Revocations { news: Vec::new(), next: from, is_last: false }, 0);
+    let first_lease = crate::rollback::history::era(tables)?.base();
+    let (mut page, mut items) =
+        (Revocations { news: Vec::new(), next: from, is_last: false, first_lease }, 0);
     for row in tables.range(REVOCATIONS, from..) {
         if items >= PAGE_ITEMS {
             return Ok(page);

@@ -59,6 +59,7 @@ impl Command {
             may_permit: false,
             orders_times: true,
             limits_inheritance: true,
+            guards_set_id: true,
             change,
         }
     }
@@ -198,9 +199,7 @@ impl Service {
                 return Ok(wire::encode(&self.inode_leases.await_acknowledgements(call).await?));
             }
             Request::AwaitTurn(call) => return Ok(wire::encode(&self.inode_leases.await_turn(call).await?)),
-            Request::RecallMode(call) => {
-                return Ok(wire::encode(&self.inode_leases.recall_mode(call).await?));
-            }
+            Request::ExcludeWriters(call) => return fencing.exclude_writers(id, call).await,
             Request::Run(call) => Change::Run(call),
             Request::OpenLockFile(call) => Change::OpenLockFile(call),
             Request::SetAttributes(call) => Change::SetAttributes(call),
@@ -270,12 +269,15 @@ impl Service {
             self.leader.peek(|tables| answer(rename::directories(tables, &rename)))?.unwrap_or_default();
         let subjects = directories.iter().map(|&(directory, _)| Subject::Place(directory)).collect();
         let admission = self.inode_leases.admit(subjects, mover, has_turn);
-        let change = if admission.is_some() { Change::Move(rename) } else { Change::Recalling };
+        let change = admission.as_ref().map_or(Change::Recalling, |it| Change::Move(rename, it.rank));
         let (leases, (reply, replied)) = (self.inode_leases.clone(), oneshot::channel());
         let recall = move |outcome: &Bytes| {
-            let moved: Answer<Vec<(FileId, Place)>> = wire::decode(outcome).unwrap_or(Err(Refusal::Invalid));
-            let moved = moved
-                .map(|directories| Moved { wait: leases.recall_moved(&directories, mover), directories });
+            let moved: Answer<(Vec<(FileId, Place)>, _)> =
+                wire::decode(outcome).unwrap_or(Err(Refusal::Invalid));
+            let moved = moved.map(|(directories, rank)| Moved {
+                wait: leases.recall_moved(&directories, mover, rank),
+                directories,
+            });
             drop(admission);
             let _caller_is_gone = reply.send(moved);
         };
@@ -332,7 +334,6 @@ impl Service {
                 let files = Vec::from_iter(call.writers.iter().map(|&(_, file)| file));
                 // It fails only if this node no longer leads.
                 Box::new(move || {
-                    _ = leases.recall_missed_modes(lease, &files);
                     _ = files.iter().try_for_each(|&file| leases.recall_unwritten(file, Some(lease), false));
                 })
             }

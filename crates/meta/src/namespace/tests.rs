@@ -78,6 +78,7 @@ impl Tree {
                 may_grow: true,
                 may_permit: true,
                 orders_times: true,
+                guards_set_id: true,
                 limits_inheritance: true,
                 change,
             },
@@ -114,6 +115,7 @@ impl Tree {
     fn set(&mut self, id: FileId, changes: Changes, written: u64) -> Answer<Inode> {
         let bar = changes.size.and_then(|size| self.bar(id, size));
         self.change(Change::SetAttributes(SetAttributes {
+            token: None,
             id,
             changes,
             written: Timestamp(written),
@@ -482,7 +484,8 @@ async fn a_truncate_under_a_lock_is_refused_once_it_is_cancelled_or_its_lease_ha
     let truncate = |tree: &mut Tree, hold| {
         let changes = Changes { size: Some(0), ..Changes::default() };
         let (written, bar) = (Timestamp::default(), tree.bar(id, 0));
-        let change = SetAttributes { id, changes, written, open_for_writing: true, lease: None, bar };
+        let change =
+            SetAttributes { id, changes, written, open_for_writing: true, lease: None, bar, token: None };
         let call = SetUnderLock { hold: Hold { lease, id: HoldId(hold) }, change };
         tree.change::<Inode>(Change::SetUnderLock(call)).map(drop)
     };

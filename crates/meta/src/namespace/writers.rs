@@ -5,7 +5,8 @@
 use engine::{Error, Table, Tables};
 use protocol::history::Era;
 use protocol::namespace::{
-    BeginWriting, EndWriting, FencedWriters, Hold, HoldId, Intent, LeaseId, Refusal, ResumeWriting,
+    Attributes, BeginWriting, EndWriting, ExcludeWriters, FencedWriters, Hold, HoldId, Intent, LeaseId,
+    Refusal, ResumeWriting, SET_ID_BITS,
 };
 use protocol::{FencingToken, FileId, Sabotage, sabotaged};
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,8 @@ struct Token {
     value: FencingToken,
     /// Whether some group of the file may still lack it.
     is_pending: bool,
+    /// Whether it is from [`exclude`], and the file has got no writer since.
+    is_exclusive: bool,
 }
 
 /// The present position in the service's history.
@@ -42,20 +45,42 @@ pub fn open(
     if !intent.is_writer || needs_fence(tables, file)? {
         return Ok(None);
     }
-    tables.put(WRITERS, &key(file.attributes.id, false, hold), &());
+    register(tables, file.attributes.id, hold)?;
     Ok(Some(token(tables, file.attributes.id)?.value))
 }
 
 /// Returns the file's token, which may be pending.
-pub fn begin(tables: &mut Tables, BeginWriting { file, writer }: BeginWriting) -> Result<FencingToken, Stop> {
+pub fn begin(
+    tables: &mut Tables,
+    BeginWriting { file, writer }: BeginWriting,
+) -> Result<(FencingToken, Attributes), Stop> {
     holds::check(tables, writer)?;
-    Node::load(tables, file)?.layout()?;
+    let node = Node::load(tables, file)?;
+    node.layout()?;
     super::programs::check_change(tables, file)?;
     if !has_other_live_writer(tables, file, writer.lease)? || sabotaged(Sabotage::FenceBesideLiveWriter) {
         fence(tables, file)?;
     }
     register(tables, file, writer)?;
-    Ok(token(tables, file)?.value)
+    Ok((token(tables, file)?.value, node.attributes))
+}
+
+/// Returns the file's new token, which is pending.
+pub fn exclude(
+    tables: &mut Tables,
+    ExcludeWriters { file, except }: ExcludeWriters,
+) -> Result<FencingToken, Stop> {
+    Node::load(tables, file)?.layout()?;
+    for writer in writers(tables, file, false) {
+        require(Some(writer?) == except, Refusal::TextBusy)?;
+    }
+    Ok(renew_token(tables, file, true)?)
+}
+
+/// Checks the token of a change that adds a set-id bit.
+pub fn check_excluded(tables: &Tables, file: FileId, named: Option<FencingToken>) -> Result<(), Stop> {
+    let (named, token) = (named.ok_or(Refusal::Unfenced)?, token(tables, file)?);
+    Ok(require(token.value == named && token.is_exclusive && !token.is_pending, Refusal::TextBusy)?)
 }
 
 pub fn end(tables: &mut Tables, EndWriting { file, writer }: EndWriting) -> Result<(), Stop> {
@@ -70,9 +95,15 @@ pub fn resume(tables: &mut Tables, call: ResumeWriting) -> Result<FencedWriters,
         // The earlier lease may not have been revoked yet.
         take(tables, file, earlier)?;
         tables.delete(WRITERS, &key(file, true, earlier));
-        if token(tables, file)?.value > call.stood_at && !sabotaged(Sabotage::ResumeFencedWriter) {
+        let node = tables.get(INODES, &file.0)?;
+        // A restore can bring back a set-id bit that the writer believes to be cleared.
+        let has_unknown_bits = !history::era(tables)?.contains(earlier.lease.0)
+            && node.as_ref().is_some_and(|node| node.attributes.mode & SET_ID_BITS != 0);
+        let is_overtaken =
+            token(tables, file)?.value > call.stood_at && !sabotaged(Sabotage::ResumeFencedWriter);
+        if is_overtaken || has_unknown_bits {
             fenced.push(earlier.id);
-        } else if tables.get(INODES, &file.0)?.is_some() {
+        } else if node.is_some() {
             register(tables, file, Hold { lease: call.lease, ..earlier })?;
         }
     }
@@ -99,11 +130,16 @@ pub fn lapse(tables: &mut Tables, file: FileId, hold: Hold) -> Result<(), Error>
 /// Gives the file a new token, if it may have a lapsed writer.
 pub fn fence(tables: &mut Tables, file: FileId) -> Result<(), Stop> {
     if may_have_lapsed_writer(tables, &Node::load(tables, file)?)? {
-        drop_lapsed(tables, file)?;
-        let token = Token { value: position(tables)?, is_pending: true };
-        tables.put(TOKENS, &file.0, &token);
+        renew_token(tables, file, false)?;
     }
     Ok(())
+}
+
+fn renew_token(tables: &mut Tables, file: FileId, is_exclusive: bool) -> Result<FencingToken, Error> {
+    drop_lapsed(tables, file)?;
+    let value = position(tables)?;
+    tables.put(TOKENS, &file.0, &Token { value, is_pending: true, is_exclusive });
+    Ok(value)
 }
 
 /// The file's token, unless it is complete.
@@ -114,7 +150,8 @@ pub fn pending_token(tables: &Tables, file: FileId) -> Result<Option<FencingToke
 /// Notes that a token is complete in all the file's groups.
 pub fn complete(tables: &mut Tables, file: FileId, value: FencingToken) -> Result<(), Stop> {
     if pending_token(tables, file)? == Some(value) {
-        tables.put(TOKENS, &file.0, &Token { value, is_pending: false });
+        let token = Token { is_pending: false, ..token(tables, file)? };
+        tables.put(TOKENS, &file.0, &token);
     }
     Ok(())
 }
@@ -183,6 +220,10 @@ fn register(tables: &mut Tables, file: FileId, writer: Hold) -> Result<(), Error
         holds::take(tables, writer, file, true);
     }
     tables.put(WRITERS, &key(file, false, writer), &());
+    let token = token(tables, file)?;
+    if token.is_exclusive {
+        tables.put(TOKENS, &file.0, &Token { is_exclusive: false, ..token });
+    }
     Ok(())
 }
 

@@ -102,7 +102,8 @@ fn a_buffered_append_leaves_no_hole_if_this_clients_dead_truncate_arrives_after_
                 sleep(seconds(1) / 4).await;
                 let (changes, written) =
                     (Changes { size: Some(0), ..Changes::default() }, Default::default());
-                let commit = SetAttributes { id, changes, written, open_for_writing: true, lease, bar };
+                let commit =
+                    SetAttributes { id, changes, written, open_for_writing: true, lease, bar, token: None };
                 client.meta().call(commit).await.unwrap().unwrap();
                 let cut = AwaitCut { id, generation: bar.unwrap().generation };
                 client.meta().call(cut).await.unwrap().unwrap();

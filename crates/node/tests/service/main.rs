@@ -5,6 +5,7 @@
 mod addresses;
 mod buffered_truncates;
 mod buffers;
+mod capabilities;
 mod chaos;
 mod copies;
 mod dead_writers;

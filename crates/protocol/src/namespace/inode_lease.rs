@@ -16,8 +16,6 @@ use crate::FileId;
 pub enum Subject {
     /// A directory's parent and name.
     Place(FileId),
-    /// That a file gets no set-id bit, which a write would have to clear. Whoever has the file open holds this one.
-    Mode(FileId),
     /// That no other client opens a file for writing, or truncates it. Whoever has it open holds this one too, until its recall.
     Unwritten(FileId),
 }
@@ -25,7 +23,7 @@ pub enum Subject {
 impl Subject {
     /// The inode.
     pub fn inode(self) -> FileId {
-        let (Self::Place(inode) | Self::Mode(inode) | Self::Unwritten(inode)) = self;
+        let (Self::Place(inode) | Self::Unwritten(inode)) = self;
         inode
     }
 }
@@ -115,6 +113,13 @@ pub struct Moved {
     pub wait: Option<AwaitAcknowledgements>,
 }
 
+/// Orders the renames that wait for other clients, by when they were admitted. It is committed, so a new leader knows it.
+///
+/// Such a rename is admitted only if its client has followed every earlier one. So a rename never waits for a client that
+/// has shown a higher rank, and no two wait for each other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Rank(pub Term, pub u64);
+
 /// Waits until the other holders have acknowledged a change's recalls, or have lapsed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitAcknowledgements {
@@ -122,17 +127,10 @@ pub struct AwaitAcknowledgements {
     pub subjects: Vec<Subject>,
     /// The client that changed it.
     pub changer: Option<LeaseId>,
+    /// Its place among such changes.
+    pub rank: Rank,
     /// The leader that made the recalls, and the last of them. Another leader waits for all that it makes on these subjects.
     pub last: (Term, RecallId),
-}
-
-/// Recalls [`Subject::Mode`] from the other clients that have a file open, and waits until they have acknowledged or lapsed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RecallMode {
-    /// The file.
-    pub file: FileId,
-    /// The client that has changed its mode.
-    pub changer: Option<LeaseId>,
 }
 
 /// Waits until a [`Move`] that was refused may be sent again.

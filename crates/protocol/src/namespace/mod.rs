@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 
 pub use inode::{Attributes, Body, Contents, Inode, Kind, Permissions, Striping, Time};
 pub use inode_lease::{
-    AwaitAcknowledgements, AwaitTurn, Holder, LeaseReport, MakeLeased, Move, Moved, Recall, RecallId,
-    RecallMode, Serial, Subject,
+    AwaitAcknowledgements, AwaitTurn, Holder, LeaseReport, MakeLeased, Move, Moved, Rank, Recall, RecallId,
+    Serial, Subject,
 };
 pub use lease::{
     BeginLease, Close, ConfirmLease, EndLease, Hold, HoldId, LEASE_TIME, LeaseError, LeaseId, Open,
@@ -34,7 +34,7 @@ pub use permit::{
 };
 pub use recode::{BeginRecode, FinishRecode, Recode, Recoding};
 pub use refusal::{Answer, Refusal};
-pub use writer::{BeginWriting, EndWriting, FenceWriters, FencedWriters, ResumeWriting};
+pub use writer::{BeginWriting, EndWriting, ExcludeWriters, FenceWriters, FencedWriters, ResumeWriting};
 
 use crate::revocation::Revoke;
 use crate::{FencingToken, FileId, Generation, Timestamp};
@@ -104,7 +104,7 @@ crate::calls! {
         MakeLeased => Answer<Inode>,
         AwaitAcknowledgements => (),
         AwaitTurn => bool,
-        RecallMode => (),
+        ExcludeWriters => Answer<FencingToken>,
         Run => Answer<()>,
         Exchange => Answer<Grant>,
         AwaitRecall => (),
@@ -114,7 +114,7 @@ crate::calls! {
         RaiseBar => Answer<Option<WriteBarrier>>,
         AwaitDoubts => Result<Vec<Doubt>, LeaseError>,
         DateLoss => Vec<crate::At>,
-        BeginWriting => Answer<FencingToken>,
+        BeginWriting => Answer<(FencingToken, Attributes)>,
         ResumeWriting => Answer<FencedWriters>,
         EndWriting => Answer<()>,
         Revoke => Answer<()>,
@@ -358,6 +358,8 @@ pub struct SetAttributes {
     pub lease: Option<LeaseId>,
     /// Needed to change the size.
     pub bar: Option<WriteBarrier>,
+    /// Needed to add a set-id bit to a regular file: see [`ExcludeWriters`].
+    pub token: Option<FencingToken>,
 }
 
 /// The first step of a truncate: has the file's groups hold back its writes.

@@ -216,6 +216,15 @@ impl Credentials {
     }
 }
 
+impl Permissions {
+    /// Whether some user's write would have more bits to clear from a regular file than it has now. For a set-gid bit, that
+    /// also depends on the file's group, and on whether the group may run it.
+    pub fn adds_set_id(&self, file: &Attributes) -> bool {
+        let added = self.mode & SET_ID_BITS & !file.mode | privileges(self.mode) & !privileges(file.mode);
+        file.kind == Kind::File && (added != 0 || self.mode & SET_GID != 0 && self.gid != file.gid)
+    }
+}
+
 /// The bits of a mode that lend privileges to a program. Set-gid lends none unless the group may run it.
 fn privileges(mode: u16) -> u16 {
     mode & if mode & GROUP_EXECUTE != 0 { SET_ID_BITS } else { SET_UID }

@@ -73,7 +73,7 @@ pub enum Refusal {
     Recalling,
     #[error("it does not fit in the free space that is not yet promised to other files; see `df`")]
     DoesNotFit,
-    #[error("a file cannot be run and written at once")]
+    #[error("a file cannot be run, or get a set-id bit, and be written at once")]
     TextBusy,
 }
 

@@ -20,7 +20,7 @@ use super::{Hold, HoldId, LeaseId};
 use crate::{FencingToken, FileId};
 
 /// Takes a second hold on a file as its writer, because the first is none: see [`super::Opened::token`]. The reply is the
-/// file's token, and comes once that is complete.
+/// file's token and attributes, and comes once that token is complete.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BeginWriting {
     /// The file.
@@ -55,3 +55,17 @@ pub type FencedWriters = Vec<HoldId>;
 /// Fences a file's lapsed writers, ahead of a truncate. The reply comes once the token is complete.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FenceWriters(pub FileId);
+
+/// The first step of a change that [adds a set-id bit](super::Permissions::adds_set_id).
+///
+/// A write must clear such a bit, but asks nothing of the service. So the bit can be added only while nobody can write
+/// without knowing of it. This is refused with [`super::Refusal::TextBusy`] if the file has another live writer. Otherwise
+/// it gives the file a new token, which stops lapsed writers and every capability, and replies with that once it is
+/// complete. The change names the token, and is refused if the file has got a writer since.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExcludeWriters {
+    /// The file.
+    pub file: FileId,
+    /// The sender's own writer, which expects the bit.
+    pub except: Option<Hold>,
+}

@@ -182,6 +182,32 @@ mod tests {
         });
     }
 
+    /// A silent third mount keeps both renames waiting until the leader has died.
+    #[test]
+    fn two_renames_of_one_directory_do_not_wait_for_each_other_under_a_new_leader() {
+        passes(3, plan, async |cluster, workload| {
+            let silent = Mount::start(cluster, workload, "silent").await;
+            let [first, second] = two_mounts(cluster, workload).await;
+            silent.look_up("old").await;
+            let address = first.client.meta().leader().unwrap();
+            let leader = &cluster.daemons().into_iter().find(|daemon| daemon.address() == address).unwrap();
+            let later = async {
+                sleep(SECOND * 2).await;
+                second.rename("new", "last", &[&first]).await
+            };
+            let election = async {
+                sleep(SECOND * 4).await;
+                leader.node.kill();
+                cluster.hold_down(leader, SECOND * 20).await
+            };
+            let renames = timeout(LEASE_TIME * 4, join(first.rename("old", "new", &[]), later));
+            let (renamed, _) = while_cut_off(cluster, &silent, join(renames, election)).await;
+            let (one, other) = renamed.expect("no rename is stuck");
+            first.client.remove_path("last").await.unwrap();
+            one.and(other)
+        });
+    }
+
     #[test]
     fn mounts_that_rename_at_once_in_one_parent_never_wait_for_each_other() {
         passes(6, plan, async |cluster, workload| {

@@ -193,7 +193,7 @@ fn as_root_an_unseen_truncate_to_the_same_size_clears_set_id_bits_and_gives_no_r
     let (mount, [_, there]) = (OddMount::blind(&CLUSTER), new_file("same size", (BOB, BOB), 0o666));
     let (file, before) = (open(&mount.join("same size")), fs::metadata(&there).unwrap());
     for (user, left) in [(ANN, 0o777), (0, 0o6777)] {
-        give(&there, (BOB, BOB), 0o6777);
+        give(&mount.join("same size"), (BOB, BOB), 0o6777);
         as_user(user, || file.set_len(before.len()).unwrap());
         assert_eq!(owner_and_mode(&there), (BOB, left));
     }
@@ -213,20 +213,24 @@ fn as_root_an_unseen_truncate_to_the_same_size_clears_set_id_bits_and_gives_no_r
 fn clearing_set_id_bits_goes_by_the_mode_that_another_mount_has_just_set() {
     let [here, there] = new_file("set-id later", (ANN, ANN), 0o666);
     let file = as_user(ANN, || open(&here));
-    give(&there, (0, 0), 0o6755);
+    give(&here, (0, 0), 0o6777);
+    fs::set_permissions(&there, PermissionsExt::from_mode(0o6755)).unwrap();
     as_user(ANN, || file.set_len(1).unwrap());
     assert_eq!(owner_and_mode(&there), (0, 0o755));
-    give(&there, (0, 0), 0o6750);
+    give(&here, (0, 0), 0o6777);
+    fs::set_permissions(&there, PermissionsExt::from_mode(0o6750)).unwrap();
     as_user(ANN, || rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, 100).unwrap());
     assert_eq!(owner_and_mode(&there), (0, 0o750));
 }
 
 #[test]
-fn as_root_a_write_clears_a_set_uid_bit_that_another_mount_has_set_since_the_open() {
+fn as_root_only_the_writers_mount_can_set_a_set_uid_bit_since_the_open_and_a_write_clears_it() {
     let [here, there] = super::on_both(&super::HEALTHY, "late-set-uid");
     let file = super::open(&here);
     for _ in 0..2 {
-        std::fs::set_permissions(&there, std::os::unix::fs::PermissionsExt::from_mode(0o4777)).unwrap();
+        let set_uid = |path| fs::set_permissions(path, PermissionsExt::from_mode(0o4777));
+        assert_eq!(errno(set_uid(&there)), Some(libc::ETXTBSY));
+        set_uid(&here).unwrap();
         super::syscalls::as_user(61_002, || std::os::unix::fs::FileExt::write_all_at(&file, b"changed", 0))
             .unwrap();
         assert_eq!(std::os::unix::fs::MetadataExt::mode(&there.metadata().unwrap()) & 0o7777, 0o777);

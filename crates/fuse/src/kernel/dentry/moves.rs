@@ -14,7 +14,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
-use client::namespace::{Attributes, LEASE_TIME, MAX_NAME, Place, ROOT, Recall};
+use client::namespace::{Attributes, MAX_NAME, Place, ROOT, Recall};
 use fuser::Errno;
 use parking_lot::Mutex;
 use protocol::{FileId, users};
@@ -28,8 +28,8 @@ use crate::volume::{Result, Volume};
 
 /// The directory may be moved again while the mount walks.
 const ATTEMPTS: usize = 5;
-/// How long a recall waits for the kernel's locks. An earlier rename may hold them while it outwaits a dead node's lease.
-const RECALL_TIMEOUT: Duration = LEASE_TIME.saturating_add(Duration::from_secs(10));
+/// A recall waits for the kernel's locks as a rename on this node would: for as long as it takes. The mover has the deadline.
+const RECALL_TIMEOUT: Duration = Duration::MAX;
 /// A rename of this mount's has usually returned by then, and has left its recall nothing to do.
 const OWN_RECALL_DELAY: Duration = Duration::from_millis(250);
 /// A caller that has not come back after this long is forgotten.
