@@ -23,7 +23,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use client::namespace::{Place, Refusal, Rename};
+use client::namespace::{Kind, Place, Refusal, Rename};
 use client::{Client, Publication};
 use fuser::Errno;
 use parking_lot::Mutex;
@@ -184,7 +184,10 @@ impl Volume {
         if !client.must_prepare(publication).await? {
             return Ok(());
         }
-        if !has_retried && self.publications.expect_retry(caller, client, publication, false) {
+        // The only retry must also serve if another node moves a directory meanwhile.
+        let Place { parent, name } = publication.place();
+        let needs_turn = client.find(*parent, name).await.is_ok_and(|found| found.kind == Kind::Directory);
+        if !has_retried && self.publications.expect_retry(caller, client, publication, needs_turn) {
             return Err(Errno::ESTALE.into());
         }
         tokio::select! {
