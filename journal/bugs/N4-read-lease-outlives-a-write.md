@@ -31,7 +31,7 @@ A mount *mirrors* another node's writer with an open of its own (`fuse/src/kerne
 
 - **Break a lease while its daemon is paused or dead.** `may_open` asks the daemon for attributes before `do_dentry_open` breaks leases, so not even the watchdog could. To wait longer would help only a node that is cut off,
   which looks the same, and a stopped reader must not hold a writer up for longer than its mappings can.
-- **Bar a write lease without slowing every shared open.** A second node's open to *read* would have to wait for a recall of the first, and each rank of a checkpoint would need a mirror. A rank whose open arrives as a create cannot have one in time at all,
+- **Bar a write lease without adding a message to an ordinary open,** which this design rules out. A second node's open to *read* would have to wait for a recall of the first, and each rank of a checkpoint would need a mirror. A rank whose open arrives as a create cannot have one in time at all,
   because `fuse_create_open` makes the inode only from the reply, and then asks nothing more. So a write lease is broken only by a writer that comes after it.
 - **Open a file that its user may not write, on that user's own mount,** or any file once that mount is detached. The log names the file.
 

@@ -159,6 +159,16 @@ impl Engine {
         self.shared.durable(lsn).await
     }
 
+    /// The first half of [`Engine::durable`]. Returns whether the changes are on disk already.
+    pub fn request_commit(&self, lsn: Lsn) -> bool {
+        self.shared.request_commit(lsn)
+    }
+
+    /// The second half, for a task that waits on behalf of many.
+    pub async fn await_commit(&self, lsn: Lsn) -> Result<(), Error> {
+        self.shared.await_commit(lsn).await
+    }
+
     /// Keeps the runtime's thread awake during the next few commits, because it has work that need not wait for them.
     /// See [`Options::coalescing_period`].
     pub fn stay_responsive(&self) {
@@ -190,6 +200,11 @@ impl Engine {
     pub async fn room(&self) {
         let shared = &self.shared;
         shared.progress.until(|| shared.directory.check().is_err() || !shared.is_crowded()).await;
+    }
+
+    /// Whether [`Engine::room`] would wait.
+    pub fn is_crowded(&self) -> bool {
+        self.shared.is_crowded()
     }
 
     /// Like [`Engine::room`], for changes that can wait. They leave the rest of the room to those that cannot.

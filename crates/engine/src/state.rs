@@ -195,10 +195,21 @@ impl Shared {
     }
 
     pub(crate) async fn durable(&self, lsn: Lsn) -> Result<()> {
-        self.waiters.fetch_add(u64::from(lsn > self.committed().lsn), Ordering::Relaxed);
+        if self.request_commit(lsn) { Ok(()) } else { self.await_commit(lsn).await }
+    }
+
+    pub(crate) fn request_commit(&self, lsn: Lsn) -> bool {
+        if lsn <= self.committed().lsn {
+            return true;
+        }
+        self.waiters.fetch_add(1, Ordering::Relaxed);
         if self.wanted.fetch_max(lsn.0, Ordering::SeqCst) < lsn.0 {
             self.commit_due.raise();
         }
+        false
+    }
+
+    pub(crate) async fn await_commit(&self, lsn: Lsn) -> Result<()> {
         let outcome = || match self.committed().lsn >= lsn {
             true => Some(Ok(())),
             false => self.directory.check().err().map(Err),

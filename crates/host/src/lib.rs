@@ -3,6 +3,7 @@
 //! This is the seam for simulation. Node code reaches the outside world only through a [`Host`], and
 //! otherwise tells time only through `tokio::time`, so the simulator can run the same code from a seed.
 
+mod budget;
 mod disk;
 mod hypervisor;
 mod latch;
@@ -22,6 +23,7 @@ use std::time::{Duration, SystemTime};
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+pub use budget::{Budget, Charge};
 pub use disk::{Access, BLOCK, Disk, DiskFile, Space};
 pub use hypervisor::may_be_frozen;
 pub use latch::Latch;

@@ -12,7 +12,7 @@ use protocol::ServerId;
 use protocol::meta::{AddressError, Process, Voter};
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
-use transport::{Handler, Service};
+use transport::{Endpoint, Service};
 
 use crate::folders::Folders;
 use crate::identity::Home;
@@ -120,10 +120,10 @@ impl Daemon {
         )
         .await?;
         let door = Arc::new(StoreHandler::default());
-        let store = server.map(|_| (Service::Store, door.clone() as Arc<dyn Handler>));
+        let store = server.map(|_| (Service::Store, door.clone() as Arc<dyn Endpoint>));
         let handlers = meta.handlers().into_iter().map(|(service, handler)| match &voter_host {
-            Some(host) => (service, handle_on(host, handler)),
-            None => (service, handler),
+            Some(host) => (service, handle_on(host, handler) as Arc<dyn Endpoint>),
+            None => (service, handler as _),
         });
         let services = store.into_iter().chain(handlers).collect();
         let port = match transport::serve(host, &config.listen, config.key, services).await {

@@ -4,7 +4,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
 use host::{Host, Task};
 use parking_lot::Mutex;
 use protocol::store::Refusal;
@@ -12,7 +11,7 @@ use protocol::wire;
 use store::Store;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
-use transport::{Caller, Handler, Limit, Message};
+use transport::{Endpoint, Limit, Message, Responder};
 
 /// The least and the greatest pause before a store is opened again.
 const BACK_OFF: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(15));
@@ -20,18 +19,18 @@ const BACK_OFF: (Duration, Duration) = (Duration::from_millis(250), Duration::fr
 /// Passes requests to the store that is open.
 #[derive(Default)]
 pub(crate) struct StoreHandler {
-    handler: Mutex<Option<Arc<dyn Handler>>>,
+    handler: Mutex<Option<Arc<dyn Endpoint>>>,
     pub meter: Mutex<store::Meter>,
     /// Why there is none.
     pub fault: watch::Sender<Option<String>>,
 }
 
-impl Handler for StoreHandler {
-    fn handle(self: Arc<Self>, caller: &Arc<Caller>, request: Message) -> BoxFuture<'static, Message> {
+impl Endpoint for StoreHandler {
+    fn receive(self: Arc<Self>, request: Message, responder: Responder) {
         let store = self.handler.lock().clone();
         match store {
-            Some(store) => store.handle(caller, request),
-            None => Box::pin(async { Message::new(wire::encode(&Err::<(), _>(Refusal::NotReady))) }),
+            Some(store) => store.receive(request, responder),
+            None => responder.send(Message::new(wire::encode(&Err::<(), _>(Refusal::NotReady)))),
         }
     }
 

@@ -12,6 +12,7 @@
 
 mod appends;
 mod arrivals;
+mod commit_queue;
 mod fragments;
 mod guests;
 mod intents;
@@ -38,7 +39,7 @@ use host::{Host, Task};
 use protocol::meta::AddressError;
 use protocol::{ProcessId, ServerId};
 use tokio::sync::watch;
-use transport::{ClusterKey, Handler};
+use transport::{ClusterKey, Endpoint};
 
 pub use leases::read_leases::LeaseHorizon;
 pub use qos::meter::Meter;
@@ -126,7 +127,7 @@ impl Default for Tuning {
 /// A running storage server. Dropping it without [`Store::close`] is like a crash.
 pub struct Store {
     server: Arc<Server>,
-    _workers: [Task; 8],
+    _workers: [Task; 9],
 }
 
 impl Store {
@@ -142,7 +143,7 @@ impl Store {
     }
 
     /// Answers the requests of clients and peers.
-    pub fn handler(&self) -> Arc<dyn Handler> {
+    pub fn handler(&self) -> Arc<dyn Endpoint> {
         self.server.clone()
     }
 
@@ -192,5 +193,6 @@ async fn close(engine: &Engine) {
 impl Drop for Store {
     fn drop(&mut self) {
         self.server.seats.lock().stop();
+        commit_queue::close(&self.server);
     }
 }

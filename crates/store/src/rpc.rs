@@ -26,11 +26,12 @@ use protocol::{At, FileEvent, FileId, Header, Mark, Sabotage, Timestamp, Truncat
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
-use transport::{Caller, Handler, Message};
+use transport::{Caller, Endpoint, Message, Progress, Responder};
 
 use crate::leases::serving;
 use crate::leases::watches::Told;
 use crate::membership::Member;
+use crate::qos::gate::Admitted;
 use crate::qos::shares::Share;
 use crate::server::{Seen, Server};
 use crate::shard;
@@ -42,44 +43,39 @@ const READS: usize = 16;
 const PART_OVERHEAD: usize = 128;
 
 /// How many marks are applied before the user's turn is checked again.
-const MARKS_PER_TURN: usize = 16;
+pub(crate) const MARKS_PER_TURN: usize = 16;
 /// An answer with more records than this waits for its user's turn again before it is encoded, because one sync
 /// releases all the answers that were waiting for it.
 const LONG_ANSWER: usize = 1024;
 /// A disk read takes about as long as writing this many bytes.
 const READ_COST_MIN: usize = 128 << 10;
 
-impl Handler for Server {
-    fn handle(self: Arc<Self>, caller: &Arc<Caller>, message: Message) -> BoxFuture<'static, Message> {
+impl Endpoint for Server {
+    fn receive(self: Arc<Self>, message: Message, responder: Responder) {
         // A request would only wait for the disk, and hold its memory and its caller meanwhile.
         if self.engine.is_hung() {
-            return ready(refuse(Refusal::NotReady)).boxed();
+            return responder.send(refuse(Refusal::NotReady));
         }
-        if let Some(user) = caller.user() {
+        let bytes = message.head.len() + message.bulk_len();
+        if let Some(user) = responder.caller().user() {
+            // Even decoding and checking a guest's request wait for its turn, because a hostile one can make those costly.
             let share = self.shares.of_guest(user);
-            return self.serve_guest(caller.clone(), share, message).boxed();
+            return in_turn(share, (bytes, None), responder, |share, responder| {
+                self.serve_guest(share, message, responder)
+            });
         }
         let opened = self.open(&message.head).and_then(|(user, request)| Ok((user, within_limits(request)?)));
         let (user, request) = match opened {
             Ok((_, Request::Write(write))) => (write.header.user, Request::Write(write)),
             Ok(opened) => opened,
-            Err(refusal) => return ready(refuse(refusal)).boxed(),
+            Err(refusal) => return responder.send(refuse(refusal)),
         };
         let (share, file) = (self.shares.of(user), file_of_user_request(&request));
-        let (head, bulk) = (message.head.len(), message.into_bulk());
-        let bytes = head + bulk.len();
-        let reply = self.dispatch(caller.clone(), share.clone(), request, bulk);
-        if file.is_none() {
-            return reply;
-        }
         share.note_file(file);
-        async move {
-            share.run_unless_backlogged(bytes, reply).await.unwrap_or_else(|| {
-                share.count_refusal(Limit::Backlog, file);
-                refuse(Refusal::OverLimit(Limit::Backlog))
-            })
-        }
-        .boxed()
+        let serve = move |share, responder| {
+            self.dispatch(share, file.is_some(), request, message.into_bulk(), responder)
+        };
+        if file.is_some() { in_turn(share, (bytes, file), responder, serve) } else { serve(share, responder) }
     }
 
     fn over_limit(&self, user: u32, limit: transport::Limit) {
@@ -89,6 +85,25 @@ impl Handler for Server {
         };
         self.shares.of(user).count_refusal(limit, None);
     }
+}
+
+/// Starts a request of so many bytes once its user has the turn, which is usually at once.
+fn in_turn(
+    share: Arc<Share>,
+    (bytes, file): (usize, Option<FileId>),
+    responder: Responder,
+    start: impl FnOnce(Arc<Share>, Responder) + Send + 'static,
+) {
+    if share.has_turn() {
+        return share.begin_request(|| start(share.clone(), responder));
+    }
+    responder.later(async move |responder| {
+        if share.await_turn_unless_backlogged(bytes).await {
+            return share.begin_request(|| start(share.clone(), responder));
+        }
+        share.count_refusal(Limit::Backlog, file);
+        responder.send(refuse(Refusal::OverLimit(Limit::Backlog)))
+    });
 }
 
 /// The file that a request reads, writes or measures for a user. The servers' own traffic is paced instead.
@@ -118,11 +133,11 @@ fn within_limits(request: Request) -> Answer<Request> {
     if items <= MAX_ITEMS { Ok(request) } else { Err(Refusal::Invalid("too many items".into())) }
 }
 
-fn reply<T: Serialize>(answer: Answer<T>) -> Message {
+pub(crate) fn reply<T: Serialize>(answer: Answer<T>) -> Message {
     Message::new(wire::encode(&answer))
 }
 
-fn refuse(refusal: Refusal) -> Message {
+pub(crate) fn refuse(refusal: Refusal) -> Message {
     reply::<()>(Err(refusal))
 }
 
@@ -138,45 +153,54 @@ impl Server {
         if to == self.config.server { Ok((user, body)) } else { Err(Refusal::Stranger) }
     }
 
-    /// Even decoding and checking a guest's request wait for its turn, because a hostile one can make those costly.
-    async fn serve_guest(
-        self: Arc<Self>,
-        caller: Arc<Caller>,
-        share: Arc<Share>,
-        message: Message,
-    ) -> Message {
-        let serve = async {
-            let claim = caller.claim.as_deref().unwrap_or_default();
-            let visit = self.open::<Visit>(&message.head).map(|(_, visit)| visit);
-            let file = visit.as_ref().ok().and_then(|visit| Some(visit.capability.as_ref()?.terms.file));
-            share.note_file(file);
-            match visit.and_then(|visit| self.admit(claim, visit)).and_then(within_limits) {
-                Ok(request) => {
-                    self.clone().dispatch(caller.clone(), share.clone(), request, message.into_bulk()).await
+    fn serve_guest(self: Arc<Self>, share: Arc<Share>, message: Message, responder: Responder) {
+        let claim = responder.caller().claim.as_deref().unwrap_or_default();
+        let visit = self.open::<Visit>(&message.head).map(|(_, visit)| visit);
+        let file = visit.as_ref().ok().and_then(|visit| Some(visit.capability.as_ref()?.terms.file));
+        share.note_file(file);
+        match visit.and_then(|visit| self.admit(claim, visit)).and_then(within_limits) {
+            Ok(request) => self.dispatch(share, true, request, message.into_bulk(), responder),
+            Err(refusal) => {
+                if refusal == Refusal::Denied && self.takes_capabilities() {
+                    share.count_refusal(Limit::Denied, file);
                 }
-                Err(refusal) => {
-                    if refusal == Refusal::Denied && self.takes_capabilities() {
-                        share.count_refusal(Limit::Denied, file);
-                    }
-                    refuse(refusal)
-                }
+                responder.send(refuse(refusal))
             }
-        };
-        share.run(serve).await
+        }
     }
 
+    /// Takes a request's first step at once, so that it is charged before the next asks for the turn.
     fn dispatch(
         self: Arc<Self>,
-        caller: Arc<Caller>,
         share: Arc<Share>,
+        is_charged: bool,
         request: Request,
         bulk: Bytes,
-    ) -> BoxFuture<'static, Message> {
-        if !serving::is_needed_for(&request) {
-            return self.route(caller, share, request, bulk);
+        responder: Responder,
+    ) {
+        // A read needs no commit, and users who compete take turns in rounds that are shorter than one.
+        let is_read = matches!(
+            request,
+            Request::Lookup(_) | Request::WatchedLookup(_) | Request::Fetch(_) | Request::Measure(_)
+        );
+        if is_read || self.shares.is_contended() {
+            self.engine.stay_responsive();
         }
-        let serve = self.clone().route(caller, share, request, bulk);
-        async move { self.under_lease(serve).await.unwrap_or_else(refuse) }.boxed()
+        if let Request::Write(write) = request {
+            return self.gate(share, write, bulk, responder);
+        }
+        let needs_lease = serving::is_needed_for(&request);
+        let mut serve = self.clone().route(responder.caller().clone(), share.clone(), request, bulk);
+        if needs_lease {
+            serve = async move { self.under_lease(serve).await.unwrap_or_else(refuse) }.boxed();
+        }
+        match (&mut serve).now_or_never() {
+            Some(reply) => responder.send(reply),
+            None if is_charged => {
+                responder.answer(async move { Progress::Replied(share.run_charged(serve).await) }.boxed())
+            }
+            None => responder.answer(serve.map(Progress::Replied).boxed()),
+        }
     }
 
     fn route(
@@ -186,19 +210,11 @@ impl Server {
         request: Request,
         bulk: Bytes,
     ) -> BoxFuture<'static, Message> {
-        // A read needs no commit, and users who compete take turns in rounds that are shorter than one.
-        let is_read = matches!(
-            request,
-            Request::Lookup(_) | Request::WatchedLookup(_) | Request::Fetch(_) | Request::Measure(_)
-        );
-        if is_read || self.shares.is_contended() {
-            self.engine.stay_responsive();
-        }
         match request {
-            Request::Write(call) => {
-                async move { reply(self.write(&caller, &share, call, bulk).await) }.boxed()
+            Request::Write(_) => unreachable!("a write goes through the gate"),
+            Request::Marks(Marks(marks)) => {
+                async move { self.mark(&share, &marks).map(Ok).map(reply).await }.boxed()
             }
-            Request::Marks(Marks(marks)) => async move { reply(self.mark(&share, &marks).await) }.boxed(),
             Request::Lookup(call) => {
                 async move { reply_with_bulk(self.look_up(&caller, &share, call, None).await) }.boxed()
             }
@@ -262,19 +278,24 @@ impl Server {
         }
     }
 
-    async fn write(&self, caller: &Caller, share: &Share, write: Write, fragment: Bytes) -> Answer<Ack> {
-        let (began, bytes) = (Instant::now(), fragment.len());
-        self.pace.admit(write.priority, bytes).await;
-        self.mark(share, &write.marks).await?;
-        let mut disk_permit = None;
-        if write.priority == Priority::Client {
-            share.note_active();
-            disk_permit = share.await_disk(bytes).await;
+    pub(crate) fn write(self: &Arc<Self>, call: Admitted, write: Write, fragment: Bytes) {
+        let bytes = fragment.len();
+        match self.apply(call.caller(), &call.share, &write, fragment) {
+            Ok((seen, told)) => self.when_durable(seen, move |server, ack| match ack.flatten() {
+                Ok(ack) => server.acknowledge(call, &write, bytes, ack, told),
+                refused => call.reply(server, refused),
+            }),
+            Err(refusal) => call.reply::<Ack>(self, Err(refusal)),
         }
-        if disk_permit.is_some() {
-            // One sync lets many waiting writes through at once.
-            share.await_turn().await;
-        }
+    }
+
+    fn apply(
+        &self,
+        caller: &Caller,
+        share: &Share,
+        write: &Write,
+        fragment: Bytes,
+    ) -> Answer<(Seen<Answer<Ack>>, Told)> {
         let at = At { group: write.group, epoch: write.header.epoch };
         match write.mode.has_bulk() {
             false => self.seats.lock().member_at(at)?.check(&write.header)?,
@@ -305,7 +326,7 @@ impl Server {
                 Ok(Err(Refusal::OverLimit(limit)))
             };
             let pile_limit = self.config.tuning.pile_limit;
-            let intent = match member.note_intent(shard, &write, pile_limit)?.transpose() {
+            let intent = match member.note_intent(shard, write, pile_limit)?.transpose() {
                 Ok(intent) => intent,
                 Err(limit) => return refuse(limit, write.header.file),
             };
@@ -353,31 +374,52 @@ impl Server {
             }
             Ok(Ok(ack))
         });
-        let mut ack = self.answer(stored).await?;
+        Ok((stored?, told))
+    }
+
+    fn acknowledge(
+        self: &Arc<Self>,
+        call: Admitted,
+        write: &Write,
+        bytes: usize,
+        mut ack: Ack,
+        mut told: Told,
+    ) {
         if ack.is_intent {
             ack.clock = Timestamp(self.host.wall_nanos());
         }
         if write.priority == Priority::Client && write.mode.has_bulk() {
-            self.count_write(caller, share, bytes, began);
+            self.count_write(call.caller(), &call.share, bytes, call.began);
         }
-        drop(disk_permit);
         if sabotaged(Sabotage::TellWatchersAfterDisk) && !ack.is_intent {
-            told = self.watches.lock().tell_of_record(&write.header, written);
+            told = self.watches.lock().tell_of_record(&write.header, Some(write.header.version));
         }
-        self.await_watchers(told).await;
-        Ok(ack)
+        if told.is_empty() {
+            return call.reply(self, Ok(ack));
+        }
+        let server = self.clone();
+        call.later(async move |call| {
+            server.await_watchers(told).await;
+            call.reply(&server, Ok(ack));
+        });
+    }
+
+    pub(crate) async fn mark(&self, share: &Share, marks: &[Mark]) {
+        self.engine.room().await;
+        for (nth, some) in marks.chunks(MARKS_PER_TURN).enumerate() {
+            if nth > 0 {
+                share.pause().await;
+            }
+            self.apply_marks(some);
+        }
     }
 
     /// Marks hold in any epoch, and nobody waits for them to reach the disk.
     ///
     /// A compaction's mark is the exception, and holds only in the compaction's own epoch. The settler of a later one
     /// may drop a compaction that no member has marked, and a late mark would then reclaim the only other copy.
-    async fn mark(&self, share: &Share, marks: &[Mark]) -> Answer<()> {
-        self.engine.room().await;
-        for (nth, Mark { group, header, holders, .. }) in marks.iter().enumerate() {
-            if nth > 0 && nth % MARKS_PER_TURN == 0 {
-                share.pause().await;
-            }
+    pub(crate) fn apply_marks(&self, marks: &[Mark]) {
+        for Mark { group, header, holders, .. } in marks {
             let _not_our_group = self.in_group(*group, |member, shard| {
                 let is_late = header.compacted && header.epoch != member.group.epoch;
                 // Its holders' logs keep a mark that there is no room for.
@@ -386,7 +428,6 @@ impl Server {
                 if is_taken { shard.mark(header, *holders) } else { Ok(()) }
             });
         }
-        Ok(())
     }
 
     async fn look_up(

@@ -12,6 +12,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use crate::Config;
 use crate::appends::Appends;
 use crate::arrivals::Arrivals;
+use crate::commit_queue::CommitQueue;
 use crate::leases::read_leases::ReadLeases;
 use crate::leases::serving::ServingLease;
 use crate::leases::watches::Watches;
@@ -35,6 +36,7 @@ pub(crate) struct Server {
     /// Locked before the engine.
     pub(crate) seats: Mutex<Seats>,
     pub(crate) engine: Engine,
+    pub(crate) commit_queue: CommitQueue,
     /// Locked after the engine.
     pub(crate) arrivals: Mutex<Arrivals>,
     /// Locked after the engine.
@@ -87,6 +89,7 @@ impl Server {
             boot: Boot(host.random()),
             seats: Mutex::new(seats),
             engine,
+            commit_queue: CommitQueue::default(),
             arrivals: Mutex::default(),
             leases: Mutex::new(ReadLeases::new(config.lease_horizon.clone())),
             watches: Mutex::new(Watches::new(config.lease_horizon.clone())),
@@ -177,7 +180,7 @@ impl Server {
 /// The result of a step, which may rest on changes that are not yet on disk.
 pub(crate) struct Seen<T> {
     pub(crate) value: T,
-    lsn: Lsn,
+    pub(crate) lsn: Lsn,
 }
 
 impl<T> Seen<T> {

@@ -25,8 +25,8 @@ pub use error::Error;
 pub use frame::{MAX_BULK, MAX_HEAD};
 pub use handshake::WIRE_VERSION;
 pub use key::{BadKey, ClusterKey, Credential, MAX_CLAIM};
-pub use link::{Link, Pending};
-pub use server::{Caller, Handler, Limit, Progress, Reservation, serve};
+pub use link::{Link, Pending, ReplySink, Ticket};
+pub use server::{Caller, Endpoint, Handler, Limit, Progress, Reservation, Responder, serve};
 
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -79,7 +79,7 @@ fn simulate(scenario: impl AsyncFn(World, Arc<Meter>)) {
 }
 
 async fn start(world: &World, meter: &Arc<Meter>) -> Task {
-    let services: Vec<(_, Arc<dyn Handler>)> = vec![(Service::Store, meter.clone())];
+    let services: Vec<(_, Arc<dyn stripeline_transport::Endpoint>)> = vec![(Service::Store, meter.clone())];
     serve(&world.node("server").boot(), "server:1", ClusterKey::from_bytes([1; 32]), services)
         .await
         .expect("a port")

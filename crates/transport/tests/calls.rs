@@ -7,10 +7,12 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use host::{Host, Task};
 use stripeline_transport::{
-    Caller, ClusterKey, Credential, Error, Handler, Link, MAX_BULK, Message, Service, serve,
+    Caller, ClusterKey, Credential, Endpoint, Error, Handler, Link, MAX_BULK, Message, ReplySink, Responder,
+    Service, serve,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 /// Sends a request back, or a guest its claim.
 struct Echo;
@@ -32,7 +34,7 @@ async fn free_port() -> (TcpListener, String) {
 }
 
 async fn serve_at(address: &str, key: ClusterKey) -> Task {
-    let services: Vec<(_, Arc<dyn Handler>)> =
+    let services: Vec<(_, Arc<dyn Endpoint>)> =
         vec![(Service::Store, Arc::new(Echo)), (Service::Raft, Arc::new(Echo))];
     serve(&Host::real(), address, key, services).await.expect("the port is free")
 }
@@ -204,4 +206,39 @@ async fn a_new_key_asks_for_encryption_and_so_do_its_guests() {
     let guest = |key: ClusterKey| key.delegate(1000, b"a mount");
     assert_eq!(guest(new.clone()), guest(new.clone().with_data_encryption(true)));
     assert_ne!(guest(new.clone()), guest(new.with_data_encryption(false)));
+}
+
+/// Hands each request, or each reply, to the test.
+struct Relay<T>(UnboundedSender<T>);
+
+impl Endpoint for Relay<(Message, Responder)> {
+    fn receive(self: Arc<Self>, request: Message, responder: Responder) {
+        drop(self.0.send((request, responder)));
+    }
+}
+
+impl ReplySink for Relay<(u32, Result<Message, Error>)> {
+    fn reply(self: Arc<Self>, tag: u32, reply: Result<Message, Error>) {
+        drop(self.0.send((tag, reply)));
+    }
+}
+
+#[tokio::test]
+async fn a_direct_call_is_withdrawn_or_answered_from_any_thread_or_ends_with_its_connection() {
+    let ((requests, mut received), (replies, mut answered)) = (unbounded_channel(), unbounded_channel());
+    let address = free_port().await.1;
+    let _port =
+        serve(&Host::real(), &address, key(), vec![(Service::Store, Arc::new(Relay(requests)))]).await;
+    let (link, sink) =
+        (Link::new(&Host::real(), &address, Service::Store, key().into()), Arc::new(Relay(replies)));
+    let mut tickets =
+        [0, 1, 2].map(|tag| link.send(Message::new(vec![tag]), sink.clone(), tag.into()).unwrap());
+    assert!(tickets[0].withdraw());
+
+    let [(_, first), (request, second)] = [received.recv().await.unwrap(), received.recv().await.unwrap()];
+    assert!(!tickets[1].withdraw());
+    std::thread::spawn(|| second.send(request));
+    assert_eq!(answered.recv().await, Some((2, Ok(Message::new(vec![2])))));
+    drop(first);
+    assert!(matches!(answered.recv().await, Some((1, Err(Error::Lost { .. })))));
 }

@@ -20,7 +20,7 @@ pub(crate) fn answer(tape: &mut Tape) {
             let node = site.world.node(name);
             if replaced >> nth & 1 == 1 {
                 node.kill();
-                let services = vec![(Service::Raft, impostor.clone() as Arc<dyn Handler>)];
+                let services = vec![(Service::Raft, impostor.clone() as Arc<dyn transport::Endpoint>)];
                 ports.push(transport::serve(&node.boot(), &address(name), key(), services).await);
             } else if nth == restarted {
                 node.kill();

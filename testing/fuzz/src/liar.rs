@@ -50,7 +50,8 @@ pub(crate) async fn serve(world: &World, tape: &mut Tape) -> Task {
     tape.hint("Epoch", [1, 1, 1, 1, 2]);
     tape.addresses = vec![address(NAMES[0]); 8];
     let tape = Arc::new(Mutex::new(tape));
-    let liar = |service| (service, Arc::new(Liar { tape: tape.clone(), service }) as Arc<dyn Handler>);
+    let liar =
+        |service| (service, Arc::new(Liar { tape: tape.clone(), service }) as Arc<dyn transport::Endpoint>);
     let (host, services) = (world.node(NAMES[0]).boot(), vec![liar(Service::Meta), liar(Service::Store)]);
     transport::serve(&host, &address(NAMES[0]), key(), services).await.expect("the port is free")
 }

@@ -104,19 +104,28 @@ pub(crate) fn is_needed_for(request: &Request) -> bool {
             | CheckSettled(_)
             | ListMarks(_)
             | StoreMarks(_)
-    ) && !sabotaged(Sabotage::ServeWithoutLease)
+    )
 }
 
 impl Server {
     /// Runs `serve` only under the lease, and gives its reply only if the lease still stands. A write that a pause has held
     /// up must not be acknowledged to a group that has gone on without it.
     pub(crate) async fn under_lease(&self, serve: BoxFuture<'static, Message>) -> Answer<Message> {
-        let registration = match self.leased_registration() {
-            Some(registration) => registration,
-            None => Box::pin(self.await_lease()).await?,
-        };
+        let registration = self.lease().await?;
         let reply = serve.await;
-        if self.leased_registration() == Some(registration) { Ok(reply) } else { Err(Refusal::NotReady) }
+        self.check_lease(registration).map(|()| reply)
+    }
+
+    /// Waits a while for the lease. Returns the registration that it is under.
+    pub(crate) async fn lease(&self) -> Answer<u64> {
+        match self.leased_registration() {
+            Some(registration) => Ok(registration),
+            None => Box::pin(self.await_lease()).await,
+        }
+    }
+
+    pub(crate) fn check_lease(&self, registration: u64) -> Answer<()> {
+        if self.leased_registration() == Some(registration) { Ok(()) } else { Err(Refusal::NotReady) }
     }
 
     /// See [`protocol::store::Found::is_unsure`].
@@ -126,9 +135,10 @@ impl Server {
         !is_sure && !sabotaged(Sabotage::TrustFrozenClock)
     }
 
-    fn leased_registration(&self) -> Option<u64> {
+    pub(crate) fn leased_registration(&self) -> Option<u64> {
         let lease = self.serving.lock();
-        (self.host.uptime() < lease.until).then_some(lease.registration)
+        (self.host.uptime() < lease.until || sabotaged(Sabotage::ServeWithoutLease))
+            .then_some(lease.registration)
     }
 
     async fn await_lease(&self) -> Answer<u64> {

@@ -50,6 +50,12 @@ struct Session {
 #[derive(Default)]
 pub(crate) struct Told(Vec<oneshot::Receiver<()>>);
 
+impl Told {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
 impl Watches {
     pub(crate) fn new(horizon: LeaseHorizon) -> Self {
         Self { horizon, sessions: BTreeMap::new(), watches: BTreeMap::new(), next_sweep: Instant::now() }

@@ -86,7 +86,7 @@ impl Pace {
     /// Waits until this many bytes may be moved. A client's are only counted.
     pub(crate) async fn admit(&self, priority: Priority, bytes: usize) {
         match priority {
-            Priority::Client => self.meter.lock().note(Instant::now(), bytes.max(REQUEST_BYTES_MIN) as f64),
+            Priority::Client => self.count_client(bytes),
             Priority::Rescue => {
                 let _turn = self.rescue_turn.lock().await;
                 self.await_allowance(bytes).await;
@@ -100,6 +100,10 @@ impl Pace {
                 self.await_allowance(bytes).await;
             }
         }
+    }
+
+    pub(crate) fn count_client(&self, bytes: usize) {
+        self.meter.lock().note(Instant::now(), bytes.max(REQUEST_BYTES_MIN) as f64);
     }
 
     /// If freeing may wait for a burst, how many more bytes the clients can move meanwhile. In all they get

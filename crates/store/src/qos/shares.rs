@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use host::Stopwatch;
+use host::{Budget, Charge, Stopwatch};
 use parking_lot::Mutex;
 use protocol::cluster::Traffic;
 use protocol::users::{Limit, LimitHit, UserLoad};
@@ -44,6 +44,8 @@ const REQUEST_OVERHEAD: Duration = Duration::from_micros(10);
 const LONG_STEP: Duration = Duration::from_millis(3);
 const REST_FACTOR: u32 = 4;
 const REST_MAX: Duration = Duration::from_millis(500);
+/// For this long after a step that seemed long, its user's steps are timed by the thread's own clock.
+const SUSPECT_FOR: Duration = Duration::from_secs(10);
 /// Timers are no finer than this, so shorter rests are saved up.
 const REST_MIN: Duration = Duration::from_millis(1);
 /// A user is throttled for this long after passing a limit, and then rests this many times as long as each step took.
@@ -93,7 +95,7 @@ pub(crate) struct Share {
     queue: Arc<tokio::sync::Mutex<()>>,
     /// A guest's requests wait here first, so that only one of them is in `queue`.
     guest_line: Option<tokio::sync::Mutex<()>>,
-    disk_window: Semaphore,
+    disk_window: Budget,
     /// Held from before a list of records is built until it has been charged to `lists`.
     listing: tokio::sync::Mutex<()>,
     lists: Semaphore,
@@ -103,6 +105,9 @@ pub(crate) struct Share {
 
 #[derive(Default)]
 struct Account {
+    /// How many requests wait for their turn.
+    waiting: usize,
+    suspect_until: Option<Instant>,
     /// Time that was spent, and not yet paid for by waiting for rounds.
     deficit: Duration,
     /// Time that the user must rest, because of long steps or throttling.
@@ -115,6 +120,15 @@ struct Account {
 }
 
 impl Account {
+    fn charge(&mut self, time: Duration) {
+        self.deficit += time;
+        self.rest += time.saturating_sub(LONG_STEP) * REST_FACTOR;
+        if self.is_throttled() {
+            self.rest += time * THROTTLED_REST_FACTOR;
+        }
+        self.load.busy_micros += time.as_micros() as u64;
+    }
+
     fn is_throttled(&self) -> bool {
         self.throttled_until.is_some_and(|until| Instant::now() < until)
     }
@@ -166,7 +180,7 @@ impl Shares {
                 activity: self.activity.clone(),
                 queue: Arc::clone(&queue),
                 guest_line,
-                disk_window: Semaphore::new(DISK_WINDOW),
+                disk_window: Budget::new(DISK_WINDOW),
                 listing: Default::default(),
                 lists: Semaphore::new(LISTS_BUDGET),
                 late: Semaphore::new(LATE_BUDGET),
@@ -211,27 +225,30 @@ impl Shares {
 }
 
 impl Share {
-    /// Runs a request in the user's turn, and charges the user for the time that it takes.
-    pub(crate) async fn run<T>(&self, request: impl Future<Output = T>) -> T {
-        self.await_turn().await;
-        self.run_charged(request).await
+    /// Whether [`Self::await_turn`] would neither wait nor overtake anybody.
+    pub(crate) fn has_turn(&self) -> bool {
+        let (quantum, account) = (self.quantum(), self.account.lock());
+        account.waiting == 0 && account.deficit < quantum && account.rest < REST_MIN
     }
 
-    /// The same for a request of `bytes` from a mount. `None` if it is late while another user is active, and too
-    /// much of this user's is late already. The mount sends it again.
-    pub(crate) async fn run_unless_backlogged<T>(
-        &self,
-        bytes: usize,
-        request: impl Future<Output = T>,
-    ) -> Option<T> {
+    /// Waits for the turn of a request of `bytes`. False if it is from a mount, and is late while another user is active,
+    /// and too much of this user's is late already. The mount sends it again.
+    pub(crate) async fn await_turn_unless_backlogged(&self, bytes: usize) -> bool {
         let (mut turn, mut late) = (pin!(self.await_turn()), None);
+        if self.guest_line.is_some() {
+            turn.await;
+            return true;
+        }
         while timeout(LATE_AFTER, &mut turn).await.is_err() {
             if late.is_none() && self.is_contended() {
-                late = Some(self.late.try_acquire_many(bytes.clamp(DISK_COST_MIN, LATE_BUDGET) as u32).ok()?);
+                let Ok(room) = self.late.try_acquire_many(bytes.clamp(DISK_COST_MIN, LATE_BUDGET) as u32)
+                else {
+                    return false;
+                };
+                late = Some(room);
             }
         }
-        drop(late);
-        Some(self.run_charged(request).await)
+        true
     }
 
     /// Calls `build`, which returns lists of records and their length. They count against the user until the permit is
@@ -250,19 +267,38 @@ impl Share {
         (lists, self.lists.acquire_many(bytes as u32).await.expect("the budget is never closed"))
     }
 
-    async fn run_charged<T>(&self, request: impl Future<Output = T>) -> T {
-        let (mut request, mut overhead) = (pin!(request), REQUEST_OVERHEAD);
-        poll_fn(|context| {
-            let stopwatch = Stopwatch::start();
-            let progress = request.as_mut().poll(context);
-            self.charge(stopwatch.own_time(LONG_STEP) + std::mem::take(&mut overhead));
-            progress
-        })
-        .await
+    /// Takes a request's first step, and charges the user for it.
+    pub(crate) fn begin_request<T>(&self, step: impl FnOnce() -> T) -> T {
+        self.step(REQUEST_OVERHEAD, step)
+    }
+
+    /// Runs the rest of a request, and charges the user for each step.
+    pub(crate) async fn run_charged<T>(&self, request: impl Future<Output = T>) -> T {
+        let mut request = pin!(request);
+        poll_fn(|context| self.step(Duration::ZERO, || request.as_mut().poll(context))).await
+    }
+
+    /// It takes a system call to tell a long step from one that was preempted. So only a user who has lately seemed to take
+    /// one, beside another user, is timed in that way. The others' steps earn no rest.
+    fn step<T>(&self, overhead: Duration, step: impl FnOnce() -> T) -> T {
+        let began = Instant::now();
+        let is_suspect = self.account.lock().suspect_until.is_some_and(|until| began < until);
+        let stopwatch = (is_suspect && self.is_contended()).then(Stopwatch::start);
+        let output = step();
+        let time = stopwatch.as_ref().map_or_else(|| began.elapsed(), |it| it.own_time(LONG_STEP));
+        let mut account = self.account.lock();
+        if time > LONG_STEP {
+            account.suspect_until = Some(began + time + SUSPECT_FOR);
+        }
+        let surely_own = if stopwatch.is_some() { time } else { time.min(LONG_STEP - overhead) };
+        account.charge(surely_own + overhead);
+        account.deficit += (time - surely_own).min(LONE_QUANTUM);
+        output
     }
 
     /// Waits until the user has paid for the time spent so far.
     pub(crate) async fn await_turn(&self) {
+        let _waiting = Waiting::begin(&self.account);
         let _first_in_line = OptionFuture::from(self.guest_line.as_ref().map(|line| line.lock())).await;
         let _first_in_queue = self.queue.lock().await;
         if let Some(rest) = self.take_rest()
@@ -291,12 +327,18 @@ impl Share {
     }
 
     /// Waits for room in the disk's queue. The bytes count until the permit is dropped.
-    pub(crate) async fn await_disk(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
-        if !self.is_contended() {
-            return None;
+    pub(crate) async fn await_disk(&self, bytes: usize) -> Option<Charge> {
+        let charge = || self.disk_window.clone().charge(bytes.max(DISK_COST_MIN));
+        OptionFuture::from(self.is_contended().then(charge)).await
+    }
+
+    /// The same, unless it would wait.
+    pub(crate) fn try_disk(&self, bytes: usize) -> Option<Option<Charge>> {
+        if self.is_contended() {
+            self.disk_window.try_charge(bytes.max(DISK_COST_MIN)).map(Some)
+        } else {
+            Some(None)
         }
-        let permit = self.disk_window.acquire_many(bytes.clamp(DISK_COST_MIN, DISK_WINDOW) as u32).await;
-        Some(permit.expect("the window is never closed"))
     }
 
     /// Counts a request toward naming the user's busiest file.
@@ -345,19 +387,29 @@ impl Share {
 
     /// Takes a quantum off the deficit, if the deficit is that large.
     fn pay_one_round(&self) -> bool {
-        let quantum = if self.is_contended() { SHARED_QUANTUM } else { LONE_QUANTUM };
+        let quantum = self.quantum();
         let deficit = &mut self.account.lock().deficit;
         deficit.checked_sub(quantum).map(|left| *deficit = left).is_some()
     }
 
-    fn charge(&self, time: Duration) {
-        let (mut account, micros) = (self.account.lock(), time.as_micros() as u64);
-        account.deficit += time;
-        account.rest += time.saturating_sub(LONG_STEP) * REST_FACTOR;
-        if account.is_throttled() {
-            account.rest += time * THROTTLED_REST_FACTOR;
-        }
-        account.load.busy_micros += micros;
+    fn quantum(&self) -> Duration {
+        if self.is_contended() { SHARED_QUANTUM } else { LONE_QUANTUM }
+    }
+}
+
+/// Counts in [`Account::waiting`] until it is dropped.
+struct Waiting<'a>(&'a Mutex<Account>);
+
+impl<'a> Waiting<'a> {
+    fn begin(account: &'a Mutex<Account>) -> Self {
+        account.lock().waiting += 1;
+        Self(account)
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.lock().waiting -= 1;
     }
 }
 
@@ -373,12 +425,15 @@ mod tests {
 
     use super::*;
 
+    async fn earn_longest_rest(share: &Share) -> Option<()> {
+        share.await_turn_unless_backlogged(1 << 20).await.then(|| share.account.lock().charge(REST_MAX))
+    }
+
     /// Has a user's guest queue requests that each earn the longest rest, beside another user who is active.
     async fn beside_a_backlog<T>(shares: &Shares, work: impl Future<Output = T>) -> T {
         let guest = shares.of_guest(1);
-        guest.charge(REST_MAX);
-        let backlog =
-            FuturesUnordered::from_iter((0..1000).map(|_| guest.run(async { guest.charge(REST_MAX) })));
+        guest.account.lock().charge(REST_MAX);
+        let backlog = FuturesUnordered::from_iter((0..1000).map(|_| earn_longest_rest(&guest)));
         let neighbour = async {
             loop {
                 shares.of(2).note_active();
@@ -398,8 +453,7 @@ mod tests {
     async fn requests_from_mounts_do_not_wait_for_a_guests_backlog_and_few_wait_at_all() {
         let (shares, began) = (Shares::default(), Instant::now());
         let share = shares.of(1);
-        let writes =
-            join_all((0..64).map(|_| share.run_unless_backlogged(1 << 20, async { share.charge(REST_MAX) })));
+        let writes = join_all((0..64).map(|_| earn_longest_rest(&share)));
         let served = beside_a_backlog(&shares, writes).await.into_iter().flatten().count();
         assert!(
             (2..=4).contains(&served) && began.elapsed() < REST_MAX * 8,
@@ -420,12 +474,14 @@ mod tests {
 
     /// Serves one step, during which another thread has this one's only processor for `taken`. Returns by how much the
     /// charge exceeds the step's processor time, unless the thread has also waited, as it may for a page.
-    fn overcharge(taken: Duration) -> Option<Duration> {
+    fn overcharge(taken: Duration, is_suspect: bool) -> Option<Duration> {
         let mut only = CpuSet::new();
         only.set(sched_getcpu());
         sched_setaffinity(None, &only).ok()?;
-        let (share, has_begun, is_over) =
-            (Shares::default().of(1), AtomicBool::new(false), AtomicBool::new(false));
+        let shares = Shares::default();
+        let (share, has_begun, is_over) = (shares.of(1), AtomicBool::new(false), AtomicBool::new(false));
+        shares.of(2).note_active();
+        share.account.lock().suspect_until = is_suspect.then(|| Instant::now() + SUSPECT_FOR);
         let give_way_until = |flag: &AtomicBool| {
             while !flag.load(SeqCst) {
                 std::thread::yield_now();
@@ -453,7 +509,10 @@ mod tests {
     #[test]
     fn a_user_is_not_charged_for_the_time_in_which_the_server_was_preempted() {
         let taken = Duration::from_millis(100);
-        let excess = (0..100).find_map(|_| overcharge(taken)).expect("the thread waits in every step");
-        assert!(excess < taken / 2, "{excess:?}");
+        for is_suspect in [false, true] {
+            let excess =
+                (0..100).find_map(|_| overcharge(taken, is_suspect)).expect("the thread waits in every step");
+            assert!(excess < taken / 2, "{excess:?}");
+        }
     }
 }

@@ -29,9 +29,10 @@ use crate::server::Server;
 use crate::shard::{Result, Shard};
 
 /// The workers that last as long as the server.
-pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 8] {
+pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 9] {
     let (host, engine) = (&server.host, server.engine.clone());
     [
+        host.spawn(crate::commit_queue::run(server.clone())),
         host.spawn(heartbeat::run(server.clone())),
         host.spawn(free::run(server.clone())),
         host.spawn(reclaim::run(server.clone())),

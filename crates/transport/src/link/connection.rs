@@ -82,7 +82,7 @@ impl<'a> Connection<'a> {
             }
             let Some((call, reply)) = self.inbox.take()? else { return Ok(()) };
             if let Some(answer) = self.sent.remove(&call) {
-                drop(answer.send(Ok(reply)));
+                answer.give(Ok(reply));
             }
         }
     }

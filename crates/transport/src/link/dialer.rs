@@ -2,17 +2,15 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use host::{Host, Stream};
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::connection::Connection;
-use super::{Queue, fail};
+use super::{Served, fail};
 use crate::cipher::Ciphers;
 use crate::handshake::{self, Refusal};
 use crate::silence::{PATIENCE, TICK, no_answer};
@@ -29,7 +27,8 @@ pub(super) struct Dialer {
 }
 
 impl Dialer {
-    pub(super) async fn run(self, queue: Arc<Mutex<Queue>>) {
+    pub(super) async fn run(self, served: Served) {
+        let queue = &served.0;
         let mut back_off = LEAST_BACK_OFF;
         loop {
             poll_fn(|context| queue.lock().poll_wanted(context)).await;
@@ -37,7 +36,7 @@ impl Dialer {
                 Ok((stream, ciphers)) => {
                     queue.lock().back_off = None;
                     back_off = LEAST_BACK_OFF;
-                    Connection::new(&self.host, stream, ciphers, &queue).run(&self.address).await
+                    Connection::new(&self.host, stream, ciphers, queue).run(&self.address).await
                 }
                 Err(refusal) => {
                     let error = refusal.into_error(&self.address, self.service);

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
+use host::Budget;
 use parking_lot::Mutex;
 
-use super::budget::Budget;
 use crate::Service;
 
 const REQUEST_BYTES_PER_USER: usize = 32 << 20;

@@ -4,8 +4,8 @@ use std::task::{Context, Poll, ready};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use host::{Budget, Charge};
 
-use super::budget::{Budget, Charge};
 use crate::frame::{CallId, Prefix};
 
 /// What a connection may hold without its account's budget, so that small requests pass however busy it is.
@@ -25,7 +25,7 @@ pub(super) struct Ledger {
 }
 
 /// An admitted request.
-pub(super) struct Ticket {
+pub(super) struct Admission {
     pub call: CallId,
     bytes: usize,
     /// `None` if it is under the allowance.
@@ -37,13 +37,18 @@ impl Ledger {
         Self { budget, held: 0, allowed: 0, waiting: None }
     }
 
+    /// Whether some request has been admitted, and is neither answered nor parked.
+    pub(super) fn has_requests(&self) -> bool {
+        self.held > 0
+    }
+
     /// Whether a request stands in the budget's line.
     pub(super) fn is_waiting(&self) -> bool {
         self.waiting.is_some()
     }
 
     /// If the connection is over its own limit no wake-up is arranged: a handler's end brings one.
-    pub(super) fn poll_admit(&mut self, context: &mut Context<'_>, prefix: Prefix) -> Poll<Ticket> {
+    pub(super) fn poll_admit(&mut self, context: &mut Context<'_>, prefix: Prefix) -> Poll<Admission> {
         let bytes = prefix.body() + OVERHEAD;
         if self.held > 0 && self.held + bytes > REQUESTS_PER_CONNECTION {
             return Poll::Pending;
@@ -56,7 +61,7 @@ impl Ledger {
         };
         self.waiting = None;
         self.held += bytes;
-        Poll::Ready(Ticket { call: prefix.call, bytes, charge })
+        Poll::Ready(Admission { call: prefix.call, bytes, charge })
     }
 
     fn poll_charge(&mut self, context: &mut Context<'_>, bytes: usize) -> Poll<Charge> {
@@ -68,10 +73,10 @@ impl Ledger {
         self.waiting.get_or_insert_with(|| self.budget.clone().charge(bytes).boxed()).poll_unpin(context)
     }
 
-    pub(super) fn release(&mut self, ticket: Ticket) {
-        self.held -= ticket.bytes;
-        if ticket.charge.is_none() {
-            self.allowed -= ticket.bytes;
+    pub(super) fn release(&mut self, admission: Admission) {
+        self.held -= admission.bytes;
+        if admission.charge.is_none() {
+            self.allowed -= admission.bytes;
         }
     }
 }

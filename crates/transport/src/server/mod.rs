@@ -4,9 +4,10 @@
 //! [`handshakes`] bounds how many are at that stage, and [`accounts`] what each user holds afterwards.
 
 mod accounts;
-mod budget;
 mod handshakes;
 mod ledger;
+mod reservation;
+mod responder;
 mod session;
 
 use std::io;
@@ -17,7 +18,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use host::{Host, Listener, Stream, Task};
+use host::{Budget, Charge, Host, Listener, Stream, Task};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -27,9 +28,10 @@ use crate::key::user_of;
 use crate::silence::{PATIENCE, TICK};
 use crate::{ClusterKey, Message, Service};
 use accounts::{Account, Users};
-pub use budget::Reservation;
-use budget::{Budget, Charge};
 use handshakes::{Entry, Handshakes};
+pub use reservation::Reservation;
+use responder::Mailbox;
+pub use responder::Responder;
 use session::{Session, TOO_SLOW};
 
 const MAX_HANDSHAKES: usize = 1024;
@@ -39,8 +41,24 @@ const REPLIES_PER_CONNECTION: usize = 4 << 20;
 /// After a failure to accept, such as running out of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(200);
 
-/// Answers one service's requests.
-pub trait Handler: Send + Sync + 'static {
+/// Takes one service's requests.
+pub trait Endpoint: Send + Sync + 'static {
+    /// Called in the order of a connection's requests, on the connection's task, so it must not block.
+    fn receive(self: Arc<Self>, request: Message, responder: Responder);
+
+    /// Told each time a guest of `user` runs into one of the port's limits, so that the service can count it.
+    fn over_limit(&self, _user: u32, _limit: Limit) {}
+}
+
+impl<T: Handler> Endpoint for T {
+    fn receive(self: Arc<Self>, request: Message, responder: Responder) {
+        let reply = self.start(responder.caller(), request);
+        responder.answer(reply);
+    }
+}
+
+/// An endpoint that answers each request with a future.
+pub trait Handler: Endpoint {
     /// Called in the order of a connection's requests. The futures run concurrently on the connection's
     /// task, so they must not block, and are dropped if the connection goes.
     fn handle(self: Arc<Self>, caller: &Arc<Caller>, request: Message) -> BoxFuture<'static, Message>;
@@ -49,9 +67,6 @@ pub trait Handler: Send + Sync + 'static {
     fn start(self: Arc<Self>, caller: &Arc<Caller>, request: Message) -> BoxFuture<'static, Progress> {
         self.handle(caller, request).map(Progress::Replied).boxed()
     }
-
-    /// Told each time a guest of `user` runs into one of the port's limits, so that the service can count it.
-    fn over_limit(&self, _user: u32, _limit: Limit) {}
 }
 
 /// How a request gives up its room in the port's budgets.
@@ -90,6 +105,7 @@ pub struct Caller {
     pub claim: Option<Bytes>,
     own_replies: Budget,
     account: Arc<Account>,
+    mailbox: Mailbox,
 }
 
 impl Caller {
@@ -111,7 +127,7 @@ impl Caller {
 /// A service, and the account of all its callers that hold the key.
 struct Offer {
     service: Service,
-    handler: Arc<dyn Handler>,
+    handler: Arc<dyn Endpoint>,
     key_holders: Arc<Account>,
 }
 
@@ -120,7 +136,7 @@ pub async fn serve(
     host: &Host,
     listen: &str,
     key: ClusterKey,
-    services: Vec<(Service, Arc<dyn Handler>)>,
+    services: Vec<(Service, Arc<dyn Endpoint>)>,
 ) -> io::Result<Task> {
     let listener = host.listen(listen).await?;
     let max_connections = listener.capacity().min(MAX_CONNECTIONS);
@@ -151,7 +167,7 @@ struct Port {
 
 /// A caller that has a place at a service.
 struct Admitted {
-    handler: Arc<dyn Handler>,
+    handler: Arc<dyn Endpoint>,
     caller: Caller,
     _connection: Charge,
 }
@@ -221,7 +237,13 @@ impl Port {
             return Err(Verdict::TooManyConnections);
         };
         let own_replies = Budget::new(REPLIES_PER_CONNECTION);
-        let caller = Caller { peer: peer.to_owned(), claim: hello.claim.clone(), own_replies, account };
+        let caller = Caller {
+            peer: peer.to_owned(),
+            claim: hello.claim.clone(),
+            own_replies,
+            account,
+            mailbox: Mailbox::default(),
+        };
         Ok(Admitted { handler: offer.handler.clone(), caller, _connection: connection })
     }
 }

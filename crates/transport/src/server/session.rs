@@ -14,17 +14,17 @@ use std::task::{Context, Poll, ready};
 use futures::StreamExt;
 use futures::future::{self, BoxFuture, Join, Ready};
 use futures::stream::FuturesUnordered;
-use host::{Host, Stream};
+use host::{Budget, Host, Stream};
 
 use super::accounts::Unsent;
-use super::budget::Budget;
-use super::ledger::{Ledger, Ticket};
+use super::ledger::{Admission, Ledger};
+use super::responder::{Event, Responder};
 use crate::cipher::Ciphers;
 use crate::frame::{CallId, malformed};
 use crate::inbox::Inbox;
 use crate::outbox::Outbox;
 use crate::silence::{PATIENCE, Silence, Ticker};
-use crate::{Caller, Handler, Message, Progress};
+use crate::{Caller, Endpoint, Message, Progress};
 
 /// With this much unsent, no more requests are admitted. It is above what handlers can reserve, so that
 /// reads alone do not hold up writes.
@@ -36,16 +36,19 @@ const MAX_PARKED: usize = 65_536;
 pub(super) const TOO_SLOW: io::ErrorKind = io::ErrorKind::QuotaExceeded;
 
 pub(crate) struct Session {
-    handler: Arc<dyn Handler>,
+    handler: Arc<dyn Endpoint>,
     caller: Arc<Caller>,
     inbox: Inbox,
     outbox: Outbox,
     ledger: Ledger,
     unsent: Unsent,
     /// For the request whose body is arriving.
-    admitted: Option<Ticket>,
-    running: FuturesUnordered<Join<BoxFuture<'static, Progress>, Ready<Ticket>>>,
+    admitted: Option<Admission>,
+    running: FuturesUnordered<Join<BoxFuture<'static, Progress>, Ready<Admission>>>,
     parked: FuturesUnordered<Join<BoxFuture<'static, Message>, Ready<CallId>>>,
+    waiting: FuturesUnordered<BoxFuture<'static, ()>>,
+    /// Empty between rounds.
+    events: Vec<Event>,
     ticker: Ticker,
     unheard: Silence,
     unread: Silence,
@@ -57,7 +60,7 @@ impl Session {
         host: &Host,
         stream: Stream,
         ciphers: Ciphers,
-        handler: Arc<dyn Handler>,
+        handler: Arc<dyn Endpoint>,
         caller: Caller,
     ) -> Self {
         Self {
@@ -70,6 +73,8 @@ impl Session {
             admitted: None,
             running: FuturesUnordered::new(),
             parked: FuturesUnordered::new(),
+            waiting: FuturesUnordered::new(),
+            events: Vec::new(),
             ticker: Ticker::new(host),
             unheard: Silence::default(),
             unread: Silence::default(),
@@ -86,12 +91,13 @@ impl Session {
     /// Each round starts all that was read and collects all that is done before it writes, so that replies
     /// leave together, and writes before it reads, so that a flood of requests cannot hold them back.
     fn poll(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Infallible>> {
+        self.caller.mailbox.note_awake();
         loop {
             self.start_requests(context)?;
             let finished = self.collect_replies(context)?;
             let wrote = self.write(context)?;
             let read = self.read(context)?;
-            if !(finished || wrote || read) {
+            if !(finished || wrote || read) && self.caller.mailbox.is_empty(context) {
                 let busy = self.owes_replies() || !self.outbox.is_empty() || self.is_receiving();
                 ready!(self.ticker.poll(context, busy));
                 self.tick()?;
@@ -106,35 +112,64 @@ impl Session {
                 if self.outbox.len() > MAX_UNSENT && !self.ledger.is_waiting() {
                     return Ok(());
                 }
-                let Poll::Ready(ticket) = self.ledger.poll_admit(context, prefix) else { return Ok(()) };
-                self.admitted = Some(ticket);
+                let Poll::Ready(admission) = self.ledger.poll_admit(context, prefix) else { return Ok(()) };
+                self.admitted = Some(admission);
                 self.inbox.accept(prefix);
             }
             let Some((_, request)) = self.inbox.take()? else { return Ok(()) };
-            let ticket = self.admitted.take().expect("only an admitted request is let in");
+            let admission = self.admitted.take().expect("only an admitted request is let in");
             self.unheard.reset();
-            let reply = self.handler.clone().start(&self.caller, request);
-            self.running.push(future::join(reply, future::ready(ticket)));
+            self.handler.clone().receive(request, Responder::new(self.caller.clone(), admission));
         }
     }
 
     fn collect_replies(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
-        let mut any = false;
-        while let Poll::Ready(Some((progress, ticket))) = self.running.poll_next_unpin(context) {
+        let mut any = self.read_mail()?;
+        while !self.waiting.is_empty() && self.waiting.poll_next_unpin(context).is_ready() {}
+        while !self.running.is_empty()
+            && let Poll::Ready(Some((progress, admission))) = self.running.poll_next_unpin(context)
+        {
             match progress {
-                Progress::Replied(reply) => self.send(ticket.call, reply)?,
+                Progress::Replied(reply) => self.send(admission.call, reply)?,
                 Progress::Parked(_) if self.parked.len() >= MAX_PARKED => {
                     return Err(io::Error::new(TOO_SLOW, "the caller has too many requests that wait"));
                 }
-                Progress::Parked(reply) => self.parked.push(future::join(reply, future::ready(ticket.call))),
+                Progress::Parked(reply) => {
+                    self.parked.push(future::join(reply, future::ready(admission.call)))
+                }
             }
-            self.ledger.release(ticket);
+            self.ledger.release(admission);
             any = true;
         }
-        while let Poll::Ready(Some((reply, call))) = self.parked.poll_next_unpin(context) {
+        while !self.parked.is_empty()
+            && let Poll::Ready(Some((reply, call))) = self.parked.poll_next_unpin(context)
+        {
             self.send(call, reply)?;
             any = true;
         }
+        Ok(any)
+    }
+
+    fn read_mail(&mut self) -> io::Result<bool> {
+        let mut events = std::mem::take(&mut self.events);
+        self.caller.mailbox.take(&mut events);
+        let any = !events.is_empty();
+        for event in events.drain(..) {
+            match event {
+                Event::Reply(admission, reply) => {
+                    self.send(admission.call, reply)?;
+                    self.ledger.release(admission);
+                }
+                Event::Answering(admission, reply) => {
+                    self.running.push(future::join(reply, future::ready(admission)))
+                }
+                Event::Waiting(work) => self.waiting.push(work),
+                Event::Abandoned => {
+                    return Err(io::Error::other("the service stopped before it had answered"));
+                }
+            }
+        }
+        self.events = events;
         Ok(any)
     }
 
@@ -151,7 +186,7 @@ impl Session {
     }
 
     fn owes_replies(&self) -> bool {
-        !self.running.is_empty() || !self.parked.is_empty()
+        self.ledger.has_requests() || !self.parked.is_empty()
     }
 
     fn write(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
@@ -193,5 +228,11 @@ impl Session {
             self.outbox.push(CallId::ALIVE, Message::default());
         }
         Ok(())
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.caller.mailbox.close();
     }
 }
