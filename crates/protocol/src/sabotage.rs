@@ -132,6 +132,8 @@ rules! {
     ResumeFencedWriter,
     /// A new leader moves directories before every client has claimed its leases on inodes.
     MoveBeforeClaims,
+    /// The service keeps a file's size although a writer has ended without reporting its writes.
+    KeepUnreportedSize,
     /// A file is deleted with its last name, though it is open.
     DeleteOpenFiles,
     /// The metadata service seats an odd number of voters, and trusts those that have restarted.

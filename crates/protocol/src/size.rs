@@ -1,4 +1,4 @@
-//! The size rule. Size is computed, never stored.
+//! The size rule. Size is computed from records and cuts. The metadata service only caches it, for closed files.
 //!
 //! Whatever survives of earlier generations lies below the newest cut's size. So a file's size is the
 //! greater of that size and the end of the complete records of the newest generation: its highest [`Reach`].
@@ -31,6 +31,29 @@ impl From<&Truncation> for Reach {
     }
 }
 
+/// How far some of a file's complete records and cuts reach, and the highest stamp in that generation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Written {
+    /// If they are all that the file has, this ends at its size.
+    pub reach: Reach,
+    /// See [`crate::file_time`].
+    pub stamp: Timestamp,
+}
+
+impl Written {
+    /// What the two have written together.
+    pub fn merge(self, other: Self) -> Self {
+        let (_, stamp) = (self.reach.generation, self.stamp).max((other.reach.generation, other.stamp));
+        Self { reach: self.reach.max(other.reach), stamp }
+    }
+}
+
+impl From<Outline> for Written {
+    fn from(outline: Outline) -> Self {
+        Self { reach: outline.reach, stamp: outline.written }
+    }
+}
+
 /// What one member, one group or all of a file's groups know for certain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outline {
@@ -54,10 +77,11 @@ impl From<&Header> for Outline {
 impl Outline {
     /// What the two know together.
     pub fn merge(self, other: Self) -> Self {
+        let Written { reach, stamp } = Written::from(self).merge(other.into());
         Self {
-            reach: self.reach.max(other.reach),
+            reach,
             generation: self.generation.max(other.generation),
-            written: (self.reach.generation, self.written).max((other.reach.generation, other.written)).1,
+            written: stamp,
             spilled: self.spilled || other.spilled,
         }
     }

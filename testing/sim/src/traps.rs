@@ -60,6 +60,10 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             use crate::scenarios::times;
             stage(seed, Tracing::Off, times::plan, times::nodes_with_wrong_clocks_take_turns)
         }
+        Sabotage::KeepUnreportedSize => {
+            use crate::scenarios::closed_files;
+            stage(seed, Tracing::Off, closed_files::plan, closed_files::writers_end_with_no_report)
+        }
         Sabotage::IgnoreAnchor => {
             use crate::scenarios::anchors;
             stage(seed, Tracing::Off, anchors::plan, anchors::all_go_back)

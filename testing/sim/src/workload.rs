@@ -466,9 +466,29 @@ impl Worker {
 
     async fn lookup(&self, name: &str) -> Option<()> {
         let find = self.client.find(ROOT, name.as_bytes());
-        self.record(Call::Lookup { name: name.into() }, find, |found| Outcome::File(found.id.0))
-            .await
-            .map(drop)
+        let found =
+            self.record(Call::Lookup { name: name.into() }, find, |found| Outcome::File(found.id.0)).await?;
+        // Buffered bytes are promised only to those who open the file.
+        if !self.workload.0.plan.buffered {
+            self.stat_if_closed(found.id).await;
+        }
+        Some(())
+    }
+
+    /// Has the checker judge the size in the inode. An error needs no excuse, because nothing keeps the file from being deleted.
+    async fn stat_if_closed(&self, id: protocol::FileId) {
+        let (workload, call) = (&self.workload, Call::Stat { file: id.0 });
+        let ticket = {
+            let ledger = &mut *workload.0.ledger.lock();
+            ledger.callers.push(self.caller());
+            ledger.history.begin(self.number, workload.now(), call)
+        };
+        let outcome = match self.client.contents(id).await.map(|contents| contents?.closed) {
+            Ok(Some(written)) => Outcome::Size(written.reach.end),
+            Ok(None) => Outcome::Failed("the inode has no size".into()),
+            Err(error) => Outcome::Failed(error.to_string()),
+        };
+        workload.0.ledger.lock().history.finish(ticket, workload.now(), outcome);
     }
 
     async fn rename(&self, from: &str, to: &str) -> Option<()> {

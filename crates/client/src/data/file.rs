@@ -14,7 +14,7 @@ use layout::{Layout, MAX_FILE_SIZE, Piece, Stripe};
 use parking_lot::Mutex;
 use protocol::history::Era;
 use protocol::read_lease::HolderId;
-use protocol::size::{Outline, Reach};
+use protocol::size::{Outline, Reach, Written};
 use protocol::users::ROOT;
 use protocol::{
     At, Epoch, FencingToken, FileEvent, FileId, Generation, GroupId, Sabotage, Timestamp, Version, WriterId,
@@ -92,6 +92,8 @@ struct Shared {
     writer: Writer,
     /// The file's highest [`FencingToken`] that the client's lease is known to have outlasted.
     token: AtomicU64,
+    /// How many changes have begun and not succeeded. A guest's never count as succeeded.
+    unfinished: AtomicU64,
     /// Set once the first group knows that the file goes beyond it.
     spill_noted: OnceCell<()>,
     /// Whether the first group has ever said so.
@@ -137,6 +139,7 @@ impl File {
             layout_check,
             writer: Writer::new(id, WriterId(servers.host().random().into()), generation, after),
             token: AtomicU64::default(),
+            unfinished: AtomicU64::default(),
             spill_noted: OnceCell::new(),
             spill_seen: AtomicBool::new(false),
             has_small_records: AtomicBool::new(false),
@@ -290,7 +293,7 @@ impl File {
             let change = change?;
             let stores = drafts?.into_iter().map(|draft| file.store(draft, change.as_ref()));
             FuturesUnordered::from_iter(stores).try_collect::<()>().await?;
-            change.into_iter().for_each(Change::conclude);
+            file.conclude(change);
             Ok(())
         }
     }
@@ -359,7 +362,7 @@ impl File {
                 self.store(Draft { pinned: pinned.cloned(), ..draft }, change.as_ref())
             })
             .await?;
-        change.into_iter().for_each(Change::conclude);
+        self.conclude(change);
         Ok(())
     }
 
@@ -370,13 +373,14 @@ impl File {
         }
         let change = self.begin_change()?;
         if self.reach_past_bars().await?.end >= size {
+            self.conclude(change);
             return Ok(());
         }
         let mut piece = self.shared.layout.piece_at(size - 1);
         piece.range = piece.range.end + 1..piece.range.end + 1;
         let turn = WriteOrder::default().next(size..size);
         self.store(self.draft(&piece, &[], &BytesMut::with_capacity, turn), change.as_ref()).await?;
-        change.into_iter().for_each(Change::conclude);
+        self.conclude(change);
         Ok(())
     }
 
@@ -625,7 +629,32 @@ impl File {
     }
 
     fn begin_change(&self) -> Result<Option<Change>> {
+        self.shared.unfinished.fetch_add(1, SeqCst);
         self.guard.as_ref().map_or(Ok(None), |guard| guard.begin_change())
+    }
+
+    fn conclude(&self, change: Option<Change>) {
+        change.into_iter().for_each(Change::conclude);
+        self.shared.unfinished.fetch_sub(1, SeqCst);
+    }
+
+    /// Takes note that a guest may write the file, unseen by this client.
+    pub(crate) fn note_guest(&self) {
+        self.shared.unfinished.fetch_add(1, SeqCst);
+    }
+
+    /// Covers all that this client has written. `None` if a write has failed or is under way, and so may still land.
+    pub(crate) fn all_written(&self) -> Option<Written> {
+        let is_at_rest = self.shared.unfinished.load(SeqCst) == 0;
+        is_at_rest.then(|| Written { reach: self.known_reach(), stamp: self.learnt().1 })
+    }
+
+    /// Takes note of a size and a stamp that the file has had.
+    pub(crate) fn note_size(&self, Written { reach, stamp }: Written) {
+        self.shared.writer.note_reach(reach);
+        self.shared.writer.note_stamp(reach.generation, stamp);
+        let mut known = self.shared.reach.lock();
+        *known = reach.max(*known);
     }
 
     async fn store(&self, draft: Draft, change: Option<&Change>) -> Result<()> {
@@ -696,15 +725,12 @@ impl File {
     }
 
     async fn survey(&self, route: Route) -> Result<Outline> {
-        let Shared { servers, surveys, reach, .. } = &*self.shared;
+        let Shared { servers, surveys, .. } = &*self.shared;
         let asking = READER.scope(self.user, self.ask_groups(route));
         let outline = servers.in_time(surveys[route as usize].share(asking)).await?;
         self.check_layout().await?;
-        self.shared.writer.note_reach(outline.reach);
-        self.shared.writer.note_stamp(outline.reach.generation, outline.written);
+        self.note_size(outline.into());
         servers.rewinds().note(self.id(), outline.reach.generation, outline.written, servers.now());
-        let mut reach = reach.lock();
-        *reach = outline.reach.max(*reach);
         Ok(outline)
     }
 

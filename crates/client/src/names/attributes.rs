@@ -1,6 +1,6 @@
 //! Attributes, extended attributes and striping.
 //!
-//! A regular file's size and latest write are measured on the storage servers. All else is the inode's.
+//! A regular file's size and latest write are measured on the storage servers, unless it is closed. All else is the inode's.
 
 use futures::TryFutureExt;
 use layout::Layout;
@@ -10,6 +10,7 @@ use protocol::namespace::{
     ListXattrs, Refusal, RemoveXattr, SetAttributes, SetStriping, SetTime, SetUnderLock, SetXattr, StatFs,
     Striping, XattrMode,
 };
+use protocol::size::Written;
 use protocol::{FileId, Group, Timestamp};
 
 use super::Client;
@@ -268,9 +269,9 @@ impl Client {
         outcome
     }
 
-    /// Fetches an inode and measures it: both at once, if its layout is at hand because it is open.
+    /// Fetches an inode and measures it: both at once, if it is open here for writing.
     async fn inspect(&self, id: FileId) -> Result<(Inode, Option<Measure>)> {
-        if let Some(file) = self.session().file(id) {
+        if let Some(file) = self.session().written_file(id) {
             return futures::try_join!(self.ask(Describe(id)), async {
                 self.session().measure(&file).await.map(Some)
             });
@@ -282,6 +283,10 @@ impl Client {
 
     async fn measure(&self, inode: &Inode) -> Result<Option<Measure>> {
         let Body::File(contents) = &inode.body else { return Ok(None) };
+        if let Some(Written { reach, stamp }) = contents.closed {
+            self.servers().rewinds().note(inode.attributes.id, reach.generation, stamp, self.servers().now());
+            return Ok(Some(Measure { size: reach.end, written: stamp }));
+        }
         self.session().measure(&self.file(inode.attributes.id, contents).await?).await.map(Some)
     }
 }

@@ -133,8 +133,9 @@ impl Client {
         layout.check().map_err(|_| Refusal::Invalid)?;
         self.servers().fetch_unknown(self.meta(), &layout.groups).await?;
         let check = LayoutCheck::new(self.meta());
-        Ok(File::new(self.servers(), id, layout.clone(), check, *generation, *mtime_order)
-            .for_user(self.credentials().uid))
+        let file = File::new(self.servers(), id, layout.clone(), check, *generation, *mtime_order);
+        contents.closed.into_iter().for_each(|closed| file.note_size(closed));
+        Ok(file.for_user(self.credentials().uid))
     }
 
     /// Takes a hold that ends other clients' permits to buffer a file, and waits for their buffers.

@@ -228,7 +228,7 @@ impl Session {
     async fn make_harmless(&self, lease: LeaseId, file: FileId, failed: &InDoubt) -> Result<()> {
         for holds in failed.requests.chunks(MAX_HOLDS).filter(|_| !sabotaged(Sabotage::CancelNoTruncate)) {
             tracing::debug!(rare = "truncate cancelled for an unlock", %file);
-            self.patient.call(Close { lease, holds: holds.to_vec() }).await??;
+            self.patient.call(Close { lease, holds: holds.to_vec(), written: Default::default() }).await??;
         }
         if !failed.groups.is_empty() {
             tracing::debug!(rare = "write fenced for an unlock", %file);

@@ -1,6 +1,7 @@
 //! An open file, and the guard that stops its I/O once a lock taken through it may have gone to someone else.
 
 use std::ops::Deref;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
@@ -117,6 +118,7 @@ impl Handle {
         let (key, patron) = client.patron().filter(|_| is_allowed())?;
         if right == Right::Write {
             watch.buffer.stop_tracking_size();
+            file.note_guest();
             file.read_ahead().stop();
         }
         let (generation, after) = file.learnt();
@@ -279,6 +281,9 @@ impl Watch {
 
 impl Guard for Watch {
     fn begin_change(&self) -> Result<Option<Change>> {
+        if self.standing.get().is_some_and(|standing| standing.has_ended.load(SeqCst)) {
+            return Err(crate::Error::Stale);
+        }
         let change = self.session.begin_change_through(self.id, Some(self));
         if matches!(change, Err(crate::Error::Refused(Refusal::LockLost))) {
             self.session.note_stopped(self.user);

@@ -7,8 +7,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use protocol::FileId;
 use protocol::namespace::{
-    BeginLease, Close, Declare, EndLease, LeaseError, LeaseId, RenewLease, Retake, Term,
+    BeginLease, Close, Declare, EndLease, HoldId, LeaseError, LeaseId, RenewLease, Retake, Term,
 };
+use protocol::size::Written;
 use tokio::time::{sleep, timeout};
 
 use super::{Moment, Session, State};
@@ -52,12 +53,18 @@ impl Session {
     pub async fn end(&self) -> Result<()> {
         let lease = {
             let state = &mut *self.state.lock();
+            state.files.values().flat_map(|open| &open.writer).for_each(|writer| writer.end());
             let is_in_doubt = state.files.values().any(|open| open.holdings.must_wait());
             self.lose_lease(state).filter(|_| !is_in_doubt)
         };
         let link = self.meta.with_deadline(Some(FAREWELL));
         self.end_all_grants(&link).await?;
         let Some(lease) = lease else { return Ok(()) };
+        // The end of the lease would close them too, but their sizes would be lost.
+        let closed = mem::take(&mut self.state.lock().closed);
+        for holds in closed.chunks(MAX_HOLDS) {
+            link.call(close(lease, holds)).await??;
+        }
         Ok(link.call(EndLease(lease)).await??)
     }
 
@@ -156,7 +163,7 @@ impl Session {
                 self.until(|state| Some((state.lease?, mem::take(&mut state.closed)))).await;
             for holds in closed.chunks(MAX_HOLDS) {
                 // A lease that has lapsed has no holds left to close.
-                if let Err(error) = self.patient.call(Close { lease, holds: holds.to_vec() }).await {
+                if let Err(error) = self.patient.call(close(lease, holds)).await {
                     tracing::warn!(%error, "cannot close files; they stay open until the lease ends");
                 }
             }
@@ -212,6 +219,11 @@ impl Session {
         };
         link.in_time(declare).await?
     }
+}
+
+fn close(lease: LeaseId, holds: &[(HoldId, Option<Written>)]) -> Close {
+    let written = holds.iter().filter_map(|&(hold, written)| Some((hold, written?))).collect();
+    Close { lease, holds: holds.iter().map(|&(hold, _)| hold).collect(), written }
 }
 
 impl State {

@@ -28,6 +28,7 @@ use std::time::Duration;
 use host::Host;
 use parking_lot::Mutex;
 use protocol::namespace::{Claim, Hold, HoldId, LeaseId, Refusal, Term};
+use protocol::size::Written;
 use protocol::{FencingToken, FileId, GroupId};
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -93,8 +94,8 @@ struct State {
     /// The source of hold ids, descriptors, tickets and serials.
     counter: u64,
     files: BTreeMap<FileId, OpenFile>,
-    /// Holds that the service has yet to be told are closed.
-    closed: Vec<HoldId>,
+    /// Holds that the service has yet to be told are closed, each with what was written under it.
+    closed: Vec<(HoldId, Option<Written>)>,
     /// Files whose claim has shrunk, with nobody waiting to tell the service.
     undeclared: BTreeSet<FileId>,
     /// The buffers of the files that have lost writes, open or closed. Some may have been written again since.
@@ -209,6 +210,11 @@ impl Session {
         self.state.lock().files.get(&id).map(|open| open.file.clone())
     }
 
+    /// The same, if it is open for writing.
+    pub fn written_file(&self, id: FileId) -> Option<File> {
+        self.state.lock().files.get(&id).filter(|open| open.writer.is_some()).map(|open| open.file.clone())
+    }
+
     /// Whether a change to this file would be made under a lock, or under one that has been lost.
     pub fn is_locked(&self, id: FileId) -> bool {
         self.state.lock().files.get(&id).is_some_and(|open| open.holdings.covers_change(None) != Ok(false))
@@ -247,8 +253,8 @@ impl Session {
         Ok(timeout(self.deadline, wait).await.map_err(|_| Refusal::Lapsed)?)
     }
 
-    fn close_later(&self, state: &mut State, hold: HoldId) {
-        state.closed.push(hold);
+    fn close_later(&self, state: &mut State, hold: HoldId, written: Option<Written>) {
+        state.closed.push((hold, written));
         self.closes_due.notify_one();
     }
 
@@ -256,9 +262,9 @@ impl Session {
     fn close_if_unused(&self, state: &mut State, file: FileId) {
         let Some(open) = state.files.get(&file) else { return };
         if open.descriptors.is_empty() && open.holdings.next_to_leave().is_none() && open.buffer.is_empty() {
-            let hold = open.hold;
+            let (hold, written) = (open.hold, open.file.all_written());
             state.files.remove(&file);
-            self.close_later(state, hold);
+            self.close_later(state, hold, written);
         }
     }
 
@@ -292,7 +298,7 @@ impl Reservation<'_> {
 impl Drop for Reservation<'_> {
     fn drop(&mut self) {
         if self.in_doubt {
-            self.session.close_later(&mut self.session.state.lock(), self.hold.id);
+            self.session.close_later(&mut self.session.state.lock(), self.hold.id, Some(Written::default()));
         }
     }
 }

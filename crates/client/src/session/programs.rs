@@ -31,7 +31,7 @@ struct RunHold(Arc<Session>, Hold);
 
 impl Drop for RunHold {
     fn drop(&mut self) {
-        self.0.close_later(&mut self.0.state.lock(), self.1.id);
+        self.0.close_later(&mut self.0.state.lock(), self.1.id, None);
     }
 }
 

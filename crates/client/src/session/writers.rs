@@ -14,6 +14,7 @@ use protocol::history::Era;
 use protocol::namespace::{
     Attributes, BeginWriting, EndWriting, Hold, HoldId, LeaseId, Refusal, ResumeWriting,
 };
+use protocol::size::Written;
 use protocol::{FencingToken, FileId};
 
 use super::keepalive::MAX_HOLDS;
@@ -32,6 +33,8 @@ pub(super) struct Writer {
 #[derive(Default)]
 pub(super) struct Standing {
     is_fenced: AtomicBool,
+    /// Whether its last descriptor has been closed.
+    pub has_ended: AtomicBool,
     /// The parts of the service's history that a restore has forgotten since the writer's lease last stood. Only the
     /// storage servers know of a token from there.
     forgotten: Mutex<Vec<Range<FencingToken>>>,
@@ -39,6 +42,11 @@ pub(super) struct Standing {
 }
 
 impl Writer {
+    /// A clone of a descriptor's `File` may outlive it. No write may begin through that once the service is told of the end.
+    pub fn end(&self) {
+        self.standing.has_ended.store(true, SeqCst);
+    }
+
     fn is_live(&self) -> bool {
         !self.standing.is_fenced.load(SeqCst)
     }
@@ -117,19 +125,29 @@ impl Session {
         let Some(open) = state.files.get_mut(&file) else { return };
         let is_last = |it: &mut Writer| it.descriptors.remove(&descriptor) && it.descriptors.is_empty();
         let (writer, own) = (open.writer.take_if(is_last), open.hold);
+        writer.iter().for_each(Writer::end);
+        let written = open.buffer.is_empty().then(|| open.file.all_written()).flatten();
         self.close_if_unused(state, file);
-        writer.into_iter().for_each(|writer| self.end_writer(state, file, own, writer.hold.id));
+        writer.into_iter().for_each(|writer| self.end_writer(state, file, own, writer.hold.id, written));
     }
 
     /// A writer that is the file's `own` hold needs a request only if the file stays open.
-    fn end_writer(self: &Arc<Self>, state: &mut State, file: FileId, own: HoldId, id: HoldId) {
+    fn end_writer(
+        self: &Arc<Self>,
+        state: &mut State,
+        file: FileId,
+        own: HoldId,
+        id: HoldId,
+        written: Option<Written>,
+    ) {
         if id != own {
-            self.close_later(state, id);
+            self.close_later(state, id, written);
         } else if state.files.contains_key(&file) {
             let session = self.clone();
             self.host.detach(async move {
                 let lease = session.until(|state| state.lease).await;
-                if let Err(error) = session.patient.call(EndWriting { file, writer: Hold { lease, id } }).await {
+                let end = EndWriting { file, writer: Hold { lease, id }, written };
+                if let Err(error) = session.patient.call(end).await {
                     tracing::warn!(%error, %file, "this node counts as a writer of the file until it is closed here");
                 }
             });
@@ -150,7 +168,7 @@ impl Session {
         let writer = Writer { hold, descriptors: BTreeSet::new(), standing: Arc::default() };
         writer.standing.set_id.lock().learn(attributes);
         if let (own, Some(fenced)) = (open.hold, open.writer.replace(writer)) {
-            self.end_writer(state, file, own, fenced.hold.id);
+            self.end_writer(state, file, own, fenced.hold.id, None);
         }
     }
 }

@@ -6,10 +6,11 @@ use protocol::namespace::{
     Body, Changes, Inode, Permissions, RaiseBar, Refusal, SetAttributes, SetStriping, SetTime, SetUnderLock,
     Time,
 };
+use protocol::size::Reach;
 use protocol::{Generation, Sabotage, Timestamp, sabotaged};
 
 use super::schema::{Detail, Directory, Node};
-use super::{Edit, Stop, holds, make, permits, programs, require, writers};
+use super::{Edit, Stop, holds, make, permits, programs, require, sizes, writers};
 use crate::cluster;
 use crate::rollback::history;
 
@@ -99,7 +100,11 @@ fn truncate(edit: &mut Edit, file: &Node, call: &SetAttributes, size: u64) -> Re
         return Ok(generation);
     }
     permits::check_truncate(edit.tables, call.id, call.lease)?;
-    Ok(cluster::truncate(edit.tables, call.id, call.bar, size)??)
+    let generation = cluster::truncate(edit.tables, call.id, call.bar, size)??;
+    if edit.keeps_sizes && !writers::may_be_forgotten(edit.tables, file)? {
+        sizes::begin(edit.tables, call.id, Reach { generation, end: size })?;
+    }
+    Ok(generation)
 }
 
 fn resolve(time: Option<SetTime>, now: Timestamp) -> Result<Option<Time>, Refusal> {

@@ -24,12 +24,15 @@ pub struct Fencing<'a> {
 }
 
 impl Fencing<'_> {
-    pub async fn begin_writing(&self, id: RequestId, call: BeginWriting) -> Result<Bytes, NotLeader> {
-        let BeginWriting { file, writer } = call;
+    pub async fn begin_writing(
+        &self,
+        commit: impl Future<Output = Result<Bytes, NotLeader>>,
+        BeginWriting { file, writer }: BeginWriting,
+    ) -> Result<Bytes, NotLeader> {
         if self.leader.peek(|tables| writers::is_spared_by_others(tables, file, writer.lease))? {
             sleep(CLOSE_ALLOWANCE).await;
         }
-        let outcome = self.propose(Some(id), Change::BeginWriting(call)).await?;
+        let outcome = commit.await?;
         if let Ok(Answer::<(FencingToken, Attributes)>::Ok(_)) = wire::decode(&outcome) {
             self.deliver(file).await?;
         }

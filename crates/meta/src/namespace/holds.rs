@@ -162,7 +162,10 @@ pub fn close(edit: &mut Edit, call: Close) -> Result<(), Stop> {
     require(exists(edit.tables, lease)?, Refusal::Lapsed)?;
     for id in call.holds {
         match edit.tables.get(HOLDS, &(lease.0, id.0))? {
-            Some(Some(file)) => release(edit.tables, Hold { lease, id }, Some(file))?,
+            Some(Some(file)) => {
+                writers::take(edit.tables, file, Hold { lease, id }, call.written.get(&id).copied())?;
+                release(edit.tables, Hold { lease, id }, Some(file))?
+            }
             // The client gave up on an open that may yet arrive. This row refuses it.
             _ => edit.tables.put(HOLDS, &(lease.0, id.0), &None),
         }
@@ -306,7 +309,7 @@ pub fn release_all(tables: &mut Tables, file: FileId) -> Result<(), engine::Erro
 
 fn end_uses(tables: &mut Tables, hold: Hold, file: FileId) -> Result<(), engine::Error> {
     delete_holder(tables, hold, file)?;
-    writers::take(tables, file, hold)?;
+    writers::take(tables, file, hold, None)?;
     programs::end(tables, file, hold)?;
     permits::end(tables, file, hold)
 }

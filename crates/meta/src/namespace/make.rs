@@ -171,6 +171,9 @@ pub fn add_inode(
     detail: Detail,
 ) -> Result<Node, Stop> {
     let id = super::ids::take_file(edit.tables)?;
+    if kind == Kind::File && edit.keeps_sizes {
+        super::sizes::begin(edit.tables, id, Default::default())?;
+    }
     Ok(put_inode(edit, id, kind, device, permissions, detail)?)
 }
 

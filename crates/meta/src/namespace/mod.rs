@@ -30,6 +30,7 @@ mod revocations;
 mod salvage;
 mod schema;
 mod service;
+mod sizes;
 #[cfg(test)]
 mod tests;
 mod unwritten;
@@ -69,6 +70,9 @@ pub struct Command {
     /// False in commands of disk format 9, in which a new mtime waited for no buffers, and a truncate kept its order.
     #[serde(default)]
     orders_times: bool,
+    /// False in commands of disk format 9, in which the service kept no sizes.
+    #[serde(default)]
+    keeps_sizes: bool,
     /// False in commands of disk format 9, in which a file could get a set-id bit beside its writers.
     #[serde(default)]
     guards_set_id: bool,
@@ -169,6 +173,7 @@ impl Change {
             Self::Open(_) | Self::Create(_) | Self::Exchange(_) | Self::Retake(_) | Self::OpenLockFile(_) => {
                 true
             }
+            Self::BeginWriting(_) => true,
             Self::BeginLease(call) => !call.holds.is_empty(),
             _ => false,
         }
@@ -259,6 +264,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         may_grow: command.may_grow,
         may_permit: command.may_permit,
         orders_times: command.orders_times,
+        keeps_sizes: command.keeps_sizes,
         guards_set_id: command.guards_set_id,
         limits_inheritance: command.limits_inheritance,
     };
@@ -318,6 +324,7 @@ struct Edit<'a, 'engine> {
     may_grow: bool,
     may_permit: bool,
     orders_times: bool,
+    keeps_sizes: bool,
     guards_set_id: bool,
     limits_inheritance: bool,
 }

@@ -148,7 +148,16 @@ impl Node {
             Detail::File { layout, mtime_order, buffered, disjoint, has_changed_owner, .. } => {
                 let only_owner = (!has_changed_owner).then_some(self.attributes.uid);
                 let generation = cluster::generation(tables, self.attributes.id)?;
-                Body::File(Contents { layout, generation, mtime_order, buffered, disjoint, only_owner })
+                let closed = super::sizes::of_closed(tables, self.attributes.id)?;
+                Body::File(Contents {
+                    layout,
+                    generation,
+                    mtime_order,
+                    buffered,
+                    disjoint,
+                    only_owner,
+                    closed,
+                })
             }
             Detail::Directory(directory) => Body::Directory(directory.striping),
             Detail::Symlink(_) | Detail::Special => Body::Other,

@@ -58,6 +58,7 @@ impl Command {
             may_grow: true,
             may_permit: false,
             orders_times: true,
+            keeps_sizes: true,
             limits_inheritance: true,
             guards_set_id: true,
             change,
@@ -168,7 +169,8 @@ impl Service {
             Request::Exchange(call) => return self.exchange(id, caller, call).await,
             Request::BeginWriting(call) => {
                 let (file, writer) = (call.file, Some(call.writer.lease));
-                let outcome = fencing.begin_writing(id, call).await?;
+                let commit = self.commit(id, Credentials::ROOT, Change::BeginWriting(call.clone()));
+                let outcome = fencing.begin_writing(commit, call).await?;
                 self.inode_leases.recall_unwritten(file, writer, false)?;
                 return self.inode_leases.await_unwritten(file, writer).await.map(|()| outcome);
             }

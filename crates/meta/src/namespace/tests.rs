@@ -78,6 +78,7 @@ impl Tree {
                 may_grow: true,
                 may_permit: true,
                 orders_times: true,
+                keeps_sizes: true,
                 guards_set_id: true,
                 limits_inheritance: true,
                 change,
@@ -146,7 +147,8 @@ impl Tree {
     }
 
     fn close(&mut self, lease: LeaseId, hold: u64) {
-        self.change(Change::Close(Close { lease, holds: vec![HoldId(hold)] })).unwrap()
+        self.change(Change::Close(Close { lease, holds: vec![HoldId(hold)], written: Default::default() }))
+            .unwrap()
     }
 
     fn inode(&self, id: FileId) -> Answer<Inode> {
@@ -489,7 +491,8 @@ async fn a_truncate_under_a_lock_is_refused_once_it_is_cancelled_or_its_lease_ha
         let call = SetUnderLock { hold: Hold { lease, id: HoldId(hold) }, change };
         tree.change::<Inode>(Change::SetUnderLock(call)).map(drop)
     };
-    tree.change::<()>(Change::Close(Close { lease, holds: vec![HoldId(1)] })).unwrap();
+    tree.change::<()>(Change::Close(Close { lease, holds: vec![HoldId(1)], written: Default::default() }))
+        .unwrap();
     assert_eq!(truncate(&mut tree, 1), Err(Refusal::Invalid));
     assert_eq!(truncate(&mut tree, 2), Ok(()));
     tree.change::<()>(Change::EndLease(EndLease(lease))).unwrap();

@@ -8,11 +8,12 @@ use protocol::namespace::{
     Attributes, BeginWriting, EndWriting, ExcludeWriters, FencedWriters, Hold, HoldId, Intent, LeaseId,
     Refusal, ResumeWriting, SET_ID_BITS,
 };
+use protocol::size::Written;
 use protocol::{FencingToken, FileId, Sabotage, sabotaged};
 use serde::{Deserialize, Serialize};
 
 use super::schema::{Detail, INODES, Node};
-use super::{Stop, holds, require};
+use super::{Stop, holds, require, sizes};
 use crate::rollback::history;
 
 /// By file, whether it has lapsed, lease and hold.
@@ -83,8 +84,8 @@ pub fn check_excluded(tables: &Tables, file: FileId, named: Option<FencingToken>
     Ok(require(token.value == named && token.is_exclusive && !token.is_pending, Refusal::TextBusy)?)
 }
 
-pub fn end(tables: &mut Tables, EndWriting { file, writer }: EndWriting) -> Result<(), Stop> {
-    take(tables, file, writer)?;
+pub fn end(tables: &mut Tables, EndWriting { file, writer, written }: EndWriting) -> Result<(), Stop> {
+    take(tables, file, writer, written)?;
     Ok(())
 }
 
@@ -93,7 +94,7 @@ pub fn resume(tables: &mut Tables, call: ResumeWriting) -> Result<FencedWriters,
     let mut fenced = Vec::new();
     for (earlier, file) in call.writers {
         // The earlier lease may not have been revoked yet.
-        take(tables, file, earlier)?;
+        take(tables, file, earlier, None)?;
         tables.delete(WRITERS, &key(file, true, earlier));
         let node = tables.get(INODES, &file.0)?;
         // A restore can bring back a set-id bit that the writer believes to be cleared.
@@ -104,6 +105,7 @@ pub fn resume(tables: &mut Tables, call: ResumeWriting) -> Result<FencedWriters,
         if is_overtaken || has_unknown_bits {
             fenced.push(earlier.id);
         } else if node.is_some() {
+            sizes::note_end(tables, file, None)?;
             register(tables, file, Hold { lease: call.lease, ..earlier })?;
         }
     }
@@ -111,17 +113,18 @@ pub fn resume(tables: &mut Tables, call: ResumeWriting) -> Result<FencedWriters,
 }
 
 /// Has a hold cease to be a live writer. Returns whether it was one.
-pub fn take(tables: &mut Tables, file: FileId, hold: Hold) -> Result<bool, Error> {
+pub fn take(tables: &mut Tables, file: FileId, hold: Hold, report: Option<Written>) -> Result<bool, Error> {
     let is_writer = tables.get(WRITERS, &key(file, false, hold))?.is_some();
     if is_writer {
         tables.delete(WRITERS, &key(file, false, hold));
+        sizes::note_end(tables, file, report)?;
     }
     Ok(is_writer)
 }
 
 /// Marks a hold as a lapsed writer, if it is a writer.
 pub fn lapse(tables: &mut Tables, file: FileId, hold: Hold) -> Result<(), Error> {
-    if take(tables, file, hold)? {
+    if take(tables, file, hold, None)? {
         tables.put(WRITERS, &key(file, true, hold), &());
     }
     Ok(())
@@ -175,14 +178,23 @@ pub fn forget(tables: &mut Tables, file: FileId) -> Result<(), Error> {
     drop_lapsed(tables, file)
 }
 
-/// A restore may have forgotten a writer of any file that is older. That counts as lapsed with the leases of its era.
-fn may_have_lapsed_writer(tables: &Tables, file: &Node) -> Result<bool, Error> {
-    let (id, era) = (file.attributes.id, history::era(tables)?);
+/// A restore may have forgotten a writer of any file that is older, until that file is fenced.
+pub fn may_be_forgotten(tables: &Tables, file: &Node) -> Result<bool, Error> {
+    let era = history::era(tables)?;
     let made_in = if let Detail::File { made_in, .. } = file.detail { made_in } else { Era::MAX };
-    Ok(writers(tables, id, true).next().transpose()?.is_some()
-        || made_in < era
-            && token(tables, id)?.value.0 < era.base()
-            && !holds::has_lease_below(tables, era.base())?)
+    Ok(made_in < era && token(tables, file.attributes.id)?.value.0 < era.base())
+}
+
+/// A forgotten writer counts as lapsed with the leases of its era.
+fn may_have_lapsed_writer(tables: &Tables, file: &Node) -> Result<bool, Error> {
+    Ok(writers(tables, file.attributes.id, true).next().transpose()?.is_some()
+        || may_be_forgotten(tables, file)? && !holds::has_lease_below(tables, history::era(tables)?.base())?)
+}
+
+/// Whether the file has a writer that is live, or has lapsed and is not yet shut out.
+pub fn has_any(tables: &Tables, file: FileId) -> Result<bool, Error> {
+    let mut rows = tables.range(WRITERS, (file.0, false, 0, 0)..=(file.0, true, u64::MAX, u64::MAX));
+    Ok(rows.next().transpose()?.is_some() || pending_token(tables, file)?.is_some())
 }
 
 pub fn has_live_writer(tables: &Tables, file: FileId) -> Result<bool, Error> {
@@ -207,7 +219,7 @@ fn writers<'a>(
 fn drop_lapsed(tables: &mut Tables, file: FileId) -> Result<(), Error> {
     let lapsed = writers(tables, file, true).collect::<Result<Vec<_>, _>>()?;
     lapsed.into_iter().for_each(|writer| tables.delete(WRITERS, &key(file, true, writer)));
-    Ok(())
+    sizes::note_end(tables, file, None)
 }
 
 fn token(tables: &Tables, file: FileId) -> Result<Token, Error> {

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use layout::Layout;
 use serde::{Deserialize, Serialize};
 
+use crate::size::Written;
 use crate::{FileId, Generation, Timestamp};
 
 const NANOS_PER_SECOND: u32 = 1_000_000_000;
@@ -182,6 +183,9 @@ pub struct Contents {
     /// Its owner, if it has never had another. No other user but root may read its records, because they can
     /// hold bytes that were overwritten or cut off before that user could read the file.
     pub only_owner: Option<u32>,
+    /// Its exact size and last stamp at the instant of this reply, if it had no writer and all earlier ones had reported
+    /// their writes. That holds until a writer is registered or a truncate is committed.
+    pub closed: Option<Written>,
 }
 
 impl Contents {

@@ -118,4 +118,7 @@ pub struct Close {
     pub lease: LeaseId,
     /// Which.
     pub holds: Vec<HoldId>,
+    /// For those that are writers: see [`super::EndWriting::written`].
+    #[serde(default)]
+    pub written: std::collections::BTreeMap<HoldId, crate::size::Written>,
 }

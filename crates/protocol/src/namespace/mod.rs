@@ -1,7 +1,7 @@
 //! What clients ask of the metadata service: names, inodes, opens and locks.
 //!
 //! Each request comes with its caller's [`Credentials`], by which the service judges every change and open. It
-//! stores no sizes: a regular file is measured on the storage servers.
+//! knows only the sizes of closed files: any other is measured on the storage servers.
 
 mod inode;
 mod inode_lease;

@@ -17,6 +17,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Hold, HoldId, LeaseId};
+use crate::size::Written;
 use crate::{FencingToken, FileId};
 
 /// Takes a second hold on a file as its writer, because the first is none: see [`super::Opened::token`]. The reply is the
@@ -36,6 +37,8 @@ pub struct EndWriting {
     pub file: FileId,
     /// The hold.
     pub writer: Hold,
+    /// Covers all that it wrote. `None` if one of its writes has failed or may be under way, or a guest has written.
+    pub written: Option<Written>,
 }
 
 /// Moves writers to their client's new lease. The reply lists those that have been fenced instead.

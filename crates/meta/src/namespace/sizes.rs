@@ -1,0 +1,51 @@
+//! The sizes of closed files, so that a `stat` need not ask the storage servers.
+//!
+//! A file's size is the highest reach of its last cut and its complete records: see [`protocol::size`]. The service commits
+//! every cut, and each writer reports its own records when it ends. So nobody has to measure the file. For example, three
+//! ranks close a new file with reaches of 2, 6 and 4 GiB, and it is 6 GiB long once the last has closed.
+//!
+//! A row is only a cache. It is dropped when a writer ends with no report, because a failed write may still land. The next
+//! truncate makes it again, since its generation outranks every earlier record.
+
+use engine::{Error, Table, Tables};
+use protocol::size::{Reach, Written};
+use protocol::{FileId, Generation, Sabotage, sabotaged};
+
+use super::writers;
+use crate::cluster;
+
+/// By file. A row counts only while [`cluster::least_generation`] is the one beside it. That rises with a restore, which may
+/// have forgotten a writer, and with a suspicion, which may have lost a write.
+const SIZES: Table<u64, (Written, Generation)> = Table::new(120);
+
+/// A file's size and last stamp, if they are known and nothing can change them without the service.
+pub fn of_closed(tables: &Tables, file: FileId) -> Result<Option<Written>, Error> {
+    let Some(written) = reported(tables, file)? else { return Ok(None) };
+    let may_change = writers::has_any(tables, file)? || cluster::truncate_under_way(tables, file)?.is_some();
+    Ok((!may_change).then_some(written))
+}
+
+/// What the file's last cut and its ended writers have left.
+fn reported(tables: &Tables, file: FileId) -> Result<Option<Written>, Error> {
+    let Some((written, since)) = tables.get(SIZES, &file.0)? else { return Ok(None) };
+    Ok((since == cluster::least_generation(tables)?).then_some(written))
+}
+
+/// For a file that has just been made or truncated. The service must know of all its writers.
+pub fn begin(tables: &mut Tables, file: FileId, reach: Reach) -> Result<(), Error> {
+    let row = (Written { reach, ..Written::default() }, cluster::least_generation(tables)?);
+    tables.put(SIZES, &file.0, &row);
+    Ok(())
+}
+
+/// Takes in the report of a writer that has ended, or its lack of one.
+pub fn note_end(tables: &mut Tables, file: FileId, report: Option<Written>) -> Result<(), Error> {
+    let Some((old, since)) = tables.get(SIZES, &file.0)? else { return Ok(()) };
+    match report.map(|report| old.merge(report)) {
+        Some(new) if new == old => {}
+        Some(new) => tables.put(SIZES, &file.0, &(new, since)),
+        None if sabotaged(Sabotage::KeepUnreportedSize) => {}
+        None => tables.delete(SIZES, &file.0),
+    }
+    Ok(())
+}
