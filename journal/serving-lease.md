@@ -21,7 +21,7 @@ O21's entry had a proof that no fix exists. It assumed that an island must serve
 These were rejected by reasoning, and not built:
 
 - **Use the lists that servers already store on disk.** An old disk brings an old list back. A list that is only in memory, and that a new run must get from the service, has no such case.
-- **Have the leader count its own backing by its clock.** One metadata node on a virtual machine would then make every server's lease doubtful. Numbered rounds need no clock there, so `meta --trust-clocks` changes nothing.
+- **Have the leader count its own backing by its clock.** One metadata node on a virtual machine would then make every server's lease doubtful. Numbered rounds need no clock there, so `meta --trust-clocks` changes nothing for the servers.
   The price is that a lease arrives a heartbeat or two after it was earned, which is why the term is 8 s and not 5.
 - **List every server that was never removed.** Deaths that come one at a time would in the end leave no majority, as they once did for names. A server with no seat is listed only while it is up.
 

@@ -1,9 +1,10 @@
 // A model of which history serves names, when the old voters run on beside a restored service and cannot reach it.
 //
-//   - The old side answers while half of its servers follow it.
+//   - The old side answers while half of its servers follow it, and under a lease that it got then. If it may be frozen, the
+//     lease lasts for ever, and it answers under the lease only while a few servers follow it.
 //   - It admits a server only once half of them have stored a testament that lists the newcomer.
 //   - A server that goes over to the restored side shows its testament. That side begins once it has heard from two more
-//     than half of the servers that it knows of, or from all.
+//     than half of the servers that it knows of and too few are silent, or from all. Then it waits out a lease.
 //
 //   W1  Once the restored side has begun, the old side cannot answer.
 //
@@ -26,6 +27,11 @@ struct Rules {
   int testament = 1;   // The restored side learns of servers from testaments. Otherwise only by hearing from them.
   int introduces = 1;  // A newcomer waits for its testament to be stored.
   int oldDisks = 1;    // How many disks go back. The same disk may go back any number of times.
+  int few = 7;         // How many servers a leader polls if it may be frozen.
+  int frozen = 0;      // The old leader may be frozen with its clock.
+  int polls = 1;       // It then polls a few.
+  int waits = 1;       // The restored side waits out a lease.
+  int fewMargin = 2;   // It lets so many less than a few be silent.
 } rules;
 
 struct Server {
@@ -37,12 +43,17 @@ struct Server {
 struct State {
   std::vector<Server> servers;  // Those that the old side has admitted.
   int listed;                   // How many the restored side has seen listed.
-  bool hasBegun = false;
+  bool isWaiting = false, hasBegun = false;
+  bool hasLease = false;  // The old side has one that outlasts the wait.
   auto operator<=>(const State&) const = default;
 
   int size() const { return servers.size(); }
   int count(bool Server::* flag) const { return std::ranges::count(servers, true, flag); }
   bool isHalf(int some) const { return 2 * some >= size(); }
+  int followers() const { return size() - count(&Server::isWithRestored); }
+  bool oldSideAnswers() const {
+    return isHalf(followers()) || (hasLease && (!rules.frozen || !rules.polls || followers() >= rules.few));
+  }
 };
 
 std::vector<State> successors(const State& state) {
@@ -75,7 +86,10 @@ std::vector<State> successors(const State& state) {
     for (Server& server : grown.servers) server.hasAcknowledged = false;
     grown.servers.push_back({char(state.size() + 1)});
   }
-  if (state.count(&Server::wasHeard) >= std::min(known, known / 2 + rules.margin)) next().hasBegun = true;
+  int needed = std::min(known, std::max(known / 2 + rules.margin, known - rules.few + rules.fewMargin));
+  if (state.count(&Server::wasHeard) >= needed) next().isWaiting = true;
+  if (state.isWaiting) next().hasBegun = true;
+  if (state.isHalf(state.followers()) && state.isWaiting) next().hasLease = true;
   // The founders are alike.
   for (State& each : all) std::sort(each.servers.begin(), each.servers.begin() + rules.founders);
   return all;
@@ -84,17 +98,21 @@ std::vector<State> successors(const State& state) {
 int main(int argc, char** argv) {
   std::map<std::string, int*> switches = {{"founders", &rules.founders},     {"servers", &rules.servers},
                                           {"margin", &rules.margin},         {"testament", &rules.testament},
-                                          {"introduces", &rules.introduces}, {"oldDisks", &rules.oldDisks}};
+                                          {"introduces", &rules.introduces}, {"oldDisks", &rules.oldDisks},
+                                          {"few", &rules.few},               {"frozen", &rules.frozen},
+                                          {"polls", &rules.polls},           {"waits", &rules.waits},
+                                          {"fewMargin", &rules.fewMargin}};
   for (std::string argument : std::vector<std::string>(argv + 1, argv + argc)) {
     size_t equals = argument.find('=');
     *switches.at(argument.substr(0, equals)) = std::stoi(argument.substr(equals + 1));
   }
   State first{std::vector<Server>(rules.founders, {char(rules.founders)}), rules.founders};
+  first.hasLease = rules.frozen || !rules.waits;
   std::set<State> seen{first};
   for (std::vector<State> open{first}; !open.empty();) {
     State state = open.back();
     open.pop_back();
-    if (state.hasBegun && state.isHalf(state.size() - state.count(&Server::isWithRestored))) {
+    if (state.hasBegun && state.oldSideAnswers()) {
       std::printf("FAIL with %d servers, %d of them heard: W1\n", state.size(), state.count(&Server::wasHeard));
       return 1;
     }

@@ -47,8 +47,8 @@ pub struct Daemon {
     /// same, for any may come to lead [default: 60s]
     #[arg(long, value_name = "TIME", value_parser = values::duration)]
     grace: Option<Duration>,
-    /// Promise that this virtual machine is never paused with its clocks stopped, so that reads need ask fewer storage
-    /// servers. A physical x86 machine trusts its clock anyway. A metadata node is safe either way
+    /// Promise that this virtual machine is never paused with its clocks stopped, so that reads and names need ask fewer
+    /// storage servers. A physical x86 machine trusts its clock anyway
     #[arg(long)]
     trust_clocks: bool,
     #[command(flatten)]

@@ -27,8 +27,9 @@ use crate::{Leader, NotLeader, cluster, namespace};
 /// How often the leader greets the servers that are silent.
 const SUMMONS: Duration = Duration::from_secs(5);
 
-/// How long the lone voter that `stripeline recover` made waits for others before it serves the namespace.
-const LONE_VOTER_WAIT: Duration = Duration::from_secs(10);
+/// How long the lone voter that `stripeline recover` made waits for others before it serves the namespace. They
+/// join only once it has waited out the old leader's lease.
+const LONE_VOTER_WAIT: Duration = protocol::serving::FORCE_WAIT.saturating_add(Duration::from_secs(10));
 
 /// A request that has taken this long is confirmed with the storage servers again, before it is answered.
 const LONG_WAIT: Duration = Duration::from_secs(1);
@@ -143,6 +144,10 @@ impl LeaderServices {
                 }
                 self.await_fellow_voters().await;
                 let namespace = self.namespace.wait().await;
+                // Its answer tells the client nothing, so it does not matter which history gives it.
+                if matches!(request, protocol::namespace::Request::Close(_)) {
+                    return namespace.handle(id, caller, request).await;
+                }
                 let began = Instant::now();
                 let (reply, ()) =
                     try_join(namespace.handle(id, caller, request), self.witnesses.confirm()).await?;

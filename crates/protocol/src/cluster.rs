@@ -575,4 +575,13 @@ pub enum DrainError {
         /// How many there are.
         members: usize,
     },
+    /// After a restore, the silent servers are enough for an old leader that wakes from a freeze.
+    #[error(
+        "the metadata was restored, and {silent} storage servers are silent, with which the old leader would serve old names \
+         if it is only frozen; make sure that they are switched off, and add --force --trust-clocks"
+    )]
+    OldLeaderMayBeFrozen {
+        /// How many there are.
+        silent: usize,
+    },
 }

@@ -171,6 +171,10 @@ impl Lineage {
     }
 }
 
+/// Has a storage server put a stamp on disk. It refuses one from any leader but the one that it reports to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepStamp(pub Stamp);
+
 #[cfg(test)]
 mod tests {
     use super::*;

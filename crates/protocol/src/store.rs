@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::TombstoneCursor;
 use crate::guest::Receipt;
-use crate::history::Stamp;
+use crate::history::{KeepStamp, Stamp};
 use crate::position::Position;
 use crate::quorum::MemberState;
 use crate::read_lease::HolderId;
@@ -54,6 +54,7 @@ crate::calls! {
         WatchedMeasure => Vec<Answer<Extent>>,
         Renew => Vec<Notice>,
         Vouch => Option<PeerList>,
+        KeepStamp => (),
         ListMarks => Vec<Answer<MarkPage>>,
         StoreMarks => Vec<Answer<MemberState>>,
     }

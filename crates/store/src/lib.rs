@@ -25,6 +25,7 @@ mod rpc;
 mod server;
 mod settlement;
 mod shard;
+mod stamps;
 pub mod upgrade;
 mod workers;
 

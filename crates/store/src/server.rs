@@ -68,6 +68,8 @@ pub(crate) struct Server {
     /// Wakes the worker that reclaims in crowded chunks.
     pub(crate) unreclaimed: Notify,
     /// Locked last.
+    /// Held by each stamp that waits because the disk is full.
+    pub(crate) stamp_turn: tokio::sync::Mutex<()>,
     pub(crate) serving: Mutex<ServingLease>,
     /// Sent when the serving lease may have been renewed.
     pub(crate) lease_renewed: watch::Sender<()>,
@@ -109,6 +111,7 @@ impl Server {
             untidy: Notify::new(),
             appends: Mutex::default(),
             unreclaimed: Notify::new(),
+            stamp_turn: Default::default(),
             serving: Mutex::default(),
             lease_renewed: watch::Sender::new(()),
             lease_wanted: Notify::new(),

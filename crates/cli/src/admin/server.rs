@@ -193,6 +193,9 @@ fn risk_of_force(objection: &DrainError) -> Option<String> {
             }
             Some(risk + " `stripeline fsck` names what cannot be read.")
         }
+        DrainError::OldLeaderMayBeFrozen { .. } => {
+            Some("Acknowledged writes that only the silent servers have may be lost.".into())
+        }
         DrainError::NoSpare { .. } | DrainError::NoRoom { .. } => Some(
             "No write is lost, but its groups stay short of a member until there is a server with room."
                 .into(),

@@ -112,6 +112,7 @@ struct Shared {
 }
 
 /// Keeps the link to one server open.
+#[derive(Clone)]
 pub struct Contact(Arc<Peer>);
 
 impl Contact {

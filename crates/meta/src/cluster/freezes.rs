@@ -14,7 +14,9 @@ use protocol::status::force_flags;
 use protocol::{At, Epoch, Group, Seat, ServerId};
 
 use super::Service;
+use super::rollback::witnesses::FEW;
 use super::snapshot::ClusterSnapshot;
+use super::tables::Server;
 use crate::NotLeader;
 
 /// By id: the servers whose last run said that its machine is never frozen.
@@ -38,7 +40,12 @@ pub fn trusted_clocks(tables: &Tables) -> Result<BTreeSet<ServerId>, Error> {
 impl ClusterSnapshot {
     /// Whether some forced removal would be refused without the operator's promise that no server is only frozen.
     pub fn may_be_frozen(&self) -> bool {
-        self.roster.groups.iter().any(|group| check(self, group, Epoch::default(), &BTreeSet::new()).is_err())
+        check_old_leader(self, &BTreeSet::new()).is_err()
+            || self
+                .roster
+                .groups
+                .iter()
+                .any(|group| check(self, group, Epoch::default(), &BTreeSet::new()).is_err())
     }
 
     /// The flags with which `status` advises a forced removal.
@@ -65,6 +72,20 @@ impl Service {
         let outsiders = self.outsiders()?;
         let mut groups = ended.filter_map(|at| Some((survey.roster.group(at.group)?, at.epoch)));
         Ok(groups.try_for_each(|(group, ended)| check(survey, group, ended, &outsiders)))
+    }
+}
+
+/// After a restore, the old leader may wake from a freeze with its lease intact. It then answers if [`FEW`] servers follow it.
+pub(super) fn check_old_leader(
+    survey: &ClusterSnapshot,
+    outsiders: &BTreeSet<ServerId>,
+) -> Result<(), DrainError> {
+    let may_follow = |it: &&Server| !it.is_displaced() && !outsiders.contains(&it.id);
+    match survey.silent().filter(may_follow).count() {
+        silent if survey.roster.is_restoring && silent >= FEW => {
+            Err(DrainError::OldLeaderMayBeFrozen { silent })
+        }
+        _ => Ok(()),
     }
 }
 

@@ -13,6 +13,8 @@ use super::tables::{self, CHARTER, Charter, Server};
 pub struct ClusterMap {
     pub revision: u64,
     pub era: Era,
+    /// Whether this is a restored service that has yet to serve names.
+    pub is_restoring: bool,
     /// See [`protocol::cluster::GroupList::unreported`].
     pub unreported: u32,
     pub capabilities_off: bool,
@@ -33,6 +35,7 @@ impl ClusterMap {
         let mut roster = Self {
             revision: tables::revision(tables)?,
             era: crate::rollback::history::era(tables)?,
+            is_restoring: !crate::rollback::history::is_established(tables)?,
             unreported: crate::cluster::rollback::restore::list_groups(tables)?.unreported,
             capabilities_off: tables.get(tables::CAPABILITIES_OFF, &())?.is_some(),
             charter: tables.get(CHARTER, &())?,

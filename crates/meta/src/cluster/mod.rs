@@ -52,12 +52,13 @@ pub use code_removal::note_use as note_code_use;
 pub use command::{Command, apply};
 pub use layouts::{choose_layout, default_code, groups_fit_layout};
 pub use report::capacity::Capacity;
+pub(crate) use rollback::panel::{Motion, Panel, Polled};
 pub use rollback::restarts::Doubt;
 pub use rollback::restore::{
     addresses, begin_era, forget_hearsay, forgotten_era, hear_of, in_use_again, learn,
 };
 pub use rollback::server_lists::Quorum;
-pub use rollback::witnesses::Turnout;
+pub use rollback::witnesses::{Turnout, few_of};
 pub use service::Service;
 pub use suspicion::{least_generation, note_new_files};
 pub use tables::most_parity;

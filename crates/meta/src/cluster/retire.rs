@@ -39,6 +39,9 @@ impl Service {
         // One that lacks the cluster key can serve nobody.
         let may_be_serving = is_removal && !self.outsiders()?.contains(&server);
         let mut consent = if may_be_serving { self.check_turnout(&survey)?.map(|()| None) } else { Ok(None) };
+        if may_be_serving && request.how != Retirement::ForceTrustingClocks && consent.is_ok() {
+            consent = super::freezes::check_old_leader(&survey, &self.outsiders()?).and(consent);
+        }
         let mut ended = Vec::new();
         if is_removal && consent.is_ok() {
             ended = self.end_epochs_of(&survey, server).await?;

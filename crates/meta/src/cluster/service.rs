@@ -57,6 +57,7 @@ pub struct Service {
     pub(super) deliveries: watch::Sender<()>,
     pub(super) bars: Mutex<crate::cluster::truncate::bars::Bars>,
     pub(super) server_lists: Mutex<crate::cluster::rollback::server_lists::ServerLists>,
+    pub(super) stamp_keepers: super::Panel<client::Contact>,
     /// For each [`super::Doubt`].
     pub(super) is_sure: [AtomicBool; 2],
     /// When this tenure began.
@@ -97,6 +98,7 @@ impl Service {
             deliveries: watch::Sender::new(()),
             bars: Mutex::default(),
             server_lists: Mutex::default(),
+            stamp_keepers: Default::default(),
             is_sure: Default::default(),
             began: tokio::time::Instant::now(),
             doubting: Default::default(),

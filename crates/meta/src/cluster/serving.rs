@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use engine::{Error, Table, Tables};
 use protocol::cluster::{DrainError, Heartbeat, Register};
-use protocol::serving::{FORCE_WAIT, LeaseReply, LeaseRequest, PeerList, PeerListId, Round};
+use protocol::serving::{FORCE_WAIT, LeaseReply, LeaseRequest, PeerList, PeerListId, Round, TERM};
 use protocol::{Boot, Group, Sabotage, ServerId, sabotaged};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -68,6 +68,8 @@ pub struct Leases {
     is_only_list: bool,
     round: u64,
     backed: u64,
+    /// When this leader's own lease ends, by [`host::Host::uptime`]. See [`crate::rollback::witnesses`].
+    own_until: Duration,
     /// The round that a server which is short of its lease waits for.
     wanted: u64,
     /// Each server's last request.
@@ -123,6 +125,22 @@ impl Service {
         Round { leadership: self.leader.leadership(), number }
     }
 
+    /// Notes that half of the witnesses have followed this leader since `asked`, a reading of [`host::Host::uptime`].
+    pub fn renew_own_lease(&self, asked: Duration) {
+        let until = &mut self.leases.lock().own_until;
+        *until = (asked + TERM).max(*until);
+    }
+
+    /// Whether, by this node's clock, no restored service can have begun to serve names.
+    pub fn has_own_lease(&self) -> bool {
+        self.leader.host().uptime() < self.leases.lock().own_until
+    }
+
+    /// See [`super::Tuning::trusts_clock`].
+    pub fn trusts_clock(&self) -> bool {
+        self.tuning.trusts_clock
+    }
+
     /// Runs one round after another.
     pub(super) async fn back_leases(&self) -> Result<(), NotLeader> {
         let mut reports = self.reports.subscribe();
@@ -131,6 +149,7 @@ impl Service {
             leases.wanted > leases.backed
         };
         loop {
+            let began = self.leader.host().uptime();
             let round = {
                 let mut leases = self.leases.lock();
                 leases.round += 1;
@@ -147,6 +166,7 @@ impl Service {
             }
             let was_urgent = is_urgent();
             self.leases.lock().backed = round;
+            self.renew_own_lease(began);
             if was_urgent {
                 self.summons.send_replace(());
             }

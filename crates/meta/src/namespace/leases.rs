@@ -124,6 +124,9 @@ impl Leases {
         claim: Option<Claim>,
         awaited: Option<Ticket>,
     ) -> Result<Result<Option<Verdict>, LeaseError>, NotLeader> {
+        if awaited.is_some() {
+            self.cluster.await_forgotten_opens().await?;
+        }
         let admitted = self.admit(lease, term, |memory, tables| {
             if !holds::is_held_by(tables, file, lease)? {
                 return Ok(Err(LeaseError::NotOpen));

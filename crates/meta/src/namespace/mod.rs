@@ -179,15 +179,20 @@ impl Change {
         }
     }
 
-    /// A way to tell from its outcome whether it gave a permit to buffer.
-    fn permit_test(&self) -> fn(&Bytes) -> bool {
+    /// A way to tell from its outcome what a restore could forget with it, if it [can open](Self::can_open) a file.
+    fn stake_test(&self) -> fn(&Bytes) -> Stake {
         use protocol::namespace::{Grant, Opened};
         match self {
-            Self::Open(_) | Self::Create(_) => {
-                |it| matches!(wire::decode(it), Ok(Answer::Ok(Opened { grant: Grant::Permit(_), .. })))
-            }
-            Self::Exchange(_) => |it| matches!(wire::decode(it), Ok(Answer::Ok(Grant::Permit(_)))),
-            _ => |_| false,
+            Self::Open(_) | Self::Create(_) => |it| match wire::decode(it) {
+                Ok(Answer::Ok(Opened { existed: false, .. }) | Answer::Err(_)) => Stake::Nothing,
+                Ok(Answer::Ok(Opened { grant: Grant::Permit(_), .. })) => Stake::Permit,
+                _ => Stake::Hold,
+            },
+            Self::Exchange(_) => |it| match wire::decode(it) {
+                Ok(Answer::Ok(Grant::Permit(_))) => Stake::Permit,
+                _ => Stake::Hold,
+            },
+            _ => |_| Stake::Hold,
         }
     }
 
@@ -216,6 +221,14 @@ impl Change {
     fn without_room(self) -> Self {
         if matches!(self, Self::Create(_) | Self::Move(..)) { self } else { Self::NoSpace }
     }
+}
+
+/// What another client's open could conflict with, if a restore forgot a change unnoticed.
+enum Stake {
+    /// The change was refused, or made a new file. Nobody else can open a file whose creation is forgotten.
+    Nothing,
+    Hold,
+    Permit,
 }
 
 /// The encoded reply to the request that a command came from. A retry gets the same.

@@ -28,7 +28,7 @@ use super::promises::{self, Reviewer};
 use super::recalls::Recalls;
 use super::schema::COUNTS;
 use super::unwritten::Sharing;
-use super::{Change, Command, Stop, answer, attributes, find, holds, ids, limbo, rename, xattr};
+use super::{Change, Command, Stake, Stop, answer, attributes, find, holds, ids, limbo, rename, xattr};
 use crate::cluster::Need;
 use crate::{Leader, NotLeader, cluster};
 
@@ -68,13 +68,17 @@ impl Command {
 
 async fn keep_time(
     leader: Leader,
+    cluster: Arc<cluster::Service>,
     leases: Arc<Leases>,
     recalls: Arc<Recalls>,
     inode_leases: Arc<InodeLeases>,
 ) -> Result<(), NotLeader> {
     futures::try_join!(
         leases.keep_time(),
-        limbo::keep(&leader),
+        async {
+            cluster.await_forgotten_opens().await?;
+            limbo::keep(&leader).await
+        },
         recalls.keep_tidy(),
         inode_leases.keep_tidy()
     )
@@ -89,6 +93,7 @@ impl Service {
         let inode_leases = Arc::new(InodeLeases::new(leader.clone())?);
         let _timekeeper = leader.host().spawn(keep_time(
             leader.clone(),
+            cluster.clone(),
             leases.clone(),
             recalls.clone(),
             inode_leases.clone(),
@@ -405,7 +410,7 @@ impl Service {
             (true, false) => change.without_room(),
             (true, true) => change,
         };
-        let (can_open, permits) = (change.can_open(), change.permit_test());
+        let (can_open, stake) = (change.can_open(), change.stake_test());
         let may_permit = can_open && self.cluster.is_sure(cluster::Doubt::Opens)?;
         let duty = self.duty_after(&change);
         let command = Command { caller, may_grow, may_permit, ..Command::new(&self.leader, change) };
@@ -416,9 +421,12 @@ impl Service {
         let outcome = self.leader.propose_then(Some(id), command, duties).await?;
         drop(grant);
         if can_open {
-            // Of a forgotten open and a later one, either may have the permit. Half and most share a server.
-            let quorum = if permits(&outcome) { cluster::Quorum::Most } else { cluster::Quorum::Half };
-            self.cluster.testify(quorum, "opens").await?;
+            // Of a forgotten open and a later one, either may have the permit.
+            match stake(&outcome) {
+                Stake::Nothing => {}
+                Stake::Hold => self.cluster.reveal_opens().await?,
+                Stake::Permit => self.cluster.testify(cluster::Quorum::Most, "opens").await?,
+            }
             self.cluster.until_sure().await?;
         }
         Ok(outcome)

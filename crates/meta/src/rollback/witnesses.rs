@@ -4,48 +4,41 @@
 //! reach it. Raft cannot tell, because the two groups of voters have nobody in common. But they share the storage servers,
 //! and each of those keeps the stamp of the history that it last registered with. So:
 //!
-//! - Any leader answers a request only once **at least half** of its *witnesses* have shown, after the request arrived, a
-//!   stamp that is in its own history or of an earlier era. They are the servers that its groups name, so one that died
-//!   and was rebuilt elsewhere does not count.
-//! - A restored service serves no names until **three more of those witnesses** have stored a stamp of its era **than
-//!   there are silent servers**, or none is silent. It counts a server as a witness only if it knows the latest members of one of that server's groups.
+//! - A leader has a **lease** for a [term](protocol::serving::TERM) from when **half** of its *witnesses* last showed a stamp that
+//!   is in its own history or of an earlier era. They are the servers that its groups name, so one that died and was rebuilt
+//!   elsewhere does not count. Their heartbeats renew the lease. A leader with no lease polls half of them before it answers.
+//! - A leader that may have been frozen with its clock also polls **a few** witnesses after each request has arrived.
+//! - A restored service waits until **three more of those witnesses** have stored a stamp of its era **than there are silent
+//!   servers**, and until the silent ones are too few for that poll. Then it **waits out a lease**. It counts a server as a
+//!   witness only if it knows the latest members of one of that server's groups.
 //!
-//! The old history then has fewer than half, even with one old disk, so from the first answer of the new one it gives none.
-//! No clock is involved. The restored service hears of servers that are newer than its copy from `cluster::server_lists`.
-//! `testing/model/witnesses.cc` checks these rules.
+//! So from the first answer of the new history the old one gives none, even with one old disk. The restored service hears of
+//! servers that are newer than its copy from `cluster::server_lists`. `testing/model/witnesses.cc` checks these rules.
 //!
 //! A service that has never been restored needs the rule most: it is the old history, and cannot tell that there is a new one.
 //! Servers that an operator has removed do not count, and removing them needs no names.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryFutureExt};
 use protocol::history::Stamp;
 use protocol::meta::{Question, Verdict};
+use protocol::serving::FORCE_WAIT;
 use protocol::status::{Health, Status};
-use protocol::wire;
-use tokio::sync::{Mutex, OnceCell, watch};
-use tokio::time::{sleep, timeout};
+use protocol::{ServerId, wire};
+use tokio::sync::{OnceCell, watch};
+use tokio::time::sleep;
 use transport::Link;
 
+use crate::cluster::{Motion, Panel, Polled};
 use crate::context::Context;
 use crate::rollback::history;
 use crate::{Leader, NotLeader, cluster};
 
-/// How long the quickest half has to answer, before the other servers are asked too.
-const HEDGE_AFTER: Duration = Duration::from_millis(20);
-/// For each so many servers, one of the others is asked at once, in turn. Otherwise a server that had become slow, but not
-/// by [`HEDGE_AFTER`], would stay among the quickest half and delay every request.
-const SERVERS_PER_SPARE: usize = 16;
-/// The pause before a server is asked again.
-const RETRY: Duration = Duration::from_millis(200);
-/// After this long a roll call has failed, and the next begins with the servers as they then are.
-const ROLL_CALL_TIMEOUT: Duration = Duration::from_secs(4);
+/// How often a restored service counts the servers.
+const COUNT_PERIOD: Duration = Duration::from_millis(200);
 
 /// The storage servers' say in one tenure.
 pub(crate) struct Witnesses {
@@ -55,19 +48,15 @@ pub(crate) struct Witnesses {
     /// Whether [`Self::establish`] has returned.
     has_turnout: AtomicBool,
     has_outgrown: OnceCell<()>,
-    begun: AtomicU64,
-    /// The number of the last roll call that succeeded.
-    passed: watch::Sender<u64>,
-    /// Whether the last one failed.
+    panel: Panel<Link>,
+    /// Whether the last poll failed.
     is_stalled: watch::Sender<bool>,
-    /// Holding it is the turn to call the next roll. The flag is set for the servers that answered the last one first.
-    links: Mutex<BTreeMap<String, (Link, bool)>>,
 }
 
 impl Witnesses {
     pub fn new(leader: Leader, context: Arc<Context>, cluster: Arc<cluster::Service>) -> Self {
-        let (has_turnout, has_outgrown, begun, passed, is_stalled, links) = Default::default();
-        Self { leader, context, cluster, has_turnout, has_outgrown, begun, passed, is_stalled, links }
+        let (has_turnout, has_outgrown, panel, is_stalled) = Default::default();
+        Self { leader, context, cluster, has_turnout, has_outgrown, panel, is_stalled }
     }
 
     /// Waits until this era may serve at all. A lone voter waits likewise in every tenure, for it may be an old copy.
@@ -75,8 +64,9 @@ impl Witnesses {
         if !self.is_established()? {
             let suffices = |it: cluster::Turnout| it.seated >= it.needed() && self.cluster.has_a_server_up();
             while !suffices(self.cluster.turnout()?) {
-                sleep(RETRY).await;
+                sleep(COUNT_PERIOD).await;
             }
+            sleep(FORCE_WAIT).await;
             self.leader.propose(None, history::Command::Establish(self.leader.era())).await?;
         }
         self.has_turnout.store(true, SeqCst);
@@ -98,28 +88,28 @@ impl Witnesses {
         Ok(())
     }
 
-    /// Returns once it is known that no other history had begun to serve when the call began. Callers share a roll call,
-    /// but only one that began after they asked.
+    /// Returns once it is known that no other history had begun to serve when the call began.
     pub async fn confirm(&self) -> Result<(), NotLeader> {
-        let (too_early, mut passed) = (self.begun.load(SeqCst), self.passed.subscribe());
-        while *self.passed.borrow() <= too_early {
-            let mut links = tokio::select! {
-                biased;
-                Ok(()) = passed.wait_for(|&number| number > too_early).map_ok(drop) => break,
-                links = self.links.lock() => links,
-            };
-            let (number, addresses) = (self.begun.fetch_add(1, SeqCst) + 1, self.cluster.witnesses()?);
+        loop {
             let has_passed =
-                timeout(ROLL_CALL_TIMEOUT, self.call_roll(number, &mut links, addresses)).await.is_ok();
+                self.cluster.trusts_clock() && self.cluster.has_own_lease() || self.poll().await?;
             self.is_stalled.send_if_modified(|stalled| std::mem::replace(stalled, !has_passed) == has_passed);
             if has_passed {
-                self.passed.send_replace(number);
+                return Ok(());
             }
         }
-        Ok(())
     }
 
-    /// Ends the tenure when a roll call fails. Clients cannot renew their leases then, so those must not run out. The next
+    async fn poll(&self) -> Result<bool, NotLeader> {
+        let asked = self.context.host.uptime();
+        let polled = self.panel.poll(&self.cluster, self).await?;
+        if polled == Polled::PassedByHalf {
+            self.cluster.renew_own_lease(asked);
+        }
+        Ok(polled != Polled::Failed)
+    }
+
+    /// Ends the tenure when a poll fails. Clients cannot renew their leases then, so those must not run out. The next
     /// tenure starts their clocks afresh, once it has witnesses.
     pub async fn resign_when_stalled(&self) -> Result<Infallible, NotLeader> {
         drop(self.is_stalled.subscribe().wait_for(|stalled| *stalled).await);
@@ -172,40 +162,20 @@ impl Witnesses {
             (finding, if is_established { Vec::new() } else { silent })
         }))
     }
+}
 
-    async fn call_roll(
-        &self,
-        number: u64,
-        links: &mut BTreeMap<String, (Link, bool)>,
-        addresses: BTreeSet<String>,
-    ) {
-        links.retain(|address, _| addresses.contains(address));
-        for address in addresses {
-            links.entry(address).or_insert_with_key(|address| (self.context.link_to(address), false));
-        }
-        let needed = links.len().div_ceil(2);
-        let quick = links.values().filter(|(_, is_quick)| *is_quick).count();
-        let (others, spares) = (links.len() - quick, links.len().div_ceil(SERVERS_PER_SPARE));
-        let mut turn = number as usize * spares;
-        let calls = links.values_mut().map(|(link, is_quick)| {
-            let waits = !std::mem::take(is_quick) && quick >= needed && {
-                turn += 1;
-                turn % others >= spares
-            };
-            async move {
-                if waits {
-                    sleep(HEDGE_AFTER).await;
-                }
-                while !self.is_endorsed_by(link).await {
-                    sleep(RETRY).await;
-                }
-                *is_quick = true;
-            }
-        });
-        calls.collect::<FuturesUnordered<_>>().take(needed).count().await;
+impl Motion for Witnesses {
+    type Link = Link;
+
+    fn connect(&self, _: ServerId, address: &str) -> Link {
+        self.context.link_to(address)
     }
 
-    async fn is_endorsed_by(&self, link: &Link) -> bool {
+    fn needed(&self, all: usize) -> usize {
+        if self.cluster.has_own_lease() { cluster::few_of(all) } else { all.div_ceil(2) }
+    }
+
+    async fn is_agreed_by(&self, link: &Link) -> bool {
         let Ok(answer) = self.context.ask(link, Question::LastStamp).await else { return false };
         if answer.verdict != Verdict::Answered {
             return false;

@@ -85,6 +85,65 @@ fn an_old_majority_answers_nothing_once_a_restored_service_has() {
     }
 }
 
+/// Splits a large cluster: a bare majority of the voters and `bystanders` more are cut off, and the rest get a service that is recovered
+/// on `m1`. Returns the nodes of the old side, and a link to each side.
+async fn recover_beside_the_voters(site: &mut Site, bystanders: usize) -> (Vec<String>, MetaLink, MetaLink) {
+    site.start(&format!("m0 {}", Vec::from_iter((0..20).map(|it| format!("s{it}"))).join(" "))).await;
+    let old_link = site.link("m0").with_deadline(None);
+    old_link.format(20, "8+2".parse().ok(), |_| {}).await.unwrap();
+    await_health(&old_link).await;
+    let (backup, mut old_side) = (download_backup(&old_link).await, voters(&old_link).await);
+    old_side.truncate(old_side.len() / 2 + 1 + bystanders);
+    let m1 = site.world.node("m1");
+    stripeline_node::recovery::install_backup(&m1.boot(), "/node".as_ref(), &backup, Default::default())
+        .await
+        .unwrap();
+    m1.kill();
+    site.start_knowing("m1", "m1").await;
+    partition(site, &[&old_side[..], &["client1".into()]].concat(), World::cut);
+    let new_link = site.link("m1").with_deadline(None);
+    old_side.iter().for_each(|name| site.world.cut(&site.world.node("client2"), &site.world.node(name)));
+    (old_side, old_link, new_link)
+}
+
+#[test]
+fn a_restored_service_waits_out_the_lease_of_an_old_leader_that_polls_nobody() {
+    scenario(async |site| {
+        site.leader_trusts_clock = true;
+        let (_, old_link, new_link) = recover_beside_the_voters(site, 0).await;
+        assert_eq!(timeout(seconds(2), count(&old_link)).await, Ok(0), "its lease needs no storage server");
+        make(&new_link, 1).await;
+        assert!(timeout(seconds(30), count(&old_link)).await.is_err(), "both sides answered");
+    });
+}
+
+/// With three bystanders, seven servers are frozen with it, and they are all that it polls.
+#[test]
+fn an_old_leader_that_wakes_from_a_freeze_answers_nothing_once_a_restored_service_has() {
+    for bystanders in [0, 3] {
+        scenario(async |site| {
+            let (old_side, old_link, new_link) = recover_beside_the_voters(site, bystanders).await;
+            let (nodes, server) = (
+                Vec::from_iter(old_side.iter().map(|it| site.world.node(it))),
+                site.nodes[&old_side[1]].id(),
+            );
+            let freezes = futures::future::join_all(nodes.iter().map(|it| it.freeze(sleep(seconds(90)))));
+            let go_on = async {
+                let has_begun = timeout(seconds(60), make(&new_link, 1)).await.is_ok();
+                assert_eq!(has_begun, bystanders == 0);
+                if !has_begun {
+                    let answer = new_link.call(Retire { server, how: Retirement::Force }).await.unwrap();
+                    assert_eq!(answer, Err(DrainError::OldLeaderMayBeFrozen { silent: 7 }));
+                    let finding = new_link.call(GetStatus).await.unwrap().findings.remove(0);
+                    assert!(finding.contains("--force --trust-clocks"), "{finding}");
+                }
+            };
+            futures::future::join(freezes, go_on).await;
+            assert_eq!(timeout(seconds(30), count(&old_link)).await.is_ok(), bystanders == 3);
+        });
+    }
+}
+
 /// Seven or eight servers of twelve follow the restored service. One of them gets an old disk, and changes sides.
 #[test]
 fn an_old_disk_does_not_give_the_old_majority_its_half() {
@@ -481,13 +540,18 @@ fn nobody_buffers_behind_the_back_of_a_paused_opener_that_a_restore_has_only_jus
     });
 }
 
-/// Does what `stripeline recover` does with a new backup. Every old voter loses its folder.
-async fn recover_on_m0(site: &mut Site, link: &MetaLink) {
+async fn download_backup(link: &MetaLink) -> Vec<u8> {
     let (view, mut backup) = (link.call(protocol::backup::BeginBackup).await.unwrap(), Vec::new());
     let mut download = meta::backup::Download::new(link.clone(), &view);
     while let Some(bytes) = download.next().await.unwrap() {
         backup.extend(bytes);
     }
+    backup
+}
+
+/// Does what `stripeline recover` does with a new backup. Every old voter loses its folder.
+async fn recover_on_m0(site: &mut Site, link: &MetaLink) {
+    let backup = download_backup(link).await;
     for name in everyone(site) {
         site.world.node(&name).restore_directory(&Default::default(), "/node/voter");
     }

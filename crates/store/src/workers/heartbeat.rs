@@ -15,6 +15,7 @@ use crate::membership::Member;
 use crate::server::Server;
 use crate::shard;
 use crate::shard::{Entry, Result};
+use crate::stamps::FULL_PACE;
 
 const RETRY: Duration = Duration::from_secs(1);
 /// How long a server that was kept out waits before it asks again.
@@ -25,9 +26,6 @@ const REMIND_PAGE: usize = 4096;
 const DISK_PATIENCE: Duration = Duration::from_millis(500);
 /// About what a file's first cut leaves in a shard, even in one that holds none of the file.
 const CUT_ROW_BYTES: u64 = 160;
-/// Each open brings a server list, and each of those takes a block of the log. A disk that is down to the room for deletes
-/// takes one in this time at most.
-const FULL_PACE: Duration = Duration::from_secs(1);
 
 pub(super) async fn run(server: Arc<Server>) {
     // A failure of the disk ends this. The server is then closed, and opened again.

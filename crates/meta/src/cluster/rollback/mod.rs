@@ -1,5 +1,7 @@
 //! The storage servers' part in noticing old disks.
 
+mod opens;
+pub(crate) mod panel;
 pub(crate) mod restarts;
 pub(crate) mod restore;
 pub(crate) mod server_lists;

@@ -1,6 +1,6 @@
 //! Keeps one old disk from hiding a restore that was made by hand.
 //!
-//! Most storage servers store a stamp that reveals each permit and each block of file ids, and half of them one that reveals any
+//! Most storage servers store a stamp that reveals each permit and each block of file ids, and a few of them one that reveals any
 //! other open. So a service that has forgotten such a step finds that out from the servers, unless the only one of those it
 //! hears that knew has an old or an empty disk. That server must have restarted. So the tables note each restart, and a leader
 //! that finds such a note must hear from one more server. For example, five of nine stored the stamp, and four still have it.
@@ -15,11 +15,12 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use engine::{Error, Tables};
+use protocol::namespace::LEASE_TIME;
 use protocol::{Group, ServerId};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::witnesses::place;
+use super::witnesses::{FEW, few_of, place};
 use crate::NotLeader;
 use crate::cluster::tables::RESTARTS;
 use crate::cluster::{Command, Service};
@@ -48,7 +49,7 @@ impl Doubt {
         match self {
             // One lost server must stop nothing, so a cluster that has shrunk to three does without the extra one.
             Self::Grants => (all.div_ceil(2) + extra).min(all.saturating_sub(1)).max(all.div_ceil(2)),
-            Self::Opens => (all / 2 + 1 + extra).min(all),
+            Self::Opens => (all - few_of(all) + 1 + extra).min(all),
         }
     }
 }
@@ -98,6 +99,18 @@ impl Service {
             while !self.is_sure(Doubt::Grants)? {
                 sleep(LOOK_PERIOD).await;
             }
+        }
+        Ok(())
+    }
+
+    /// Waits while the few servers that know of a forgotten open could all be silent or old, and its client could still trust its
+    /// lease. That client may have a lock, or be using a file that has lost its last name.
+    pub async fn await_forgotten_opens(&self) -> Result<(), NotLeader> {
+        while self.began.elapsed() < LEASE_TIME * 11 / 10
+            && !self.is_sure(Doubt::Opens)?
+            && self.hearing(Doubt::Opens)?.silent.len() + 1 >= FEW
+        {
+            sleep(LOOK_PERIOD).await;
         }
         Ok(())
     }

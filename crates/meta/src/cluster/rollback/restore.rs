@@ -182,7 +182,7 @@ pub fn hear_of(tables: &mut Tables, servers: &[(ServerId, String)]) -> Result<()
 /// Deletes the servers that have never registered and that no group names, once there is nothing to learn from them.
 pub fn forget_hearsay(tables: &mut Tables) -> Result<(), Error> {
     if is_learning(tables)? {
-        return Ok(());
+        return tables::touch(tables);
     }
     let roster = crate::cluster::map::ClusterMap::load(tables)?;
     for server in roster.servers.values().filter(|it| it.boot == Boot::default() && !roster.needs(it.id)) {
@@ -344,7 +344,7 @@ impl ClusterSnapshot {
     }
 
     /// The servers that are neither up nor removed.
-    fn silent(&self) -> impl Iterator<Item = &Server> {
+    pub(in crate::cluster) fn silent(&self) -> impl Iterator<Item = &Server> {
         self.roster.servers.values().filter(|it| !self.is_up(it.id) && !self.is_gone(it.id))
     }
 }

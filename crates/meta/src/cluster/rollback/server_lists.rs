@@ -9,7 +9,7 @@
 //! | A server returns with a blank disk. | half, or all the rest | one that has forgotten a restored service cannot give the old voters their half |
 //! | The voters that grew from a recovered one answer about names. | half | an old copy of that voter finds that it is one |
 //! | File ids are taken from a new block. | most | a service that lacks the block begins an era before it takes any |
-//! | An open is answered. | half, or most if it may buffer | a service that has forgotten it begins an era, and so lets nobody buffer that file |
+//! | A permit is given on a file that is not new. | most | a service that has forgotten it begins an era before it opens that file |
 //!
 //! Half is enough for the first three, because a restored service hears from more than the other half, and one more.
 //! The other two also wait until the leader is [sure](super::restarts) that it has forgotten no such step itself.

@@ -2,16 +2,26 @@
 //!
 //! They are counted by address, so a displaced server is spoken for by the one that runs in its place.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use protocol::Group;
 use protocol::quorum::read_quorum;
+use protocol::{Group, ServerId};
 
 use super::restore;
 use crate::NotLeader;
 use crate::cluster::Service;
+use crate::cluster::map::ClusterMap;
 use crate::cluster::snapshot::ClusterSnapshot;
 use crate::cluster::tables::{AdminState, Server};
+
+/// The most servers that a request about names asks anything. In return, a service that may have been restored must hear from
+/// all but so many. This leaves it able to do without the five storage servers whose loss ends ten voters' majority.
+pub const FEW: usize = 7;
+
+/// How many of so many witnesses a request about names asks.
+pub fn few_of(all: usize) -> usize {
+    all.div_ceil(2).min(FEW)
+}
 
 /// What a restored service knows of the servers, before it has begun to serve.
 pub struct Turnout {
@@ -35,19 +45,30 @@ impl Turnout {
         }
     }
 
-    /// How many must be seated, of so many in all. The old history then has less than half, even if one of them gets an old or
-    /// an empty disk and goes over to it.
+    /// How many must be seated, of so many in all. The old history then has less than half and less than [`FEW`], even if one of them
+    /// goes back in time unnoticed and goes over to it.
     pub fn needed(&self) -> usize {
         let all = self.seated + self.silent.len();
-        (all / 2 + 2).min(all)
+        (all / 2 + 2).max((all + 2).saturating_sub(FEW)).min(all)
+    }
+}
+
+impl ClusterMap {
+    /// The witnesses' addresses, each with the server that runs there.
+    pub(super) fn witnesses(&self) -> BTreeMap<&String, ServerId> {
+        let named = self.servers.values().filter(|it| self.needs(it.id));
+        let mut witnesses = BTreeMap::from_iter(named.filter_map(|it| Some((place(it)?, it.id))));
+        for server in self.servers.values().filter(|it| it.duty != AdminState::Gone) {
+            witnesses.entry(&server.address).and_modify(|id| *id = server.id);
+        }
+        witnesses
     }
 }
 
 impl Service {
     /// The addresses of the servers that some group names, unless they have been removed.
     pub fn witnesses(&self) -> Result<BTreeSet<String>, NotLeader> {
-        let roster = self.roster()?;
-        Ok(roster.servers.values().filter(|it| roster.needs(it.id)).filter_map(place).cloned().collect())
+        Ok(self.roster()?.witnesses().into_keys().cloned().collect())
     }
 
     /// Counts the servers for and against a restored service.

@@ -1,0 +1,32 @@
+//! Stores the stamps by which the metadata leader reveals opens. [`protocol::history`] says what a stamp is.
+
+use std::time::Duration;
+
+use protocol::history::KeepStamp;
+use protocol::store::{Answer, Refusal};
+use tokio::time::sleep;
+
+use crate::server::{Server, refusal};
+use crate::shard;
+
+/// Each stamp or server list takes a block of the log, and any user's opens bring them. A disk that is down to the room for
+/// deletes takes one of each in this time at most.
+pub(crate) const FULL_PACE: Duration = Duration::from_secs(1);
+
+impl Server {
+    pub(crate) async fn keep_stamp(&self, KeepStamp(stamp): KeepStamp) -> Answer<()> {
+        if !self.engine.lock().has_room(engine::Growth::Owed) {
+            let _turn = self.stamp_turn.lock().await;
+            sleep(FULL_PACE).await;
+        }
+        let lsn = {
+            let tables = &mut self.engine.lock();
+            if self.config.meta.stamp().is_none_or(|own| !own.has_leader_of(&stamp)) {
+                return Err(Refusal::NotReady);
+            }
+            self.config.meta.set_stamp(Some(shard::keep_stamp(tables, stamp).map_err(refusal)?));
+            tables.lsn()
+        };
+        self.engine.durable(lsn).await.map_err(refusal)
+    }
+}
