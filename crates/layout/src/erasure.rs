@@ -4,10 +4,24 @@
 //! a Cauchy matrix, for which any k columns decode at every size. The arithmetic is `rusty_erasure`'s,
 //! which picks GFNI, AVX2, SSSE3, NEON or scalar code at run time.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
 use rusty_erasure::Matrix;
 use rusty_erasure::kernel::Kernels;
 
 use crate::Code;
+
+/// How many coders a thread remembers. Making one inverts a matrix, which costs more than decoding a fragment with it.
+const REMEMBERED_MAX: usize = 1024;
+
+/// A code's k and m, and for a decoder its sources and its target.
+type Purpose = (usize, usize, Option<(Vec<usize>, usize)>);
+
+thread_local! {
+    static REMEMBERED: RefCell<BTreeMap<Purpose, Rc<Coder>>> = const { RefCell::new(BTreeMap::new()) };
+}
 
 /// Computes some columns of a codeword from k others.
 pub(crate) struct Coder {
@@ -18,18 +32,20 @@ pub(crate) struct Coder {
 
 impl Coder {
     /// From the data columns to the parity columns.
-    pub fn parity(code: Code) -> Coder {
-        Coder::new(generator(code).parity_bytes())
+    pub fn parity(code: Code) -> Rc<Coder> {
+        remembered((code.k(), code.m(), None), || Coder::new(generator(code).parity_bytes()))
     }
 
     /// From k different columns to any one.
-    pub fn decoder(code: Code, sources: &[usize], target: usize) -> Coder {
-        let generator = generator(code);
-        let row = generator
-            .select_rows(sources)
-            .and_then(|known| generator.select_rows(&[target])?.multiply(&known.invert()?))
-            .expect("any k different columns determine the codeword");
-        Coder::new(row.as_bytes())
+    pub fn decoder(code: Code, sources: &[usize], target: usize) -> Rc<Coder> {
+        remembered((code.k(), code.m(), Some((sources.to_vec(), target))), || {
+            let generator = generator(code);
+            let row = generator
+                .select_rows(sources)
+                .and_then(|known| generator.select_rows(&[target])?.multiply(&known.invert()?))
+                .expect("any k different columns determine the codeword");
+            Coder::new(row.as_bytes())
+        })
     }
 
     fn new(coefficients: &[u8]) -> Coder {
@@ -54,6 +70,15 @@ impl Coder {
             }
         }
     }
+}
+
+fn remembered(purpose: Purpose, make: impl FnOnce() -> Coder) -> Rc<Coder> {
+    REMEMBERED.with_borrow_mut(|coders| {
+        if coders.len() >= REMEMBERED_MAX {
+            coders.clear();
+        }
+        coders.entry(purpose).or_insert_with(|| Rc::new(make())).clone()
+    })
 }
 
 /// The n x k matrix that takes the data columns to all the columns.

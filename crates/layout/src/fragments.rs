@@ -71,7 +71,8 @@ impl Stripe {
     /// # Panics
     /// Unless the first k sources are from k different seats.
     pub fn rebuild(&self, seat: Seat, blocks: Range<u32>, sources: &[(Seat, Bytes)]) -> Bytes {
-        let sources = &sources[..self.code.k()];
+        let mut sources = Vec::from_iter(&sources[..self.code.k()]);
+        sources.sort_by_key(|(seat, _)| self.column(*seat));
         let columns: Vec<usize> = sources.iter().map(|(seat, _)| self.column(*seat)).collect();
         let coder = Coder::decoder(self.code, &columns, self.column(seat));
         let room = BytesMut::with_capacity(self.sealed_range(seat, blocks.clone()).len());

@@ -78,7 +78,9 @@ impl Stripe {
         if column < self.code.k() {
             data_len(column)
         } else {
-            (0..self.code.k()).map(data_len).max().unwrap_or(0)
+            // No column has more than both the first, which the record may enter twice, and the next.
+            let first = (self.range.start / self.chunk.unit) as usize;
+            data_len(first % self.code.k()).max(data_len((first + 1) % self.code.k()))
         }
     }
 
