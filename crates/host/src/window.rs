@@ -22,6 +22,10 @@ use tokio::net::tcp::OwnedWriteHalf;
 
 /// How often a connection that is being written to is looked at.
 const REVIEW: Duration = Duration::from_millis(100);
+/// One that has no window and is written to slowly is looked at only this often, or after so many bytes. Otherwise a client
+/// of many servers would make a system call more for nearly every message.
+const QUIET_REVIEW: Duration = Duration::from_secs(1);
+const QUIET_REVIEW_BYTES: usize = 512 << 10;
 /// How long a loss is remembered.
 const MEMORY: Duration = Duration::from_secs(60);
 /// A round trip is taken to last this much longer than twice the shortest, for busy machines answer late.
@@ -34,11 +38,14 @@ const LEAST_PACKETS: usize = 3;
 const LONGEST_TRIP: Duration = Duration::from_millis(10);
 /// A connection that needs more than this is left to the kernel, which may grant no more on request.
 const WIDEST: usize = 256 << 10;
+/// The most that the kernel would choose by default. It lowers this to twice `net.core.wmem_max`.
+const UNTUNED: usize = 4 << 20;
 
 /// The sending half of a socket.
 pub(crate) struct Windowed {
     socket: OwnedWriteHalf,
     reviewed: Instant,
+    offered_since_review: usize,
     window: Window,
     /// The size that the kernel had chosen, while ours is in force.
     displaced: Option<usize>,
@@ -79,15 +86,25 @@ impl Window {
 
 impl Windowed {
     pub(crate) fn new(socket: OwnedWriteHalf) -> Self {
-        Self { socket, reviewed: Instant::now(), window: Window::default(), displaced: None }
+        Self {
+            socket,
+            reviewed: Instant::now(),
+            offered_since_review: 0,
+            window: Window::default(),
+            displaced: None,
+        }
     }
 
     /// The socket, with its buffer up to date. Any size is correct, so a kernel that refuses is no matter.
-    fn reviewed(&mut self) -> Pin<&mut OwnedWriteHalf> {
+    fn reviewed(&mut self, offered: usize) -> Pin<&mut OwnedWriteHalf> {
         let now = Instant::now();
-        if now >= self.reviewed + REVIEW {
-            self.reviewed = now;
-            _ = self.resize(now);
+        self.offered_since_review += offered;
+        let is_quiet = self.displaced.is_none() && self.offered_since_review < QUIET_REVIEW_BYTES;
+        if now >= self.reviewed + if is_quiet { QUIET_REVIEW } else { REVIEW } {
+            (self.reviewed, self.offered_since_review) = (now, 0);
+            if let Err(error) = self.resize(now) {
+                tracing::debug!(%error, "cannot resize a connection's send buffer");
+            }
         }
         Pin::new(&mut self.socket)
     }
@@ -97,14 +114,15 @@ impl Windowed {
         match (self.window.review(totals(socket)?, now), self.displaced) {
             (Some(bytes), Some(_)) => set_buffer(socket, bytes),
             (Some(bytes), None) => {
-                // A kernel that could not take the buffer back is not asked to give it up.
-                let_kernel_tune(socket)?;
                 self.displaced = Some(sockopt::socket_send_buffer_size(socket)?);
                 set_buffer(socket, bytes)
             }
             (None, Some(bytes)) => {
                 self.displaced = None;
-                set_buffer(socket, bytes).and_then(|()| let_kernel_tune(socket))
+                // Before Linux 5.15 the kernel cannot take the buffer back, so it gets the largest that is allowed.
+                set_buffer(socket, bytes)
+                    .and_then(|()| let_kernel_tune(socket))
+                    .or_else(|_| set_buffer(socket, UNTUNED))
             }
             (None, None) => Ok(()),
         }
@@ -117,7 +135,7 @@ impl AsyncWrite for Windowed {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.reviewed().poll_write(context, bytes)
+        self.reviewed(bytes.len()).poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -125,7 +143,7 @@ impl AsyncWrite for Windowed {
         context: &mut Context<'_>,
         parts: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.reviewed().poll_write_vectored(context, parts)
+        self.reviewed(parts.iter().map(|part| part.len()).sum()).poll_write_vectored(context, parts)
     }
 
     fn is_write_vectored(&self) -> bool {
