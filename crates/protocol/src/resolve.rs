@@ -17,7 +17,7 @@ pub struct Plan {
     pub end: u32,
     /// The newest truncate that any of them knows.
     pub generation: Generation,
-    /// The records that supply bytes. What they leave is covered by no record.
+    /// The records that supply bytes, highest first. What they leave is covered by no record.
     pub sources: Vec<Source>,
     /// The parts of what they leave that are no hole, in order: see [`crate::Unwritten`].
     pub unwritten: Vec<Range<u32>>,

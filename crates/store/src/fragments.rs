@@ -8,15 +8,50 @@ use std::ops::Range;
 use bytes::Bytes;
 use engine::Blob;
 use futures::FutureExt;
+use futures::future::join_all;
 use protocol::store::{Answer, Refusal};
-use protocol::{Header, Sabotage, sabotaged};
+use protocol::{Header, Sabotage, Seat, Sighting, sabotaged};
 
+use crate::qos::shares::Share;
 use crate::server::{Server, refusal};
 use crate::shard;
-use crate::shard::ShardId;
+use crate::shard::{Blocks, ShardId};
 
 /// A read lies in a buffer of whole disk blocks, but its user is charged only its length. So a short one is copied out.
 const COPIED_BELOW: usize = 16 << 10;
+/// A disk read takes about as long as writing this many bytes.
+pub(crate) const READ_COST_MIN: usize = 128 << 10;
+/// Fragments with no more than this between them are read together, up to the second size.
+const JOINED_GAP_MAX: usize = 32 << 10;
+const JOINED_BYTES_MAX: usize = 512 << 10;
+/// How many reads one lookup makes at a time.
+const READS_PER_LOOKUP: usize = 16;
+
+/// One disk read, and the wanted blocks in it: each one's place in their list, and in the read.
+struct Run {
+    span: Blob,
+    parts: Vec<(usize, usize)>,
+}
+
+fn runs_of(wanted: &[Blocks], records: &[Sighting], seat: Seat) -> Vec<Run> {
+    let place =
+        |it: &Blocks| it.fragment.part(records[it.index].header.stripe.sealed_range(seat, it.blocks.clone()));
+    let mut places = Vec::from_iter(wanted.iter().map(place).zip(0..));
+    places.sort_unstable();
+    let mut runs = Vec::<Run>::new();
+    for (place, nth) in places {
+        if let Some(run) = runs.last_mut()
+            && let Some((span, start)) = run.span.join(place, JOINED_GAP_MAX)
+            && span.len() <= JOINED_BYTES_MAX
+        {
+            run.span = span;
+            run.parts.push((nth, start));
+        } else {
+            runs.push(Run { span: place, parts: vec![(nth, 0)] });
+        }
+    }
+    runs
+}
 
 /// Why blocks of a fragment could not be had.
 enum ReadError {
@@ -38,6 +73,52 @@ impl Server {
     ) -> Option<Bytes> {
         let fragment = shard::entry(&self.engine.lock(), shard_id, header).map_err(refusal).ok()??.fragment?;
         self.read_blocks(shard_id, header, fragment, blocks).await
+    }
+
+    /// What a lookup sends, in the order of `wanted`, with as few disk reads as may be. `None` for blocks that are not sound.
+    pub(crate) async fn read_wanted(
+        &self,
+        share: &Share,
+        shard_id: ShardId,
+        records: &[Sighting],
+        wanted: &[Blocks],
+    ) -> Vec<Option<Bytes>> {
+        let header = |blocks: &Blocks| &records[blocks.index].header;
+        let mut sound = vec![None; wanted.len()];
+        for runs in runs_of(wanted, records, shard_id.seat).chunks(READS_PER_LOOKUP) {
+            let reads = join_all(runs.iter().map(|run| self.read_run(share, run.span))).await;
+            for (run, read) in runs.iter().zip(reads) {
+                let is_sparse = run.parts.iter().map(|&(nth, _)| wanted[nth].bytes).sum::<usize>()
+                    < run.span.len() / 4 * 3;
+                for &(nth, start) in &run.parts {
+                    let it = &wanted[nth];
+                    let sealed = read
+                        .as_ref()
+                        .filter(|read| start + it.bytes <= read.len())
+                        .map(|read| read.slice(start..start + it.bytes));
+                    sound[nth] = match sealed.filter(|sealed| {
+                        header(it).stripe.verify(shard_id.seat, it.blocks.clone(), sealed).is_ok()
+                    }) {
+                        Some(sealed) if is_sparse || run.span.len() < COPIED_BELOW => {
+                            Some(Bytes::copy_from_slice(&sealed))
+                        }
+                        Some(sealed) => Some(sealed),
+                        None => {
+                            Box::pin(self.read_blocks(shard_id, header(it), it.fragment, it.blocks.clone()))
+                                .await
+                        }
+                    };
+                }
+            }
+        }
+        sound
+    }
+
+    /// After a failure each fragment is read by itself, which finds and reports the one at fault.
+    async fn read_run(&self, share: &Share, span: Blob) -> Option<Bytes> {
+        let _turns = (share.await_disk(span.len().max(READ_COST_MIN)).await, self.disk_reads.acquire().await);
+        let read = self.engine.read_blob(span, 0..span.len()).await;
+        read.inspect_err(|error| tracing::debug!(%error, "cannot read a run of fragments")).ok()
     }
 
     /// The blocks, if all of them are sound.

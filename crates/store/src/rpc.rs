@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use engine::Growth;
+use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, ready};
-use futures::{FutureExt, StreamExt, stream};
 use layout::{MAX_CHUNK, MAX_FILE_SIZE};
 use protocol::guest::{Need, Visit};
 use protocol::history::Stamp;
@@ -28,6 +28,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use transport::{Caller, Endpoint, Message, Progress, Responder};
 
+use crate::fragments::READ_COST_MIN;
 use crate::leases::serving;
 use crate::leases::watches::Told;
 use crate::membership::Member;
@@ -35,11 +36,9 @@ use crate::qos::gate::Admitted;
 use crate::qos::shares::Share;
 use crate::server::{Seen, Server};
 use crate::shard;
-use crate::shard::{Blocks, Shard, SizeBudget, Supply};
+use crate::shard::{Shard, SizeBudget, Supply};
 
-/// How many fragments one lookup reads at a time.
-const READS: usize = 16;
-/// The memory that each of them takes in the answer, besides its bytes.
+/// The memory that each fragment takes in a lookup's answer, besides its bytes.
 const PART_OVERHEAD: usize = 128;
 
 /// How many marks are applied before the user's turn is checked again.
@@ -47,8 +46,6 @@ pub(crate) const MARKS_PER_TURN: usize = 16;
 /// An answer with more records than this waits for its user's turn again before it is encoded, because one sync
 /// releases all the answers that were waiting for it.
 const LONG_ANSWER: usize = 1024;
-/// A disk read takes about as long as writing this many bytes.
-const READ_COST_MIN: usize = 128 << 10;
 
 impl Endpoint for Server {
     fn receive(self: Arc<Self>, message: Message, responder: Responder) {
@@ -482,13 +479,12 @@ impl Server {
             .await;
         let room = caller.reserve(bytes + wanted.len() * PART_OVERHEAD).await;
 
-        let records = &found.records;
-        let reads = stream::iter(wanted).map(|Blocks { index, fragment, blocks, bytes }| async move {
-            let _disk_permit = share.await_disk(bytes.max(READ_COST_MIN)).await;
-            let sealed = self.read_blocks(shard_id, &records[index].header, fragment, blocks.clone()).await?;
-            Some(((index as u32, blocks), sealed))
-        });
-        let (sent, mut bulk): (_, Vec<Bytes>) = reads.buffered(READS).filter_map(ready).unzip().await;
+        let sound = self.read_wanted(share, shard_id, &found.records, &wanted).await;
+        let parts = wanted
+            .into_iter()
+            .zip(sound)
+            .filter_map(|(it, sealed)| Some(((it.index as u32, it.blocks), sealed?)));
+        let (sent, mut bulk): (_, Vec<Bytes>) = parts.unzip();
         (found.sent, found.is_unsure) = (sent, self.is_unsure());
         let last = bulk.pop().map(|last| room.attach(last));
         bulk.extend(last);

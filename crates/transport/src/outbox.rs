@@ -2,12 +2,14 @@
 //!
 //! A frame is sealed only when the socket has taken all that came before, and a few segments at a time, so the
 //! bytes are still in the processor's cache when the kernel copies them. Bulk that is only authenticated is sent
-//! from where it lies. The owner bounds the queue, by [`Outbox::len`].
+//! from where it lies. All else is sealed into a buffer that a thread's connections share, unless a socket is full.
+//! The owner bounds the queue, by [`Outbox::len`].
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use bytes::{Buf, Bytes};
 use tokio::io::AsyncWrite;
@@ -22,6 +24,27 @@ const WRITE_SIZE: usize = 520 << 10;
 const SHORT: usize = 1024;
 const SLICES_PER_WRITE: usize = 128;
 
+thread_local! {
+    /// An empty buffer that no connection is using.
+    static IDLE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+/// A stretch of what is ready for the socket.
+enum Sealed {
+    /// The next so many bytes of [`Outbox::gathered`].
+    Gathered(usize),
+    Lent(Bytes),
+}
+
+impl Sealed {
+    fn len(&self) -> usize {
+        match self {
+            Self::Gathered(length) => *length,
+            Self::Lent(bytes) => bytes.len(),
+        }
+    }
+}
+
 pub(crate) struct Outbox {
     writer: Box<dyn AsyncWrite + Send + Unpin>,
     cipher: Cipher,
@@ -31,9 +54,12 @@ pub(crate) struct Outbox {
     /// How much of the first frame's body is sealed, and the tags of that much.
     offset: usize,
     tags: Vec<u8>,
-    /// What is ready for the socket: `sealed`, of which none is empty, and then `gathered`.
-    sealed: VecDeque<Bytes>,
+    /// What is ready for the socket. None is empty.
+    sealed: VecDeque<Sealed>,
     gathered: Vec<u8>,
+    /// How much of `gathered` the socket has taken, and how much of it has been listed in `sealed`.
+    gathered_sent: usize,
+    gathered_listed: usize,
     /// The parts that those came from. They are kept until all is sent, because they may hold a reservation.
     sealed_parts: Vec<Bytes>,
     len: usize,
@@ -50,6 +76,8 @@ impl Outbox {
             tags: Vec::new(),
             sealed: VecDeque::new(),
             gathered: Vec::new(),
+            gathered_sent: 0,
+            gathered_listed: 0,
             sealed_parts: Vec::new(),
             len: 0,
         }
@@ -79,19 +107,45 @@ impl Outbox {
         if self.sealed.is_empty() {
             self.seal_one_write();
         }
-        let mut slices = [IoSlice::new(&[]); SLICES_PER_WRITE];
-        let count = self.sealed.len().min(SLICES_PER_WRITE);
-        for (slice, bytes) in slices.iter_mut().zip(&self.sealed) {
-            *slice = IoSlice::new(bytes);
-        }
-        let written = ready!(Pin::new(&mut self.writer).poll_write_vectored(context, &slices[..count]))?;
+        let written = self.write_sealed(context)?;
+        let Poll::Ready(written) = written else {
+            self.give_up_buffer();
+            return Poll::Pending;
+        };
         self.advance(written);
         Poll::Ready(if written == 0 { Err(io::ErrorKind::WriteZero.into()) } else { Ok(written) })
     }
 
+    fn write_sealed(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
+        let (writer, mut gathered) = (Pin::new(&mut self.writer), &self.gathered[self.gathered_sent..]);
+        if self.sealed.len() == 1 && !gathered.is_empty() {
+            return writer.poll_write(context, gathered);
+        }
+        let mut slices = [IoSlice::new(&[]); SLICES_PER_WRITE];
+        for (slice, sealed) in slices.iter_mut().zip(&self.sealed) {
+            *slice = IoSlice::new(match sealed {
+                Sealed::Gathered(length) => gathered.split_off(..*length).expect("it was gathered"),
+                Sealed::Lent(bytes) => bytes,
+            });
+        }
+        writer.poll_write_vectored(context, &slices[..self.sealed.len().min(SLICES_PER_WRITE)])
+    }
+
+    /// Leaves the buffer to the thread, and keeps a copy of what is unsent, unless that fills most of it.
+    fn give_up_buffer(&mut self) {
+        let unsent = &self.gathered[self.gathered_sent..];
+        if unsent.len() < self.gathered.capacity() / 4 {
+            let unsent = unsent.to_vec();
+            (self.gathered_sent, self.gathered_listed) = (0, unsent.len());
+            self.gathered.clear();
+            let (own, idle) = (std::mem::replace(&mut self.gathered, unsent), IDLE_BUFFER.take());
+            IDLE_BUFFER.set(std::cmp::max_by_key(idle, own, Vec::capacity));
+        }
+    }
+
     fn seal_one_write(&mut self) {
-        let is_all_gathered = self.cipher.bulk == Protection::Encrypted;
-        self.gathered.reserve(self.len.min(if is_all_gathered { WRITE_SIZE + 2 * SEGMENT } else { SHORT }));
+        self.gathered = IDLE_BUFFER.take();
+        self.gathered.reserve_exact(self.len.min(WRITE_SIZE + 2 * SEGMENT));
         let mut bytes = 0;
         while bytes < WRITE_SIZE
             && let Some(&prefix) = self.frames.front()
@@ -131,7 +185,7 @@ impl Outbox {
             let segment = self.take(length);
             let tag = self.cipher.authenticate(&segment);
             self.finish_gathering();
-            self.sealed.push_back(segment);
+            self.sealed.push_back(Sealed::Lent(segment));
             tag
         };
         self.tags.extend_from_slice(&tag);
@@ -157,19 +211,28 @@ impl Outbox {
     }
 
     fn finish_gathering(&mut self) {
-        if !self.gathered.is_empty() {
-            self.sealed.push_back(std::mem::take(&mut self.gathered).into());
+        if self.gathered.len() > self.gathered_listed {
+            self.sealed.push_back(Sealed::Gathered(self.gathered.len() - self.gathered_listed));
+            self.gathered_listed = self.gathered.len();
         }
     }
 
     fn advance(&mut self, mut written: usize) {
         self.len -= written;
-        while let Some(bytes) = self.sealed.pop_front_if(|bytes| bytes.len() <= written) {
-            written -= bytes.len();
+        while let Some(sealed) = self.sealed.front_mut() {
+            let taken = written.min(sealed.len());
+            written -= taken;
+            match sealed {
+                Sealed::Gathered(length) => {
+                    (*length, self.gathered_sent) = (*length - taken, self.gathered_sent + taken)
+                }
+                Sealed::Lent(bytes) => bytes.advance(taken),
+            }
+            if self.sealed.pop_front_if(|sealed| sealed.len() == 0).is_none() {
+                return;
+            }
         }
-        match self.sealed.front_mut() {
-            Some(bytes) => bytes.advance(written),
-            None => self.sealed_parts.clear(),
-        }
+        self.sealed_parts.clear();
+        self.give_up_buffer();
     }
 }

@@ -316,7 +316,7 @@ impl Reading<'_> {
 
     /// Copies each source's live bytes to `out`, whose first byte is byte `start` of the chunk.
     async fn assemble(&self, plan: &Plan, answers: &Answers, start: u32, out: &mut [u8]) -> Result<(), Stop> {
-        let at_hand = verified_blocks(plan, answers);
+        let mut at_hand = sent_blocks(plan, answers);
         let heard: Seats = answers.keys().copied().collect();
         let mut copy = |source: &Source, Blocks { seat, blocks, sealed }| {
             for span in &source.spans {
@@ -325,12 +325,14 @@ impl Reading<'_> {
             }
         };
         let mut needs = Vec::new();
-        for source in &plan.sources {
+        for (source, at_hand) in plan.sources.iter().zip(&mut at_hand) {
+            // A record at a time, so that its bytes are still in the processor's cache when they are copied.
+            at_hand.retain(|blocks| is_sound(&source.header, blocks));
             let gathering = Gathering {
                 servers: self.servers,
                 roster: self.roster,
                 header: &source.header,
-                at_hand: at_hand.get(&source.header.version).map_or(&[], Vec::as_slice),
+                at_hand,
                 heard,
                 lacking: heard.iter().filter(|&seat| !source.holders.contains(seat)).collect(),
                 patience: self.patience,
@@ -385,31 +387,25 @@ fn hull(source: &Source) -> Range<u32> {
     source.spans[0].start..source.spans[source.spans.len() - 1].end
 }
 
-/// The blocks of the plan's records that came with the answers and pass their checksums.
-fn verified_blocks(plan: &Plan, answers: &Answers) -> BTreeMap<Version, Vec<Blocks>> {
-    let used: BTreeMap<_, _> =
-        plan.sources.iter().map(|source| (source.header.version, &source.header)).collect();
-    let mut verified = BTreeMap::<_, Vec<_>>::new();
+/// The blocks that came with the answers, for each of the plan's sources. They have yet to be verified.
+fn sent_blocks(plan: &Plan, answers: &Answers) -> Vec<Vec<Blocks>> {
+    let mut sent = vec![Vec::new(); plan.sources.len()];
     for (&seat, (found, bulk)) in answers {
         let mut bulk = bulk.clone();
         for (index, blocks) in &found.sent {
             let Some(header) = found.records.get(*index as usize).map(|record| &record.header) else { break };
             let sealed =
                 bulk.split_to(header.stripe.sealed_range(seat, blocks.clone()).len().min(bulk.len()));
-            if used.get(&header.version) != Some(&header) {
-                continue;
-            }
-            match header.stripe.verify(seat, blocks.clone(), &sealed) {
-                Ok(()) => verified.entry(header.version).or_default().push(Blocks {
-                    seat,
-                    blocks: blocks.clone(),
-                    sealed,
-                }),
-                Err(error) => {
-                    tracing::warn!(%seat, file = %header.file, %error, "blocks were damaged on their way here")
-                }
+            let nth = plan.sources.binary_search_by(|source| header.version.cmp(&source.header.version));
+            if let Some(nth) = nth.ok().filter(|&nth| plan.sources[nth].header == *header) {
+                sent[nth].push(Blocks { seat, blocks: blocks.clone(), sealed });
             }
         }
     }
-    verified
+    sent
+}
+
+fn is_sound(header: &protocol::Header, Blocks { seat, blocks, sealed }: &Blocks) -> bool {
+    let warn = |error: &_| tracing::warn!(%seat, file = %header.file, %error, "blocks were damaged on their way here");
+    header.stripe.verify(*seat, blocks.clone(), sealed).inspect_err(warn).is_ok()
 }

@@ -49,6 +49,20 @@ impl Blob {
     pub fn is_empty(&self) -> bool {
         self.len == 0
     }
+
+    /// The part of `range` that lies within it. Like the result of [`Self::join`], it is only for reading.
+    pub fn part(self, range: std::ops::Range<usize>) -> Self {
+        let start = range.start.min(self.len());
+        let at = self.at.segment.at(self.at.offset.saturating_add(start as u64));
+        Self { at, len: range.end.min(self.len()).saturating_sub(start) as u64 }
+    }
+
+    /// One read that covers this and a later blob, and where that one begins in it. `None` if more than `gap` bytes lie between.
+    pub fn join(self, later: Self, gap: usize) -> Option<(Self, usize)> {
+        let start = later.at.offset.checked_sub(self.at.offset)?;
+        (self.at.segment == later.at.segment && start <= self.len + gap as u64)
+            .then(|| (Self { len: self.len.max(start + later.len), ..self }, start as usize))
+    }
 }
 
 /// The random number that tells one engine's files from another's.
