@@ -44,11 +44,17 @@ impl Threads {
         log_to_stderr("info,openraft=off,fuser=error");
         abort_on_panic();
         refuse_unasked_huge_pages();
-        let runtime = self.runtime(usual)?;
-        let outcome = runtime.block_on(async {
+        let daemon = async {
             allocator::trim_periodically(&Host::real());
             daemon.await
-        });
+        };
+        if self.threads.map_or(usual, usize::from) == 1 {
+            let runtime =
+                Builder::new_current_thread().max_blocking_threads(DISK_THREADS).enable_all().build();
+            return runtime.and_then(host::start_runner).context("cannot start threads")?.block_on(daemon);
+        }
+        let runtime = self.runtime(usual)?;
+        let outcome = runtime.block_on(daemon);
         // A disk that has stopped answering must not keep the process alive.
         runtime.shutdown_background();
         outcome

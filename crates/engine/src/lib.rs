@@ -170,7 +170,7 @@ impl Engine {
     }
 
     /// Keeps the runtime's thread awake during the next few commits, because it has work that need not wait for them.
-    /// See [`Options::coalescing_period`].
+    /// See [`Options::commits_in_place`].
     pub fn stay_responsive(&self) {
         self.shared.stay_responsive();
     }

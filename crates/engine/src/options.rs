@@ -34,9 +34,11 @@ pub struct Options {
     pub commit_delay: Duration,
     /// How long after a change a checkpoint starts, at the latest. Freed space comes back after it.
     pub checkpoint_delay: Duration,
-    /// If set, the runtime's thread wakes only this often while a batch of many small writes is committed, and may
-    /// pause for up to 3 ms before each such commit. Its other tasks wait that long, unless they call [`crate::Engine::stay_responsive`].
-    pub coalescing_period: Option<Duration>,
+    /// Whether the runtime's thread makes small commits itself, and may pause for up to 3 ms before each. Its other tasks
+    /// wait meanwhile, unless they call [`crate::Engine::stay_responsive`].
+    pub commits_in_place: bool,
+    /// The log is idle for this long before it gets an end marker, so that a busy log never pays for one.
+    pub end_marker_delay: Duration,
     /// Where to note how far the log has come, so that an old copy of it is noticed.
     pub anchors: Option<crate::Anchors>,
     /// How to migrate from the previous format.
@@ -59,7 +61,8 @@ impl Default for Options {
             cache_bytes: 16 * MIB,
             commit_delay: Duration::from_millis(200),
             checkpoint_delay: Duration::from_secs(2),
-            coalescing_period: None,
+            commits_in_place: false,
+            end_marker_delay: Duration::from_millis(2),
             upgrade: None,
         }
     }
@@ -82,7 +85,7 @@ impl Options {
             memtable_bytes: 16 << 10,
             replay_bytes: 256 << 10,
             cache_bytes: 256 << 10,
-            coalescing_period: Some(Duration::from_millis(1)),
+            commits_in_place: true,
             ..Self::default()
         }
     }

@@ -6,10 +6,10 @@
 mod budget;
 mod disk;
 mod hypervisor;
-mod latch;
 mod real;
 mod resolver;
 mod ring;
+mod runner;
 mod stopwatch;
 mod task;
 mod window;
@@ -26,12 +26,9 @@ use tokio::io::{AsyncRead, AsyncWrite};
 pub use budget::{Budget, Charge};
 pub use disk::{Access, BLOCK, Disk, DiskFile, Space};
 pub use hypervisor::may_be_frozen;
-pub use latch::Latch;
+pub use runner::start_runner;
 pub use stopwatch::Stopwatch;
 pub use task::Task;
-
-/// A job that takes more periods than this is waited for in the usual way, because its disk may hang.
-const COALESCED_PERIODS_MAX: usize = 16;
 
 /// What a real or a simulated machine provides. Node code uses [`Host`].
 pub trait Machine: Send + Sync + 'static {
@@ -39,10 +36,12 @@ pub trait Machine: Send + Sync + 'static {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// Runs a job that may block, away from the tasks.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
-    /// Blocks the calling thread until `latch` is set or `limit` has passed. Returns whether to do so again.
-    fn block_on_latch(&self, _latch: &Latch, _limit: Duration) -> bool {
-        false
+    /// See [`Host::block_briefly`].
+    fn spawn_brief(&self, job: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(job);
     }
+    /// Blocks the calling thread, if the machine has threads.
+    fn sleep_thread(&self, _time: Duration) {}
     /// The same machine, but running its blocking jobs on one thread of their own, if it has threads to give.
     fn with_own_thread(&self) -> Option<Arc<dyn Machine>> {
         None
@@ -147,34 +146,17 @@ impl Host {
         task::outcome(result).await
     }
 
-    /// Like [`Host::unblock`], but this thread sleeps through the job, and runs its other tasks only once every `period`
-    /// and at the job's end. A thread that is woken for each small message spends more on waking than on the message.
-    pub async fn unblock_coalescing<T: Send + 'static>(
-        &self,
-        period: Duration,
-        job: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        let ((done, result), ended) = (tokio::sync::oneshot::channel(), Arc::new(Latch::default()));
-        let latch = ended.clone();
-        self.0.spawn_blocking(Box::new(move || {
-            drop(done.send(job()));
-            latch.set();
-        }));
-        for _ in 0..COALESCED_PERIODS_MAX {
-            if !self.0.block_on_latch(&ended, period) {
-                break;
-            }
-            task::run_other_tasks().await;
-        }
-        let outcome = task::outcome(result).await;
-        task::run_other_tasks().await;
-        outcome
+    /// Like [`Host::unblock`], for a job that other tasks can wait for. On a [runner](start_runner) it needs no other thread.
+    pub async fn block_briefly<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let (done, result) = tokio::sync::oneshot::channel();
+        self.0.spawn_brief(Box::new(move || drop(done.send(job()))));
+        task::outcome(result).await
     }
 
     /// Blocks this thread, and so all its tasks, for `time`. Then runs the tasks whose messages have arrived meanwhile.
     pub async fn pause_thread(&self, time: Duration) {
         if !time.is_zero() {
-            self.0.block_on_latch(&Latch::default(), time);
+            self.0.sleep_thread(time);
             task::run_other_tasks().await;
         }
     }

@@ -29,7 +29,7 @@ use tokio::sync::oneshot;
 use crate::resolver::Resolver;
 use crate::ring::Ring;
 use crate::window::Windowed;
-use crate::{Access, BLOCK, Disk, DiskFile, Latch, Listener, Machine, Space, Stream};
+use crate::{Access, BLOCK, Disk, DiskFile, Listener, Machine, Space, Stream};
 
 /// How long a connection is idle before the kernel asks whether its peer has vanished.
 const KEEP_ALIVE: Duration = Duration::from_secs(300);
@@ -82,8 +82,12 @@ impl Machine for Computer {
         }
     }
 
-    fn block_on_latch(&self, latch: &Latch, limit: Duration) -> bool {
-        !latch.wait(limit)
+    fn spawn_brief(&self, job: Job) {
+        crate::runner::offer(job).into_iter().for_each(|job| self.spawn_blocking(job));
+    }
+
+    fn sleep_thread(&self, time: Duration) {
+        thread::sleep(time);
     }
 
     fn with_own_thread(&self) -> Option<Arc<dyn Machine>> {
@@ -482,12 +486,12 @@ mod tests {
     #[test]
     fn lookups_that_hang_hold_up_no_disk_job_and_no_other_name() {
         let runtime = Builder::new_current_thread().max_blocking_threads(1).enable_all().build().unwrap();
-        let (answered, (began, lookups)) = (Arc::new(Latch::default()), mpsc::channel());
+        let (answered, (began, lookups)) = (Arc::new(OnceLock::new()), mpsc::channel());
         let latch = answered.clone();
         let resolver = Resolver::new(move |name| {
             if name == "dead" {
                 began.send(()).unwrap();
-                latch.wait(Duration::from_secs(60));
+                latch.wait();
                 return Err(io::ErrorKind::TimedOut.into());
             }
             Ok(vec![([127, 0, 0, 1], 0).into()])
@@ -503,7 +507,7 @@ mod tests {
             lookups.recv().unwrap();
             assert!(lookups.try_recv().is_err(), "the attempts share one lookup");
 
-            answered.set();
+            answered.set(()).unwrap();
             for _ in 0..2 {
                 assert_eq!(host.connect("dead:1").await.err().unwrap().kind(), io::ErrorKind::TimedOut);
             }
@@ -519,14 +523,6 @@ mod tests {
         let first = thread_of(&own).await;
         assert_ne!(thread_of(&pool).await, first);
         assert_eq!(thread_of(&own).await, first);
-    }
-
-    #[tokio::test]
-    async fn other_tasks_run_during_a_job_whose_wake_ups_are_coalesced() {
-        let (host, (release, released)) = (crate::Host::real(), mpsc::channel());
-        host.detach(async move { release.send(7).unwrap() });
-        let job = move || released.recv_timeout(Duration::from_secs(20));
-        assert_eq!(host.unblock_coalescing(Duration::from_millis(1), job).await, Ok(7));
     }
 
     #[tokio::test]

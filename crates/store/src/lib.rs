@@ -107,7 +107,8 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             engine: engine::Options {
-                coalescing_period: Some(Duration::from_millis(1)),
+                commits_in_place: true,
+                end_marker_delay: Duration::from_millis(50),
                 ..engine::Options::default()
             },
             settle_after: Duration::from_secs(15),

@@ -3,7 +3,7 @@
 //! A wake-up and a commit each cost several times as much as a small write. There are two ways to have fewer.
 //!
 //! - A write that arrives during a commit cannot be committed before that one ends, so there is no hurry to receive it.
-//!   While batches are made of several small writes, the thread therefore sleeps through each commit.
+//!   While commits are brief, the thread therefore makes them itself. Large ones overlap with receiving the next.
 //! - When commits take much longer than the fastest recent one, they are queueing for the disk or for a core. Frequent
 //!   commits then only lengthen those queues, so the thread also pauses before each commit, to gather more writes.
 //!
@@ -12,7 +12,10 @@
 
 use std::time::Duration;
 
-/// Wake-ups are coalesced while batches have at least this many waiters, and at most this many bytes for each.
+/// Commits are brief while they have at most so many bytes, and take at most this long.
+const BRIEF_BYTES_MAX: f64 = (1 << 20) as f64;
+const BRIEF_TIME_MAX: Duration = Duration::from_millis(25);
+/// The thread may pause while batches have at least this many waiters, and at most this many bytes for each.
 const WAITERS_MIN: f64 = 2.0;
 const BYTES_PER_WAITER_MAX: f64 = (32 << 10) as f64;
 /// The weight of the latest batch in the moving averages.
@@ -49,13 +52,15 @@ impl Coalescing {
         self.fastest_commit = Some(fastest.min(time));
     }
 
-    /// Whether recent batches were made of several small writes.
-    pub(crate) fn is_worthwhile(&self) -> bool {
-        self.waiters >= WAITERS_MIN && self.bytes <= self.waiters * BYTES_PER_WAITER_MAX
+    pub(crate) fn are_commits_brief(&self) -> bool {
+        self.bytes <= BRIEF_BYTES_MAX && self.commit_time <= BRIEF_TIME_MAX
     }
 
     /// How long to gather more writes before the next commit.
     pub(crate) fn pause(&self) -> Duration {
+        if self.bytes > self.waiters * BYTES_PER_WAITER_MAX {
+            return Duration::ZERO;
+        }
         let unqueued = self.fastest_commit.unwrap_or_default().mul_f64(JITTER_FACTOR);
         let by_delay = self.commit_time.saturating_sub(unqueued).mul_f64(PAUSE_PER_QUEUEING_DELAY);
         let by_waiters = PAUSE_PER_WAITER.mul_f64((self.waiters - WAITERS_MIN).max(0.0));

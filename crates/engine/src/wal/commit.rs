@@ -27,8 +27,6 @@ use crate::wal::receipts::Receipts;
 const BATCHES_PER_JOB: usize = 64;
 /// BatchBuffers are given up after this long without a change.
 const BATCH_BUFFER_LIFE: Duration = Duration::from_secs(1);
-/// The log is idle for this long before it gets an end marker, so that a busy log never pays for one.
-const END_MARKER_DELAY: Duration = Duration::from_millis(2);
 /// How often, and for how long, a batch that finds no room is tried again.
 const FULL_RETRY: Duration = Duration::from_millis(250);
 const FULL_PATIENCE: Duration = Duration::from_secs(30);
@@ -57,14 +55,21 @@ async fn keep_committing(shared: &Arc<Shared>) -> Result<Infallible> {
             shared.state.lock().drop_batch_buffers();
         }
         shared.unless_stopped(shared.commit_due.until_due(shared.options.commit_delay, urgency)).await?;
-        if writer.coalescing_period(shared).is_some() {
-            shared.host.pause_thread(writer.coalescing.pause()).await;
-        }
-        writer = commit_patiently(shared, writer).await?;
-        let next = timeout(END_MARKER_DELAY, shared.commit_due.until(|| urgency() == Urgency::Now));
-        if shared.unless_stopped(next).await?.is_err() {
-            let job = shared.clone();
-            writer = shared.host.unblock(move || writer.mark_end(&job).map(|()| writer)).await?;
+        while urgency() != Urgency::Idle {
+            if writer.commits_in_place(shared) {
+                shared.host.pause_thread(writer.coalescing.pause()).await;
+            }
+            writer = commit_patiently(shared, writer).await?;
+            let next = timeout(
+                shared.options.end_marker_delay,
+                shared.commit_due.until(|| urgency() == Urgency::Now),
+            );
+            if shared.unless_stopped(next).await?.is_err() {
+                let outcome;
+                (outcome, writer) = writer.run(shared, Writer::mark_end).await;
+                outcome?;
+                break;
+            }
         }
     }
 }
@@ -73,14 +78,9 @@ async fn keep_committing(shared: &Arc<Shared>) -> Result<Infallible> {
 async fn commit_patiently(shared: &Arc<Shared>, mut writer: Writer) -> Result<Writer> {
     let mut stalled = (shared.committed().lsn, Instant::now());
     loop {
-        let (job, began) = (shared.clone(), Instant::now());
+        let began = Instant::now();
         let outcome;
-        let coalescing = writer.coalescing_period(shared);
-        let commit = move || (writer.commit(&job), writer);
-        (outcome, writer) = match coalescing {
-            Some(period) => shared.host.unblock_coalescing(period, commit).await,
-            None => shared.host.unblock(commit).await,
-        };
+        (outcome, writer) = writer.run(shared, Writer::commit).await;
         if let batches @ 1.. = shared.committed().lsn.0 - stalled.0.0 {
             writer.coalescing.note_commit_time(began.elapsed() / batches as u32);
             stalled = (shared.committed().lsn, Instant::now());
@@ -130,13 +130,23 @@ impl Writer {
         Ok(())
     }
 
-    /// How often the runtime's thread wakes during the next commit, if it is to sleep through that.
-    fn coalescing_period(&self, shared: &Shared) -> Option<Duration> {
-        shared.options.coalescing_period.filter(|_| self.coalescing.is_worthwhile() && shared.may_coalesce())
+    fn commits_in_place(&self, shared: &Shared) -> bool {
+        shared.options.commits_in_place && self.coalescing.are_commits_brief() && shared.may_coalesce()
+    }
+
+    async fn run(
+        mut self,
+        shared: &Arc<Shared>,
+        act: fn(&mut Self, &Shared) -> Result<()>,
+    ) -> (Result<()>, Self) {
+        let (in_place, engine) = (self.commits_in_place(shared), shared.clone());
+        let job = move || (act(&mut self, &engine), self);
+        if in_place { shared.host.block_briefly(job).await } else { shared.host.unblock(job).await }
     }
 
     /// Commits one batch, and more for as long as they are urgent.
     fn commit(&mut self, shared: &Shared) -> Result<()> {
+        let in_place = self.commits_in_place(shared);
         for round in 0..BATCHES_PER_JOB {
             let Some((mut batch, indexed)) = next_batch(shared, round == 0) else { break };
             self.coalescing.note_batch(shared.take_waiters(), batch.outline.length());
@@ -148,7 +158,7 @@ impl Writer {
             shared.note_committed(batch.outline.end());
             let _unmapped_after_the_lock =
                 std::mem::replace(&mut shared.state.lock().spare, batch.batch_buffer);
-            if self.coalescing_period(shared).is_some() {
+            if in_place {
                 // The writes that have arrived meanwhile are still in their sockets, and belong in the next batch.
                 break;
             }
