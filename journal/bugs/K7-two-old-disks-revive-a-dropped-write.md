@@ -13,3 +13,7 @@ One member still holds the dropped write, and two old disks inherit its header w
 ## Fix
 
 None. See [old-disks.md](../old-disks.md) for the rule that would be needed.
+
+## Test
+
+`known_bug_k7_…` in `sim/src/scenarios/late_calls.rs`. Ten of its 16 seeds showed the bug.

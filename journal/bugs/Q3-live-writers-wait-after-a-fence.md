@@ -14,3 +14,7 @@ If the service goes down in between, a live writer cannot tell that it is not th
 ## Fix
 
 None. The truncate could wait for a renewal from each live writer, which would add up to 4 s to every requeue.
+
+## Test
+
+`known_bug_q3_…` in `node/tests/service/requeues.rs`.

@@ -39,7 +39,7 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         Sabotage::FenceWithoutFloors => {
             let plan = |dice: &Dice| late_calls::plan_with_code(dice, "2+2");
             stage(seed, Tracing::Off, plan, async |cluster: &_, workload: &_| {
-                late_calls::revive_on_two_old_disks(cluster, workload, true).await
+                late_calls::revive_on_two_old_disks(cluster, workload, late_calls::Images::BeforeDrop).await
             })
         }
         Sabotage::SettleWithoutMarks => {

@@ -112,6 +112,26 @@ fn a_successor_that_opened_within_the_lease_fences_by_truncating_and_an_outage_t
     });
 }
 
+#[test]
+#[should_panic(expected = "Q3: a live writer waited for the metadata service")]
+fn known_bug_q3_an_outage_just_after_a_fence_stops_no_live_writer() {
+    scenario(async |site| {
+        let _old = old_job(site).await;
+        let (first, second) = (site.client("first").await, site.client("second").await);
+        let (truncater, rank) = (open(&first, false).await, open(&second, false).await);
+        let empty = Changes { size: Some(0), ..Changes::default() };
+        let fence = async {
+            site.world.cut(&site.world.node("second"), &site.world.node("m0"));
+            // The service's history moves on, so that the token is newer than the rank's last renewal.
+            drop(open(&site.client("third").await, false).await);
+            truncater.set_attributes(empty).await.unwrap();
+        };
+        after_lapse(site, fence).await;
+        let write = timeout(seconds(1), rank.write(0, b"new")).await;
+        write.expect("Q3: a live writer waited for the metadata service").unwrap();
+    });
+}
+
 /// The old job's rank on that node has just been killed, and `tail -f` keeps the file open there.
 #[test]
 fn a_successor_fences_from_a_node_that_had_a_live_rank_and_still_has_a_reader() {

@@ -80,8 +80,10 @@ async fn watch(next: &Worker, family: LockFamily, meanwhile: impl Future<Output 
     next.read_in_turn(turn).await.expect("the servers are up");
     meanwhile.await;
     sleep(SECOND * 60).await;
-    next.read_in_turn(turn).await.expect("the servers are up");
+    next.read_in_turn(turn).await.expect(READ_AGAIN);
 }
+
+const READ_AGAIN: &str = "what could be read before can be read again";
 
 async fn let_go(cluster: &Cluster, machine: &Node, receivers: &[Node]) {
     receivers.iter().for_each(|receiver| cluster.world.mend(machine, receiver));
@@ -233,15 +235,24 @@ async fn hold_up_after_the_bar(cluster: &Cluster, machine: &Node, receivers: &[N
     receivers.iter().for_each(|receiver| cluster.world.cut(machine, receiver));
 }
 
+/// When the images were taken that two disks go back to.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Images {
+    AtKill,
+    BeforeDrop,
+    AfterDrop,
+}
+
 /// The killed holder's record is on two members of four. One of them is cut off while the other three settle its epoch.
 /// Two of those then go back in time, and the third falls silent.
 ///
-/// If `is_recent`, they go back only to just before the drop, and the leader dies with all that heartbeats have told it.
+/// If they go back only to the time of the drop, the leader dies too, with all that heartbeats have told it.
 pub(crate) async fn revive_on_two_old_disks(
     cluster: &Cluster,
     workload: &Workload,
-    is_recent: bool,
+    taken: Images,
 ) -> Result<(), Failure> {
+    let is_recent = taken != Images::AtKill;
     let mut scene = Scene::set(cluster, workload, LockFamily::Range).await;
     let all = members_then_spares(cluster, &scene.holder);
     let outsiders = [scene.leader(), vec![cluster.world.node("admin")]].concat();
@@ -261,6 +272,10 @@ pub(crate) async fn revive_on_two_old_disks(
         while is_recent && cluster.world.count_rare("settled by dropping") == 0 {
             images.replace(copy());
             sleep(SECOND / 50).await;
+        }
+        if taken == Images::AfterDrop {
+            sleep(cluster.world.dice().millis(0..=100)).await;
+            images.replace(copy());
         }
     };
     connect(0, false);
@@ -356,12 +371,28 @@ mod tests {
 
     #[test]
     fn a_dropped_write_stays_dropped_beside_two_old_disks() {
-        for is_recent in [false, true] {
+        for taken in [Images::AtKill, Images::BeforeDrop] {
             passes(
                 8,
                 |dice| plan_with_code(dice, "2+2"),
-                async |cluster, workload| revive_on_two_old_disks(cluster, workload, is_recent).await,
+                async |cluster, workload| revive_on_two_old_disks(cluster, workload, taken).await,
             );
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "K7: a dropped write stayed undecided")]
+    fn known_bug_k7_a_dropped_write_is_decided_though_two_disks_go_back_to_just_after_the_drop() {
+        let trouble = async |cluster: &_, workload: &_| {
+            revive_on_two_old_disks(cluster, workload, Images::AfterDrop).await
+        };
+        for seed in 0..16 {
+            let plan = |dice: &Dice| plan_with_code(dice, "2+2");
+            let outcome = crate::scenario::stage(seed, simhost::Tracing::Off, plan, trouble).outcome;
+            let is_undecided =
+                outcome.as_ref().is_err_and(|failure| failure.to_string().contains(READ_AGAIN));
+            assert!(!is_undecided, "K7: a dropped write stayed undecided");
+            outcome.expect("nothing else goes wrong");
         }
     }
 
