@@ -1,7 +1,9 @@
 // A model of read leases: one group, one byte, one reader that caches it, and one change to it.
 //
-// The claim: a reader that did not see the change has leases from m members that lack it. Those members refuse the
-// change, so it cannot reach k + 1 members while the reader uses its cache. `Rules` lists what else the claim needs.
+// The claim: a reader that did not see the change has leases from m members that lack it. Those members store the
+// change only once they have recalled the lease or it has run out, so it cannot reach k + 1 members while the reader uses its
+// cache. A one-round write needs k + 2 members, or k + 1 and a confirmation, so that covers it too.
+// `Rules` lists what else the claim needs.
 //
 //   L1  The reader never answers from its cache once the change is complete.
 //
@@ -28,8 +30,12 @@ struct Rules {
   int restarts = 0;       // One server may restart.
   int replacements = 0;   // The server in seat 0 may be replaced.
   int streams = 1;        // How many holder ids the reader uses, one after the other.
-  int refuse = 1;         // A member refuses a change under a lease.
-  int refuseKnown = 1;    // It refuses a truncate even if a peer has told it of that truncate.
+  int answers = 1;        // The reader may acknowledge recalls. Without this it is silent, and there are far fewer states.
+  int recall = 1;         // A member waits for its recall to be acknowledged before it stores a change.
+  int recallKnown = 1;    // It does so for a truncate even if a peer has told it of that truncate.
+  int denyChanging = 1;   // From the recall until the change is stored, it grants no lease.
+  int dropAsked = 1;      // A recall also drops the bytes that are on their way.
+  int lookupExtends = 1;  // A lookup gives a session that stands a whole term again.
   int allGrant = 1;       // A member that grants no lease gives no answer.
   int fromQuestion = 1;   // The reader counts the term from its first question, not from the last answer.
   int margin = 1;         // A member keeps a lease for this many ticks more than the reader does.
@@ -44,6 +50,7 @@ constexpr int TERM = 1, SPARE = 4;
 // Times are the ticks that remain, so that there are few states.
 struct Server {
   uint8_t has, acked, oldDiskHas, leftOldEpoch, votedInOldEpoch, lease[2], takesNothing, saysNothing;
+  uint8_t changing;  // It has recalled the lease, and has yet to store the change.
 };
 struct State {
   Server servers[SPARE + 1];
@@ -90,9 +97,15 @@ void tick(State& s, bool readerToo) {
 
 template <class Step> void serverSteps(const State& now, int i, Step step) {
   const Server& server = now.servers[i];
-  bool isLeased = rules.refuse && (server.lease[0] || server.lease[1]) && (rules.refuseKnown || !server.has);
-  if (!isLeased && !server.takesNothing && (i != SPARE || now.unfenced))
-    step([&](State& s) { s.servers[i].has = 1, s.servers[i].acked = rules.truncate; });
+  bool isLeased = rules.recall && (server.lease[0] || server.lease[1]) && (rules.recallKnown || !server.has);
+  if ((!isLeased || server.changing) && !server.takesNothing && (i != SPARE || now.unfenced))
+    step([&](State& s) { s.servers[i].has = 1, s.servers[i].acked = rules.truncate, s.servers[i].changing = 0; });
+  // The lease itself outlasts a recall, because it covers other bytes too. To save states, members recall one at a time.
+  if (isLeased && rules.answers && std::ranges::none_of(now.servers, &Server::changing)) step([&](State& s) {
+    if (s.cached || rules.dropAsked) s.asking = s.cached = s.heard = s.lackers = s.epoch = s.term = 0;
+    s.servers[i].changing = 1;
+  });
+  if (server.changing) step([&](State& s) { s.servers[i].changing = 0; });  // The change's connection closes.
   if (rules.truncate) step([&](State& s) { s.servers[i].has = 1; });
   // A settler drops only a record that earlier epochs can no longer complete.
   if (!rules.truncate && server.has && !now.complete) step([&](State& s) {
@@ -103,7 +116,7 @@ template <class Step> void serverSteps(const State& now, int i, Step step) {
     for (bool onOldDisk : {false, true}) step([&](State& s) {
       Server& it = s.servers[i];
       it.has |= onOldDisk && it.oldDiskHas;
-      it.lease[0] = it.lease[1] = 0;
+      it.lease[0] = it.lease[1] = it.changing = 0;
       it.takesNothing = std::max<int>(it.takesNothing, rules.startWait >= 1 ? serverTerm() : 0);
       it.saysNothing = rules.startWait >= 2 ? serverTerm() : 0;
       s.restarted = 1;
@@ -123,10 +136,10 @@ template <class Step> void serverSteps(const State& now, int i, Step step) {
   bool isInEpoch = isMember(i, now.epoch) && (i == SPARE || server.leftOldEpoch == now.epoch);
   bool showsTruncate = rules.truncate && server.has;  // The reader then has no old bytes to keep.
   if (now.asking && isInEpoch && !server.saysNothing && !showsTruncate && !(now.heard >> i & 1))
-    for (int grants = rules.allGrant; grants <= 1; grants++) step([&](State& s) {
+    for (int grants = rules.allGrant; grants <= !(server.changing && rules.denyChanging); grants++) step([&](State& s) {
       s.heard |= 1 << i;
       if (!server.has && (i != SPARE || spareIsWitness(s))) s.lackers |= 1 << i;
-      if (grants) s.servers[i].lease[s.holder] = serverTerm();
+      if (grants && (rules.lookupExtends || !server.lease[s.holder])) s.servers[i].lease[s.holder] = serverTerm();
     });
 }
 
@@ -163,7 +176,8 @@ template <class Step> void steps(const State& now, Step step) {
 int main(int count, char** arguments) {
 #define RULE(name) {#name, &rules.name}
   std::map<std::string, int*> names = {RULE(k), RULE(m), RULE(truncate), RULE(restarts), RULE(replacements),
-      RULE(streams), RULE(refuse), RULE(refuseKnown), RULE(allGrant), RULE(fromQuestion), RULE(margin),
+      RULE(streams), RULE(answers), RULE(recall), RULE(recallKnown), RULE(denyChanging), RULE(dropAsked), RULE(lookupExtends),
+      RULE(allGrant), RULE(fromQuestion), RULE(margin),
       RULE(startWait), RULE(fenceWait), RULE(dropFirst), RULE(releaseById)};
   for (int i = 1; i < count; i++) {
     std::string setting = arguments[i];

@@ -130,15 +130,8 @@ impl Guest {
 
     async fn look_up(&self) {
         let (group, file) = (self.group(0), self.passes[0].capability.terms.file);
-        let lookup = Lookup {
-            at: group.at(),
-            file,
-            chunk: 0,
-            range: 0..1,
-            columns: Default::default(),
-            floor: None,
-            lease: None,
-        };
+        let lookup =
+            Lookup { at: group.at(), file, chunk: 0, range: 0..1, columns: Default::default(), floor: None };
         let send = |seat| self.call(&group, Seat(seat), Right::Read, lookup.clone(), Bytes::new());
         join_all((0..4).map(send)).await;
     }

@@ -168,7 +168,6 @@ async fn locate(
         range: after..MAX_CHUNK,
         columns: Seats::default(),
         floor: None,
-        lease: None,
     };
     for member in &group.members {
         let Some((found, _)) = members.ask(&group, &member.address, lookup.clone()).await else { continue };

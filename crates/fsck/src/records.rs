@@ -166,7 +166,6 @@ async fn look_up_in(
         range: range.clone(),
         columns: protocol::Seats::default(),
         floor: None,
-        lease: None,
     };
     // The group has come from the service, so a member's doubts about its epoch need not hide what it has.
     let ask = |seat| {

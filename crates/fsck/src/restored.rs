@@ -80,7 +80,6 @@ async fn look_at_end(members: &Members, file: FileId, id: GroupId) -> Answer<Fou
             range: 0..1,
             columns: Seats::default(),
             floor: None,
-            lease: None,
         };
         if let Some(answer @ (Ok(_) | Err(Refusal::Deleted))) =
             members.try_ask(&group, &group.member(seat).address, lookup).await

@@ -104,6 +104,7 @@ pub(crate) struct Volume {
 impl Volume {
     pub(crate) fn new(client: Client, mount_point: PathBuf, options: Options) -> Self {
         Self {
+            mappings: Mappings::new(client.servers().watcher().clone()),
             client,
             options,
             kernel: OnceLock::new(),
@@ -128,7 +129,6 @@ impl Volume {
             open_directories: OpenDirectories::default(),
             padding: Padding::default(),
             held_splices: HeldSplices::default(),
-            mappings: Mappings::default(),
             announcements: Announcements::default(),
             parking: Parking::outside(&mount_point),
             whole_appends: Budget::new(WHOLE_APPEND_MAX, FULL_SHARES),

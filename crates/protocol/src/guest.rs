@@ -110,9 +110,7 @@ impl Need {
             Request::Marks(_) | Request::Learn(_) => Self::Nothing,
             Request::Measure(call) => Self::Any(call.file),
             Request::Decide(call) => Self::Any(call.header.file),
-            Request::Lookup(call) if call.floor.is_none() && call.lease.is_none() => {
-                Self::Right(call.file, Right::Read)
-            }
+            Request::Lookup(call) if call.floor.is_none() => Self::Right(call.file, Right::Read),
             Request::Fetch(call) if call.priority == Client => Self::Right(call.header.file, Right::Read),
             Request::Write(call) if call.priority == Client => Self::Right(call.header.file, Right::Write),
             Request::Announce(call) => match call.0[..] {

@@ -12,7 +12,6 @@ pub mod meta;
 pub mod namespace;
 pub mod position;
 pub mod quorum;
-pub mod read_lease;
 pub mod resolve;
 pub mod revocation;
 pub mod serving;

@@ -50,9 +50,7 @@ rules! {
     TellWatchersAfterDisk,
     /// A member acknowledges a truncate under a read lease.
     TruncateUnderLease,
-    /// A member that denies a read lease answers the lookup all the same.
-    AnswerWithoutLease,
-    /// A member goes on granting read leases while a writer waits.
+    /// A member goes on granting leases on bytes that it is recalling.
     LeaseDespiteWriter,
     /// A member keeps a read lease no longer than its reader does.
     NoLeaseMargin,
@@ -62,8 +60,8 @@ rules! {
     ForgetLeasesAtFence,
     /// A reader uses bytes whose lease has run out.
     ReadAfterLease,
-    /// A reader gives its leases back, and keeps their bytes.
-    ReleaseBeforeDropping,
+    /// A reader keeps the bytes that it has read ahead through its own write.
+    KeepOverOwnWrite,
     /// A server that restarts counts itself caught up at once.
     TrustOldDisk,
     /// A node uses a folder that lies behind its anchor.

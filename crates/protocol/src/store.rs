@@ -13,10 +13,10 @@ use crate::guest::Receipt;
 use crate::history::{KeepStamp, Stamp};
 use crate::position::Position;
 use crate::quorum::MemberState;
-use crate::read_lease::HolderId;
 use crate::serving::{PeerList, Vouch};
 use crate::size::{Outline, Reach};
 use crate::users::Limit;
+use crate::watch::HolderId;
 use crate::watch::{Notice, Renew, WatchedLookup, WatchedMeasure};
 use crate::{
     At, Epoch, FencingToken, FileEvent, FileId, Generation, Group, Header, Holding, Mark, Seats, ServerId,
@@ -106,7 +106,7 @@ pub enum Refusal {
     /// The user must wait, and try again. Other users are not affected.
     #[error("{0}")]
     OverLimit(Limit),
-    /// A reader has a lease on those bytes, which ends within [`crate::read_lease::SERVER_TERM`]. Try again.
+    /// A reader may have a lease from this member's predecessor, which ends within [`crate::watch::SERVER_TERM`]. Try again.
     #[error("a reader has a lease on those bytes")]
     Leased,
     /// The lookup asked for a read lease, and the member grants none. Read without one.
@@ -249,11 +249,9 @@ pub struct Lookup {
     /// For a compaction: set this floor first, and report only what lies below it. A member with a mark
     /// above it says [`Refusal::Overtaken`].
     pub floor: Option<Version>,
-    /// For read-ahead: grant this holder a lease on the range, or else say [`Refusal::NoLease`].
-    pub lease: Option<HolderId>,
 }
 
-/// Ends all the read leases of one holder, or a watcher's session. It has dropped their bytes.
+/// Ends a watcher's session. It has dropped the bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Release(pub HolderId);
 

@@ -12,9 +12,6 @@ pub const ROOT: u32 = 0;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 pub enum Limit {
-    /// The user's readers do without read-ahead until some of their leases have run out.
-    #[error("too many read leases")]
-    ReadLeases,
     /// The port refused a connection.
     #[error("too many connections")]
     Connections,

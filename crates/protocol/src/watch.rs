@@ -1,25 +1,31 @@
-//! Watches, under which a mount may leave bytes in its kernel's page cache, where mappings read them unasked.
+//! Watches: leases on a file's bytes, which storage servers grant and recall.
 //!
-//! A member notes a watch in the step that answers a lookup. It stores later writes and cuts as usual, but acknowledges
-//! one that overlaps only once the watcher has dropped those bytes, or its *session* has run out. A record that the
-//! watcher did not see is lacked by m of the members that answered, so its writer needs the word of one of them.
+//! A member notes a watch in the step that answers a lookup. A record that the watcher did not see is lacked by m of the
+//! members that answered, so its writer needs the word of one of them. That member first sends the watcher a *notice*, and
+//! waits until the watcher has dropped those bytes or its *session* has run out. See [`Kind`] for when it does so.
 //!
 //! A file's *end* is watched in the same way, from the step that answers a measure. The kernel ends a mapping at the size
 //! that it keeps, so a write that makes the file longer must wait until the mount has raised that.
 //!
-//! A session is a read lease that can be renewed, and it rests on the same waits after a restart or a replacement: see
-//! [`crate::read_lease`]. It is renewed only in the epochs of its lookups. So a member that answered has left the epoch,
-//! and stopped renewing, before any replacement's fence lifts.
+//! Watches are in memory alone. So a server waits for [`SERVER_TERM`] after it starts, and so does a replacement after its
+//! fence lifts. A session is renewed only in the epochs of its lookups, so a member that answered has stopped renewing by
+//! then. `testing/model/leases.cc` checks the rules. Only the rates of clocks matter.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::read_lease::{HolderId, SERVER_TERM};
 use crate::size::Reach;
 use crate::store::{Lookup, Measure};
 use crate::{FileId, Version, WriterId};
+
+/// How long a member keeps a session after its last renewal or lookup. The excess over [`READER_TERM`] allows for clocks
+/// that run at different rates.
+pub const SERVER_TERM: Duration = Duration::from_millis(2200);
+
+/// How long a client may use the bytes that it has read ahead, counted from before its first question.
+pub const READER_TERM: Duration = Duration::from_secs(2);
 
 /// A watcher starts to drop its bytes this long after it sent the last renewal that was answered. The rest of
 /// [`SERVER_TERM`] is its time to do so.
@@ -31,7 +37,23 @@ pub const RENEWAL_WAIT: Duration = Duration::from_millis(300);
 /// A watcher that needs long to drop its bytes, because gigabytes are mapped, keeps its session for up to this long meanwhile.
 pub const DROP_TIME_MAX: Duration = Duration::from_secs(20);
 
+const _: () = assert!(SERVER_TERM.as_millis() * 10 >= READER_TERM.as_millis() * 11);
 const _: () = assert!(WATCHER_TERM.as_millis() + 500 <= SERVER_TERM.as_millis());
+
+/// Names a session. It is random, and is never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HolderId(pub u64);
+
+/// When a watcher hears of a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// Before the member stores it, so nobody can read the new bytes while the old ones are in use. Meanwhile the member
+    /// denies such watches on those bytes. This is for read-ahead, which a reader can do without.
+    RecalledFirst,
+    /// After the member has stored it, and before its writer is answered. This is for mapped pages, which cannot be read
+    /// with no watch. It is never denied, so a busy writer cannot starve a fault.
+    ToldAfterwards,
+}
 
 /// Names one watch of one file. A watcher never uses a serial number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,6 +93,8 @@ pub struct Wanted {
     pub serial: u64,
     /// The watcher sees to these records by itself. They may be the very pages that it is dropping.
     pub own: OwnWrites,
+    /// When the watcher is told.
+    pub kind: Kind,
 }
 
 /// The records whose bytes a watcher drops by itself, when their write ends.

@@ -3,7 +3,7 @@
 //! It has a seat in each of several groups, and keeps a `shard` for each: the records and facts that it
 //! knows. `rpc` answers requests from those shards, and `membership` says which epoch each is in. Requests
 //! from users' processes pass through `guests` first. `shares` divides the server's time among users, and
-//! `unfinished` bounds the records that each may leave unmarked. `read_leases` holds writes back while a client has read
+//! `unfinished` bounds the records that each may leave unmarked. `watches` holds writes back while a client has read
 //! ahead, and `position` counts how far the disk has got. Everything else is one of the `workers`, by which the
 //! members of a group keep one another whole.
 //!
@@ -42,7 +42,7 @@ use protocol::{ProcessId, ServerId};
 use tokio::sync::watch;
 use transport::{ClusterKey, Endpoint};
 
-pub use leases::read_leases::LeaseHorizon;
+pub use leases::watches::LeaseHorizon;
 pub use qos::meter::Meter;
 use server::Server;
 

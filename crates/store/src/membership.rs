@@ -19,7 +19,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use crate::intents::Intents;
-use crate::leases::read_leases::LeaseHorizon;
+use crate::leases::watches::LeaseHorizon;
 use crate::qos::unfinished::Unfinished;
 use crate::server::{Server, refusal};
 use crate::shard;

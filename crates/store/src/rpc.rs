@@ -30,7 +30,7 @@ use transport::{Caller, Endpoint, Message, Progress, Responder};
 
 use crate::fragments::READ_COST_MIN;
 use crate::leases::serving;
-use crate::leases::watches::Told;
+use crate::leases::watches::{Recall, Told};
 use crate::membership::Member;
 use crate::qos::gate::Admitted;
 use crate::qos::shares::Share;
@@ -225,7 +225,6 @@ impl Server {
             Request::Renew(call) => async move { reply(self.renew(call).await) }.boxed(),
             // At once, so that a write behind it does not find the leases.
             Request::Release(Release(holder)) => {
-                self.leases.lock().release(holder);
                 self.watches.lock().release(holder);
                 ready(reply(Ok(()))).boxed()
             }
@@ -277,6 +276,21 @@ impl Server {
     }
 
     pub(crate) fn write(self: &Arc<Self>, call: Admitted, write: Write, fragment: Bytes) {
+        let recall = match write.mode {
+            WriteMode::Stage => None,
+            _ => self.recall_record(&write.header, Some(write.header.version)),
+        };
+        if recall.as_ref().is_none_or(Recall::is_finished) {
+            return self.write_now(call, write, fragment);
+        }
+        let server = self.clone();
+        call.later(async move |call| {
+            let _recall = server.finish_recall(recall).await;
+            server.write_now(call, write, fragment);
+        });
+    }
+
+    fn write_now(self: &Arc<Self>, call: Admitted, write: Write, fragment: Bytes) {
         let bytes = fragment.len();
         match self.apply(call.caller(), &call.share, &write, fragment) {
             Ok((seen, told)) => self.when_durable(seen, move |server, ack| match ack.flatten() {
@@ -301,9 +315,7 @@ impl Server {
         }
         let (mut told, written) = (Told::default(), Some(write.header.version));
         let stored = self.on_file(at, write.header.file, |member, shard| {
-            if let Err(refusal) =
-                member.admit_record().and_then(|()| self.leases.lock().admit_write(&write.header))
-            {
+            if let Err(refusal) = member.admit_record() {
                 return Ok(Err(refusal));
             }
             let token = shard.token(write.header.file)?;
@@ -444,11 +456,6 @@ impl Server {
         }
         let read_shard = || {
             self.on_file(lookup.at, lookup.file, |member, shard| {
-                if let Some(holder) = lookup.lease
-                    && let Err(refusal) = self.leases.lock().grant(holder, share.user, &lookup)
-                {
-                    return Ok(Err(refusal));
-                }
                 if let Some(watch) = watch
                     && let Err(refusal) = self.watches.lock().extend(watch, &lookup)
                 {
@@ -593,6 +600,9 @@ impl Server {
     }
 
     async fn announce(&self, Announce(facts): Announce, stamp: Option<Stamp>) -> Vec<Answer<MemberState>> {
+        let recalled =
+            join_all(facts.iter().map(|(_, file, fact)| self.finish_recall(self.recall_event(*file, fact))))
+                .await;
         self.engine.room().await;
         let note = |(at, file, fact)| {
             self.in_epoch(at, |member, shard| {
@@ -612,9 +622,8 @@ impl Server {
                 if let Err(refusal) = admitted {
                     return Ok(Err(refusal));
                 }
-                if let FileEvent::Truncation(cut) = &fact
-                    && let Err(refusal) =
-                        member.admit_change().and_then(|()| self.leases.lock().admit_cut(file, cut))
+                if let FileEvent::Truncation(_) = fact
+                    && let Err(refusal) = member.admit_change()
                 {
                     return Ok(Err(refusal));
                 }
@@ -637,7 +646,9 @@ impl Server {
             self.await_watchers(told).await;
             Ok(standing)
         };
-        join_all(facts.into_iter().map(|fact| answer(note(fact)))).await
+        let steps = Vec::from_iter(facts.into_iter().map(note));
+        drop(recalled);
+        join_all(steps.into_iter().map(answer)).await
     }
 
     async fn find_cut(&self, FindCut { stamp, file, groups }: FindCut) -> Vec<Answer<Option<Truncation>>> {

@@ -1,5 +1,7 @@
 //! The state that requests and workers share, and the one way to reach a seat's shard.
 
+use std::sync::Arc;
+
 use client::{Proxy, Servers};
 use engine::{Engine, Lsn};
 use host::Host;
@@ -13,7 +15,6 @@ use crate::Config;
 use crate::appends::Appends;
 use crate::arrivals::Arrivals;
 use crate::commit_queue::CommitQueue;
-use crate::leases::read_leases::ReadLeases;
 use crate::leases::serving::ServingLease;
 use crate::leases::watches::Watches;
 use crate::membership::{Member, Seats};
@@ -40,9 +41,8 @@ pub(crate) struct Server {
     /// Locked after the engine.
     pub(crate) arrivals: Mutex<Arrivals>,
     /// Locked after the engine.
-    pub(crate) leases: Mutex<ReadLeases>,
     /// Locked after the engine.
-    pub(crate) watches: Mutex<Watches>,
+    pub(crate) watches: Arc<Mutex<Watches>>,
     /// Locked after the engine.
     pub(crate) progress: Mutex<Progress>,
     /// The other servers, for background traffic.
@@ -93,8 +93,7 @@ impl Server {
             engine,
             commit_queue: CommitQueue::default(),
             arrivals: Mutex::default(),
-            leases: Mutex::new(ReadLeases::new(config.lease_horizon.clone())),
-            watches: Mutex::new(Watches::new(config.lease_horizon.clone())),
+            watches: Arc::new(Mutex::new(Watches::new(config.lease_horizon.clone()))),
             progress,
             peers: Servers::new(host, config.key.clone().into(), options),
             proxy: Proxy::new(host, config.key.clone(), config.meta.clone()),

@@ -148,7 +148,7 @@ pub(crate) async fn standing(
     file: FileId,
 ) -> Result<protocol::quorum::MemberState, String> {
     let columns = protocol::Seats::default();
-    let lookup = Lookup { at: group.at(), file, chunk: 0, range: 0..1, columns, floor: None, lease: None };
+    let lookup = Lookup { at: group.at(), file, chunk: 0, range: 0..1, columns, floor: None };
     Ok(Member::new(cluster, group, seat).call(lookup).await?.0.standing)
 }
 
@@ -186,7 +186,6 @@ impl<'a> Member<'a> {
                 range: range.clone(),
                 columns: protocol::Seats::default(),
                 floor: None,
-                lease: None,
             };
             let (found, _) = self.call(lookup).await?;
             if range == piece.range && found.end >= range.end {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, join3};
-use protocol::read_lease::SERVER_TERM;
+use protocol::watch::SERVER_TERM;
 use protocol::{Sabotage, Seat};
 use simhost::{Dice, Node, Tracing};
 use tokio::time::{sleep, timeout};
@@ -145,24 +145,21 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             stage(seed, Tracing::Off, moves::plan, moves::claim_comes_late)
         }
         Sabotage::GrowWithoutRoom => stage(seed, Tracing::Off, disks::six_servers, disks::fill_the_voters),
-        Sabotage::WriteUnderLease
-        | Sabotage::AnswerWithoutLease
-        | Sabotage::NoLeaseMargin
-        | Sabotage::ReadAfterLease => stage(seed, Tracing::Off, read_leases::plan, read_leases::write),
+        Sabotage::WriteUnderLease | Sabotage::NoLeaseMargin | Sabotage::ReadAfterLease => {
+            stage(seed, Tracing::Off, read_leases::plan, read_leases::write)
+        }
         Sabotage::TellWatchersAfterDisk => {
             use crate::scenarios::watches;
             stage(seed, Tracing::Off, watches::plan, watches::writer_dies_before_the_disks_answer)
         }
         Sabotage::TruncateUnderLease => stage(seed, Tracing::Off, read_leases::plan, read_leases::truncate),
-        Sabotage::ReleaseBeforeDropping => {
-            stage(seed, Tracing::Off, read_leases::plan, read_leases::own_write)
-        }
+        Sabotage::KeepOverOwnWrite => stage(seed, Tracing::Off, read_leases::plan, read_leases::own_write),
         Sabotage::ForgetLeasesAtStart => stage(seed, Tracing::Off, read_leases::plan, read_leases::restart),
         Sabotage::ForgetLeasesAtFence => {
             stage(seed, Tracing::Off, read_leases::plan, read_leases::replacement)
         }
         Sabotage::LeaseDespiteWriter => {
-            stage(seed, Tracing::Off, read_leases::plan, read_leases::one_reader_after_another)
+            stage(seed, Tracing::Off, read_leases::plan, read_leases::reader_during_a_recall)
         }
         Sabotage::FlushAfterLapse | Sabotage::FenceNoBuffers => {
             stage(seed, Tracing::Off, permits::plan, permits::flush_after_lapse)

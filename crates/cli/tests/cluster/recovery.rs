@@ -685,7 +685,7 @@ fn has_tombstone(cluster: &Cluster, node: Node, group: GroupId, file: FileId) ->
     with_client(cluster, async |client| {
         let group = client.meta().call(FetchGroups(vec![group])).await.unwrap().remove(0);
         let (at, columns) = (group.at(), Seats::default());
-        let lookup = Lookup { at, file, chunk: 0, range: 0..1, columns, floor: None, lease: None };
+        let lookup = Lookup { at, file, chunk: 0, range: 0..1, columns, floor: None };
         let answer =
             client.servers().ask_at(&group, &cluster.address(node), lookup, Default::default()).await;
         matches!(answer, Err(RpcError::Refused(Refusal::Deleted)))

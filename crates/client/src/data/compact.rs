@@ -40,7 +40,6 @@ impl Servers {
                 range: range.clone(),
                 columns: Seats::default(),
                 floor: Some(floor),
-                lease: None,
             };
             let asked = group.code.seats().map(|seat| self.ask(group, seat, lookup.clone(), Bytes::new()));
             let answers = try_join_all(asked).await.map_err(|_| Stop::Again)?;

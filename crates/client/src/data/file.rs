@@ -13,7 +13,6 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use layout::{Layout, MAX_FILE_SIZE, Piece, Stripe};
 use parking_lot::Mutex;
 use protocol::history::Era;
-use protocol::read_lease::HolderId;
 use protocol::size::{Outline, Reach, Written};
 use protocol::users::ROOT;
 use protocol::{
@@ -178,10 +177,6 @@ impl File {
         Self { reader: None, watch: Some(watch), ..self.clone() }
     }
 
-    pub(crate) fn read_ahead(&self) -> &ReadAhead {
-        &self.shared.read_ahead
-    }
-
     pub(crate) fn servers(&self) -> &Servers {
         &self.shared.servers
     }
@@ -342,7 +337,7 @@ impl File {
 
     /// Whether this many bytes, written at `start` and in its generation, would replace none.
     async fn is_vacant(&self, start: Reach, length: usize) -> Result<bool> {
-        let found = self.without_descriptor().read_pieces(start.end, &mut vec![0; length], None).await?;
+        let found = self.without_descriptor().read_pieces(start.end, &mut vec![0; length]).await?;
         Ok(found.records == 0 || self.cut_off_in(start.end).await? > start.generation)
     }
 
@@ -489,6 +484,17 @@ impl File {
         Ok(parts)
     }
 
+    /// Fills `out` for read-ahead. Returns false if a read of those bytes might fail, or find the end of the file.
+    pub(crate) async fn read_block(&self, offset: u64, out: &mut [u8]) -> Result<bool> {
+        let known = *self.shared.reach.lock();
+        let coverage = self.read_pieces(offset, out).await?;
+        // A truncate need not reach a group that has no record of the file, so nothing would recall a hole there.
+        let is_reached =
+            coverage.records > 0 && self.layout().pieces(offset..offset + out.len() as u64).count() == 1;
+        let is_final = coverage.holes.is_none() || is_reached && coverage.is_inside(known);
+        Ok(is_final && coverage.unwritten.is_none() && coverage.suspect.is_none())
+    }
+
     async fn read_from_servers(&self, offset: u64, out: &mut [u8]) -> Result<usize> {
         let mut end = offset.saturating_add(out.len() as u64).min(MAX_FILE_SIZE).max(offset);
         let mut known = *self.shared.reach.lock();
@@ -496,15 +502,11 @@ impl File {
         loop {
             let len = (end - offset) as usize;
             let survey = self.survey(Route::Direct).shared();
-            let reading = self.read_pieces(offset, &mut out[..len], None);
+            let reading = self.read_pieces(offset, &mut out[..len]);
             // A read that runs past the end of a small file will need its size, so it asks for both at once.
             let overruns = (1..end).contains(&known.end) && !self.shared.spill_seen.load(SeqCst);
             let coverage = if overruns { alongside(reading, survey.clone()).await? } else { reading.await? };
-            // A hole is zeros only below a size that was known before the lookup. Otherwise a write
-            // could fill it and a later one extend the file, both between the lookup and the size.
-            let is_inside =
-                |holes: &Range<u64>| holes.end <= known.end && coverage.generation <= known.generation;
-            if coverage.holes.as_ref().is_none_or(is_inside) {
+            if coverage.is_inside(known) {
                 self.refuse_suspect(&coverage, offset..end, out.len(), known)?;
                 return coverage.unwritten.map_or(Ok(len), |span| Err(Error::Unwritten(span)));
             }
@@ -561,7 +563,7 @@ impl File {
 
     /// The generation that was begun by the last truncate to `offset` bytes or fewer.
     pub(crate) async fn cut_off_in(&self, offset: u64) -> Result<Generation> {
-        Ok(self.without_descriptor().read_pieces(offset, &mut [0], None).await?.cut_off_in)
+        Ok(self.without_descriptor().read_pieces(offset, &mut [0]).await?.cut_off_in)
     }
 
     /// Which writes a piece's bytes are from: see [`Coverage::origins`].
@@ -659,7 +661,9 @@ impl File {
 
     async fn store(&self, draft: Draft, change: Option<&Change>) -> Result<()> {
         let Shared { servers, id, layout, layout_check, writer, read_ahead, .. } = &*self.shared;
-        let (draft, _no_read_ahead) = (&draft, read_ahead.begin_write());
+        let (draft, Stripe { chunk, range, .. }) = (&draft, &draft.stripe);
+        let _writing =
+            read_ahead.begin_write(chunk.start + u64::from(range.start)..chunk.start + u64::from(range.end));
         // Each record has a deadline of its own, which begins with its turn.
         draft.turn.wait(writer.learnt().0, writer.reach()).await;
         let write = async {
@@ -686,16 +690,11 @@ impl File {
         draft.in_time(servers, write).await
     }
 
-    pub(crate) async fn read_pieces(
-        &self,
-        offset: u64,
-        mut out: &mut [u8],
-        lease: Option<HolderId>,
-    ) -> Result<Coverage> {
+    async fn read_pieces(&self, offset: u64, mut out: &mut [u8]) -> Result<Coverage> {
         let Shared { servers, id, layout, has_small_records, .. } = &*self.shared;
         let expects_small_records = has_small_records.load(SeqCst);
         let watch = self.watch.as_ref().map(|watch| watch.for_read(self));
-        let options = ReadOptions { watch, lease, expects_small_records, lists_origins: false };
+        let options = ReadOptions { watch, expects_small_records, lists_origins: false };
         let rows = out.len() / (layout.code.k() * layout.unit as usize);
         let mut reads = Vec::new();
         for piece in layout.pieces(offset..offset + out.len() as u64) {

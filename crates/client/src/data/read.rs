@@ -9,7 +9,6 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use layout::{Piece, Stripe};
 use protocol::quorum::Doubt;
-use protocol::read_lease::HolderId;
 use protocol::resolve::{Plan, Source, resolve};
 use protocol::size::Reach;
 use protocol::store::{Found, Lookup};
@@ -63,10 +62,8 @@ pub(crate) struct Coverage {
 /// How a read is made.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ReadOptions<'a> {
-    /// Only answers that come with this watch are used.
+    /// Only answers that come with this watch are used. If a member denies it, the read fails with [`Error::Denied`].
     pub(crate) watch: Option<Watching<'a>>,
-    /// Read-ahead gets a lease with every answer, or fails with [`Error::Denied`].
-    pub(crate) lease: Option<HolderId>,
     /// Whether the file's last read met records that were shorter than a row of units, on average.
     pub(crate) expects_small_records: bool,
     /// See [`Coverage::origins`].
@@ -91,6 +88,12 @@ impl Coverage {
         self.oldest_generation == Some(size.generation)
             && self.generation == size.generation
             && self.holes.as_ref().is_some_and(|holes| holes.start == size.end)
+    }
+
+    /// Whether its holes are zeros, which they are only below a size that was `known` before the lookup. Otherwise a write
+    /// could fill one and a later write extend the file, both between the lookup and the size.
+    pub(crate) fn is_inside(&self, known: Reach) -> bool {
+        self.holes.as_ref().is_none_or(|holes| holes.end <= known.end && self.generation <= known.generation)
     }
 
     fn note_holes(&mut self, more: Range<u64>) {
@@ -210,15 +213,8 @@ impl Reading<'_> {
         let mut round = Round::new(self.servers, self.roster, self.servers.hedge());
         let ask = |round: &mut Round<Lookup>, seat, columns| {
             let (at, chunk) = (self.roster.group.at(), self.piece.chunk.start);
-            let lookup = Lookup {
-                at,
-                file: self.file,
-                chunk,
-                range: range.clone(),
-                columns,
-                floor: self.floor,
-                lease: self.options.lease,
-            };
+            let lookup =
+                Lookup { at, file: self.file, chunk, range: range.clone(), columns, floor: self.floor };
             match self.options.watch {
                 None => round.ask(seat, lookup, Bytes::new()),
                 Some(watch) => {

@@ -1,4 +1,4 @@
-//! Keeps a cache true that cannot ask before it answers, as the kernel's is for mappings: see [`protocol::watch`].
+//! Keeps caches true, such as read-ahead and the kernel's mapped pages: see [`protocol::watch`].
 //!
 //! A [`Watcher`] has one session at each server that it has asked, for all files together. When a session fails, every
 //! cache that rests on an answer from that server is emptied.
@@ -9,16 +9,16 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, Either, join_all};
 use parking_lot::Mutex;
-use protocol::read_lease::{HolderId, SERVER_TERM};
 use protocol::size::Reach;
 use protocol::store::{Lookup, Measure, Refusal, Release};
 pub use protocol::watch::Cause;
 use protocol::watch::{
-    DROP_TIME_MAX, Notice, OwnWrites, RENEWAL_WAIT, Renew, WATCHER_TERM, Wanted, WatchId, WatchedLookup,
-    WatchedMeasure,
+    DROP_TIME_MAX, Kind, Notice, OwnWrites, RENEWAL_WAIT, Renew, WATCHER_TERM, Wanted, WatchId,
+    WatchedLookup, WatchedMeasure,
 };
+use protocol::watch::{HolderId, SERVER_TERM};
 use protocol::{FileId, ServerId};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -41,6 +41,8 @@ struct State {
     sessions: BTreeMap<ServerId, Session>,
     serial: u64,
     backstop: Option<Backstop>,
+    /// The task of each session holds a receiver.
+    keepers: watch::Sender<()>,
 }
 
 type Backstop = fn(HolderId, Option<Instant>);
@@ -65,6 +67,7 @@ struct Asker {
 pub struct Watch {
     watcher: Watcher,
     id: WatchId,
+    kind: Kind,
     cache: Arc<dyn Cache>,
     /// How far the cache knows the file to reach.
     known_end: Mutex<Reach>,
@@ -80,18 +83,25 @@ pub(crate) struct Watching<'a> {
 impl Watcher {
     /// `backstop` is told when each session ends, before anything is read in it and at each renewal. It must have the
     /// caches emptied then if this process cannot. It is given `None` once the session needs that no more.
-    pub fn with_backstop(backstop: fn(HolderId, Option<Instant>)) -> Self {
-        Self(Arc::new(Mutex::new(State { backstop: Some(backstop), ..State::default() })))
+    pub fn set_backstop(&self, backstop: fn(HolderId, Option<Instant>)) {
+        self.0.lock().backstop = Some(backstop);
+    }
+
+    /// Waits until the sessions have been given back, which they are soon after their last watches.
+    pub(crate) async fn outlast_sessions(&self) {
+        let keepers = self.0.lock().keepers.clone();
+        keepers.closed().await;
     }
 
     /// It asks no server until something is read.
-    pub fn watch(&self, file: FileId, cache: Arc<dyn Cache>) -> Watch {
+    pub fn watch(&self, file: FileId, kind: Kind, cache: Arc<dyn Cache>) -> Watch {
         let mut state = self.0.lock();
         state.serial += 1;
         Watch {
             watcher: self.clone(),
             id: WatchId { file, serial: state.serial },
             cache,
+            kind,
             known_end: Mutex::default(),
         }
     }
@@ -100,6 +110,7 @@ impl Watcher {
     async fn keep(self, server: ServerId, peer: Arc<Peer>, id: HolderId, begun: watch::Sender<bool>) {
         let (mut ends, backstop) =
             (Instant::now() + WATCHER_TERM, self.0.lock().backstop.unwrap_or(|_, _| {}));
+        let _keeper = self.0.lock().keepers.subscribe();
         // The evictions that are under way, and when the session stops waiting for them.
         let mut dropping = None;
         let session = loop {
@@ -112,7 +123,12 @@ impl Watcher {
                 Entry::Vacant(_) => unreachable!("only this task ends the session"),
             };
             let sent = Instant::now();
-            if let Ok(Ok((notices, _))) = timeout_at(ends, peer.call(renew, Bytes::new())).await {
+            // Lookups wait for the first, so it must show that a server is slow or down.
+            let renewal = match renew.is_first {
+                true => Either::Left(peer.gauged(renew, Bytes::new())),
+                false => Either::Right(peer.call(renew, Bytes::new())),
+            };
+            if let Ok(Ok((notices, _))) = timeout_at(ends, renewal).await {
                 ends = sent + WATCHER_TERM;
                 backstop(id, Some(ends));
                 begun.send_replace(true);
@@ -218,7 +234,7 @@ impl Watching<'_> {
             .watches
             .entry(id)
             .or_insert_with(|| Asker { cache: self.watch.cache.clone(), has_relied: false });
-        let wanted = Wanted { session: session.id, serial: id.serial, own: self.own };
+        let wanted = Wanted { session: session.id, serial: id.serial, own: self.own, kind: self.watch.kind };
         let mut has_begun = session.has_begun.clone();
         Box::pin(async move {
             has_begun.wait_for(|&has_begun| has_begun).await.map_err(|_| Refusal::NotReady)?;

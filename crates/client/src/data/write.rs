@@ -25,11 +25,11 @@ use parking_lot::Mutex;
 use protocol::guest::Receipt;
 use protocol::namespace::BAR_USE_TIMEOUT;
 use protocol::quorum::{MemberState, Tally, stages_compactions};
-use protocol::read_lease::SERVER_TERM;
 use protocol::size::Reach;
 use protocol::store::{Ack, Refusal, Write, WriteMode};
 use protocol::users::{Limit, ROOT};
 use protocol::watch::OwnWrites;
+use protocol::watch::SERVER_TERM;
 use protocol::{
     At, Epoch, FencingToken, FileId, Generation, GroupId, Header, Mark, Sabotage, Seat, Seats, Timestamp,
     Version, WriterId, sabotaged,

@@ -119,9 +119,6 @@ impl Client {
         // A chosen mtime must outrank every write so far, whatever the writers' clocks said.
         let is_chosen = matches!((changes.mtime, changes.size), (Some(SetTime::At(_)), _) | (Some(_), None));
         let open = self.session().file(id);
-        if let (Some(file), Some(_)) = (&open, changes.size) {
-            file.read_ahead().stop();
-        }
         let before = match &open {
             _ if !is_chosen => None,
             Some(file) => Some(file.measure_by_proxy().await?),

@@ -66,9 +66,6 @@ impl Client {
     }
 
     async fn open_and_empty(&self, id: FileId, access: Access) -> Result<Created> {
-        if let Some(file) = self.session().file(id) {
-            file.read_ahead().stop();
-        }
         if self.session().is_locked(id) {
             // A truncate under a lock must be a request of its own, which the lock's release can cancel.
             let handle = self.open_for(id, access).await?;

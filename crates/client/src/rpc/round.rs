@@ -13,7 +13,6 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use protocol::quorum::read_quorum;
 use protocol::store::{Decide, Learn, Refusal, Request};
-use protocol::users::Limit;
 use protocol::wire::Call;
 use protocol::{Header, Seat, Seats};
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
@@ -213,9 +212,6 @@ impl Servers {
             RpcError::Refused(Refusal::Overtaken) => Err(Stop::Again),
             RpcError::Refused(Refusal::Deleted) => Err(Error::Stale.into()),
             RpcError::Refused(Refusal::Denied | Refusal::NoLease) => Err(Error::Denied.into()),
-            RpcError::Refused(Refusal::OverLimit(limit @ Limit::ReadLeases)) => {
-                Err(Error::OverLimit(*limit).into())
-            }
             _ => Ok(()),
         }
     }

@@ -24,7 +24,7 @@ use crate::data::read_ahead::Memory;
 use crate::rpc::deadline::timeout_awake;
 use crate::rpc::health::{Reading, Threshold};
 use crate::rpc::peer::{Peer, RpcError};
-use crate::{CapCache, Error, MetaLink, Result};
+use crate::{CapCache, Error, MetaLink, Result, Watcher};
 
 /// Ask others once a read has taken this many times the usual.
 const HEDGE_FACTOR: u32 = 3;
@@ -107,6 +107,7 @@ struct Shared {
     /// When a server last refused each user's write at one of that user's limits.
     held_back: Mutex<BTreeMap<u32, Instant>>,
     read_ahead_memory: Arc<Memory>,
+    watcher: Watcher,
     /// Each write that has returned, but is not yet marked, holds a receiver.
     unfinished: watch::Sender<()>,
 }
@@ -169,6 +170,7 @@ impl Servers {
             has_met_suspicion: false.into(),
             held_back: Mutex::default(),
             read_ahead_memory: Arc::default(),
+            watcher: Watcher::default(),
             unfinished: watch::Sender::new(()),
         }))
     }
@@ -346,6 +348,7 @@ impl Servers {
         let peers: Vec<_> = self.0.peers.lock().values().filter_map(Weak::upgrade).collect();
         let answering = peers.iter().filter(|peer| peer.trailing() == 0 && !peer.reading(now).down);
         let _ = timeout(DRAIN, join_all(answering.map(|peer| peer.flush_marks()))).await;
+        let _ = timeout(DRAIN, self.0.watcher.outlast_sessions()).await;
     }
 
     /// How it behaves.
@@ -355,6 +358,11 @@ impl Servers {
 
     pub(crate) fn host(&self) -> &Host {
         &self.0.host
+    }
+
+    /// Keeps this client's leases on bytes.
+    pub fn watcher(&self) -> &Watcher {
+        &self.0.watcher
     }
 
     pub(crate) fn read_ahead_memory(&self) -> &Arc<Memory> {

@@ -119,7 +119,6 @@ impl Handle {
         if right == Right::Write {
             watch.buffer.stop_tracking_size();
             file.note_guest();
-            file.read_ahead().stop();
         }
         let (generation, after) = file.learnt();
         let expires = Timestamp(client.host().wall_nanos().saturating_add(LIFETIME.as_nanos() as u64));

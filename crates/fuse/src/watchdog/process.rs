@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use fuser::INodeNo;
-use protocol::read_lease::SERVER_TERM;
+use protocol::watch::SERVER_TERM;
 use protocol::watch::WATCHER_TERM;
 use rustix::event::{PollFd, PollFlags, poll};
 

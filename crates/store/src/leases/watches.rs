@@ -1,30 +1,58 @@
-//! The watches that this server keeps for mounts: see [`protocol::watch`]. Like read leases, they are in memory alone.
+//! The watches that this server keeps for mounts: see [`protocol::watch`]. They are in memory alone, across epochs.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use protocol::read_lease::{HolderId, SERVER_TERM};
+use parking_lot::Mutex;
 use protocol::size::Reach;
 use protocol::store::{Answer, Lookup, Refusal};
-use protocol::watch::{Cause, Notice, OwnWrites, RENEWAL_WAIT, Renew, Wanted, WatchId};
-use protocol::{At, FileEvent, FileId, Header, Version};
+use protocol::watch::{Cause, Kind, Notice, OwnWrites, READER_TERM, RENEWAL_WAIT, Renew, Wanted, WatchId};
+use protocol::watch::{HolderId, SERVER_TERM};
+use protocol::{At, FileEvent, FileId, Header, Sabotage, Version, sabotaged};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
-use crate::leases::read_leases::LeaseHorizon;
 use crate::server::Server;
 
 /// How often sessions that have run out are looked for, while anyone asks.
 const SWEEP: Duration = Duration::from_millis(100);
 
+/// When every lease that a server has granted, or has taken over with a seat, will have ended. It lasts as long as the
+/// process, so that a store which is opened again after a disk error need not wait unless it has done either lately.
+#[derive(Clone)]
+pub struct LeaseHorizon(Arc<Mutex<Instant>>);
+
+impl LeaseHorizon {
+    /// Call it once the process has the lock on its directory, so that no earlier process is still granting leases.
+    pub fn after_start() -> Self {
+        Self(Arc::new(Mutex::new(Instant::now() + SERVER_TERM)))
+    }
+
+    /// Resolves when no lease of an earlier run can be in use. Refusing writes until then would not be enough: an old
+    /// disk may bring back a record that a leaseholder saw to be absent, and make it complete by reporting it.
+    pub(crate) fn outlast(&self) -> impl Future<Output = ()> + use<> {
+        sleep_until(if sabotaged(Sabotage::ForgetLeasesAtStart) { Instant::now() } else { *self.0.lock() })
+    }
+
+    /// Allows for a lease that begins now, and returns its end.
+    pub(crate) fn extend(&self) -> Instant {
+        let end = Instant::now() + SERVER_TERM;
+        *self.0.lock() = end;
+        end
+    }
+}
+
 pub(crate) struct Watches {
     horizon: LeaseHorizon,
     sessions: BTreeMap<HolderId, Session>,
     watches: BTreeMap<(WatchId, HolderId), Watch>,
+    /// The bytes that are being recalled, or are about to be changed.
+    changing: BTreeMap<(FileId, u64), Range<u64>>,
+    changes: u64,
     next_sweep: Instant,
 }
 
@@ -34,6 +62,9 @@ struct Watch {
     /// How far the watcher knows the file to reach, if it watches the end.
     end: Option<Reach>,
     own: OwnWrites,
+    kind: Kind,
+    /// When the bytes that were read ahead under it will all be out of use.
+    bytes_expire: Instant,
 }
 
 /// Dropping a sender lets its change be acknowledged.
@@ -56,14 +87,49 @@ impl Told {
     }
 }
 
+/// Keeps bytes from being read ahead until it is dropped, which must be after the step that changes them.
+pub(crate) struct Recall {
+    watches: Arc<Mutex<Watches>>,
+    key: (FileId, u64),
+    /// The notices that have been sent, and when their bytes will be out of use anyway.
+    awaited: Option<(Told, Instant)>,
+}
+
+impl Recall {
+    pub(crate) fn is_finished(&self) -> bool {
+        self.awaited.is_none()
+    }
+}
+
+impl Drop for Recall {
+    fn drop(&mut self) {
+        self.watches.lock().changing.remove(&self.key);
+    }
+}
+
 impl Watches {
     pub(crate) fn new(horizon: LeaseHorizon) -> Self {
-        Self { horizon, sessions: BTreeMap::new(), watches: BTreeMap::new(), next_sweep: Instant::now() }
+        Self {
+            horizon,
+            sessions: BTreeMap::new(),
+            watches: BTreeMap::new(),
+            changing: BTreeMap::new(),
+            changes: 0,
+            next_sweep: Instant::now(),
+        }
     }
 
     /// Call it in the step that reads the records.
     pub(crate) fn extend(&mut self, wanted: Wanted, lookup: &Lookup) -> Answer<()> {
         let range = lookup.chunk + u64::from(lookup.range.start)..lookup.chunk + u64::from(lookup.range.end);
+        let mut changing = self.changing.range((lookup.file, 0)..=(lookup.file, u64::MAX));
+        if wanted.kind == Kind::RecalledFirst
+            && changing.any(|(_, changed)| changed.start < range.end && range.start < changed.end)
+            && !sabotaged(Sabotage::LeaseDespiteWriter)
+        {
+            tracing::debug!(rare = "read lease denied", file = %lookup.file);
+            return Err(Refusal::NoLease);
+        }
         let known = self.watch(wanted, lookup.at, lookup.file)?.range.get_or_insert(range.clone());
         *known = known.start.min(range.start)..known.end.max(range.end);
         Ok(())
@@ -76,11 +142,21 @@ impl Watches {
         Ok(())
     }
 
-    fn watch(&mut self, Wanted { session, serial, own }: Wanted, at: At, file: FileId) -> Answer<&mut Watch> {
-        self.sessions.get_mut(&session).ok_or(Refusal::NotReady)?.epochs.insert(at);
-        self.horizon.extend();
-        let watch = self.watches.entry((WatchId { file, serial }, session));
-        Ok(watch.and_modify(|watch| watch.own = own).or_insert(Watch { range: None, end: None, own }))
+    fn watch(&mut self, wanted: Wanted, at: At, file: FileId) -> Answer<&mut Watch> {
+        let Wanted { session: id, serial, own, kind } = wanted;
+        let session = self.sessions.get_mut(&id).ok_or(Refusal::NotReady)?;
+        session.epochs.insert(at);
+        session.ends = self.horizon.extend();
+        let bytes_expire =
+            if sabotaged(Sabotage::NoLeaseMargin) { Instant::now() + READER_TERM } else { session.ends };
+        let new = Watch { range: None, end: None, own, kind, bytes_expire };
+        let watch = self.watches.entry((WatchId { file, serial }, id)).or_insert(new);
+        // Lookups can overtake each other.
+        if own.writer != watch.own.writer || own.abandoned > watch.own.abandoned {
+            watch.own = own;
+        }
+        watch.bytes_expire = bytes_expire;
+        Ok(watch)
     }
 
     pub(crate) fn release(&mut self, session: HolderId) {
@@ -95,12 +171,14 @@ impl Watches {
         if header.compacted {
             return Told::default();
         }
-        let changed = header.chunk() + u64::from(header.range().start)..header.end();
-        self.tell(header.file, (changed, Cause::Write), written, |end| Reach::from(header) > end)
+        self.tell((header.file, Kind::ToldAfterwards), (bytes_of(header), Cause::Write), written, |end| {
+            Reach::from(header) > end
+        })
     }
 
     /// Call it in the step that stores the event. After a spill, the end must be watched in more groups.
     pub(crate) fn tell_of_event(&mut self, file: FileId, event: &FileEvent) -> Told {
+        let file = (file, Kind::ToldAfterwards);
         match event {
             FileEvent::Truncation(cut) => {
                 self.tell(file, (cut.from..u64::MAX, Cause::Truncation), None, |end| Reach::from(cut) > end)
@@ -112,14 +190,13 @@ impl Watches {
 
     fn tell(
         &mut self,
-        file: FileId,
+        (file, kind): (FileId, Kind),
         (changed, cause): (Range<u64>, Cause),
         written: Option<Version>,
         may_pass: impl Fn(Reach) -> bool,
     ) -> Told {
-        let key = |bound| (WatchId { file, serial: bound }, HolderId(bound));
         let mut told = Vec::new();
-        for (&(id, session), watch) in self.watches.range(key(0)..=key(u64::MAX)) {
+        for (&(id, session), watch) in self.watches.range(keys_of(file)).filter(|(_, it)| it.kind == kind) {
             let is_own = written.is_some_and(|version| watch.own.include(version));
             let Some(session) = self.sessions.get_mut(&session).filter(|_| !is_own) else { continue };
             let bytes =
@@ -175,6 +252,15 @@ impl Watches {
     }
 }
 
+fn keys_of(file: FileId) -> RangeInclusive<(WatchId, HolderId)> {
+    let key = |bound| (WatchId { file, serial: bound }, HolderId(bound));
+    key(0)..=key(u64::MAX)
+}
+
+fn bytes_of(header: &Header) -> Range<u64> {
+    header.chunk() + u64::from(header.range().start)..header.end()
+}
+
 impl Server {
     pub(crate) async fn renew(&self, renew: Renew) -> Answer<Vec<Notice>> {
         let Renew { session, is_first, has_dropped, .. } = renew;
@@ -185,6 +271,42 @@ impl Server {
         }
         let _ = timeout(RENEWAL_WAIT, has_notice.notified()).await;
         self.watches.lock().take_notices(session)
+    }
+
+    /// The result must be finished before the step that stores the record. `written` is as for [`Watches::tell_of_record`].
+    pub(crate) fn recall_record(&self, header: &Header, written: Option<Version>) -> Option<Recall> {
+        (!header.compacted && !sabotaged(Sabotage::WriteUnderLease))
+            .then(|| self.recall(header.file, (bytes_of(header), Cause::Write), written))
+    }
+
+    /// The same for an event, even one that a peer has passed on: an answer would let it return.
+    pub(crate) fn recall_event(&self, file: FileId, event: &FileEvent) -> Option<Recall> {
+        let FileEvent::Truncation(cut) = event else { return None };
+        (!sabotaged(Sabotage::TruncateUnderLease))
+            .then(|| self.recall(file, (cut.from..u64::MAX, Cause::Truncation), None))
+    }
+
+    fn recall(&self, file: FileId, change: (Range<u64>, Cause), written: Option<Version>) -> Recall {
+        let watches = &mut *self.watches.lock();
+        watches.changes += 1;
+        let key = (file, watches.changes);
+        watches.changing.insert(key, change.0.clone());
+        let expiry = watches.watches.range(keys_of(file)).map(|(_, watch)| watch.bytes_expire).max();
+        let told = watches.tell((file, Kind::RecalledFirst), change, written, |_| false);
+        Recall {
+            watches: self.watches.clone(),
+            key,
+            awaited: Some(told).filter(|it| !it.is_empty()).zip(expiry),
+        }
+    }
+
+    pub(crate) async fn finish_recall(&self, recall: Option<Recall>) -> Option<Recall> {
+        let mut recall = recall?;
+        if let Some((told, expiry)) = recall.awaited.take() {
+            tracing::debug!(rare = "read lease recalled", file = %recall.key.0);
+            let _has_run_out = timeout_at(expiry, self.await_watchers(told)).await;
+        }
+        Some(recall)
     }
 
     /// Returns once each watcher has dropped the bytes, or has had a term in which to do so.
@@ -205,18 +327,31 @@ mod tests {
 
     use super::*;
 
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_opens_again_waits_only_for_the_leases_that_it_granted() {
+        let horizon = LeaseHorizon::after_start();
+        let wait = async || {
+            let began = Instant::now();
+            horizon.outlast().await;
+            began.elapsed()
+        };
+        assert_eq!((wait().await, wait().await), (SERVER_TERM, Duration::ZERO));
+        horizon.extend();
+        assert_eq!(wait().await, SERVER_TERM);
+    }
+
     #[test]
     fn a_watcher_is_told_of_its_own_write_only_if_it_had_given_that_up() {
         let (mut watches, session, file) =
             (Watches::new(LeaseHorizon::after_start()), HolderId(1), FileId(7));
         watches.renew(Renew { session, is_first: true, has_dropped: true, ended: Vec::new() }).unwrap();
         let (at, columns) = (At { group: GroupId(0), epoch: Epoch::FIRST }, Seats::default());
-        let lookup = Lookup { at, file, chunk: 0, range: 0..10, columns, floor: None, lease: None };
+        let lookup = Lookup { at, file, chunk: 0, range: 0..10, columns, floor: None };
         let own = OwnWrites { writer: WriterId(1), abandoned: 5 };
-        watches.extend(Wanted { session, serial: 1, own }, &lookup).unwrap();
+        watches.extend(Wanted { session, serial: 1, own, kind: Kind::ToldAfterwards }, &lookup).unwrap();
         let mut notices = |writer, counter| {
             let version = Version { writer: WriterId(writer), counter, ..Version::default() };
-            watches.tell(file, (0..1, Cause::Write), Some(version), |_| false).0.len()
+            watches.tell((file, Kind::ToldAfterwards), (0..1, Cause::Write), Some(version), |_| false).0.len()
         };
         assert_eq!([notices(1, 5), notices(1, 6), notices(2, 6)], [1, 0, 1]);
     }

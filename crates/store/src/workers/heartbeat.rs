@@ -45,7 +45,7 @@ async fn register(server: &Arc<Server>) -> Result<()> {
         let shards = server.seats.lock().shards();
         if !shards.is_empty() {
             // Waiting before the registration spares the groups a member that is listed as up and answers nothing.
-            outlast_read_leases(server).await;
+            server.config.lease_horizon.outlast().await;
         }
         let (address, domain) = (config.address.clone(), config.domain.clone());
         let register = Register {
@@ -66,7 +66,7 @@ async fn register(server: &Arc<Server>) -> Result<()> {
                 keep_stamp(server, registered.stamp)?;
                 if !registered.groups.is_empty() {
                     // A server that has lost its shards may have granted leases too.
-                    outlast_read_leases(server).await;
+                    server.config.lease_horizon.outlast().await;
                 }
                 server.capabilities_off.store(registered.capabilities_off, Relaxed);
                 server.begin_run(registered.account, registered.stamp.era)?;
@@ -83,11 +83,6 @@ async fn register(server: &Arc<Server>) -> Result<()> {
         }
         sleep(RETRY).await;
     }
-}
-
-async fn outlast_read_leases(server: &Server) {
-    let leases_ended = server.leases.lock().outlast_earlier_run();
-    leases_ended.await;
 }
 
 /// Tells a service that has gone back all that this server remembers. Returns the stamp to register with, unless a

@@ -98,9 +98,9 @@ impl Server {
     pub(crate) async fn fill(&self, Fill { at, header, floor }: Fill, fragment: Bytes) -> Answer<()> {
         self.check_fragment(at, &header, &fragment)?;
         self.engine.room().await;
+        let _recalled = self.finish_recall(self.recall_record(&header, None)).await;
         let filled = self.on_file(at, header.file, |member, shard| {
-            if let Err(refusal) = member.admit_record().and_then(|()| self.leases.lock().admit_fill(&header))
-            {
+            if let Err(refusal) = member.admit_record() {
                 return Ok(Err(refusal));
             }
             // The fill raises it, which tells later settlers that a compaction there would hide this record.

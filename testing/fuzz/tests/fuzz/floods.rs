@@ -51,7 +51,7 @@ fn a_pile_of_unfinished_writes_is_settled_and_never_sent() {
         }
 
         let (at, columns) = (group.at(), Default::default());
-        let lookup = Lookup { at, file, chunk: 0, range: piece.range, columns, floor: None, lease: None };
+        let lookup = Lookup { at, file, chunk: 0, range: piece.range, columns, floor: None };
         assert!(matches!(ask_one(&site, lookup, Vec::new()).await, Err(Refusal::NotReady)));
         let extents = ask_one(&site, Measure { file, groups: vec![at] }, Vec::new()).await;
         assert!(matches!(extents.as_deref(), Ok([Err(Refusal::NotReady)])), "{extents:?}");

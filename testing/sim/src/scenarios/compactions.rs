@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use protocol::cluster::{FetchGroups, Retire, Retirement};
-use protocol::read_lease::SERVER_TERM;
 use protocol::status::Health;
+use protocol::watch::SERVER_TERM;
 use protocol::{FileEvent, Seat, Version};
 use simhost::{Dice, Node};
 use tokio::time::{sleep, timeout};

@@ -49,7 +49,6 @@ fn a_record_that_is_demanded_just_as_it_is_dropped_is_not_counted_as_undecided_f
             range: piece.range,
             columns: Seats::default(),
             floor: None,
-            lease: None,
         };
         let (found, _) = servers.ask(&group, holder, lookup, Bytes::new()).await.expect("it is up");
         let demand = Decide { group: group.id, header: found.records[0].header.clone(), is_for_size: false };

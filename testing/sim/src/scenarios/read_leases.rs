@@ -67,7 +67,6 @@ async fn beside_a_paused_reader(reader: &mut Reader, change: impl Future<Output 
     reader.read_on().await;
 }
 
-/// The second reader comes when the file gets no leases any more.
 pub(crate) async fn write(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     let writer = writer_of_a_new_file(cluster, workload).await;
     for number in 0..2 {
@@ -122,8 +121,26 @@ pub(crate) async fn replacement(cluster: &Cluster, workload: &Workload) -> Resul
     Ok(())
 }
 
+/// A second reader comes while the write waits for the first. No recall would reach it.
+pub(crate) async fn reader_during_a_recall(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let writer = writer_of_a_new_file(cluster, workload).await;
+    let (mut first, mut second) =
+        (Reader::new(cluster, workload, 0).await, Reader::new(cluster, workload, 1).await);
+    first.read_ahead().await;
+    first.machine.pause();
+    let read = async {
+        sleep(SECOND).await;
+        second.read_ahead().await;
+    };
+    join(writer.write(0, SIZE), read).await.0.expect("it outwaits the lease");
+    second.read_on().await;
+    first.read_on().await;
+    Ok(())
+}
+
 /// A new reader comes before each lease has run out.
-pub(crate) async fn one_reader_after_another(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+#[cfg(test)]
+async fn one_reader_after_another(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     let writer = writer_of_a_new_file(cluster, workload).await;
     let mut readers = Vec::new();
     let read = async {
@@ -207,7 +224,7 @@ mod tests {
     use super::*;
     use crate::scenario::stage;
 
-    const REFUSED: &str = "change refused under a read lease";
+    const RECALLED: &str = "read lease recalled";
 
     /// Each seed must pass, and one at least must take the rare path.
     fn passes(path: &str, trouble: impl AsyncFn(&Cluster, &Workload) -> Result<(), Failure>) {
@@ -220,8 +237,8 @@ mod tests {
 
     #[test]
     fn a_paused_reader_with_a_slow_clock_sees_a_write_and_a_truncate() {
-        passes(REFUSED, write);
-        passes(REFUSED, truncate);
+        passes(RECALLED, write);
+        passes(RECALLED, truncate);
     }
 
     #[test]
@@ -261,13 +278,70 @@ mod tests {
 
     #[test]
     fn leases_outlast_a_restart_and_a_replacement() {
-        passes(REFUSED, restart);
-        passes(REFUSED, replacement);
+        passes(RECALLED, restart);
+        passes(RECALLED, replacement);
     }
 
     #[test]
     fn a_reader_sees_its_own_write_which_does_not_wait() {
         passes("read from read-ahead", own_write);
+    }
+
+    #[test]
+    fn no_lease_is_granted_on_bytes_that_are_being_recalled() {
+        passes("read lease denied", reader_during_a_recall);
+    }
+
+    #[test]
+    fn a_reader_that_runs_holds_no_write_up_and_goes_on_reading_ahead() {
+        passes(RECALLED, async |cluster, workload| {
+            let writer = writer_of_a_new_file(cluster, workload).await;
+            let mut reader = Reader::new(cluster, workload, 0).await;
+            for _ in 0..5 {
+                reader.read_ahead().await;
+                write_within(&writer, SECOND / 2).await?;
+                reader.read_on().await;
+            }
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn a_strided_reader_is_fetched_for_and_sees_a_write() {
+        passes("read from read-ahead", async |cluster, workload| {
+            let writer = writer_of_a_new_file(cluster, workload).await;
+            let mut reader = Reader::new(cluster, workload, 0).await.worker;
+            reader.create("a", false).await.expect("all is well");
+            for (nth, offset) in (0..SIZE).step_by(25).enumerate() {
+                reader.read(offset, CALL).await.expect("all is well");
+                if nth == 5 {
+                    write_within(&writer, SECOND / 2).await?;
+                }
+            }
+            Ok(())
+        });
+    }
+
+    /// The last descriptor reads while its node is cut off.
+    #[test]
+    fn descriptors_of_one_node_share_the_bytes_that_two_of_them_have_read() {
+        passes("read from read-ahead", async |cluster, workload| {
+            writer_of_a_new_file(cluster, workload).await;
+            let Reader { worker, machine } = Reader::new(cluster, workload, 0).await;
+            let (client, mut files, mut seen) = (&worker.client, Vec::new(), Vec::new());
+            for _ in 0..3 {
+                let opened =
+                    client.create(client::namespace::ROOT, b"a", Default::default(), Default::default());
+                files.push(opened.await.expect("all is well").handle);
+            }
+            for (nth, file) in files.iter().enumerate() {
+                crate::traps::set_paths(cluster, nth < 2, std::slice::from_ref(&machine), &servers(cluster));
+                seen.push(file.read(0, SIZE as usize).await.expect("the last needs no server"));
+            }
+            crate::traps::set_paths(cluster, true, &[machine], &servers(cluster));
+            assert!(seen[0].len() == SIZE as usize && seen[0] == seen[2]);
+            Ok(())
+        });
     }
 
     #[test]

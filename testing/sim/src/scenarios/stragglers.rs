@@ -6,7 +6,7 @@ use checker::Call;
 use client::namespace::{OpenOptions, Permissions, ROOT, Striping};
 use futures::FutureExt;
 use futures::future::join;
-use protocol::read_lease::SERVER_TERM;
+use protocol::watch::SERVER_TERM;
 use simhost::{Dice, Latency, Node};
 use tokio::time::{Instant, sleep, timeout};
 

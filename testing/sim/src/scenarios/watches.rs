@@ -56,7 +56,11 @@ impl Scene {
         let reader =
             workload.worker_on(cluster, &machine).await.client.open(writer.id()).await.expect("all is well");
         let page = Arc::<Page>::default();
-        let watch = Arc::new(Watcher::default().watch(writer.id(), page.clone()));
+        let watch = Arc::new(Watcher::default().watch(
+            writer.id(),
+            protocol::watch::Kind::ToldAfterwards,
+            page.clone(),
+        ));
         Self { client, writer, reader, page, watch }
     }
 

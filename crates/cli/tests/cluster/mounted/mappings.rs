@@ -13,9 +13,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use harness::{Cluster, Node, Plan, wait_until};
-use protocol::read_lease::SERVER_TERM;
+use protocol::watch::SERVER_TERM;
 use protocol::watch::WATCHER_TERM;
 use rustix::fs::{Access, AtFlags, StatxFlags};
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::odd_mounts::OddMount;
 use super::stalls::is_in_own_stat;
@@ -241,10 +242,15 @@ fn a_mapping_reaches_as_far_as_a_stat_has_said_though_an_eviction_came_between()
     assert_eq!((size, mapper.look(FAR)), (FAR + 3, "far".into()));
 }
 
+/// The mount cannot see the mapper. Otherwise it would watch the file's end, and need no `stat` of its own.
 #[test]
-fn the_kernel_keeps_the_size_of_a_mapped_file_though_the_servers_stall_at_the_mounts_own_stat() {
+fn as_root_the_kernel_keeps_the_size_of_a_mapped_file_though_the_servers_stall_at_the_mounts_own_stat() {
     let (cluster, done) = (launch(&["--deadline", "1h"]), AtomicBool::new(false));
-    let [here, there] = on_both(&cluster, "file");
+    let blind =
+        OddMount::start(&cluster, r#"exec unshare --pid --fork --kill-child "$2" mount --deadline 1h "$1""#);
+    let (here, there, daemon) =
+        (blind.join("file"), cluster.mount_points()[1].join("file"), blind.blind_daemon());
+    let signal = |signal| kill_process(Pid::from_raw(daemon as i32).unwrap(), signal).unwrap();
     let (writer, reader) = (with_old_bytes(&there), File::open(&here).unwrap());
     writer.set_len(FAR).unwrap();
     let mut mapper = Mapper::start(&here, libc::MAP_PRIVATE);
@@ -258,12 +264,13 @@ fn the_kernel_keeps_the_size_of_a_mapped_file_though_the_servers_stall_at_the_mo
         });
         let is_caught = || {
             thread::sleep(Duration::from_micros(50));
-            cluster.pause(Node::Mount(0)).unwrap();
-            let is_caught = is_in_own_stat(&cluster);
+            signal(Signal::STOP);
+            thread::sleep(Duration::from_millis(1));
+            let is_caught = is_in_own_stat(daemon);
             if is_caught {
                 freeze(&cluster);
             }
-            cluster.resume(Node::Mount(0));
+            signal(Signal::CONT);
             if is_caught {
                 // Longer than the mount waits for one `stat`. The page is evicted meanwhile.
                 thread::sleep(Duration::from_secs(6));

@@ -24,7 +24,7 @@ os.execvp(sys.argv[1], sys.argv[1:])'"#
 
 /// One more mount of a cluster, until it is dropped.
 pub struct OddMount {
-    _process: Running,
+    process: Running,
     directory: TempDir,
 }
 
@@ -51,7 +51,7 @@ impl OddMount {
         let is_mounted =
             || Ok(rustix::fs::statfs(&point).is_ok_and(|it| it.f_type == libc::FUSE_SUPER_MAGIC));
         wait_until("a mount to be made", is_mounted).unwrap();
-        OddMount { _process: process, directory }
+        OddMount { process, directory }
     }
 
     /// Moves the directory above the mount point for the length of `work`, so that the mount point leads nowhere.
@@ -61,6 +61,12 @@ impl OddMount {
         let outcome = work();
         std::fs::rename(away, home).unwrap();
         outcome
+    }
+
+    /// The daemon of a [blind](Self::blind) mount.
+    pub fn blind_daemon(&self) -> u32 {
+        let children = format!("/proc/{0}/task/{0}/children", self.process.id());
+        std::fs::read_to_string(children).unwrap().trim().parse().unwrap()
     }
 
     pub fn join(&self, name: &str) -> PathBuf {

@@ -132,8 +132,8 @@ fn known_bug_u1_calls_that_queue_for_a_directory_fail_within_two_deadlines() {
 }
 
 /// Whether a thread of the mount is waiting for the mount itself to answer a `stat`.
-pub(super) fn is_in_own_stat(cluster: &Cluster) -> bool {
-    let threads = fs::read_dir(format!("/proc/{}/task", cluster.pid(Node::Mount(0)).unwrap())).unwrap();
+pub(super) fn is_in_own_stat(mount: u32) -> bool {
+    let threads = fs::read_dir(format!("/proc/{mount}/task")).unwrap();
     threads.flatten().any(|thread| {
         let [doing, place] =
             ["syscall", "wchan"].map(|file| fs::read_to_string(thread.path().join(file)).unwrap_or_default());
@@ -157,7 +157,7 @@ fn a_seek_finds_a_truncated_end_though_the_mount_is_paused_while_it_tells_the_ke
             // The step is short, so the mount runs for only a moment between two pauses.
             thread::sleep(Duration::from_micros(50));
             cluster.pause(Node::Mount(0)).unwrap();
-            let is_caught = is_in_own_stat(&cluster);
+            let is_caught = is_in_own_stat(cluster.pid(Node::Mount(0)).unwrap());
             if is_caught {
                 // Longer than the mount waits for a look at a caller.
                 thread::sleep(Duration::from_secs(6));

@@ -35,7 +35,7 @@ fn contents() -> Vec<u8> {
 fn await_stored_everywhere(trial: &Trial) -> Result<()> {
     let is_stored_in = |Probe { runtime, servers, file, .. }: &Probe, group: &Group| {
         let (at, file, range, columns) = (group.at(), *file, 0..FILE_BYTES as u32, Seats::default());
-        let lookup = Lookup { at, file, chunk: 0, range, columns, floor: None, lease: None };
+        let lookup = Lookup { at, file, chunk: 0, range, columns, floor: None };
         group.members.iter().all(|member| {
             let reply =
                 runtime.block_on(servers.ask_at(group, &member.address, lookup.clone(), Bytes::new()));

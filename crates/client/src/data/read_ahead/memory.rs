@@ -34,6 +34,11 @@ pub(super) struct Charge {
 }
 
 impl Memory {
+    /// How many bytes a file may keep that have been read already. It falls to none as half of the memory fills.
+    pub(super) fn spare(&self) -> u64 {
+        (BYTES_MAX / 2).saturating_sub(self.0.lock().values().map(|account| account.usage.bytes).sum()) as u64
+    }
+
     pub(super) fn add_window(self: &Arc<Self>, user: u32) -> Charge {
         self.0.lock().entry(user).or_default().usage.windows += 1;
         Charge { memory: self.clone(), user, usage: Usage { windows: 1, bytes: 0 } }

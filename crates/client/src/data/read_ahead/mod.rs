@@ -1,60 +1,42 @@
-//! Read-ahead: once a descriptor's reads run in sequence, the bytes ahead of them are fetched in large blocks.
+//! Read-ahead: once a descriptor's reads follow a pattern, the bytes ahead of them are fetched in blocks.
 //!
-//! Each block is fetched under a short lease from its storage servers ([`protocol::read_lease`]), which refuse all
-//! changes to it meanwhile, even this client's own. So a read from a block is never stale. Everything else here is for
-//! speed: this file finds the runs, sizes their `window`s, and gives leases back before they can delay a writer.
-//! `memory` bounds the blocks of all files together, and `buffers` recycles the large ones. A `timekeeper` counts
-//! the leases for a machine whose own clocks may stop.
+//! Each block is fetched under a [watch](protocol::watch), which its storage servers recall before they store any change
+//! to it. This client drops what it writes by itself. So a read from a block is never stale. A block is used for one
+//! [`READER_TERM`] at most, so a writer never waits longer for a reader that is silent.
 //!
-//! Leases are not renewed. A window holds no more than its reader consumes in a quarter of a term, and a reader that
-//! pauses starts again with a small one.
+//! `runs` finds the patterns, and `blocks` holds the bytes. `memory` bounds the blocks of all files together, and
+//! `buffers` recycles the large ones. A `timekeeper` counts the term for a machine whose own clocks may stop.
 
+mod blocks;
 mod buffers;
 mod memory;
+mod runs;
 mod timekeeper;
-mod window;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use host::Task;
+use layout::Layout;
 use parking_lot::Mutex;
-use protocol::read_lease::{CONTENTION_PAUSE, READER_TERM};
+use protocol::watch::{Kind, READER_TERM};
 use protocol::{Sabotage, sabotaged};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
+use self::blocks::{Blocks, Part};
 pub(crate) use self::memory::Memory;
-use self::window::{Block, Sizes, Window};
-use crate::File;
+use self::runs::{Run, Runs};
+use crate::{Cache, Cause, File};
 
-/// A run gets a window with this call at the earliest. Two adjacent reads are often a header and its body.
-const CALLS_MIN: u32 = 3;
 /// A larger call is spread over enough servers as it is.
 const CALL_MAX: u64 = 4 << 20;
-/// The most runs of one descriptor that are followed, for threads that share it.
-const RUNS_MAX: usize = 8;
-/// A window is as long as its run so far, up to this.
-const AHEAD_QUICKLY: u64 = 1 << 20;
-/// Beyond that it is this fraction of the run, because what lies ahead when the run ends was fetched in vain.
-const AHEAD_DIVISOR: u64 = 32;
-/// The same for a run from the start of the file. It usually goes on to the end, where nothing lies ahead.
-const AHEAD_DIVISOR_FROM_START: u64 = 4;
-const AHEAD_MAX: u64 = 24 << 20;
-/// A window holds what its reader consumes in this time, at most.
-const AHEAD_TIME: Duration = Duration::from_millis(500);
-/// A lookup costs about as much CPU as a megabyte of its bytes, so blocks grow until one covers the usual chunk.
-const BLOCK_MAX: u64 = 4 << 20;
-/// A block may be longer than the window, up to this fraction of the run...
-const BLOCK_DIVISOR: u64 = 8;
-/// ...if its reader consumes this many in [`AHEAD_TIME`]. A slower reader is probably short of bandwidth and not of
-/// CPU, so it would lose more by the bytes that a long block fetches in vain than it would gain.
-const BLOCKS_PER_AHEAD_TIME: u64 = 4;
-/// A window is dropped after one or two of these without a read.
-const IDLE_CHECK: Duration = Duration::from_millis(400);
-
-const _: () = assert!(AHEAD_TIME.as_millis() * 4 <= READER_TERM.as_millis());
+/// How often the blocks and windows that are out of use are given back.
+const TIDY_INTERVAL: Duration = Duration::from_millis(400);
 
 /// The read-ahead of one open file.
 #[derive(Default)]
@@ -62,35 +44,35 @@ pub(crate) struct ReadAhead(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// By descriptor, the most recently used first.
-    runs: BTreeMap<u64, VecDeque<Run>>,
-    /// The source of ids for descriptors and runs.
+    /// By descriptor.
+    runs: BTreeMap<u64, Runs>,
+    blocks: Blocks,
+    /// This client's writes that are under way. No server recalls anything for those, so their bytes are not fetched.
+    writes: BTreeMap<u64, Range<u64>>,
+    /// The source of ids for descriptors and writes.
     counter: u64,
-    /// This client's writes that are under way. A new lease might make them wait.
-    writes: usize,
-    /// No window is opened before this.
-    paused_until: Option<Instant>,
+    /// It runs while there are windows or blocks.
+    tidying: Option<Task>,
 }
 
-/// Reads that have each begun where the last one ended.
-struct Run {
-    id: u64,
-    began: Instant,
-    /// Where the last read ended.
-    position: u64,
-    bytes: u64,
-    calls: u32,
-    window: Option<Box<Window>>,
-}
-
-/// One descriptor's part in the read-ahead. Dropping it gives the descriptor's leases back.
+/// One descriptor's part in the read-ahead.
 pub(crate) struct Reader {
     read_ahead: Arc<ReadAhead>,
     id: u64,
 }
 
-/// Keeps read-ahead off until it is dropped.
-pub(crate) struct WriteGuard(Arc<ReadAhead>);
+/// Keeps a write's bytes from being fetched until it is dropped.
+pub(crate) struct WriteGuard<'a>(&'a ReadAhead, u64);
+
+/// Takes the servers' recalls. The blocks own their watch, which owns this.
+struct Recalls(Weak<ReadAhead>);
+
+impl Cache for Recalls {
+    fn evict(self: Arc<Self>, range: Range<u64>, _: Cause) -> BoxFuture<'static, ()> {
+        self.0.upgrade().inspect(|it| it.0.lock().blocks.evict(&range));
+        ready(()).boxed()
+    }
+}
 
 impl ReadAhead {
     pub(crate) fn new_reader(self: &Arc<Self>) -> Reader {
@@ -99,38 +81,41 @@ impl ReadAhead {
         Reader { read_ahead: self.clone(), id: state.counter }
     }
 
-    /// Ends every run, which drops its bytes and gives its leases back.
-    pub(crate) fn stop(&self) {
-        let mut state = self.0.lock();
-        if sabotaged(Sabotage::ReleaseBeforeDropping) {
-            let windows = state.runs.values().flatten().filter_map(|run| run.window.as_deref());
-            return windows.for_each(Window::release_early);
+    /// Call it before a record is sent.
+    pub(crate) fn begin_write(&self, range: Range<u64>) -> WriteGuard<'_> {
+        let state = &mut *self.0.lock();
+        if !sabotaged(Sabotage::KeepOverOwnWrite) {
+            state.blocks.evict(&range);
         }
-        state.runs.clear();
+        state.counter += 1;
+        state.writes.insert(state.counter, range);
+        WriteGuard(self, state.counter)
     }
 
-    /// Gives the leases back, so that a write of this client's does not have to wait for them.
-    pub(crate) fn begin_write(self: &Arc<Self>) -> WriteGuard {
-        self.0.lock().writes += 1;
-        self.stop();
-        WriteGuard(self.clone())
+    /// Blocks stay below the size that is known, so this first measures the file if it `needs_size`.
+    fn start_tidying(self: &Arc<Self>, file: &File, needs_size: bool) -> Task {
+        let (read_ahead, host, file) = (self.clone(), file.servers().host(), file.without_descriptor());
+        host.spawn(async move {
+            if needs_size && let Ok(Err(error)) = tokio::time::timeout(READER_TERM, file.measure()).await {
+                tracing::debug!(%error, file = %file.id(), "cannot measure a file to read ahead in it");
+            }
+            loop {
+                sleep(TIDY_INTERVAL).await;
+                let (now, state) = (file.servers().host().uptime(), &mut *read_ahead.0.lock());
+                state.runs.values_mut().for_each(|runs| runs.retain(|run| now < run.last_time + READER_TERM));
+                state.blocks.tidy(now, file.servers().read_ahead_memory().spare());
+                if state.blocks.is_empty() && state.all_runs().all(|run| run.window.is_none()) {
+                    state.tidying = None;
+                    return;
+                }
+            }
+        })
     }
+}
 
-    /// A server has denied a lease, so a writer is probably waiting for the others.
-    fn yield_to_writer(&self) {
-        self.pause(CONTENTION_PAUSE);
-        self.stop();
-    }
-
-    fn pause(&self, time: Duration) {
-        let paused_until = &mut self.0.lock().paused_until;
-        *paused_until = Some(Instant::now() + time).max(*paused_until);
-    }
-
-    fn end_run_if(&self, reader: u64, run: u64, condition: impl Fn(&mut Run) -> bool) {
-        if let Some(runs) = self.0.lock().runs.get_mut(&reader) {
-            runs.retain_mut(|other| other.id != run || !condition(other));
-        }
+impl State {
+    fn all_runs(&self) -> impl Iterator<Item = &Run> {
+        self.runs.values().flat_map(Runs::iter)
     }
 }
 
@@ -138,99 +123,123 @@ impl Reader {
     /// Takes note of a read, and answers it if its bytes were fetched ahead. Otherwise the caller must read them.
     pub(crate) async fn read(&self, file: &File, offset: u64, len: usize) -> Option<Vec<Bytes>> {
         let read = offset..offset.checked_add(len as u64)?;
-        let (run, blocks) = self.advance(file, &read)?;
-        let parts = window::parts(blocks, &read).await;
-        match &parts {
-            Some(_) => tracing::debug!(rare = "read from read-ahead"),
-            None => self.read_ahead.end_run_if(self.id, run, |_| true),
+        let bytes = blocks::bytes(&self.advance(file, &read)?, &read).await;
+        if bytes.is_some() {
+            tracing::debug!(rare = "read from read-ahead");
+        } else {
+            let State { runs, blocks, .. } = &mut *self.read_ahead.0.lock();
+            blocks.evict(&read);
+            runs.remove(&self.id).iter().flat_map(Runs::iter).for_each(|run| blocks.evict(&run.ahead()));
+            blocks.choose_other_timekeepers();
+        }
+        bytes
+    }
+
+    /// Adds a read to its run, and fetches ahead of that. Returns the blocks of the read.
+    fn advance(&self, file: &File, read: &Range<u64>) -> Option<Vec<Part>> {
+        let (threshold, memory) =
+            (file.servers().options().read_ahead_after?, file.servers().read_ahead_memory());
+        if !(1..=CALL_MAX).contains(&(read.end - read.start)) {
+            return None;
+        }
+        let (size, state) = (file.known_size(), &mut *self.read_ahead.0.lock());
+        let now = file.servers().host().uptime();
+        let is_shared = state.runs.keys().any(|&other| other != self.id);
+        let mut parts = state.blocks.take(read, now);
+        // Ranks that read the same bytes will probably be followed by more.
+        let is_repeated = parts.is_none()
+            && state.runs.iter().filter(|(id, _)| **id != self.id).any(|(_, runs)| {
+                runs.iter().any(|run| run.has_read(read.start) && now < run.last_time + READER_TERM)
+            });
+        if parts.as_ref().is_none_or(|parts| parts[0].is_consumed()) {
+            state.blocks.tidy(now, if is_shared { memory.spare() } else { 0 });
+        }
+        let run = state.runs.entry(self.id).or_default().advance(read, now);
+        if run.window.is_none() && (is_repeated || run.is_established(threshold)) {
+            run.window = Some(memory.add_window(file.user()));
+            let needs_size = read.end.saturating_add(runs::AHEAD_MAX) > size;
+            state.tidying.get_or_insert_with(|| self.read_ahead.start_tidying(file, needs_size));
+        }
+        if parts.is_none() {
+            run.fetched_to = read.start;
+        }
+        let is_written =
+            |range: &Range<u64>| state.writes.values().any(|it| it.start < range.end && range.start < it.end);
+        self.fetch_ahead(file, size, run, &mut state.blocks, is_written);
+        if parts.is_none() {
+            parts = state.blocks.take(read, now);
         }
         parts
     }
 
-    /// Adds a read to its run, and moves the run's window on. Returns the run's id, and the blocks of the read.
-    fn advance(&self, file: &File, read: &Range<u64>) -> Option<(u64, Vec<Block>)> {
-        let threshold = file.servers().options().read_ahead_after?;
-        if !(1..=CALL_MAX).contains(&(read.end - read.start)) {
-            return None;
+    /// Fetches what is missing of a run's last read and of the bytes ahead of it. `None` if it had to stop short.
+    fn fetch_ahead(
+        &self,
+        file: &File,
+        size: u64,
+        run: &mut Run,
+        blocks: &mut Blocks,
+        is_written: impl Fn(&Range<u64>) -> bool,
+    ) -> Option<()> {
+        let (window, sizes, read) = (run.window.as_ref()?, run.sizes(), run.last.clone());
+        // A block on its way is charged twice, so the window must stay under half of its share.
+        let (room, call) = (window.window_share() as u64 * 2 / 5, read.end - read.start);
+        let ahead = sizes.ahead.min(room);
+        // A power of two divides the usual chunk, which then leaves no short block at its end.
+        let length = (1 << sizes.block.min(room).max(1).ilog2()).max(call);
+        let (stride, is_strided) = (call.saturating_add(run.gap), run.gap > 0);
+        let limit = match is_strided {
+            true => read.end.saturating_add((ahead / call).saturating_mul(stride)),
+            false => read.end.saturating_add(ahead - length.min(ahead) / 2),
+        };
+        // Strides are fetched in bursts, so that their requests share packets and wake-ups.
+        if is_strided && run.fetched_to > read.end.midpoint(limit) {
+            return Some(());
         }
-        let (now, size) = (Instant::now(), file.known_size());
-        let State { runs, counter, writes, paused_until } = &mut *self.read_ahead.0.lock();
-        let runs = runs.entry(self.id).or_insert_with(|| VecDeque::with_capacity(1));
-        let continued = runs.iter().position(|run| run.is_continued_at(read.start));
-        let continued = continued.and_then(|nth| runs.remove(nth)).filter(|run| {
-            !run.window.as_ref().is_some_and(|window| window.has_expired(file.servers().host().uptime()))
-        });
-        let mut run = continued.unwrap_or_else(|| {
-            *counter += 1;
-            Run { id: *counter, began: now, position: 0, bytes: 0, calls: 0, window: None }
-        });
-        let may_open = *writes == 0 && paused_until.is_none_or(|until| now >= until);
-        run.calls = run.calls.saturating_add(1);
-        if run.window.is_none() && may_open && run.calls >= CALLS_MIN && run.bytes >= threshold {
-            run.window = Some(Box::new(self.open_window(file, run.id, read.end + AHEAD_MAX > size)));
-        }
-        (run.position, run.bytes) = (read.end, run.bytes + (read.end - read.start));
-
-        let (id, sizes) = (run.id, run.sizes(now));
-        let blocks = run.window.as_mut().and_then(|window| {
-            window.extend(file, read, sizes, size);
-            window.blocks_for(read)
-        });
-        // A reader that reaches the end gives its leases back at once, because its close may be reported late.
-        let is_at_end = run.window.is_some() && read.start < size && size <= read.end;
-        if !is_at_end {
-            runs.truncate(RUNS_MAX - 1);
-            runs.push_front(run);
-        }
-        Some((id, blocks?))
-    }
-
-    /// A lease beyond the end of the file would delay an appender, so a window stays below the size that is known.
-    fn open_window(&self, file: &File, run: u64, needs_size: bool) -> Window {
-        let (reader, file_for_task) = (self.id, file.without_descriptor());
-        let idle_check = file.servers().host().spawn(async move {
-            let file = file_for_task;
-            if needs_size && let Err(error) = file.measure().await {
-                tracing::debug!(%error, file = %file.id(), "cannot measure a file to read ahead in it");
+        loop {
+            let mut start = run.fetched_to.max(read.start);
+            if is_strided {
+                start = read.start.checked_add((start - read.start).checked_next_multiple_of(stride)?)?;
             }
-            // Ending the run drops the window, which cancels this task.
-            loop {
-                sleep(IDLE_CHECK).await;
-                file.read_ahead().end_run_if(reader, run, Run::is_idle);
+            if start >= limit.min(size) {
+                return Some(());
             }
-        });
-        Window::new(file, idle_check)
+            let gap = blocks.next_gap(start);
+            if gap.start > start {
+                run.fetched_to = gap.start;
+                continue;
+            }
+            let end = if is_strided { start + call } else { block_end(file.layout(), start, length) };
+            let range = Some(start..end.min(gap.end).min(size)).filter(|range| !is_written(range))?;
+            let watch = blocks.watch().unwrap_or_else(|| {
+                let recalls = Arc::new(Recalls(Arc::downgrade(&self.read_ahead)));
+                Arc::new(file.servers().watcher().watch(file.id(), Kind::RecalledFirst, recalls))
+            });
+            blocks.fetch(file, watch, window, range.clone())?;
+            run.fetched_to = range.end;
+        }
     }
 }
 
-impl Run {
-    fn is_continued_at(&self, offset: u64) -> bool {
-        offset == self.position || self.window.as_ref().is_some_and(|window| window.contains(offset))
-    }
-
-    fn sizes(&self, now: Instant) -> Sizes {
-        let divisor = if self.position <= self.bytes { AHEAD_DIVISOR_FROM_START } else { AHEAD_DIVISOR };
-        let by_length = (self.bytes / divisor).clamp(self.bytes.min(AHEAD_QUICKLY), AHEAD_MAX);
-        let by_pace =
-            self.bytes as f64 * AHEAD_TIME.div_duration_f64((now - self.began).max(Duration::from_micros(1)));
-        let ahead = by_length.min(by_pace as u64);
-        let block_for_fast_reader = (self.bytes / BLOCK_DIVISOR).min(by_pace as u64 / BLOCKS_PER_AHEAD_TIME);
-        Sizes { ahead, block: ahead.max(block_for_fast_reader).min(BLOCK_MAX) }
-    }
-
-    fn is_idle(&mut self) -> bool {
-        self.window.as_mut().is_some_and(|window| window.is_idle(self.position))
-    }
+/// Where a block of up to `length` bytes ends. Each chunk that a block touches costs a lookup at k servers, so a block
+/// stops at the last edge of a chunk that it would cross.
+fn block_end(layout: &Layout, start: u64, length: u64) -> u64 {
+    let edge = layout.piece_at((start + length).min(layout::MAX_FILE_SIZE - 1)).chunk.start;
+    if edge > start { edge } else { start + length }
 }
 
 impl Drop for Reader {
     fn drop(&mut self) {
-        self.read_ahead.0.lock().runs.remove(&self.id);
+        let state = &mut *self.read_ahead.0.lock();
+        state.runs.remove(&self.id);
+        if state.runs.is_empty() {
+            (state.blocks, state.tidying) = Default::default();
+        }
     }
 }
 
-impl Drop for WriteGuard {
+impl Drop for WriteGuard<'_> {
     fn drop(&mut self) {
-        self.0.0.lock().writes -= 1;
+        self.0.0.lock().writes.remove(&self.1);
     }
 }

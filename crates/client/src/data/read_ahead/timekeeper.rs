@@ -16,8 +16,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use protocol::quorum::read_quorum;
-use protocol::read_lease::READER_TERM;
 use protocol::store::{Clock, ReadClock};
+use protocol::watch::READER_TERM;
 use protocol::{GroupId, ServerId};
 use tokio::time::{Instant, timeout};
 

@@ -30,6 +30,7 @@ use futures::future::{BoxFuture, OptionFuture, join_all};
 use layout::MAX_FILE_SIZE;
 use parking_lot::Mutex;
 use protocol::FileId;
+use protocol::watch::Kind::ToldAfterwards;
 use protocol::watch::WATCHER_TERM;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
@@ -63,9 +64,9 @@ pub(crate) struct Mappings {
     truncates: Arc<Mutex<Vec<FileId>>>,
 }
 
-impl Default for Mappings {
-    fn default() -> Self {
-        let watcher = Watcher::with_backstop(|session, end| LEDGER.set_end(session.0, end));
+impl Mappings {
+    pub(crate) fn new(watcher: Watcher) -> Self {
+        watcher.set_backstop(|session, end| LEDGER.set_end(session.0, end));
         Self { watcher, nodes: Mutex::default(), truncates: Arc::default() }
     }
 }
@@ -157,7 +158,10 @@ impl Mappings {
                 lowering,
                 follower: OnceLock::new(),
             });
-            Mapped { watch: Arc::new(self.watcher.watch(file_of(node), pages.clone())), pages }
+            Mapped {
+                watch: Arc::new(self.watcher.watch(file_of(node), ToldAfterwards, pages.clone())),
+                pages,
+            }
         });
         let mut state = mapped.pages.state.lock();
         let evictions = LEDGER.evictions();

@@ -93,7 +93,6 @@ impl Guest {
             range: 0..100,
             columns: self.group.code.seats().collect(),
             floor: None,
-            lease: None,
         }
     }
 

@@ -361,7 +361,7 @@ async fn reader_of_pile(site: &Site, uid: u32, server: Option<protocol::ServerId
 
 fn lookup(user: &User, range: std::ops::Range<u32>) -> Lookup {
     let (at, columns) = (user.group.at(), Default::default());
-    Lookup { at, file: user.id(), chunk: 0, range, columns, floor: None, lease: None }
+    Lookup { at, file: user.id(), chunk: 0, range, columns, floor: None }
 }
 
 #[tokio::test]

@@ -1,0 +1,218 @@
+//! The blocks of one file that have been fetched ahead or are on their way. All of a node's descriptors share them.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{Shared, join, join_all};
+use host::Task;
+use protocol::watch::READER_TERM;
+use protocol::{GroupId, Sabotage, sabotaged};
+use tokio::time::timeout;
+
+use super::memory::Charge;
+use super::timekeeper::{Reading, Timekeeper, is_within_term};
+use crate::{Error, File, Servers, Watch};
+
+/// A fetch is given up after this long, when its lease is long over. A read that waits for it then starts afresh, so
+/// this is the most that read-ahead adds to a call's deadline.
+const FETCH_TIME_MAX: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Blocks {
+    /// By where they start. They do not overlap.
+    parts: BTreeMap<u64, Part>,
+    timekeepers: BTreeMap<GroupId, Arc<Timekeeper>>,
+}
+
+/// The bytes of a block that have not been recalled. A recall can leave a part on each side.
+#[derive(Clone)]
+pub(super) struct Part {
+    range: Range<u64>,
+    block: Arc<Block>,
+    /// Whether a reader has reached its end. It is then kept only in case another wants it too.
+    is_consumed: bool,
+}
+
+struct Block {
+    start: u64,
+    /// When its lease ends, by [`host::Host::uptime`].
+    expires: Duration,
+    /// `None` if the fetch failed. Dropping the last clone cancels the fetch.
+    fetched: Shared<Task<Option<Fetched>>>,
+    /// One for each group that it is in. It is empty if this machine's own clock is enough.
+    timekeepers: Arc<[Arc<Timekeeper>]>,
+    watch: Arc<Watch>,
+    _charge: Charge,
+}
+
+#[derive(Clone)]
+struct Fetched {
+    bytes: Bytes,
+    /// Each timekeeper's clocks before the lease was asked for.
+    began: Arc<[Reading]>,
+}
+
+impl Blocks {
+    pub(super) fn is_empty(&self) -> bool {
+        self.parts.is_empty()
+    }
+
+    /// The watch that they share. It ends with the last of them.
+    pub(super) fn watch(&self) -> Option<Arc<Watch>> {
+        self.parts.values().next().map(|part| part.block.watch.clone())
+    }
+
+    /// The first bytes from `start` on that no block has.
+    pub(super) fn next_gap(&self, mut start: u64) -> Range<u64> {
+        while let Some(part) = self.part_at(start) {
+            start = part.range.end;
+        }
+        start..self.parts.range(start..).next().map_or(u64::MAX, |(&next, _)| next)
+    }
+
+    /// The parts that make up a read, if they are all here or on their way. A read checks the leases once, as it begins,
+    /// because it need only see the writes that had completed by then.
+    pub(super) fn take(&mut self, read: &Range<u64>, now: Duration) -> Option<Vec<Part>> {
+        let (mut parts, mut next) = (Vec::new(), read.start);
+        while next < read.end {
+            let (_, part) = self.parts.range_mut(..=next).next_back()?;
+            if part.range.end <= next || part.has_expired(now) {
+                return None;
+            }
+            part.is_consumed |= part.range.end <= read.end;
+            next = part.range.end;
+            parts.push(part.clone());
+        }
+        Some(parts)
+    }
+
+    /// Drops these bytes, whether they are here or on their way.
+    pub(super) fn evict(&mut self, range: &Range<u64>) {
+        while !range.is_empty()
+            && let Some((&start, _)) =
+                self.parts.range(..range.end).next_back().filter(|it| it.1.range.end > range.start)
+        {
+            let part = self.parts.remove(&start).expect("it has just been found");
+            for rest in
+                [start..range.start, range.end..part.range.end].into_iter().filter(|it| !it.is_empty())
+            {
+                self.parts.insert(rest.start, Part { range: rest, ..part.clone() });
+            }
+        }
+    }
+
+    /// Drops the blocks whose leases have run out, and the consumed ones, except for the newest `spare` bytes of those.
+    pub(super) fn tidy(&mut self, now: Duration, mut spare: u64) {
+        self.parts.retain(|_, part| !part.has_expired(now));
+        let consumed = self.parts.values().filter(|part| part.is_consumed);
+        let mut consumed =
+            Vec::from_iter(consumed.map(|part| (part.block.expires, part.range.start, part.range.end)));
+        consumed.sort_unstable();
+        for (_, start, end) in consumed.into_iter().rev() {
+            spare = spare.saturating_sub(end - start);
+            if spare == 0 {
+                self.parts.remove(&start);
+            }
+        }
+    }
+
+    /// After a failure, which may have been a timekeeper's.
+    pub(super) fn choose_other_timekeepers(&mut self) {
+        self.timekeepers.clear();
+    }
+
+    /// Starts to fetch bytes that no block has. `None` if there is no memory, or too few servers to keep the time.
+    pub(super) fn fetch(
+        &mut self,
+        file: &File,
+        watch: Arc<Watch>,
+        window: &Charge,
+        range: Range<u64>,
+    ) -> Option<()> {
+        let (servers, start, length) = (file.servers(), range.start, (range.end - range.start) as usize);
+        let (charge, fragments) = (window.try_add(length)?, window.try_add(length)?);
+        let groups = file.layout().pieces(range.clone()).map(|piece| piece.group);
+        let timekeepers = self.timekeepers_for(servers, groups.collect())?;
+        let expires = servers.host().uptime() + READER_TERM;
+        let (file, keepers) = (file.without_descriptor().watched(watch.clone()), timekeepers.clone());
+        let fetch = servers.host().spawn(async move {
+            let began =
+                join_all(keepers.iter().map(|it| it.lately())).await.into_iter().collect::<Option<_>>()?;
+            let (mut buffer, _fragments) = (fragments.buffer(), fragments);
+            let is_whole = timeout(FETCH_TIME_MAX, file.read_block(start, buffer.as_mut())).await;
+            let log = |error: &Error| tracing::debug!(%error, file = %file.id(), "cannot read ahead");
+            let is_whole = is_whole.unwrap_or(Err(Error::Unavailable)).inspect_err(log).ok()?;
+            let is_timed = keepers.iter().all(|it| it.is_seated(file.servers()));
+            (is_whole && is_timed).then(|| Fetched { bytes: Bytes::from_owner(buffer), began })
+        });
+        let block =
+            Arc::new(Block { start, expires, fetched: fetch.shared(), timekeepers, watch, _charge: charge });
+        self.parts.insert(start, Part { range, block, is_consumed: false });
+        Some(())
+    }
+
+    fn part_at(&self, offset: u64) -> Option<&Part> {
+        self.parts.range(..=offset).next_back().map(|(_, part)| part).filter(|part| part.range.end > offset)
+    }
+
+    fn timekeepers_for(
+        &mut self,
+        servers: &Servers,
+        groups: BTreeSet<GroupId>,
+    ) -> Option<Arc<[Arc<Timekeeper>]>> {
+        let of_group = |group| match self.timekeepers.entry(group) {
+            Entry::Occupied(known) => Some(known.get().clone()),
+            Entry::Vacant(new) => Some(new.insert(Arc::new(Timekeeper::choose(servers, group)?)).clone()),
+        };
+        groups.into_iter().filter(|_| !servers.options().trusts_clocks).map(of_group).collect()
+    }
+}
+
+impl Part {
+    pub(super) fn is_consumed(&self) -> bool {
+        self.is_consumed
+    }
+
+    fn has_expired(&self, now: Duration) -> bool {
+        now >= self.block.expires && !sabotaged(Sabotage::ReadAfterLease)
+    }
+
+    fn share_of(&self, read: &Range<u64>, fetched: &Fetched) -> Bytes {
+        let within =
+            |offset: u64| (offset.clamp(self.range.start, self.range.end) - self.block.start) as usize;
+        fetched.bytes.slice(within(read.start)..within(read.end))
+    }
+}
+
+/// The bytes of a read, from [`Blocks::take`]. `None` if any block could not be fetched, or may be stale.
+pub(super) async fn bytes(parts: &[Part], read: &Range<u64>) -> Option<Vec<Bytes>> {
+    let at_hand = parts.iter().map(|part| {
+        let fetched = part.block.fetched.peek()?.as_ref().filter(|it| it.began.is_empty())?;
+        Some(part.share_of(read, fetched))
+    });
+    match at_hand.collect() {
+        None => Box::pin(await_bytes(parts, read)).await,
+        bytes => bytes,
+    }
+}
+
+async fn await_bytes(parts: &[Part], read: &Range<u64>) -> Option<Vec<Bytes>> {
+    let keepers = || parts.iter().flat_map(|part| &*part.block.timekeepers);
+    let asked = BTreeMap::from_iter(keepers().map(|it| (it.group(), it)));
+    let now = join_all(asked.into_iter().map(|(group, it)| it.now().map(move |now| Some((group, now?)))));
+    let (now, fetched) = join(now, join_all(parts.iter().map(|part| part.block.fetched.clone()))).await;
+    let now = now.into_iter().collect::<Option<BTreeMap<_, _>>>()?;
+    let share = |(part, fetched): (&Part, Option<Fetched>)| {
+        let fetched = fetched?;
+        let mut clocks = part.block.timekeepers.iter().zip(&*fetched.began);
+        clocks
+            .all(|(it, began)| is_within_term(began, &now[&it.group()]))
+            .then(|| part.share_of(read, &fetched))
+    };
+    parts.iter().zip(fetched).map(share).collect()
+}
