@@ -603,6 +603,12 @@ impl File {
         Ok(self.survey(Route::Direct).await?.reach)
     }
 
+    /// The size. The watch is told of every later write and truncate.
+    pub async fn size_under(&self, watch: &Watch) -> Result<u64> {
+        let asking = READER.scope(self.user, self.ask_groups(Route::Direct, Some(watch)));
+        Ok(self.servers().in_time(asking).await?.reach.end)
+    }
+
     fn draft(&self, piece: &Piece, bytes: &[u8], allocate: Allocate, turn: Turn) -> Draft {
         let salt = self.shared.servers.host().random() as u32;
         let code = self.shared.layout.code_at(piece.chunk.start);
@@ -725,7 +731,10 @@ impl File {
 
     async fn survey(&self, route: Route) -> Result<Outline> {
         let Shared { servers, surveys, .. } = &*self.shared;
-        let asking = READER.scope(self.user, self.ask_groups(route));
+        let asking = READER.scope(self.user, async {
+            let watch = self.shared.end_watch.lock().upgrade();
+            self.ask_groups(route, watch.as_deref()).await
+        });
         let outline = servers.in_time(surveys[route as usize].share(asking)).await?;
         self.check_layout().await?;
         self.note_size(outline.into());
@@ -734,9 +743,9 @@ impl File {
     }
 
     /// Asks the first group alone, unless the file has gone beyond it.
-    async fn ask_groups(&self, route: Route) -> Result<Outline> {
-        let Shared { servers, id, layout, spill_seen, end_watch, .. } = &*self.shared;
-        let (mut attempts, watch) = (Attempts::default(), end_watch.lock().upgrade());
+    async fn ask_groups(&self, route: Route, watch: Option<&Watch>) -> Result<Outline> {
+        let Shared { servers, id, layout, spill_seen, .. } = &*self.shared;
+        let mut attempts = Attempts::default();
         let watch = watch.as_ref().map(|watch| watch.for_read(self));
         loop {
             let outline = if spill_seen.load(SeqCst) {

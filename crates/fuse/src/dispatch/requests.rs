@@ -298,6 +298,7 @@ impl Filesystem for Dispatcher {
     fn open(&self, request: &Request, node: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         if is_mirror(&Caller::of(request), flags) || self.volume.gate.listeners.note_open(Caller::of(request).thread, node) {
             let quietly = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
+            self.volume.count_held_read(node).into_iter().for_each(|work| drop(self.runtime.spawn(work)));
             return reply.opened(EVENT_FILE, quietly);
         }
         self.answer(("open", node, request), reply, async move |volume, caller| volume.open(&caller, node, flags).await);
@@ -413,6 +414,9 @@ impl Filesystem for Dispatcher {
         }
         self.volume.files.close(file);
         let is_closed = || !self.volume.inodes.is_open(node);
+        if is_closed() {
+            self.volume.gate.exemptions.end(node);
+        }
         self.volume.padding.forget_if(node, is_closed);
         self.volume.gate.rises.forget_if(node, is_closed);
         self.volume.mappings.forget_if(node, is_closed);

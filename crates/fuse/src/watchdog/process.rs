@@ -49,6 +49,10 @@ pub fn run_watchdog() -> io::Result<()> {
     loop {
         let deadline = ledger.deadline().filter(|&deadline| Some(deadline) != handled);
         let left = deadline.map_or(LONGEST_SLEEP, |deadline| (deadline + GRACE).saturating_sub(uptime()));
+        // At every look, because a call that makes one may have been under way as the daemon was paused.
+        if ledger.deadline().is_some_and(|deadline| deadline <= uptime()) {
+            end_exemptions(ledger);
+        }
         if left.is_zero() {
             ledger.evictions.fetch_add(1, SeqCst);
             let (connection, nodes) = (connection.clone(), ledger.listed(Use::Leased));
@@ -64,10 +68,15 @@ pub fn run_watchdog() -> io::Result<()> {
     }
 }
 
+fn end_exemptions(ledger: &Shared) {
+    ledger.listed(Use::Gate).into_iter().for_each(|gate| fanotify::end_exemptions(gate as RawFd));
+}
+
 /// Leaves the kernel nothing to answer from. The connection ends when this process does.
 fn wind_up(connection: &OwnedFd, ledger: &Shared) -> io::Result<()> {
     let requests = File::from(connection.try_clone()?);
     thread::Builder::new().spawn(move || fail_requests(requests))?;
+    end_exemptions(ledger);
     let open = ledger.listed(Use::Open);
     // No page stays locked now. A failure means that the kernel has forgotten the inode, or has ended the connection.
     ledger.listed(Use::Leased).union(&open).for_each(|&node| _ = evict_whole(connection, node));

@@ -129,6 +129,41 @@ fn as_root_a_read_waits_for_a_mount_that_was_paused_through_the_write() {
     assert_eq!(seen, b"new");
 }
 
+/// Reads a file on the second mount until the gate lets its reads pass.
+fn have_exempted(cluster: &harness::Cluster, file: &File) {
+    let descriptors = format!("/proc/{}/fdinfo", cluster.pid(Node::Mount(1)).unwrap());
+    wait_until("an exemption", || {
+        (0..300).for_each(|_| _ = file.read_at(&mut [0], 0).unwrap());
+        let mut all =
+            fs::read_dir(&descriptors).unwrap().filter_map(|it| fs::read_to_string(it.ok()?.path()).ok());
+        Ok(all.any(|it| it.contains("fanotify ino:")))
+    })
+    .unwrap();
+}
+
+#[test]
+fn as_root_an_exempt_file_is_gated_again_before_it_grows_even_if_its_mount_is_paused() {
+    let cluster = launch(&["--trust-clocks"]);
+    let [here, there] = on_both(&cluster, "file");
+    let (writer, reader) = (open(&here), open(&there));
+    writer.write_all_at(b"old", 0).unwrap();
+    for (offset, pauses) in [(3, false), (40 << 20, false), (80 << 20, true)] {
+        have_exempted(&cluster, &reader);
+        let opened_since = open(&there);
+        if pauses {
+            cluster.pause(Node::Mount(1)).unwrap();
+        }
+        writer.write_all_at(b"new", offset).unwrap();
+        thread::scope(|scope| {
+            let read = scope.spawn(|| syscalls::read_asynchronously(&opened_since, offset as i64).unwrap());
+            // Time for a read that passes the gate to end.
+            thread::sleep(std::time::Duration::from_millis(200));
+            cluster.resume(Node::Mount(1));
+            assert_eq!(read.join().unwrap(), b"new");
+        });
+    }
+}
+
 #[test]
 fn as_root_a_copy_that_the_kernel_has_cut_off_at_the_old_end_is_refused_once() {
     let ([here, there], [copy, target]) = (files("cut-off"), files("cut-off-copy"));

@@ -7,9 +7,11 @@
 #![allow(unsafe_code, reason = "no library of ours wraps these calls")]
 
 use std::collections::{BTreeSet, HashMap};
+use std::ffi::CString;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -105,6 +107,24 @@ pub(crate) fn refuse_all(group: RawFd, taken: BTreeSet<u64>) -> io::Result<()> {
         (0..queued).for_each(|_| drop(group.next_event()));
         Ok(())
     })?)
+}
+
+/// Has the group hold no more of a file's reads. The kernel first asks the mount for the file's mode.
+pub(crate) fn exempt(group: RawFd, file: &Path) -> io::Result<()> {
+    let how = libc::FAN_MARK_ADD | libc::FAN_MARK_IGNORED_MASK | libc::FAN_MARK_IGNORED_SURV_MODIFY;
+    let file = CString::new(file.as_os_str().as_encoded_bytes())?;
+    // SAFETY: the path is a C string.
+    check(unsafe { libc::fanotify_mark(group, how, libc::FAN_ACCESS_PERM, libc::AT_FDCWD, file.as_ptr()) })
+        .map(drop)
+}
+
+/// Has it hold the reads of all files again, including those that are open. This never waits for the mount.
+pub(crate) fn end_exemptions(group: RawFd) {
+    // SAFETY: no memory is involved.
+    let flushed = check(unsafe {
+        libc::fanotify_mark(group, libc::FAN_MARK_FLUSH, 0, libc::AT_FDCWD, std::ptr::null())
+    });
+    flushed.expect("it fails only for a descriptor that is no group");
 }
 
 impl Group {

@@ -28,6 +28,7 @@ use crate::caller::blocking_pool::JOB_TIMEOUT;
 use crate::caller::descriptors::{apart_with, finish};
 use crate::caller::last_request::{Caller, Step, Thread};
 use crate::caller::syscall::Call;
+use crate::kernel::pages::exemptions::Exemptions;
 use crate::kernel::pages::fanotify::{Group, HeldRead, Listeners};
 use crate::kernel::size::rises::Rises;
 use crate::ops::seeks::position;
@@ -53,6 +54,7 @@ static HELD: LazyLock<PerUser> = LazyLock::new(|| {
 pub(crate) struct Gate {
     pub listeners: Listeners,
     pub rises: Rises,
+    pub exemptions: Arc<Exemptions>,
     /// Whether reads are held. None until that is known.
     is_on: watch::Sender<Option<bool>>,
 }
@@ -77,6 +79,9 @@ impl Volume {
     }
 
     fn hold_reads(self: &Arc<Self>, group: RawFd) -> io::Result<()> {
+        if self.client.servers().options().trusts_clocks {
+            self.gate.exemptions.group.get_or_init(|| group);
+        }
         let ((report, reported), (hold, held)) = (mpsc::channel(), mpsc::channel::<HeldRead>());
         let (volume, runtime) = (self.clone(), Handle::current());
         let relay = move || held.iter().for_each(|read| drop(runtime.spawn(volume.clone().decide(read))));

@@ -56,6 +56,7 @@ impl Volume {
             }
         };
         self.padding.note(node, None);
+        self.gate.exemptions.end(node);
         self.keep_near(caller.uid, node).await?;
         let fault = fault.unwrap_or_else(begin_fault);
         if starts_to_follow {
