@@ -32,7 +32,7 @@ pub struct Mount {
     /// before a sync. Not for MPI-IO
     #[arg(long)]
     disjoint: bool,
-    /// Allow MAP_SHARED (Linux 6.6 on). Nodes that write to one mapped page can undo each other's bytes
+    /// Write shared mappings back in whole pages, which is faster. Nodes that write to one mapped page can undo each other's bytes
     #[arg(long)]
     shared_maps: bool,
     /// Do not raise fs.fuse.max_pages_limit while mounting, though large calls are then slower

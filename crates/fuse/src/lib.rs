@@ -37,8 +37,8 @@ pub use watchdog::process::run_watchdog;
 /// How to mount.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
-    /// Allows `MAP_SHARED`, on Linux 6.6 and later. The kernel writes such a mapping back in whole pages, so
-    /// two nodes that write to one page can undo each other's bytes.
+    /// Writes mappings back in whole pages, and keeps no twins. That is faster, above all if several nodes have the file open
+    /// for writing, but two nodes that write to one page can undo each other's bytes. See `journal/shared-mappings.md`.
     pub shared_maps: bool,
     /// Leaves `fs.fuse.max_pages_limit` alone. Otherwise root raises it for the instant of mounting, so that
     /// the kernel does not cut a call of 1 MiB in two.

@@ -127,7 +127,7 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
         None => Superblock::OfConnection(source),
     };
     volume.root.set(Place { mount_point, device, superblock });
-    if options.shared_maps && rustix::process::geteuid().is_root() {
+    if volume.has_shared_maps.get() == Some(&true) && rustix::process::geteuid().is_root() {
         dirty_limit::lower(device, is_on_device);
     }
     let runtime = tokio::runtime::Handle::current();

@@ -68,6 +68,8 @@ pub(crate) struct Volume {
     pub stores_raise_sizes: OnceLock<bool>,
     /// Whether this kernel lets writes to one inode overlap. Set before the first request.
     pub has_parallel_writes: OnceLock<bool>,
+    /// Whether it allows shared mappings of the mount's files. Likewise.
+    pub has_shared_maps: OnceLock<bool>,
     /// As it was when the mount was made.
     pub least_full_request: usize,
     pub files: OpenFiles,
@@ -114,6 +116,7 @@ impl Volume {
             may_buffer: AtomicBool::new(options.ignore_syncfs),
             stores_raise_sizes: OnceLock::new(),
             has_parallel_writes: OnceLock::new(),
+            has_shared_maps: OnceLock::new(),
             least_full_request: least_full_request(),
             files: OpenFiles::default(),
             gate: Gate::default(),

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
-use futures::future::{BoxFuture, pending};
+use futures::future::{BoxFuture, OptionFuture, pending};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use layout::{Layout, MAX_FILE_SIZE, Piece, Stripe};
@@ -19,7 +19,7 @@ use protocol::{
     At, Epoch, FencingToken, FileEvent, FileId, Generation, GroupId, Sabotage, Timestamp, Version, WriterId,
     sabotaged,
 };
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, OwnedRwLockWriteGuard, RwLock};
 use tokio::time::{Instant, timeout_at};
 
 use crate::data::read;
@@ -69,6 +69,8 @@ pub struct File {
     user: u32,
     /// What its reads are made under. It then has no `reader`.
     watch: Option<Arc<Watch>>,
+    /// See [`Self::for_sole_writer`].
+    sole: Option<Arc<OwnedRwLockWriteGuard<()>>>,
 }
 
 /// Decides whether one descriptor may still read and write.
@@ -110,6 +112,10 @@ struct Shared {
     /// For each route, so that a read never waits for a proxy.
     surveys: [Surveys; 2],
     read_ahead: Arc<ReadAhead>,
+    /// Each record that is under way shares it.
+    writing: Arc<RwLock<()>>,
+    /// Whether a process has been given a capability to write.
+    has_guests: AtomicBool,
     /// What every survey is made under: see [`Watch::follow_end`].
     end_watch: Mutex<Weak<Watch>>,
 }
@@ -148,12 +154,14 @@ impl File {
             unsettled: Mutex::default(),
             surveys: Default::default(),
             read_ahead: Arc::default(),
+            writing: Arc::default(),
+            has_guests: AtomicBool::new(false),
             end_watch: Mutex::default(),
         };
         if let Some((generation, stamp)) = servers.rewinds().stamp_of(id) {
             shared.writer.note_stamp(generation, stamp);
         }
-        Self { shared: Arc::new(shared), guard: None, reader: None, user: ROOT, watch: None }
+        Self { shared: Arc::new(shared), guard: None, reader: None, user: ROOT, watch: None, sole: None }
     }
 
     /// The same file, with its calls counted against this user's share of the servers.
@@ -164,17 +172,43 @@ impl File {
     /// The same file, for a descriptor whose I/O must stop when its locks are lost.
     pub(crate) fn guarded(&self, guard: Arc<dyn Guard>) -> Self {
         let reader = Some(Arc::new(self.shared.read_ahead.new_reader()));
-        Self { shared: self.shared.clone(), guard: Some(guard), reader, user: self.user, watch: None }
+        Self {
+            shared: self.shared.clone(),
+            guard: Some(guard),
+            reader,
+            user: self.user,
+            watch: None,
+            sole: None,
+        }
     }
 
     /// The same file and user, for background work that must not keep the descriptor open.
     pub(crate) fn without_descriptor(&self) -> Self {
-        Self { shared: self.shared.clone(), guard: None, reader: None, user: self.user, watch: None }
+        Self {
+            shared: self.shared.clone(),
+            guard: None,
+            reader: None,
+            user: self.user,
+            watch: None,
+            sole: None,
+        }
     }
 
     /// The same descriptor, with every read made at the servers and under this watch.
     pub fn watched(&self, watch: Arc<Watch>) -> Self {
         Self { reader: None, watch: Some(watch), ..self.clone() }
+    }
+
+    /// The same descriptor, beside which this client makes no other write to the file. `None` if one is stuck, or a guest may
+    /// be making one.
+    pub(crate) async fn for_sole_writer(&self, patience: Duration) -> Option<Self> {
+        let sole =
+            timeout_at(Instant::now() + patience, self.shared.writing.clone().write_owned()).await.ok()?;
+        (!self.shared.has_guests.load(SeqCst)).then(|| Self {
+            reader: None,
+            sole: Some(Arc::new(sole)),
+            ..self.clone()
+        })
     }
 
     pub(crate) fn servers(&self) -> &Servers {
@@ -648,6 +682,7 @@ impl File {
 
     /// Takes note that a guest may write the file, unseen by this client.
     pub(crate) fn note_guest(&self) {
+        self.shared.has_guests.store(true, SeqCst);
         self.shared.unfinished.fetch_add(1, SeqCst);
     }
 
@@ -673,6 +708,7 @@ impl File {
         // Each record has a deadline of its own, which begins with its turn.
         draft.turn.wait(writer.learnt().0, writer.reach()).await;
         let write = async {
+            let _writing = OptionFuture::from(self.sole.is_none().then(|| self.shared.writing.read())).await;
             if !draft.stripe.range.is_empty() && servers.suspects_size(&layout.groups, *id, writer.learnt().0)
             {
                 let offset = draft.stripe.chunk.start + u64::from(draft.stripe.range.start);

@@ -19,6 +19,7 @@ mod permits;
 mod programs;
 mod set_id;
 mod validity;
+mod write_back;
 mod writers;
 
 use std::collections::{BTreeMap, BTreeSet};

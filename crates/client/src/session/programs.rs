@@ -27,7 +27,7 @@ pub(super) struct Programs(Mutex<BTreeMap<FileId, Weak<OnceCell<Task>>>>);
 pub struct Running(#[allow(dead_code, reason = "only its end matters")] Arc<OnceCell<Task>>);
 
 /// Closes its hold when it is dropped.
-struct RunHold(Arc<Session>, Hold);
+pub(super) struct RunHold(Arc<Session>, Hold);
 
 impl Drop for RunHold {
     fn drop(&mut self) {
@@ -36,11 +36,11 @@ impl Drop for RunHold {
 }
 
 impl Session {
-    async fn take_run_hold(self: &Arc<Self>, file: FileId) -> Result<RunHold> {
+    pub(super) async fn take_run_hold(self: &Arc<Self>, file: FileId, is_writer: bool) -> Result<RunHold> {
         loop {
             let mut reservation = self.reserve_hold().await?;
             let hold = reservation.hold;
-            let Err(refusal) = self.meta.call(Run { file, hold }).await? else {
+            let Err(refusal) = self.meta.call(Run { file, hold, is_writer }).await? else {
                 reservation.in_doubt = false;
                 return Ok(RunHold(self.clone(), hold));
             };
@@ -55,7 +55,7 @@ impl Session {
     async fn keep_run_hold(self: Arc<Self>, file: FileId, mut held: RunHold) {
         loop {
             self.until(|state| state.lease.filter(|&lease| lease != held.1.lease)).await;
-            match self.take_run_hold(file).await {
+            match self.take_run_hold(file, false).await {
                 Ok(again) => held = again,
                 Err(error) => {
                     return tracing::warn!(%error, %file, "a running program can now be overwritten");
@@ -77,7 +77,7 @@ impl Client {
             shared
         };
         let begin = async {
-            let held = self.despite_late_closes(|| session.take_run_hold(file)).await?;
+            let held = self.despite_late_closes(|| session.take_run_hold(file, false)).await?;
             Ok::<_, Error>(session.host.spawn(session.clone().keep_run_hold(file, held)))
         };
         shared.get_or_try_init(|| begin).await?;

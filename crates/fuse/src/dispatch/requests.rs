@@ -75,9 +75,9 @@ impl Filesystem for Dispatcher {
         // With this, the pieces of a large append would come in any order, and one user's stalled calls would take
         // all of the mount's background requests.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
-        if self.volume.options.shared_maps {
-            let too_old = |_| io::Error::new(io::ErrorKind::Unsupported, "--shared-maps needs Linux 6.6 or later");
-            config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).map_err(too_old)?;
+        let has_shared_maps = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).is_ok();
+        if !self.volume.has_shared_maps.get_or_init(|| has_shared_maps) && self.volume.options.shared_maps {
+            return Err(io::Error::new(io::ErrorKind::Unsupported, "--shared-maps needs Linux 6.6 or later"));
         }
         // Only some kernels offer it, and a mount on a block device does not need it.
         let _ = config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS);

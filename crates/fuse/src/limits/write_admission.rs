@@ -143,7 +143,7 @@ impl Parking {
         usable.unwrap_or(Self(None))
     }
 
-    fn park(&self, bytes: &[u8]) -> io::Result<File> {
+    pub(crate) fn park(&self, bytes: &[u8]) -> io::Result<File> {
         let directory =
             self.0.as_ref().ok_or(io::Error::other("set TMPDIR to a local directory, and mount again"))?;
         let file = tempfile::tempfile_in(format!("/proc/self/fd/{}", directory.as_raw_fd()))?;

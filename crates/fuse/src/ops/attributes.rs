@@ -103,7 +103,11 @@ impl Volume {
                 file.handle.set_attributes_at_same_size(caller.credentials(), changes(wanted), movers).await
             }
             (Some(file), _) if file.allows(Right::Write) => {
-                file.handle.set_attributes_as(caller.credentials(), changes(wanted)).await
+                self.client
+                    .despite_late_closes(|| {
+                        file.handle.set_attributes_as(caller.credentials(), changes(wanted))
+                    })
+                    .await
             }
             _ => {
                 let client = self.client_for(caller);

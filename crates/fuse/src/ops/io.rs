@@ -83,6 +83,10 @@ impl Volume {
         write: &Write,
         bytes: &[u8],
     ) -> BoxFuture<'static, Result<()>> {
+        if write.is_of_mapped_pages() && !self.options.shared_maps {
+            let (volume, write, pages) = (self.clone(), write.clone(), Bytes::copy_from_slice(bytes));
+            return Box::pin(async move { volume.write_back(&write.file, write.offset, pages).await });
+        }
         let handle = &write.file.handle;
         let (drops_privileges, may_buffer) = (self.drops_privileges(write), write.may_buffer());
         if write.placement == Placement::AtOffset && !drops_privileges && !may_buffer {

@@ -130,7 +130,8 @@ impl Volume {
         }
         // Only the kernel keeps a mapping coherent, and asks for set-id bits to be cleared.
         let is_set_id = right == Right::Write && file.handle.must_clear_set_id(|| caller.credentials());
-        if self.options.no_capabilities || self.options.shared_maps || is_set_id {
+        let may_be_dirty = self.mappings.has(file.node()) && self.may_be_stored_to(file.node());
+        if self.options.no_capabilities || may_be_dirty || is_set_id {
             Err(Errno::EOPNOTSUPP.into())
         } else {
             Ok(())

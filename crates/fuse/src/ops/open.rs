@@ -185,6 +185,14 @@ impl OpenFiles {
             .ok_or(Errno::EBADF.into())
     }
 
+    pub(crate) fn has_read_write(&self, node: INodeNo) -> bool {
+        let numbers = self.by_node.read();
+        let of_node = numbers.range((node, FileHandle(0))..=(node, FileHandle(u64::MAX)));
+        of_node
+            .filter_map(|&(_, number)| self.get(number).ok())
+            .any(|it| it.flags.acc_mode() == OpenAccMode::O_RDWR)
+    }
+
     /// Closes a file, which releases the locks that were taken through it.
     pub(crate) fn close(&self, number: FileHandle) {
         let closed = self.files.write().remove(&number);

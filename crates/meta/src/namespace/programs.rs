@@ -10,10 +10,17 @@ use super::{Stop, holds, require, writers};
 /// By file, lease and hold. A row ends with its hold.
 const RUNS: Table<(u64, u64, u64), ()> = Table::new(91);
 
-pub fn run(tables: &mut Tables, Run { file, hold }: Run) -> Result<(), Stop> {
+pub fn run(tables: &mut Tables, Run { file, hold, is_writer }: Run) -> Result<(), Stop> {
     holds::check(tables, hold)?;
-    Node::load(tables, file)?.layout()?;
-    require(!writers::has_live_writer(tables, file)?, Refusal::TextBusy)?;
+    let node = Node::load(tables, file)?;
+    node.layout()?;
+    let is_written = match is_writer {
+        true => {
+            writers::has_other_live_writer(tables, file, hold.lease)? || writers::needs_fence(tables, &node)?
+        }
+        false => writers::has_live_writer(tables, file)?,
+    };
+    require(!is_written, Refusal::TextBusy)?;
     // As write-only, it ends nobody's permit to buffer. The program's own open does that.
     holds::take(tables, hold, file, true);
     tables.put(RUNS, &(file.0, hold.lease.0, hold.id.0), &());

@@ -109,6 +109,9 @@ pub struct Run {
     pub file: FileId,
     /// A hold that has no other use.
     pub hold: Hold,
+    /// Whether it is for no program, but for this client's own writer, which needs the file to itself for a moment. Then only
+    /// other clients' writers are in its way, even those that have lapsed.
+    pub is_writer: bool,
 }
 
 /// Lets go of holds, even ones whose open is still on its way.

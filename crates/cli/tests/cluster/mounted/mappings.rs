@@ -157,7 +157,7 @@ fn a_mapping_sees_a_write_through_another_kernel_inode_of_its_own_mount() {
 
 #[test]
 fn a_shared_mapping_sees_another_mounts_writes_and_what_its_mappings_have_synced() {
-    let cluster = launch(&["--shared-maps", "--no-read-gate"]);
+    let cluster = launch(&["--no-read-gate"]);
     let [here, there] = on_both(&cluster, "file");
     let (writer, mut mapper) = (with_old_bytes(&here), Mapper::start(&there, libc::MAP_SHARED));
     assert_follows(&writer, &mut mapper);
@@ -168,7 +168,7 @@ fn a_shared_mapping_sees_another_mounts_writes_and_what_its_mappings_have_synced
 
 #[test]
 fn dirty_pages_of_a_shared_mapping_do_not_undo_their_own_mounts_truncate() {
-    let cluster = launch(&["--shared-maps"]);
+    let cluster = launch(&[]);
     let [here, there] = on_both(&cluster, "file");
     let file = with_old_bytes(&here);
     let store_and_truncate = |mapped: &mut [u8]| {
@@ -178,6 +178,72 @@ fn dirty_pages_of_a_shared_mapping_do_not_undo_their_own_mounts_truncate() {
     syscalls::with_map(&file, 3, libc::MAP_SHARED, store_and_truncate).unwrap();
     file.sync_all().unwrap();
     assert_eq!(fs::read(there).unwrap(), b"");
+}
+
+#[test]
+fn a_dirty_page_undoes_no_byte_that_another_mount_has_written_beside_its_stores() {
+    // The second has too many runs to write one by one, if it had the file to itself.
+    for stride in [3000, 50] {
+        let [here, there] = on_both(&HEALTHY, &format!("stored-beside-{stride}")).map(|path| open(&path));
+        let mut expected = vec![b'.'; 8000];
+        here.write_all_at(&expected, 0).unwrap();
+        let store = |bytes: &mut [u8]| bytes.iter_mut().step_by(stride).for_each(|byte| *byte = b's');
+        let store_and_write = |mapped: &mut [u8]| {
+            store(mapped);
+            there.write_all_at(b"written", 10).unwrap();
+        };
+        syscalls::with_map(&here, 8000, libc::MAP_SHARED, store_and_write).unwrap();
+        here.sync_all().unwrap();
+        store(&mut expected);
+        expected[10..17].copy_from_slice(b"written");
+        assert!(std::io::read_to_string(there).unwrap().as_bytes() == expected);
+    }
+}
+
+/// The other mount has come and gone by the time that the page is written back, so its stores are merged into one write.
+#[test]
+fn a_dirty_page_of_a_paused_mount_undoes_no_write_that_stopped_waiting_for_it() {
+    let cluster = launch(&[]);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, [b'.'; 4096]).unwrap();
+    let script = "
+import mmap, os, sys
+pages = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+pages[::8] = b's' * 512
+print(flush=True); sys.stdin.read(); pages.flush()";
+    let mut python = Command::new("python3");
+    python.args(["-c", script]).arg(&there).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut storer = Mapper { process: python.spawn().unwrap(), asked: Instant::now() };
+    storer.answer();
+    cluster.pause(Node::Mount(1)).unwrap();
+    open(&here).write_all_at(b"written", 1).unwrap();
+    thread::sleep(Duration::from_secs(1));
+    cluster.resume(Node::Mount(1));
+    assert!(!storer.dies());
+    assert_eq!(fs::read_to_string(here).unwrap(), format!("swritten{}", "s.......".repeat(511)));
+}
+
+#[test]
+fn sqlite_keeps_a_write_ahead_log_and_an_array_is_filled_through_a_mapping() {
+    let [here, there] = super::directories("mapping-programs");
+    let write = "
+import array, mmap, os, sqlite3
+first, second = (sqlite3.connect('db', isolation_level=None) for _ in range(2))
+assert first.execute('pragma journal_mode=wal').fetchone() == ('wal',)
+first.execute('create table t(a)')
+for row in range(20): (first, second)[row % 2].execute('insert into t values(?)', [row])
+file = os.open('array', os.O_RDWR | os.O_CREAT)
+os.ftruncate(file, 8_000_008)
+with mmap.mmap(file, 0) as pages: pages[:] = array.array('q', range(1_000_001)).tobytes(); pages.flush()";
+    let read = "
+import mmap, os, sqlite3
+pages = mmap.mmap(os.open('array', os.O_RDONLY), 0, access=mmap.ACCESS_READ)
+print(sum(memoryview(pages).cast('q')), *sqlite3.connect('db').execute('select sum(a) from t').fetchone())";
+    super::succeed(Command::new("python3").args(["-c", write]).current_dir(here));
+    assert_eq!(
+        super::succeed(Command::new("python3").args(["-c", read]).current_dir(there)),
+        "500000500000 190\n"
+    );
 }
 
 #[test]

@@ -162,13 +162,7 @@ fn a_private_mapping_reads_the_file_and_keeps_its_changes_to_itself() {
 }
 
 #[test]
-fn a_shared_mapping_is_refused_by_default() {
-    let [file, _] = files("shared-map");
-    assert_eq!(errno(with_map(&file, 4096, libc::MAP_SHARED, |_| ())), Some(libc::ENODEV));
-}
-
-#[test]
-fn a_shared_mapping_is_written_back_if_the_mount_allows_it() {
+fn a_shared_mapping_is_written_back_in_whole_pages_if_the_mount_asks_for_that() {
     let cluster = launch(&["--shared-maps"]);
     let [here, there] = on_both(&cluster, "map");
     fs::write(&here, "old bytes").unwrap();

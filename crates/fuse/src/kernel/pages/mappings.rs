@@ -32,14 +32,15 @@ use parking_lot::Mutex;
 use protocol::FileId;
 use protocol::watch::Kind::ToldAfterwards;
 use protocol::watch::WATCHER_TERM;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, OnceCell, oneshot};
 use tokio::time::{sleep, timeout};
 
+use super::twins::{TwinFile, Twins};
 use crate::caller::blocking_pool;
 use crate::caller::blocking_pool::JOB_TIMEOUT;
 use crate::caller::descriptors::DISPLACED;
 use crate::caller::last_request::{Caller, Thread};
-use crate::kernel::inodes::file_of;
+use crate::kernel::inodes::{file_of, node_of};
 use crate::ops::open::OpenFile;
 use crate::volume::{Result, Volume};
 use crate::watchdog::ledger::{LEDGER, Row, Use};
@@ -59,6 +60,7 @@ const RUNS_MAX: usize = 4096;
 /// The open nodes that have been read into the page cache.
 pub(crate) struct Mappings {
     watcher: Watcher,
+    pub(super) twin_file: OnceCell<Arc<TwinFile>>,
     nodes: Mutex<BTreeMap<(FileId, INodeNo), Mapped>>,
     /// See [`Volume::begin_truncate`].
     truncates: Arc<Mutex<Vec<FileId>>>,
@@ -67,7 +69,7 @@ pub(crate) struct Mappings {
 impl Mappings {
     pub(crate) fn new(watcher: Watcher) -> Self {
         watcher.set_backstop(|session, end| LEDGER.set_end(session.0, end));
-        Self { watcher, nodes: Mutex::default(), truncates: Arc::default() }
+        Self { watcher, twin_file: OnceCell::new(), nodes: Mutex::default(), truncates: Arc::default() }
     }
 }
 
@@ -94,6 +96,7 @@ struct Pages {
     lowering: tokio::sync::Mutex<()>,
     /// Set once the file's end is watched.
     follower: OnceLock<Weak<Volume>>,
+    twins: Arc<tokio::sync::Mutex<Twins>>,
 }
 
 #[derive(Default)]
@@ -157,6 +160,7 @@ impl Mappings {
                 settling,
                 lowering,
                 follower: OnceLock::new(),
+                twins: Arc::default(),
             });
             Mapped {
                 watch: Arc::new(self.watcher.watch(file_of(node), ToldAfterwards, pages.clone())),
@@ -207,6 +211,10 @@ impl Mappings {
         }
     }
 
+    pub(super) fn twins(&self, node: INodeNo) -> Option<Arc<tokio::sync::Mutex<Twins>>> {
+        Some(self.pages(node)?.twins.clone())
+    }
+
     fn pages(&self, node: INodeNo) -> Option<Arc<Pages>> {
         Some(self.get(node)?.pages)
     }
@@ -225,10 +233,10 @@ impl Mappings {
 }
 
 impl Volume {
-    /// For a truncate of this mount's. If shared mappings are allowed, the file's cuts are left to the kernel until the
+    /// For a truncate of this mount's. If pages may be dirty, the file's cuts are left to the kernel until the
     /// result is dropped. An eviction would write dirty pages back, which would wait for the truncate and then undo it.
     pub(crate) fn begin_truncate(&self, file: FileId) -> Option<Truncate<'_>> {
-        self.options.shared_maps.then(|| {
+        self.may_be_stored_to(node_of(file)).then(|| {
             self.mappings.truncates.lock().push(file);
             Truncate(&self.mappings, file)
         })
@@ -425,6 +433,13 @@ impl Fault {
                     Err(_) => read = Err(client::Error::Unavailable),
                 }
             }
+            if let Ok(bytes) = &read
+                && !volume.options.shared_maps
+                && volume.may_be_stored_to(pages.node)
+            {
+                volume.keep_twins(pages.node, range.start, bytes, (range.end - range.start) as usize).await?;
+                tokio::spawn(pages.clone().trim_twins());
+            }
             // A lapse that is overdue will soon mark this read, if it rests on that session.
             while !LEDGER.is_in_time() {
                 sleep(PATIENCE / 10).await;
@@ -504,6 +519,21 @@ impl Cache for Pages {
 }
 
 impl Pages {
+    async fn trim_twins(self: Arc<Self>) {
+        while let Some(surplus) = { self.twins.lock().await.surplus() } {
+            self.clone().evict(surplus.clone(), Cause::Write).await;
+            // Another eviction may have taken pages that it has yet to write back.
+            let (_turn, mut twins) = (self.turn.lock().await, self.twins.lock().await);
+            let state = self.state.lock();
+            let is_read =
+                state.reads.values().any(|it| it.range.start < surplus.end && surplus.start < it.range.end);
+            if is_read || state.served.overlaps(&surplus) {
+                return;
+            }
+            twins.forget(&surplus);
+        }
+    }
+
     /// Holds evictions back for as long as a session can spare.
     async fn without_evictions<T>(&self, stat: impl Future<Output = T>) -> T {
         let lapsed = self.lapsed.notified();
@@ -574,7 +604,7 @@ impl Pages {
 pub(crate) struct Runs(BTreeMap<u64, u64>);
 
 impl Runs {
-    fn iter(&self) -> impl Iterator<Item = Range<u64>> {
+    pub(super) fn iter(&self) -> impl Iterator<Item = Range<u64>> {
         self.0.iter().map(|(&start, &end)| start..end)
     }
 

@@ -5,3 +5,4 @@ pub(crate) mod fanotify;
 pub(crate) mod mappings;
 pub(crate) mod read_gate;
 pub(crate) mod splices;
+pub(crate) mod twins;
