@@ -10,6 +10,7 @@
 //! members, so that one has the lease long after the others have let a write through.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -38,6 +39,10 @@ pub(super) struct Timekeeper {
     servers: Vec<Arc<Peer>>,
     /// The last reading, and when it was asked for.
     latest: Mutex<Option<(Reading, Instant)>>,
+    /// How many readings have been asked for.
+    begun: AtomicU64,
+    /// Held while the servers are asked. It has the number of the last reading.
+    turn: tokio::sync::Mutex<u64>,
 }
 
 impl Timekeeper {
@@ -54,6 +59,8 @@ impl Timekeeper {
             ids: seats.iter().map(|&seat| roster.group.member(seat).server).collect(),
             servers: seats.iter().map(|&seat| roster.peer(seat).clone()).collect(),
             latest: Mutex::default(),
+            begun: AtomicU64::new(0),
+            turn: Default::default(),
         })
     }
 
@@ -66,13 +73,22 @@ impl Timekeeper {
         servers.roster(self.group).is_ok_and(|it| self.ids.iter().all(|&id| it.group.seat_of(id).is_some()))
     }
 
-    /// A reading that was taken during this call.
+    /// A reading that was taken during this call. Calls that wait together share one.
     pub(super) async fn now(&self) -> Option<Reading> {
-        let asked = Instant::now();
+        timeout(ANSWER_TIME_MAX, self.after(self.begun.load(SeqCst))).await.ok()?
+    }
+
+    async fn after(&self, too_early: u64) -> Option<Reading> {
+        let mut last = self.turn.lock().await;
+        if *last > too_early {
+            return self.latest.lock().clone().map(|(reading, _)| reading);
+        }
+        let (number, asked) = (self.begun.fetch_add(1, SeqCst) + 1, Instant::now());
         let replies = try_join_all(self.servers.iter().map(|server| server.call(ReadClock, Bytes::new())));
-        let replies = timeout(ANSWER_TIME_MAX, replies).await.ok()?.ok()?;
+        let replies = replies.await.ok()?;
         let reading = Reading::from_iter(replies.into_iter().map(|(clock, _)| clock));
         *self.latest.lock() = Some((reading.clone(), asked));
+        *last = number;
         Some(reading)
     }
 
