@@ -1,6 +1,6 @@
 # A20. A restart reads more, the more that a server holds
 
-Status: partly fixed
+Status: fixed. The first fix, below, left one pass. The [new index](../index.md) needs none.
 
 ## How it showed
 
@@ -26,7 +26,7 @@ and redb does not compare it with its parent's sum when it is first used. No att
 
 ## Test
 
-`opening_checks_the_index_in_one_pass` in `vault/tests/vault/opening.rs`, and the million-record test as it was. `known_bug_a20_…`, beside the first, shows what is left.
+`opening_reads_hardly_more_of_a_larger_engine` in `engine/tests/engine/opening.rs`, and the million-record test as it was.
 
 ## Cost
 

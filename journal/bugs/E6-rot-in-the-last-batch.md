@@ -1,6 +1,6 @@
 # E6. Rot in a log's last batch passed for a torn write
 
-Status: fixed
+Status: fixed. Most batches now do without their receipt: see [one sync](../one-sync.md).
 
 ## How it showed
 

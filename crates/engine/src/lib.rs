@@ -3,16 +3,15 @@
 //! A change takes effect in memory at once, under [`Engine::lock`], and reaches the disk in three steps,
 //! each made by a background task:
 //!
-//! 1. `commit` appends it to the log, in a `batch` with every other change that is waiting, and notes that in the `receipts`. It is now
-//!    durable, and blobs never move again. Small batches land on a `prealloc` of zeros.
-//! 2. `checkpoint` moves table changes from the `memtable` in memory to the `row_log` and the `index` on disk.
-//!    `vacuum` copies the index afresh once it is mostly empty.
+//! 1. `commit` appends it to the log, in a `batch` with every other change that is waiting, and syncs that. It is now
+//!    durable, and blobs never move again. Small batches land on blocks that `prealloc` has written before.
+//! 2. `checkpoint` moves table changes from the `memtable` in memory to the `index` on disk.
 //! 3. `gc` gives back the parts of the log that hold no live blob and that `recover` no longer needs.
 //!
 //! After a crash the engine holds the changes of a prefix of the guards, which includes every durable one.
 //!
 //! All but blobs is on disk twice, so one bad sector anywhere costs at most the blob bytes in it. A change is in both
-//! copies of its batch until it is in both the row log and the index, either of which can be made from the other. Damage
+//! copies of its batch until it is in both files of the index, either of which repairs the other. Damage
 //! beyond that makes opening fail and say why. It never makes the engine delete anything.
 
 mod disk;
@@ -42,14 +41,15 @@ pub use error::Error;
 pub use key::Key;
 pub use options::Options;
 pub use raw::Frozen;
-pub use space::headroom::{Claim, Growth, Headroom};
+pub use space::headroom::{Growth, Headroom};
 pub use state::Usage;
-pub use tables::{Table, Tables};
+pub use tables::{Table, Tables, Value};
 pub use wal::batch::{Blob, Lsn};
 
-use disk::directory::Directory;
-use recover::OnLoss;
+use disk::directory::{Directory, INCOMPLETE};
 use state::Shared;
+use upgrade::Report;
+use wal::salvage::OnLoss;
 
 /// A handle on an open engine. Dropping the last one without [`Engine::close`] is like a crash.
 #[derive(Clone)]
@@ -62,6 +62,7 @@ struct Workers {
     commit: Task,
     checkpoint: Task,
     sweep: Task,
+    repair: Task,
     anchor: Task,
 }
 
@@ -80,46 +81,37 @@ impl Engine {
     /// Whether durable changes were lost, at this opening or any other since [`Engine::accept_loss`].
     pub async fn is_incomplete(&self) -> Result<bool, Error> {
         let directory = self.shared.directory.clone();
-        self.shared.host.unblock(move || directory.has(recover::INCOMPLETE)).await
+        self.shared.host.unblock(move || directory.has(INCOMPLETE)).await
     }
 
     /// Makes every change durable, among them the owner's record of the loss, and then stops reporting it.
     pub async fn accept_loss(&self) -> Result<(), Error> {
         let (lsn, directory) = (self.lock().lsn(), self.shared.directory.clone());
         self.durable(lsn).await?;
-        self.shared
-            .host
-            .unblock(move || directory.remove(recover::INCOMPLETE).and_then(|()| directory.sync()))
-            .await
+        self.shared.host.unblock(move || directory.remove(INCOMPLETE).and_then(|()| directory.sync())).await
     }
 
     /// Fails as opening would, if the engine in `path` cannot be migrated. Either way it stays in the format that it has.
     pub async fn check_upgrade(host: &Host, path: &Path, options: Options) -> Result<(), Error> {
-        let engine = Self::recover(host, path, options, OnLoss::Refuse).await?;
-        let checked = upgrade::check(&engine, path).await;
-        checked.and(engine.close().await)
+        let (machine, report) = (host.clone(), Arc::new(Report::new(&options, path)));
+        report.say(format_args!("checking its rows"));
+        let job = report.clone();
+        host.unblock(move || upgrade::check(&Directory::open(&machine, &job.path)?, &options, &job)).await
     }
 
     async fn start(host: &Host, path: &Path, options: Options, on_loss: OnLoss) -> Result<Self, Error> {
-        let engine = Self::recover(host, path, options, on_loss).await?;
-        match upgrade::run(&engine, path).await {
-            Ok(()) => Ok(engine),
-            Err(error) => {
-                if let Err(error) = engine.close().await {
-                    tracing::debug!(%error, "not closed cleanly after a failed migration");
-                }
-                Err(error)
-            }
+        let report = Report::new(&options, path);
+        if options.upgrade.is_some() && Self::other_format(host, path).await == Some(PREVIOUS_DISK_VERSION) {
+            report.say(format_args!("checking its rows"));
         }
-    }
-
-    async fn recover(host: &Host, path: &Path, options: Options, on_loss: OnLoss) -> Result<Self, Error> {
         let (machine, path) = (host.clone(), path.to_owned());
-        let shared = Arc::new(host.unblock(move || recover::open(&machine, &path, &options, on_loss)).await?);
+        let open = move || (recover::open(&machine, &path, &options, on_loss, &report), report);
+        let shared = Arc::new(host.unblock(open).await.0?);
         let workers = Workers {
             commit: host.spawn(wal::commit::run(shared.clone())),
             checkpoint: host.spawn(index::checkpoint::run(shared.clone())),
             sweep: host.spawn(wal::gc::run(shared.clone())),
+            repair: host.spawn(index::scrub::follow(shared.clone())),
             anchor: host.spawn(disk::anchor::follow(shared.clone())),
         };
         Ok(Self { shared, workers: Arc::new(Some(workers).into()) })
@@ -152,6 +144,20 @@ impl Engine {
     /// Locks the tables. All changes made under one guard are atomic across a crash.
     pub fn lock(&self) -> Tables<'_> {
         Tables::new(&self.shared)
+    }
+
+    /// Whether the index has the node for this key in memory, so that reading it would not keep the tables locked for the disk.
+    pub fn is_cached<K: Key, V>(&self, table: Table<K, V>, key: &K) -> bool {
+        self.shared.state.lock().index.is_cached(&table.encode_key(key))
+    }
+
+    /// Brings that node into memory, without the lock.
+    pub async fn prefetch<K: Key, V>(&self, table: Table<K, V>, key: &K) -> Result<(), Error> {
+        if self.is_cached(table, key) {
+            return Ok(());
+        }
+        let (index, key) = (self.shared.state.lock().index.clone(), table.encode_key(key));
+        self.shared.host.unblock(move || index.get(&key).map(drop)).await
     }
 
     /// Waits until every change up to `lsn` is on disk, and starts a commit if none runs.
@@ -252,13 +258,12 @@ impl Engine {
         Headroom::of(&self.shared, &self.shared.state.lock())
     }
 
-    /// Reads and checks all but the log, and repairs it. Damage to the index resolves [`Engine::failed`] instead, because
-    /// only opening rebuilds that.
+    /// Reads and checks all but the log, and repairs it. Damage that is beyond repair resolves [`Engine::failed`].
     pub async fn scrub(&self) -> Result<(), Error> {
         index::scrub::run(&self.shared).await
     }
 
-    /// Whether the index could not be read or written. If so, [`Engine::close`] has the next opening rebuild it.
+    /// Whether the index could not be read. If so, [`Engine::close`] has the next opening check all of it.
     pub fn has_index_failed(&self) -> bool {
         self.shared.directory.has_index_failed()
     }
@@ -266,15 +271,16 @@ impl Engine {
     /// Commits everything, stops, and releases the directory, even if the engine has failed.
     pub async fn close(&self) -> Result<(), Error> {
         let mut workers = self.workers.lock().await;
-        if let Some(Workers { commit, checkpoint, sweep, anchor }) = workers.take() {
+        if let Some(Workers { commit, checkpoint, sweep, repair, anchor }) = workers.take() {
             self.shared.begin_closing();
             checkpoint.await;
             sweep.await;
             self.shared.stop(Error::Closed);
             commit.await;
+            repair.await;
             disk::anchor::await_last_move(anchor).await;
             let directory = self.shared.directory.clone();
-            self.shared.host.unblock(move || directory.request_rebuild()).await;
+            self.shared.host.unblock(move || directory.request_full_check()).await;
         }
         self.shared.directory.release();
         match self.shared.directory.stop(Error::Closed) {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use crate::space::headroom::Claim;
 use crate::upgrade::Upgrade;
 
 const MIB: u64 = 1 << 20;
@@ -14,21 +13,19 @@ pub struct Options {
     pub capacity: Option<u64>,
     /// Room on the file system that blobs may not take, up to an eighth of its size.
     pub reserve_bytes: u64,
-    /// The most room to hold in a file, against others who may fill the file system. Room for a copy of the tables comes on top.
+    /// The most room to hold in a file, against others who may fill the file system. Room to copy the index's pages comes on top.
     pub ballast_bytes: u64,
-    /// Shared with another engine on the same file system, if there is one.
-    pub claim: Option<Claim>,
     /// The length at which a segment of the log ends.
     pub segment_bytes: u64,
     /// The length at which a batch takes no more guards.
     pub batch_bytes: u64,
-    /// How far the log is filled with zeros ahead of small batches.
+    /// How far the log is written ahead of small batches.
     pub prealloc_bytes: u64,
     /// The table changes in memory that start a checkpoint.
     pub memtable_bytes: u64,
     /// The growth of the log that starts a checkpoint.
     pub replay_bytes: u64,
-    /// Memory for pages of the index.
+    /// The most memory for nodes of the index.
     pub cache_bytes: u64,
     /// How long a change that nobody waits for stays uncommitted.
     pub commit_delay: Duration,
@@ -51,14 +48,13 @@ impl Default for Options {
             capacity: None,
             reserve_bytes: 256 * MIB,
             ballast_bytes: 16 * MIB,
-            claim: None,
             anchors: None,
             segment_bytes: 64 * MIB,
             batch_bytes: 16 * MIB,
             prealloc_bytes: 256 << 10,
             memtable_bytes: 8 * MIB,
             replay_bytes: 256 * MIB,
-            cache_bytes: 16 * MIB,
+            cache_bytes: 128 * MIB,
             commit_delay: Duration::from_millis(200),
             checkpoint_delay: Duration::from_secs(2),
             commits_in_place: false,

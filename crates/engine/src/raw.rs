@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use crate::error::Result;
-use crate::index::btree::Snapshot;
 use crate::index::memtable::Memtable;
 use crate::index::scan::{Span, View};
+use crate::index::tree::Snapshot;
 use crate::tables::{Table, Tables};
 
 /// The tables as they were at one moment, readable without the lock. Hold it for seconds, not hours: the

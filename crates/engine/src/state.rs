@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use host::{BLOCK, Host};
@@ -16,22 +16,21 @@ use parking_lot::Mutex;
 use crate::disk::aligned::AlignedBuffer;
 use crate::disk::directory::Directory;
 use crate::error::{Error, Result};
-use crate::index::btree::Snapshot;
 use crate::index::memtable::Memtable;
-use crate::index::row_log;
-use crate::index::row_log::RowLog;
 use crate::index::scan::View;
+use crate::index::tree::Snapshot;
+use crate::index::writer::IndexWriter;
 use crate::options::Options;
 use crate::signal::{Signal, Urgency};
-use crate::space::headroom::Claim;
 use crate::space::provision::Provision;
 use crate::wal::batch::{Batch, Blob, Boundary, Identity, Lsn};
-use crate::wal::buffer::BatchBuffer;
 use crate::wal::gc::DeadRanges;
 use crate::wal::segments::Segments;
 
 /// Writers wait when this many batches' or checkpoints' worth of work is outstanding.
 const BACKLOG: u64 = 4;
+/// A checkpoint copies up to this many times `memtable_bytes`, if every change is to another leaf.
+const COPIED_PER_CHANGED: u64 = 64 * BACKLOG;
 /// For how many batches [`crate::Engine::stay_responsive`] holds.
 const RESPONSIVE_BATCHES: u64 = 32;
 
@@ -51,8 +50,6 @@ pub(crate) struct State {
     /// The batch that takes changes, and those before it that wait to be written.
     pub filling: Batch,
     pub sealed: VecDeque<Batch>,
-    /// The memory of the last batch that was written, for the next that begins.
-    pub spare: BatchBuffer,
     /// The memtable that takes changes, and the one that a checkpoint is moving into the index.
     pub live: Memtable,
     pub frozen: Option<Arc<Memtable>>,
@@ -70,16 +67,15 @@ pub(crate) struct State {
 }
 
 impl State {
-    pub(crate) fn new(index: Snapshot, replayed: Memtable, head: Boundary) -> Self {
+    pub(crate) fn new(index: Arc<Snapshot>, replayed: Memtable, head: Boundary) -> Self {
         Self {
-            filling: Batch::after(head, BatchBuffer::default()),
+            filling: Batch::after(head),
             sealed: VecDeque::new(),
-            spare: BatchBuffer::default(),
             live: replayed,
             frozen: None,
             dead_ranges: index.summary.dead_ranges.clone(),
             sweeping: DeadRanges::default(),
-            index: Arc::new(index),
+            index,
             closing: false,
             is_starved: false,
             revisions: Box::new([0; 256]),
@@ -100,16 +96,8 @@ impl State {
         if !self.filling.is_empty() {
             let outline = &mut self.filling.outline;
             outline.ends_segment = outline.end_offset() >= options.segment_bytes;
-            let next = Batch::after(outline.end(), mem::take(&mut self.spare));
+            let next = Batch::after(outline.end());
             self.sealed.push_back(mem::replace(&mut self.filling, next));
-        }
-    }
-
-    /// Gives up the memory that no batch is using.
-    pub(crate) fn drop_batch_buffers(&mut self) {
-        self.spare = BatchBuffer::default();
-        if self.filling.is_empty() {
-            self.filling.batch_buffer = BatchBuffer::default();
         }
     }
 
@@ -129,11 +117,8 @@ pub(crate) struct Shared {
     pub directory: Arc<Directory>,
     pub segments: Segments,
     pub state: Mutex<State>,
-    /// Held while the row log or the index changes. Taken before `state`.
-    pub indexing: Mutex<RowLog>,
-    /// The row log's length, and whether it is waiting to be told that it is damaged.
-    pub row_log_bytes: AtomicU64,
-    pub row_log_suspect: AtomicBool,
+    /// Held while the index changes. Taken before `state`.
+    pub indexing: Mutex<IndexWriter>,
     /// The fewest bytes of rows since the disk became short of room, if it is. See [`crate::Growth::Last`].
     pub rows_when_short: AtomicU64,
     pub provision: Provision,
@@ -160,6 +145,7 @@ impl Shared {
         directory: Arc<Directory>,
         segments: Segments,
         state: State,
+        index: IndexWriter,
     ) -> Self {
         Self {
             host,
@@ -169,9 +155,7 @@ impl Shared {
             segments,
             committed: Mutex::new(state.head()),
             state: Mutex::new(state),
-            indexing: Mutex::default(),
-            row_log_bytes: AtomicU64::default(),
-            row_log_suspect: AtomicBool::default(),
+            indexing: Mutex::new(index),
             rows_when_short: AtomicU64::new(u64::MAX),
             provision: Provision::default(),
             wanted: AtomicU64::default(),
@@ -246,7 +230,7 @@ impl Shared {
         // On a disk that is nearly full, the log must be given back before it takes what is left.
         let affordable = (self.directory.space().free / BACKLOG).max(8 * BLOCK as u64);
         let log_is_long = state.unindexed_bytes() >= self.options.replay_bytes.min(affordable);
-        if state.closing || self.row_log_suspect.load(Ordering::SeqCst) {
+        if state.closing {
             Urgency::Now
         } else if state.live.bytes() == 0 {
             Urgency::Idle
@@ -284,7 +268,7 @@ impl Shared {
         let total = self.options.capacity.map_or(space.total, |capacity| capacity.min(space.total));
         // The next checkpoint has the first claim on any room that comes back.
         let reserve = if state.is_starved { space.total } else { reserve };
-        let spoken_for = reserve + self.uncommitted_bytes(state) + self.row_log_reserve(state);
+        let spoken_for = reserve + self.uncommitted_bytes(state);
         Usage { used, total, free: space.free.saturating_sub(spoken_for).min(total.saturating_sub(used)) }
     }
 
@@ -296,39 +280,23 @@ impl Shared {
     /// How much the ballast has yet to grow, once so many more bytes are stored.
     pub(crate) fn ballast_owed(&self, state: &State, more: u64) -> u64 {
         let wanted = self.checkpoint_ballast_with(state, more)
+            + self.copy_ballast(state)
             + self.options.log_ballast_bytes()
-            + self.draft_ballast(state)
             + self.provision.held();
         wanted.saturating_sub(self.directory.ballast_held())
     }
 
     fn checkpoint_ballast_with(&self, state: &State, more: u64) -> u64 {
-        // Deleting rows appends to the row log, which gets shorter only by being copied.
+        // Deleting rows copies the pages that they were in, to both files.
         let wanted = ((state.used_bytes() + more) / 64).max(2 * state.index.summary.row_bytes);
         wanted.next_power_of_two().clamp(self.options.ballast_bytes / 16, self.options.ballast_bytes)
     }
 
-    /// What to hold besides, for a copy of a row log that is too long to be made within the checkpoints' ballast.
-    pub(crate) fn draft_ballast(&self, state: &State) -> u64 {
-        let step = (self.options.ballast_bytes / 4).max(1);
-        match row_log::draft_bytes(state.index.summary.row_bytes, &self.options) {
-            small if small <= step => 0,
-            large => large.next_multiple_of(step),
-        }
-    }
-
-    /// Gives that to a copy which would otherwise eat into the reserve.
-    pub(crate) fn spend_draft_ballast(&self) -> Result<()> {
-        let (bytes, kept) = {
-            let state = self.state.lock();
-            let kept = self.checkpoint_ballast(&state) + self.options.log_ballast_bytes();
-            (self.draft_ballast(&state), kept + self.provision.held())
-        };
-        if bytes > 0 && self.directory.space().free < self.options.reserve_bytes + bytes {
-            self.directory.spend_ballast(bytes, kept)?;
-        }
-        self.row_log_reserve(&self.state.lock());
-        Ok(())
+    /// What to hold besides, for a checkpoint that copies all of a large index. A few scattered deletes can do that.
+    pub(crate) fn copy_ballast(&self, state: &State) -> u64 {
+        let bytes = (2 * BLOCK as u64 * u64::from(state.index.pages))
+            .min(COPIED_PER_CHANGED * self.options.memtable_bytes);
+        bytes - bytes % (self.options.ballast_bytes / 4).max(1)
     }
 
     /// The engine can do without it.
@@ -336,8 +304,6 @@ impl Shared {
         if let Err(error) = self.try_trim_ballast() {
             tracing::debug!(%error, "could not lay the ballast");
         }
-        // The other engine must hear of this one's claim even if nobody asks this one for room.
-        self.row_log_reserve(&self.state.lock());
     }
 
     fn try_trim_ballast(&self) -> Result<()> {
@@ -345,7 +311,7 @@ impl Shared {
         let (length, released) = {
             let state = self.state.lock();
             let own = self.checkpoint_ballast(&state)
-                + self.draft_ballast(&state)
+                + self.copy_ballast(&state)
                 + self.options.log_ballast_bytes();
             let released = self.provision.adjust(self, &state, found.saturating_sub(own));
             (own + self.provision.held(), released)
@@ -366,35 +332,6 @@ impl Shared {
         let (shared, buffer) = (self.clone(), AlignedBuffer::for_reading(range.len()));
         let bytes = self.host.unblock(move || shared.segments.read_into(segment, span, buffer)).await?;
         bytes.ok_or_else(|| self.stop(segment.corrupt("is cut short")))
-    }
-
-    pub(crate) fn request_row_log_rewrite(&self) {
-        self.row_log_suspect.store(true, Ordering::SeqCst);
-        self.checkpoint_due.raise();
-    }
-
-    /// The room that must stay free for the row log, besides its ballast, and for any [`Claim`] that it honours.
-    pub(crate) fn row_log_reserve(&self, state: &State) -> u64 {
-        let own = row_log::room_needed(
-            state.index.summary.row_bytes,
-            self.row_log_bytes.load(Ordering::Relaxed),
-            &self.options,
-        );
-        let held = self
-            .directory
-            .spare_ballast()
-            .saturating_sub(self.checkpoint_ballast(state) + self.provision.held())
-            .min(self.draft_ballast(state));
-        // Some is left free all the same, as slack for the other tables on the disk.
-        let own = own.saturating_sub(held) + held / 4;
-        // Ballast that was lent to a copy only looks free, so all of that is claimed.
-        let lent = self.draft_ballast(state) - held;
-        match &self.options.claim {
-            Some(Claim::Made(claim)) => claim.store((own + lent) / 2, Ordering::Relaxed),
-            Some(Claim::Honoured(claim)) => return own + claim.load(Ordering::Relaxed),
-            None => {}
-        }
-        own
     }
 
     pub(crate) fn begin_closing(&self) {

@@ -34,9 +34,24 @@ thread_local! {
 
 /// The length of each live blob.
 pub(crate) const BLOBS: Table<Position, u64> = Table { number: FIRST_PRIVATE, types: PhantomData };
-/// By the format that was migrated from: how far that has come.
-pub(crate) const UPGRADES: Table<u32, crate::upgrade::Cursor> =
-    Table { number: FIRST_PRIVATE + 1, types: PhantomData };
+
+/// What a table can hold under keys `K`. A type that implements this by hand can leave out what its key says.
+pub trait Value<K>: Sized {
+    /// Appends the value's bytes.
+    fn encode(&self, out: Vec<u8>) -> Vec<u8>;
+    /// The value that has these bytes under this key.
+    fn decode(key: &K, bytes: &[u8]) -> Option<Self>;
+}
+
+impl<K, V: Serialize + DeserializeOwned> Value<K> for V {
+    fn encode(&self, out: Vec<u8>) -> Vec<u8> {
+        postcard::to_extend(self, out).expect("a table's values suit postcard")
+    }
+
+    fn decode(_: &K, bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
 
 /// The name of a table with keys `K` and values `V`.
 pub struct Table<K, V> {
@@ -100,15 +115,16 @@ impl<K: Key, V> Table<K, V> {
     }
 }
 
-impl<K: Key, V: DeserializeOwned> Table<K, V> {
-    fn decode_value(self, bytes: &[u8]) -> Result<V> {
-        postcard::from_bytes(bytes).map_err(|_| Error::WrongType(self.number))
+impl<K: Key, V: Value<K>> Table<K, V> {
+    fn decode_value(self, key: &K, bytes: &[u8]) -> Result<V> {
+        V::decode(key, bytes).ok_or(Error::WrongType(self.number))
     }
 
     pub(crate) fn rows(self, view: View, span: Span) -> impl DoubleEndedIterator<Item = Result<(K, V)>> {
         view.scan(span).map(move |row| {
             let (key, value) = row?;
-            Ok((self.decode_key(&key)?, self.decode_value(&value)?))
+            let key = self.decode_key(&key)?;
+            self.decode_value(&key, &value).map(|value| (key, value))
         })
     }
 }
@@ -127,13 +143,13 @@ impl<'a> Tables<'a> {
     }
 
     /// The value of a key.
-    pub fn get<K: Key, V: DeserializeOwned>(&self, table: Table<K, V>, key: &K) -> Result<Option<V>> {
+    pub fn get<K: Key, V: Value<K>>(&self, table: Table<K, V>, key: &K) -> Result<Option<V>> {
         let value = self.state.view().get(&table.encode_key(key))?;
-        value.map(|value| table.decode_value(&value)).transpose()
+        value.map(|value| table.decode_value(key, &value)).transpose()
     }
 
     /// The rows in a range of keys, in order, read as they are asked for. It ends after a failed read.
-    pub fn range<K: Key, V: DeserializeOwned, R: RangeBounds<K>>(
+    pub fn range<K: Key, V: Value<K>, R: RangeBounds<K>>(
         &self,
         table: Table<K, V>,
         range: R,
@@ -148,21 +164,21 @@ impl<'a> Tables<'a> {
     }
 
     /// Sets the value of a key.
-    pub fn put<K: Key, V: Serialize>(&mut self, table: Table<K, V>, key: &K, value: &V) {
+    pub fn put<K: Key, V: Value<K>>(&mut self, table: Table<K, V>, key: &K, value: &V) {
         self.put_encoded(&table.encode_key(key), value, false);
     }
 
     /// Like [`Self::put`], for a key that the caller knows to have no row. If the row is deleted again before the next
     /// checkpoint, as most in a queue are, it costs that checkpoint nothing.
-    pub fn insert<K: Key, V: Serialize>(&mut self, table: Table<K, V>, key: &K, value: &V) {
+    pub fn insert<K: Key, V: Value<K>>(&mut self, table: Table<K, V>, key: &K, value: &V) {
         let key = table.encode_key(key);
         debug_assert!(!matches!(self.state.view().get(&key), Ok(Some(_))), "an inserted key has no row");
         self.put_encoded(&key, value, true);
     }
 
-    fn put_encoded(&mut self, key: &[u8], value: &impl Serialize, is_absent: bool) {
+    fn put_encoded<K>(&mut self, key: &[u8], value: &impl Value<K>, is_absent: bool) {
         let buffer = std::mem::take(&mut self.state.value_buffer);
-        let mut buffer = postcard::to_extend(value, buffer).expect("a table's values suit postcard");
+        let mut buffer = value.encode(buffer);
         self.log((key, Some(&buffer)));
         self.state.live.apply_knowing((key, Some(&buffer)), is_absent);
         buffer.clear();
@@ -212,7 +228,7 @@ impl<'a> Tables<'a> {
                 return Err(Error::Full);
             }
         }
-        let blob = self.state.filling.push_blob(&bytes);
+        let blob = self.state.filling.push_blob(bytes);
         self.put(BLOBS, &blob.at, &blob.len);
         Ok(blob)
     }

@@ -71,6 +71,8 @@ pub trait DiskFile: Send + Sync {
     fn punch(&self, range: Range<u64>) -> io::Result<()>;
     /// The space that the file takes.
     fn allocated(&self) -> io::Result<u64>;
+    /// Whether a power cut can leave a longer file only with the bytes that made it longer. False if that is not known.
+    fn stores_data_before_length(&self) -> bool;
     /// When it was made, in nanoseconds since 1970, if its file system can tell. No tool can give a copy the same time.
     fn born(&self) -> Option<u64>;
 }

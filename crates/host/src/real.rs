@@ -424,6 +424,22 @@ impl DiskFile for OpenFile {
         Ok(rustix::fs::fallocate(&self.file, flags, range.start, range.end - range.start)?)
     }
 
+    /// XFS and ext4 lengthen a file only once a direct write has completed, and their journals flush the disk's cache before
+    /// they commit that. ext4 can be made without a journal.
+    fn stores_data_before_length(&self) -> bool {
+        const XFS: rustix::fs::FsWord = 0x5846_5342;
+        let is_journaled_ext4 = || {
+            let device = self.file.metadata()?.dev();
+            let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+            let link = fs::read_link(format!("/sys/dev/block/{major}:{minor}"))?;
+            let task =
+                Path::new("/sys/fs/ext4").join(link.file_name().unwrap_or_default()).join("journal_task");
+            fs::read_to_string(task).map(|task| task.trim() != "<none>")
+        };
+        let is_xfs = rustix::fs::fstatfs(&*self.file).is_ok_and(|stats| stats.f_type == XFS);
+        self.direct && (is_xfs || is_journaled_ext4().unwrap_or(false))
+    }
+
     fn born(&self) -> Option<u64> {
         let since = self.file.metadata().ok()?.created().ok()?.duration_since(SystemTime::UNIX_EPOCH).ok()?;
         Some(since.as_nanos() as u64)

@@ -60,10 +60,7 @@ impl Daemon {
         let link = link(host, &config, &home);
         let domain = domain.unwrap_or_else(|| host_of(&config.advertise));
         let (refusals, refused) = watch::channel(None);
-        // Fragments must leave the room that the voter's tables may yet take.
-        let (mut config, claim) = (config, Arc::default());
-        config.tuning.voter.engine.claim = Some(engine::Claim::Made(Arc::clone(&claim)));
-        config.tuning.store.engine.claim = Some(engine::Claim::Honoured(claim));
+        let mut config = config;
         let migrations = upgrade::enable(&mut config.tuning);
         anchors::enable(host, &mut config, home.identity().server).await;
         let store = store::Config {

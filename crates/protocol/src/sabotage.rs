@@ -98,8 +98,10 @@ rules! {
     FreeDamaged,
     /// A member frees no fragment's space.
     LeakFragments,
-    /// A checkpoint goes into the index alone, so that the index cannot be rebuilt.
-    SkipRowLog,
+    /// A checkpoint goes into one of the index's two files, so that nothing can repair it.
+    SkipMirror,
+    /// A damaged last batch is dropped as torn whenever it has no receipt, though most are durable without one.
+    TrustLazyReceipts,
     /// A client releases a lock while a change that was made under it has no outcome.
     UnlockEarly,
     /// A client releases a lock without cancelling a truncate that is in doubt.

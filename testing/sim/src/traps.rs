@@ -33,6 +33,15 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         Sabotage::IgnoreDiskFloor => {
             stage(seed, Tracing::Off, old_disks::plan("8+2", 13), old_disks::two_forget_a_write)
         }
+        Sabotage::TrustLazyReceipts => {
+            let plan = |dice: &Dice| Plan {
+                unit: 16 << 10,
+                chunk: 32 << 10,
+                span: 32 << 10,
+                ..old_disks::plan("2+2", 6)(dice)
+            };
+            stage(seed, Tracing::Off, plan, old_disks::a_write_without_receipts_rots)
+        }
         Sabotage::ReportPositionEarly => {
             stage(seed, Tracing::Off, old_disks::plan("2+2", 5), old_disks::power_fails_amid_commits)
         }

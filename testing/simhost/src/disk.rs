@@ -100,7 +100,10 @@ impl DiskFile for OpenFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.assert_aligned(offset, bytes);
-        self.process.change_disk()?.write(self.inode, offset, bytes)
+        let is_ordered = self.stores_data_before_length();
+        let mut drive = self.process.change_disk()?;
+        drive.file(self.inode).is_ordered = is_ordered;
+        drive.write(self.inode, offset, bytes)
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -119,6 +122,10 @@ impl DiskFile for OpenFile {
     fn punch(&self, range: Range<u64>) -> io::Result<()> {
         self.process.change_disk()?.file(self.inode).punch(range);
         Ok(())
+    }
+
+    fn stores_data_before_length(&self) -> bool {
+        self.access == Access::Direct && self.process.node.drive().is_ordered
     }
 
     fn born(&self) -> Option<u64> {

@@ -72,12 +72,17 @@ pub(crate) struct Drive {
     /// The error with which opening any file fails.
     pub(crate) open_error: Option<i32>,
     pub(crate) bytes_read: u64,
+    pub(crate) syncs: u64,
+    /// See [`Node::set_ordered`].
+    pub(crate) is_ordered: bool,
 }
 
 impl Drive {
     pub(crate) fn new(dice: Dice) -> Self {
         let (open, locks) = Default::default();
         Self {
+            is_ordered: dice.chance(0.5),
+            syncs: 0,
             dice,
             image: Image::default(),
             open,
@@ -158,6 +163,7 @@ impl Drive {
 
     /// A sync that fails loses what it likes, and a second one would not say so.
     pub(crate) fn sync(&mut self, inode: Inode) -> io::Result<()> {
+        self.syncs += 1;
         let (outcome, dice) = (self.survive(), self.dice.clone());
         match outcome {
             Ok(()) => self.file(inode).sync(),

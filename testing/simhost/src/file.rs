@@ -1,7 +1,8 @@
 //! One file's bytes, and every state in which a power loss could leave them.
 //!
 //! Until a sync, each sector may end up with any of the contents that it has had since the last one,
-//! whatever became of its neighbours, and the file may have its old length or its new one.
+//! whatever became of its neighbours, and the file may have its old length or its new one. In an *ordered* file, a
+//! sector beyond the old length has some contents that were written to it, if the file has its new length at all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -26,6 +27,7 @@ pub(crate) struct File {
     /// What each changed block has held since the last sync, oldest first. `None` is a hole.
     former: BTreeMap<u64, Vec<Option<Block>>>,
     synced_length: u64,
+    pub(crate) is_ordered: bool,
     /// Blocks with a bad sector. Each stays bad until it is overwritten whole, or freed.
     unreadable: BTreeSet<u64>,
 }
@@ -38,6 +40,12 @@ fn parts(range: Range<u64>) -> impl Iterator<Item = (u64, Range<usize>)> {
         let start = number * BLOCK_BYTES;
         (number, range.start.saturating_sub(start) as usize..(range.end - start).min(BLOCK_BYTES) as usize)
     })
+}
+
+/// How much of a block comes before its padding, if any does. Padding is zeros, but for the log's stamp in the last 8 bytes
+/// of each sector.
+pub(crate) fn used_length(block: &[u8]) -> Option<usize> {
+    (0..block.len()).rfind(|&at| block[at] != 0 && at % SECTOR < SECTOR - 8).map(|last| last + 1)
 }
 
 impl File {
@@ -117,7 +125,13 @@ impl File {
     pub(crate) fn tear(&mut self, dice: &Dice) {
         let loss = dice.pick(&[0.0, 0.1, 0.5, 1.0, 1.0]);
         let grain = dice.pick(&[SECTOR, BLOCK]);
-        for (number, former) in std::mem::take(&mut self.former) {
+        for (number, mut former) in std::mem::take(&mut self.former) {
+            if self.is_ordered && number * BLOCK_BYTES >= self.synced_length {
+                former.retain(Option::is_some);
+            }
+            if former.is_empty() {
+                continue;
+            }
             for start in (0..BLOCK).step_by(grain).filter(|_| dice.chance(loss)) {
                 let old = if loss == 1.0 { former[0].clone() } else { dice.pick(&former) };
                 let part = start..start + grain;
@@ -135,7 +149,7 @@ impl File {
 
     /// Flips a bit, and returns its byte's offset. Padding is spared, for rot there would test nothing.
     pub(crate) fn rot(&mut self, dice: &Dice) -> Option<u64> {
-        let used = |block: &Block| Some(block.iter().rposition(|&byte| byte != 0)? + 1);
+        let used = |block: &Block| used_length(&block[..]);
         let blocks: Vec<_> =
             self.blocks.iter().filter_map(|(&number, block)| Some((number, used(block)?))).collect();
         let (number, used) = (!blocks.is_empty()).then(|| dice.pick(&blocks))?;
@@ -146,7 +160,7 @@ impl File {
 
     /// The offset of a random block that holds something other than zeros.
     pub(crate) fn pick_block(&self, dice: &Dice) -> Option<u64> {
-        let in_use = self.blocks.iter().filter(|(_, block)| ***block != [0; BLOCK]);
+        let in_use = self.blocks.iter().filter(|(_, block)| used_length(&block[..]).is_some());
         let offsets: Vec<_> = in_use.map(|(&number, _)| number * BLOCK_BYTES).collect();
         (!offsets.is_empty()).then(|| dice.pick(&offsets))
     }

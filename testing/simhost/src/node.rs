@@ -281,6 +281,16 @@ impl Node {
         self.drive().used()
     }
 
+    /// Sets whether its file system stores the bytes of a direct write before the length that they add. It is random otherwise.
+    pub fn set_ordered(&self, is_ordered: bool) {
+        self.drive().is_ordered = is_ordered;
+    }
+
+    /// How often a file has been synced.
+    pub fn syncs(&self) -> u64 {
+        self.drive().syncs
+    }
+
     /// How much has been read from its disk so far.
     pub fn bytes_read(&self) -> u64 {
         self.drive().bytes_read
@@ -320,11 +330,14 @@ impl Node {
         }
     }
 
-    /// The offsets of a file's blocks that hold something other than zeros.
+    /// The offsets of a file's blocks that hold something other than padding.
     pub fn used_blocks(&self, path: &str) -> Vec<u64> {
         let bytes = self.contents(path).unwrap_or_default();
         let blocks = (0..).step_by(host::BLOCK).zip(bytes.chunks(host::BLOCK));
-        blocks.filter(|(_, block)| block.iter().any(|&byte| byte != 0)).map(|(offset, _)| offset).collect()
+        blocks
+            .filter(|(_, block)| crate::file::used_length(block).is_some())
+            .map(|(offset, _)| offset)
+            .collect()
     }
 
     /// The path and offset of every block that is still unreadable.

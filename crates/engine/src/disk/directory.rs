@@ -21,8 +21,10 @@ use crate::error::{Error, Result};
 use crate::signal::Signal;
 
 pub(crate) const BALLAST: &str = "ballast";
-/// While this empty file exists, the next opening rebuilds the index.
+/// While this empty file exists, the next opening checks all of the index, and every segment.
 pub(crate) const INDEX_SUSPECT: &str = "index.suspect";
+/// While this empty file exists, the engine has lost durable changes, and its owner has not yet acted on that.
+pub(crate) const INCOMPLETE: &str = "incomplete";
 
 /// How much ballast a write that finds no room spends at first. Each further attempt spends twice as much.
 const BALLAST_STEP: u64 = 64 << 10;
@@ -72,7 +74,7 @@ impl Directory {
         self.disk.lock().take();
     }
 
-    /// Notes that the index could not be read or written, unless for want of room. Returns the error.
+    /// Notes that the index could not be read, unless for want of room. Returns the error.
     pub(crate) fn blame_index(&self, error: Error) -> Error {
         if matches!(error, Error::Corrupt(_) | Error::Unreadable(_) | Error::Io(_)) {
             self.index_failed.store(true, Ordering::SeqCst);
@@ -84,14 +86,13 @@ impl Directory {
         self.index_failed.load(Ordering::SeqCst)
     }
 
-    /// Has the next opening rebuild the index, if it has failed: opening alone might not meet the damage. Returns
-    /// whether it will.
-    pub(crate) fn request_rebuild(&self) -> bool {
-        self.index_failed.swap(false, Ordering::SeqCst)
-            && self
-                .file(INDEX_SUSPECT, Access::Cached)
-                .inspect_err(|error| tracing::warn!(%error, "cannot note that the index has failed"))
-                .is_ok()
+    /// Has the next opening check everything, if the index has failed: opening alone might not meet the damage.
+    pub(crate) fn request_full_check(&self) {
+        if self.has_index_failed()
+            && let Err(error) = self.file(INDEX_SUSPECT, Access::Cached)
+        {
+            tracing::warn!(%error, "cannot note that the index has failed");
+        }
     }
 
     fn disk(&self) -> Result<Arc<dyn Disk>> {

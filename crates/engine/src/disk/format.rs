@@ -10,11 +10,10 @@ use std::io::ErrorKind::{NotFound, PermissionDenied};
 
 use host::{Access, BLOCK};
 
-use crate::disk::directory::{BALLAST, Directory, INDEX_SUSPECT};
+use crate::disk::directory::{BALLAST, Directory, INCOMPLETE, INDEX_SUSPECT};
 use crate::error::{Error, Result};
-use crate::index::{btree, row_log};
+use crate::index::mirror;
 use crate::key::Key;
-use crate::recover;
 use crate::wal::batch::{Identity, checksum};
 use crate::wal::receipts;
 use crate::wal::segments::SegmentId;
@@ -35,7 +34,7 @@ pub const PREVIOUS_DISK_VERSION: u32 = 9;
 pub(crate) enum Stage {
     /// It has the previous version, and the build that wrote it can still open it.
     Previous,
-    /// It has this version, which shuts that build out, but some rows may have the previous one. That is noted after the identity.
+    /// It has this version, which shuts that build out, but its index may have the previous one. That is noted after the identity.
     Rewriting,
     Current,
 }
@@ -65,14 +64,14 @@ pub(crate) fn establish(directory: &Directory, fresh: Identity) -> Result<Identi
     Ok(fresh)
 }
 
-/// Whether the directory holds no more than the making of an engine puts there before the row log.
+/// Whether the directory holds no more than the making of an engine puts there before the index.
 pub(crate) fn is_unused(directory: &Directory) -> Result<bool> {
     let first = SegmentId::default().name();
     for name in directory.list()?.iter().filter(|name| is_ours(name)) {
         // A write that finds the disk full looks for ballast, and so makes its file.
         let is_empty = [&first, BALLAST].contains(&name.as_str())
             && directory.file(name, Access::Direct)?.length()? == 0;
-        if !is_empty && ![FORMAT, SPARE, DRAFT, row_log::DRAFT].contains(&name.as_str()) {
+        if !is_empty && ![FORMAT, SPARE, DRAFT].iter().chain(&mirror::DRAFTS).any(|it| it == name) {
             return Ok(false);
         }
     }
@@ -80,7 +79,7 @@ pub(crate) fn is_unused(directory: &Directory) -> Result<bool> {
 }
 
 /// The identity in whichever copies are sound, unless neither exists. The directory learns the earlier of their stages.
-fn identify(directory: &Directory) -> Result<Option<Identity>> {
+pub(crate) fn identify(directory: &Directory) -> Result<Option<Identity>> {
     let (mut identity, mut failure) = (None, None);
     for name in directory.list()?.iter().filter(|name| [FORMAT, SPARE].contains(&name.as_str())) {
         match read(directory, name) {
@@ -156,9 +155,8 @@ pub(crate) fn prefix_for(directory: &Directory, files: &[String]) -> Result<Stri
 }
 
 fn is_ours(name: &str) -> bool {
-    let tables = [btree::FILE, btree::DRAFT, INDEX_SUSPECT, row_log::FILE, row_log::DRAFT];
-    [FORMAT, SPARE, DRAFT, BALLAST, receipts::FILE, recover::INCOMPLETE].contains(&name)
-        || tables.contains(&name)
+    [FORMAT, SPARE, DRAFT, BALLAST, INDEX_SUSPECT, receipts::FILE, INCOMPLETE].contains(&name)
+        || [mirror::FILES, mirror::DRAFTS].as_flattened().contains(&name)
         || name.starts_with(super::anchor::BIRTHMARK)
         || SegmentId::from_name(name).is_some()
 }

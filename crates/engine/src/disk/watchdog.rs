@@ -203,6 +203,10 @@ impl DiskFile for Timed<dyn DiskFile> {
         self.watchdog.time("stat", || self.inner.allocated())
     }
 
+    fn stores_data_before_length(&self) -> bool {
+        self.watchdog.time("statfs", || self.inner.stores_data_before_length())
+    }
+
     fn born(&self) -> Option<u64> {
         self.watchdog.time("stat", || self.inner.born())
     }

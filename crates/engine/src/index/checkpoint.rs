@@ -1,23 +1,25 @@
-//! The task that moves the memtable into the row log and then the index, and lets the copying of either into a smaller
-//! file take a step after each time.
+//! The task that moves the memtable into the index. While the index's files shrink, it commits even without changes.
 //!
 //! Only changes that are durable in the log go into the index. The tables stay unlocked meanwhile: readers
 //! see the frozen memtable over the old snapshot until both give way to the new one, in one step.
 
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
-use protocol::{Sabotage, sabotaged};
+use tokio::time::timeout;
 
 use crate::error::Result;
 use crate::index::memtable::Memtable;
-use crate::index::row_log::{Checkpoint, RowLog};
-use crate::index::vacuum;
-use crate::index::vacuum::Draft;
+use crate::index::writer::IndexWriter;
+use crate::signal::Urgency;
 use crate::space::starved;
 use crate::state::Shared;
 use crate::wal::batch::Boundary;
 use crate::wal::gc::DeadRanges;
+
+/// How soon it looks again, if an old snapshot keeps the files from shrinking.
+const SHRINK_RETRY: Duration = Duration::from_secs(1);
 
 pub(crate) async fn run(shared: Arc<Shared>) {
     if let Err(reason) = keep_checkpointing(&shared).await {
@@ -30,9 +32,13 @@ async fn keep_checkpointing(shared: &Arc<Shared>) -> Result<()> {
         return Ok(());
     }
     let urgency = || shared.checkpoint_urgency(&shared.state.lock());
-    let (indexer, mut draft, mut is_copying) = (shared.host.with_own_thread(), None, false);
+    let indexer = shared.host.with_own_thread();
+    let mut pause = shared.indexing.lock().should_shrink().then_some(Duration::ZERO);
     loop {
-        if !is_copying {
+        if let Some(pause) = pause {
+            let urgent = shared.checkpoint_due.until(|| urgency() == Urgency::Now);
+            _ = shared.unless_stopped(timeout(pause, urgent)).await?;
+        } else {
             let due = shared.checkpoint_due.until_due(shared.options.checkpoint_delay, urgency);
             shared.unless_stopped(due).await?;
         }
@@ -42,7 +48,7 @@ async fn keep_checkpointing(shared: &Arc<Shared>) -> Result<()> {
             shared.durable(boundary.lsn).await?;
         }
         let job = shared.clone();
-        (draft, is_copying) = indexer.unblock(move || update_index(&job, frozen, draft)).await?;
+        pause = indexer.unblock(move || update_index(&job, frozen)).await?;
         if is_last {
             return Ok(());
         }
@@ -55,20 +61,20 @@ pub(crate) fn after_replay(shared: &Shared) -> Result<()> {
     checkpoint(shared, &mut shared.indexing.lock(), &memtable, boundary)
 }
 
-/// Returns the index's draft, and whether either file is still being copied.
-fn update_index(
-    shared: &Shared,
-    frozen: Option<(Arc<Memtable>, Boundary)>,
-    draft: Option<Draft>,
-) -> Result<(Option<Draft>, bool)> {
-    let mut row_log = shared.indexing.lock();
+/// Returns when to come again though nothing has changed, if the files are to shrink.
+fn update_index(shared: &Shared, frozen: Option<(Arc<Memtable>, Boundary)>) -> Result<Option<Duration>> {
+    let mut writer = shared.indexing.lock();
     if let Some((memtable, boundary)) = &frozen {
-        checkpoint(shared, &mut row_log, memtable, *boundary)?;
+        checkpoint(shared, &mut writer, memtable, *boundary)?;
+    } else if writer.can_shrink() {
+        let boundary = writer.latest().summary.boundary;
+        commit(shared, &mut writer, &Memtable::default(), boundary, DeadRanges::default())?;
     }
-    let draft = vacuum::step(shared, draft, &frozen.unwrap_or_default().0)?;
-    row_log.step(shared)?;
-    let is_copying = draft.is_some() || row_log.is_rewriting();
-    Ok((draft, is_copying))
+    Ok(if writer.can_shrink() {
+        Some(Duration::ZERO)
+    } else {
+        writer.should_shrink().then_some(SHRINK_RETRY)
+    })
 }
 
 fn freeze(shared: &Shared) -> Option<(Arc<Memtable>, Boundary)> {
@@ -84,32 +90,40 @@ fn freeze(shared: &Shared) -> Option<(Arc<Memtable>, Boundary)> {
     Some((memtable, state.head()))
 }
 
-fn checkpoint(shared: &Shared, row_log: &mut RowLog, memtable: &Memtable, boundary: Boundary) -> Result<()> {
+fn checkpoint(
+    shared: &Shared,
+    writer: &mut IndexWriter,
+    memtable: &Memtable,
+    boundary: Boundary,
+) -> Result<()> {
+    let start = writer.latest().summary.boundary;
     assert!(boundary.lsn <= shared.committed().lsn, "only durable changes are checkpointed");
-    let (old, unswept) = {
+    assert!(start.lsn < boundary.lsn, "checkpoints move forward");
+    let fresh = DeadRanges::left_by(memtable, start.next..boundary.next, &shared.segments)?;
+    commit(shared, writer, memtable, boundary, fresh)
+}
+
+fn commit(
+    shared: &Shared,
+    writer: &mut IndexWriter,
+    memtable: &Memtable,
+    boundary: Boundary,
+    fresh: DeadRanges,
+) -> Result<()> {
+    let unswept = {
         let state = shared.state.lock();
-        (state.index.clone(), state.dead_ranges.clone().with(&state.sweeping))
+        state.dead_ranges.clone().with(&state.sweeping)
     };
-    let fresh = DeadRanges::left_by(memtable, old.summary.boundary.next..boundary.next, &shared.segments)?;
-    let checkpoint =
-        Checkpoint { start: old.summary.boundary, end: boundary, dead_ranges: unswept.with(&fresh) };
-    assert!(checkpoint.start.lsn < checkpoint.end.lsn, "checkpoints move forward");
-    if !sabotaged(Sabotage::SkipRowLog) {
-        row_log.append(shared, &checkpoint, memtable)?;
-    }
-    let new = Arc::new(old.absorb(memtable, boundary, checkpoint.dead_ranges)?);
+    // The scrubber must not find a writer that has failed.
+    writer.commit(memtable, boundary, unswept.with(&fresh)).map_err(|error| shared.stop(error))?;
     {
         let mut state = shared.state.lock();
-        state.index = new;
+        state.index = writer.latest().clone();
         state.frozen = None;
         state.dead_ranges = mem::take(&mut state.dead_ranges).with(&fresh);
     }
     shared.progress.raise();
     shared.sweep_due.raise();
-    if row_log.is_rewriting() {
-        shared.directory.measure();
-    } else {
-        shared.trim_ballast();
-    }
+    shared.trim_ballast();
     Ok(())
 }

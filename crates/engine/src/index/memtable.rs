@@ -106,11 +106,14 @@ impl Memtable {
         true
     }
 
-    /// The deletions, and then the rows, each in order.
-    pub(crate) fn changes(&self) -> impl Iterator<Item = Change<'_>> {
+    /// The deletions and the rows, in the order of their keys.
+    pub(crate) fn changes(&self) -> Vec<Change<'_>> {
         let deletes = self.tables.iter().flat_map(|table| &table.deleted).map(|key| (&key[..], None));
         let rows = self.tables.iter().flat_map(|table| &table.rows);
-        deletes.chain(rows.map(|(key, row)| (&key[..], Some(&row.value[..]))))
+        let mut changes =
+            Vec::from_iter(deletes.chain(rows.map(|(key, row)| (&key[..], Some(&row.value[..])))));
+        changes.sort_by_key(|&(key, _)| key);
+        changes
     }
 
     /// The key's value or its absence, if this memtable decides it.

@@ -2,10 +2,12 @@
 
 use std::cmp::Ordering;
 use std::ops::{Bound, Deref};
+use std::sync::Arc;
 
 use crate::error::Result;
-use crate::index::btree::Snapshot;
 use crate::index::memtable::{Memtable, RawKey, Run};
+use crate::index::node::Node;
+use crate::index::tree::Snapshot;
 
 /// So many hidden rows in a row are worth remembering.
 const LONG_RUN: usize = 8;
@@ -13,7 +15,8 @@ const LONG_RUN: usize = 8;
 /// A key or a value, wherever it lies.
 pub(crate) enum Slice<'a> {
     Memtable(&'a [u8]),
-    Index(redb::AccessGuard<'a, &'static [u8]>),
+    Key(Arc<Node>, usize),
+    Value(Arc<Node>, usize),
 }
 
 impl Deref for Slice<'_> {
@@ -22,7 +25,8 @@ impl Deref for Slice<'_> {
     fn deref(&self) -> &[u8] {
         match self {
             Self::Memtable(bytes) => bytes,
-            Self::Index(guard) => guard.value(),
+            Self::Key(node, nth) => node.key(*nth),
+            Self::Value(node, nth) => node.value(*nth),
         }
     }
 }

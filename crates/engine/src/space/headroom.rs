@@ -15,23 +15,12 @@
 //! | rows that the owner refuses last of all | five eighths of it, and then they have grown by what the provision and half of the ballast would hold |
 //! | all other changes | nothing, and then the ballast is spent |
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 
 use crate::state::{Shared, State};
 
-/// About what a byte of rows takes in all: two in the index, whose pages are seldom full, and up to three in the row log.
+/// About the most that a byte of rows takes: two in each file of the index if its pages are half full, and one in the log.
 pub(crate) const ROW_FACTOR: u64 = 5;
-
-/// Half of the room that one engine's row log may yet take, and all the ballast that it has lent to a copy of that log, for another engine on the same file system to leave alone.
-/// The reserve covers the rest, and on a disk that is short of room the log is rewritten early.
-#[derive(Clone, Debug)]
-pub enum Claim {
-    /// This engine keeps the figure up to date.
-    Made(Arc<AtomicU64>),
-    /// This engine leaves that much free.
-    Honoured(Arc<AtomicU64>),
-}
 
 /// Rows that an owner can do without while its disk is full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +59,7 @@ impl Growth {
 pub struct Headroom {
     /// The room on the file system that blobs may not take.
     pub reserve: u64,
-    /// What the file system has free, less what the row log may yet take.
+    /// What the file system has free.
     free: u64,
     /// The most of that which the changes so far may yet take, on their way to the index.
     pending: u64,
@@ -94,7 +83,7 @@ impl Headroom {
         let reserve = shared.options.reserve_bytes.min(space.total / 8);
         let mut room = Self {
             reserve,
-            free: space.free.saturating_sub(shared.row_log_reserve(state)),
+            free: space.free,
             pending: unindexed * ROW_FACTOR,
             rows: summary.row_bytes,
             deleted_rows: summary.peak_row_bytes.saturating_sub(summary.row_bytes),
@@ -114,7 +103,7 @@ impl Headroom {
         let spare = shared
             .directory
             .room()
-            .saturating_sub(ballast / 2 + shared.draft_ballast(state) + shared.provision.held());
+            .saturating_sub(ballast / 2 + shared.copy_ballast(state) + shared.provision.held());
         room.overdrawn = grown * ROW_FACTOR;
         room.unpaid = room.overdrawn.saturating_sub(shared.provision.paid.load(Ordering::Relaxed));
         room.overdraft = (ballast / 2).saturating_sub(room.overdrawn).min(spare);

@@ -9,22 +9,27 @@
 //! checksums, because damage to a blob is its owner's business.
 //!
 //! The header and the changes are stored twice, and the two copies never share a block, so one bad sector cannot
-//! take both. The next batch begins right after the second copy, and rewrites that block with the same first bytes.
+//! take both. The next batch begins in the sector after the second copy, and rewrites that block with the same first bytes.
 //! So the copy costs one more block of writing, but only its own length in space. A batch with blobs is followed by
 //! a block of their `parity`, which the next batch overwrites.
+//!
+//! A batch's second block always begins with its header too, in a gap between the blobs if need be. So if one block is
+//! spoilt, the other either says where the batch ends or shows that it is [torn](super::stamps).
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::blocks::{BLOCK_BYTES, block_ceiling, block_floor};
 use crate::key::Key;
 use crate::wal::buffer::BatchBuffer;
-use crate::wal::parity::Parity;
+use crate::wal::parity::{Displaced, Parity};
 use crate::wal::segments::{Position, SegmentId};
+use crate::wal::stamps::{self, SECTOR};
 
-pub(crate) const HEADER_BYTES: u64 = 73;
+pub(crate) const HEADER_BYTES: u64 = 73 + size_of::<Displaced>() as u64;
 /// Room for the changes of about eight fragments, so that most batches allocate it once.
 const CHANGE_BYTES_EXPECTED: usize = 8 << 10;
 
@@ -134,7 +139,20 @@ impl Outline {
     }
 
     pub(crate) fn end_offset(&self) -> u64 {
-        self.copied_changes().end
+        self.copied_changes().end.next_multiple_of(SECTOR as u64)
+    }
+
+    /// Where the header lies in the second block. Among the blobs, it counts as zeros for their checksum and parity.
+    pub(crate) fn second_header(&self) -> Range<u64> {
+        let start = block_floor(self.start.next.offset) + BLOCK_BYTES;
+        start..start + HEADER_BYTES
+    }
+
+    /// Leaves the gap for that header, if so many more bytes would take the batch out of its first block.
+    fn make_room(&mut self, bytes: u64) {
+        if self.changes().end + bytes > self.second_header().start {
+            self.blob_bytes = self.blob_bytes.max(self.second_header().end - self.blobs().start);
+        }
     }
 
     /// Where the blobs' parity lies: clear of an end marker, and within any next batch. Empty if there are no blobs.
@@ -171,12 +189,19 @@ pub(crate) struct Header {
     pub indexed: Lsn,
     pub blob_sum: u32,
     pub change_sum: u32,
+    pub displaced: Displaced,
 }
 
 impl Header {
     /// A header with no batch, which the next batch overwrites. It shows that the batch before was synced.
     pub(crate) fn end_marker(end: Boundary, indexed: Lsn) -> Self {
-        Self { outline: Outline::empty(end), indexed, blob_sum: 0, change_sum: 0 }
+        Self {
+            outline: Outline::empty(end),
+            indexed,
+            blob_sum: 0,
+            change_sum: 0,
+            displaced: Displaced::default(),
+        }
     }
 
     pub(crate) fn is_end_marker(&self) -> bool {
@@ -189,12 +214,13 @@ impl Header {
         (identity.0, start.next, start.lsn.0, self.indexed.0).encode(&mut bytes);
         (blob_bytes, change_bytes, live_bytes, ends_segment).encode(&mut bytes);
         (self.blob_sum, self.change_sum).encode(&mut bytes);
+        bytes.extend(self.displaced.as_flattened());
         checksum(&bytes).encode(&mut bytes);
         assert_eq!(bytes.len() as u64, HEADER_BYTES);
         bytes
     }
 
-    /// The header that `bytes` begin with, if this engine wrote either copy of it at `found_at`. A header does not
+    /// The header that `bytes` begin with, if this engine wrote some copy of it at `found_at`. A header does not
     /// store the running totals of its `outline.start`: see [`Self::following`].
     pub(crate) fn decode(bytes: &[u8], identity: Identity, found_at: Position) -> Option<Self> {
         let (body, sum) = bytes.get(..HEADER_BYTES as usize)?.split_last_chunk()?;
@@ -206,8 +232,10 @@ impl Header {
         let outline = Outline { start, blob_bytes, change_bytes, live_bytes, ends_segment };
         let is_valid = checksum(body) == u32::from_be_bytes(*sum)
             && (next.offset | blob_bytes | change_bytes | live_bytes) < 1 << 60
-            && (found_at == next || found_at == next.segment.at(outline.copy_offset()));
-        is_valid.then_some(Self { outline, indexed: Lsn(indexed), blob_sum, change_sum })
+            && found_at.segment == next.segment
+            && [next.offset, outline.second_header().start, outline.copy_offset()].contains(&found_at.offset);
+        let displaced = fields.as_chunks().0.try_into().ok()?;
+        is_valid.then_some(Self { outline, indexed: Lsn(indexed), blob_sum, change_sum, displaced })
     }
 
     /// This header, if it is that of the batch after `start`.
@@ -221,21 +249,16 @@ impl Header {
 /// A batch in memory.
 pub(crate) struct Batch {
     pub outline: Outline,
-    /// Holds the blobs, where they will lie on disk.
-    pub batch_buffer: BatchBuffer,
-    blob_sum: Digest,
-    parity: Parity,
+    /// By their offsets. They are copied only once, by [`Self::render`], which runs under no lock.
+    blobs: Vec<(u64, Bytes)>,
     changes: Vec<u8>,
 }
 
 impl Batch {
-    pub(crate) fn after(start: Boundary, batch_buffer: BatchBuffer) -> Self {
-        let outline = Outline::empty(start);
+    pub(crate) fn after(start: Boundary) -> Self {
         Self {
-            outline,
-            batch_buffer,
-            blob_sum: Digest::new(CrcAlgorithm::Crc32Iscsi),
-            parity: Parity::default(),
+            outline: Outline::empty(start),
+            blobs: Vec::new(),
             changes: Vec::with_capacity(CHANGE_BYTES_EXPECTED),
         }
     }
@@ -245,13 +268,10 @@ impl Batch {
         self.changes.is_empty()
     }
 
-    /// This is the one copy that is made of a blob. It is made now, while the bytes are still in this core's cache.
-    pub(crate) fn push_blob(&mut self, bytes: &[u8]) -> Blob {
-        let start = self.outline.in_buffer(self.outline.blobs().end);
-        self.batch_buffer.part(start..start + bytes.len()).copy_from_slice(bytes);
-        self.blob_sum.update(bytes);
-        self.parity.add(self.outline.blobs().end, bytes);
+    pub(crate) fn push_blob(&mut self, bytes: Bytes) -> Blob {
+        self.outline.make_room(bytes.len() as u64);
         let blob = Blob { at: self.outline.segment().at(self.outline.blobs().end), len: bytes.len() as u64 };
+        self.blobs.push((blob.at.offset, bytes));
         self.outline.blob_bytes += blob.len;
         self.outline.live_bytes += blob.len;
         blob
@@ -260,23 +280,42 @@ impl Batch {
     pub(crate) fn push_change(&mut self, change: Change) {
         put_change(&mut self.changes, change);
         self.outline.change_bytes = self.changes.len() as u64;
+        self.outline.make_room(0);
     }
 
     /// Lays out the batch's whole blocks, as they go to disk. `lead` is what its first block holds before it.
-    pub(crate) fn render(&mut self, identity: Identity, indexed: Lsn, lead: &[u8]) -> &[u8] {
+    pub(crate) fn render<'a>(
+        &self,
+        identity: Identity,
+        indexed: Lsn,
+        lead: &[u8],
+        buffer: &'a mut BatchBuffer,
+    ) -> &'a [u8] {
         let (outline, changes) = (self.outline, &self.changes[..]);
+        let within = |range: Range<u64>| outline.in_buffer(range.start)..outline.in_buffer(range.end);
+        let bytes = buffer.get(outline.in_buffer(outline.parity().end));
+        let (mut sum, mut parity) = (Digest::new(CrcAlgorithm::Crc32Iscsi), Parity::default());
+        let mut done = outline.blobs().start;
+        for (offset, blob) in self.blobs.iter().chain([&(outline.blobs().end, Bytes::new())]) {
+            let end = offset + blob.len() as u64;
+            bytes[within(done..*offset)].fill(0);
+            bytes[within(*offset..end)].copy_from_slice(blob);
+            sum.update(&bytes[within(done..end)]);
+            parity.add(*offset, blob);
+            done = end;
+        }
+        let (blob_sum, change_sum) = (sum.finalize() as u32, checksum(changes));
+        let header = Header { outline, indexed, blob_sum, change_sum, displaced: parity.under_stamps() }
+            .encode(identity);
+
         assert_eq!(lead.len(), outline.in_buffer(outline.start.next.offset));
-        let (blob_sum, change_sum) = (self.blob_sum.finalize() as u32, checksum(changes));
-        let header = Header { outline, indexed, blob_sum, change_sum }.encode(identity);
-        let bytes = self.batch_buffer.part(0..outline.in_buffer(outline.parity().end));
-        let (batch, parity) = bytes.split_at_mut(outline.in_buffer(outline.parity().start));
-        parity.copy_from_slice(&self.parity.0[..parity.len()]);
-        let (front, rest) = batch.split_at_mut(outline.in_buffer(outline.blobs().start));
-        let (first, second) = rest[outline.blob_bytes as usize..]
-            .split_at_mut((outline.copy_offset() - outline.changes().start) as usize);
-        fill(front, &[lead, &header]);
-        fill(first, &[changes]);
-        fill(second, &[&header, changes]);
+        fill(&mut bytes[..outline.in_buffer(outline.blobs().start)], &[lead, &header]);
+        bytes[within(outline.second_header())].copy_from_slice(&header);
+        fill(&mut bytes[within(outline.changes().start..outline.copy_offset())], &[changes]);
+        fill(&mut bytes[within(outline.copy_offset()..outline.parity().start)], &[&header, changes]);
+        bytes[within(outline.parity())].copy_from_slice(&parity.0[..within(outline.parity()).len()]);
+        let end = outline.segment().at(outline.end_offset());
+        stamps::apply(&mut bytes[outline.in_buffer(end.offset)..], identity, end, outline.end().lsn);
         bytes
     }
 }

@@ -4,7 +4,7 @@
 //! the next segment exists, durably, before the batch that points to it is written.
 //!
 //! So a header shows that the batch before it was synced. When no batch follows soon, an *end marker* is written in
-//! its place, which shows that none was begun. Each batch also gets one of the `receipts` before anyone hears of it.
+//! its place, which shows that none was begun. A batch takes one sync, unless it needs one of the `receipts`.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -19,13 +19,15 @@ use crate::error::{Error, Result};
 use crate::signal::Urgency;
 use crate::state::Shared;
 use crate::wal::batch::{Batch, Header, Lsn, fill};
+use crate::wal::buffer::BatchBuffer;
 use crate::wal::coalescing::Coalescing;
 use crate::wal::prealloc::Prealloc;
-use crate::wal::receipts::Receipts;
+use crate::wal::receipts::{Receipt, Receipts};
+use crate::wal::stamps;
 
 /// A blocking job goes on to further batches without a hand-off, up to this many.
 const BATCHES_PER_JOB: usize = 64;
-/// BatchBuffers are given up after this long without a change.
+/// The buffer for batches is given up after this long without a change.
 const BATCH_BUFFER_LIFE: Duration = Duration::from_secs(1);
 /// How often, and for how long, a batch that finds no room is tried again.
 const FULL_RETRY: Duration = Duration::from_millis(250);
@@ -36,7 +38,8 @@ pub(crate) struct Writer {
     file: Option<Arc<dyn DiskFile>>,
     /// What the block in which the next batch begins holds before it.
     lead: Vec<u8>,
-    pub receipts: Receipts,
+    buffer: BatchBuffer,
+    receipts: Receipts,
     prealloc: Prealloc,
     coalescing: Coalescing,
 }
@@ -52,7 +55,7 @@ async fn keep_committing(shared: &Arc<Shared>) -> Result<Infallible> {
     loop {
         let changed = timeout(BATCH_BUFFER_LIFE, shared.commit_due.until(|| urgency() != Urgency::Idle));
         if shared.unless_stopped(changed).await?.is_err() {
-            shared.state.lock().drop_batch_buffers();
+            writer.buffer = BatchBuffer::default();
         }
         shared.unless_stopped(shared.commit_due.until_due(shared.options.commit_delay, urgency)).await?;
         while urgency() != Urgency::Idle {
@@ -104,28 +107,40 @@ impl Writer {
             true => vec![0; (before.end - before.start) as usize],
             false => read_or_zeros(&*shared.segments.reader(segment)?, &segment.name(), before)?.0.to_vec(),
         };
-        let receipts = Receipts::open(&shared.directory, shared.identity)?;
+        let receipts = Receipts::open(&shared.directory, shared.identity, end.lsn)?;
         Ok(Self {
             file: None,
             lead,
+            buffer: BatchBuffer::default(),
             receipts,
             prealloc: Prealloc::default(),
             coalescing: Coalescing::default(),
         })
     }
 
-    /// Writes an end marker, and returns without a sync: nothing is promised on the strength of it.
-    pub(crate) fn mark_end(&mut self, shared: &Shared) -> Result<()> {
+    /// Marks where opening has found the log to end, durably.
+    pub(crate) fn resume(mut self, shared: &Shared) -> Result<()> {
+        self.mark_end(shared)?;
+        self.file.iter().try_for_each(|file| file.sync().map_err(Error::failed_sync))?;
+        self.receipts.reset(&shared.directory)
+    }
+
+    /// Writes an end marker and a receipt, and returns without a sync: nothing is promised on the strength of them.
+    fn mark_end(&mut self, shared: &Shared) -> Result<()> {
         shared.directory.check()?;
         let (end, indexed) = (shared.committed(), shared.state.lock().index.summary.boundary.lsn);
         let marker = Header::end_marker(end, indexed).encode(shared.identity);
         let mut buffer = AlignedBuffer::default();
         let bytes = buffer.get((self.lead.len() + marker.len()).next_multiple_of(BLOCK));
         fill(bytes, &[&self.lead, &marker]);
+        stamps::apply(&mut bytes[self.lead.len()..], shared.identity, end.next, end.lsn);
         let file = self.file.take().map_or_else(|| shared.segments.writer(end.next.segment), Ok)?;
         match self.file.insert(file).write_at(block_floor(end.next.offset), bytes).map_err(Error::from) {
             Err(Error::Full) => tracing::debug!("no room for the log's end marker"),
             written => written?,
+        }
+        if self.receipts.latest.lsn < end.lsn {
+            self.receipts.issue(&shared.directory, Receipt { lsn: end.lsn, ..self.receipts.latest })?;
         }
         Ok(())
     }
@@ -148,16 +163,14 @@ impl Writer {
     fn commit(&mut self, shared: &Shared) -> Result<()> {
         let in_place = self.commits_in_place(shared);
         for round in 0..BATCHES_PER_JOB {
-            let Some((mut batch, indexed)) = next_batch(shared, round == 0) else { break };
+            let Some((batch, indexed)) = next_batch(shared, round == 0) else { break };
             self.coalescing.note_batch(shared.take_waiters(), batch.outline.length());
-            if let Err(error) = self.append(shared, &mut batch, indexed) {
+            if let Err(error) = self.append(shared, &batch, indexed) {
                 shared.state.lock().sealed.push_front(batch);
                 return Err(error);
             }
             shared.directory.measure();
             shared.note_committed(batch.outline.end());
-            let _unmapped_after_the_lock =
-                std::mem::replace(&mut shared.state.lock().spare, batch.batch_buffer);
             if in_place {
                 // The writes that have arrived meanwhile are still in their sockets, and belong in the next batch.
                 break;
@@ -166,7 +179,7 @@ impl Writer {
         Ok(())
     }
 
-    fn append(&mut self, shared: &Shared, batch: &mut Batch, indexed: Lsn) -> Result<()> {
+    fn append(&mut self, shared: &Shared, batch: &Batch, indexed: Lsn) -> Result<()> {
         shared.directory.check()?;
         let outline = batch.outline;
         assert_eq!(outline.start, shared.committed(), "batches are written in order");
@@ -177,11 +190,15 @@ impl Writer {
         if outline.ends_segment {
             shared.segments.create(outline.segment().next())?;
         }
-        let bytes = batch.render(shared.identity, indexed, &self.lead);
+        let bytes = batch.render(shared.identity, indexed, &self.lead, &mut self.buffer);
         shared.directory.with_last_room(|| file.write_at(block_floor(outline.start.next.offset), bytes))?;
-        self.prealloc.extend(shared, &*file, &outline)?;
+        let written_until = self.prealloc.extend(shared, &*file, &outline)?;
         file.sync().map_err(Error::failed_sync)?;
-        self.receipts.issue(&shared.directory, outline.end().lsn)?;
+        if written_until > self.receipts.latest.exempt_until {
+            self.receipts
+                .issue(&shared.directory, Receipt { lsn: outline.end().lsn, exempt_until: written_until })?;
+            self.receipts.sync()?;
+        }
         let lead_bytes = (outline.end().next.offset % BLOCK_BYTES) as usize;
         let last_block =
             (block_floor(outline.end_offset()) - block_floor(outline.start.next.offset)) as usize;

@@ -15,9 +15,9 @@ use host::BLOCK;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
-use crate::index::btree::Snapshot;
 use crate::index::memtable::Memtable;
 use crate::index::scan::View;
+use crate::index::tree::Snapshot;
 use crate::state::Shared;
 use crate::tables::BLOBS;
 use crate::wal::batch::Lsn;
@@ -27,6 +27,8 @@ use crate::wal::segments::{Position, SegmentId, Segments};
 const ZONE: u64 = 1 << 20;
 /// A turn takes no more zones once it has this many holes. Each may wait for the disk to discard its blocks.
 const HOLES_PER_TURN: usize = 64;
+
+const RECENT_SEGMENTS: u32 = 256;
 
 /// Why a zone needs sweeping.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -203,6 +205,26 @@ pub(crate) fn punch(shared: &Shared, segment: SegmentId, holes: &[Range<u64>]) -
         tracing::debug!(%error, "could not punch a hole in the log");
     }
     file.sync().map_err(Error::failed_sync)
+}
+
+/// Opening checks the segments from this one on. Older ones are checked while the engine runs, because there is no bound
+/// on their number.
+pub(crate) fn first_recent(last: SegmentId) -> SegmentId {
+    SegmentId(last.0.saturating_sub(RECENT_SEGMENTS))
+}
+
+/// Checks that no live blob lies in one of these segments that is missing, or beyond the end of one. A segment's length
+/// alone says nothing, because a full one runs past `segment_bytes` by up to a batch.
+pub(crate) fn check_blobs_exist(rows: View, segments: &Segments, mut range: Range<SegmentId>) -> Result<()> {
+    while let Some((last, length)) =
+        BLOBS.rows(rows, BLOBS.span(range.start.at(0)..range.end.at(0))).next_back().transpose()?
+    {
+        if segments.length(last.segment)? < last.offset.saturating_add(length) {
+            return Err(last.segment.corrupt("is cut short"));
+        }
+        range.end = last.segment;
+    }
+    Ok(())
 }
 
 /// The live blobs that begin in a range of a segment.

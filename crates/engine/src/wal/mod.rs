@@ -9,4 +9,6 @@ pub(crate) mod parity;
 pub(crate) mod prealloc;
 pub(crate) mod receipts;
 pub(crate) mod replay;
+pub(crate) mod salvage;
 pub(crate) mod segments;
+pub(crate) mod stamps;

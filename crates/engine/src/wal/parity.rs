@@ -9,8 +9,13 @@ use crc_fast::{CrcAlgorithm, checksum_combine};
 use host::BLOCK;
 
 use crate::wal::batch::checksum;
+use crate::wal::stamps::{SECTOR, STAMP};
+
+/// The bytes of a batch's parity that give way to the stamps of its sectors. The batch's header has them.
+pub(crate) type Displaced = [[u8; STAMP]; BLOCK / SECTOR];
 
 /// Byte `i` is the XOR of all the bytes whose offset within their block is `i`.
+#[derive(Clone)]
 pub(crate) struct Parity(pub Box<[u8; BLOCK]>);
 
 impl Default for Parity {
@@ -20,6 +25,19 @@ impl Default for Parity {
 }
 
 impl Parity {
+    pub(crate) fn under_stamps(&self) -> Displaced {
+        std::array::from_fn(|sector| std::array::from_fn(|byte| self.0[(sector + 1) * SECTOR - STAMP + byte]))
+    }
+
+    pub(crate) fn unstamped(block: &[u8], displaced: &Displaced) -> Self {
+        let mut parity = Self::default();
+        parity.add(0, block);
+        for (sector, bytes) in parity.0.chunks_mut(SECTOR).zip(displaced) {
+            sector[SECTOR - STAMP..].copy_from_slice(bytes);
+        }
+        parity
+    }
+
     /// Adds bytes that lie at this offset of a segment.
     pub(crate) fn add(&mut self, offset: u64, bytes: &[u8]) {
         by_block(offset, bytes).for_each(|(within, part)| xor(&mut self.0[within..], part));

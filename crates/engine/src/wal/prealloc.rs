@@ -1,7 +1,7 @@
-//! Zeros that are written ahead of a run of small batches.
+//! Stamped blocks that are written ahead of a run of small batches.
 //!
 //! A sync that must also record a file's new length and blocks takes twice as long as one that need not. Large
-//! batches hardly notice, and would pay for every byte twice, so they get none. Zeros go only beyond the last batch.
+//! batches hardly notice, and would pay for every byte twice, so they get none. They go only beyond the last batch.
 
 use host::{BLOCK, DiskFile};
 
@@ -10,6 +10,7 @@ use crate::error::{Error, Result};
 use crate::state::Shared;
 use crate::wal::batch::Outline;
 use crate::wal::segments::Position;
+use crate::wal::stamps;
 
 const SMALL_BATCH: u64 = 4 * BLOCK as u64;
 /// After this many small batches in a row, more are expected.
@@ -22,25 +23,29 @@ pub(crate) struct Prealloc {
 }
 
 impl Prealloc {
-    /// Lays more after a batch that has used it up. The batch's own sync covers it.
-    pub(crate) fn extend(&mut self, shared: &Shared, file: &dyn DiskFile, batch: &Outline) -> Result<()> {
+    /// Lays more after a batch that has used it up. The batch's own sync covers it. Returns how far the log is written.
+    pub(crate) fn extend(
+        &mut self,
+        shared: &Shared,
+        file: &dyn DiskFile,
+        batch: &Outline,
+    ) -> Result<Position> {
         let is_small = batch.length() <= SMALL_BATCH;
         self.small_batches = if is_small { self.small_batches.saturating_add(1) } else { 0 };
         let (start, options) = (batch.segment().at(batch.parity().end), &shared.options);
         let has_room = shared.directory.space().free > options.reserve_bytes + options.prealloc_bytes;
         if self.small_batches < RUN || start < self.end || batch.ends_segment || !has_room {
-            return Ok(());
+            return Ok(start.max(self.end));
         }
         let length = options.prealloc_bytes.min(options.segment_bytes.saturating_sub(start.offset));
         let length = length.next_multiple_of(BLOCK as u64);
-        self.end = start.segment.at(start.offset + length);
         let mut memory = AlignedBuffer::default();
-        let zeros = memory.get(length as usize);
-        zeros.fill(0);
-        match file.write_at(start.offset, zeros).map_err(Error::from) {
-            Err(Error::Full) => tracing::debug!("no room for zeros ahead of the log"),
-            written => written?,
+        let blocks = memory.get(length as usize);
+        stamps::apply(blocks, shared.identity, start, batch.end().lsn);
+        match file.write_at(start.offset, blocks).map_err(Error::from) {
+            Err(Error::Full) => tracing::debug!("no room to write ahead of the log"),
+            written => self.end = written.map(|()| start.segment.at(start.offset + length))?,
         }
-        Ok(())
+        Ok(start.max(self.end))
     }
 }

@@ -1,9 +1,9 @@
 //! Reading the log from the last checkpoint on, and deciding why it ends where it does. Nothing here writes.
 //!
-//! Nothing but its parity and zeros is written after a batch until that batch is durable. So a later header, or an end marker, shows that
-//! a batch was once whole. For the last batch, only the `receipts` can show that:
+//! Nothing but its parity and stamps is written after a batch until that batch is durable. So a later header, or an end marker, shows that
+//! a batch was once whole. For the last batch, the `stamps` or the `receipts` show if it was not:
 //!
-//! | the batch | something follows it | nothing does, but it may have had a receipt | it had none |
+//! | the batch | something follows it | nothing does, but it may have been synced | it was not |
 //! |---|---|---|---|
 //! | either copy of its header and changes is sound, and so are its blobs | replayed | replayed | replayed |
 //! | either copy is sound, but one block of its blobs is not | replayed: the blob's owner finds the damage | repaired from parity | repaired from parity |
@@ -18,13 +18,16 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use host::BLOCK;
+use protocol::{Sabotage, sabotaged};
 
 use crate::disk::blocks::{block_ceiling, block_floor, read_or_zeros};
 use crate::error::{Error, Result};
 use crate::index::memtable::Memtable;
-use crate::wal::batch::{Boundary, HEADER_BYTES, Header, Identity, Lsn, checksum};
+use crate::wal::batch::{Boundary, HEADER_BYTES, Header, Identity, Lsn, Outline, checksum};
 use crate::wal::parity::Parity;
+use crate::wal::receipts::Receipt;
 use crate::wal::segments::{Position, SegmentId, Segments};
+use crate::wal::stamps;
 
 /// How much is read at once when looking for a header.
 const SEARCH_BYTES: u64 = 1 << 20;
@@ -35,7 +38,7 @@ pub(crate) struct Replayed {
     pub end: Boundary,
     /// Whether the batch after that was once whole.
     pub is_next_lost: bool,
-    /// Whether it may have been, because it may have had a receipt.
+    /// Whether it may have been, because nothing shows it torn.
     pub is_next_rotten: bool,
     /// Blob bytes of the last batch that are wrong on disk, and must be written there before anything relies on them.
     pub repair: Option<Repair>,
@@ -47,15 +50,14 @@ pub(crate) struct Repair {
     pub bytes: Vec<u8>,
 }
 
-/// `receipt` is from [`crate::wal::receipts::Receipts::last`].
 pub(crate) fn replay(
     segments: &Segments,
     identity: Identity,
     start: Boundary,
-    receipt: Option<Lsn>,
+    receipt: Receipt,
 ) -> Result<Replayed> {
     let mut log = Log { segments, identity, receipt, last_begun: start.next, unreadable: RefCell::default() };
-    if log.length(start.next.segment)? < block_floor(start.next.offset) {
+    if segments.length(start.next.segment)? < block_floor(start.next.offset) {
         return Err(start.next.segment.corrupt("is cut short"));
     }
     let last_header = log.find_last(start.next)?;
@@ -72,20 +74,19 @@ pub(crate) fn replay(
         let problem = "the files `index` and `rows` are older than the log, and the changes between are gone";
         return Err(Error::Corrupt(problem.into()));
     }
-    if is_next_lost && log.length(end.next.segment)? <= block_ceiling(end.next.offset) {
+    if is_next_lost && segments.length(end.next.segment)? <= block_ceiling(end.next.offset) {
         return Err(end.next.segment.corrupt("is cut short"));
     }
     // A batch overwrites the end marker before it, and reaches into the next block. No damage undoes the first.
     let has_marker = last_header.is_some_and(|it| it.is_end_marker() && it.outline.start.next == end.next);
-    let has_tail = log.length(end.next.segment)? > block_ceiling(end.next.offset + HEADER_BYTES);
-    let is_next_rotten = !is_next_lost && !has_marker && receipt.map_or(has_tail, |last| last > end.lsn);
+    let is_next_rotten = !is_next_lost && !has_marker && !log.is_torn(end)?;
     Ok(Replayed { changes, end, is_next_lost, is_next_rotten, repair })
 }
 
 struct Log<'a> {
     segments: &'a Segments,
     identity: Identity,
-    receipt: Option<Lsn>,
+    receipt: Receipt,
     /// The latest place at which a batch or an end marker is known to have been begun.
     last_begun: Position,
     /// The blocks that have been read as zeros.
@@ -93,13 +94,6 @@ struct Log<'a> {
 }
 
 impl Log<'_> {
-    fn length(&self, segment: SegmentId) -> Result<u64> {
-        match self.segments.reader(segment) {
-            Err(Error::Gone) => Err(segment.corrupt("is missing")),
-            file => Ok(file?.length()?),
-        }
-    }
-
     fn read(&self, segment: SegmentId, range: Range<u64>) -> Result<Bytes> {
         let (bytes, unreadable) = read_or_zeros(&*self.segments.reader(segment)?, &segment.name(), range)?;
         self.unreadable.borrow_mut().extend(unreadable.into_iter().map(|offset| segment.at(offset)));
@@ -120,7 +114,7 @@ impl Log<'_> {
     fn find_last(&mut self, start: Position) -> Result<Option<Header>> {
         for segment in self.segments.list().into_iter().rev().take_while(|&segment| segment >= start.segment)
         {
-            let (from, length) = (start.max(segment.at(0)), self.length(segment)?);
+            let (from, length) = (start.max(segment.at(0)), self.segments.length(segment)?);
             if length > 0 {
                 self.last_begun = self.last_begun.max(from);
             }
@@ -143,7 +137,7 @@ impl Log<'_> {
     /// The next batch and its changes, unless it is torn or lost or was never written.
     fn batch_after(&self, start: Boundary) -> Result<Option<(Header, Bytes, Option<Repair>)>> {
         let segment = start.next.segment;
-        let length = self.length(segment)?;
+        let length = self.segments.length(segment)?;
         let Some(header) = self.header_after(start, length)? else { return Ok(None) };
         let Header { outline, blob_sum, change_sum, .. } = header;
         if outline.changes().end > length {
@@ -153,13 +147,15 @@ impl Log<'_> {
             |range, sum| self.read(segment, range).map(|bytes| (checksum(&bytes) == sum).then_some(bytes));
         let mut repair = None;
         if self.last_begun <= start.next {
-            let (offset, blobs) = (outline.blobs().start, self.read(segment, outline.blobs())?);
+            let (offset, mut blobs) =
+                (outline.blobs().start, Vec::from(self.read(segment, outline.blobs())?));
+            let gap = blobs.iter_mut().skip((outline.second_header().start - offset) as usize);
+            gap.take(HEADER_BYTES as usize).for_each(|byte| *byte = 0);
             if checksum(&blobs) != blob_sum {
-                let mut parity = Parity::default();
-                parity.add(0, &self.read(segment, outline.parity())?);
+                let parity = Parity::unstamped(&self.read(segment, outline.parity())?, &header.displaced);
                 match parity.repair(offset, &blobs, blob_sum) {
                     Some((at, bytes)) => repair = Some(Repair { at: segment.at(at), bytes }),
-                    None if self.receipt.is_some_and(|last| last <= start.lsn) => {
+                    None if self.is_torn(start)? => {
                         tracing::warn!("dropping the last batch of `{}`, which is torn", segment.name());
                         return Ok(None);
                     }
@@ -176,7 +172,23 @@ impl Log<'_> {
         Ok(changes.map(|changes| (header, changes, repair)))
     }
 
-    /// Either copy of the next batch's header. The second begins a block, but only a header says which.
+    /// Whether it is certain that the batch after `start`, if any was begun, was never reported durable.
+    fn is_torn(&self, start: Boundary) -> Result<bool> {
+        let (segment, lsn) = (start.next.segment, Lsn(start.lsn.0 + 1));
+        let length = self.segments.length(segment)?;
+        // Without a header, only the first two blocks are known to be the batch's own.
+        let least_end = block_ceiling(Outline::empty(start).second_header().end);
+        let end = self.header_after(start, length)?.map_or(least_end, |header| header.outline.parity().end);
+        let is_unwritten = || {
+            let sectors = self.read(segment, start.next.offset..end)?;
+            Result::<_>::Ok(stamps::any_is_before(&sectors, self.identity, start.next, lsn))
+        };
+        let needs_receipt =
+            segment.at(end) > self.receipt.exempt_until || sabotaged(Sabotage::TrustLazyReceipts);
+        Ok(self.receipt.lsn < lsn && (needs_receipt || length < end || is_unwritten()?))
+    }
+
+    /// Any copy of the next batch's header. The last begins a block, but only a header says which.
     fn header_after(&self, start: Boundary, length: u64) -> Result<Option<Header>> {
         let Position { segment, offset } = start.next;
         let decode =
@@ -196,7 +208,7 @@ impl Log<'_> {
     }
 }
 
-fn report_repair(part: &str, Position { segment, offset }: Position) {
+pub(crate) fn report_repair(part: &str, Position { segment, offset }: Position) {
     let name = segment.name();
     tracing::warn!(
         rare = "batch read from its copy",

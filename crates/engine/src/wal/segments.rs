@@ -133,6 +133,20 @@ impl Segments {
         Ok(file)
     }
 
+    /// After a kill, the last batch may be only in a cache. If it ended its segment, it lies in the one before `last`.
+    pub(crate) fn sync_last(&self, last: SegmentId) -> Result<()> {
+        let tail = self.list().into_iter().rev().filter(|&segment| segment <= last);
+        tail.take(2).try_for_each(|segment| self.writer(segment)?.sync().map_err(Error::failed_sync))
+    }
+
+    /// The length of a segment that must exist.
+    pub(crate) fn length(&self, id: SegmentId) -> Result<u64> {
+        match self.reader(id) {
+            Err(Error::Gone) => Err(id.corrupt("is missing")),
+            file => Ok(file?.length()?),
+        }
+    }
+
     fn open(&self, files: &Files, id: SegmentId) -> Result<Arc<dyn DiskFile>> {
         if !files.existing.contains(&id) {
             return Err(Error::Gone);

@@ -8,10 +8,10 @@ use bytes::Bytes;
 use host::{BLOCK, DiskFile};
 use rand::Rng;
 use simhost::{Node, Spoil, Stop};
-use stripeline_engine::{DISK_VERSION, Engine, Error, Options};
+use stripeline_engine::{DISK_VERSION, Engine, Error, Options, Table};
 
 use crate::machine::{DIRECTORY, commit, disk, file, open, open_with, settle, simulate, while_running};
-use crate::model::{Contents, FILES, Model, ROWS};
+use crate::model::{Contents, FILES, Model, ROWS, noise};
 
 const FIRST_SEGMENT: &str = "0000000000.log";
 /// Longer than the log waits before it writes an end marker, and shorter than a checkpoint's delay.
@@ -196,6 +196,82 @@ fn a_lost_index_is_rebuilt_even_with_a_bad_sector_in_the_row_log() {
     });
 }
 
+/// The tree is three nodes deep, some take several pages, and their parity has been updated many times.
+#[test]
+fn either_file_of_a_deep_index_is_enough_even_with_a_bad_sector() {
+    const WIDE: Table<Vec<u8>, Vec<u8>> = Table::new(9);
+    simulate(0, async |node| {
+        let (engine, mut random, mut rows) =
+            (open(&node).await.unwrap(), Model::new(0).random, BTreeMap::new());
+        for round in 0..3000 {
+            let key = noise(random.random_range(0..500), 120);
+            if random.random_bool(if round / 500 == 3 { 0.9 } else { 0.3 }) {
+                engine.lock().delete(WIDE, &key);
+                rows.remove(&key);
+            } else {
+                let value = noise(round, if round % 40 == 0 { 9000 } else { round as usize % 700 });
+                engine.lock().put(WIDE, &key, &value);
+                rows.insert(key, value);
+            }
+            if round % 10 == 9 {
+                settle().await;
+            }
+        }
+        let image = node.snapshot();
+        for (nth, offset) in node.used_blocks(&path("rows")).into_iter().enumerate() {
+            let [lost, spoilt] = if nth % 2 == 0 { ["index", "rows"] } else { ["rows", "index"] };
+            node.restore(image.clone());
+            node.spoil(&path(spoilt), offset, Spoil::ALL[nth % Spoil::ALL.len()]);
+            for name in [lost, spoilt] {
+                disk(&node).remove(name).unwrap();
+                let engine = open(&node).await.unwrap();
+                assert!(
+                    engine
+                        .lock()
+                        .range(WIDE, ..)
+                        .rev()
+                        .map(Result::unwrap)
+                        .eq(rows.clone().into_iter().rev())
+                );
+                settle().await;
+            }
+        }
+    });
+}
+
+#[test]
+fn damage_that_opening_does_not_meet_stops_the_engine_and_is_then_refused() {
+    let lose_pages = |node: &Node| {
+        for (name, page) in
+            ["index", "rows"].into_iter().flat_map(|name| (20..30).map(move |page| (name, page)))
+        {
+            node.spoil(&path(name), page * BLOCK as u64, Spoil::Garbage);
+        }
+    };
+    let lose_segment = |node: &Node| disk(node).remove(FIRST_SEGMENT).unwrap();
+    for (damage, culprit) in [(lose_pages as fn(&Node), "index"), (lose_segment, FIRST_SEGMENT)] {
+        simulate(0, async |node| {
+            let engine = open_with(&node, Options { segment_bytes: 1, ..Options::tiny() }).await.unwrap();
+            for key in 0..300 {
+                engine.lock().append_blob(Bytes::from(vec![1])).unwrap();
+                engine.lock().put(ROWS, &key, &noise(key.into(), 1000));
+                commit(&engine).await.unwrap();
+            }
+            engine.close().await.unwrap();
+            damage(&node);
+            let engine = open(&node).await.unwrap();
+            engine
+                .lock()
+                .range(ROWS, ..)
+                .flatten()
+                .for_each(|(key, row)| assert!(row == noise(key.into(), 1000)));
+            settle().await;
+            assert!(matches!(engine.close().await, Err(Error::Corrupt(_))));
+            assert_refused_untouched(&node, culprit).await;
+        });
+    }
+}
+
 /// Seed 22098409 at `c5f6033`. A voter is set aside for good if its engine says that it is damaged.
 #[test]
 fn a_suspect_index_on_a_disk_that_is_full_and_failing_is_not_called_beyond_repair() {
@@ -367,19 +443,16 @@ fn the_scrubber_has_damage_to_one_copy_of_the_tables_repaired_before_the_other_i
             {
                 node.spoil(&path(name), offset, how);
             }
-            assert_eq!(engine.scrub().await.is_err(), name == "index");
-            settle().await;
-            if engine.close().await.is_err() {
-                open(&node).await.unwrap();
-            }
+            engine.scrub().await.unwrap();
+            node.power_off();
             disk(&node).remove(other).unwrap();
             assert_whole(&node, &expected).await;
         });
     }
 }
 
-/// Three batches, each with a blob of three blocks. Returns the blocks that hold the headers: batch n has its first copy
-/// in the nth, and its second in the next.
+/// Three batches, each with a blob of three blocks. Returns the blocks in which they begin: batch n has its header in the
+/// nth and in the block after that, and its second copy in the next of them.
 async fn three_batches(node: &Node, pause: Duration) -> Vec<u64> {
     node.wipe();
     let engine = open(node).await.unwrap();
@@ -392,7 +465,7 @@ async fn three_batches(node: &Node, pause: Duration) -> Vec<u64> {
         tokio::time::sleep(pause).await;
     }
     node.kill();
-    (0..4).map(|batch| batch * 4 * BLOCK as u64).collect()
+    (0..4).map(|batch| batch * 5 * BLOCK as u64).collect()
 }
 
 fn count_files(engine: &Engine) -> usize {
@@ -405,7 +478,7 @@ fn two_bad_blocks_do_not_make_a_synced_batch_torn() {
         for (batch, pause) in [(2, Duration::ZERO), (2, MOMENT), (1, Duration::ZERO)] {
             let headers = three_batches(&node, pause).await;
             for block in [0, BLOCK as u64] {
-                node.spoil(&path(FIRST_SEGMENT), headers[batch] + BLOCK as u64 + block, Spoil::Zeros);
+                node.spoil(&path(FIRST_SEGMENT), headers[batch] + 2 * BLOCK as u64 + block, Spoil::Zeros);
             }
             assert_eq!(count_files(&open(&node).await.unwrap()), 3);
         }
@@ -416,7 +489,9 @@ fn two_bad_blocks_do_not_make_a_synced_batch_torn() {
 fn a_batch_that_has_lost_both_copies_is_refused_or_salvaged_with_every_byte_kept() {
     simulate(0, async |node| {
         let headers = three_batches(&node, MOMENT).await;
-        headers[1..3].iter().for_each(|&offset| node.spoil(&path(FIRST_SEGMENT), offset, Spoil::Garbage));
+        [headers[1], headers[1] + BLOCK as u64, headers[2]]
+            .iter()
+            .for_each(|&offset| node.spoil(&path(FIRST_SEGMENT), offset, Spoil::Garbage));
         let before = originals(&node);
         assert!(matches!(open(&node).await, Err(Error::Corrupt(_))));
         assert!(originals(&node) == before);
@@ -447,7 +522,7 @@ fn a_last_batch_that_has_lost_its_second_copy_with_the_end_of_the_file_is_kept_t
         let engine = open(&node).await.unwrap();
         engine.lock().put(ROWS, &0, &vec![1; 2 * BLOCK]);
         commit(&engine).await.unwrap();
-        file(&node, FIRST_SEGMENT).set_length(3 * BLOCK as u64).unwrap();
+        file(&node, FIRST_SEGMENT).set_length(4 * BLOCK as u64).unwrap();
         sync_every_file(&node);
         let image = node.snapshot();
         for changes in 0..80 {
@@ -464,7 +539,9 @@ fn a_last_batch_that_has_lost_its_second_copy_with_the_end_of_the_file_is_kept_t
 fn a_log_whose_end_cannot_be_read_is_not_cut_off() {
     simulate(0, async |node| {
         let headers = three_batches(&node, MOMENT).await;
-        headers[2..].iter().for_each(|&offset| node.spoil(&path(FIRST_SEGMENT), offset, Spoil::Unreadable));
+        [headers[2], headers[2] + BLOCK as u64, headers[3]]
+            .iter()
+            .for_each(|&offset| node.spoil(&path(FIRST_SEGMENT), offset, Spoil::Unreadable));
         assert_refused_untouched(&node, FIRST_SEGMENT).await;
     });
 }

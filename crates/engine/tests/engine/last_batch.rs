@@ -11,7 +11,7 @@ use simhost::{Node, Spoil, Stop};
 use stripeline_engine::{Engine, Error, Options};
 use tokio::time::sleep;
 
-use crate::machine::{DIRECTORY, commit, open, simulate, while_running};
+use crate::machine::{DIRECTORY, commit, file, open, open_with, simulate, while_running};
 use crate::model::FILES;
 
 const LOG: &str = "vault/0000000000.log";
@@ -52,13 +52,16 @@ async fn after_damage(
 #[test]
 fn a_last_batch_that_has_rotted_is_kept_or_reported_lost_whichever_blocks_are_struck() {
     simulate(0, async |node| {
-        // The batch fills blocks 0 to 6. Its second copy is in block 7, and its parity in 8.
-        for set in 0..1 << 9 {
+        // The batch fills blocks 0 to 6, and has its header in 0 and 1. Its second copy is in block 7, and its parity in 8.
+        for (set, is_ordered) in (0..1 << 9).flat_map(|set| [(set, false), (set, true)]) {
+            node.set_ordered(is_ordered);
             let blocks = Vec::from_iter((0..9).filter(|block| set >> block & 1 == 1));
-            let is_lost = blocks.contains(&7) && (blocks.contains(&0) || blocks.contains(&6));
+            let is_lost = blocks.contains(&7) && (blocks.starts_with(&[0, 1]) || blocks.contains(&6));
+            // A small batch after it would have filled just those two blocks, and might have had no receipt.
+            let may_hide_another = blocks.ends_with(&[7, 8]);
             for how in [Spoil::Garbage, Spoil::Zeros] {
-                let outcome = after_damage(&node, 6 * BLOCK, &blocks, &[], how).await;
-                assert_eq!(outcome, (!is_lost, is_lost), "{how:?} in {blocks:?}");
+                let outcome = after_damage(&node, 5 * BLOCK, &blocks, &[], how).await;
+                assert_eq!(outcome, (!is_lost, is_lost || may_hide_another), "{how:?} in {blocks:?}");
             }
         }
         for (length, how) in [0, 100].into_iter().flat_map(|it| [(it, Spoil::Garbage), (it, Spoil::Zeros)]) {
@@ -153,10 +156,77 @@ fn a_last_batch_that_rots_to_zeros_is_not_dropped_in_silence_whichever_receipts_
     simulate(0, async |node| {
         for (set, how) in (0..1 << 4).flat_map(|set| [(set, Spoil::Zeros), (set, Spoil::Garbage)]) {
             let receipts = Vec::from_iter((0..4).filter(|block| set >> block & 1 == 1));
-            let (is_there, _) = after_damage(&node, 6 * BLOCK, &[2, 3], &receipts, how).await;
+            let (is_there, _) = after_damage(&node, 5 * BLOCK, &[2, 3], &receipts, how).await;
             assert!(is_there, "{how:?} in {receipts:?}");
             let all = Vec::from_iter(0..9);
-            assert_eq!(after_damage(&node, 6 * BLOCK, &all, &receipts, how).await, (false, true));
+            assert_eq!(after_damage(&node, 5 * BLOCK, &all, &receipts, how).await, (false, true));
+        }
+    });
+}
+
+/// Every case of `testing/model/tears.cc`, on the real layout: each block of a batch that took one sync is new, as it was
+/// before, zeros or garbage.
+#[test]
+fn a_batch_on_written_blocks_is_dropped_if_it_shows_their_earlier_contents_and_never_otherwise() {
+    let options = || Options { segment_bytes: 1 << 20, prealloc_bytes: 16 * BLOCK as u64, ..Options::tiny() };
+    for (length, is_ordered) in [0, 100, 3900, 9000].into_iter().zip([true, false].into_iter().cycle()) {
+        simulate(0, async |node| {
+            node.set_ordered(is_ordered);
+            let engine = open_with(&node, options()).await.unwrap();
+            for _ in 0..18 {
+                add(&engine, 0, vec![1; 100]).await.unwrap();
+            }
+            let (before, syncs) = (node.contents(LOG).unwrap(), node.syncs());
+            add(&engine, 1, sparse(length)).await.unwrap();
+            assert_eq!(node.syncs(), syncs + 1);
+            let (after, image) = (node.contents(LOG).unwrap(), node.snapshot());
+            let changed =
+                (0..after.len()).step_by(BLOCK).filter(|&at| before[at..][..BLOCK] != after[at..][..BLOCK]);
+            let blocks = Vec::from_iter(changed);
+            for case in 0..1 << (2 * blocks.len()) {
+                node.restore(image.clone());
+                let states =
+                    Vec::from_iter((0..blocks.len()).map(|nth| b"ne0?"[case >> (2 * nth) & 3] as char));
+                for (&at, state) in blocks.iter().zip(&states) {
+                    match state {
+                        'e' => {
+                            file(&node, "0000000000.log").write_at(at as u64, &before[at..][..BLOCK]).unwrap()
+                        }
+                        '0' => node.spoil(LOG, at as u64, Spoil::Zeros),
+                        '?' => node.spoil(LOG, at as u64, Spoil::Garbage),
+                        _ => {}
+                    }
+                }
+                let engine = Engine::salvage(&node.boot(), Path::new(DIRECTORY), options()).await.unwrap();
+                let (is_lost, blob) =
+                    (engine.is_incomplete().await.unwrap(), engine.lock().get(FILES, &1).unwrap());
+                assert!(
+                    states.contains(&'e') || is_lost || blob.is_some(),
+                    "{states:?} was dropped in silence"
+                );
+                if states.iter().filter(|state| "0?".contains(**state)).count() <= 1 {
+                    assert!(!is_lost, "{states:?} was taken for a loss");
+                    if let Some(blob) = blob {
+                        assert!(
+                            engine.read_blob(blob, 0..length).await.unwrap() == sparse(length),
+                            "{states:?}"
+                        );
+                    }
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn a_batch_that_lengthens_the_log_takes_a_second_sync_only_if_the_file_system_needs_it() {
+    simulate(0, async |node| {
+        for (is_ordered, syncs) in [(true, 1), (false, 2)] {
+            node.set_ordered(is_ordered);
+            let engine = open(&node).await.unwrap();
+            let before = node.syncs();
+            add(&engine, 0, sparse(9000)).await.unwrap();
+            assert_eq!(node.syncs() - before, syncs);
         }
     });
 }

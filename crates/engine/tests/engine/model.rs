@@ -15,6 +15,11 @@ pub const FILES: Table<u16, Blob> = Table::new(2);
 const GUARDS: Table<(), usize> = Table::new(3);
 const KEYS: u16 = 300;
 
+/// Bytes that the index cannot code any shorter.
+pub fn noise(seed: u64, length: usize) -> Vec<u8> {
+    StdRng::seed_from_u64(seed).random_iter().take(length).collect()
+}
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Contents {
     pub guards: usize,

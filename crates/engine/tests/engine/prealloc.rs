@@ -1,4 +1,4 @@
-//! The zeros ahead of small batches spare most of them a change of length, and never mislead recovery.
+//! The blocks that are written ahead of small batches spare most of them a change of length, and never mislead recovery.
 
 use std::ops::Range;
 
@@ -7,7 +7,7 @@ use host::BLOCK;
 use simhost::{Node, Stop};
 use stripeline_engine::{Engine, Error, Options};
 
-use crate::machine::{commit, file, open_with, simulate, while_running};
+use crate::machine::{DIRECTORY, commit, file, open_with, simulate, while_running};
 use crate::model::{Contents, FILES};
 
 const SEGMENT: &str = "0000000000.log";
@@ -16,7 +16,7 @@ async fn open(node: &Node) -> Result<Engine, Error> {
     open_with(node, Options { prealloc_bytes: 8 * BLOCK as u64, ..Options::default() }).await
 }
 
-/// Commits a batch with one blob, which begins at its byte 73.
+/// Commits a batch with one blob.
 async fn add(engine: &Engine, key: u16, length: usize) -> Result<(), Error> {
     let blob = engine.lock().append_blob(Bytes::from(vec![9; length]))?;
     engine.lock().put(FILES, &key, &blob);
@@ -34,56 +34,66 @@ async fn blocks_after(node: &Node, batches: u16, length: usize) -> u64 {
 }
 
 #[test]
-fn only_a_run_of_small_batches_gets_zeros_ahead_of_it() {
+fn only_a_run_of_small_batches_gets_blocks_ahead_of_it() {
     simulate(0, async |node| {
         assert_eq!(blocks_after(&node, 15, 1000).await, 17);
         assert_eq!(blocks_after(&node, 16, 1000).await, 26);
         assert_eq!(blocks_after(&node, 23, 1000).await, 26);
-        assert_eq!(blocks_after(&node, 20, 9 * BLOCK).await, 202);
+        assert_eq!(blocks_after(&node, 20, 9 * BLOCK).await, 222);
     });
 }
 
 /// How many of twenty small batches are left after damage to these bytes of these blocks. Block n holds the second
-/// copy of batch n - 1 in its first hundred bytes or so, and then batch n. Block 21 holds the parity of the last.
+/// copy of batch n - 1 in its first sector, and then batch n, whose blob begins at byte 649. Block 21 holds the parity of the last.
 async fn left_after(node: &Node, damage: &[(usize, Range<usize>)]) -> Result<usize, Error> {
     blocks_after(node, 20, 1000).await;
-    spoil_and_count(node, damage).await
+    spoil(node, damage);
+    count(node).await
 }
 
-/// The same, if the power failed before the last batch had its receipt.
+/// The same, if the power failed before the last sector of the last batch was written.
 async fn left_after_tear(node: &Node, damage: &[(usize, Range<usize>)]) -> Result<usize, Error> {
-    blocks_after(node, 20, 1000).await;
-    let (receipts, mut odd) = (file(node, "receipts"), [0; 2 * BLOCK]);
-    receipts.read_at(2 * BLOCK as u64, &mut odd).and_then(|_| receipts.write_at(0, &odd)).unwrap();
-    spoil_and_count(node, damage).await
+    const LAST_SECTOR: usize = 22 * BLOCK - 512;
+    node.wipe();
+    let (engine, mut before) = (open(node).await?, Vec::new());
+    for key in 0..20 {
+        before = node.contents(&format!("{DIRECTORY}/{SEGMENT}")).unwrap();
+        add(&engine, key, 1000).await?;
+    }
+    spoil(node, damage);
+    file(node, SEGMENT).write_at(LAST_SECTOR as u64, &before[LAST_SECTOR..][..512]).unwrap();
+    count(node).await
 }
 
-async fn spoil_and_count(node: &Node, damage: &[(usize, Range<usize>)]) -> Result<usize, Error> {
+fn spoil(node: &Node, damage: &[(usize, Range<usize>)]) {
     for (block, bytes) in damage {
         let fill = if bytes.len() > 3 { 0 } else { b'x' };
         file(node, SEGMENT).write_at((block * BLOCK + bytes.start) as u64, &vec![fill; bytes.len()]).unwrap();
     }
+}
+
+async fn count(node: &Node) -> Result<usize, Error> {
     Ok(Contents::of(&open(node).await?).await?.files.len())
 }
 
 #[test]
-fn zeros_after_it_make_no_torn_batch_corrupt_and_excuse_no_earlier_one() {
+fn blocks_after_it_make_no_torn_batch_corrupt_and_excuse_no_earlier_one() {
     simulate(0, async |node| {
-        assert!(matches!(left_after(&node, &[(19, 500..503)]).await, Ok(20)), "its parity repairs it");
-        for on_parity in [0..BLOCK, 600..603] {
-            let damage = [(19, 500..503), (21, on_parity)];
+        assert!(matches!(left_after(&node, &[(19, 700..703)]).await, Ok(20)), "its parity repairs it");
+        for on_parity in [0..BLOCK, 800..803] {
+            let damage = [(19, 700..703), (21, on_parity)];
             assert!(matches!(left_after_tear(&node, &damage).await, Ok(19)));
             assert!(matches!(left_after(&node, &damage).await, Ok(20)), "it has a receipt");
         }
-        assert!(matches!(left_after_tear(&node, &[(19, 100..BLOCK), (20, 0..BLOCK)]).await, Ok(19)));
-        assert!(matches!(left_after(&node, &[(18, 100..BLOCK), (19, 0..100)]).await, Err(Error::Corrupt(_))));
+        assert!(matches!(left_after_tear(&node, &[(19, 700..BLOCK), (20, 0..BLOCK)]).await, Ok(19)));
+        assert!(matches!(left_after(&node, &[(18, 700..BLOCK), (19, 0..512)]).await, Err(Error::Corrupt(_))));
     });
 }
 
 #[test]
 fn a_batch_was_once_whole_if_anything_is_left_of_the_next() {
     simulate(0, async |node| {
-        let left = left_after(&node, &[(18, 500..503), (19, 100..512), (20, 0..70)]).await;
+        let left = left_after(&node, &[(18, 700..703), (19, 700..BLOCK), (20, 0..512)]).await;
         assert!(matches!(left, Ok(19)), "rot in a blob is its owner's business");
     });
 }

@@ -2,17 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use host::{Access, BLOCK, Host};
 use simhost::{Latency, Node, Stop};
-use stripeline_engine::{Blob, Claim, Engine, Error, Options};
+use stripeline_engine::{Blob, Engine, Error, Options};
 
 use crate::machine::{DIRECTORY, allocated, commit, disk, open, open_with, settle, simulate, while_running};
-use crate::model::ROWS;
+use crate::model::{ROWS, noise};
 
 const BLOB: usize = 40_000;
 
@@ -28,6 +26,14 @@ async fn fill(engine: &Engine, most: usize) -> Vec<Blob> {
     }
     commit(engine).await.unwrap();
     blobs
+}
+
+async fn await_checkpoint(node: &Node) {
+    let header = || node.contents(&format!("{DIRECTORY}/rows")).unwrap()[..BLOCK].to_vec();
+    let before = header();
+    while header() == before {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
 }
 
 fn keeps_a_block_of_a_blob(node: &Node) -> bool {
@@ -124,24 +130,26 @@ fn the_index_shrinks_after_mass_deletes() {
 #[test]
 fn writers_go_on_while_the_index_is_copied_and_a_crash_loses_none_of_their_changes() {
     const KEPT: u16 = 2000;
-    for rounds in [1, 4, 8, u16::MAX] {
+    for rounds in [1, 4, 8, 1000] {
         simulate(rounds.into(), async |node| {
             let engine = open(&node).await.unwrap();
-            let mut expected: BTreeMap<_, _> = (0..KEPT).map(|key| (key, vec![1; 100])).collect();
-            (0..5 * KEPT).for_each(|key| engine.lock().put(ROWS, &key, &vec![1; 100]));
-            settle().await;
-            node.set_disk_latency(Latency { usual: 50, slow_share: 0.0, slow: 50 });
-            (KEPT..5 * KEPT).for_each(|key| engine.lock().delete(ROWS, &key));
-            while allocated(&node, "index.new") == 0 {
-                tokio::time::sleep(Duration::from_millis(1)).await;
+            let mut expected: BTreeMap<_, _> = (0..KEPT).map(|key| (key, noise(key.into(), 100))).collect();
+            // Those that are kept lie at the end of the files.
+            for keys in [KEPT..10 * KEPT, 0..KEPT] {
+                keys.for_each(|key| engine.lock().put(ROWS, &key, &noise(key.into(), 100)));
+                settle().await;
             }
+            node.set_disk_latency(Latency { usual: 50, slow_share: 0.0, slow: 50 });
+            (KEPT..10 * KEPT).for_each(|key| engine.lock().delete(ROWS, &key));
+            let before = allocated(&node, "index");
+            await_checkpoint(&node).await;
             let mut round = 0;
-            while round < rounds && allocated(&node, "index.new") > 0 {
+            while round < rounds && allocated(&node, "index") > before / 2 {
                 engine.room().await;
                 round += 1;
                 // More than the memtable has room for, on both sides of the place that the copy has reached.
-                for key in (round % 4..KEPT).step_by(4) {
-                    let value = vec![round as u8; 100];
+                for key in (0..200).chain(KEPT - 200..KEPT) {
+                    let value = noise(u64::from(round) << 16 | u64::from(key), 100);
                     engine.lock().put(ROWS, &key, &value);
                     expected.insert(key, value);
                 }
@@ -151,7 +159,7 @@ fn writers_go_on_while_the_index_is_copied_and_a_crash_loses_none_of_their_chang
                 }
                 commit(&engine).await.unwrap();
             }
-            assert!(round >= rounds.min(8), "writers had only {round} turns");
+            assert!((rounds.min(8)..1000).contains(&round), "writers had {round} turns");
             node.power_off();
             let engine = open(&node).await.unwrap();
             assert!(engine.lock().range(ROWS, ..).map(Result::unwrap).eq(expected));
@@ -265,12 +273,9 @@ fn a_full_disk_opens_if_a_crash_left_freed_space_to_give_back() {
         let engine = open(&node).await.unwrap();
         let blobs = fill(&engine, 50).await;
         settle().await;
-        let row_log = allocated(&node, "rows");
         node.set_disk_latency(Latency { usual: 100, slow_share: 0.0, slow: 100 });
         blobs.iter().for_each(|&blob| engine.lock().free_blob(blob));
-        while allocated(&node, "rows") == row_log {
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
+        await_checkpoint(&node).await;
         // A batch that is left to replay makes the opening checkpoint.
         engine.lock().put(ROWS, &0, &vec![1]);
         commit(&engine).await.unwrap();
@@ -347,7 +352,9 @@ fn known_bug_e4_a_neighbour_that_takes_every_free_block_for_long_enough_outlasts
         }
         crowd(&node, &host);
         let free_all = async {
-            let engine = open(&node).await?;
+            let host = node.boot();
+            let engine = Engine::open(&host, Path::new(DIRECTORY), Options::tiny()).await?;
+            crowd(&node, &host);
             blobs.iter().for_each(|&blob| engine.lock().free_blob(blob));
             commit(&engine).await
         };
@@ -361,7 +368,7 @@ async fn crash_with_no_room_for_a_checkpoint(node: &Node) -> Vec<Blob> {
     let engine = open_with(node, options).await.unwrap();
     let blobs = fill(&engine, 100).await;
     settle().await;
-    (0..400).for_each(|key| engine.lock().put(ROWS, &key, &vec![1; 500]));
+    (0..400).for_each(|key| engine.lock().put(ROWS, &key, &noise(key.into(), 500)));
     commit(&engine).await.unwrap();
     node.power_off();
     drop(engine);
@@ -465,18 +472,5 @@ fn an_engine_that_fills_its_own_disk_provides_about_a_64th_of_it_and_keeps_that_
         engine.lock().delete(ROWS, &0);
         settle().await;
         assert!(allocated(&node, "ballast") < DISK_BYTES / 256);
-    });
-}
-
-#[test]
-fn a_checkpoint_raises_the_claim_though_nobody_asks_for_room() {
-    simulate(0, async |node| {
-        let claim = Arc::new(AtomicU64::default());
-        let options = Options { claim: Some(Claim::Made(claim.clone())), ..Options::tiny() };
-        let engine = open_with(&node, options).await.unwrap();
-        let before = claim.load(Relaxed);
-        (0..100).for_each(|key| engine.lock().put(ROWS, &key, &vec![1; BLOCK]));
-        settle().await;
-        assert!(claim.load(Relaxed) > before);
     });
 }

@@ -2,13 +2,12 @@
 
 use std::path::Path;
 
-use bytes::Bytes;
-use simhost::{Node, Stop};
+use simhost::{Node, Spoil, Stop};
 use stripeline_engine::upgrade::{DROP, Step, Unconvertible, Upgrade};
 use stripeline_engine::{Blob, DISK_VERSION, Engine, Error, Options, PREVIOUS_DISK_VERSION, Table};
 use tokio::sync::watch;
 
-use crate::machine::{DIRECTORY, commit, file, open, open_with, settle, simulate, while_running};
+use crate::machine::{DIRECTORY, disk, file, open, open_with, simulate, while_running};
 
 const GROWN: Table<u32, (u32, Vec<u8>)> = Table::new(1);
 /// The same table, with the field that the step adds.
@@ -26,19 +25,13 @@ fn options(step: Step) -> Options {
 }
 
 /// Leaves an engine of the previous format that was killed, with half of its rows only in its log.
-async fn make_old(node: &Node) {
-    let engine = open(node).await.unwrap();
-    for key in 0..ROWS {
-        engine.lock().put(GROWN, &key, &(key, vec![key as u8; 100]));
-        engine.lock().put(DROPPED, &key, &key);
-        if key == ROWS / 2 {
-            settle().await;
-        }
+fn make_old(node: &Node) {
+    for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/engine/format9")).unwrap() {
+        let entry = entry.unwrap();
+        let file = file(node, entry.file_name().to_str().unwrap());
+        file.write_at(0, &std::fs::read(entry.path()).unwrap()).and_then(|()| file.sync()).unwrap();
     }
-    let blob = engine.lock().append_blob(Bytes::from_static(b"fragment")).unwrap();
-    engine.lock().put(KEPT, &(), &blob);
-    commit(&engine).await.unwrap();
-    FORMAT_FILES.into_iter().for_each(|name| label_as_old(node, name));
+    disk(node).sync().unwrap();
 }
 
 fn label_as_old(node: &Node, name: &str) {
@@ -82,7 +75,7 @@ async fn assert_migrates(node: &Node) {
 fn a_migration_may_be_stopped_at_any_disk_operation() {
     for (seed, how) in [(1, Stop::PowerOff), (2, Stop::PowerOff), (3, Stop::Kill)] {
         simulate(seed, async |node| {
-            make_old(&node).await;
+            make_old(&node);
             let (old, mut half_done) = (node.snapshot(), 0);
             for changes in 0.. {
                 node.restore(old.clone());
@@ -109,7 +102,7 @@ fn a_migration_may_be_stopped_at_any_disk_operation() {
 #[test]
 fn an_old_format_file_that_is_put_back_converts_no_row_again() {
     simulate(0, async |node| {
-        make_old(&node).await;
+        make_old(&node);
         assert_migrates(&node).await;
         FORMAT_FILES.into_iter().for_each(|name| label_as_old(&node, name));
         assert_migrates(&node).await;
@@ -119,7 +112,7 @@ fn an_old_format_file_that_is_put_back_converts_no_row_again() {
 #[test]
 fn a_migration_is_refused_beforehand_unless_it_fits() {
     simulate(0, async |node| {
-        make_old(&node).await;
+        make_old(&node);
         Engine::check_upgrade(&node.boot(), Path::new(DIRECTORY), options(STEP)).await.unwrap();
         let (old, used, mut refusals) = (node.snapshot(), node.used(), 0);
         for spare in (0..=1 << 20).step_by(32 << 10) {
@@ -143,7 +136,7 @@ fn a_migration_is_refused_beforehand_unless_it_fits() {
 #[test]
 fn a_migration_that_finds_the_disk_full_after_a_crash_goes_on_once_there_is_room() {
     simulate(0, async |node| {
-        make_old(&node).await;
+        make_old(&node);
         let old = node.snapshot();
         for changes in (0..300).step_by(7) {
             node.restore(old.clone());
@@ -167,10 +160,32 @@ fn a_migration_that_finds_the_disk_full_after_a_crash_goes_on_once_there_is_room
 fn a_row_that_cannot_be_converted_is_found_before_any_changes() {
     const FAILS_LATE: Step = &[STEP[1], (3, |_| Err(Unconvertible("unknown".into())))];
     simulate(0, async |node| {
-        make_old(&node).await;
+        make_old(&node);
         let opened = open_with(&node, options(FAILS_LATE)).await;
         assert!(matches!(opened, Err(Error::Unconvertible { table: 3, .. })));
         assert!(is_open_to_old_build(&node));
         assert_rows_are_old(&node).await;
+    });
+}
+
+#[test]
+fn an_old_engine_is_migrated_despite_any_bad_sector_or_a_lost_copy_of_its_tables() {
+    simulate(0, async |node| {
+        make_old(&node);
+        let old = node.snapshot();
+        for (path, _) in node.files() {
+            node.restore(old.clone());
+            for (offset, how) in node.used_blocks(&path).into_iter().zip(Spoil::ALL.into_iter().cycle()) {
+                node.restore(old.clone());
+                node.spoil(&path, offset, how);
+                if path.ends_with("rows") {
+                    disk(&node).remove("index").unwrap();
+                }
+                assert_migrates(&node).await;
+            }
+        }
+        node.restore(old);
+        disk(&node).remove("rows").unwrap();
+        assert_migrates(&node).await;
     });
 }

@@ -208,7 +208,7 @@ fn known_bug_e4_emptying_more_small_files_than_full_servers_have_provided_for_fa
     scenario(async |site| {
         site.cluster(5).await;
         SERVERS.split_whitespace().for_each(|name| site.world.node(name).set_capacity(DISK_BYTES));
-        let room = engine::Options::tiny().reserve_bytes / 2;
+        let room = engine::Options::tiny().reserve_bytes / 8;
         let refused = shorten_small_files(site, &site.client("a").await, room, false, 0).await;
         assert!(refused == 0, "E4: full servers refuse to shorten a file");
     });

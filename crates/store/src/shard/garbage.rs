@@ -4,11 +4,10 @@
 
 use std::ops::RangeInclusive;
 
-use engine::{Key, Table, Tables};
+use engine::{Key, Table, Tables, Value};
 use layout::{MAX_CHUNK, MAX_SEATS};
 use protocol::cluster::{HeartbeatReply, Tombstone};
 use protocol::{Epoch, FileId, Truncation};
-use serde::de::DeserializeOwned;
 
 use super::schema::{
     BARS, CHUNKS, CURSORS, CUTS, LEDGERS, LIFTS, OBJECTS, Object, ObjectKey, PURGES, RECORDS, RecordKey,
@@ -164,7 +163,7 @@ impl Shard<'_, '_> {
     }
 
     /// Deletes some rows, and their entries in the log. Returns true if they were the last.
-    fn clear<K: Key, V: DeserializeOwned, L: IntoIterator<Item = protocol::store::Cursor>>(
+    fn clear<K: Key, V: Value<K>, L: IntoIterator<Item = protocol::store::Cursor>>(
         &mut self,
         table: Table<K, V>,
         keys: RangeInclusive<K>,

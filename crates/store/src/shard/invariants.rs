@@ -11,13 +11,16 @@ use super::{Entry, Result, Shard};
 
 impl Shard<'_, '_> {
     pub(super) fn assert(&self, holds: bool, invariant: &str) -> Result<()> {
-        if holds {
-            return Ok(());
-        }
+        if holds { Ok(()) } else { Err(self.broken(invariant)) }
+    }
+
+    pub(super) fn broken(&self, invariant: &str) -> engine::Error {
         // A step that met an error of the engine has left its changes half made, and then that error is the cause.
-        self.tables.check()?;
+        if let Err(error) = self.tables.check() {
+            return error;
+        }
         tracing::error!(rare = "broken invariant", group = %self.shard_id.group, invariant, "the records contradict themselves");
-        Err(self.tables.stop(engine::Error::Corrupt(format!("it no longer holds that {invariant}"))))
+        self.tables.stop(engine::Error::Corrupt(format!("it no longer holds that {invariant}")))
     }
 
     /// Adds `amount` to a running total, or takes it out.

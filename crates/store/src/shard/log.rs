@@ -11,6 +11,7 @@ use layout::MAX_SEATS;
 use protocol::store::{Cursor, LogEntry, RecordCursor};
 use protocol::{Epoch, FileId, Header, Seat, Seats, Version};
 
+use super::encoding::News;
 use super::schema::{
     CURSORS, HealQueue, LEDGERS, LOG, Logged, MissingReason, RECORDS, RecordKey, STAGED, UNMARKED, WANTED,
     log_key,
@@ -90,11 +91,25 @@ impl Shard<'_, '_> {
             let ((_, epoch, count), Logged { news, holders }) = row?;
             next = Cursor { epoch: Epoch(epoch), count };
             if !(holder.is_some_and(|seat| holders.contains(seat)) && next.epoch == self.epoch) {
-                page.push(news);
+                page.push(self.expand(news, next)?);
             }
         }
         let last = rows.next().is_none();
         Ok((page, if last { self.head()? } else { next }, last))
+    }
+
+    fn expand(&self, news: News, logged: Cursor) -> Result<LogEntry> {
+        let mark = match news {
+            News::Mark(mark) => mark,
+            News::Other(entry) => return Ok(entry),
+        };
+        for row in self.tables.range(RECORDS, mark.keys(self.shard_id)) {
+            let (_, entry) = row?;
+            if entry.logged == Some(logged) {
+                return Ok(LogEntry::Marked(entry.header));
+            }
+        }
+        Err(self.broken("every mark in the log has its record"))
     }
 
     /// A page of the unmarked records, after one of them.
@@ -218,7 +233,7 @@ impl Shard<'_, '_> {
         self.count(&mut ledger.head.count, true, 1)?;
         self.tables.put(LEDGERS, &self.shard_id, &ledger);
         let is_record = !matches!(news, LogEntry::FileEvent(..));
-        self.tables.put(LOG, &log_key(self.shard_id, ledger.head), &Logged { news, holders });
+        self.tables.put(LOG, &log_key(self.shard_id, ledger.head), &Logged { news: news.into(), holders });
         for seat in (0..MAX_SEATS as u8).map(Seat).filter(|&seat| !holders.contains(seat)) {
             self.effects.news_for.insert(seat);
             if is_record {

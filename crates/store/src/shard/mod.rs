@@ -4,6 +4,7 @@
 //! `facts` change them; `view`, `votes` and `log` answer from them; `waste`, `reclaim` and `garbage` find what can go.
 
 mod bars;
+mod encoding;
 mod facts;
 mod garbage;
 mod heal_turns;
@@ -39,7 +40,7 @@ pub(crate) use history::{
 pub(crate) use log::{count_unmarked, has_marked_before, inherited, inherited_blank};
 pub(crate) use reclaim::{Reclamation, next_unreclaimed};
 pub(crate) use records::Supply;
-pub(crate) use schema::{ChunkKey, Entry, RecordKey, ShardFlags, ShardId, entry};
+pub(crate) use schema::{ChunkKey, Entry, Logged, MissingReason, RecordKey, ShardFlags, ShardId, entry};
 use schema::{LEDGERS, POSITION, REGISTERED, SHARDS, ShardStats};
 pub(crate) use scrub::{next_to_scrub, note_scrubbed};
 pub(crate) use staged::staged;

@@ -7,7 +7,7 @@ use layout::{Chunk, Code};
 use protocol::cluster::TombstoneCursor;
 use protocol::history::{ServerList, Stamp};
 use protocol::size::{Outline, Reach};
-use protocol::store::{Cursor, LogEntry};
+use protocol::store::Cursor;
 use protocol::{
     Epoch, FencingToken, FileId, Generation, Group, GroupId, Header, Seat, Seats, Truncation, Unwritten,
     Version, WriterId,
@@ -15,6 +15,7 @@ use protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::Result;
+use super::encoding::News;
 
 pub(super) const REGISTERED: Table<(), ()> = Table::new(0);
 pub(super) const SHARDS: Table<ShardId, ShardFlags> = Table::new(1);
@@ -142,9 +143,13 @@ pub(super) const COMPACTIONS: u8 = CLASSES - 1;
 const _: () = assert!(layout::MAX_CHUNK <= 1 << ((COMPACTIONS as u32 - 1) * CLASS_BITS));
 
 impl RecordKey {
-    pub(crate) fn of(shard_id: ShardId, header: &Header) -> Self {
+    pub(super) fn class_of(header: &Header) -> u8 {
         let class = (header.range().len() as u32).next_power_of_two().ilog2().div_ceil(CLASS_BITS) as u8;
-        let class = if header.compacted { COMPACTIONS } else { class };
+        if header.compacted { COMPACTIONS } else { class }
+    }
+
+    pub(crate) fn of(shard_id: ShardId, header: &Header) -> Self {
+        let class = Self::class_of(header);
         let chunk = ((shard_id, header.file.0), header.chunk());
         Self { chunk, class, start: header.range().start, version: header.version }
     }
@@ -230,10 +235,10 @@ pub(crate) struct ShardStats {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Logged {
-    pub(super) news: LogEntry,
+pub(crate) struct Logged {
     /// Peers that need not be told, for as long as the epoch in which it was logged lasts.
-    pub(super) holders: Seats,
+    pub(crate) holders: Seats,
+    pub(crate) news: News,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -317,7 +322,7 @@ pub(super) struct Cost {
 }
 
 /// A record, as far as this member has it.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct Entry {
     pub(crate) header: Header,
     pub(crate) fragment: Option<Blob>,
@@ -327,7 +332,7 @@ pub(crate) struct Entry {
     /// Means nothing once it is a holder.
     pub(crate) lack: MissingReason,
     /// Its place in the log, which it gets when it is marked.
-    pub(super) logged: Option<Cursor>,
+    pub(crate) logged: Option<Cursor>,
 }
 
 /// Why a member is no holder of a record that it knows.

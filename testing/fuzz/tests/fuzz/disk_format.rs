@@ -105,7 +105,7 @@ fn run_on_disks_of(version: u32) {
         }
         let client = connect(&world.node("client").boot()).await.expect("the service is back");
         recall(&client).await.expect("all is there");
-        for damage in ["index rebuilt", "row log damaged", "log salvaged", "records refused"] {
+        for damage in ["index rebuilt", "log salvaged", "records refused"] {
             assert_eq!(world.count_rare(damage), 0, "{damage}");
         }
     });

@@ -1,7 +1,7 @@
 //! Several disks of one group go back in time at once. The service's floors show each of them to be old.
 
 use futures::future::{join, join_all};
-use simhost::{Dice, Latency, Node};
+use simhost::{Dice, Latency, Node, Spoil};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::Cluster;
@@ -53,6 +53,46 @@ pub(crate) async fn two_forget_a_write(cluster: &Cluster, workload: &Workload) -
     all.iter().chain(&informed).for_each(|node| node.reset_connections(1.0));
     sleep(SECOND * 60).await;
     writer.write(0, cluster.plan.span).await.expect("all are up");
+    Ok(())
+}
+
+/// Zeroes the blocks that a server's log has gained since it had these.
+pub(crate) fn zero_the_end_of_the_log(node: &Node, earlier: &[(String, u64)]) {
+    let fresh = log_blocks(node).into_iter().filter(|block| !earlier.contains(block));
+    fresh.for_each(|(path, offset)| node.spoil(&path, offset, Spoil::Zeros));
+}
+
+pub(crate) fn log_blocks(node: &Node) -> Vec<(String, u64)> {
+    let logs =
+        node.files().into_iter().filter(|(path, _)| path.contains("/records/") && path.ends_with(".log"));
+    logs.flat_map(|(path, _)| node.used_blocks(&path).into_iter().map(move |at| (path.clone(), at))).collect()
+}
+
+/// A write reaches three members of four with one sync each, and the power fails at once. On two of them it rots to zeros.
+pub(crate) async fn a_write_without_receipts_rots(
+    cluster: &Cluster,
+    workload: &Workload,
+) -> Result<(), Failure> {
+    let (writer, reader, all) = share_a_file(cluster, workload).await;
+    for node in &all {
+        node.set_ordered(true);
+        node.kill();
+    }
+    sleep(SECOND * 30).await;
+    let others = [&all[..3], &all[4..], &[cluster.world.node("admin")]].concat();
+    let earlier = [log_blocks(&all[0]), log_blocks(&all[1])];
+    set_paths(cluster, false, &all[3..4], &others);
+    writer.write(0, cluster.plan.span).await.expect("one server may be silent");
+    cluster.world.node("admin").reset_connections(1.0);
+    all.iter().for_each(Node::power_off);
+    set_paths(cluster, true, &all[3..4], &others);
+    for (node, earlier) in all.iter().zip(&earlier) {
+        super::props::daemon(cluster, node).rots.set(true);
+        zero_the_end_of_the_log(node, earlier);
+    }
+    sleep(SECOND * 60).await;
+    reader.read(0, cluster.plan.span).await;
+    writer.write(0, cluster.plan.span).await;
     Ok(())
 }
 

@@ -7,9 +7,10 @@ use futures::future::{join, join_all};
 use protocol::ServerId;
 use protocol::cluster::{DrainError, FetchGroups, Retire, Retirement};
 use protocol::status::{ServerState, Status};
-use simhost::{Dice, Node, Spoil};
+use simhost::{Dice, Node};
 use tokio::time::{sleep, timeout};
 
+use super::old_disks::{log_blocks, zero_the_end_of_the_log};
 use crate::cluster::{Cluster, Daemon, Role};
 use crate::scenarios::props::{accept_losses, daemon, plan, retire, row, start_a_copy, status, write_a_file};
 use crate::scenarios::regressions::passes;
@@ -428,18 +429,6 @@ fn an_empty_directory_beside_an_old_disk_gives_no_old_bytes() {
         worker.read(0, cluster.plan.span).await.expect("the disk is back");
         Ok(())
     });
-}
-
-/// Zeroes the blocks that a server's log has gained since it had these.
-fn zero_the_end_of_the_log(node: &Node, earlier: &[(String, u64)]) {
-    let fresh = log_blocks(node).into_iter().filter(|block| !earlier.contains(block));
-    fresh.for_each(|(path, offset)| node.spoil(&path, offset, Spoil::Zeros));
-}
-
-fn log_blocks(node: &Node) -> Vec<(String, u64)> {
-    let logs =
-        node.files().into_iter().filter(|(path, _)| path.contains("/records/") && path.ends_with(".log"));
-    logs.flat_map(|(path, _)| node.used_blocks(&path).into_iter().map(move |at| (path.clone(), at))).collect()
 }
 
 /// A write reaches three members of four, and the power fails. On one of them it rots to zeros, and a second loses it

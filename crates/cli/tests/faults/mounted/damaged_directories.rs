@@ -34,7 +34,9 @@ fn last_segment(dir: &Path) -> Result<PathBuf> {
 /// The offsets of the blocks that are not all zeros.
 fn used_blocks(path: &Path) -> Result<Vec<usize>> {
     let bytes = fs::read(path)?;
-    let is_used = |&offset: &usize| bytes[offset..].iter().take(BLOCK).any(|&byte| byte != 0);
+    // The log's padding has a stamp in the last 8 bytes of each sector.
+    let is_used =
+        |&offset: &usize| (offset..bytes.len()).take(BLOCK).any(|at| bytes[at] != 0 && at % 512 < 504);
     Ok((0..bytes.len()).step_by(BLOCK).filter(is_used).collect())
 }
 

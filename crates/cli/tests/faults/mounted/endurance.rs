@@ -130,7 +130,7 @@ fn scatter(path: &Path, records: u64) -> io::Result<()> {
 
 /// Each server has as many records as 128 GiB of checkpoints would give it: three in four of those written.
 #[test]
-#[ignore = "takes minutes, 8 GB of disk, and --release: a debug build of redb reads all of the index as it opens"]
+#[ignore = "takes minutes, 8 GB of disk, and --release"]
 fn memory_stays_bounded_while_a_million_records_are_written_and_deleted() -> Result<()> {
     const FILES: u64 = 64;
     let narrowest = Plan { servers: 4, code: None, store_flags: vec!["--scrub-rest=5s".into()], ..plan(&[]) };

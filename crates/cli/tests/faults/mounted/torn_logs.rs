@@ -1,4 +1,4 @@
-//! Servers die in a run of small writes, when their logs are filled with zeros ahead of the last batch.
+//! Servers die in a run of small writes, when their logs are written ahead of the last batch.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -21,7 +21,7 @@ struct Tail {
     receipts: PathBuf,
     /// Where the first copy of the last batch ends. Its second copy, its parity and an end marker may follow.
     batch_end: u64,
-    /// Only zeros follow this.
+    /// Only padding follows this.
     end: u64,
 }
 
@@ -40,16 +40,18 @@ impl Tail {
             log[at..].starts_with(&format[12..20]) && !log[at + 12..].starts_with(&(at as u64).to_be_bytes())
         };
         let copy = (0..log.len()).step_by(BLOCK as usize).rfind(is_second_copy).context("no batch")?;
+        // A sector of padding has only a stamp, in its last 8 bytes.
+        let is_used = |sector: &[u8]| sector.iter().rev().skip(8).any(|&byte| byte != 0);
         let file = File::options().write(true).open(path)?;
         Ok(Tail {
             file,
             receipts: dir.join("receipts"),
             batch_end: end_before(copy),
-            end: end_before(log.len()),
+            end: (log.chunks(SECTOR as usize).rposition(is_used).unwrap_or(0) as u64 + 1) * SECTOR,
         })
     }
 
-    fn has_zeros_ahead(&self) -> bool {
+    fn is_written_ahead(&self) -> bool {
         self.file.metadata().is_ok_and(|metadata| metadata.len() > self.end + 2 * BLOCK)
     }
 
@@ -58,14 +60,13 @@ impl Tail {
         Ok(self.file.write_all_at(&[0xA5; SECTOR as usize], self.end.next_multiple_of(BLOCK) + BLOCK)?)
     }
 
-    /// As if the end of the last batch had not, nor anything after it that could repair it, nor its receipt.
+    /// As if the end of the last batch had not, nor the length that it added, nor any receipt. Each half of that file has the
+    /// engine's identity, and then the number of a batch.
     fn tear(&self) -> Result<()> {
-        // Each half has the engine's identity, and then the number of a batch.
         let receipts = fs::read(&self.receipts)?;
         let older = receipts.chunks(2 * BLOCK as usize).min().context("no receipt")?;
         fs::write(&self.receipts, older.repeat(2))?;
-        let start = self.batch_end - 16;
-        Ok(self.file.write_all_at(&vec![0; (self.end - start) as usize], start)?)
+        Ok(self.file.set_len(self.batch_end - 16)?)
     }
 }
 
@@ -109,7 +110,7 @@ fn small_writes_survive_power_cuts_that_tear_every_log_as_root() -> Result<()> {
             trial.cut_power(&Vec::from_iter(plan.daemons()))?;
         }
         let tails = servers.iter().map(|&node| Tail::of(&trial, node)).collect::<Result<Vec<_>>>()?;
-        ensure!(tails.iter().any(Tail::has_zeros_ahead), "no log was filled with zeros");
+        ensure!(tails.iter().any(Tail::is_written_ahead), "no log was written ahead");
         for (index, tail) in tails.into_iter().enumerate() {
             if index == round { tail.tear() } else { tail.add_a_stray_sector() }?;
         }

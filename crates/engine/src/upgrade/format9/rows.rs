@@ -1,4 +1,4 @@
-//! An append-only file of frames, each of which survives the loss of any one of its blocks.
+//! The file `rows`: the changes of each checkpoint in a frame, which survives the loss of any one of its blocks.
 //!
 //! ```text
 //! frame: | block | block | ... | parity block |
@@ -14,35 +14,39 @@ use std::sync::Arc;
 
 use host::{Access, BLOCK, DiskFile};
 
-use crate::disk::aligned::AlignedBuffer;
+use super::Checkpoint;
 use crate::disk::blocks::{BLOCK_BYTES, block_ceiling, read_or_zeros};
 use crate::disk::directory::Directory;
-use crate::error::Result;
-use crate::index::row_log;
+use crate::error::{Error, Result};
 use crate::key::Key;
-use crate::wal::batch::{Identity, checksum, fill};
+use crate::wal::batch::{Boundary, Change, Identity, checksum, take_change};
 
+const FILE: &str = "rows";
 const LABEL: usize = 16;
 const SUM: usize = 4;
 const PART: usize = BLOCK - LABEL - SUM;
-/// How much is read or written at once.
-const BLOCKS_PER_CALL: usize = 256;
-const CALL_BYTES: u64 = (BLOCKS_PER_CALL * BLOCK) as u64;
 
-#[derive(Clone)]
-pub(crate) struct FrameFile {
-    pub file: Arc<dyn DiskFile>,
+pub(super) struct Rows {
+    file: Arc<dyn DiskFile>,
     identity: Identity,
-    /// Where the next frame goes.
-    pub end: u64,
+    end: u64,
 }
 
-pub(crate) struct Frame {
-    pub bytes: Vec<u8>,
+struct Frame {
+    bytes: Vec<u8>,
     /// Where it lies in the file.
-    pub extent: Range<u64>,
-    /// Whether every block was sound, so that it can still afford to lose one.
-    pub is_intact: bool,
+    extent: Range<u64>,
+}
+
+impl Frame {
+    /// The checkpoint before it, its own, and the changes between them.
+    fn decode(&self) -> Result<((Boundary, Checkpoint), &[u8])> {
+        postcard::take_from_bytes(&self.bytes).map_err(|_| corrupt("has a malformed frame"))
+    }
+}
+
+fn corrupt(problem: &str) -> Error {
+    Error::Corrupt(format!("the file `{FILE}` {problem}, and the file `index` cannot be used"))
 }
 
 /// A block that has passed its checksum.
@@ -53,36 +57,37 @@ struct Block<'a> {
     part: &'a [u8],
 }
 
-impl FrameFile {
-    pub(crate) fn open(directory: &Directory, name: &str, identity: Identity) -> Result<Self> {
-        let file = directory.file(name, Access::Direct)?;
-        Ok(Self { end: block_ceiling(file.length()?), file, identity })
+impl Rows {
+    /// None if the file is missing, or has no frame of this engine's.
+    pub(super) fn open(directory: &Directory, identity: Identity) -> Result<Option<(Self, Checkpoint)>> {
+        if !directory.has(FILE)? {
+            return Ok(None);
+        }
+        let file = directory.file(FILE, Access::Direct)?;
+        let rows = Self { end: block_ceiling(file.length()?), file, identity };
+        let Some(last) = rows.last()? else { return Ok(None) };
+        Ok(Some((Self { end: last.extent.end, ..rows }, last.decode()?.0.1)))
     }
 
-    /// Writes a frame, without a sync.
-    pub(crate) fn append(&mut self, directory: &Directory, frame: &[u8]) -> Result<()> {
-        assert!(!frame.is_empty());
-        let (mut parity, frame_sum) = ([0; PART], checksum(frame).to_be_bytes());
-        frame.chunks(PART).for_each(|part| xor(&mut parity, part));
-        let parts: Vec<_> = (0u32..).zip(frame.chunks(PART).chain([&parity[..]])).collect();
-        let mut buffer = AlignedBuffer::default();
-        for parts in parts.chunks(BLOCKS_PER_CALL) {
-            let blocks = buffer.get(parts.len() * BLOCK);
-            let offsets = (self.end..).step_by(BLOCK);
-            for ((block, offset), (place, part)) in blocks.chunks_mut(BLOCK).zip(offsets).zip(parts) {
-                let (body, sum) = block.split_at_mut(BLOCK - SUM);
-                fill(body, &[&place.to_be_bytes(), &(frame.len() as u64).to_be_bytes(), &frame_sum, part]);
-                sum.copy_from_slice(&self.sum(offset, body));
+    pub(super) fn for_each(&self, take: &mut dyn FnMut(Change) -> Result<()>) -> Result<()> {
+        let (mut offset, mut reached) = (0, None);
+        while offset < self.end {
+            let frame =
+                self.read(offset)?.ok_or_else(|| corrupt(&format!("is damaged at offset {offset}")))?;
+            let ((start, checkpoint), mut changes) = frame.decode()?;
+            if reached.replace(checkpoint.boundary).is_some_and(|reached| reached != start) {
+                return Err(corrupt(&format!("skips a checkpoint at offset {offset}")));
             }
-            directory.check()?;
-            directory.with_room(|| self.file.write_at(self.end, blocks))?;
-            self.end += blocks.len() as u64;
+            while !changes.is_empty() {
+                take(take_change(&mut changes).ok_or_else(|| corrupt("has a malformed frame"))?)?;
+            }
+            offset = frame.extent.end;
         }
         Ok(())
     }
 
     /// The frame that begins at `start`, unless it has lost more than one block.
-    pub(crate) fn read(&self, start: u64) -> Result<Option<Frame>> {
+    fn read(&self, start: u64) -> Result<Option<Frame>> {
         let head = self.blocks(start..start + 2 * BLOCK_BYTES)?;
         let first = self.verify_each(start, &head).flatten().find(|block| block.frame_start == start);
         let Some(Block { frame_bytes, frame_sum, .. }) = first else { return Ok(None) };
@@ -111,11 +116,11 @@ impl FrameFile {
             _ => return Ok(None),
         }
         bytes.truncate(frame_bytes);
-        Ok(Some(Frame { bytes, extent, is_intact: lost.is_empty() }))
+        Ok(Some(Frame { bytes, extent }))
     }
 
     /// The last frame that can be read.
-    pub(crate) fn last(&self) -> Result<Option<Frame>> {
+    fn last(&self) -> Result<Option<Frame>> {
         let mut end = self.end;
         while let Some(offset) = end.checked_sub(BLOCK_BYTES) {
             end = match self.verify(offset, &self.blocks(offset..end)?) {
@@ -129,14 +134,8 @@ impl FrameFile {
         Ok(None)
     }
 
-    /// Checks some blocks from `start` on. Returns where to go on from, or nothing if one is damaged.
-    pub(crate) fn check(&self, start: u64) -> Result<Option<u64>> {
-        let end = self.end.min(start + CALL_BYTES);
-        Ok(self.verify_each(start, &self.blocks(start..end)?).all(|block| block.is_some()).then_some(end))
-    }
-
     fn blocks(&self, range: Range<u64>) -> Result<bytes::Bytes> {
-        Ok(read_or_zeros(&*self.file, row_log::FILE, range)?.0)
+        Ok(read_or_zeros(&*self.file, FILE, range)?.0)
     }
 
     fn verify_each<'a>(&self, start: u64, blocks: &'a [u8]) -> impl Iterator<Item = Option<Block<'a>>> {

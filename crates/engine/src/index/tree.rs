@@ -1,0 +1,155 @@
+//! Reading the tables on disk, as one checkpoint left them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use host::BLOCK;
+use parking_lot::Mutex;
+use protocol::{Sabotage, sabotaged};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Error, Result};
+use crate::index::cache::Cache;
+use crate::index::mirror::{Extent, Mirror};
+use crate::index::node::Node;
+use crate::index::scan::{Cursor, Direction, Row, Slice, Span, View};
+use crate::wal::batch::Boundary;
+use crate::wal::gc::DeadRanges;
+use crate::wal::parity::Parity;
+
+/// What a checkpoint records besides the rows.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    /// The rows reflect the log up to here.
+    pub boundary: Boundary,
+    /// What may not have been swept yet.
+    pub dead_ranges: DeadRanges,
+    /// The length of all keys and values, and the most that it has been since the files last shrank.
+    pub row_bytes: u64,
+    pub peak_row_bytes: u64,
+}
+
+/// The nodes of all snapshots.
+pub(crate) struct Nodes {
+    pub mirror: Mirror,
+    pub cache: Mutex<Cache>,
+}
+
+impl Nodes {
+    pub(crate) fn child(&self, parent: &Node, extent: Extent) -> Result<Arc<Node>> {
+        if let Some(node) = self.cache.lock().get(extent) {
+            return Ok(node);
+        }
+        let pages = self.mirror.read(extent).or_else(|error| self.recover(parent, extent).ok_or(error));
+        let node =
+            Arc::new(pages.and_then(|pages| decode_child(parent, &pages)).map_err(|error| self.fail(error))?);
+        self.cache.lock().insert(extent, node.clone());
+        Ok(node)
+    }
+
+    /// The pages of a child that neither file has whole, from its parent's parity. That covers one bad sector in a file
+    /// whose twin is lost.
+    pub(crate) fn recover(&self, parent: &Node, extent: Extent) -> Option<Bytes> {
+        let mut parity = Parity::default();
+        for other in parent.links().map(|link| link.extent).chain([parent.parity]).filter(|&it| it != extent)
+        {
+            parity.add(0, &self.mirror.read(other).ok()?);
+        }
+        self.mirror.read_unchecked(extent).filter(|_| !sabotaged(Sabotage::SkipMirror)).find_map(
+            |mut pages| {
+                let (at, page) = parity.clone().repair(0, &pages, extent.sum)?;
+                pages[at as usize..][..BLOCK].copy_from_slice(&page);
+                Some(pages.into())
+            },
+        )
+    }
+
+    /// Stops the engine, because a node is lost.
+    pub(crate) fn fail(&self, error: Error) -> Error {
+        let directory = &self.mirror.directory;
+        directory.stop(if directory.check().is_ok() { directory.blame_index(error) } else { error })
+    }
+}
+
+pub(crate) fn decode_child(parent: &Node, pages: &[u8]) -> Result<Node> {
+    let node = Node::decode(pages).filter(|node| node.height.checked_add(1) == Some(parent.height));
+    node.ok_or_else(|| Error::Corrupt("the index has a malformed node".into()))
+}
+
+/// The index as one checkpoint left it. Its pages are not reused while it lives.
+pub(crate) struct Snapshot {
+    pub root: Arc<Node>,
+    pub summary: Summary,
+    /// How many pages it takes in each file.
+    pub pages: u32,
+    pub nodes: Arc<Nodes>,
+}
+
+impl Snapshot {
+    /// The rows with no memtable.
+    pub(crate) fn view(&self) -> View<'_> {
+        View { memtables: [None, None], index: self }
+    }
+
+    pub(crate) fn get(&self, key: &[u8]) -> Result<Option<Slice<'_>>> {
+        let mut node = self.root.clone();
+        while node.height > 0 {
+            node = self.nodes.child(&node, node.link(node.child_for(key)).extent)?;
+        }
+        let nth = node.seek(key);
+        Ok((nth < node.len() && node.key(nth) == key).then_some(Slice::Value(node, nth)))
+    }
+
+    /// Whether [`Self::get`] would need no disk.
+    pub(crate) fn is_cached(&self, key: &[u8]) -> bool {
+        let (mut node, mut cache) = (Some(self.root.clone()), self.nodes.cache.lock());
+        while let Some(parent) = node.take_if(|node| node.height > 0) {
+            node = cache.get(parent.link(parent.child_for(key)).extent);
+        }
+        node.is_some()
+    }
+
+    pub(crate) fn cursor(&self, span: &Span, direction: Direction) -> Cursor<'_> {
+        let mut walk = Walk { nodes: &self.nodes, span: span.clone(), direction, path: Vec::new() };
+        walk.enter(self.root.clone());
+        Box::new(std::iter::from_fn(move || walk.next().inspect_err(|_| walk.path.clear()).transpose()))
+    }
+}
+
+struct Walk<'a> {
+    nodes: &'a Nodes,
+    span: Span,
+    direction: Direction,
+    /// From the root down, each node and its rows that are yet to be visited.
+    path: Vec<(Arc<Node>, std::ops::Range<usize>)>,
+}
+
+impl<'a> Walk<'a> {
+    fn enter(&mut self, node: Arc<Node>) {
+        let rows = match self.direction {
+            Direction::Forward if node.height > 0 => node.child_for(&self.span.start)..node.len(),
+            Direction::Forward => node.seek(&self.span.start)..node.len(),
+            Direction::Backward => 0..node.seek(&self.span.end),
+        };
+        self.path.push((node, rows));
+    }
+
+    fn next(&mut self) -> Result<Option<Row<'a>>> {
+        while let Some((node, rows)) = self.path.last_mut() {
+            let Some(nth) = self.direction.step(rows) else {
+                self.path.pop();
+                continue;
+            };
+            if node.key(nth) >= &self.span.end[..] || node.height == 0 && node.key(nth) < &self.span.start[..]
+            {
+                self.path.clear();
+            } else if node.height == 0 {
+                return Ok(Some((Slice::Key(node.clone(), nth), Slice::Value(node.clone(), nth))));
+            } else {
+                let child = self.nodes.child(node, node.link(nth).extent)?;
+                self.enter(child);
+            }
+        }
+        Ok(None)
+    }
+}
