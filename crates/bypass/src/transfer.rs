@@ -141,8 +141,8 @@ impl Flight {
 
 /// Cuts only between rows of units, so that it pads no parity.
 fn cut(layout: &Layout, extents: &[Extent]) -> Vec<Batch> {
-    let (chunk, row) = (u64::from(layout.chunk), u64::from(layout.unit) * layout.code.k() as u64);
-    let limit = |start: u64| (start + BATCH).next_multiple_of(row).min((start + 1).next_multiple_of(chunk));
+    let row = u64::from(layout.unit) * layout.code.k() as u64;
+    let limit = |start: u64| (start + BATCH).next_multiple_of(row).min(layout.chunk_at(start).end);
     let mut batches: Vec<Batch> = Vec::new();
     for extent in extents {
         let mut offset = extent.offset;

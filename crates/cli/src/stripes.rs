@@ -98,20 +98,21 @@ impl SetStripe {
 }
 
 fn as_json(stripes: &Stripes) -> Value {
-    let FileStripes { code, first_code, unit, chunk, buffered, disjoint, groups, servers } = match stripes {
-        Stripes::File(file) => file,
-        Stripes::Directory(Striping { unit, count, code, buffered, disjoint }) => {
-            let (code, buffered) = (code.map(|code| code.to_string()), *buffered == Some(true));
-            return json!({
-                "kind": "directory",
-                "code": code,
-                "unit": unit,
-                "count": count,
-                "buffered": buffered,
-                "disjoint": *disjoint == Some(true),
-            });
-        }
-    };
+    let FileStripes { code, first_code, unit, chunk, large_chunk, buffered, disjoint, groups, servers } =
+        match stripes {
+            Stripes::File(file) => file,
+            Stripes::Directory(Striping { unit, count, code, buffered, disjoint }) => {
+                let (code, buffered) = (code.map(|code| code.to_string()), *buffered == Some(true));
+                return json!({
+                    "kind": "directory",
+                    "code": code,
+                    "unit": unit,
+                    "count": count,
+                    "buffered": buffered,
+                    "disjoint": *disjoint == Some(true),
+                });
+            }
+        };
     let ids = Vec::from_iter(servers.keys().map(ToString::to_string));
     let servers = servers.iter().map(|(id, address)| json!({ "id": id.to_string(), "address": address }));
     let groups = groups.iter().map(|(id, members)| {
@@ -123,6 +124,7 @@ fn as_json(stripes: &Stripes) -> Value {
         "first_code": first_code.map(|code| code.to_string()),
         "unit": unit,
         "chunk": chunk,
+        "large_chunk": large_chunk,
         "count": servers.len(),
         "buffered": buffered,
         "disjoint": disjoint,
@@ -142,23 +144,27 @@ fn writes(buffered: bool, disjoint: bool, may_buffer: bool) -> String {
 }
 
 fn as_text(stripes: &Stripes, may_buffer: bool) -> Result<String> {
-    let FileStripes { code, first_code, unit, chunk, buffered, disjoint, groups, servers } = match stripes {
-        Stripes::File(file) => file,
-        Stripes::Directory(Striping { unit, count, code, buffered, disjoint }) => {
-            let shown =
-                |value: &Option<u32>| value.map_or("the default".to_owned(), |value| value.to_string());
-            return Ok(format!(
-                "  code   {}\n  unit   {}\n  count  {}\n  writes {}\n",
-                code.map_or("the default".to_owned(), |code| code.to_string()),
-                shown(unit),
-                shown(count),
-                writes(*buffered == Some(true), *disjoint == Some(true), may_buffer)
-            ));
-        }
-    };
+    let FileStripes { code, first_code, unit, chunk, large_chunk, buffered, disjoint, groups, servers } =
+        match stripes {
+            Stripes::File(file) => file,
+            Stripes::Directory(Striping { unit, count, code, buffered, disjoint }) => {
+                let shown =
+                    |value: &Option<u32>| value.map_or("the default".to_owned(), |value| value.to_string());
+                return Ok(format!(
+                    "  code   {}\n  unit   {}\n  count  {}\n  writes {}\n",
+                    code.map_or("the default".to_owned(), |code| code.to_string()),
+                    shown(unit),
+                    shown(count),
+                    writes(*buffered == Some(true), *disjoint == Some(true), may_buffer)
+                ));
+            }
+        };
     let first = first_code.map(|code| format!(", and {code} for the first chunk")).unwrap_or_default();
+    let later = large_chunk
+        .map(|size| format!(", and {size} after the first {}", layout::SMALL_CHUNKS))
+        .unwrap_or_default();
     let mut text = format!(
-        "  code   {code}{first}\n  unit   {unit}\n  chunk  {chunk}\n  count  {}\n  writes {}\n",
+        "  code   {code}{first}\n  unit   {unit}\n  chunk  {chunk}{later}\n  count  {}\n  writes {}\n",
         servers.len(),
         writes(*buffered, *disjoint, may_buffer)
     );

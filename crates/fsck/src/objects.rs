@@ -61,7 +61,8 @@ pub async fn list<'a>(
                 nameless.entry(file).or_default().push((group.id, offset));
                 continue;
             };
-            let piece = Piece { range: 0..layout.chunk, ..layout.piece_at(offset) };
+            let span = layout.chunk_at(offset);
+            let piece = Piece { range: 0..(span.end - span.start) as u32, ..layout.piece_at(offset) };
             if (piece.group, piece.chunk.start) == (group.id, offset) {
                 objects.push(Object { file, path, piece });
             } else if !orphans::is_spent(client, members, file, layout, (group.id, offset)).await {

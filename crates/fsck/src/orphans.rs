@@ -125,7 +125,11 @@ async fn find_layout(
     let mut reason = "no layout fits its chunks".to_owned();
     for code in members.codes().into_iter().rev() {
         let inferred = match client.meta().call(PlanOrphan { id: file, unit, code: Some(code) }).await? {
-            Ok(usual) => infer(&usual, first.filter(|&(_, first_code)| first_code != code), found, bare),
+            // A file from disk format 9 has no large chunks.
+            Ok(usual) => [usual.large_chunk, None].into_iter().find_map(|large_chunk| {
+                let usual = Layout { large_chunk, ..usual.clone() };
+                infer(&usual, first.filter(|&(_, first_code)| first_code != code), found, bare)
+            }),
             Err(refusal) => {
                 reason = format!("the metadata service has no layout for it: {refusal}");
                 continue;
@@ -254,8 +258,15 @@ mod tests {
         let ids = |ids: &[u32]| ids.iter().copied().map(GroupId).collect::<Vec<_>>();
         let (code, all) = (Code::new(4, 2).unwrap(), ids(&[0, 1, 2, 3, 4, 5, 6, 7, 1 << 22]));
         for seed in 0..200 {
-            let usual =
-                Layout { code, first_code: None, unit: 4096, chunk: 1 << 20, groups: all.clone(), seed };
+            let usual = Layout {
+                code,
+                first_code: None,
+                unit: 4096,
+                chunk: 1 << 20,
+                large_chunk: (seed % 2 == 0).then_some(4 << 20),
+                groups: all.clone(),
+                seed,
+            };
             for groups in [all.clone(), all[..6].to_vec(), ids(&[5]), ids(&[7, 2, 4])] {
                 for indexes in [vec![0], vec![3, 1 << 30], Vec::from_iter(0..40)] {
                     let place = |layout: &Layout| {

@@ -50,6 +50,8 @@ pub struct FileStripes {
     pub unit: u32,
     /// The chunk size, in bytes.
     pub chunk: u32,
+    /// That of the chunks after the first few, if it differs.
+    pub large_chunk: Option<u32>,
     /// Whether every mount buffers writes to it.
     pub buffered: bool,
     /// See [`Striping::disjoint`].
@@ -146,12 +148,13 @@ impl Volume {
                 let seated =
                     |group: &protocol::Group| group.members.iter().map(|it| positions[&it.server]).collect();
                 let groups = groups.iter().map(|group| (group.id, seated(group))).collect();
-                let layout::Layout { code, first_code, unit, chunk, .. } = layout;
+                let layout::Layout { code, first_code, unit, chunk, large_chunk, .. } = layout;
                 Stripes::File(FileStripes {
                     code,
                     first_code,
                     unit,
                     chunk,
+                    large_chunk,
                     buffered,
                     disjoint,
                     groups,

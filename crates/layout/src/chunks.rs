@@ -5,6 +5,9 @@
 //!
 //! A layout may set one more group aside for the first chunk, so that a small file never touches a wide group. That
 //! group takes no part in the runs, and the first run lacks its first chunk.
+//!
+//! The first [`SMALL_CHUNKS`] chunks spread a small shared file over many groups. Later ones may be larger, so that fewer
+//! calls are cut in two.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -13,7 +16,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Code, Error};
+use crate::{Code, Error, Placement};
 
 /// The stripe unit of a file that asks for no other.
 pub const DEFAULT_UNIT: u32 = 4096;
@@ -24,7 +27,12 @@ pub const MAX_FILE_SIZE: u64 = i64::MAX as u64;
 /// The most groups that one file can spread over.
 pub const MAX_GROUPS: usize = 1 << 16;
 
+/// How many chunks come before the first large one.
+pub const SMALL_CHUNKS: u64 = 16;
+
 const USUAL_CHUNK: u64 = 4 << 20;
+/// A large chunk is this many small ones, if [`MAX_CHUNK`] allows.
+const GROWTH: u32 = 4;
 
 /// Names a group: an ordered list of servers, which the metadata service keeps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -38,6 +46,7 @@ impl fmt::Display for GroupId {
 
 /// All that a client needs to find any byte of a file. It never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "Placement", try_from = "Placement")]
 pub struct Layout {
     /// The code of each of the groups, except as `first_code` says. For one record, use [`Layout::code_at`].
     pub code: Code,
@@ -45,8 +54,10 @@ pub struct Layout {
     pub first_code: Option<Code>,
     /// The bytes that go to one column before the next takes its turn.
     pub unit: u32,
-    /// The bytes that go to one group before another takes its turn.
+    /// The bytes that go to one group before another takes its turn. For one chunk, use [`Layout::chunk_at`].
     pub chunk: u32,
+    /// If set, the size of every chunk after the first [`SMALL_CHUNKS`]. It is a multiple of `chunk`.
+    pub large_chunk: Option<u32>,
     /// The groups that hold the file.
     pub groups: Vec<GroupId>,
     /// Decides the order in which chunks are dealt.
@@ -89,11 +100,19 @@ impl Layout {
         u32::try_from((USUAL_CHUNK / row).max(1) * row).unwrap_or(u32::MAX)
     }
 
+    /// The usual size of a large chunk, if there can be one.
+    pub fn large_chunk_for(chunk: u32) -> Option<u32> {
+        let factor = MAX_CHUNK.checked_div(chunk)?.min(GROWTH);
+        (factor > 1).then_some(chunk * factor)
+    }
+
     /// Refuses a layout that cannot place every byte.
     pub fn check(&self) -> Result<(), Error> {
         let row = row_len(self.code, self.unit)?;
-        if !(row..=MAX_CHUNK).contains(&self.chunk) || !self.chunk.is_multiple_of(row) {
-            return Err(Error::Chunk { chunk: self.chunk, row });
+        for (chunk, row) in [(self.chunk, row), (self.largest_chunk(), self.chunk)] {
+            if !(row..=MAX_CHUNK).contains(&chunk) || !chunk.is_multiple_of(row) {
+                return Err(Error::Chunk { chunk, row });
+            }
         }
         row_len(self.code_at(0), self.unit)?;
         let distinct = BTreeSet::from_iter(&self.groups).len();
@@ -111,7 +130,7 @@ impl Layout {
                 return None;
             }
             let mut piece = self.piece_at(range.start);
-            piece.range.end = (range.end - piece.chunk.start).min(self.chunk.into()) as u32;
+            piece.range.end = (range.end.min(self.chunk_at(range.start).end) - piece.chunk.start) as u32;
             range.start = piece.in_file().end;
             Some(piece)
         })
@@ -119,13 +138,24 @@ impl Layout {
 
     /// The empty piece that starts at `offset`.
     pub fn piece_at(&self, offset: u64) -> Piece {
-        let (index, within) = (offset / u64::from(self.chunk), offset % u64::from(self.chunk));
+        let (index, span) = locate(self.chunk, self.largest_chunk(), offset);
+        let within = offset - span.start;
         let (dealt, rotation) = deal(self.seed, self.groups.len(), self.code, self.first_code, index);
         Piece {
             group: self.groups[dealt],
             chunk: Chunk { start: offset - within, unit: self.unit, rotation },
             range: within as u32..within as u32,
         }
+    }
+
+    /// The file offsets of the chunk that holds `offset`.
+    pub fn chunk_at(&self, offset: u64) -> Range<u64> {
+        locate(self.chunk, self.largest_chunk(), offset).1
+    }
+
+    /// The size of the file's later chunks.
+    pub fn largest_chunk(&self) -> u32 {
+        self.large_chunk.unwrap_or(self.chunk)
     }
 
     /// The code of the chunk that holds `offset`.
@@ -143,6 +173,14 @@ impl Layout {
     pub fn first_group(&self) -> GroupId {
         self.piece_at(0).group
     }
+}
+
+/// The index and the file offsets of the chunk that holds `offset`. Neither size may be zero.
+pub(crate) fn locate(small: u32, large: u32, offset: u64) -> (u64, Range<u64>) {
+    let head = SMALL_CHUNKS * u64::from(small);
+    let (first, base, size) = if offset < head { (0, 0, small) } else { (SMALL_CHUNKS, head, large) };
+    let (nth, within) = ((offset - base) / u64::from(size), (offset - base) % u64::from(size));
+    (first + nth, offset - within..(offset - within).saturating_add(size.into()))
 }
 
 pub(crate) fn least_groups(first_code: Option<Code>) -> usize {

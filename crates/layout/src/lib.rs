@@ -15,7 +15,9 @@ mod placement;
 mod seal;
 mod stripe;
 
-pub use chunks::{Chunk, DEFAULT_UNIT, GroupId, Layout, MAX_CHUNK, MAX_FILE_SIZE, MAX_GROUPS, Piece};
+pub use chunks::{
+    Chunk, DEFAULT_UNIT, GroupId, Layout, MAX_CHUNK, MAX_FILE_SIZE, MAX_GROUPS, Piece, SMALL_CHUNKS,
+};
 pub use code::{Code, MAX_SEATS, Seat};
 pub use placement::Placement;
 pub use seal::{BLOCK, Corrupt, SEALED_BLOCK};

@@ -1,9 +1,9 @@
-//! A layout in the short form that a capability carries, so that a server can check where a record belongs.
+//! A layout in the short form in which it is stored and sent. A server checks a guest's records against this form.
 
 use serde::{Deserialize, Serialize};
 
-use crate::chunks::{deal, least_groups};
-use crate::{Chunk, Code, GroupId, Layout, Stripe};
+use crate::chunks::{deal, least_groups, locate};
+use crate::{Chunk, Code, Error, GroupId, Layout, MAX_GROUPS, Stripe};
 
 /// The same information as a [`Layout`]. It takes about 20 bytes for a file that is striped over every group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,6 +12,7 @@ pub struct Placement {
     first_code: Option<Code>,
     unit: u32,
     chunk: u32,
+    large_chunk: Option<u32>,
     seed: u64,
     /// The layout's groups, as runs of consecutive ids: the first of each, and how many it has.
     runs: Vec<(GroupId, u16)>,
@@ -19,10 +20,28 @@ pub struct Placement {
 
 impl From<&Layout> for Placement {
     fn from(layout: &Layout) -> Self {
-        let &Layout { code, first_code, unit, chunk, seed, ref groups } = layout;
+        let &Layout { code, first_code, unit, chunk, large_chunk, seed, ref groups } = layout;
         let runs = groups.chunk_by(|group, next| group.0.checked_add(1) == Some(next.0));
         let runs = runs.flat_map(|run| run.chunks(u16::MAX.into())).map(|run| (run[0], run.len() as u16));
-        Self { code, first_code, unit, chunk, seed, runs: runs.collect() }
+        Self { code, first_code, unit, chunk, large_chunk, seed, runs: runs.collect() }
+    }
+}
+
+impl From<Layout> for Placement {
+    fn from(layout: Layout) -> Self {
+        Self::from(&layout)
+    }
+}
+
+impl TryFrom<Placement> for Layout {
+    type Error = Error;
+
+    fn try_from(placement: Placement) -> Result<Self, Error> {
+        let Placement { code, first_code, unit, chunk, large_chunk, seed, .. } = placement;
+        if placement.group_count() > MAX_GROUPS {
+            return Err(Error::Groups);
+        }
+        Ok(Self { code, first_code, unit, chunk, large_chunk, seed, groups: placement.groups().collect() })
     }
 }
 
@@ -31,8 +50,8 @@ impl Placement {
     /// so this also fixes which seat holds which bytes.
     pub fn admits(&self, group: GroupId, stripe: &Stripe) -> bool {
         stripe.code == self.first_code.filter(|_| stripe.chunk.start == 0).unwrap_or(self.code)
-            && stripe.range.end <= self.chunk
-            && self.chunk_at(stripe.chunk.start) == Some((group, stripe.chunk))
+            && self.chunk_at(stripe.chunk.start + u64::from(stripe.range.end.saturating_sub(1)))
+                == Some((group, stripe.chunk))
     }
 
     /// Whether this group holds the file's first chunk.
@@ -42,15 +61,19 @@ impl Placement {
 
     /// The chunk that holds `offset`, and its group. `None` if the layout has no groups or no chunk size.
     fn chunk_at(&self, offset: u64) -> Option<(GroupId, Chunk)> {
-        let groups = self.runs.iter().map(|&(_, len)| usize::from(len)).sum();
-        (groups >= least_groups(self.first_code)).then_some(())?;
-        let index = offset.checked_div(self.chunk.into())?;
+        let (groups, large) = (self.group_count(), self.large_chunk.unwrap_or(self.chunk));
+        (groups >= least_groups(self.first_code) && self.chunk > 0 && large > 0).then_some(())?;
+        let (index, span) = locate(self.chunk, large, offset);
         let (dealt, rotation) = deal(self.seed, groups, self.code, self.first_code, index);
-        let mut ids = self.runs.iter().flat_map(|&(first, len)| first.0..first.0.saturating_add(len.into()));
-        Some((
-            GroupId(ids.nth(dealt)?),
-            Chunk { start: index * u64::from(self.chunk), unit: self.unit, rotation },
-        ))
+        Some((self.groups().nth(dealt)?, Chunk { start: span.start, unit: self.unit, rotation }))
+    }
+
+    fn group_count(&self) -> usize {
+        self.runs.iter().map(|&(_, len)| usize::from(len)).sum()
+    }
+
+    fn groups(&self) -> impl Iterator<Item = GroupId> {
+        self.runs.iter().flat_map(|&(first, len)| (first.0..=u32::MAX).take(len.into())).map(GroupId)
     }
 }
 
@@ -63,7 +86,8 @@ mod tests {
         let lists: [&[u32]; 4] = [&[0, 1, 2, 3], &[0, 1, 7], &[5, 2], &[8, 2, 3, 4, 6, 7]];
         for (groups, first_code) in lists.into_iter().flat_map(|it| [(it, None), (it, Some(Code::COPIES))]) {
             let (code, groups) = (Code::new(2, 2).unwrap(), groups.iter().copied().map(GroupId).collect());
-            let layout = Layout { code, first_code, unit: 4, chunk: 16, groups, seed: 9 };
+            let layout =
+                Layout { code, first_code, unit: 4, chunk: 16, large_chunk: Some(64), groups, seed: 9 };
             let placement = Placement::from(&layout);
             for piece in layout.pieces(0..400) {
                 let stripe = Stripe {

@@ -35,8 +35,15 @@ fn a_sealed_block_ends_with_its_masked_crc32c() {
 #[test]
 fn chunks_are_dealt_as_they_always_were() {
     let groups = (0..6).map(GroupId).collect();
-    let layout =
-        Layout { code: Code::new(4, 2).unwrap(), first_code: None, unit: 1, chunk: 4, groups, seed: 2026 };
+    let layout = Layout {
+        code: Code::new(4, 2).unwrap(),
+        first_code: None,
+        unit: 1,
+        chunk: 4,
+        large_chunk: None,
+        groups,
+        seed: 2026,
+    };
     let dealt: Vec<_> = layout.pieces(0..48).map(|piece| (piece.group.0, piece.chunk.rotation)).collect();
     assert_eq!(dealt[..6], [(5, 3), (0, 5), (1, 4), (2, 4), (3, 0), (4, 1)]);
     assert_eq!(dealt[6..], [(2, 5), (3, 1), (4, 2), (5, 4), (0, 0), (1, 5)]);

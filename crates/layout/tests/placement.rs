@@ -13,6 +13,7 @@ fn layout(groups: u32, seed: u64) -> Layout {
         first_code: None,
         unit: DEFAULT_UNIT,
         chunk,
+        large_chunk: None,
         groups: (0..groups).map(GroupId).collect(),
         seed,
     }
@@ -24,11 +25,11 @@ fn nth_chunk(layout: &Layout, index: u64) -> Piece {
 
 proptest! {
     #[test]
-    fn pieces_tile_a_range(start in prop_oneof![0..1_u64 << 40, Just(MAX_FILE_SIZE - (1 << 26))], len in 0..1_u64 << 26) {
-        let layout = layout(7, start);
+    fn pieces_tile_a_range(start in prop_oneof![0..1_u64 << 27, 0..1_u64 << 40, Just(MAX_FILE_SIZE - (1 << 26))], len in 0..1_u64 << 26) {
+        let layout = Layout { large_chunk: (len % 2 == 0).then_some(MAX_CHUNK), ..layout(7, start) };
         let mut next = start;
         for piece in layout.pieces(start..start + len) {
-            prop_assert!(!piece.range.is_empty() && piece.range.end <= layout.chunk);
+            prop_assert!(!piece.range.is_empty() && piece.range.end <= layout.largest_chunk());
             prop_assert_eq!(piece.in_file().start, next);
             prop_assert_eq!(piece.group, layout.piece_at(piece.in_file().end - 1).group);
             next = piece.in_file().end;
@@ -42,6 +43,21 @@ proptest! {
         let pieces = (run * groups..(run + 10) * groups).map(|index| nth_chunk(&layout, index));
         let distinct: BTreeSet<_> = pieces.map(|piece| (piece.group, piece.chunk.rotation)).collect();
         prop_assert_eq!(distinct.len() as u64, 10 * groups);
+    }
+}
+
+#[test]
+fn chunks_are_large_after_the_first_64_mib_and_still_take_every_group_in_turn() {
+    let small = layout(64, 1);
+    let large = Layout { large_chunk: Layout::large_chunk_for(small.chunk), ..small.clone() };
+    let pieces = Vec::from_iter(large.pieces(0..832 << 20));
+    assert_eq!(
+        Vec::from_iter(pieces.iter().map(|piece| piece.range.end >> 20)),
+        [&[4; 16][..], &[16; 48]].concat()
+    );
+    assert_eq!(BTreeSet::from_iter(pieces.iter().map(|piece| piece.group)).len(), 64);
+    for large_chunk in [0, small.chunk + 1, 2 * MAX_CHUNK].map(Some) {
+        assert!(matches!(Layout { large_chunk, ..small.clone() }.check(), Err(Error::Chunk { .. })));
     }
 }
 

@@ -43,7 +43,7 @@ pub(crate) async fn serve(world: &World, tape: &mut Tape) -> Task {
     let mut tape = std::mem::take(tape);
     site::hint_geometry(&mut tape);
     for (name, likely) in
-        [("GroupId", 0), ("FileId", 2), ("unit", 4096), ("Layout.chunk", 8 << 20), ("Found.end", 20_000)]
+        [("GroupId", 0), ("FileId", 2), ("unit", 4096), ("Placement.chunk", 8 << 20), ("Found.end", 20_000)]
     {
         tape.hint(name, [likely]);
     }

@@ -33,8 +33,9 @@ use crate::rpc::round::Attempts;
 use crate::session::Change;
 use crate::{Error, LayoutCheck, Result, Sequel, Servers, Turn, Watch, WriteOrder};
 
-/// How many chunks of one large call are under way at a time.
+/// How many chunks of one large call are under way at a time, and how many bytes at most.
 const PIPELINE: usize = 8;
+const PIPELINE_BYTES: usize = 64 << 20;
 
 /// How long [`File::outlast_changes`] waits for a write that may never land, or never be settled. A seat that changes
 /// hands holds up a live write for about half as long.
@@ -386,7 +387,7 @@ impl File {
             Some((Ok((piece, turn)), (pieces, order)))
         });
         turns
-            .try_for_each_concurrent(PIPELINE, |(piece, turn)| {
+            .try_for_each_concurrent(self.pipeline(offset + bytes.len() as u64), |(piece, turn)| {
                 let draft = self.draft(&piece, part(bytes, offset, &piece), &BytesMut::with_capacity, turn);
                 self.store(Draft { pinned: pinned.cloned(), ..draft }, change.as_ref())
             })
@@ -643,6 +644,11 @@ impl File {
         Ok(self.servers().in_time(asking).await?.reach.end)
     }
 
+    fn pipeline(&self, call_end: u64) -> usize {
+        let last = self.shared.layout.chunk_at(call_end.saturating_sub(1));
+        PIPELINE.min(PIPELINE_BYTES / (last.end - last.start) as usize)
+    }
+
     fn draft(&self, piece: &Piece, bytes: &[u8], allocate: Allocate, turn: Turn) -> Draft {
         let salt = self.shared.servers.host().random() as u32;
         let code = self.shared.layout.code_at(piece.chunk.start);
@@ -738,14 +744,14 @@ impl File {
         let watch = self.watch.as_ref().map(|watch| watch.for_read(self));
         let options = ReadOptions { watch, expects_small_records, lists_origins: false };
         let rows = out.len() / (layout.code.k() * layout.unit as usize);
-        let mut reads = Vec::new();
+        let (mut reads, pipeline) = (Vec::new(), self.pipeline(offset + out.len() as u64));
         for piece in layout.pieces(offset..offset + out.len() as u64) {
             let out = out.split_off_mut(..piece.range.len()).expect("the pieces make up the range");
             reads.push(
                 READER.scope(self.user, async move { read::read(servers, *id, &piece, options, out).await }),
             );
         }
-        let mut reads = stream::iter(reads).buffer_unordered(PIPELINE);
+        let mut reads = stream::iter(reads).buffer_unordered(pipeline);
         let mut all = Coverage::default();
         while let Some(coverage) = reads.try_next().await? {
             all.include(coverage);

@@ -82,7 +82,7 @@ fn shape(charter: &Charter, code: Code, unit: Option<u32>, groups: Vec<GroupId>,
     let row = unit.saturating_mul(code.k() as u32).max(1);
     let chunk =
         charter.chunk.map_or_else(|| Layout::chunk_for(code, unit), |chunk| (chunk / row).max(1) * row);
-    Layout { code, first_code: None, unit, chunk, groups, seed }
+    Layout { code, first_code: None, unit, chunk, large_chunk: Layout::large_chunk_for(chunk), groups, seed }
 }
 
 /// Takes the group that adds the most servers until `count` are spanned. `None` if that is every server:

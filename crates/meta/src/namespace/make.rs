@@ -134,7 +134,7 @@ fn build(edit: &Edit, parent: &Node, blueprint: Blueprint, owner: u32) -> Result
             let (disjoint, made_in) =
                 (striping.disjoint == Some(true), crate::rollback::history::era(edit.tables)?);
             let detail = Detail::File {
-                layout,
+                layout: Layout { large_chunk: layout.large_chunk.filter(|_| edit.grows_chunks), ..layout },
                 mtime_order: edit.now,
                 buffered,
                 disjoint,

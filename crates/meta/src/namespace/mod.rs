@@ -53,6 +53,7 @@ pub use holds::begin_era;
 pub use recode::{cancel_all as cancel_recodes, orphan_copies};
 pub use reopened::reopened_after;
 pub use revocations::revocations;
+pub use schema::Node;
 pub use service::Service;
 
 /// A change to the namespace, as the log holds it.
@@ -73,6 +74,9 @@ pub struct Command {
     /// False in commands of disk format 9, in which the service kept no sizes.
     #[serde(default)]
     keeps_sizes: bool,
+    /// False in commands of disk format 9, in which all of a file's chunks had one size.
+    #[serde(default)]
+    grows_chunks: bool,
     /// False in commands of disk format 9, in which a file could get a set-id bit beside its writers.
     #[serde(default)]
     guards_set_id: bool,
@@ -278,6 +282,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         may_permit: command.may_permit,
         orders_times: command.orders_times,
         keeps_sizes: command.keeps_sizes,
+        grows_chunks: command.grows_chunks,
         guards_set_id: command.guards_set_id,
         limits_inheritance: command.limits_inheritance,
     };
@@ -338,6 +343,7 @@ struct Edit<'a, 'engine> {
     may_permit: bool,
     orders_times: bool,
     keeps_sizes: bool,
+    grows_chunks: bool,
     guards_set_id: bool,
     limits_inheritance: bool,
 }

@@ -112,7 +112,7 @@ pub struct Directory {
 }
 
 impl Node {
-    pub fn load(tables: &Tables, id: FileId) -> Result<Self, Stop> {
+    pub(super) fn load(tables: &Tables, id: FileId) -> Result<Self, Stop> {
         Ok(tables.get(INODES, &id.0)?.ok_or(Refusal::NotFound)?)
     }
 
@@ -121,7 +121,7 @@ impl Node {
     }
 
     /// Saves it with a new ctime.
-    pub fn save_changed(&mut self, edit: &mut Edit) {
+    pub(super) fn save_changed(&mut self, edit: &mut Edit) {
         self.attributes.ctime = edit.now.into();
         self.save(edit.tables);
     }
@@ -143,7 +143,7 @@ impl Node {
     }
 
     /// The inode as a client sees it.
-    pub fn report(self, tables: &Tables) -> Result<Inode, Stop> {
+    pub(super) fn report(self, tables: &Tables) -> Result<Inode, Stop> {
         let body = match self.detail {
             Detail::File { layout, mtime_order, buffered, disjoint, has_changed_owner, .. } => {
                 let only_owner = (!has_changed_owner).then_some(self.attributes.uid);

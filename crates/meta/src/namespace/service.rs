@@ -59,6 +59,7 @@ impl Command {
             may_permit: false,
             orders_times: true,
             keeps_sizes: true,
+            grows_chunks: true,
             limits_inheritance: true,
             guards_set_id: true,
             change,

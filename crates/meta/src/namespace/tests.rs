@@ -79,6 +79,7 @@ impl Tree {
                 may_permit: true,
                 orders_times: true,
                 keeps_sizes: true,
+                grows_chunks: true,
                 guards_set_id: true,
                 limits_inheritance: true,
                 change,

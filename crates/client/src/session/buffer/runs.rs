@@ -202,7 +202,15 @@ mod tests {
     fn windows_are_whole_rows_and_never_cross_a_chunk() {
         let code = Code::new(6, 2).unwrap();
         let chunk = Layout::chunk_for(code, 4096);
-        let layout = Layout { code, first_code: None, unit: 4096, chunk, groups: vec![GroupId(0)], seed: 0 };
+        let layout = Layout {
+            code,
+            first_code: None,
+            unit: 4096,
+            chunk,
+            large_chunk: None,
+            groups: vec![GroupId(0)],
+            seed: 0,
+        };
         let mut offset = 0;
         while offset < 3 * u64::from(chunk) {
             let found = window(&layout, offset);

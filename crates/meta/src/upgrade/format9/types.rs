@@ -1,4 +1,4 @@
-//! The commands of format 9, as its release defined them. Never change these: they say what is on users' disks.
+//! The commands and inodes of format 9, as its release defined them. Never change these: they say what is on users' disks.
 //!
 //! A wrapper around a number is encoded as that number, so ids are plain integers here.
 
@@ -116,7 +116,10 @@ frozen! {
     pub struct Striping {
         unit: Option<u32>, count: Option<u32>, code: Option<Code>, buffered: Option<bool>, disjoint: Option<bool>,
     }
-    pub struct Layout { code: Code, first_code: Option<Code>, unit: u32, chunk: u32, groups: Vec<u32>, seed: u64 }
+    pub struct Layout {
+        code: Code, first_code: Option<Code>, unit: u32, chunk: u32,
+        #[serde(rename = "runs", serialize_with = "super::as_runs")] groups: Vec<u32>, seed: u64,
+    }
     pub struct OpenOptions { exclusive: bool, truncate: bool, access: u8, striping: Striping }
     pub struct Hold { lease: u64, id: u64 }
     pub struct Intent { wanted: Option<u64>, buffered_mount: bool, disjoint_mount: bool }
@@ -132,4 +135,17 @@ frozen! {
     }
     pub enum SetTime { Now, At { seconds: i64, nanos: u32 } }
     pub struct WriteBarrier { file: u64, generation: u64, leadership: u64 }
+
+    pub struct Node { attributes: Attributes, detail: Detail }
+    pub struct Attributes {
+        id: u64, kind: Kind, mode: u16, links: u32, uid: u32, gid: u32, device: u32, size: u64, atime: Time, mtime: Time,
+        ctime: Time,
+    }
+    pub struct Time { seconds: i64, nanos: u32 }
+    pub enum Detail {
+        File { layout: Layout, mtime_order: u64, buffered: bool, disjoint: bool, has_changed_owner: bool, made_in: u16 },
+        Directory { parent: u64, height: u64, last_cookie: u64, striping: Striping },
+        Symlink(Name),
+        Special,
+    }
 }
