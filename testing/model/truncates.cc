@@ -3,11 +3,13 @@
 // One file lies in one or two groups of three members (1+2). Callers truncate it, each to a length of its own, and
 // may die at any step. One write
 // begins at any time. There are elections, old disks, replaced members, and a restore that may go unnoticed.
+// With `widths`, the file starts in its first group alone, and the writer must widen it before it writes to the second.
 //
 //   T1  A cut whose caller had died before the write began does not cover that write.
 //   T2  A truncate that is acknowledged has a cut of its length, committed during the call and complete in every group.
 //       No two cuts that members see have the same generation.
 //   T3  From any state, once callers and faults stop, no member stays barred and all have the same newest cut.
+//       A group may lack that cut only if no writer can reach it without knowing the cut.
 //
 // Usage: truncates [rule=value ...]
 #include <algorithm>
@@ -26,6 +28,7 @@
 struct Rules {
   // Bounds. With `walks`, that many random runs are sampled in place of the exhaustive search.
   int groups = 1, callers = 1, bars = 2, elections = 0, oldDisks = 0, replacements = 0, restores = 0, walks = 0;
+  int widths = 0;
   int check = 7;  // a bit for each property
   // Rules, each of which can be taken out.
   int refuses = 1;         // a barred member takes no write
@@ -47,6 +50,10 @@ struct Rules {
   int awaitsFormers = 1;   // and no former can still hand one over
   int erasApart = 1;       // a lift ends no bar of an earlier era, and no bar is acknowledged beside one
   int saysForgotten = 1;   // a truncate that the service does not know to be complete fails
+  int barsWidening = 1;    // a barred member refuses to widen the file
+  int wideningNamesCut = 1;  // its acknowledgement of a widening names the newest cut
+  int barNamesWidth = 1;   // its acknowledgement of a bar names the width, and the bar is complete only in all those groups
+  int inheritsWidth = 1;   // a member that joins inherits the width
 } rules;
 
 using u8 = uint8_t;
@@ -59,7 +66,7 @@ enum Phase : u8 { IDLE, ASKING, HAS_BAR, SENT, AWAITING, OVER };
 
 // Of a stamp's position, only whether it is past the copy matters.
 struct Stamp { u8 leadership, era, pastCopy; };
-struct Message { Kind kind; u8 number; Stamp stamp; u8 earlierCut = 0; };
+struct Message { Kind kind; u8 number; Stamp stamp; u8 earlierCut = 0, groups = 0; };
 
 struct Member {
   u8 slot[2];  // by era: twice the number of its latest bar, plus one if that is lifted
@@ -83,11 +90,11 @@ struct Member {
 // What is replicated, and so what a copy holds.
 struct Tables {
   Kind step;
-  u8 number, length, raisedBy, era, issued, lifted, used, usedLength, complete;
+  u8 number, length, raisedBy, era, issued, lifted, used, usedLength, complete, isWide;
 };
 
 // What a leader forgets with its leadership. Sets of members are bit masks.
-struct Memory { u8 acks[2], anchorAcks, isAnchored, mayCut, asked[2], lostBar; Kind verdict; u8 verdictNumber, newestCut; };
+struct Memory { u8 acks[2], anchorAcks, isAnchored, mayCut, asked[2], lostBar; Kind verdict; u8 verdictNumber, newestCut, heardWide; };
 
 struct Caller { Phase phase; u8 isDead, number, leadership, cutsBefore; };
 
@@ -101,6 +108,8 @@ struct State {
   u8 bars, elections, oldDisks, replacements;
   // The write goes to the last group.
   u8 writePhase, writeAcks, writeGeneration, deadBeforeWrite;
+  // The members of the first group that know the file to be wide, and the writer's widening.
+  u8 wide, widenAcks, hasWidened, knownCut, wideBars;
   // For the properties only: by generation, who committed each cut; and which cuts members have seen.
   u8 owner[NUMBERS], committed, seen, isReused, isWronglyAcked;
 
@@ -113,20 +122,26 @@ struct State {
     for (int seat = 0; seat < MEMBERS; seat++) count[members[group][seat].standing] += set >> seat & 1;
     return count[CAUGHT_UP] >= 2 || count[CAUGHT_UP] + count[JOINING] + std::min(count[BLANK], 1) > 2;
   }
+  int groupsOfStep() const { return rules.widths && !tables.isWide ? 1 : rules.groups; }
+  bool wasSent(int group, int bar) const { return !rules.widths || group == 0 || bar == 0 || wideBars >> bar & 1; }
+  bool mustWiden() const { return memory.heardWide && !tables.isWide; }
+  bool mayLack(int group, int cut) const { return rules.widths && group > 0 && (!hasWidened || knownCut >= cut); }
   bool areComplete(const u8* acks) const {
-    for (int group = 0; group < rules.groups; group++) if (!hasWitnesses(group, acks[group])) return false;
+    for (int group = 0; group < groupsOfStep(); group++) if (!hasWitnesses(group, acks[group])) return false;
     return true;
   }
   bool maySend() const { return !rules.anchors || (tables.step == CUT ? memory.mayCut : memory.isAnchored); }
   Message message() const {
-    return {tables.step, tables.number, stamp(), u8(tables.step == LIFT && eraOf(tables.used) == tables.era ? tables.used : 0)};
+    return {tables.step, tables.number, stamp(), u8(tables.step == LIFT && eraOf(tables.used) == tables.era ? tables.used : 0), u8(groupsOfStep())};
   }
+  void learnWidth(int group, int seat, int peers) { if (group == 0 && wide & peers && rules.inheritsWidth) wide |= 1 << seat; }
   void commit() { pastCopy = hasCopy && !restoredAt; }
   void leaveInNetwork() { if (tables.step != NONE && maySend()) late = message(); }
   void setStep(Kind step) {
     leaveInNetwork();
     tables.step = step;
-    memory.acks[0] = memory.acks[1] = memory.anchorAcks = memory.mayCut = 0;
+    memory.acks[0] = memory.acks[1] = memory.anchorAcks = memory.mayCut = memory.heardWide = 0;
+    if (step == NONE) tables.isWide = 0;
     commit();
   }
   void elect() { leaveInNetwork(); leadership++; memory = {}; commit(); }
@@ -137,7 +152,7 @@ struct State {
   }
   void forgetAnswers(int group, int set) {
     memory.acks[group] &= ~set, memory.asked[group] &= ~set;
-    if (group == 0) memory.anchorAcks &= ~set;
+    if (group == 0) memory.anchorAcks &= ~set, widenAcks &= ~set;
     if (group == rules.groups - 1) writeAcks &= ~set;
   }
   // Only answers of one epoch count together.
@@ -183,10 +198,12 @@ void steps(const State& s, bool progress, Visit to) {
       else me(n).stamp = s.stamp();
     });
     for (int peer = 0; peer < MEMBERS; peer++)
-      if (m.standing == CAUGHT_UP) step("a member follows a peer", [&](State& n) { me(n).learn(s.members[g][peer], rules.inherits); });
+      if (m.standing == CAUGHT_UP) step("a member follows a peer", [&](State& n) {
+        me(n).learn(s.members[g][peer], rules.inherits), n.learnWidth(g, seat, 1 << peer);
+      });
     if (m.standing != CAUGHT_UP) for (int set : {3, 5, 6, 7}) if (s.hasWitnesses(g, set)) step("a member catches up", [&](State& n) {
       for (int peer = 0; peer < MEMBERS; peer++) if (set >> peer & 1) me(n).learn(s.members[g][peer], rules.inherits);
-      me(n).standing = CAUGHT_UP;
+      me(n).standing = CAUGHT_UP, n.learnWidth(g, seat, set);
       // It obeys no leader until that has checked its peers' stamps too.
       for (int peer = 0; peer < MEMBERS; peer++) {
         Stamp heard = s.members[g][peer].stamp;
@@ -199,8 +216,10 @@ void steps(const State& s, bool progress, Visit to) {
       if (n.receive(me(n), {NONE, 0, s.stamp()})) n.memory.anchorAcks |= 1 << seat;
       if (n.hasWitnesses(0, n.memory.anchorAcks)) n.memory.isAnchored = 1, n.memory.mayCut = t.step == CUT, n.memory.anchorAcks = 0;
     });
-    if (t.step != NONE && s.maySend() && (t.step != BAR || isOwnBar)) step("a step is delivered to a member", [&](State& n) {
-      if (n.receive(me(n), s.message())) n.memory.acks[g] |= 1 << seat;
+    if (t.step != NONE && s.maySend() && g < s.groupsOfStep() && (t.step != BAR || isOwnBar)) step("a step is delivered to a member", [&](State& n) {
+      if (!n.receive(me(n), s.message())) return;
+      n.memory.acks[g] |= 1 << seat;
+      n.memory.heardWide |= rules.barNamesWidth && t.step == BAR && !t.isWide && s.wide >> seat & 1;
     });
 
     // Bars that the service has no step for. Those of its own era are left to the members' peers here.
@@ -223,30 +242,37 @@ void steps(const State& s, bool progress, Visit to) {
     }
     if (progress) continue;
 
-    if (s.late.kind) step("a late message arrives", [&](State& n) { n.receive(me(n), s.late); });
+    if (g < s.late.groups) step("a late message arrives", [&](State& n) { n.receive(me(n), s.late); });
     if (!rules.noTimer && m.bars(0)) step("a member lifts a bar by itself", [&](State& n) { me(n).note(LIFT, m.slot[0] / 2); });
-    if (s.writePhase == 1 && g == rules.groups - 1 && m.standing != BLANK && !(rules.refuses && m.isBarred()))
+    if (rules.widths && !s.hasWidened && g == 0 && m.standing != BLANK && !(rules.barsWidening && m.isBarred()))
+      step("a member takes the widening", [&](State& n) {
+        n.wide |= 1 << seat, n.widenAcks |= 1 << seat;
+        if (rules.wideningNamesCut) n.knownCut = std::max(n.knownCut, m.cut);
+        if (n.hasWitnesses(0, n.widenAcks)) n.hasWidened = 1, n.widenAcks = 0;
+      });
+    if (s.writePhase == 1 && s.hasWidened == rules.widths && g == rules.groups - 1 && m.standing != BLANK && !(rules.refuses && m.isBarred()))
       step("a member takes the write", [&](State& n) {
-        n.writeAcks |= 1 << seat;
-        if (rules.namesCut) n.writeGeneration = std::max(n.writeGeneration, m.cut);
+        n.writeAcks |= 1 << seat, me(n).note(CUT, s.knownCut);
+        if (rules.namesCut) n.writeGeneration = std::max(n.writeGeneration, me(n).cut);
         if (n.hasWitnesses(g, n.writeAcks)) n.writePhase = 2, n.writeAcks = 0;
       });
     // A group has one loss at a time.
     bool isWhole = std::all_of(s.members[g], s.members[g] + MEMBERS, [](auto& it) { return it.standing == CAUGHT_UP; });
-    if (isWhole && s.oldDisks < rules.oldDisks) for (int bar : {0, +m.cut, m.slot[0] / 2}) step("a disk goes back", [&](State& n) {
+    if (isWhole && s.oldDisks < rules.oldDisks) for (int bar : {0, +m.cut, m.slot[0] / 2}) if (s.wasSent(g, bar)) step("a disk goes back", [&](State& n) {
       me(n) = {};
       me(n).note(BAR, bar);
       me(n).standing = JOINING;
-      n.oldDisks++, n.join(g, me(n));
+      n.wide &= ~((g == 0) << seat), n.oldDisks++, n.join(g, me(n));
     });
     if (isWhole && s.replacements < rules.replacements && (g > 0 || seat == 0)) step("a member is replaced", [&](State& n) {
       if (g == 0) n.formerCut = m.cut;
       me(n) = {};
       me(n).standing = BLANK;
-      n.replacements++, n.join(g, me(n));
+      n.wide &= ~((g == 0) << seat), n.replacements++, n.join(g, me(n));
     });
   }
 
+  if (isOwnBar && s.mustWiden()) step("the bar is widened", [&](State& n) { n.setStep(BAR), n.tables.isWide = 1, n.wideBars |= 1 << t.number; });
   if (t.step == BAR && rules.lifts) step("the bar is lifted", [&](State& n) { n.setStep(LIFT), n.tables.lifted = t.number; });
   if ((t.step == CUT || t.step == LIFT) && s.areComplete(s.memory.acks)) step("the step is complete", [&](State& n) {
     if (t.step == CUT) n.tables.complete = t.number;
@@ -284,7 +310,7 @@ void steps(const State& s, bool progress, Visit to) {
       n.setStep(BAR), n.bars++;
       n.tables.number = n.tables.issued = next, n.tables.length = length, n.tables.raisedBy = s.leadership;
     });
-    if (caller.phase == ASKING && isOwnBar && (t.length == length || !rules.sameLength) && (s.areComplete(s.memory.acks) || !rules.barComplete))
+    if (caller.phase == ASKING && isOwnBar && !s.mustWiden() && (t.length == length || !rules.sameLength) && (s.areComplete(s.memory.acks) || !rules.barComplete))
       step("a caller gets the bar", [&](State& n) { me(n).phase = HAS_BAR, me(n).number = t.number, me(n).leadership = s.leadership; });
     if (caller.phase == HAS_BAR) step("the client checks its caller", [&](State& n) { me(n).phase = caller.isDead && rules.checksCaller ? OVER : SENT; });
     if (caller.phase == SENT) step("a truncate is applied", [&](State& n) {
@@ -312,7 +338,7 @@ void steps(const State& s, bool progress, Visit to) {
       for (int g = 0; g < rules.groups; g++) for (int set : {3, 5, 6, 7}) {
         bool knows = false;
         for (int seat = 0; seat < MEMBERS; seat++) knows |= set >> seat & 1 && s.members[g][seat].cut >= cut;
-        n.isWronglyAcked |= s.hasWitnesses(g, set) && !knows;
+        n.isWronglyAcked |= s.hasWitnesses(g, set) && !knows && !s.mayLack(g, cut);
       }
     });
   }
@@ -324,8 +350,9 @@ bool comesToRest(State s) {
     bool hasMoved = false;
     steps(s, true, [&](const char*, const State& it) { if (!hasMoved) next = it, hasMoved = true; });
     if (!hasMoved) {
+      const int newest = s.members[0][0].cut;
       for (int g = 0; g < rules.groups; g++) for (auto& m : s.members[g])
-        if (m.isBarred() || m.cut != s.members[0][0].cut) return false;
+        if (m.isBarred() || (s.mayLack(g, newest) ? m.cut > newest : m.cut != newest)) return false;
       return s.tables.step == NONE;
     }
     s = next;
@@ -425,7 +452,7 @@ int main(int count, char** arguments) {
       RULE(walks), RULE(check), RULE(refuses), RULE(barComplete), RULE(checksCaller), RULE(barStands), RULE(lifts),
       RULE(noTimer), RULE(inherits), RULE(namesCut), RULE(liftsCarryCut),
       RULE(sameLength), RULE(stamps), RULE(anchors), RULE(inheritsStamps),
-      RULE(eraDrops),
+      RULE(eraDrops), RULE(widths), RULE(barsWidening), RULE(wideningNamesCut), RULE(barNamesWidth), RULE(inheritsWidth),
       RULE(endsLost), RULE(asksAll), RULE(awaitsFormers), RULE(erasApart), RULE(saysForgotten)};
   for (int nth = 1; nth < count; nth++) {
     std::string argument = arguments[nth];

@@ -181,9 +181,9 @@ impl<'a> Descriptor<'a> {
         groups.pop()
     }
 
-    /// Has the mount note that the file reaches beyond its first group.
-    pub(crate) fn spill(&self) -> io::Result<()> {
-        Ok(self.try_ask(&Question::Spill).map(drop)?)
+    /// Has the mount note that the file may reach as far as `end`.
+    pub(crate) fn widen(&self, end: u64) -> io::Result<()> {
+        Ok(self.try_ask(&Question::Widen(end)).map(drop)?)
     }
 
     /// For a call that cannot be declined any more, because it may have claimed its range from the file position.

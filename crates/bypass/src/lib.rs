@@ -49,7 +49,7 @@ pub struct Shortcut<'a> {
     right: Right,
     visit: Arc<Visit>,
     /// Whether its capability is good beyond the file's first group.
-    spilled: bool,
+    width: layout::Width,
     tether: Arc<Tether>,
 }
 
@@ -76,10 +76,10 @@ impl<'a> Shortcut<'a> {
         }
         let asked = clock_gettime(ClockId::Boottime).try_into().ok()?;
         let pass = ask(&descriptor, right)?;
-        let spilled = pass.capability.terms.spilled;
+        let width = pass.capability.terms.width;
         let visit = Process::current()?.visit(&descriptor, pass)?;
         let tether = Arc::new(Tether::new(&visit.annex.host, asked));
-        Some(Self { descriptor, signals, right, visit, spilled, tether })
+        Some(Self { descriptor, signals, right, visit, width, tether })
     }
 
     /// Reads or writes the extents, all at once. Returns where the file ends, if that cut any of them short.
@@ -87,13 +87,11 @@ impl<'a> Shortcut<'a> {
     /// # Safety
     /// Each extent's memory must be there to be read, or for a read to be written, until this returns.
     pub unsafe fn transfer(&self, extents: &[Extent]) -> io::Result<Option<u64>> {
-        let Self { descriptor, signals, right, visit, spilled, tether } = self;
+        let Self { descriptor, signals, right, visit, width, tether } = self;
         let plan = transfer::Plan::new(visit, tether, *right, extents, descriptor.cached_size())?;
-        let layout = visit.file.layout();
-        let spills = |extent: &Extent| extent.len > 0 && extent.end() > layout.chunk.into();
-        let must_spill =
-            *right == Right::Write && !spilled && layout.groups.len() > 1 && extents.iter().any(spills);
-        if must_spill && !visit.spill(descriptor, signals)? {
+        let end = extents.iter().filter(|extent| extent.len > 0).map(Extent::end).max().unwrap_or(0);
+        let must_widen = *right == Right::Write && visit.file.layout().width_for(end) > *width;
+        if must_widen && !visit.widen(descriptor, signals, end)? {
             // SAFETY: the caller's promise.
             return unsafe { descriptor.write_through_kernel(extents) }.map(|()| None);
         }

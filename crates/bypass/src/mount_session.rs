@@ -134,18 +134,19 @@ impl Visit {
         self.learn(deserted.filter_map(|group| descriptor.deserted(group)).collect());
     }
 
-    /// Gets a capability that is good beyond the file's first group. Returns whether the mount gave one: it does
+    /// Gets a capability that is good as far as `end`. Returns whether the mount gave one: it does
     /// not if a lock has been taken since the call began.
-    pub(crate) fn spill(&self, descriptor: &Descriptor, signals: &HeldSignals) -> io::Result<bool> {
-        match descriptor.spill() {
+    pub(crate) fn widen(&self, descriptor: &Descriptor, signals: &HeldSignals, end: u64) -> io::Result<bool> {
+        match descriptor.widen(end) {
             // The mount has given up for a signal that the program itself keeps blocked.
             Err(error) if error.kind() == io::ErrorKind::Interrupted && !signals.is_end_due() => {
                 return Ok(false);
             }
-            spilled => spilled?,
+            widened => widened?,
         }
-        let pass =
-            descriptor.pass(Right::Write).filter(|pass| self.is_for(pass) && pass.capability.terms.spilled);
+        let pass = descriptor.pass(Right::Write).filter(|pass| {
+            self.is_for(pass) && pass.capability.terms.width >= self.file.layout().width_for(end)
+        });
         Ok(pass.map(|pass| self.renew(&pass)).is_some())
     }
 
@@ -156,6 +157,7 @@ impl Visit {
     fn renew(&self, pass: &Pass) {
         self.file.learn(pass.capability.terms.generation, pass.after);
         self.file.learn_token(pass.capability.terms.token);
+        self.file.learn_width(pass.capability.terms.width, pass.capability.terms.cut);
         if let Some(cap_cache) = self.servers.cap_cache() {
             cap_cache.keep(pass.capability.clone());
         }

@@ -48,7 +48,7 @@ struct Guest {
 
 impl Guest {
     fn new(file: &File) -> Self {
-        ask(file, Question::Spill);
+        ask(file, Question::Widen(layout::MAX_FILE_SIZE));
         let passes = [Right::Read, Right::Write].map(|right| match ask(file, Question::Pass(right)) {
             Told::Pass(pass) => pass,
             _ => panic!("no pass"),
@@ -114,6 +114,7 @@ impl Guest {
                 marks: vec![],
                 mode: WriteMode::Unconditional,
                 token: Some(Default::default()),
+                cut: None,
             };
             let ack = self.call(group, Seat(seat as u8), Right::Write, write, fragments[seat].clone()).await;
             Some((Seat(seat as u8), ack.ok()?.receipt))

@@ -15,7 +15,7 @@ use client::namespace::Refusal;
 use client::{Client, File, LayoutCheck, Result};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use layout::{Chunk, Code, Layout, MAX_CHUNK};
+use layout::{Chunk, Code, Layout, MAX_CHUNK, Width};
 use protocol::history::Era;
 use protocol::namespace::{LinkOrphan, PlanOrphan};
 use protocol::quorum::Tally;
@@ -81,8 +81,8 @@ async fn link_whole(
         Err(reason) => return Ok(Err(reason)),
     };
     // The layout may differ from the original where the file has holes, so its groups may lack these facts.
-    if chunks.iter().any(|(group, _)| *group != layout.first_group()) {
-        client.servers().announce(vec![(layout.first_group(), file, FileEvent::Spilled)]).await?;
+    if chunks.iter().any(|&spot| spot != (layout.first_group(), 0)) {
+        client.servers().announce(vec![(layout.first_group(), file, FileEvent::Widened(Width::All))]).await?;
     }
     restored::spread_last_cut(client, members, file, &layout.groups).await?;
     if let Err(error) = keep_size(client, file, chunks, &layout).await {
@@ -197,7 +197,7 @@ async fn is_in_one_group(members: &Members, file: FileId, chunks: &[(GroupId, u6
         join_all(group.members.iter().map(|it| members.ask(&group, &it.address, measure.clone()))).await;
     let extents: Vec<_> = answers.into_iter().flatten().flat_map(|(extents, _)| extents).flatten().collect();
     let tally: Tally = extents.iter().map(|extent| extent.standing).collect();
-    tally.has_witness_set(group.code) && extents.iter().all(|extent| !extent.outline.spilled)
+    tally.has_witness_set(group.code) && extents.iter().all(|extent| extent.outline.width == Width::First)
 }
 
 /// A layout that puts each chunk where it was found. `usual` has every group of one code, in order. `first` is the group

@@ -1,6 +1,7 @@
 //! Names the files whose size may have been changed by a write that was lost: see [`protocol::suspicion`].
 
 use client::Client;
+use layout::Width;
 
 use crate::Problem;
 use crate::members::Members;
@@ -16,10 +17,10 @@ pub async fn check(client: &Client, members: &Members, tree: &Tree) -> Vec<Probl
             |group| suspicions.iter().any(|(id, it)| *id == group && it.covers_size(file, named.generation));
         let first = named.layout.first_group();
         // A small file has nothing in its other groups.
-        let may_have_spilled =
-            async || client.servers().outline(file, &[first]).await.map_or(true, |it| it.spilled);
+        let width = async || client.servers().outline(file, &[first]).await.map_or(Width::All, |it| it.width);
         if is_suspect(first)
-            || named.layout.groups.iter().any(|&group| is_suspect(group)) && may_have_spilled().await
+            || named.layout.groups.iter().any(|&group| is_suspect(group))
+                && named.layout.groups_within(width().await).into_iter().any(is_suspect)
         {
             problems.push(Problem::Suspect { path: named.path.clone() });
         }

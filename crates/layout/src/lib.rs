@@ -14,6 +14,7 @@ mod fragments;
 mod placement;
 mod seal;
 mod stripe;
+mod width;
 
 pub use chunks::{
     Chunk, DEFAULT_UNIT, GroupId, Layout, MAX_CHUNK, MAX_FILE_SIZE, MAX_GROUPS, Piece, SMALL_CHUNKS,
@@ -22,6 +23,7 @@ pub use code::{Code, MAX_SEATS, Seat};
 pub use placement::Placement;
 pub use seal::{BLOCK, Corrupt, SEALED_BLOCK};
 pub use stripe::Stripe;
+pub use width::Width;
 
 /// Why a code, a layout or a stripe is impossible.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

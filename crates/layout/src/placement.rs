@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::chunks::{deal, least_groups, locate};
-use crate::{Chunk, Code, Error, GroupId, Layout, MAX_GROUPS, Stripe};
+use crate::{Chunk, Code, Error, GroupId, Layout, MAX_GROUPS, Stripe, Width};
 
 /// The same information as a [`Layout`]. It takes about 20 bytes for a file that is striped over every group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,24 +46,20 @@ impl TryFrom<Placement> for Layout {
 }
 
 impl Placement {
-    /// Whether the layout puts a record of this geometry in this group. The rotation is part of the geometry,
+    /// Whether the layout puts a record of this geometry in this group, and within this width. The rotation is part of the geometry,
     /// so this also fixes which seat holds which bytes.
-    pub fn admits(&self, group: GroupId, stripe: &Stripe) -> bool {
+    pub fn admits(&self, group: GroupId, stripe: &Stripe, width: Width) -> bool {
         stripe.code == self.first_code.filter(|_| stripe.chunk.start == 0).unwrap_or(self.code)
-            && self.chunk_at(stripe.chunk.start + u64::from(stripe.range.end.saturating_sub(1)))
+            && self.chunk_at(stripe.chunk.start + u64::from(stripe.range.end.saturating_sub(1)), width)
                 == Some((group, stripe.chunk))
     }
 
-    /// Whether this group holds the file's first chunk.
-    pub fn begins_in(&self, group: GroupId) -> bool {
-        self.chunk_at(0).is_some_and(|(first, _)| first == group)
-    }
-
-    /// The chunk that holds `offset`, and its group. `None` if the layout has no groups or no chunk size.
-    fn chunk_at(&self, offset: u64) -> Option<(GroupId, Chunk)> {
+    /// The chunk that holds `offset`, and its group. `None` if it is beyond the width, or the layout has no groups or no chunk size.
+    fn chunk_at(&self, offset: u64, width: Width) -> Option<(GroupId, Chunk)> {
         let (groups, large) = (self.group_count(), self.large_chunk.unwrap_or(self.chunk));
         (groups >= least_groups(self.first_code) && self.chunk > 0 && large > 0).then_some(())?;
         let (index, span) = locate(self.chunk, large, offset);
+        (Width::including(index, groups, self.first_code) <= width).then_some(())?;
         let (dealt, rotation) = deal(self.seed, groups, self.code, self.first_code, index);
         Some((self.groups().nth(dealt)?, Chunk { start: span.start, unit: self.unit, rotation }))
     }
@@ -96,7 +92,9 @@ mod tests {
                     range: piece.range,
                     salt: 0,
                 };
-                let admitting = (0..9).map(GroupId).filter(|&group| placement.admits(group, &stripe));
+                let admitting =
+                    (0..9).map(GroupId).filter(|&group| placement.admits(group, &stripe, Width::All));
+                assert_eq!(placement.admits(piece.group, &stripe, Width::First), piece.chunk.start == 0);
                 assert_eq!(Vec::from_iter(admitting), [piece.group]);
             }
         }

@@ -38,6 +38,19 @@ proptest! {
     }
 
     #[test]
+    fn a_width_has_the_groups_of_every_byte_before_it_and_under_twice_as_many(groups in 1..300_u32, size in 1..1_u64 << 32, shift in 0..12_u32, is_narrow: bool) {
+        let (size, mut layout) = ((size >> shift).max(1), Layout { large_chunk: Some(MAX_CHUNK), ..layout(groups, size) });
+        if is_narrow {
+            layout = layout.with_first_group(GroupId(groups), Code::COPIES);
+        }
+        let reached = BTreeSet::from_iter(layout.pieces(0..size).map(|piece| piece.group));
+        let within = layout.groups_within(layout.width_for(size));
+        let distinct = BTreeSet::from_iter(within.iter().copied());
+        prop_assert_eq!((within[0], within.len()), (layout.first_group(), distinct.len()));
+        prop_assert!(reached.is_subset(&distinct) && within.len() <= 2 * reached.len());
+    }
+
+    #[test]
     fn in_n_runs_each_group_has_each_rotation_once(groups in 1..1100_u64, seed: u64, run in 0..1_u64 << 20) {
         let layout = layout(groups as u32, seed);
         let pieces = (run * groups..(run + 10) * groups).map(|index| nth_chunk(&layout, index));

@@ -47,9 +47,10 @@ pub struct Terms {
     pub user: u32,
     /// The file's layout. A record is taken only in the group and with the geometry that this gives it.
     pub placement: Placement,
-    /// Whether the file's first group knows that the file goes beyond it. Until then only that group takes records,
-    /// because the file's size would not show those in the others.
-    pub spilled: bool,
+    /// The width that the mount has announced. No record is taken beyond it, because sizes and truncates would miss that.
+    pub width: layout::Width,
+    /// What its writes carry: see [`crate::store::Write::cut`].
+    pub cut: Option<crate::Truncation>,
     /// A generation that has begun. A later one counts only on a server that has its cut.
     pub generation: Generation,
     /// The token that its writes must carry. Once the file has a higher one, they go through the mount.
@@ -104,7 +105,6 @@ pub enum Need {
 impl Need {
     /// What a request needs.
     pub fn of(request: &Request) -> Self {
-        use crate::FileEvent::Spilled;
         use crate::store::Priority::Client;
         match request {
             Request::Marks(_) | Request::Learn(_) => Self::Nothing,
@@ -113,10 +113,6 @@ impl Need {
             Request::Lookup(call) if call.floor.is_none() => Self::Right(call.file, Right::Read),
             Request::Fetch(call) if call.priority == Client => Self::Right(call.header.file, Right::Read),
             Request::Write(call) if call.priority == Client => Self::Right(call.header.file, Right::Write),
-            Request::Announce(call) => match call.0[..] {
-                [(_, file, Spilled)] => Self::Right(file, Right::Write),
-                _ => Self::Key,
-            },
             _ => Self::Key,
         }
     }
@@ -187,8 +183,8 @@ pub enum Question {
     PassAtPosition(Right),
     /// The thread's next request will be the cue for this.
     Propose(Shift),
-    /// A write will go beyond the first chunk. The mount notes that, and its later passes say [`Terms::spilled`].
-    Spill,
+    /// A write will end at this offset, beyond [`Terms::width`]. The mount widens the file, and its later passes say so.
+    Widen(u64),
     /// The descriptor is to count as write-only when permits to buffer are granted: `stripeline run --disjoint`.
     Disjoint,
     /// Is this a mount at all? A directory may be asked this too.
@@ -238,7 +234,7 @@ pub enum Told<C> {
     Layout(Layout),
     /// To [`Question::Groups`] and [`Question::Deserted`].
     Groups(Vec<Group>),
-    /// To [`Question::Grown`], [`Question::Propose`] and [`Question::Spill`].
+    /// To [`Question::Grown`], [`Question::Propose`] and [`Question::Widen`].
     Noted,
 }
 

@@ -142,7 +142,7 @@ impl Unwritten {
 pub enum FileEvent {
     /// It was truncated.
     Truncation(Truncation),
-    /// It may have records beyond this, its first group.
+    /// Only in logs of disk format 9, for a [`FileEvent::Widened`] over all its groups.
     Spilled,
     /// A compaction began: writes below this version must go round again.
     Floor {
@@ -166,6 +166,12 @@ pub enum FileEvent {
     Unwritten(Unwritten),
     /// Its lapsed writers are fenced: a member refuses every write that carries a lower token.
     Fenced(FencingToken),
+    /// It may have records in these chunks, beyond this, its first group. A truncate goes only to their groups.
+    ///
+    /// A barred member refuses this from a writer, and its [`crate::store::Noted`] names the newest cut. Its answer to a bar
+    /// names the width. So either the bar reaches the writer's groups, or the writer knows the cut before it writes there.
+    /// The same goes for a fencing token. `testing/model/truncates.cc` checks this.
+    Widened(layout::Width),
 }
 
 impl FileEvent {

@@ -134,6 +134,12 @@ rules! {
     MoveBeforeClaims,
     /// The service keeps a file's size although a writer has ended without reporting its writes.
     KeepUnreportedSize,
+    /// A writer that widens a file ignores the cut that its first group names.
+    WidenPastCut,
+    /// A barred member lets a writer widen the file.
+    WidenUnderBar,
+    /// A bar is complete although the file's first group has named a greater width.
+    IgnoreWidth,
     /// A file is deleted with its last name, though it is open.
     DeleteOpenFiles,
     /// The metadata service seats an odd number of voters, and trusts those that have restarted.

@@ -3,7 +3,7 @@
 //! Whatever survives of earlier generations lies below the newest cut's size. So a file's size is the
 //! greater of that size and the end of the complete records of the newest generation: its highest [`Reach`].
 
-use layout::{Code, Seat};
+use layout::{Code, Seat, Width};
 use serde::{Deserialize, Serialize};
 
 use crate::quorum::{Doubt, Verdict, serve_read, weigh};
@@ -63,8 +63,8 @@ pub struct Outline {
     pub generation: Generation,
     /// The highest stamp of any record in the generation of `reach`. So a truncate outranks all earlier writes.
     pub written: Timestamp,
-    /// Whether the file may have records beyond its first group.
-    pub spilled: bool,
+    /// Where the file may have records. Only its first group knows.
+    pub width: Width,
 }
 
 impl From<&Header> for Outline {
@@ -82,8 +82,13 @@ impl Outline {
             reach,
             generation: self.generation.max(other.generation),
             written: stamp,
-            spilled: self.spilled || other.spilled,
+            width: self.width.max(other.width),
         }
+    }
+
+    /// The groups that a bar or a fencing token must reach. Disk format 9 let a file's size outgrow its width.
+    pub fn groups_reached(&self, layout: &layout::Layout) -> Vec<layout::GroupId> {
+        layout.groups_within(self.width.max(layout.width_for(self.reach.end)))
     }
 
     /// The size, unless a record has overtaken the cut that began its generation. That cut is on its way.

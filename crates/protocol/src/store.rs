@@ -32,7 +32,7 @@ crate::calls! {
         Release => (),
         Fetch => (),
         Measure => Vec<Answer<Extent>>,
-        Announce => Vec<Answer<MemberState>>,
+        Announce => Vec<Answer<Noted>>,
         Learn => (),
         Decide => (),
         Follow => Page,
@@ -45,7 +45,7 @@ crate::calls! {
         CountStored => (u64, Option<u64>),
         Survey => Outline,
         CheckSettled => Vec<Answer<Settlement>>,
-        Deliver => Vec<Answer<MemberState>>,
+        Deliver => Vec<Answer<Noted>>,
         FindCut => Vec<Answer<Option<Truncation>>>,
         ReadClock => Clock,
         HandOver => bool,
@@ -191,6 +191,8 @@ pub struct Write {
     /// A member that has a lower one stores this. Otherwise, if it had missed the fence, it could stage a fenced writer's
     /// record after this one. Where three quorums need not meet, as at 5+4, neither writer would then hear of the other.
     pub token: Option<FencingToken>,
+    /// The file's newest cut when its writer last widened it. This group may not have been sent that, so a member stores it.
+    pub cut: Option<Truncation>,
 }
 
 /// A record is on disk, or is wholly covered by complete ones; unless it is below the floor, or only an intent.
@@ -379,8 +381,8 @@ pub struct Frontier {
     pub is_unsure: bool,
     /// The highest reach of any cut, record or staged fragment. `None` if it has too many to look through.
     pub reach: Option<Reach>,
-    /// Whether the file may have records beyond its first group.
-    pub spilled: bool,
+    /// Where the file may have records.
+    pub width: layout::Width,
     /// The file's token.
     pub token: FencingToken,
 }
@@ -388,6 +390,36 @@ pub struct Frontier {
 /// Stores facts. Each is acknowledged as a write would be.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Announce(pub Vec<(At, FileId, FileEvent)>);
+
+/// A fact is on disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Noted {
+    /// The member's standing.
+    pub standing: MemberState,
+    /// The fact's file.
+    pub file: FileId,
+    /// What the member then knew of it.
+    pub state: FileState,
+}
+
+/// What a widening must learn of earlier truncates and fences, and they of earlier widenings.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileState {
+    /// The file's width and reach.
+    pub outline: Outline,
+    /// Its newest cut. This and the token are given only in answer to a [`FileEvent::Widened`].
+    pub cut: Option<Truncation>,
+    /// Its fencing token.
+    pub token: FencingToken,
+}
+
+impl FileState {
+    /// What the two know together.
+    pub fn merge(self, other: Self) -> Self {
+        let cut = self.cut.into_iter().chain(other.cut).max_by_key(|cut| cut.generation);
+        Self { outline: self.outline.merge(other.outline), cut, token: self.token.max(other.token) }
+    }
+}
 
 /// From the metadata leader: stores bars, cuts and lifts, together with the leader's stamp.
 ///

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use protocol::guest::{Capability, Need, Receipt, Terms, Visit, first_word};
-use protocol::store::{Announce, Answer, Learn, Marks, Measure, Refusal, Request, Write};
+use protocol::store::{Answer, Learn, Marks, Measure, Refusal, Request, Write};
 use protocol::{GroupId, Header, MAX_MARKS, Mark, Seat, wire};
 
 use crate::server::Server;
@@ -22,7 +22,7 @@ impl Server {
     }
 
     /// The request, if the guest with this claim may make it.
-    pub(crate) fn admit(&self, claim: &[u8], Visit { capability, request }: Visit) -> Answer<Request> {
+    pub(crate) fn admit(&self, claim: &[u8], Visit { capability, mut request }: Visit) -> Answer<Request> {
         if !self.takes_capabilities() {
             return Err(Refusal::Denied);
         }
@@ -30,9 +30,6 @@ impl Server {
         let is_allowed = Need::of(&request).is_met_by(terms.as_ref())
             && match (&request, &terms) {
                 (Request::Write(write), Some(terms)) => self.may_write(write, terms)?,
-                (Request::Announce(Announce(facts)), Some(terms)) => {
-                    facts.iter().all(|(at, ..)| terms.placement.begins_in(at.group))
-                }
                 (Request::Marks(Marks(marks)), _) => self.are_proven(marks),
                 (Request::Measure(measure), _) => is_modest(measure),
                 // Only an epoch that changes nothing gets through. The service or a peer will tell of a new one.
@@ -41,6 +38,9 @@ impl Server {
                 }
                 _ => true,
             };
+        if let (Request::Write(write), Some(terms)) = (&mut request, &terms) {
+            write.cut = terms.cut;
+        }
         if is_allowed { Ok(request) } else { Err(Refusal::Denied) }
     }
 
@@ -66,8 +66,7 @@ impl Server {
             return Err(Refusal::NotReady);
         }
         let latest = self.host.wall_nanos().saturating_add(CLOCK_LEAD_MAX.as_nanos() as u64);
-        Ok(terms.placement.admits(*group, &header.stripe)
-            && (terms.spilled || terms.placement.begins_in(*group))
+        Ok(terms.placement.admits(*group, &header.stripe, terms.width)
             && header.user == terms.user
             && *token == Some(terms.token)
             // No write would ever cover an empty record. Only `fallocate` makes one, and that goes through the mount.

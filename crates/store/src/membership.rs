@@ -52,6 +52,10 @@ enum Phase {
     Stopped,
 }
 
+/// A new fact wakes only the peers in so many seats after this one. A fact is sent to every member, so nearly all have it
+/// already, and one that has missed it has several peers that wake it. The others read it when their long poll ends.
+const FACT_FANOUT: usize = 3;
+
 /// This server in one of its seats.
 pub(crate) struct Member {
     pub(crate) shard_id: ShardId,
@@ -103,7 +107,9 @@ pub(crate) struct EpochState {
     /// The peers that did not answer when they were last followed.
     pub(crate) silent: protocol::Seats,
     /// By seat: the last entry of the log that the peer may lack.
-    pub(crate) news: Vec<watch::Sender<Cursor>>,
+    pub(crate) news: Vec<Cursor>,
+    /// The same for the entries that are worth waking the peer for: see [`FACT_FANOUT`].
+    pub(crate) urgent_news: Vec<watch::Sender<Cursor>>,
     /// By seat: the last of those that is a record. Facts are left out, since a busy group always has new ones.
     pub(crate) owed: Vec<Cursor>,
     /// By seat: how far the peer has read.
@@ -302,9 +308,13 @@ impl Member {
         if effects.staged {
             self.term.wakers.staged.notify_one();
         }
-        for (seat, news) in self.group.code.seats().zip(&self.term.news) {
+        let (own, seats) = (self.shard_id.seat.index(), self.group.code.n());
+        for (seat, urgent_news) in self.group.code.seats().zip(&self.term.urgent_news) {
             if effects.news_for.contains(seat) {
-                news.send_replace(effects.head);
+                self.term.news[seat.index()] = effects.head;
+                if effects.records_for.contains(seat) || (seat.index() + seats - own) % seats <= FACT_FANOUT {
+                    urgent_news.send_replace(effects.head);
+                }
             }
             if effects.records_for.contains(seat) {
                 self.term.owed[seat.index()] = effects.head;
@@ -499,7 +509,8 @@ impl Server {
             witnesses: BTreeMap::new(),
             unfenced: group.forced_vacancies(),
             silent: protocol::Seats::default(),
-            news: group.code.seats().map(|_| watch::Sender::new(head)).collect(),
+            news: vec![head; group.code.n()],
+            urgent_news: group.code.seats().map(|_| watch::Sender::new(head)).collect(),
             owed: vec![head; group.code.n()],
             collected: vec![Cursor::default(); group.code.n()],
             decisions: Decisions::default(),

@@ -17,7 +17,7 @@ use protocol::quorum::MemberState;
 use protocol::size::Reach;
 use protocol::store::{
     Ack, Announce, Answer, Chunks, Clock, Deliver, Envelope, Extent, Fetch, FindCut, FindFrontier, Found,
-    Frontier, HandOver, Learn, ListChunks, Lookup, MAX_ITEMS, Marks, Measure, Poll, Polled, Priority,
+    Frontier, HandOver, Learn, ListChunks, Lookup, MAX_ITEMS, Marks, Measure, Noted, Poll, Polled, Priority,
     Refusal, Release, Request, Write, WriteMode,
 };
 use protocol::users::Limit;
@@ -360,6 +360,10 @@ impl Server {
             if let Some(carried) = write.token.filter(|&carried| carried > token) {
                 shard.note(write.header.file, FileEvent::Fenced(carried))?;
             }
+            write
+                .cut
+                .into_iter()
+                .try_for_each(|cut| shard.note(write.header.file, FileEvent::Truncation(cut)))?;
             if let Some(ack) = intent {
                 // The floor has risen if this member has taken a record beneath the compaction.
                 if write.header.compacted && ack.floor > write.header.version {
@@ -599,7 +603,7 @@ impl Server {
         frontiers
     }
 
-    async fn announce(&self, Announce(facts): Announce, stamp: Option<Stamp>) -> Vec<Answer<MemberState>> {
+    async fn announce(&self, Announce(facts): Announce, stamp: Option<Stamp>) -> Vec<Answer<Noted>> {
         let recalled =
             join_all(facts.iter().map(|(_, file, fact)| self.finish_recall(self.recall_event(*file, fact))))
                 .await;
@@ -617,6 +621,11 @@ impl Server {
                     }
                     (Some(_), FileEvent::WriteBarrier(bar)) => shard.admit_bar(file, bar)?,
                     (None, FileEvent::WriteBarrier(_) | FileEvent::Lift(..)) => Err(Refusal::Denied),
+                    (None, FileEvent::Widened(_))
+                        if shard.is_barred(file)? && !sabotaged(Sabotage::WidenUnderBar) =>
+                    {
+                        Err(Refusal::Barred)
+                    }
                     _ => Ok(()),
                 };
                 if let Err(refusal) = admitted {
@@ -627,7 +636,8 @@ impl Server {
                 {
                     return Ok(Err(refusal));
                 }
-                if !shard.has_room_to_note(file, fact, Growth::Refusable)? {
+                // The leader has judged the room for a truncate already.
+                if stamp.is_none() && !shard.has_room_to_note(file, fact, Growth::Refusable)? {
                     return Ok(Err(Refusal::Full));
                 }
                 // Any user can have files extended over failed writes, so those rows must not take the room to delete.
@@ -638,13 +648,16 @@ impl Server {
                 if matches!(fact, FileEvent::Settled(_)) && member.word() == MemberState::CaughtUp {
                     shard.clear_settled(file)?;
                 }
-                Ok(Ok((member.word(), self.watches.lock().tell_of_event(file, &fact))))
+                Ok(Ok((
+                    Noted { standing: member.word(), file, state: shard.state_after(file, fact)? },
+                    self.watches.lock().tell_of_event(file, &fact),
+                )))
             })
         };
         let answer = async |step| {
-            let (standing, told) = self.answer(step).await?;
+            let (noted, told) = self.answer(step).await?;
             self.await_watchers(told).await;
-            Ok(standing)
+            Ok(noted)
         };
         let steps = Vec::from_iter(facts.into_iter().map(note));
         drop(recalled);

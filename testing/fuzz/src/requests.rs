@@ -24,7 +24,7 @@ pub(crate) fn as_guest(tape: &mut Tape) {
     simulate(async |world| {
         let site = Site::new(world).await;
         site.describe(tape);
-        site.scratch.note_spill().await.expect("the cluster is healthy");
+        site.scratch.widen(layout::MAX_FILE_SIZE).await.expect("the cluster is healthy");
         let [read, write] = [Right::Read, Right::Write]
             .map(|right| site.scratch.pass(crate::site::GUEST, right).expect("no lock is held"));
         let members = Members::new(&site, write.credential);

@@ -73,6 +73,10 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             use crate::scenarios::closed_files;
             stage(seed, Tracing::Off, closed_files::plan, closed_files::writers_end_with_no_report)
         }
+        Sabotage::WidenPastCut | Sabotage::WidenUnderBar | Sabotage::IgnoreWidth => {
+            use crate::scenarios::widths;
+            stage(seed, Tracing::Off, widths::plan("2+2"), widths::widen_around_truncates)
+        }
         Sabotage::IgnoreAnchor => {
             use crate::scenarios::anchors;
             stage(seed, Tracing::Off, anchors::plan, anchors::all_go_back)

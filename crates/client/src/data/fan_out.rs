@@ -5,20 +5,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use layout::Layout;
+use layout::{Layout, Width};
 use parking_lot::Mutex;
 use protocol::history::Stamp;
 use protocol::quorum::{Doubt, MemberState, Tally, serve_read};
 use protocol::size::{self, Outline, Reach};
 use protocol::store::{
-    Announce, Answer, Deliver, Extent, FindCut, FindFrontier, Frontier, MAX_ITEMS, Measure, Refusal, Request,
+    Announce, Answer, Deliver, Extent, FileState, FindCut, FindFrontier, Frontier, MAX_ITEMS, Measure, Noted,
+    Refusal, Request,
 };
 use protocol::wire::Call;
 use protocol::{
@@ -80,13 +80,13 @@ struct HowLong<'a> {
     known: Mutex<Outline>,
     /// The reach of the record that has kept each of the others undecided.
     doubted: Mutex<BTreeMap<GroupId, Reach>>,
-    /// Whether it is enough to hear that the file has spilled, since all its groups must then be asked.
-    stops_at_spill: bool,
+    /// Whether it is enough to hear that the file is wider than its first group, since more must then be asked.
+    stops_if_wide: bool,
 }
 
 impl<'a> HowLong<'a> {
     fn of(file: FileId, watch: Option<Watching<'a>>) -> Self {
-        Self { file, watch, known: Mutex::default(), doubted: Mutex::default(), stops_at_spill: false }
+        Self { file, watch, known: Mutex::default(), doubted: Mutex::default(), stops_if_wide: false }
     }
 
     /// Asks a read quorum and one spare. Returns whether that was enough, as it is once the last record is marked.
@@ -128,8 +128,9 @@ impl Question for HowLong<'_> {
 
     fn judge(&self, group: &Group, answers: &[(Seat, &Extent)]) -> Result<(), Doubt> {
         let mut known = self.known.lock();
-        if self.stops_at_spill && answers.iter().any(|(_, extent)| extent.outline.spilled) {
-            known.spilled = true;
+        let width = answers.iter().map(|(_, extent)| extent.outline.width).max().unwrap_or_default();
+        if self.stops_if_wide && width > Width::First {
+            known.width = width;
             return Ok(());
         }
         let mut doubted = self.doubted.lock();
@@ -141,18 +142,27 @@ impl Question for HowLong<'_> {
     }
 }
 
-struct Remember<'a>(&'a [(GroupId, FileId, FileEvent)]);
+/// Stores facts, and gathers what the members then knew of each file.
+struct Remember<'a>(&'a [(GroupId, FileId, FileEvent)], &'a Mutex<FileStates>);
+
+type FileStates = BTreeMap<FileId, FileState>;
 
 impl Question for Remember<'_> {
     type Call = Announce;
-    type Answer = MemberState;
+    type Answer = Noted;
 
     fn call(&self, items: &[(usize, At)]) -> Announce {
         Announce(items.iter().map(|&(item, at)| (at, self.0[item].1, self.0[item].2)).collect())
     }
 
-    fn judge(&self, group: &Group, answers: &[(Seat, &MemberState)]) -> Result<(), Doubt> {
-        complete_a_write(group, answers.iter().map(|(_, standing)| **standing))
+    fn judge(&self, group: &Group, answers: &[(Seat, &Noted)]) -> Result<(), Doubt> {
+        complete_a_write(group, answers.iter().map(|(_, noted)| noted.standing))?;
+        let mut states = self.1.lock();
+        for (_, noted) in answers {
+            let known = states.entry(noted.file).or_default();
+            *known = known.merge(noted.state);
+        }
+        Ok(())
     }
 }
 
@@ -169,13 +179,13 @@ struct Obey<'a>(Remember<'a>, Stamp);
 
 impl Question for Obey<'_> {
     type Call = Deliver;
-    type Answer = MemberState;
+    type Answer = Noted;
 
     fn call(&self, items: &[(usize, At)]) -> Deliver {
         Deliver { stamp: self.1, facts: self.0.call(items) }
     }
 
-    fn judge(&self, group: &Group, answers: &[(Seat, &MemberState)]) -> Result<(), Doubt> {
+    fn judge(&self, group: &Group, answers: &[(Seat, &Noted)]) -> Result<(), Doubt> {
         self.0.judge(group, answers)
     }
 }
@@ -242,7 +252,13 @@ struct HowFar {
     file: FileId,
     /// `None` once a group has left that unknown.
     reach: Mutex<Option<Reach>>,
-    spilled: AtomicBool,
+    width: Mutex<Width>,
+}
+
+impl HowFar {
+    fn of(file: FileId) -> Self {
+        Self { file, reach: Mutex::new(Some(Reach::default())), width: Mutex::default() }
+    }
 }
 
 impl Question for HowFar {
@@ -257,7 +273,8 @@ impl Question for HowFar {
         if !serve_read(group.code, answers.iter().map(|(_, answer)| (answer.standing, answer.is_unsure))) {
             return Err(Doubt::TooFew);
         }
-        self.spilled.fetch_or(answers.iter().any(|(_, answer)| answer.spilled), SeqCst);
+        let mut width = self.width.lock();
+        *width = answers.iter().map(|(_, answer)| answer.width).fold(*width, Width::max);
         let mut reach = self.reach.lock();
         *reach =
             reach.and_then(|reach| answers.iter().try_fold(reach, |most, (_, it)| Some(most.max(it.reach?))));
@@ -289,18 +306,37 @@ impl Servers {
     pub async fn announce(&self, facts: Vec<(GroupId, FileId, FileEvent)>) -> Result<(), Error> {
         for batch in facts.chunks(MAX_ITEMS) {
             let groups: Vec<_> = batch.iter().map(|(group, ..)| *group).collect();
-            self.in_time(self.canvass(&Remember(batch), &groups)).await?;
+            self.in_time(self.canvass(&Remember(batch, &Mutex::default()), &groups)).await?;
         }
         Ok(())
     }
 
-    /// Like [`Self::announce`], for the metadata leader's bars, cuts and lifts.
-    pub async fn deliver(&self, stamp: Stamp, facts: Vec<(GroupId, FileId, FileEvent)>) -> Result<(), Error> {
+    /// Like [`Self::announce`], for the metadata leader's bars, cuts and lifts. Returns what the members knew of each file.
+    pub async fn deliver(
+        &self,
+        stamp: Stamp,
+        facts: Vec<(GroupId, FileId, FileEvent)>,
+    ) -> Result<FileStates, Error> {
+        let states = Mutex::default();
         for batch in facts.chunks(MAX_ITEMS) {
             let groups: Vec<_> = batch.iter().map(|(group, ..)| *group).collect();
-            self.in_time(self.canvass(&Obey(Remember(batch), stamp), &groups)).await?;
+            self.in_time(self.canvass(&Obey(Remember(batch, &states), stamp), &groups)).await?;
         }
-        Ok(())
+        Ok(states.into_inner())
+    }
+
+    /// Makes a file's width complete in its first group, after any truncate that is under way: see [`FileEvent::Widened`].
+    pub(crate) async fn widen(&self, file: FileId, first: GroupId, width: Width) -> Result<FileState, Error> {
+        let (facts, states) = ([(first, file, FileEvent::Widened(width))], Mutex::default());
+        self.canvass(&Remember(&facts, &states), &[first]).await?;
+        Ok(states.into_inner().remove(&file).unwrap_or_default())
+    }
+
+    /// A width that is no less than any that is complete in the file's first group.
+    pub async fn width(&self, file: FileId, first: GroupId) -> Result<Width, Error> {
+        let question = HowFar::of(file);
+        self.in_time(self.canvass(&question, &[first])).await?;
+        Ok(question.width.into_inner())
     }
 
     /// For the metadata leader: the newest cut that members of these groups have. To say that it is older than the
@@ -333,13 +369,15 @@ impl Servers {
         file: FileId,
         layout: &Layout,
     ) -> Result<(Option<Reach>, Vec<At>), Error> {
-        let question = HowFar { file, reach: Mutex::new(Some(Reach::default())), spilled: false.into() };
-        let mut groups = &[layout.first_group()][..];
-        self.canvass(&question, groups).await?;
-        if question.spilled.load(SeqCst) {
-            groups = &layout.groups;
-            self.canvass(&question, groups).await?;
-        }
+        let question = HowFar::of(file);
+        let groups = loop {
+            let asked = *question.width.lock();
+            let groups = layout.groups_within(asked);
+            self.canvass(&question, &groups).await?;
+            if *question.width.lock() == asked {
+                break groups;
+            }
+        };
         // These are no earlier than the epochs in which the groups answered.
         let epochs = groups.iter().map(|&group| Ok(self.roster(group)?.group.at()));
         Ok((question.reach.into_inner(), epochs.collect::<Result<_, Error>>()?))
@@ -368,20 +406,20 @@ impl Servers {
         Ok(question.known.into_inner())
     }
 
-    /// What a file's first group knows of its size. `None` as soon as one member says that it has spilled.
+    /// What a file's first group knows of its size. As soon as one member says that the file is wider, only the width is given.
     pub(crate) async fn outline_if_small(
         &self,
         file: FileId,
         first: GroupId,
         watch: Option<Watching<'_>>,
-    ) -> Result<Option<Outline>, Error> {
-        let question = HowLong { stops_at_spill: true, ..HowLong::of(file, watch) };
+    ) -> Result<Outline, Error> {
+        let question = HowLong { stops_if_wide: true, ..HowLong::of(file, watch) };
         let roster = self.roster(first)?;
         let is_at_rest = !roster.group.code.seats().any(|seat| roster.peer(seat).may_lack_marks(file));
         if !is_at_rest || !timeout(self.hedge(), question.sample(self, &roster)).await.unwrap_or(false) {
             self.canvass(&question, &[first]).await?;
         }
-        Ok(Some(question.known.into_inner()).filter(|outline| !outline.spilled))
+        Ok(question.known.into_inner())
     }
 
     pub(super) async fn canvass<Q: Question>(&self, question: &Q, groups: &[GroupId]) -> Result<(), Error> {

@@ -10,16 +10,16 @@ use bytes::{BufMut, Bytes, BytesMut};
 use futures::future::{BoxFuture, OptionFuture, pending};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use layout::{Layout, MAX_FILE_SIZE, Piece, Stripe};
+use layout::{Layout, MAX_FILE_SIZE, Piece, Stripe, Width};
 use parking_lot::Mutex;
 use protocol::history::Era;
 use protocol::size::{Outline, Reach, Written};
 use protocol::users::ROOT;
 use protocol::{
-    At, Epoch, FencingToken, FileEvent, FileId, Generation, GroupId, Sabotage, Timestamp, Version, WriterId,
+    At, Epoch, FencingToken, FileId, Generation, GroupId, Sabotage, Timestamp, Truncation, Version, WriterId,
     sabotaged,
 };
-use tokio::sync::{OnceCell, OwnedRwLockWriteGuard, RwLock};
+use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use tokio::time::{Instant, timeout_at};
 
 use crate::data::read;
@@ -27,7 +27,9 @@ use crate::data::read::{Coverage, ReadOptions};
 use crate::data::read_ahead::{ReadAhead, Reader};
 use crate::data::size_query::Surveys;
 use crate::data::watches::Watching;
-use crate::data::write::{Draft, Pinned, Writer};
+use crate::data::width::{Announced, KnownWidth};
+use crate::data::write::{BAR_GRACE, Draft, Pinned, Writer};
+use crate::rpc::deadline::timeout_awake;
 use crate::rpc::peer::READER;
 use crate::rpc::round::Attempts;
 use crate::session::Change;
@@ -96,10 +98,7 @@ struct Shared {
     token: AtomicU64,
     /// How many changes have begun and not succeeded. A guest's never count as succeeded.
     unfinished: AtomicU64,
-    /// Set once the first group knows that the file goes beyond it.
-    spill_noted: OnceCell<()>,
-    /// Whether the first group has ever said so.
-    spill_seen: AtomicBool,
+    width: KnownWidth,
     /// See [`ReadOptions::expects_small_records`].
     has_small_records: AtomicBool,
     /// The latest size seen. Within its generation the file never gets shorter.
@@ -146,8 +145,7 @@ impl File {
             writer: Writer::new(id, WriterId(servers.host().random().into()), generation, after),
             token: AtomicU64::default(),
             unfinished: AtomicU64::default(),
-            spill_noted: OnceCell::new(),
-            spill_seen: AtomicBool::new(false),
+            width: KnownWidth::default(),
             has_small_records: AtomicBool::new(false),
             reach: Mutex::default(),
             unreached: Mutex::default(),
@@ -539,7 +537,7 @@ impl File {
             let survey = self.survey(Route::Direct).shared();
             let reading = self.read_pieces(offset, &mut out[..len]);
             // A read that runs past the end of a small file will need its size, so it asks for both at once.
-            let overruns = (1..end).contains(&known.end) && !self.shared.spill_seen.load(SeqCst);
+            let overruns = (1..end).contains(&known.end) && self.shared.width.seen() == Width::First;
             let coverage = if overruns { alongside(reading, survey.clone()).await? } else { reading.await? };
             if coverage.is_inside(known) {
                 self.refuse_suspect(&coverage, offset..end, out.len(), known)?;
@@ -591,9 +589,9 @@ impl File {
     }
 
     fn is_suspect_in(&self, generation: Generation) -> bool {
-        let Shared { servers, id, layout, spill_seen, .. } = &*self.shared;
-        let groups = if spill_seen.load(SeqCst) { &layout.groups[..] } else { &[layout.first_group()] };
-        servers.suspects_size(groups, *id, generation)
+        let Shared { servers, id, layout, width, .. } = &*self.shared;
+        servers.suspects_size(&layout.groups, *id, generation)
+            && servers.suspects_size(&layout.groups_within(width.seen()), *id, generation)
     }
 
     /// The generation that was begun by the last truncate to `offset` bytes or fewer.
@@ -665,15 +663,33 @@ impl File {
         }
     }
 
-    /// Has the first group note that the file goes beyond it, unless it has already.
-    pub async fn note_spill(&self) -> Result<()> {
-        let Shared { servers, id, layout, spill_noted, .. } = &*self.shared;
-        let note = || servers.announce(vec![(layout.first_group(), *id, FileEvent::Spilled)]);
-        spill_noted.get_or_try_init(note).await.map(drop)
+    /// Has the first group note that the file may reach as far as `end`, unless this client has done so already.
+    pub async fn widen(&self, end: u64) -> Result<()> {
+        let Shared { servers, id, layout, width, .. } = &*self.shared;
+        let wanted = layout.width_for(end);
+        let announce = async {
+            let _turn = width.turn.lock().await;
+            if wanted > width.announced().0 {
+                let known = servers.widen(*id, layout.first_group(), wanted).await?;
+                // The new groups may not have been sent the token either.
+                self.admit_token(Some(known.token)).await?;
+                self.learn_width(wanted, known.cut.filter(|_| !sabotaged(Sabotage::WidenPastCut)));
+            }
+            Ok(())
+        };
+        timeout_awake(servers.options().deadline + BAR_GRACE, announce)
+            .await
+            .unwrap_or(Err(Error::Unavailable))
     }
 
-    pub(crate) fn is_spill_noted(&self) -> bool {
-        self.shared.spill_noted.initialized()
+    /// Takes note of a width that this client, or a guest's mount, has announced, and of the cut that it then heard of.
+    pub fn learn_width(&self, width: Width, cut: Option<Truncation>) {
+        cut.into_iter().for_each(|cut| self.learn(cut.generation, Timestamp::default()));
+        self.shared.width.note_announced((width, cut));
+    }
+
+    pub(crate) fn announced_width(&self) -> Announced {
+        self.shared.width.announced()
     }
 
     fn begin_change(&self) -> Result<Option<Change>> {
@@ -713,15 +729,17 @@ impl File {
             read_ahead.begin_write(chunk.start + u64::from(range.start)..chunk.start + u64::from(range.end));
         // Each record has a deadline of its own, which begins with its turn.
         draft.turn.wait(writer.learnt().0, writer.reach()).await;
+        let end = draft.stripe.chunk.start + u64::from(draft.stripe.range.end);
+        if layout.width_for(end) > self.announced_width().0 {
+            Box::pin(self.widen(end)).await?;
+        }
+        *draft.held_back.cut.lock() = self.announced_width().1;
         let write = async {
             let _writing = OptionFuture::from(self.sole.is_none().then(|| self.shared.writing.read())).await;
             if !draft.stripe.range.is_empty() && servers.suspects_size(&layout.groups, *id, writer.learnt().0)
             {
                 let offset = draft.stripe.chunk.start + u64::from(draft.stripe.range.start);
                 Box::pin(self.refuse_write_at_suspect_end(offset)).await?;
-            }
-            if !self.is_spill_noted() && draft.group != layout.first_group() {
-                self.note_spill().await?;
             }
             let admit = |epoch| async move {
                 layout_check.admit(*id, layout, epoch).await?;
@@ -784,34 +802,41 @@ impl File {
         Ok(outline)
     }
 
-    /// Asks the first group alone, unless the file has gone beyond it.
+    /// Asks the groups within the file's width, until the first names no greater one.
     async fn ask_groups(&self, route: Route, watch: Option<&Watch>) -> Result<Outline> {
-        let Shared { servers, id, layout, spill_seen, .. } = &*self.shared;
+        let Shared { layout, width, .. } = &*self.shared;
         let mut attempts = Attempts::default();
         let watch = watch.as_ref().map(|watch| watch.for_read(self));
         loop {
-            let outline = if spill_seen.load(SeqCst) {
-                Some(self.ask_all(route, watch).await?)
-            } else {
-                servers.outline_if_small(*id, layout.first_group(), watch).await?
+            let asked = width.seen();
+            let outline = match asked {
+                Width::First => {
+                    self.servers().outline_if_small(self.id(), layout.first_group(), watch).await?
+                }
+                _ => self.ask_all(route, &layout.groups_within(asked), watch).await?,
             };
-            match outline {
-                None => spill_seen.store(true, SeqCst),
-                Some(outline) if outline.size().is_some() => return Ok(outline),
-                Some(_) => attempts.pause().await,
+            match outline.size() {
+                _ if outline.width > asked => width.note_seen(outline.width),
+                Some(_) => return Ok(outline),
+                None => attempts.pause().await,
             }
         }
     }
 
-    async fn ask_all(&self, route: Route, watch: Option<Watching<'_>>) -> Result<Outline> {
-        let Shared { servers, id, layout, .. } = &*self.shared;
-        if let (Route::ByProxy, None) = (route, watch) {
-            match servers.outline_by_proxy(*id, layout).await {
+    async fn ask_all(
+        &self,
+        route: Route,
+        groups: &[GroupId],
+        watch: Option<Watching<'_>>,
+    ) -> Result<Outline> {
+        let Shared { servers, id, .. } = &*self.shared;
+        if matches!((route, watch), (Route::ByProxy, None)) && groups.len() > servers.options().proxy_above {
+            match servers.outline_by_proxy(*id, groups).await {
                 Some(outline) => return Ok(outline),
                 None => tracing::debug!(rare = "no proxy answered", file = %id),
             }
         }
-        servers.outline_under(*id, &layout.groups, watch).await
+        servers.outline_under(*id, groups, watch).await
     }
 }
 

@@ -11,5 +11,6 @@ pub(crate) mod rewinds;
 mod settlement;
 pub(crate) mod size_query;
 pub(crate) mod watches;
+pub(crate) mod width;
 pub(crate) mod write;
 pub(crate) mod write_order;

@@ -1,6 +1,6 @@
 //! Sharing the work of finding a file's size.
 //!
-//! A *survey* asks all of a file's groups. Callers in one process share them. In a large cluster so do the nodes
+//! A *survey* asks all the groups that a file has reached. Callers in one process share them. In a large cluster so do the nodes
 //! of a job, through two *proxies* in the file's first group: otherwise each node's open would be a connection
 //! and a message to every server. A caller gets only a survey that began after it asked, so sizes stay exact.
 
@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::future::select_ok;
 use futures::{FutureExt, TryFutureExt};
 use host::Host;
-use layout::Layout;
+use layout::GroupId;
 use parking_lot::Mutex;
 use protocol::FileId;
 use protocol::size::Outline;
@@ -56,10 +56,10 @@ impl Surveys {
 }
 
 impl Servers {
-    /// What all of a file's groups know of its size. `None` if no proxy tells in time.
-    pub(crate) async fn outline_by_proxy(&self, file: FileId, layout: &Layout) -> Option<Outline> {
-        let roster = self.roster(layout.first_group()).ok()?;
-        let ask = |seat| roster.peer(seat).call(Survey { file, groups: layout.groups.clone() }, Bytes::new());
+    /// What a file's groups know of its size. Its first group comes first. `None` if no proxy tells in time.
+    pub(crate) async fn outline_by_proxy(&self, file: FileId, groups: &[GroupId]) -> Option<Outline> {
+        let roster = self.roster(*groups.first()?).ok()?;
+        let ask = |seat| roster.peer(seat).call(Survey { file, groups: groups.to_vec() }, Bytes::new());
         let calls = select_ok(roster.group.code.seats().take(PROXIES).map(|seat| ask(seat).boxed()));
         let patience = PATIENCE.min(self.options().deadline / 4);
         let ((outline, _), _slower) = timeout(patience, calls).await.ok()?.ok()?;

@@ -112,6 +112,8 @@ pub(crate) struct HeldBack {
     /// What the record's requests carry: see [`Write::token`]. A member that refuses it names a higher one, and the next
     /// attempt must be admitted with that.
     pub(crate) token: Mutex<Option<FencingToken>>,
+    /// They carry this too: see [`Write::cut`].
+    pub(crate) cut: Mutex<Option<protocol::Truncation>>,
 }
 
 impl Draft {
@@ -451,9 +453,9 @@ async fn send(
     stagers: Stagers,
 ) -> std::result::Result<Heard, Stop> {
     let (round, acks, deferred) = (Round::new(servers, roster, RETRY), Acks::new(), Deferred::default());
-    let token = *held_back.token.lock();
+    let (token, cut) = (*held_back.token.lock(), *held_back.cut.lock());
     let mut sending =
-        Sending { servers, roster, header, fragments, mode, token, round, acks, stagers, deferred };
+        Sending { servers, roster, header, fragments, mode, token, cut, round, acks, stagers, deferred };
     sending.reach_quorum(held_back).await?;
     let acks = || sending.acks.values();
     let mut heard = Heard {
@@ -479,6 +481,7 @@ struct Sending<'a> {
     fragments: &'a [Bytes],
     mode: WriteMode,
     token: Option<FencingToken>,
+    cut: Option<protocol::Truncation>,
     round: Round<'a, Write>,
     acks: Acks,
     stagers: Stagers,
@@ -585,7 +588,7 @@ impl Sending<'_> {
     fn request(&self, seat: Seat) -> Write {
         let (group, priority) = (self.roster.group.id, self.servers.options().priority);
         let (header, mode, token) = (self.header.clone(), self.mode_for(seat), self.token);
-        Write { group, header, priority, marks: Vec::new(), mode, token }
+        Write { group, header, priority, marks: Vec::new(), mode, token, cut: self.cut }
     }
 
     fn offer(&mut self, seat: Seat) {

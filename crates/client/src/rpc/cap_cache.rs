@@ -18,14 +18,14 @@ pub struct CapCache {
 impl CapCache {
     /// Keeps a capability, in place of an earlier one.
     ///
-    /// Threads ask for passes at the same time, so one from before the file spilled may come last. It must not
+    /// Threads ask for passes at the same time, so one from before the file was widened may come last. It must not
     /// displace the one that another thread's write needs, unless that is growing old, or is
     /// of another descriptor, which may have been closed.
     pub fn keep(&self, capability: Capability) {
         let (mut held, new) = (self.capabilities.write(), &capability.terms);
         let is_better = |Capability { terms: old, .. }: &Capability| {
             let age = Duration::from_nanos(new.expires.0.saturating_sub(old.expires.0));
-            old.grant == new.grant && old.spilled && !new.spilled && age < LIFETIME / 2
+            old.grant == new.grant && old.width > new.width && age < LIFETIME / 2
         };
         if !held.get(&(new.file, new.right)).is_some_and(is_better) {
             held.insert((new.file, new.right), capability);

@@ -109,6 +109,8 @@ impl Handle {
         if right == Right::Read && user != ROOT && only_owner.get() != Some(&user) {
             return None;
         }
+        // The token and the generation are read after this, so that they are no older than its announcement.
+        let (width, cut) = file.announced_width();
         let token = file.token();
         if right == Right::Write {
             watch.check_token(token).ok()?;
@@ -127,9 +129,9 @@ impl Handle {
             let lease = watch.session.lease_vouched_within(state, LIFETIME)?;
             state.grants.issue(lease, watch.descriptor, expires)?
         };
-        let (placement, spilled) = (file.layout().into(), file.is_spill_noted());
+        let placement = file.layout().into();
         let terms =
-            Terms { file: file.id(), right, user, placement, spilled, generation, token, grant, expires };
+            Terms { file: file.id(), right, user, placement, width, cut, generation, token, grant, expires };
         let credential = key.delegate(user, &wire::encode(&patron));
         let claim = credential.claim()?;
         let capability = Capability { signature: key.mac(Terms::CONTEXT, &terms.for_guest(claim)), terms };

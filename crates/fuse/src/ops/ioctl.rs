@@ -100,11 +100,11 @@ impl Volume {
                 self.gate.rises.forget_if(file.node(), || true);
                 Told::Noted
             }
-            Question::Spill => {
+            Question::Widen(end) => {
                 if !file.allows(Right::Write) {
                     return Err(Errno::EBADF.into());
                 }
-                unless_guest_may_end(caller, file.handle.note_spill()).await?;
+                unless_guest_may_end(caller, file.handle.widen(end)).await?;
                 Told::Noted
             }
             Question::Disjoint => {

@@ -68,6 +68,8 @@ pub enum Command {
     ListPeers(std::collections::BTreeMap<ServerId, (protocol::Boot, String)>),
     /// No server can find a majority in a peer list from before the one with this number.
     ForgetPeerLists(u64),
+    /// These bars' files are wider than was known, and have these groups.
+    WidenBars(Vec<(FileId, Generation, Vec<GroupId>)>),
     /// These groups may have lost acknowledged writes: see [`protocol::suspicion`].
     Suspect(Vec<GroupId>),
     /// See [`protocol::cluster::AcceptLosses`].
@@ -118,6 +120,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<DrainError>
         Command::ForgetPeerLists(number) => {
             return super::serving::forget_lists(tables, number).map(|()| None);
         }
+        Command::WidenBars(bars) => cuts::widen(tables, bars)?,
         Command::Suspect(groups) => super::suspicion::declare(tables, &groups)?,
         Command::AcceptLosses => super::suspicion::accept(tables)?,
         Command::Salvage(request) => super::salvage::begin(tables, request)?,

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use layout::GroupId;
 use protocol::cluster::NewEpoch;
 use protocol::{Epoch, FileId, Group, Sabotage, sabotaged};
@@ -22,6 +23,7 @@ const FULL_RETRY: Duration = Duration::from_secs(5);
 /// The second rounds that begin within this time share one new epoch, as when a whole job has died.
 const GATHERING: Duration = Duration::from_millis(100);
 const MAX_FILES_LOGGED: usize = 256;
+const WIDTHS_AT_ONCE: usize = 256;
 /// Each new epoch restarts the group's writes. So over time, fences begin at most one in this interval.
 const FENCING_INTERVAL: Duration = Duration::from_secs(2);
 /// A group that has been quiet may have this many at once, which is three fences.
@@ -98,7 +100,8 @@ impl Service {
             return Ok(());
         }
         let fenced = |&(file, id)| Some((id, file, before.roster.group(id)?.epoch));
-        let fenced: Vec<_> = files.iter().filter_map(fenced).collect();
+        self.learn_groups(&Vec::from_iter(ids.iter().copied()))?;
+        let fenced: Vec<_> = self.within_widths(files).await?.iter().filter_map(fenced).collect();
         loop {
             let roster = self.roster()?;
             ids.iter().filter_map(|&id| roster.group(id)).for_each(|group| self.servers.learn(group.clone()));
@@ -114,6 +117,23 @@ impl Service {
             tracing::warn!(%error, ?files, "locks wait until their last holder's writes are settled");
             sleep(if matches!(error, client::Error::Full) { FULL_RETRY } else { RETRY }).await;
         }
+    }
+
+    /// Leaves out the groups that their files have not reached. The old epochs must have ended. A writer that widens a
+    /// file after that learns of a new epoch, and so checks its lease before it writes.
+    async fn within_widths(&self, files: &[(FileId, GroupId)]) -> Result<Vec<(FileId, GroupId)>, NotLeader> {
+        let mut by_file = BTreeMap::<FileId, BTreeSet<GroupId>>::new();
+        files.iter().for_each(|&(file, group)| _ = by_file.entry(file).or_default().insert(group));
+        let narrow = |(file, mut groups): (FileId, BTreeSet<GroupId>)| async move {
+            let layout = self.leader.peek(|tables| crate::namespace::layout_of(tables, file))?;
+            if let Some(layout) = layout.filter(|it| groups.len() > 1 && groups.contains(&it.first_group()))
+                && let Ok(width) = self.servers.width(file, layout.first_group()).await
+            {
+                groups = layout.groups_within(width).into_iter().filter(|it| groups.contains(it)).collect();
+            }
+            Ok(Vec::from_iter(groups.into_iter().map(|group| (file, group))))
+        };
+        stream::iter(by_file).map(narrow).buffer_unordered(WIDTHS_AT_ONCE).try_concat().await
     }
 
     pub(super) async fn new_epoch(&self, request: NewEpoch) -> Result<Option<Group>, NotLeader> {

@@ -59,6 +59,11 @@ pub fn least_generation(tables: &Tables) -> Result<Generation, Error> {
         .max(history::era(tables)?.base_generation().next()))
 }
 
+/// Whether some group may have lost facts since a file entered this generation. A restore may have forgotten such a loss.
+pub fn predates_suspicion(tables: &Tables, generation: Generation) -> Result<bool, Error> {
+    Ok(generation.next() < least_generation(tables)? || tables.get(FIRST_GENERATION, &())? > Some(generation))
+}
+
 /// Notes that new files will take their ids from this block.
 pub fn note_new_files(tables: &mut Tables, ids: Range<u64>) -> Result<(), Error> {
     amend_each(tables, |suspicion| suspicion.iter_mut().for_each(|it| it.new_files.push(ids.clone())))

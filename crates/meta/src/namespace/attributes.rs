@@ -70,13 +70,13 @@ pub fn set_striping(edit: &mut Edit, call: SetStriping) -> Result<(), Stop> {
     Ok(())
 }
 
-/// The file's groups, if the truncate that a bar is wanted for would be allowed as things stand.
+/// The groups that the file is known to have reached or will reach, if the truncate that a bar is wanted for would be allowed as things stand.
 ///
 /// Permits are recalled before the bar is raised, because it would hold back the buffers that the recall waits for.
 pub fn check_bar(tables: &Tables, call: &RaiseBar) -> Result<Vec<GroupId>, Stop> {
     let (node, changes) =
         (Node::load(tables, call.id)?, Changes { size: Some(call.size), ..Changes::default() });
-    let groups = node.layout()?.groups.clone();
+    let layout = node.layout()?;
     if !sabotaged(Sabotage::TrustCaller) {
         call.caller.may_change(&node.attributes, &changes, call.open_for_writing)?;
     }
@@ -90,7 +90,7 @@ pub fn check_bar(tables: &Tables, call: &RaiseBar) -> Result<Vec<GroupId>, Stop>
     permits::check_truncate(tables, call.id, call.lease)?;
     // The fence comes before the bar, so that nothing of a lapsed writer lands after the cut.
     require(!writers::needs_fence(tables, &node)?, Refusal::Unfenced)?;
-    Ok(groups)
+    Ok(layout.groups_within(sizes::least_width(tables, call.id, layout)?.max(layout.width_for(call.size))))
 }
 
 fn truncate(edit: &mut Edit, file: &Node, call: &SetAttributes, size: u64) -> Result<Generation, Stop> {

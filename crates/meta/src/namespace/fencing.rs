@@ -11,7 +11,7 @@ use protocol::namespace::{Answer, Attributes, BeginWriting, ExcludeWriters};
 use protocol::{FencingToken, FileId, Sabotage, sabotaged, wire};
 use tokio::time::sleep;
 
-use super::{Change, Command, groups_of, writers};
+use super::{Change, Command, layout_of, sizes, writers};
 use crate::{Leader, NotLeader, cluster};
 
 /// A client reports its closes after 100 ms. So the ranks of a job that has just been killed still look live for that long,
@@ -53,8 +53,10 @@ impl Fencing<'_> {
     /// Returns once the file's token is complete, or the file is buried.
     async fn deliver(&self, file: FileId) -> Result<(), NotLeader> {
         while let Some(token) = self.leader.peek(|tables| writers::pending_token(tables, file))? {
-            let groups = self.leader.peek(|tables| groups_of(tables, file))?.unwrap_or_default();
-            if sabotaged(Sabotage::FenceNoWriters) || self.cluster.deliver_token(file, &groups, token).await?
+            let Some(layout) = self.leader.peek(|tables| layout_of(tables, file))? else { break };
+            let width = self.leader.peek(|tables| sizes::least_width(tables, file, &layout))?;
+            if sabotaged(Sabotage::FenceNoWriters)
+                || self.cluster.deliver_token(file, &layout, width, token).await?
             {
                 tracing::info!(rare = "writers fenced", %file, %token, "fenced the writers whose leases have lapsed");
                 self.propose(None, Change::TokenComplete(file, token)).await?;

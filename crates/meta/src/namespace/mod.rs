@@ -253,9 +253,9 @@ pub fn unused_file_ids(tables: &Tables) -> Result<std::ops::Range<u64>, engine::
     Ok(counts.next_inode..counts.block_end)
 }
 
-/// The groups of a regular file, if the tables have it.
-pub fn groups_of(tables: &Tables, file: FileId) -> Result<Option<Vec<layout::GroupId>>, engine::Error> {
-    Ok(tables.get(schema::INODES, &file.0)?.and_then(|node| Some(node.layout().ok()?.groups.clone())))
+/// The layout of a regular file, if the tables have it.
+pub fn layout_of(tables: &Tables, file: FileId) -> Result<Option<layout::Layout>, engine::Error> {
+    Ok(tables.get(schema::INODES, &file.0)?.and_then(|node| node.layout().ok().cloned()))
 }
 
 /// Whether a file's layout was inferred after a restore, so that it may have had other groups before.

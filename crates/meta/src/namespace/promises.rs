@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::schema::Node;
-use super::{Change, Command, Stop, groups_of};
+use super::{Change, Command, Stop, layout_of};
 use crate::{Leader, NotLeader, cluster};
 
 /// By inode.
@@ -194,7 +194,11 @@ impl Reviewer<'_> {
 
     /// How many bytes of a range are stored, if every group of the file can tell.
     async fn stored(&self, file: FileId, range: Range<u64>) -> Result<Option<u64>, NotLeader> {
-        let groups = self.leader.peek(|tables| groups_of(tables, file))?.unwrap_or_default();
+        let groups = self
+            .leader
+            .peek(|tables| layout_of(tables, file))?
+            .map(|it| it.groups_within(it.width_for(range.end)))
+            .unwrap_or_default();
         self.cluster.count_stored(file, &groups, range).await
     }
 }

@@ -8,6 +8,7 @@
 //! truncate makes it again, since its generation outranks every earlier record.
 
 use engine::{Error, Table, Tables};
+use layout::{Layout, Width};
 use protocol::size::{Reach, Written};
 use protocol::{FileId, Generation, Sabotage, sabotaged};
 
@@ -23,6 +24,17 @@ pub fn of_closed(tables: &Tables, file: FileId) -> Result<Option<Written>, Error
     let Some(written) = reported(tables, file)? else { return Ok(None) };
     let may_change = writers::has_any(tables, file)? || cluster::truncate_under_way(tables, file)?.is_some();
     Ok((!may_change).then_some(written))
+}
+
+/// The width with which a bar or a fencing token sets out. The file's first group may name a greater one.
+///
+/// That group may have lost the width if it has been suspect since the file was made or last cut.
+pub fn least_width(tables: &Tables, file: FileId, layout: &Layout) -> Result<Width, Error> {
+    Ok(match reported(tables, file)? {
+        Some(written) => layout.width_for(written.reach.end),
+        None if cluster::predates_suspicion(tables, cluster::generation(tables, file)?)? => Width::All,
+        None => Width::First,
+    })
 }
 
 /// What the file's last cut and its ended writers have left.

@@ -39,6 +39,8 @@ impl Scene {
         let dying = client.create_path("f", OpenOptions::default()).await.unwrap();
         let next = site.client("b").await.open(dying.id()).await.unwrap();
         next.write(0, OLD).await.unwrap();
+        // So that its truncates go to every group.
+        next.widen(layout::MAX_FILE_SIZE).await.unwrap();
         sleep(seconds(5)).await;
         Self { client, dying, next, machine: site.world.node("a"), leader: site.world.node("m0") }
     }

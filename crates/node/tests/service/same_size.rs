@@ -52,10 +52,10 @@ impl Blind {
 /// A writer dies with its record on the way to the servers. That arrives `delay` after the result is first polled.
 async fn kill_writer(site: &Site, scene: &Scene, offset: u64, delay: Duration) -> impl Future<Output = ()> {
     let (machine, servers) = (scene.machine.clone(), SERVERS.map(|name| site.world.node(name)));
-    // The write then needs no round to learn of a truncate, or to say that the file has spilled.
+    // The write then needs no round to learn of a truncate, or to widen the file.
     scene.dying.write(0, OLD).await.unwrap();
     if offset > END {
-        scene.dying.note_spill().await.unwrap();
+        scene.dying.widen(layout::MAX_FILE_SIZE).await.unwrap();
     }
     servers.iter().for_each(|server| site.world.cut(server, &machine));
     let hold_up_record = async {

@@ -39,7 +39,7 @@ pub fn scenario(test: impl AsyncFn(&mut Site)) {
                 engine,
                 key: key(),
             };
-            timeout(seconds(3600), test(&mut site)).await.expect("the scenario got stuck");
+            timeout(seconds(3600), Box::pin(test(&mut site))).await.expect("the scenario got stuck");
         });
         run.outcome.expect("the scenario ran to its end");
     }

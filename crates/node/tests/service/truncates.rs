@@ -130,6 +130,7 @@ fn thousands_of_truncates_that_wait_for_one_group_hold_up_no_other_file() {
         let client = site.client("a").await;
         let wide = (0..4200).map(async |name| create(&client, &name.to_string()).await);
         let wide = futures::future::join_all(wide).await;
+        try_join_all(wide.iter().map(|file| file.widen(layout::MAX_FILE_SIZE))).await.unwrap();
         client
             .set_default_striping(ROOT, Striping { unit: None, count: Some(1), ..Striping::default() })
             .await

@@ -176,14 +176,14 @@ impl Watches {
         })
     }
 
-    /// Call it in the step that stores the event. After a spill, the end must be watched in more groups.
+    /// Call it in the step that stores the event. After a widening, the end must be watched in more groups.
     pub(crate) fn tell_of_event(&mut self, file: FileId, event: &FileEvent) -> Told {
         let file = (file, Kind::ToldAfterwards);
         match event {
             FileEvent::Truncation(cut) => {
                 self.tell(file, (cut.from..u64::MAX, Cause::Truncation), None, |end| Reach::from(cut) > end)
             }
-            FileEvent::Spilled => self.tell(file, (0..0, Cause::Growth), None, |_| true),
+            FileEvent::Widened(_) => self.tell(file, (0..0, Cause::Growth), None, |_| true),
             _ => Told::default(),
         }
     }

@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use engine::Tables;
+use layout::Width;
 use protocol::size::{Outline, Reach};
-use protocol::store::{Cursor, LogEntry};
+use protocol::store::{Cursor, FileState, LogEntry};
 use protocol::{
     Epoch, FileEvent, FileId, Generation, Header, Sabotage, Seats, Timestamp, Truncation, Version, sabotaged,
 };
@@ -26,6 +27,7 @@ impl Shard<'_, '_> {
         let old = self.object(file)?;
         let mut object = old;
         match fact {
+            FileEvent::Truncation(cut) if cut.generation == old.outline.generation => return Ok(()),
             FileEvent::Truncation(cut) => {
                 let outline =
                     Outline { reach: Reach::from(&cut), generation: cut.generation, ..Outline::default() };
@@ -42,10 +44,12 @@ impl Shard<'_, '_> {
                 self.note_bar(file, bar, matches!(fact, FileEvent::Lift(..)))?;
                 object.is_barred = self.has_bar(file)?;
             }
-            FileEvent::Spilled if object.outline.spilled => {}
-            FileEvent::Spilled => {
-                object.outline.spilled = true;
-                object.spill_logged = Some(self.log_fact(file, fact)?);
+            FileEvent::Spilled => return self.note(file, FileEvent::Widened(Width::All)),
+            FileEvent::Widened(width) if width <= old.outline.width => return Ok(()),
+            FileEvent::Widened(width) => {
+                old.width_logged.inspect(|&logged| self.unlog(logged));
+                object.outline.width = width;
+                object.width_logged = Some(self.log_fact(file, fact)?);
             }
             FileEvent::Unwritten(unwritten) => {
                 self.note_unwritten(file, unwritten)?;
@@ -63,6 +67,17 @@ impl Shard<'_, '_> {
         }
         self.put_object(file, old, object);
         Ok(())
+    }
+
+    /// What the acknowledgement of a fact says about its file.
+    pub(crate) fn state_after(&self, file: FileId, fact: FileEvent) -> Result<FileState> {
+        let outline = self.object(file)?.outline;
+        Ok(match fact {
+            FileEvent::Widened(_) => {
+                FileState { outline, cut: self.last_cut(file)?, token: self.token(file)? }
+            }
+            _ => FileState { outline, ..FileState::default() },
+        })
     }
 
     fn put_object(&mut self, file: FileId, old: Object, new: Object) {

@@ -18,10 +18,12 @@ impl Shard<'_, '_> {
             || is_buried(self.tables, header.file)?)
     }
 
-    /// The same for a fact. `growth` is for [`FileEvent::Spilled`], which precedes a write.
+    /// The same for a fact. `growth` is for [`FileEvent::Widened`], which precedes a write.
     pub(crate) fn has_room_to_note(&self, file: FileId, fact: FileEvent, growth: Growth) -> Result<bool> {
         let has_room = match fact {
-            FileEvent::Spilled => self.tables.has_room(growth) || self.object(file)?.outline.spilled,
+            FileEvent::Widened(width) => {
+                self.tables.has_room(growth) || self.object(file)?.outline.width >= width
+            }
             // A dead client may have had any number of files open. Their locks wait for room, or for their deletion.
             // A later epoch adds no row, but thousands of rewritten ones take as much room until they are indexed.
             FileEvent::Settled(epoch) => {

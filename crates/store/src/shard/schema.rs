@@ -244,7 +244,7 @@ pub(crate) struct Logged {
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Object {
     pub(super) outline: Outline,
-    pub(super) spill_logged: Option<Cursor>,
+    pub(super) width_logged: Option<Cursor>,
     /// The latest [`protocol::FileEvent::Settled`], and its place in the log.
     pub(super) settled: Option<(Epoch, Cursor)>,
     /// The latest settled epoch of which this member has been found with no unmarked record. It is never passed on.
@@ -258,7 +258,7 @@ pub(super) struct Object {
 impl Object {
     /// The places of its facts in the log.
     pub(super) fn log_entries(self) -> impl Iterator<Item = Cursor> {
-        self.spill_logged.into_iter().chain(self.settled.map(|(_, logged)| logged))
+        self.width_logged.into_iter().chain(self.settled.map(|(_, logged)| logged))
     }
 }
 

@@ -146,7 +146,7 @@ impl Shard<'_, '_> {
                     standing,
                     is_unsure: false,
                     reach: None,
-                    spilled: outline.spilled,
+                    width: outline.width,
                     token: self.token(file)?,
                 });
             };
@@ -156,7 +156,7 @@ impl Shard<'_, '_> {
             standing,
             is_unsure: false,
             reach: Some(reach),
-            spilled: outline.spilled,
+            width: outline.width,
             token: self.token(file)?,
         })
     }

@@ -260,7 +260,7 @@ impl Server {
         let has_outlived_copies = self.seats.lock().has_outlived_copies();
         let page = self.in_epoch(at, |member, shard| {
             let page = match &from {
-                Start::LogEntry(cursor) if *member.term.news[seat.index()].borrow() <= *cursor => {
+                Start::LogEntry(cursor) if member.term.news[seat.index()] <= *cursor => {
                     page_of(shard, seat, &Start::Log(shard.head()?), member.word(), member.trust())
                 }
                 Start::Unmarked(Some(after)) if member.check(after).is_err() => {
@@ -311,6 +311,6 @@ impl Member {
     /// Notes how far a peer has read, and returns the place to watch for more.
     fn note_collected(&mut self, peer: Seat, cursor: Cursor) -> Answer<&tokio::sync::watch::Sender<Cursor>> {
         *self.term.collected.get_mut(peer.index()).ok_or(Refusal::Invalid("no such seat".into()))? = cursor;
-        Ok(&self.term.news[peer.index()])
+        Ok(&self.term.urgent_news[peer.index()])
     }
 }

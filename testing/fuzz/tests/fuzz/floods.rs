@@ -17,7 +17,7 @@ fn a_request_with_too_many_items_is_refused_as_a_whole() {
         let (group, file) = (site.group(), site.scratch.id());
         let link = Link::new(&site.host, &group.members[0].address, Service::Store, key().into());
         let measure = Measure { file, groups: vec![group.at(); 1_000_000] };
-        let announce = Announce(vec![(group.at(), file, FileEvent::Spilled); 200_000]);
+        let announce = Announce(vec![(group.at(), file, FileEvent::Widened(layout::Width::All)); 200_000]);
         for body in [Request::from(measure), announce.into()] {
             let request = Envelope { to: group.members[0].server, user: 0, body };
             let reply = link.call(Message::new(wire::encode(&request))).await.expect("it answers");
@@ -46,6 +46,7 @@ fn a_pile_of_unfinished_writes_is_settled_and_never_sent() {
                 marks: Vec::new(),
                 mode: WriteMode::Unconditional,
                 token: Some(Default::default()),
+                cut: None,
             };
             ask_one(&site, write, vec![stripe.encode(&[7])[0].clone()]).await.expect("it is stored");
         }

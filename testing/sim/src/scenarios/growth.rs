@@ -18,7 +18,7 @@ pub(crate) fn plan(dice: &Dice) -> Plan {
 /// Writes from `start` to the end of the span, while the first chunk's group is out of reach. Then the machine dies.
 async fn die_in_write(cluster: &Cluster, writer: &Worker, start: u64) {
     let (machine, file) = (cluster.world.node("writer"), writer.open.as_ref().expect("it is open"));
-    file.note_spill().await.expect("all is well");
+    file.widen(layout::MAX_FILE_SIZE).await.expect("all is well");
     let group =
         writer.client.servers().group(file.layout().piece_at(start).group).expect("it came with the open");
     let mut members = servers(cluster);

@@ -46,3 +46,4 @@ pub(crate) mod stragglers;
 pub(crate) mod times;
 pub(crate) mod voters;
 pub(crate) mod watches;
+pub(crate) mod widths;

@@ -1,4 +1,4 @@
-//! Truncates, from their bar until their cut is complete in every group of their file.
+//! Truncates, from their bar until their cut is complete in every group that their file has reached.
 //!
 //! ```text
 //!                   truncate                    delivered
@@ -110,6 +110,17 @@ pub fn raise(
         let step = Step::WriteBarrier { leadership: stamp.leadership, patience };
         tables.put(BARS, &file.0, &Numbers { issued: generation, ..numbers });
         tables.put(CUTS, &file.0, &Pending { groups, generation, size, step });
+    }
+    Ok(())
+}
+
+/// Has those of these bars that still stand go to more groups. So their cuts or lifts will too.
+pub fn widen(tables: &mut Tables, bars: Vec<(FileId, Generation, Vec<GroupId>)>) -> Result<(), Error> {
+    for (file, generation, groups) in bars {
+        let stands = |pending: &Pending| pending.bar(file).is_some_and(|bar| bar.generation == generation);
+        if let Some(pending) = tables.get(CUTS, &file.0)?.filter(stands) {
+            tables.put(CUTS, &file.0, &Pending { groups, ..pending });
+        }
     }
     Ok(())
 }

@@ -4,8 +4,11 @@
 //! until it is complete or its file is buried. A bar gets one attempt and is then lifted, so that a group which is down
 //! does not stop the file's writes to the others. Files with the same groups travel together; others do not wait for them.
 //!
+//! A bar goes to the groups that its file is known to have reached. If the first names a greater width, the wider list is
+//! committed, and the bar goes out again: see [`FileEvent::Widened`].
+//!
 //! Old copies of all the voters can be put back without the service knowing. It must then not lift a bar whose cut it has
-//! forgotten. So no cut is sent until one group of the file, the *anchor*, has a stamp from after its commit. And a leader
+//! forgotten. So no cut is sent until the file's first group, the *anchor*, has a stamp from after its commit. And a leader
 //! sends nothing for a file until the anchor has taken its own stamp, which the anchor's members refuse if it has forgotten theirs.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,19 +17,20 @@ use std::time::Duration;
 use engine::{Error, Tables};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use layout::GroupId;
+use layout::{GroupId, Layout, Width};
 use protocol::history::Stamp;
 use protocol::namespace::{Answer, Refusal};
-use protocol::{FencingToken, FileEvent, FileId, Generation};
+use protocol::store::FileState;
+use protocol::{FencingToken, FileEvent, FileId, Generation, Sabotage, sabotaged};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::bars::Bars;
 use super::cuts;
 use super::cuts::{Pending, Step};
-use crate::NotLeader;
 use crate::cluster::tables::CUTS;
 use crate::cluster::{Command, Service};
 use crate::rollback::history;
+use crate::{NotLeader, namespace};
 
 /// The most files with the same groups whose cuts are in flight. A limit on all files together could be used up
 /// by those of a group that is down.
@@ -135,18 +139,42 @@ impl Service {
     /// Makes one attempt, and gives back the files.
     async fn deliver(&self, parcel: Parcel) -> Result<Vec<FileId>, NotLeader> {
         self.learn_groups(&parcel.groups)?;
-        let (mut bars, mut ends) = (Vec::new(), Vec::new());
-        for &(file, Pending { generation, step, .. }) in &parcel.steps {
+        let (mut bars, mut ends, mut widenings) = (Vec::new(), Vec::new(), Vec::new());
+        for &(file, Pending { generation, size, step, .. }) in &parcel.steps {
             match step {
-                Step::WriteBarrier { patience, .. } => bars.push((file, generation, patience)),
+                Step::WriteBarrier { patience, .. } => {
+                    let layout = self.leader.peek(|tables| namespace::layout_of(tables, file))?;
+                    // A group that lies within the file's size must get every later cut, because readers take its holes for zeros.
+                    let width =
+                        layout.as_ref().map(|it| it.width_for(size)).filter(|&width| width > Width::First);
+                    widenings.extend(
+                        width
+                            .zip(layout.as_ref())
+                            .map(|(width, it)| (it.first_group(), file, FileEvent::Widened(width))),
+                    );
+                    bars.push((file, generation, patience, layout));
+                }
                 Step::Truncation | Step::Lift(_) => ends.push((file, generation)),
             }
         }
-        match self.send(&parcel).await {
-            Ok(()) => {
-                for (file, generation, patience) in bars {
+        match self.send(&parcel, widenings).await {
+            Ok(states) => {
+                let mut wider = Vec::new();
+                for (file, generation, patience, layout) in bars {
+                    let reached =
+                        layout.zip(states.get(&file)).map(|(layout, it)| it.outline.groups_reached(&layout));
+                    if let Some(groups) = reached
+                        .filter(|it| it.len() > parcel.groups.len() && !sabotaged(Sabotage::IgnoreWidth))
+                    {
+                        wider.push((file, generation, groups));
+                        continue;
+                    }
                     tracing::debug!(rare = "bar complete", %file, %generation);
                     self.bars.lock().complete.insert(file, (generation, Instant::now() + patience));
+                }
+                if !wider.is_empty() {
+                    tracing::debug!(rare = "bar widened", files = wider.len());
+                    self.leader.propose(None, Command::WidenBars(wider)).await?;
                 }
                 if !ends.is_empty() {
                     self.leader.propose(None, Command::Delivered(ends)).await?;
@@ -155,7 +183,7 @@ impl Service {
             Err(error) => {
                 tracing::debug!(rare = "cut sent again", %error, files = parcel.steps.len());
                 if !bars.is_empty() {
-                    self.lift(bars.into_iter().map(|(file, generation, _)| (file, generation)).collect())
+                    self.lift(bars.into_iter().map(|(file, generation, ..)| (file, generation)).collect())
                         .await?;
                 }
                 sleep(RETRY).await;
@@ -164,7 +192,11 @@ impl Service {
         Ok(parcel.steps.into_iter().map(|(file, _)| file).collect())
     }
 
-    async fn send(&self, Parcel { stamp, groups, steps }: &Parcel) -> client::Result<()> {
+    async fn send(
+        &self,
+        Parcel { stamp, groups, steps }: &Parcel,
+        widenings: Vec<(GroupId, FileId, FileEvent)>,
+    ) -> client::Result<BTreeMap<FileId, FileState>> {
         let has_cut = steps.iter().any(|(_, pending)| pending.step == Step::Truncation);
         if let Some((&anchor, &(file, _))) = groups.first().zip(steps.first())
             && (has_cut || !self.bars.lock().stamped.contains(&anchor))
@@ -179,20 +211,29 @@ impl Service {
         }
         let facts =
             steps.iter().flat_map(|(file, pending)| groups.iter().map(|&id| (id, *file, pending.fact())));
-        self.servers.deliver(*stamp, facts.collect()).await
+        self.servers.deliver(*stamp, facts.chain(widenings).collect()).await
     }
 
     /// Makes one attempt to make a file's fencing token complete in its groups. Returns whether it succeeded.
     pub async fn deliver_token(
         &self,
         file: FileId,
-        groups: &[GroupId],
+        layout: &Layout,
+        least: Width,
         token: FencingToken,
     ) -> Result<bool, NotLeader> {
-        self.learn_groups(groups)?;
-        let facts = groups.iter().map(|&group| (group, file, FileEvent::Fenced(token))).collect();
-        let Err(error) = self.servers.deliver(self.leader.peek(history::stamp)?, facts).await else {
-            return Ok(true);
+        let mut groups = layout.groups_within(least);
+        let error = loop {
+            self.learn_groups(&groups)?;
+            let facts = groups.iter().map(|&group| (group, file, FileEvent::Fenced(token))).collect();
+            let reached = match self.servers.deliver(self.leader.peek(history::stamp)?, facts).await {
+                Ok(mut states) => states.remove(&file).unwrap_or_default().outline.groups_reached(layout),
+                Err(error) => break error,
+            };
+            if reached.len() <= groups.len() {
+                return Ok(true);
+            }
+            groups = reached;
         };
         tracing::warn!(%error, %file, "an open or a truncate waits until the file's lapsed writers are fenced");
         sleep(RETRY).await;

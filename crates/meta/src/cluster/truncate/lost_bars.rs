@@ -82,9 +82,9 @@ impl Service {
         let roster = self.roster()?;
         let predates_layout = Era::of_generation(bar) < self.leader.era()
             && self.leader.peek(|tables| namespace::is_salvaged(tables, file))?;
-        let known = self.leader.peek(|tables| namespace::groups_of(tables, file))?;
+        let known = self.leader.peek(|tables| namespace::layout_of(tables, file))?;
         let groups = match known.filter(|_| !predates_layout) {
-            Some(groups) => groups,
+            Some(layout) => layout.groups,
             // The file is newer than the restored metadata, so it may be in any group.
             None if roster.unreported == 0 => roster.groups.iter().map(|group| group.id).collect(),
             None => return Ok(()),
@@ -99,7 +99,7 @@ impl Service {
             self.servers
                 .deliver(stamp, groups.iter().map(|&id| (id, file, fact)).collect())
                 .await
-                .map(|()| fact)
+                .map(|_| fact)
         };
         match end.await {
             Ok(fact) => tracing::info!(%file, ?fact, "ended a truncate that servers were still waiting for"),

@@ -136,6 +136,7 @@ impl Guest {
             marks: vec![],
             mode,
             token: Some(Default::default()),
+            cut: None,
         };
         self.call(seat, write, header.stripe.encode(&[0; 100]).swap_remove(seat.index())).await
     }
@@ -270,7 +271,9 @@ async fn a_reader_can_change_nothing() {
         DENIED
     );
     assert_eq!(
-        guest.refusal(Announce(vec![(guest.group.at(), guest.file(), FileEvent::Spilled)])).await,
+        guest
+            .refusal(Announce(vec![(guest.group.at(), guest.file(), FileEvent::Widened(layout::Width::All))]))
+            .await,
         DENIED
     );
     guest.pass.capability.terms.right = Right::Write;
@@ -300,7 +303,8 @@ async fn no_record_of_a_guest_stops_the_writes_of_the_preload_library() {
     let servers = client::Servers::new(&Host::real(), key(&guest.site.cluster).into(), Default::default());
     for (seat, fragment) in guest.group.code.seats().zip(header.stripe.encode(&[1; 100])) {
         let (priority, mode) = (Priority::Client, WriteMode::Unconditional);
-        let write = Write { group, header: header.clone(), priority, marks: vec![], mode, token: None };
+        let write =
+            Write { group, header: header.clone(), priority, marks: vec![], mode, token: None, cut: None };
         servers.ask(&guest.group, seat, write, fragment).await.unwrap();
     }
     overwrite();
@@ -367,6 +371,7 @@ async fn a_guest_cannot_disturb_a_group() {
                 marks: vec![],
                 mode: WriteMode::Unconditional,
                 token: Some(Default::default()),
+                cut: None,
             })
             .await,
         guest.refusal(Measure { file: guest.file(), groups: vec![at; 2] }).await,

@@ -80,7 +80,7 @@ impl User {
 
     /// Gets a capability that is good beyond the first group.
     fn spill(&mut self) {
-        ask(&self.file, Question::Spill).unwrap();
+        ask(&self.file, Question::Widen(layout::MAX_FILE_SIZE)).unwrap();
         let Terms { user, right, .. } = self.pass.capability.terms;
         let Ok(Told::Pass(pass)) = as_user(user, || ask(&self.file, Question::Pass(right))) else { panic!() };
         self.pass = pass;
@@ -153,6 +153,7 @@ impl User {
             marks: vec![],
             mode: WriteMode::Unconditional,
             token: Some(Default::default()),
+            cut: None,
         };
         let fragment = header.stripe.encode(&vec![byte; header.range().len()]).swap_remove(seat.index());
         self.call(seat, write, fragment).await
