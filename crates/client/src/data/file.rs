@@ -504,6 +504,13 @@ impl File {
         Ok(out.len())
     }
 
+    /// The bytes of a small read, if read-ahead has them and nothing must be waited for.
+    pub(crate) fn read_at_once(&self, range: &Range<u64>) -> Option<Bytes> {
+        let bytes = self.reader.as_ref()?.read_at_once(self, range)?;
+        self.check_layout().now_or_never()?.ok()?;
+        self.guard.as_ref()?.admit_read().now_or_never()?.ok().map(|()| bytes)
+    }
+
     /// Exactly `len` bytes, if read-ahead has them.
     async fn read_prefetched(&self, offset: u64, len: usize) -> Result<Option<Vec<Bytes>>> {
         let Some(reader) = &self.reader else { return Ok(None) };

@@ -323,6 +323,11 @@ impl Filesystem for Dispatcher {
         let length = length as usize;
         // Only reads for the page cache have no owner.
         if owner.is_some() {
+            let _entered = self.runtime.enter();
+            if let Some(bytes) = self.volume.files.get(file).ok().and_then(|it| it.handle.read_at_once(offset, length)) {
+                self.volume.trails.caller(request);
+                return reply.data(&bytes);
+            }
             return self.answer_question(("read", node, request), reply, async move |volume, _| volume.read(file, offset, length).await);
         }
         self.answer(("read", node, request), reply, async move |volume, caller| {

@@ -91,6 +91,13 @@ impl Blocks {
         Some(parts)
     }
 
+    /// The bytes of a read, if they need no wait, and leave some of their block unread.
+    pub(super) fn at_once(&self, read: &Range<u64>, now: Duration) -> Option<Bytes> {
+        self.part_at(read.start)
+            .filter(|part| read.end < part.range.end && !part.has_expired(now))?
+            .at_once(read)
+    }
+
     /// Drops these bytes, whether they are here or on their way.
     pub(super) fn evict(&mut self, range: &Range<u64>) {
         while !range.is_empty()
@@ -182,6 +189,10 @@ impl Part {
         now >= self.block.expires && !sabotaged(Sabotage::ReadAfterLease)
     }
 
+    fn at_once(&self, read: &Range<u64>) -> Option<Bytes> {
+        Some(self.share_of(read, self.block.fetched.peek()?.as_ref().filter(|it| it.began.is_empty())?))
+    }
+
     fn share_of(&self, read: &Range<u64>, fetched: &Fetched) -> Bytes {
         let within =
             |offset: u64| (offset.clamp(self.range.start, self.range.end) - self.block.start) as usize;
@@ -191,11 +202,7 @@ impl Part {
 
 /// The bytes of a read, from [`Blocks::take`]. `None` if any block could not be fetched, or may be stale.
 pub(super) async fn bytes(parts: &[Part], read: &Range<u64>) -> Option<Vec<Bytes>> {
-    let at_hand = parts.iter().map(|part| {
-        let fetched = part.block.fetched.peek()?.as_ref().filter(|it| it.began.is_empty())?;
-        Some(part.share_of(read, fetched))
-    });
-    match at_hand.collect() {
+    match parts.iter().map(|part| part.at_once(read)).collect() {
         None => Box::pin(await_bytes(parts, read)).await,
         bytes => bytes,
     }

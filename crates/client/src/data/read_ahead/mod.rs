@@ -35,6 +35,8 @@ use crate::{Cache, Cause, File};
 
 /// A larger call is spread over enough servers as it is.
 const CALL_MAX: u64 = 4 << 20;
+/// A reader of small calls moves its window on at least once in this many bytes.
+const FETCH_STEP: u64 = 256 << 10;
 /// How often the blocks and windows that are out of use are given back.
 const TIDY_INTERVAL: Duration = Duration::from_millis(400);
 
@@ -120,6 +122,19 @@ impl State {
 }
 
 impl Reader {
+    /// Answers a small read that lies inside a block, with no future. It declines now and then, so that [`Self::read`] can
+    /// fetch further.
+    pub(crate) fn read_at_once(&self, file: &File, read: &Range<u64>) -> Option<Bytes> {
+        if read.start / FETCH_STEP != read.end / FETCH_STEP {
+            return None;
+        }
+        let state = &mut *self.read_ahead.0.lock();
+        let now = file.servers().host().uptime();
+        let bytes = state.blocks.at_once(read, now)?;
+        state.runs.get_mut(&self.id)?.advance(read, now);
+        Some(bytes)
+    }
+
     /// Takes note of a read, and answers it if its bytes were fetched ahead. Otherwise the caller must read them.
     pub(crate) async fn read(&self, file: &File, offset: u64, len: usize) -> Option<Vec<Bytes>> {
         let read = offset..offset.checked_add(len as u64)?;

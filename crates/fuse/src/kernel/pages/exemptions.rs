@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use client::{Cache, Cause, Watch};
-use fuser::INodeNo;
+use fuser::{Errno, INodeNo};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -21,6 +21,7 @@ use protocol::watch::Kind;
 use tokio::sync::watch;
 
 use super::fanotify;
+use crate::caller::blocking_pool;
 use crate::caller::descriptors::{apart_with, finish};
 use crate::caller::last_request::Caller;
 use crate::kernel::inodes::file_of;
@@ -91,7 +92,7 @@ impl Volume {
                 Arc::new(Ender { exemptions: volume.gate.exemptions.clone(), beginning: Default::default() });
             let watch =
                 volume.client.servers().watcher().watch(file_of(node), Kind::ToldAfterwards, ender.clone());
-            let _already_logged = volume.exempt((group, node), (&watch, &ender), endings).await;
+            let _stays_gated = volume.exempt((group, node), (&watch, &ender), endings).await;
             ender.exemptions.end(node);
             drop(watch);
         }))
@@ -118,7 +119,10 @@ impl Volume {
         let has_ended = |endings: &watch::Receiver<u64>| endings.has_changed().unwrap_or(true);
         if !has_ended(&endings) {
             let exempt = move || alias.pinned(|path| fanotify::exempt(group, path));
-            self.await_alias(caller, move || finish(apart_with(group, exempt)?)).await?;
+            // It fails if the node has just been closed. A time limit would not stop it from taking effect later.
+            let exempted =
+                blocking_pool::require(caller.uid, Duration::MAX, move || finish(apart_with(group, exempt)?));
+            exempted.await?.map_err(Errno::from)?;
         }
         if has_ended(&endings) {
             ender.exemptions.end_all();
