@@ -131,6 +131,7 @@ impl Mount {
             no_block_device: self.no_block_device,
             no_read_gate: self.no_read_gate,
             ignore_syncfs: self.ignore_syncfs,
+            is_never_suspended: self.trust_clocks,
             no_capabilities: self.no_capabilities,
         };
         let mount = fuse::mount(client.clone(), &self.dir, options)?;

@@ -33,4 +33,4 @@ pub use protocol::namespace;
 pub use rpc::cap_cache::CapCache;
 pub use rpc::peer::RpcError;
 pub use rpc::servers::{Contact, Options, Servers};
-pub use session::{AppendTurn, Buffering, Handle, InodeLeases, LockHolder, Running, Sequel};
+pub use session::{AppendTurn, Buffering, Handle, InodeLeases, LockHolder, NameCache, Running, Sequel};

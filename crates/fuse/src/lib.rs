@@ -51,6 +51,8 @@ pub struct Options {
     pub no_read_gate: bool,
     /// Buffers writes even if `syncfs` and `sync` do not reach the mount, and so return without waiting for them.
     pub ignore_syncfs: bool,
+    /// Lets the kernel keep attributes even if this machine could be suspended, which stops their time-outs.
+    pub is_never_suspended: bool,
 }
 
 /// Why a mount, or a question put to one, failed.

@@ -99,6 +99,8 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
         let kill = killer.upgrade().map(|volume| async move { volume.kill_lock_holder(holder).await });
         OptionFuture::from(kill).map(Option::unwrap_or_default).boxed()
     });
+    let cacher = Arc::downgrade(&volume);
+    volume.client.name_cache().enable(Box::new(move |inodes| cacher.upgrade()?.drop_cached(inodes)));
     let recalled = Arc::downgrade(&volume);
     volume.client.watch_recalls(move |recall| {
         let volume = recalled.upgrade();

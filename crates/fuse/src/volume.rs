@@ -15,10 +15,9 @@ use crate::kernel::aliases::Aliases;
 use crate::kernel::append::pieces::Turns;
 use crate::kernel::append::placement::WHOLE_APPEND_MAX;
 use crate::kernel::dentry::directories::Directories;
-use crate::kernel::dentry::invalidation::Told;
+use crate::kernel::dentry::lifetimes::Lifetimes;
 use crate::kernel::dentry::modes::Rights;
 use crate::kernel::dentry::moves::Sightings;
-use crate::kernel::dentry::prefetch::Routes;
 use crate::kernel::dentry::rename_flush::Publications;
 use crate::kernel::early_answers::HeldCalls;
 use crate::kernel::inodes::Inodes;
@@ -93,8 +92,7 @@ pub(crate) struct Volume {
     pub recodings: Arc<crate::recoding::Jobs>,
     pub trails: Trails,
     pub recent_users: RecentUsers,
-    pub routes: Routes,
-    pub told: Told,
+    pub lifetimes: Lifetimes,
     pub writes: Budget,
     pub reads: Budget,
     pub parked: Budget,
@@ -140,8 +138,7 @@ impl Volume {
             recodings: Arc::default(),
             trails: Trails::default(),
             recent_users: RecentUsers::default(),
-            routes: Routes::new(mount_point),
-            told: Told::default(),
+            lifetimes: Lifetimes::new(options),
             writes: Budget::shrinking(WRITE_BUDGET, FULL_SHARES),
             reads: Budget::shrinking(READ_BUDGET, FULL_SHARES),
             writebacks: PerUser::new(WRITEBACKS),

@@ -137,7 +137,7 @@ impl LeaderServices {
                 self.cluster.handle(id, request).await
             }
             Request::Namespace(caller, request) => {
-                self.count(request.name());
+                self.count(request.counted_name());
                 self.context.count_user(caller.uid);
                 if !self.is_formatted() {
                     drop(self.formatted.subscribe().wait_for(|formatted| *formatted).await);

@@ -140,6 +140,14 @@ rules! {
     WidenUnderBar,
     /// A bar is complete although the file's first group has named a greater width.
     IgnoreWidth,
+    /// A change is committed before the clients that cache its inodes have dropped them.
+    ChangeBeforeRecall,
+    /// An inode is leased to a cache between a change's admission and its commit.
+    CacheDuringChange,
+    /// A cache answers with neither a term nor a confirmation.
+    CacheWithoutTerm,
+    /// A new leader does not wait for the terms that earlier ones gave to caches.
+    ForgetCachesAtElection,
     /// A file is deleted with its last name, though it is open.
     DeleteOpenFiles,
     /// The metadata service seats an odd number of voters, and trusts those that have restarted.

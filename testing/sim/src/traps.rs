@@ -153,6 +153,13 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         Sabotage::WriteUnderBar => {
             stage(seed, Tracing::Off, late_calls::plan, late_calls::truncate_after_death)
         }
+        Sabotage::ChangeBeforeRecall
+        | Sabotage::CacheDuringChange
+        | Sabotage::CacheWithoutTerm
+        | Sabotage::ForgetCachesAtElection => {
+            use crate::scenarios::name_caches;
+            stage(seed, Tracing::Off, name_caches::plan, name_caches::changes_beside_a_silent_holder)
+        }
         Sabotage::MoveBeforeClaims => {
             use crate::scenarios::moves;
             stage(seed, Tracing::Off, moves::plan, moves::claim_comes_late)

@@ -144,6 +144,7 @@ impl Workload {
         let workload = self.clone();
         host.detach(async move {
             let client = connecting.await;
+            client.name_cache().enable(Box::new(|_| None));
             let worker = || Worker::new(&workload, client.clone(), number);
             join_all(bells.into_iter().map(|bell| worker().work(bell))).await;
             // A mount outlives its applications, and so do its lease and its unsent marks.
@@ -323,6 +324,10 @@ impl Worker {
                     true => self.perform_buffered(deed, &dice).await,
                     false => self.perform(deed, &dice).await,
                 };
+                // So that a cached name is often there to go stale.
+                if outcome.is_some() && self.workload.0.plan.deeds.iter().any(|it| it.1 == Deed::Lookup) {
+                    self.lookup("a").await;
+                }
                 if outcome.is_none() && dice.chance(0.3) {
                     self.open = None;
                 }

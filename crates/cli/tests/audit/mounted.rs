@@ -192,11 +192,12 @@ fn faults_that_overlap_at_random_break_no_promise_as_root() -> Result<()> {
     storm_for(Duration::from_secs(60 * setting("MINUTES", 10)?))
 }
 
-/// Begins rounds for this long. `SERVERS`, `CODE` and `SEED` may be set, and `BUFFERED=1` mounts with `--buffered`.
+/// Begins rounds for this long. `SERVERS`, `CODE` and `SEED` may be set, and `BUFFERED=1` and `TRUST_CLOCKS=1` mount with those flags.
 fn storm_for(time: Duration) -> Result<()> {
     let (servers, seed) = (setting("SERVERS", 12)?, setting("SEED", rand::random())?);
     let mut plan = Plan { code: env::var("CODE").ok(), ..plan(servers as usize, "4s") };
     plan.mount_flags.extend((setting("BUFFERED", 0)? == 1).then(|| "--buffered".into()));
+    plan.mount_flags.extend((setting("TRUST_CLOCKS", 0)? == 1).then(|| "--trust-clocks".into()));
     let hearing = Hearing::open(plan, Hardware { links: true, disks: Some(2 << 30) })?;
     hearing.note(format!("seed {seed}, in {}", hearing.trial.cluster.dir().display()));
     let (mut storm, end) = (Storm::new(&hearing, seed), Instant::now() + time);

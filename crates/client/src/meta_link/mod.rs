@@ -130,6 +130,19 @@ impl MetaLink {
     }
 
     async fn request<T: DeserializeOwned>(&self, request: Request) -> Result<T, MetaError> {
+        Ok(wire::decode(&self.send(request).await?)?)
+    }
+
+    /// Like [`Self::call_as`], but gives the reply as it was encoded.
+    pub(crate) async fn send_as(
+        &self,
+        caller: &Credentials,
+        request: namespace::Request,
+    ) -> Result<Bytes, MetaError> {
+        self.send(Request::Namespace(caller.clone(), request)).await
+    }
+
+    async fn send(&self, request: Request) -> Result<Bytes, MetaError> {
         let delivery = async {
             let _permit = match &request {
                 Request::Namespace(caller, _) if !caller.is_root() => {
@@ -140,7 +153,7 @@ impl MetaLink {
             let slot = self.shared.slots.take();
             self.deliver(Question::Call(slot.id(), request)).await
         };
-        Ok(wire::decode(&self.in_time(delivery).await??)?)
+        self.in_time(delivery).await?
     }
 
     /// Gives up on something that waits for the service, at this link's deadline.

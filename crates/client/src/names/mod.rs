@@ -1,6 +1,6 @@
 //! The file system as a library: what a mount, the benchmark and the simulator all call.
 //!
-//! Calls go by inode, as the kernel's do. No name or attribute is cached. A client acts as root, and
+//! Calls go by inode, as the kernel's do. Every answer is exact, even from the [`NameCache`]. A client acts as root, and
 //! [`Client::as_user`] gives a view whose changes and opens the service judges as another user's.
 
 mod attributes;
@@ -22,7 +22,8 @@ use host::{Host, Task};
 use parking_lot::Mutex;
 use protocol::FileId;
 use protocol::namespace::{Answer, Credentials, Refusal, Request};
-use protocol::wire::Call;
+use protocol::wire::{self, Call};
+use serde::de::DeserializeOwned;
 use transport::{ClusterKey, Credential};
 
 pub use attributes::Stripes;
@@ -31,7 +32,7 @@ pub use publishing::Publication;
 pub use truncate::Movers;
 
 use crate::session::Session;
-use crate::{Liveness, LockHolder, MetaLink, Options, Result, Servers};
+use crate::{Liveness, LockHolder, MetaError, MetaLink, NameCache, Options, Result, Servers};
 
 /// A cheap handle on a file system. Its lease lasts for as long as any clone or open file does.
 #[derive(Clone)]
@@ -149,10 +150,23 @@ impl Client {
         &self.0.session
     }
 
-    async fn ask<T>(&self, call: impl Call<Request = Request, Reply = Answer<T>>) -> Result<T> {
+    /// The cache of names and attributes. It is off until it is [enabled](NameCache::enable).
+    pub fn name_cache(&self) -> &NameCache {
+        &self.0.session.name_cache
+    }
+
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        call: impl Call<Request = Request, Reply = Answer<T>>,
+    ) -> Result<T> {
         let locks_under = self.0.session.locks_under(self.1.uid);
-        let answer =
-            self.0.meta.call_as(&Credentials { locks_under, ..self.credentials().clone() }, call).await?;
+        let (caller, request) = (Credentials { locks_under, ..self.credentials().clone() }, call.into());
+        let answer = loop {
+            match wire::decode(&self.0.session.ask(&caller, &request).await?).map_err(MetaError::from)? {
+                Answer::<T>::Err(Refusal::Raced) => Liveness::check()?,
+                answer => break answer,
+            }
+        };
         if matches!(answer, Err(Refusal::LockLost)) {
             self.0.session.note_stopped(self.1.uid);
         }

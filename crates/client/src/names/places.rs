@@ -11,7 +11,7 @@ use super::Client;
 use crate::{Error, InodeLeases, Result};
 
 impl Client {
-    /// From now on, [`Self::walk`] and [`Self::mkdir`] come with leases. A change waits until `act` has ended for each
+    /// From now on, [`Self::find_leased`] and [`Self::mkdir`] come with leases. A change waits until `act` has ended for each
     /// lease that has been [kept](InodeLeases::keep_place).
     pub fn watch_recalls(&self, act: impl Fn(Recall) -> BoxFuture<'static, ()> + Send + Sync + 'static) {
         self.inode_leases().watch(Box::new(act));

@@ -3,8 +3,8 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::FileId;
 use protocol::namespace::{
-    Attributes, Blueprint, Cookie, Entry, Find, Kind, Link, List, ListInodes, Make, MakeLeased, Permissions,
-    Place, ReadLink, Refusal, RemoveDirectory, Rename, RenameMode, Striping, Unlink, Walk, Walked,
+    Attributes, Blueprint, Cookie, Entry, Find, FindLeased, Inode, Kind, Link, List, ListInodes, Make,
+    MakeLeased, Permissions, Place, ReadLink, Refusal, RemoveDirectory, Rename, RenameMode, Striping, Unlink,
 };
 
 use super::{Client, Publication};
@@ -34,9 +34,9 @@ impl Client {
         Ok(self.ask(Find(Place::new(parent, name))).await?.attributes)
     }
 
-    /// Follows a path, in one request, and measures nothing.
-    pub async fn walk(&self, from: FileId, names: Vec<Vec<u8>>) -> Result<Walked> {
-        self.ask(Walk { from, names, holder: self.holder() }).await
+    /// Like [`Self::find`], but never from the cache. A directory comes with a lease on its place.
+    pub async fn find_leased(&self, place: Place) -> Result<Inode> {
+        self.ask(FindLeased(place, self.holder())).await
     }
 
     /// The next entries of a directory, starting with `.` and `..`. There are none only at the end.

@@ -37,6 +37,7 @@ impl Session {
     pub async fn keep(self: &Arc<Self>) {
         futures::join!(
             self.keep_lease(),
+            self.keep_name_cache(),
             self.send_confirmations(),
             self.send_closes(),
             self.send_claims(),
@@ -51,6 +52,7 @@ impl Session {
     ///
     /// If a change under a lock has no outcome, the lease is left to lapse instead, because only a lapse fences.
     pub async fn end(&self) -> Result<()> {
+        self.name_cache.follow(None).await;
         let lease = {
             let state = &mut *self.state.lock();
             state.files.values().flat_map(|open| &open.writer).for_each(|writer| writer.end());
@@ -125,6 +127,7 @@ impl Session {
     async fn renew(&self, lease: LeaseId, reclaimed: &mut Option<Term>) -> Result<()> {
         let renewal = self.state.lock().renewal(lease, *reclaimed);
         let (term, sent) = (renewal.term, Moment::now(&self.servers));
+        self.name_cache.follow(Some((lease, term))).await;
         let report = self.inode_leases.report(lease, term);
         let reply = tokio::select! {
             biased;

@@ -15,6 +15,7 @@ mod keepalive;
 mod lock_table;
 mod locks;
 mod lost_writes;
+mod name_cache;
 mod permits;
 mod programs;
 mod set_id;
@@ -43,6 +44,7 @@ pub use eviction::LockHolder;
 pub use handle::Handle;
 pub use inode_leases::InodeLeases;
 use lock_table::Holdings;
+pub use name_cache::NameCache;
 pub(crate) use permits::Granted;
 use permits::{FilePermit, Permits};
 pub use programs::Running;
@@ -74,6 +76,7 @@ pub(crate) struct Session {
     pub releases: OnceLock<flock_probe::AwaitReleases>,
     pub kill_holder: OnceLock<eviction::KillHolder>,
     pub inode_leases: Arc<InodeLeases>,
+    pub name_cache: NameCache,
     programs: programs::Programs,
     buffer_memory: Arc<buffer::Memory>,
     /// Raised when the request for notices lacks a file on which a permit is wanted.
@@ -192,6 +195,7 @@ impl Session {
             releases: OnceLock::new(),
             kill_holder: OnceLock::new(),
             inode_leases: Arc::default(),
+            name_cache: NameCache::new(servers.host(), servers.options().trusts_clocks),
             programs: Default::default(),
             buffer_memory: Arc::default(),
             notices_due: Notify::new(),

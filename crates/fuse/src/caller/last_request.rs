@@ -59,7 +59,7 @@ impl Thread {
 #[derive(Clone, Copy)]
 pub(crate) enum Step {
     /// A file was made and opened. The kernel will ask for its attributes before the descriptor can be used.
-    Created,
+    Created(INodeNo),
     /// A file was opened with `O_TRUNC`. The kernel will probe for its capabilities, but send no truncate.
     OpenedTruncated,
     /// The kernel has asked whether this node has capabilities, as it does before a truncate.

@@ -1,25 +1,22 @@
-//! Which system call a request comes from, and which path that was given.
+//! Which system call a request comes from.
 //!
 //! The kernel does not say, but the caller sleeps until it is answered, and `/proc` shows where. That takes the
 //! right to trace the caller: root has it, and so has its own user unless Yama forbids it.
 //!
 //! Every look can block, so each runs in [`isolation`].
 
-use std::ffi::{CStr, OsStr};
 use std::fs::File;
 use std::os::fd::RawFd;
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
-use std::path::{Component, Path, PathBuf};
+use std::path::Path;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use client::namespace::MAX_WALK;
 use fuser::Errno;
 use rustix::thread::CapabilitySet;
 
 use crate::caller::blocking_pool;
-use crate::caller::blocking_pool::{JOB_TIMEOUT, OPTIONAL_JOB_TIMEOUT};
+use crate::caller::blocking_pool::JOB_TIMEOUT;
 use crate::caller::descriptors::run_apart;
 use crate::caller::last_request::{Caller, Thread};
 use crate::volume::Result;
@@ -37,9 +34,6 @@ const SYS_REMOVEXATTRAT: libc::c_long = 466;
 /// glibc's `rename` uses it there, and the `libc` crate has no name for it.
 #[cfg(target_arch = "aarch64")]
 const SYS_RENAMEAT: libc::c_long = 38;
-
-const USUAL_PATH: usize = 256;
-const LONGEST_PATH: usize = libc::PATH_MAX as usize;
 
 /// A system call that a thread is asleep in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -156,30 +150,6 @@ impl Call {
         self.arguments[place] as RawFd
     }
 
-    /// Which argument is the call's first path, if it has one.
-    #[rustfmt::skip]
-    #[allow(non_upper_case_globals, reason = "they are the kernel's names")]
-    fn path_place(&self) -> Option<usize> {
-        use libc::*;
-        let place = match self.number {
-            SYS_chdir | SYS_execve | SYS_statfs | SYS_truncate | SYS_getxattr | SYS_lgetxattr | SYS_listxattr
-            | SYS_llistxattr | SYS_setxattr | SYS_lsetxattr => 0,
-            SYS_openat | SYS_openat2 | SYS_statx | SYS_newfstatat | SYS_faccessat | SYS_faccessat2
-            | SYS_readlinkat | SYS_mkdirat | SYS_mknodat | SYS_unlinkat | SYS_renameat2 | SYS_linkat
-            | SYS_fchmodat | SYS_fchownat | SYS_utimensat => 1,
-            SYS_symlinkat => 2,
-            #[cfg(target_arch = "x86_64")]
-            SYS_open | SYS_creat | SYS_stat | SYS_lstat | SYS_access | SYS_readlink | SYS_mkdir | SYS_rmdir
-            | SYS_unlink | SYS_rename | SYS_link | SYS_chmod | SYS_chown | SYS_lchown => 0,
-            #[cfg(target_arch = "x86_64")]
-            SYS_symlink | SYS_renameat => 1,
-            #[cfg(target_arch = "aarch64")]
-            SYS_RENAMEAT => 1,
-            _ => return None,
-        };
-        Some(place)
-    }
-
     /// `is_32_bit` is given the address that follows the call's instruction.
     fn parse(line: &str, is_32_bit: impl FnOnce(u64) -> Option<bool>) -> Option<Self> {
         let mut words = line.split_whitespace();
@@ -226,52 +196,6 @@ fn is_32_bit(thread: Thread, address: u64) -> Option<bool> {
     };
     // The program may be a file on this mount.
     run_apart(read).ok().filter(|found| [INT_80, SYSCALL].contains(found)).map(|found| found == INT_80)
-}
-
-/// A system call, and its path if it is known to have one.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Glance {
-    call: Call,
-    path: Option<PathBuf>,
-}
-
-impl Glance {
-    /// None if the caller is not yet asleep in a call, or if the mount may not look just now.
-    pub(crate) async fn at(caller: &Caller) -> Option<Self> {
-        let thread = caller.thread?;
-        let look = move || {
-            let call = Call::if_asleep(thread)??;
-            let path = call.path_place().and_then(|place| read_path(thread, call.arguments[place]));
-            Some(Self { call, path })
-        };
-        blocking_pool::run(caller.uid, OPTIONAL_JOB_TIMEOUT, look).await?
-    }
-
-    /// The names that the kernel will probably look up, if its walk has begun at this mount point or elsewhere.
-    pub(crate) fn names_below(&self, mount_point: Option<&Path>) -> Vec<Vec<u8>> {
-        let Some(path) = &self.path else { return Vec::new() };
-        let path = mount_point.and_then(|top| path.strip_prefix(top).ok()).unwrap_or(path);
-        if path.is_absolute() { Vec::new() } else { names(path).take(MAX_WALK).collect() }
-    }
-
-    /// Those that it will probably look up after this one.
-    pub(crate) fn names_after(&self, name: &[u8]) -> Vec<Vec<u8>> {
-        let all = self.path.iter().flat_map(|path| names(path));
-        all.skip_while(|other| other != name).skip(1).take(MAX_WALK).collect()
-    }
-}
-
-fn names(path: &Path) -> impl Iterator<Item = Vec<u8>> {
-    let names = path.components().filter(|part| matches!(part, Component::Normal(_) | Component::ParentDir));
-    names.map(|name| name.as_os_str().as_bytes().to_vec())
-}
-
-fn read_path(thread: Thread, address: u64) -> Option<PathBuf> {
-    let (memory, mut bytes) = (File::open(format!("/proc/{}/mem", thread.0)).ok()?, [0; LONGEST_PATH]);
-    [USUAL_PATH, LONGEST_PATH].into_iter().find_map(|room| {
-        let length = memory.read_at(&mut bytes[..room], address).ok()?;
-        Some(OsStr::from_bytes(CStr::from_bytes_until_nul(&bytes[..length]).ok()?.to_bytes()).into())
-    })
 }
 
 /// Whether the kernel names every caller to the mount, and the mount may trace them all.

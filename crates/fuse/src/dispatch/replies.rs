@@ -65,6 +65,15 @@ reply!(ReplyEntry, Found, |reply, found| {
     reply.entry_with_ttls(NEVER, name_holds, &entry(&found), GENERATION)
 });
 
+reply!(ReplyAttr, (Duration, Attributes), |reply, (lifetime, attributes)| reply
+    .attr(&lifetime, &kernel_attributes(&attributes)));
+reply!(ReplyEntry, (Duration, Found), |reply, (lifetime, found)| reply.entry_with_ttls(
+    &lifetime,
+    NEVER,
+    &entry(&found),
+    GENERATION
+));
+
 reply!(ReplyCreate, (Found, FileHandle), |reply, (found, file)| {
     reply.created(NEVER, &entry(&found), GENERATION, file, OPEN_FLAGS)
 });

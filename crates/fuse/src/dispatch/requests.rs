@@ -18,7 +18,6 @@ use crate::dispatch::replies::{Reply, Xattr};
 use crate::dispatch::tasks::Dispatcher;
 use crate::kernel::aliases::{HIDDEN_DIRECTORY, hidden_attributes};
 use crate::kernel::append::placement::Placement;
-use crate::kernel::dentry::invalidation::Changing;
 use crate::kernel::file_leases::is_mirror;
 use crate::kernel::inodes::file_of;
 use crate::kernel::pages::read_gate::EVENT_FILE;
@@ -49,12 +48,6 @@ const SHORT_ENTRY: usize = 32;
 
 fn owned(name: &OsStr) -> Vec<u8> {
     name.as_bytes().to_vec()
-}
-
-impl Dispatcher {
-    fn changing(&self, parent: INodeNo, name: &OsStr) -> Changing {
-        self.volume.told.changing(Place::new(file_of(parent), name.as_bytes()))
-    }
 }
 
 #[rustfmt::skip] // One line for each argument would bury the work under the signatures.
@@ -114,7 +107,8 @@ impl Filesystem for Dispatcher {
         }
         let name = owned(name);
         self.answer_question(("lookup", parent, request), reply, async move |volume, caller| {
-            Ok(volume.introduce(volume.lookup(&caller, parent, &name).await?, came))
+            let found = volume.introduce(volume.lookup(&caller, parent, &name).await?, came);
+            Ok((volume.lifetime_in_lookup(&found.attributes), found))
         });
     }
 
@@ -155,7 +149,7 @@ impl Filesystem for Dispatcher {
         &self, request: &Request, parent: INodeNo, name: &OsStr, file_type: FileType, mode: Mode, _: Mode,
         device: u32, owner: Owner, _: &[SecurityContext], reply: ReplyEntry,
     ) {
-        let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
+        let (name, permissions) = (owned(name), permissions(mode, owner));
         self.answer(("mknod", parent, request), reply, async move |volume, caller| {
             let client = volume.client_for(&caller);
             let made = client.mknod(file_of(parent), &name, kind(file_type), permissions, device);
@@ -167,7 +161,7 @@ impl Filesystem for Dispatcher {
         &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, owner: Owner,
         _: &[SecurityContext], reply: ReplyEntry,
     ) {
-        let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
+        let (name, permissions) = (owned(name), permissions(mode, owner));
         self.answer(("mkdir", parent, request), reply, async move |volume, caller| {
             volume.mkdir(&caller, Place::new(file_of(parent), &name), permissions).await
         });
@@ -177,7 +171,7 @@ impl Filesystem for Dispatcher {
         &self, request: &Request, parent: INodeNo, name: &OsStr, target: &Path, owner: Owner,
         _: &[SecurityContext], reply: ReplyEntry,
     ) {
-        let (name, target) = (self.changing(parent, name), owned(target.as_os_str()));
+        let (name, target) = (owned(name), owned(target.as_os_str()));
         let permissions = permissions(Mode::from_bits_retain(0o777), owner);
         self.answer(("symlink", parent, request), reply, async move |volume, caller| {
             let client = volume.client_for(&caller);
@@ -187,7 +181,7 @@ impl Filesystem for Dispatcher {
     }
 
     fn link(&self, request: &Request, node: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let (name, came) = (self.changing(parent, name), Instant::now());
+        let (name, came) = (owned(name), Instant::now());
         self.answer(("link", node, request), reply, async move |volume, caller| {
             let client = volume.client_for(&caller);
             let (file, place) = (file_of(node), Place::new(file_of(parent), &name));
@@ -202,14 +196,14 @@ impl Filesystem for Dispatcher {
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let name = self.changing(parent, name);
+        let name = owned(name);
         self.answer(("unlink", parent, request), reply, async move |volume, caller| {
             Ok(volume.client_for(&caller).unlink(file_of(parent), &name).await?)
         });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let name = self.changing(parent, name);
+        let name = owned(name);
         self.answer(("rmdir", parent, request), reply, async move |volume, caller| {
             Ok(volume.client_for(&caller).rmdir(file_of(parent), &name).await?)
         });
@@ -219,7 +213,7 @@ impl Filesystem for Dispatcher {
         &self, request: &Request, parent: INodeNo, name: &OsStr, new_parent: INodeNo, new_name: &OsStr,
         flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty,
     ) {
-        let (name, new_name) = (self.changing(parent, name), self.changing(new_parent, new_name));
+        let (name, new_name) = (owned(name), owned(new_name));
         self.answer(("rename", parent, request), reply, async move |volume, caller| {
             let (from, to) = (Place::new(file_of(parent), &name), Place::new(file_of(new_parent), &new_name));
             volume.rename(&caller, Rename { from, to, mode: rename_mode(flags)? }).await
@@ -247,7 +241,7 @@ impl Filesystem for Dispatcher {
         let came = Instant::now();
         let work = async move |volume: Arc<Volume>, caller| {
             let attributes = volume.attributes(&caller, node, file).await?;
-            volume.tell_size(&caller, node, attributes, came)
+            Ok((volume.attribute_lifetime(&attributes), volume.tell_size(&caller, node, attributes, came)?))
         };
         // The kernel asks about an open node also at the end of the call that has created it.
         match self.volume.inodes.is_open(node) {
@@ -308,7 +302,7 @@ impl Filesystem for Dispatcher {
         &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, flags: OpenFlags,
         _: bool, owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
     ) {
-        let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
+        let (name, permissions) = (owned(name), permissions(mode, owner));
         let came = Instant::now();
         self.answer(("create", parent, request), reply, async move |volume, caller| {
             let (found, file) = volume.create(&caller, (parent, &name), permissions, flags).await?;

@@ -28,6 +28,8 @@ pub(crate) fn node_of(file: FileId) -> INodeNo {
 pub(crate) struct Inode {
     pub opens: usize,
     pub size: KernelSize,
+    /// What its create has given, until the kernel asks at the end of that call.
+    pub as_created: Option<Box<client::namespace::Attributes>>,
     pub mirror: Option<Arc<OnceCell<Mirror>>>,
 }
 

@@ -1,6 +1,7 @@
 //! Reading and changing attributes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use client::Handle;
 use client::namespace::{Attributes, Changes, SetTime};
@@ -8,11 +9,13 @@ use fuser::{FileHandle, INodeNo, SetAttr, TimeOrNow};
 use protocol::guest::Right;
 
 use crate::caller::last_request::{Caller, Step};
-use crate::caller::syscall::Glance;
 use crate::kernel::inodes::file_of;
 use crate::kernel::size::rollbacks::Origin;
 use crate::kernel::size::state::Holder;
 use crate::volume::{Failure, Result, Volume};
+
+/// A request that comes later than this after a create may be from another system call.
+const SAME_CALL: Duration = Duration::from_secs(1);
 
 impl Volume {
     /// `handle` is given only for a seek to the end.
@@ -48,29 +51,21 @@ impl Volume {
         Ok(attributes)
     }
 
-    /// Attributes that were fetched during the caller's system call. Nothing shows for certain where one call ends and the
-    /// next begins, so they are fetched now, unless this call has just made the file.
+    /// Attributes that were true during the caller's system call, which may have just made the file.
     async fn current(&self, caller: &Caller, node: INodeNo) -> client::Result<Attributes> {
-        let call = Glance::at(caller).await;
-        let (id, route) = (file_of(node), &mut self.routes.of(caller).route);
-        route.enter(call);
-        let is_open = self.inodes.is_open(node);
-        let is_own = matches!(caller.previous, Some((Step::Created, _))) && !self.inodes.is_shared(node);
-        if let Some(attributes) = route.attributes(id, &self.told).filter(|_| is_own) {
-            return Ok(attributes);
+        if let Some((Step::Created(created), when)) = caller.previous
+            && created == node
+            && when.elapsed() < SAME_CALL
+            && !self.inodes.is_shared(node)
+            && let Some(Some(made)) = self.inodes.if_open(node, |inode| inode.as_created.take())
+        {
+            return Ok(*made);
         }
-        let names = route.begin(id, &self.routes.mount_point, &self.told);
-        let client = self.reader_for(caller);
-        if is_open || names.is_empty() {
-            client.stat(id).await
-        } else {
-            route.fetch(&client, id, names).await
-        }
+        self.reader_for(caller).stat(file_of(node)).await
     }
 
     /// Takes note of attributes that the kernel is about to be given.
     pub(crate) fn observe(&self, attributes: &Attributes) {
-        self.told.note_attributes(attributes);
         self.directories.observe(attributes);
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use client::namespace::{Attributes, Kind, Permissions, Place, RenameMode};
+use client::namespace::{Attributes, Inode, Kind, Permissions, Place, RenameMode, Serial};
 use fuser::{Errno, FileType, INodeNo, Mode, Owner, RenameFlags};
 
 use crate::caller::last_request::Caller;
@@ -24,19 +24,20 @@ impl Volume {
     /// again before it opens, and then waits with no lock held.
     pub(crate) async fn lookup(&self, caller: &Caller, parent: INodeNo, name: &[u8]) -> Result<Found> {
         self.await_gate().await?;
-        let (place, route) = (Place::new(file_of(parent), name), &mut self.routes.of(caller).route);
+        let place = Place::new(file_of(parent), name);
         self.publications.note_lookup(caller, &place);
         let mut buried = None;
         loop {
-            let step = self.follow(&self.reader_for(caller), route, &place).await;
-            self.told.note_name(&place, step.as_ref().ok().map(|inode| inode.attributes.id));
-            let inode = step?;
+            let (inode, asked) = self.find(caller, &place, buried.is_none()).await?;
             let attributes = inode.attributes;
             if attributes.kind == Kind::Directory {
                 let leases = self.client.inode_leases();
-                let keep = || leases.keep_place(attributes.id, &place, route.asked);
+                let keep = || leases.keep_place(attributes.id, &place, asked);
                 match self.directories.note(leases, &place, &attributes, keep) {
-                    Some(true) => self.sightings.note(caller, attributes),
+                    Some(true) => {
+                        self.sightings.note(caller, attributes);
+                        self.expire_attributes(None);
+                    }
                     Some(false) => {}
                     None => continue,
                 }
@@ -57,10 +58,30 @@ impl Volume {
             match measured {
                 // A file that is buried before it is measured has lost the name, perhaps to another. If the
                 // name still leads to it, the metadata was restored from before the file was deleted.
-                Err(client::Error::Stale) if buried.replace(attributes.id) != Some(attributes.id) => {
-                    route.clear()
-                }
+                Err(client::Error::Stale) if buried.replace(attributes.id) != Some(attributes.id) => {}
                 measured => return Ok(self.found(measured?)),
+            }
+        }
+    }
+
+    /// What a name leads to, and when a directory's lease on its place was asked for.
+    ///
+    /// The cache needs no confirmation, because the kernel has checked the parent's mode in this same system call. Either
+    /// that confirmed the cache, or the kernel had the mode under a term.
+    async fn find(
+        &self,
+        caller: &Caller,
+        place: &Place,
+        may_be_cached: bool,
+    ) -> client::Result<(Inode, Serial)> {
+        let leases = self.client.inode_leases();
+        let is_placed =
+            |it: &Attributes| it.kind != Kind::Directory || leases.place(it.id).as_ref() == Some(place);
+        match self.client.name_cache().find_unconfirmed(place).filter(|_| may_be_cached).transpose()? {
+            Some(inode) if is_placed(&inode.attributes) => Ok((inode, Serial::default())),
+            _ => {
+                let asked = leases.now();
+                Ok((self.reader_for(caller).find_leased(place.clone()).await?, asked))
             }
         }
     }

@@ -265,9 +265,9 @@ impl Volume {
             attributes.size = 0;
         }
         self.observe(&attributes);
-        self.routes.of(caller).route.remember(attributes);
-        self.trails.leave(caller, Step::Created);
         let node = node_of(attributes.id);
+        self.inodes.with(node, |inode| inode.as_created = Some(attributes.into()));
+        self.trails.leave(caller, Step::Created(node));
         let inode = self.inodes.open(node, flags.acc_mode() != OpenAccMode::O_RDONLY);
         let file = OpenFile::new(slot, created.handle, (inode, None), flags);
         // The kernel takes this reply's size, and does not truncate.

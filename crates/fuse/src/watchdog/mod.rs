@@ -7,7 +7,7 @@
 //! The daemon writes in the [`ledger`] which inodes are cached, and until which instant that is valid. The watchdog
 //! ([`process`]) reads it. Neither ever waits for the other. See `journal/watchdog.md`.
 
-mod eviction;
+pub(crate) mod eviction;
 pub(crate) mod ledger;
 pub(crate) mod process;
 

@@ -4,12 +4,10 @@ use std::ops::Bound;
 
 use engine::Tables;
 use protocol::FileId;
-use protocol::namespace::{
-    Cookie, Entry, Inode, Kind, List, MAX_PAGE, MAX_WALK, Place, Refusal, Walk, Walked,
-};
+use protocol::namespace::{Cookie, Entry, Inode, Kind, List, MAX_PAGE, Place, Refusal};
 
 use super::schema::{Detail, INODES, LISTINGS, Node};
-use super::{Stop, answer, entries};
+use super::{Stop, entries};
 
 pub fn find(tables: &Tables, place: &Place) -> Result<Inode, Stop> {
     let directory = || Ok::<_, Stop>(Node::load(tables, place.parent)?.directory()?);
@@ -19,19 +17,6 @@ pub fn find(tables: &Tables, place: &Place) -> Result<Inode, Stop> {
         _ => entries::child(tables, place)?.ok_or(Refusal::NotFound)?.id,
     };
     describe(tables, id)
-}
-
-pub fn walk(tables: &Tables, call: &Walk) -> Result<Walked, Stop> {
-    let mut walked = Walked { from: describe(tables, call.from)?, steps: Vec::new() };
-    for name in call.names.iter().take(MAX_WALK).cloned() {
-        let parent = match walked.steps.last() {
-            None => call.from,
-            Some(Ok(inode)) => inode.attributes.id,
-            Some(Err(_)) => break,
-        };
-        walked.steps.push(answer(find(tables, &Place { parent, name }))?);
-    }
-    Ok(walked)
 }
 
 pub fn describe(tables: &Tables, id: FileId) -> Result<Inode, Stop> {

@@ -11,8 +11,8 @@ use std::time::Duration;
 use engine::Tables;
 use parking_lot::Mutex;
 use protocol::namespace::{
-    Answer, AwaitAcknowledgements, AwaitTurn, Holder, Kind, LeaseId, LeaseReport, Place, Rank, Recall,
-    RecallId, Subject, Term, Walk, Walked,
+    Answer, AwaitAcknowledgements, AwaitTurn, FindLeased, Holder, Inode, Kind, LeaseId, LeaseReport, Place,
+    Rank, Recall, RecallId, Subject, Term,
 };
 use protocol::{FileId, Sabotage, sabotaged};
 use tokio::sync::{Notify, OwnedMutexGuard};
@@ -74,24 +74,28 @@ impl InodeLeases {
         Ok(Self { leader, memory, progress: Notify::new(), turns: Arc::default() })
     }
 
-    /// Walks, and in the same step grants a lease on the place of each directory that it meets.
-    pub async fn walk(&self, call: Walk) -> Result<Answer<Walked>, NotLeader> {
+    /// Looks a name up, and in the same step grants a lease on the place of a directory that it finds.
+    pub async fn find(&self, FindLeased(place, holder): FindLeased) -> Result<Answer<Inode>, NotLeader> {
         self.leader.confirm().await?;
         self.until(|memory, tables| {
-            let walked = answer(find::walk(tables, &call))?;
-            let (Some(holder), Ok(Walked { steps, .. })) = (call.holder, &walked) else {
-                return Ok(Some(walked));
-            };
-            let directories = steps.iter().flatten().filter(|inode| inode.attributes.kind == Kind::Directory);
-            let subjects = Vec::from_iter(directories.map(|inode| Subject::Place(inode.attributes.id)));
-            if subjects.iter().any(|&subject| memory.table.is_changing(subject)) {
-                return Ok(None);
+            let found = answer(find::find(tables, &place))?;
+            if let (Some(holder), Ok(Inode { attributes, .. })) = (holder, &found)
+                && attributes.kind == Kind::Directory
+            {
+                if memory.table.is_changing(Subject::Place(attributes.id)) {
+                    return Ok(None);
+                }
+                // If the holder has lapsed, this lasts only until the next tidying. It will claim it under its next lease.
+                memory.table.grant(holder, Subject::Place(attributes.id));
             }
-            // If the holder has lapsed, these last only until the next tidying. It will claim them under its next lease.
-            subjects.into_iter().for_each(|subject| memory.table.grant(holder, subject));
-            Ok(Some(walked))
+            Ok(Some(found))
         })
         .await
+    }
+
+    /// Waits until every client of an earlier leader has claimed its leases from this one, or has lapsed.
+    pub async fn await_claims(&self) -> Result<(), NotLeader> {
+        self.until(|memory, _| Ok((!memory.table.awaits_claims()).then_some(()))).await
     }
 
     /// Grants a lease on a directory's place, and recalls it at once if the directory is not where the holder has it.

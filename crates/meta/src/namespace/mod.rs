@@ -6,6 +6,7 @@
 //! An inode lives while it has a name, a hold or a place in `limbo`. The command that takes the last buries it.
 
 mod attributes;
+mod cache;
 mod entries;
 mod fencing;
 mod find;
@@ -80,6 +81,8 @@ pub struct Command {
     /// False in commands of disk format 9, in which a file could get a set-id bit beside its writers.
     #[serde(default)]
     guards_set_id: bool,
+    /// The inodes that no client caches, and so the only ones that it may change. None in commands of disk format 9.
+    recalled: Option<Vec<FileId>>,
     change: Change,
 }
 
@@ -137,6 +140,8 @@ enum Change {
     Move(Rename, Option<protocol::namespace::Rank>),
     /// Stands for a move that was not admitted. Like `NoSpace`, it is for a retry of one that has been committed.
     Recalling,
+    /// Likewise, for a change that has waited too long for caches.
+    Raced,
     OpenLockFile(protocol::namespace::OpenLockFile),
     Promise(promises::Proposal),
     RevisePromises(Vec<(FileId, promises::Promise, promises::Promise)>),
@@ -273,6 +278,11 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
     {
         return encode::<()>(Err(Refusal::LockLost.into()));
     }
+    if let Some(recalled) = &command.recalled
+        && !cache::subjects(tables, &command.change)?.iter().all(|inode| recalled.contains(inode))
+    {
+        return encode::<()>(Err(Refusal::Raced.into()));
+    }
     let caller = if sabotaged(Sabotage::TrustCaller) { Credentials::ROOT } else { command.caller };
     let edit = &mut Edit {
         tables,
@@ -296,6 +306,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::Rename(call) => encode(rename::rename(edit, call)),
         Change::Move(call, rank) => encode(rename::rename_and_list(edit, call).map(|moved| (moved, rank))),
         Change::Recalling => encode::<()>(Err(Refusal::Recalling.into())),
+        Change::Raced => encode::<()>(Err(Refusal::Raced.into())),
         Change::Run(call) => encode(programs::run(edit.tables, call)),
         Change::OpenLockFile(call) => encode(lock_file::open(edit, call)),
         Change::SetAttributes(call) => encode(attributes::set(edit, call)),

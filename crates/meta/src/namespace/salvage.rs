@@ -62,16 +62,25 @@ fn check_orphan(tables: &Tables, caller: &Credentials, id: FileId) -> Result<(),
 
 /// The directory for orphans and its name. If a user has taken the usual name, or others may enter that directory,
 /// it is `lost+found.1` or the like.
-fn lost_and_found(edit: &mut Edit) -> Result<(FileId, String), Stop> {
+pub fn find_lost_and_found(tables: &Tables) -> Result<(Option<FileId>, String), Stop> {
     let mut name = LOST_AND_FOUND.to_owned();
     for number in 1.. {
         let place = Place { parent: ROOT, name: name.clone().into() };
-        let Some(child) = entries::child(edit.tables, &place)? else { break };
-        let found = Node::load(edit.tables, child.id)?.attributes;
+        let Some(child) = entries::child(tables, &place)? else { break };
+        let found = Node::load(tables, child.id)?.attributes;
         if child.is_directory() && found.uid == 0 && found.mode & 0o077 == 0 {
-            return Ok((child.id, name));
+            return Ok((Some(child.id), name));
         }
         name = format!("{LOST_AND_FOUND}.{number}");
+    }
+    Ok((None, name))
+}
+
+/// The same, made if need be.
+fn lost_and_found(edit: &mut Edit) -> Result<(FileId, String), Stop> {
+    let (found, name) = find_lost_and_found(edit.tables)?;
+    if let Some(found) = found {
+        return Ok((found, name));
     }
     let place = Place { parent: ROOT, name: name.clone().into() };
     let made = make::make(edit, Make { place, permissions: DIRECTORY, blueprint: Blueprint::Directory })?;

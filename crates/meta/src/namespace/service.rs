@@ -13,7 +13,7 @@ use engine::Tables;
 use host::Task;
 use protocol::meta::RequestId;
 use protocol::namespace::{
-    Answer, AppendTurnId, BeginLease, Capacity, Credentials, Exchange, Fence, Inode, LeaseError,
+    Answer, AppendTurnId, BeginLease, CacheErrand, Capacity, Credentials, Exchange, Fence, Inode, LeaseError,
     MAX_REQUESTS_PER_USER, MakeLeased, Move, Moved, Place, RaiseBar, Recall, Refusal, RenewLease, Request,
     Retake, Subject, Term, WriteBarrier,
 };
@@ -21,6 +21,7 @@ use protocol::{FileId, Sabotage, sabotaged, wire};
 use serde::Serialize;
 use tokio::sync::oneshot;
 
+use super::cache::Caches;
 use super::fencing::Fencing;
 use super::inode_leases::InodeLeases;
 use super::leases::Leases;
@@ -42,6 +43,7 @@ pub struct Service {
     leases: Arc<Leases>,
     recalls: Arc<Recalls>,
     inode_leases: Arc<InodeLeases>,
+    caches: Arc<Caches>,
     in_progress: PerUser,
     /// How many more changes that can take a file id may be proposed, before a new block is needed.
     ids_left: tokio::sync::Mutex<u64>,
@@ -62,6 +64,7 @@ impl Command {
             grows_chunks: true,
             limits_inheritance: true,
             guards_set_id: true,
+            recalled: Some(Vec::new()),
             change,
         }
     }
@@ -73,6 +76,7 @@ async fn keep_time(
     leases: Arc<Leases>,
     recalls: Arc<Recalls>,
     inode_leases: Arc<InodeLeases>,
+    caches: Arc<Caches>,
 ) -> Result<(), NotLeader> {
     futures::try_join!(
         leases.keep_time(),
@@ -81,7 +85,8 @@ async fn keep_time(
             limbo::keep(&leader).await
         },
         recalls.keep_tidy(),
-        inode_leases.keep_tidy()
+        inode_leases.keep_tidy(),
+        caches.keep_tidy()
     )
     .map(drop)
 }
@@ -92,12 +97,14 @@ impl Service {
         let leases = Arc::new(Leases::new(leader.clone(), cluster.clone())?);
         let recalls = Arc::new(Recalls::new(leader.clone())?);
         let inode_leases = Arc::new(InodeLeases::new(leader.clone())?);
+        let caches = Arc::new(Caches::new(leader.clone(), leases.clone(), inode_leases.clone()));
         let _timekeeper = leader.host().spawn(keep_time(
             leader.clone(),
             cluster.clone(),
             leases.clone(),
             recalls.clone(),
             inode_leases.clone(),
+            caches.clone(),
         ));
         let _reviewer = leader.host().spawn({
             let (leader, cluster) = (leader.clone(), cluster.clone());
@@ -110,6 +117,7 @@ impl Service {
             leases,
             recalls,
             inode_leases,
+            caches,
             in_progress,
             ids_left: Default::default(),
             _timekeeper,
@@ -134,12 +142,23 @@ impl Service {
         caller: Credentials,
         request: Request,
     ) -> Result<Bytes, NotLeader> {
+        let Request::Cached(call) = request else { return self.serve(id, caller, request).await };
+        let inner = match &call.errand {
+            CacheErrand::Serve(encoded) => wire::decode(encoded).ok(),
+            CacheErrand::Confirm | CacheErrand::AwaitRecalls => None,
+        };
+        let inner = inner.map(|request| Box::pin(self.serve(id, caller, request)));
+        Ok(wire::encode(&self.caches.serve(id, call, inner).await?))
+    }
+
+    async fn serve(&self, id: RequestId, caller: Credentials, request: Request) -> Result<Bytes, NotLeader> {
         // Root has no limit, because leases, locks and closes are sent as root, and some of those wait for long.
         let _permit = if caller.is_root() { None } else { Some(self.in_progress.acquire(caller.uid).await) };
         let fencing = Fencing { leader: &self.leader, cluster: &self.cluster };
         let change = match request {
             Request::Find(call) => return self.ask(|tables| find::find(tables, &call.0)).await,
-            Request::Walk(call) => return Ok(wire::encode(&self.inode_leases.walk(call).await?)),
+            Request::FindLeased(call) => return Ok(wire::encode(&self.inode_leases.find(call).await?)),
+            Request::Cached(_) => return Ok(wire::encode(&Answer::<()>::Err(Refusal::Invalid))),
             Request::Describe(call) => return self.ask(|tables| find::describe(tables, call.0)).await,
             Request::List(call) => return self.ask(|tables| find::list(tables, &call)).await,
             Request::ListInodes(call) => return self.ask(|tables| find::list_inodes(tables, &call.0)).await,
@@ -332,7 +351,9 @@ impl Service {
         match change {
             Change::EndLease(call) => {
                 let (leases, inode_leases, lease) = (self.leases.clone(), self.inode_leases.clone(), call.0);
+                let caches = self.caches.clone();
                 Box::new(move || {
+                    caches.forget(lease);
                     leases.forget(lease);
                     inode_leases.forget(lease);
                 })
@@ -419,7 +440,7 @@ impl Service {
             duty();
             then(outcome);
         };
-        let outcome = self.leader.propose_then(Some(id), command, duties).await?;
+        let outcome = self.caches.propose_then(id, command, duties).await?;
         drop(grant);
         if can_open {
             // Of a forgotten open and a later one, either may have the permit.

@@ -81,6 +81,7 @@ impl Tree {
                 keeps_sizes: true,
                 grows_chunks: true,
                 guards_set_id: true,
+                recalled: None,
                 limits_inheritance: true,
                 change,
             },

@@ -24,6 +24,10 @@ pub fn list(tables: &Tables, id: FileId) -> Result<Vec<Vec<u8>>, Stop> {
     Ok(sizes(tables, id)?.into_iter().map(|(name, _)| name).collect())
 }
 
+pub fn has_any(tables: &Tables, id: FileId) -> Result<bool, engine::Error> {
+    Ok(tables.range(XATTRS, (id.0, Vec::new())..(id.0 + 1, Vec::new())).next().transpose()?.is_some())
+}
+
 pub fn set(edit: &mut Edit, call: SetXattr) -> Result<(), Stop> {
     let SetXattr { id, name, value, mode } = call;
     let mut node = Node::load(edit.tables, id)?;

@@ -88,6 +88,10 @@ impl LeaseReport {
     }
 }
 
+/// A [`super::Find`] whose answer grants a lease on the place of a directory that it finds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindLeased(pub Place, pub Option<Holder>);
+
 /// A [`Make`] whose answer grants a lease on the place of the directory that it makes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MakeLeased(pub Make, pub Holder);

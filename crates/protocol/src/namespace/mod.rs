@@ -3,6 +3,7 @@
 //! Each request comes with its caller's [`Credentials`], by which the service judges every change and open. It
 //! knows only the sizes of closed files: any other is measured on the storage servers.
 
+mod cache;
 mod inode;
 mod inode_lease;
 mod lease;
@@ -15,10 +16,14 @@ mod writer;
 
 use serde::{Deserialize, Serialize};
 
+pub use cache::{
+    CACHE_POLL, CACHE_TERM, CACHE_TERM_AT_LEADER, CacheErrand, CacheReport, CacheUpdate, CacheVersion,
+    Cached, CachedReply, LeasedInode, ListingPage, Want,
+};
 pub use inode::{Attributes, Body, Contents, Inode, Kind, Permissions, Striping, Time};
 pub use inode_lease::{
-    AwaitAcknowledgements, AwaitTurn, Holder, LeaseReport, MakeLeased, Move, Moved, Rank, Recall, RecallId,
-    Serial, Subject,
+    AwaitAcknowledgements, AwaitTurn, FindLeased, Holder, LeaseReport, MakeLeased, Move, Moved, Rank, Recall,
+    RecallId, Serial, Subject,
 };
 pub use lease::{
     BeginLease, Close, ConfirmLease, EndLease, Hold, HoldId, LEASE_TIME, LeaseError, LeaseId, Open,
@@ -57,8 +62,6 @@ pub const MAX_REQUESTS_PER_USER: usize = 32;
 pub const BAR_REQUEST_HOLD: std::time::Duration = std::time::Duration::from_secs(2);
 /// How long a complete bar waits for its truncate, and so how long a truncater's death holds up the file's writes.
 pub const BAR_USE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
-/// The most names that one walk follows.
-pub const MAX_WALK: usize = 32;
 /// The most entries in one page of a directory.
 pub const MAX_PAGE: u32 = 1024;
 
@@ -91,7 +94,8 @@ crate::calls! {
         RenewLease => Result<(FencingToken, Vec<Recall>), LeaseError>,
         Declare => Result<Option<Verdict>, LeaseError>,
         AwaitCut => Answer<()>,
-        Walk => Answer<Walked>,
+        FindLeased => Answer<Inode>,
+        Cached => CachedReply,
         SetUnderLock => Answer<Inode>,
         Retake => Answer<()>,
         PlanOrphan => Answer<layout::Layout>,
@@ -141,26 +145,6 @@ impl Place {
 /// Looks a name up. It understands `.` and `..`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Find(pub Place);
-
-/// Looks up each name in what the one before leads to, as [`Find`] does, and all at one moment.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Walk {
-    /// Where it begins.
-    pub from: FileId,
-    /// Those beyond [`MAX_WALK`] are ignored.
-    pub names: Vec<Vec<u8>>,
-    /// Who gets a lease on the place of each directory that a name leads to.
-    pub holder: Option<Holder>,
-}
-
-/// What a walk met.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Walked {
-    /// Where it began.
-    pub from: Inode,
-    /// What each name led to, up to the first refusal.
-    pub steps: Vec<Answer<Inode>>,
-}
 
 /// Reads an inode.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -75,6 +75,8 @@ pub enum Refusal {
     DoesNotFit,
     #[error("a file cannot be run, or get a set-id bit, and be written at once")]
     TextBusy,
+    #[error("the change was overtaken while it waited for other clients; repeat it")]
+    Raced,
 }
 
 impl Refusal {
@@ -95,7 +97,9 @@ impl Refusal {
             Self::NoXattr => libc::ENODATA,
             Self::XattrTooLong => libc::ERANGE,
             Self::TooManyXattrs | Self::NoSpace | Self::ServersFull | Self::DoesNotFit => libc::ENOSPC,
-            Self::WouldBlock | Self::Buffered(_) | Self::Unbarred(_) | Self::Unfenced => libc::EAGAIN,
+            Self::WouldBlock | Self::Buffered(_) | Self::Unbarred(_) | Self::Unfenced | Self::Raced => {
+                libc::EAGAIN
+            }
             Self::InUse | Self::OtherNames => libc::EBUSY,
             Self::TextBusy => libc::ETXTBSY,
             Self::Recalling => libc::ESTALE,

@@ -21,6 +21,7 @@ pub(crate) mod late_calls;
 #[cfg(test)]
 pub(crate) mod leaders;
 pub(crate) mod moves;
+pub(crate) mod name_caches;
 pub(crate) mod old_disks;
 #[cfg(test)]
 pub(crate) mod overwrites;

@@ -40,8 +40,7 @@ struct Mount {
 async fn look_up(client: &Client, kernel: &Kernel, place: Place) -> Option<FileId> {
     loop {
         let asked = client.inode_leases().now();
-        let walked = client.walk(place.parent, vec![place.name.clone()]).await.ok()?;
-        let id = walked.steps[0].as_ref().ok()?.attributes.id;
+        let id = client.find_leased(place.clone()).await.ok()?.attributes.id;
         if client.inode_leases().keep_place(id, &place, asked) {
             kernel.places.lock().await.insert(id, place);
             return Some(id);

@@ -1,15 +1,15 @@
-//! A system call costs one request for each step of its path, and what that fetched never serves the next call.
+//! What a path costs, and that nothing cached on it outlives a change.
 
 use std::ffi::CStr;
 use std::fs::{self, File};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
-use harness::Cluster;
+use harness::{Cluster, Node};
 use protocol::meta::Counters;
 
 use super::odd_mounts::OddMount;
-use super::{directories, errno, launch, syscalls};
+use super::{directories, errno, launch, on_both, syscalls};
 use crate::fixture::meta_link;
 
 const ROUNDS: u32 = 100;
@@ -17,10 +17,13 @@ const NOBODY: u32 = 65534;
 
 async fn questions_served(cluster: &Cluster) -> u64 {
     let counters = meta_link(cluster).call(Counters).await.unwrap();
-    ["Walk", "Find", "Describe"].iter().filter_map(|&kind| counters.get(kind)).sum()
+    ["FindLeased", "ConfirmCache", "List", "Find", "Describe"]
+        .iter()
+        .filter_map(|&kind| counters.get(kind))
+        .sum()
 }
 
-/// The least of several tries, for the mount asks again whenever it has not seen that a call is still the same.
+/// The least of several tries, because the first fills the cache.
 async fn questions_in(cluster: &Cluster, mut call: impl FnMut(u32)) -> u64 {
     let mut least = u64::MAX;
     for round in 0..ROUNDS {
@@ -43,17 +46,36 @@ fn redirected(descriptor: File, to: &File) -> File {
 }
 
 #[tokio::test]
-async fn a_call_on_a_deep_path_asks_the_service_one_question_for_each_inode_on_it() {
-    let cluster = launch(&[]);
-    let deep = cluster.mount_points()[0].join("a/b/c/d");
-    fs::create_dir_all(&deep).unwrap();
-    let file = |round: u32| deep.join(round.to_string());
+async fn a_call_on_a_deep_path_asks_nothing_with_trusted_clocks_and_otherwise_once_for_each_inode_on_it() {
+    for (flags, each) in [(&["--trust-clocks"][..], 0), (&[], u64::from(host::may_be_frozen()))] {
+        let cluster = launch(flags);
+        let deep = cluster.mount_points()[0].join("a/b/c/d");
+        fs::create_dir_all(&deep).unwrap();
+        let file = |round: u32| deep.join(round.to_string());
 
-    assert_eq!(questions_in(&cluster, |round| assert!(!file(round).exists())).await, 5);
-    assert_eq!(questions_in(&cluster, |round| drop(File::create(file(round)).unwrap())).await, 6);
-    assert_eq!(questions_in(&cluster, |round| assert!(file(round).exists())).await, 6);
-    assert_eq!(questions_in(&cluster, |round| drop(File::open(file(round)).unwrap())).await, 6);
-    assert_eq!(questions_in(&cluster, |round| fs::remove_file(file(round)).unwrap()).await, 6);
+        assert_eq!(questions_in(&cluster, |round| assert!(!file(round).exists())).await, 5 * each);
+        assert_eq!(questions_in(&cluster, |round| drop(File::create(file(round)).unwrap())).await, 6 * each);
+        assert_eq!(questions_in(&cluster, |_| assert!(file(0).exists())).await, 6 * each);
+        assert_eq!(questions_in(&cluster, |_| drop(File::open(file(0)).unwrap())).await, 7 * each);
+    }
+}
+
+#[test]
+fn the_kernel_of_a_paused_mount_gives_no_old_attributes_and_a_change_does_not_wait_for_it() {
+    let cluster = launch(&["--trust-clocks"]);
+    let [here, there] = on_both(&cluster, "d");
+    fs::create_dir(&here).unwrap();
+    let directory = File::options().read(true).custom_flags(libc::O_PATH).open(&there).unwrap();
+    let mode = || directory.metadata().unwrap().mode() & 0o777;
+    assert_ne!(mode(), 0o711);
+    cluster.pause(Node::Mount(1)).unwrap();
+    set_mode(&here, 0o711);
+    std::thread::scope(|scope| {
+        let look = scope.spawn(mode);
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        cluster.resume(Node::Mount(1));
+        assert_eq!(look.join().unwrap(), 0o711);
+    });
 }
 
 /// Only by its alias can such a mount give the kernel a size, and learn that the truncate is over.

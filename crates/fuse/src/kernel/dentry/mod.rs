@@ -2,8 +2,7 @@
 
 pub(crate) mod directories;
 pub(crate) mod flock_guards;
-pub(crate) mod invalidation;
+pub(crate) mod lifetimes;
 pub(crate) mod modes;
 pub(crate) mod moves;
-pub(crate) mod prefetch;
 pub(crate) mod rename_flush;

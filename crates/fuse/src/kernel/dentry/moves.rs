@@ -40,6 +40,11 @@ const ABANDONED: Duration = Duration::from_secs(60);
 pub(crate) struct Sightings(Mutex<HashMap<(u32, Thread), (Attributes, Instant)>>);
 
 impl Sightings {
+    /// Whether a second attempt may be about to begin.
+    pub(crate) fn are_fresh(&self) -> bool {
+        self.0.lock().values().any(|(_, since)| since.elapsed() < JOB_TIMEOUT)
+    }
+
     pub(crate) fn note(&self, caller: &Caller, directory: Attributes) {
         let mut sightings = self.0.lock();
         if sightings.len() == sightings.capacity() {

@@ -89,6 +89,11 @@ impl Publications {
         spent.extend(caller.thread.map(|thread| (thread, Instant::now())));
     }
 
+    /// Whether a second attempt has yet to ask about this directory.
+    pub(crate) fn is_expected_in(&self, directory: FileId) -> bool {
+        self.retries.lock().values().any(|retry| retry.publication.place().parent == directory)
+    }
+
     /// Call it for each `LOOKUP`.
     pub(crate) fn note_lookup(&self, caller: &Caller, place: &Place) {
         self.with(caller, |retry| {
@@ -160,6 +165,7 @@ impl Volume {
         let moved = client.rename_prepared(rename, has_turn).await;
         if matches!(moved, Err(client::Error::Refused(Refusal::Recalling))) {
             self.publications.expect_retry(caller, &client, &publication, true);
+            self.expire_attributes(Some(&[publication.place().parent]));
         }
         moved?.iter().for_each(|&(id, _)| _ = self.directories.change(id, |known| known.found_in = None));
         Ok(())
@@ -188,6 +194,7 @@ impl Volume {
         let Place { parent, name } = publication.place();
         let needs_turn = client.find(*parent, name).await.is_ok_and(|found| found.kind == Kind::Directory);
         if !has_retried && self.publications.expect_retry(caller, client, publication, needs_turn) {
+            self.expire_attributes(Some(&[*parent]));
             return Err(Errno::ESTALE.into());
         }
         tokio::select! {

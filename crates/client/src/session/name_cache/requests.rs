@@ -1,0 +1,168 @@
+//! Sends requests through the cache, and keeps its term.
+
+use std::collections::btree_map::Entry;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use protocol::namespace::{
+    Answer, CacheErrand, Cached, CachedReply, Credentials, Find, Inode, LeaseError, Place, Request, Serial,
+};
+use protocol::wire;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::NameCache;
+use super::entries::Plan;
+use crate::Result;
+use crate::session::Session;
+use crate::session::keepalive::PAUSE;
+
+/// A client that has had no call for this long gives its term up, so that it sends nothing and holds nobody up.
+const IDLE_AFTER: Duration = Duration::from_secs(5);
+
+/// Lists a question as on its way, until it is dropped.
+struct Asking<'a> {
+    cache: &'a NameCache,
+    question: (u32, Bytes),
+    _end: watch::Sender<()>,
+}
+
+impl Drop for Asking<'_> {
+    fn drop(&mut self) {
+        self.cache.asking.lock().remove(&self.question);
+    }
+}
+
+impl NameCache {
+    /// What a name leads to, with no confirmation. So it is only for a call that has just had another answer from this client.
+    pub fn find_unconfirmed(&self, place: &Place) -> Option<Answer<Inode>> {
+        wire::decode(&self.answer(&Credentials::ROOT, &Find(place.clone()).into())?.0).ok()
+    }
+
+    /// Lists a question, or else gives a way to wait for the same one.
+    fn begin_asking(&self, question: (u32, Bytes)) -> std::result::Result<Asking<'_>, watch::Receiver<()>> {
+        let (_end, ended) = watch::channel(());
+        match self.asking.lock().entry(question.clone()) {
+            Entry::Occupied(earlier) => return Err(earlier.get().clone()),
+            Entry::Vacant(place) => place.insert(ended),
+        };
+        Ok(Asking { cache: self, question, _end })
+    }
+}
+
+impl Session {
+    /// The encoded reply to a request, from the cache if that can give it.
+    pub async fn ask(&self, caller: &Credentials, request: &Request) -> Result<Bytes> {
+        let cache = &self.name_cache;
+        if cache.on_drop.get().is_some() {
+            if let Some((reply, None)) = cache.answer(caller, request) {
+                return Ok(reply);
+            }
+            // These futures are large, and an answer from the cache should not pay for them.
+            if let Some(reply) = Box::pin(self.meta.in_time(self.ask_for_cache(caller, request))).await?? {
+                return Ok(reply);
+            }
+        }
+        Ok(Box::pin(self.meta.send_as(caller, request.clone())).await?)
+    }
+
+    async fn ask_for_cache(&self, caller: &Credentials, request: &Request) -> Result<Option<Bytes>> {
+        let cache = &self.name_cache;
+        if let Some(reply) = self.confirmed_answer(caller, request).await? {
+            return Ok(Some(reply));
+        }
+        let Some(plan) = cache.state.lock().entries.plan(request) else { return Ok(None) };
+        let encoded = wire::encode(request);
+        // The ranks of a job miss the same name at the same moment. The first fills the cache for the rest.
+        let mut asking = plan.suspended.is_empty().then(|| cache.begin_asking((caller.uid, encoded.clone())));
+        if let Some(Err(earlier)) = &mut asking {
+            let _has_ended = earlier.changed().await;
+            if let Some(reply) = self.confirmed_answer(caller, request).await? {
+                return Ok(Some(reply));
+            }
+        }
+        self.send_cached(caller, CacheErrand::Serve(encoded), plan).await
+    }
+
+    async fn confirmed_answer(&self, caller: &Credentials, request: &Request) -> Result<Option<Bytes>> {
+        let answer = || self.name_cache.answer(caller, request);
+        let answer = match answer() {
+            Some((_, Some(since))) => self.confirm_cache(since).await?.then(answer).flatten(),
+            answer => answer,
+        };
+        Ok(answer.map(|(reply, _)| reply))
+    }
+
+    /// Returns whether a request that was sent after `since` has been answered. One serves all the calls that wait.
+    async fn confirm_cache(&self, since: Serial) -> Result<bool> {
+        let is_confirmed = || self.name_cache.state.lock().confirmed > since;
+        let _turn = self.name_cache.confirming.lock().await;
+        if !is_confirmed() {
+            self.send_cached(&Credentials::ROOT, CacheErrand::Confirm, Plan::default()).await?;
+        }
+        Ok(is_confirmed())
+    }
+
+    /// None if nothing was sent, because the cache is empty and follows no leader just now.
+    async fn send_cached(
+        &self,
+        caller: &Credentials,
+        errand: CacheErrand,
+        plan: Plan,
+    ) -> Result<Option<Bytes>> {
+        let cache = &self.name_cache;
+        let Some(exchange) = cache.begin_exchange(plan.suspended) else { return Ok(None) };
+        let (report, lease) = (exchange.report.clone(), exchange.report.holder.lease);
+        cache.drop_from_kernel(Some(&report.suspended)).await;
+        let CachedReply { served, update } =
+            self.patient.call_as(caller, Cached { report, errand, wants: plan.wants }).await?;
+        match update {
+            Ok(update) => exchange.conclude(update),
+            Err(error) => {
+                cache.state.lock().clear();
+                match error {
+                    LeaseError::NewTerm(term) => self.enter(term),
+                    LeaseError::Lapsed | LeaseError::NotOpen => self.note_lapse(lease),
+                }
+            }
+        }
+        Ok(Some(served))
+    }
+
+    /// Acts on recalls, and renews the term while the cache is in use. It runs for the life of the client.
+    pub(in crate::session) async fn keep_name_cache(&self) {
+        let (cache, root) = (&self.name_cache, Credentials::ROOT);
+        loop {
+            // This pass does whatever is due, so an earlier notice must not cut its request short.
+            cache.work_due.notified().now_or_never();
+            cache.act_on_recalls().await;
+            let follows = {
+                let state = self.state.lock();
+                state.lease.zip(Some(state.term))
+            };
+            let (falls_idle, is_in_use) = {
+                let mut state = cache.state.lock();
+                let idle = state.used.take_if(|used| self.host.monotonic() > *used + IDLE_AFTER);
+                idle.inspect(|_| state.end_term());
+                (idle.is_some(), state.used.is_some() && follows.is_some() && state.leader == follows)
+            };
+            if falls_idle {
+                cache.drop_from_kernel(None).await;
+            } else if !is_in_use {
+                cache.work_due.notified().await;
+                continue;
+            }
+            tokio::select! {
+                biased;
+                () = cache.work_due.notified() => {}
+                outcome = self.send_cached(&root, CacheErrand::AwaitRecalls, Plan::default()) => {
+                    if let Err(error) = outcome {
+                        tracing::warn!(%error, "cannot renew the leases on cached names");
+                        sleep(PAUSE).await;
+                    }
+                }
+            }
+        }
+    }
+}

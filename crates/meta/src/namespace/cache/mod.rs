@@ -1,0 +1,185 @@
+//! The leader's half of the clients' caches: see [`protocol::namespace::Cached`].
+//!
+//! A change is *admitted*, which recalls its [`subjects`] and keeps new leases on them away. It then waits for their
+//! holders, and is committed. A name may lead to another inode by then. So the command lists what was recalled, and is
+//! refused if it would touch anything else.
+
+mod fill;
+mod subjects;
+mod table;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use protocol::meta::RequestId;
+use protocol::namespace::{
+    CACHE_POLL, CACHE_TERM_AT_LEADER, CacheErrand, CacheReport, CacheUpdate, Cached, CachedReply, LeaseError,
+    LeaseId, Term,
+};
+use protocol::{FileId, Sabotage, sabotaged};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use fill::Fill;
+pub(super) use subjects::subjects;
+use table::CacheTable;
+
+use super::inode_leases::InodeLeases;
+use super::leases::Leases;
+use super::{Change, Command, holds};
+use crate::{Leader, NotLeader};
+
+const TIDY_INTERVAL: Duration = Duration::from_secs(1);
+/// A mount's change that has waited this long is not committed, because its caller may have been killed meanwhile, and a
+/// successor have begun. A caller that lives sends it again.
+const FRESH_FOR: Duration = Duration::from_millis(100);
+
+pub struct Caches {
+    leader: Leader,
+    leases: Arc<Leases>,
+    inode_leases: Arc<InodeLeases>,
+    /// When the terms that earlier leaders gave are over.
+    earlier_terms_end: Instant,
+    /// Taken before the tables, never after.
+    table: Mutex<CacheTable>,
+    /// The reports of the requests that are being served.
+    reports: Mutex<BTreeMap<RequestId, CacheReport>>,
+    acknowledged: Notify,
+}
+
+/// Dropping it lets its subjects be leased again.
+struct Admission(Arc<Caches>, Vec<FileId>);
+
+/// Keeps a request's report at hand.
+struct Serving<'a>(&'a Caches, RequestId);
+
+impl Caches {
+    pub fn new(leader: Leader, leases: Arc<Leases>, inode_leases: Arc<InodeLeases>) -> Self {
+        let (earlier_terms_end, (table, reports, acknowledged)) =
+            (Instant::now() + CACHE_TERM_AT_LEADER, Default::default());
+        Self { leader, leases, inode_leases, earlier_terms_end, table, reports, acknowledged }
+    }
+
+    /// `inner` serves the request of a [`CacheErrand::Serve`]. It reads or commits, and so shows that this node still leads.
+    pub async fn serve(
+        &self,
+        id: RequestId,
+        Cached { report, errand, wants }: Cached,
+        inner: Option<impl Future<Output = Result<Bytes, NotLeader>>>,
+    ) -> Result<CachedReply, NotLeader> {
+        let (holder, ours) = (report.holder, Term(self.leader.term()));
+        let standing = match report.leader == ours {
+            // So a client's lease outlasts its term, and the next leader knows whom to wait for.
+            true => self.leases.prolong(holder.lease).await?.then_some(()).ok_or(LeaseError::Lapsed),
+            false => Err(LeaseError::NewTerm(ours)),
+        };
+        if standing.is_ok() && self.table.lock().note_report(&report, Instant::now()) {
+            self.acknowledged.notify_waiters();
+        }
+        if matches!(errand, CacheErrand::AwaitRecalls) && standing.is_ok() {
+            let bell = self.table.lock().bell(holder.lease, report.heard);
+            if let Some(mut bell) = bell {
+                let _is_silent = timeout(CACHE_POLL, bell.changed()).await;
+            }
+        }
+        let served = match inner {
+            Some(inner) => {
+                self.reports.lock().insert(id, report.clone());
+                let _serving = Serving(self, id);
+                inner.await?
+            }
+            None => self.leader.confirm().await.map(|()| Bytes::new())?,
+        };
+        if let Err(error) = standing {
+            return Ok(CachedReply { served, update: Err(error) });
+        }
+        let table = &mut *self.table.lock();
+        let ((version, recalls), now) = (table.news_for(&report), Instant::now());
+        let (update, granted) =
+            (CacheUpdate { version, recalls, ..CacheUpdate::default() }, Default::default());
+        let update =
+            self.leader.peek(|tables| Fill { tables, table, holder, now, granted, update }.with(wants))?;
+        Ok(CachedReply { served, update: Ok(update) })
+    }
+
+    /// Like [`Leader::propose_then`], once no cache can show what the command changes.
+    pub async fn propose_then(
+        self: &Arc<Self>,
+        id: RequestId,
+        mut command: Command,
+        duty: impl FnOnce(&Bytes) + Send + 'static,
+    ) -> Result<Bytes, NotLeader> {
+        let (subjects, began) =
+            (self.leader.peek(|tables| subjects(tables, &command.change))?, Instant::now());
+        let changer = self.reports.lock().get(&id).cloned();
+        subjects.iter().for_each(|&inode| self.table.lock().begin_change(inode, changer.as_ref(), began));
+        let admission = Admission(self.clone(), subjects.clone());
+        if !subjects.is_empty()
+            && self.outlast_holders(&subjects).await?
+            && changer.is_some()
+            && began.elapsed() > FRESH_FOR
+        {
+            subjects.iter().for_each(|&inode| self.table.lock().expect_change(inode, Instant::now()));
+            command.change = Change::Raced;
+        }
+        command.recalled = Some(subjects);
+        let duties = move |outcome: &Bytes| {
+            duty(outcome);
+            drop(admission);
+        };
+        self.leader.propose_then(Some(id), command, duties).await
+    }
+
+    /// Returns whether it had to wait.
+    async fn outlast_holders(&self, subjects: &[FileId]) -> Result<bool, NotLeader> {
+        // A client drops what it has from an earlier leader before it claims anything from this one.
+        let mut has_waited =
+            Instant::now() < self.earlier_terms_end && !sabotaged(Sabotage::ForgetCachesAtElection);
+        if has_waited {
+            timeout_at(self.earlier_terms_end, self.inode_leases.await_claims()).await.unwrap_or(Ok(()))?;
+        }
+        while !sabotaged(Sabotage::ChangeBeforeRecall) {
+            let acknowledged = self.acknowledged.notified();
+            let end = subjects.iter().filter_map(|&inode| self.table.lock().in_use_until(inode)).max();
+            let Some(end) = end.filter(|&end| Instant::now() < end) else { break };
+            has_waited = true;
+            let _term_is_over = timeout_at(end, acknowledged).await;
+        }
+        Ok(has_waited)
+    }
+
+    /// For a client whose lease has ended.
+    pub fn forget(&self, lease: LeaseId) {
+        self.table.lock().forget(lease);
+        self.acknowledged.notify_waiters();
+    }
+
+    /// Drops the leases of clients that have lapsed, for as long as this node leads.
+    pub async fn keep_tidy(&self) -> Result<(), NotLeader> {
+        loop {
+            sleep(TIDY_INTERVAL).await;
+            let table = &mut *self.table.lock();
+            table.end_old_cooling(Instant::now());
+            for lease in table.clients() {
+                if !self.leader.peek(|tables| holds::exists(tables, lease))? {
+                    table.forget(lease);
+                }
+            }
+        }
+    }
+}
+
+impl Drop for Admission {
+    fn drop(&mut self) {
+        self.1.iter().for_each(|&inode| self.0.table.lock().end_change(inode));
+    }
+}
+
+impl Drop for Serving<'_> {
+    fn drop(&mut self) {
+        self.0.reports.lock().remove(&self.1);
+    }
+}

@@ -1,0 +1,73 @@
+//! Which inodes a change touches, in a way that a cache could show.
+
+use engine::{Error, Tables};
+use protocol::FileId;
+use protocol::namespace::{Place, ROOT};
+
+use crate::namespace::{Change, answer, entries, salvage};
+
+/// The inodes whose leases must be recalled before a change is applied to these tables.
+///
+/// Closes, lapses and burials need none, because a file has no lease while it has a live writer, or no name.
+pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> {
+    let child =
+        |place: &Place| Ok::<_, Error>(answer(entries::child(tables, place))?.ok().flatten().map(|it| it.id));
+    let with_child =
+        |place: &Place| Ok::<_, Error>(child(place)?.map_or(Vec::new(), |child| vec![place.parent, child]));
+    let if_free =
+        |place: &Place| Ok::<_, Error>(Vec::from_iter(child(place)?.is_none().then_some(place.parent)));
+    Ok(match change {
+        Change::Make(call) => if_free(&call.place)?,
+        Change::Create(call) => match child(&call.place)? {
+            None => vec![call.place.parent],
+            Some(file) => Vec::from_iter(call.intent.is_writer.then_some(file)),
+        },
+        Change::Link(call) => vec![call.place.parent, call.id],
+        Change::Unlink(call) => with_child(&call.0)?,
+        Change::RemoveDirectory(call) => with_child(&call.0)?,
+        Change::UnlinkDeleted(call) => with_child(&call.0)?,
+        Change::Rename(call) | Change::Move(call, _) => {
+            [with_child(&call.from)?, with_child(&call.to)?, vec![call.to.parent]].concat()
+        }
+        Change::SetAttributes(call) => vec![call.id],
+        Change::SetUnderLock(call) => vec![call.change.id],
+        Change::SetStriping(call) => vec![call.directory],
+        Change::SetXattr(call) => vec![call.id],
+        Change::RemoveXattr(call) => vec![call.id],
+        Change::Open(call) => Vec::from_iter((call.truncate || call.intent.is_writer).then_some(call.id)),
+        Change::BeginWriting(call) => vec![call.file],
+        Change::BeginRecode(call) => vec![call.id],
+        Change::FinishRecode(call) => {
+            call.names.iter().map(with_child).collect::<Result<Vec<_>, _>>()?.concat()
+        }
+        Change::LinkOrphan(_) => {
+            let directory = answer(salvage::find_lost_and_found(tables))?.ok().and_then(|(found, _)| found);
+            [ROOT].into_iter().chain(directory).collect()
+        }
+        Change::MakeRoot
+        | Change::Close(_)
+        | Change::BeginLease(_)
+        | Change::EndLease(_)
+        | Change::LapseLease(_)
+        | Change::LapseInPart { .. }
+        | Change::LeaveLimbo(_)
+        | Change::BuryAbandoned(..)
+        | Change::NoSpace
+        | Change::Recalling
+        | Change::Raced
+        | Change::Retake(_)
+        | Change::Exchange(_)
+        | Change::ReserveIds(_)
+        | Change::UseIds(_)
+        | Change::ResumeWriting(_)
+        | Change::EndWriting(_)
+        | Change::FenceWriters(_)
+        | Change::ExcludeWriters(_)
+        | Change::TokenComplete(..)
+        | Change::OpenLockFile(_)
+        | Change::Promise(_)
+        | Change::RevisePromises(_)
+        | Change::Revoke(_)
+        | Change::Run(_) => Vec::new(),
+    })
+}
