@@ -1,6 +1,7 @@
-//! Opening files: one commit for a client's first descriptor on a file, and for the others only a check of
-//! the mode, which root skips.
+//! Opening files: one commit for a client's first descriptor on a file, unless it reads under a spare hold. For the others there is
+//! only a check of the mode, which root skips.
 
+use futures::future::{OptionFuture, join};
 use protocol::FileId;
 use protocol::namespace::{
     Access, Attributes, Body, Changes, Contents, Create, Credentials, Describe, Grant, Hold, Intent, Open,
@@ -47,12 +48,49 @@ impl Client {
                 }
                 return ready_for(handle, access).await;
             }
-            let open = |hold, intent| self.ask(Open { id, access, truncate: false, hold, intent, bar: None });
-            if let Some(handle) = self.adopt(self.with_hold(self.intent(access), open).await?, access).await?
-            {
+            let committed = match self.open_on_spare_hold(id, access).await? {
+                Some(committed) => committed,
+                None if self.session().file(id).is_some() => continue,
+                None => Box::pin(self.commit_open(id, access)).await?,
+            };
+            if let Some(handle) = self.adopt(committed, access).await? {
                 return Ok(handle);
             }
         }
+    }
+
+    async fn commit_open(&self, id: FileId, access: Access) -> Result<Committed<'_>> {
+        let intent = self.intent(access);
+        let open = |hold, intent| self.ask(Open { id, access, truncate: false, hold, intent, bar: None });
+        let only_reads = !intent.is_writer && intent.usage(false, false).is_none();
+        let ahead = OptionFuture::from(only_reads.then(|| self.session().hold_ahead_of(id)));
+        match join(self.with_hold(intent, open), ahead).await.0 {
+            Err(Error::Refused(Refusal::NoSpace)) if self.session().outlast_spares().await => {
+                self.with_hold(intent, open).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// The hold is older than the inode that shows no writer. So nobody has buffered writes, or can get a permit for any.
+    async fn open_on_spare_hold(&self, id: FileId, access: Access) -> Result<Option<Committed<'_>>> {
+        let Some(hold) = self.session().spare_hold(id).filter(|_| !access.includes(Access::WRITE)) else {
+            return Ok(None);
+        };
+        let (intent, asked) = (self.intent(access), self.inode_leases().now());
+        let inode = self.ask(Describe(id)).await?;
+        self.credentials().may_access(&inode.attributes, access)?;
+        if !matches!(inode.body, Body::File(Contents { closed: Some(_), .. })) {
+            return Ok(None);
+        }
+        let reply =
+            Opened { inode, existed: true, grant: Grant::Nothing, token: None, is_written_elsewhere: false };
+        Ok(self.session().use_spare(id, hold).map(|reservation| Committed {
+            reservation,
+            intent,
+            asked,
+            reply,
+        }))
     }
 
     /// Opens a regular file for reading and writing, and empties it.

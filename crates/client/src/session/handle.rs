@@ -186,6 +186,7 @@ impl Handle {
                 }),
                 permit: None,
                 writer: None,
+                has_had_writer: false,
                 is_written_elsewhere: false,
             }
         });

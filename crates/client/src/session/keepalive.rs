@@ -38,6 +38,7 @@ impl Session {
         futures::join!(
             self.keep_lease(),
             self.keep_name_cache(),
+            self.expire_spares(),
             self.send_confirmations(),
             self.send_closes(),
             self.send_claims(),

@@ -19,6 +19,7 @@ mod name_cache;
 mod permits;
 mod programs;
 mod set_id;
+mod spare_holds;
 mod validity;
 mod write_back;
 mod writers;
@@ -71,6 +72,7 @@ pub(crate) struct Session {
     closes_urgent: Notify,
     claims_due: Notify,
     revocations_due: Notify,
+    spares_due: Notify,
     /// Raised when a lock begins to close: see [`doubts`].
     doubts_due: Notify,
     pub releases: OnceLock<flock_probe::AwaitReleases>,
@@ -113,6 +115,7 @@ struct State {
     permits: Permits,
     evictions: Evictions,
     grants: grants::Grants,
+    spares: spare_holds::SpareHolds,
 }
 
 struct OpenFile {
@@ -127,6 +130,7 @@ struct OpenFile {
     permit: Option<FilePermit>,
     /// `None` unless a descriptor is open for writing.
     writer: Option<writers::Writer>,
+    has_had_writer: bool,
     /// See [`Handle::is_written_elsewhere`].
     is_written_elsewhere: bool,
 }
@@ -177,6 +181,7 @@ impl Session {
             permits: Permits::default(),
             evictions: Evictions::default(),
             grants: grants::Grants::default(),
+            spares: Default::default(),
         };
         let session = Self {
             host: servers.host().clone(),
@@ -191,6 +196,7 @@ impl Session {
             closes_urgent: Notify::new(),
             claims_due: Notify::new(),
             revocations_due: Notify::new(),
+            spares_due: Notify::new(),
             doubts_due: Notify::new(),
             releases: OnceLock::new(),
             kill_holder: OnceLock::new(),
@@ -268,8 +274,12 @@ impl Session {
         let Some(open) = state.files.get(&file) else { return };
         if open.descriptors.is_empty() && open.holdings.next_to_leave().is_none() && open.buffer.is_empty() {
             let (hold, written) = (open.hold, open.file.all_written());
+            let was_only_read = !open.has_had_writer && open.permit.is_none();
             state.files.remove(&file);
-            self.close_later(state, hold, written);
+            match state.lease.filter(|_| was_only_read) {
+                Some(lease) => self.keep_spare(state, file, Hold { lease, id: hold }),
+                None => self.close_later(state, hold, written),
+            }
         }
     }
 

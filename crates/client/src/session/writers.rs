@@ -165,6 +165,7 @@ impl Session {
         self.note_stood(state, hold.lease, token);
         let Some(open) = state.files.get_mut(&file) else { return };
         open.file.learn_token(token);
+        open.has_had_writer = true;
         let writer = Writer { hold, descriptors: BTreeSet::new(), standing: Arc::default() };
         writer.standing.set_id.lock().learn(attributes);
         if let (own, Some(fenced)) = (open.hold, open.writer.replace(writer)) {

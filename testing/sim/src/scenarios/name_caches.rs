@@ -93,7 +93,7 @@ pub(crate) async fn changes_beside_a_silent_holder(
 
 #[cfg(test)]
 mod tests {
-    use client::namespace::{Cookie, Kind, MAX_PAGE, RenameMode, XattrMode};
+    use client::namespace::{Access, Cookie, Kind, LEASE_TIME, MAX_PAGE, OpenOptions, RenameMode, XattrMode};
     use futures::future::join_all;
     use protocol::meta::Counters;
 
@@ -199,6 +199,41 @@ mod tests {
                 assert!(requests().await - before <= most);
                 client.unlink(id, b"x").await.unwrap();
                 client.rmdir(ROOT, b"d").await.unwrap();
+                Ok(())
+            });
+        }
+    }
+
+    #[test]
+    fn reading_a_directory_twice_commits_few_opens_and_such_an_open_outlasts_an_unlink() {
+        for plan in [plan, distrusting] {
+            passes(1, plan, async |cluster, workload| {
+                let ([(_, maker), (machine, reader), _], directory) = mounts(cluster, workload).await;
+                let paths = Vec::from_iter((0..60).map(|number| format!("d/{number}")));
+                for path in &paths {
+                    maker
+                        .create_path(path, OpenOptions::default())
+                        .await
+                        .unwrap()
+                        .write(0, b"x")
+                        .await
+                        .unwrap();
+                }
+                sleep(SECOND * 2).await;
+                let entries = reader.readdir(directory, Cookie::DOT_DOT, MAX_PAGE).await.unwrap();
+                for entry in entries.iter().chain(&entries) {
+                    reader.open_for(entry.id, Access::READ).await.unwrap();
+                }
+                let last = reader.open_for(entries[59].id, Access::READ).await.unwrap();
+                let counts = maker.meta().call(Counters).await.unwrap();
+                assert!(counts["Open"] + counts["Retake"] <= 12, "{counts:?}");
+
+                set_cut(cluster, &machine, true);
+                join_all(paths.iter().map(async |path| maker.remove_path(path).await.unwrap())).await;
+                sleep(LEASE_TIME / 3).await;
+                set_cut(cluster, &machine, false);
+                assert_eq!(last.read(0, 9).await.unwrap(), "x");
+                maker.rmdir(ROOT, b"d").await.unwrap();
                 Ok(())
             });
         }

@@ -5,8 +5,8 @@ use std::ops::Bound::{Excluded, Included};
 
 use bytes::Bytes;
 use protocol::namespace::{
-    Access, Answer, CacheUpdate, Cookie, Credentials, Entry, Inode, LeasedInode, List, ListingPage, MAX_NAME,
-    MAX_PAGE, Place, Refusal, Request, Want,
+    Access, Answer, Body, CacheUpdate, Cookie, Credentials, Entry, Inode, LeasedInode, List, ListingPage,
+    MAX_NAME, MAX_PAGE, Place, Refusal, Request, Want,
 };
 use protocol::{FileId, wire};
 
@@ -90,6 +90,12 @@ impl Entries {
 
     pub fn inode(&self, id: FileId) -> Option<&Inode> {
         Some(&self.inodes.get(&id)?.inode)
+    }
+
+    pub fn closed_files_after(&self, id: FileId) -> impl Iterator<Item = FileId> {
+        let next =
+            self.inodes.range(id..).take(LISTING_PAGE as usize).filter(move |(other, _)| **other != id);
+        next.filter(|(_, leased)| is_closed_file(&leased.inode)).map(|(&id, _)| id)
     }
 
     pub fn fill(&mut self, CacheUpdate { inodes, names, pages, .. }: CacheUpdate) {
@@ -205,4 +211,8 @@ impl Entries {
             suspended: places.iter().map(|place| place.parent).chain(children).chain(inode).collect(),
         }
     }
+}
+
+pub(super) fn is_closed_file(inode: &Inode) -> bool {
+    matches!(&inode.body, Body::File(it) if it.closed.is_some() && !it.buffered && !it.disjoint)
 }

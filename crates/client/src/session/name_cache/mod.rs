@@ -115,6 +115,16 @@ impl NameCache {
         self.left_of(&self.state.lock())
     }
 
+    /// Whether the cache has this file, as one that nobody writes or would buffer. It may be out of date.
+    pub(super) fn has_closed_file(&self, id: FileId) -> bool {
+        self.state.lock().entries.inode(id).is_some_and(entries::is_closed_file)
+    }
+
+    /// The next such files, by id.
+    pub(super) fn closed_files_after(&self, id: FileId, count: usize) -> Vec<FileId> {
+        self.state.lock().entries.closed_files_after(id).take(count).collect()
+    }
+
     fn left_of(&self, state: &State) -> Option<Duration> {
         let (monotonic, uptime) = state.term?;
         CACHE_TERM

@@ -114,6 +114,7 @@ impl Session {
         let cache = &self.name_cache;
         let Some(exchange) = cache.begin_exchange(plan.suspended) else { return Ok(None) };
         let (report, lease) = (exchange.report.clone(), exchange.report.holder.lease);
+        self.close_spares_of(&report.suspended);
         cache.drop_from_kernel(Some(&report.suspended)).await;
         let CachedReply { served, update } =
             self.patient.call_as(caller, Cached { report, errand, wants: plan.wants }).await?;
@@ -136,7 +137,7 @@ impl Session {
         loop {
             // This pass does whatever is due, so an earlier notice must not cut its request short.
             cache.work_due.notified().now_or_never();
-            cache.act_on_recalls().await;
+            self.close_spares_of(&cache.act_on_recalls().await);
             let follows = {
                 let state = self.state.lock();
                 state.lease.zip(Some(state.term))
