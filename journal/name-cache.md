@@ -1,0 +1,35 @@
+# Caching names
+
+## The problem
+
+A `stat` four names deep took nine requests from the kernel, five or six to the leader in a row, and a look at the caller in `/proc` for each. A job's start is mostly such calls. Any cache had to give exactly what the service would.
+
+## Decisions
+
+| question | kept | not kept |
+|---|---|---|
+| When is a cache recalled? | Before the commit. | Afterwards, as for a directory's place. A third node could see the new value, tell the holder, and the holder then see the old. |
+| Which inodes will a change touch? | The leader looks, and `apply` refuses the command if it would touch others. | A lock on each name at the leader. It would serialize a thousand creates of one checkpoint. |
+| How long can a dead holder delay a change? | A term of 3 s, renewed only while calls come. | The client's lease of 15 s. |
+| What about clocks that can stop? | The same protocol with no term. An idle mount is such a client too, so there is one path. | Leases that end only by acknowledgement. A dead machine would block a directory. |
+| What does a reply cache? | What the leader reads in one step after it has served the request. So reads and changes of every kind fill the cache in one way, at the price of a second read of the tables. | Deriving entries from each kind of reply. |
+
+A first draft of the model failed. It let a reply from the old leader fill the cache after the mount's own change had been answered by the new one. An error now voids every earlier request.
+
+## Names in the kernel
+
+The kernel gets no lifetime for names. `FUSE_NOTIFY_INVAL_ENTRY` takes the directory's lock, so two nodes that change one directory would wait for each other. Waiting a short lifetime out is not exact either: `fuse_dentry_revalidate`
+starts it when the caller next runs, which on a busy node can be after the wait. Attributes have neither fault, because their notification takes no lock and voids a reply on its way.
+So `READDIRPLUS` would save nothing, and the mount's own listings bring the inodes instead.
+
+## One confirmation for each call
+
+Without a term, a lookup rides on the confirmation for its directory's mode, so a path costs one for each inode. One for the whole call would need to know where a call begins. But a request for attributes after a lookup is the same whether the call goes on,
+or has ended (`O_PATH`, an error, a mount point) and the next has begun. `/proc` shows the same line for a call that is repeated.
+
+## Opens that commit nothing
+
+The first design opened a cached file with no hold, and took one at a recall. It was not built. A mount that falls silent goes on reading, since reads ask nothing of the service. Either those reads would wait, or no other node could ever again buffer
+writes to a file that the mount might have open. After an election, that is every file.
+
+Spare holds keep the service's knowledge whole. Their price is that a mount which dies leaves up to 1,024 more files marked as abandoned, so files in buffered directories get none.
