@@ -22,7 +22,7 @@ use host::{Host, Task};
 use parking_lot::Mutex;
 use protocol::FileId;
 use protocol::namespace::{Answer, Credentials, Refusal, Request};
-use protocol::wire::{self, Call};
+use protocol::wire::Call;
 use serde::de::DeserializeOwned;
 use transport::{ClusterKey, Credential};
 
@@ -32,7 +32,7 @@ pub use publishing::Publication;
 pub use truncate::Movers;
 
 use crate::session::Session;
-use crate::{Liveness, LockHolder, MetaError, MetaLink, NameCache, Options, Result, Servers};
+use crate::{Liveness, LockHolder, MetaLink, NameCache, Options, Result, Servers};
 
 /// A cheap handle on a file system. Its lease lasts for as long as any clone or open file does.
 #[derive(Clone)]
@@ -160,13 +160,8 @@ impl Client {
         call: impl Call<Request = Request, Reply = Answer<T>>,
     ) -> Result<T> {
         let locks_under = self.0.session.locks_under(self.1.uid);
-        let (caller, request) = (Credentials { locks_under, ..self.credentials().clone() }, call.into());
-        let answer = loop {
-            match wire::decode(&self.0.session.ask(&caller, &request).await?).map_err(MetaError::from)? {
-                Answer::<T>::Err(Refusal::Raced) => Liveness::check()?,
-                answer => break answer,
-            }
-        };
+        let answer =
+            self.0.session.call(&Credentials { locks_under, ..self.credentials().clone() }, call).await?;
         if matches!(answer, Err(Refusal::LockLost)) {
             self.0.session.note_stopped(self.1.uid);
         }

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use parking_lot::Mutex;
 use protocol::history::Era;
 use protocol::namespace::{
-    Attributes, BeginWriting, EndWriting, Hold, HoldId, LeaseId, Refusal, ResumeWriting,
+    Attributes, BeginWriting, Credentials, EndWriting, Hold, HoldId, LeaseId, Refusal, ResumeWriting,
 };
 use protocol::size::Written;
 use protocol::{FencingToken, FileId};
@@ -181,7 +181,7 @@ impl Handle {
         while !self.join_writer(&mut session.state.lock()) {
             let mut reservation = session.reserve_hold().await?;
             let writer = reservation.hold;
-            match session.meta.call(BeginWriting { file, writer }).await? {
+            match session.call(&Credentials::ROOT, BeginWriting { file, writer }).await? {
                 Ok(registered) => {
                     let state = &mut *session.state.lock();
                     // If another open came first, the reservation stays in doubt, and so is closed.

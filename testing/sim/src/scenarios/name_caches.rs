@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use client::Client;
 use client::namespace::{Changes, Permissions, ROOT};
-use futures::future::join;
+use futures::future::{join, join_all};
 use protocol::FileId;
 use simhost::{Dice, Node};
 use tokio::time::{sleep, timeout};
@@ -47,20 +47,25 @@ async fn demand_mode(client: &Client, id: FileId, mode: u16) -> Result<(), Failu
 
 fn set_cut(cluster: &Cluster, machine: &Node, is_cut: bool) {
     for daemon in cluster.daemons() {
-        if is_cut {
-            cluster.world.cut(machine, &daemon.node)
-        } else {
-            cluster.world.mend(machine, &daemon.node)
+        for (from, to) in [(machine, &daemon.node), (&daemon.node, machine)] {
+            if is_cut { cluster.world.cut(from, to) } else { cluster.world.mend(from, to) }
         }
     }
 }
 
-/// A holder is cut off just before a change, which another client tries to cache meanwhile. The second time, the leader dies too.
+/// A holder is cut off just before a change, and another client asks during each. The last time, the leader dies too.
 pub(crate) async fn changes_beside_a_silent_holder(
     cluster: &Cluster,
     workload: &Workload,
 ) -> Result<(), Failure> {
     let ([(_, changer), (machine, silent), (_, other)], id) = mounts(cluster, workload).await;
+    let ask_often = join_all((0..100).map(async |nth| {
+        sleep(Duration::from_millis(nth)).await;
+        other.describe(id).await
+    }));
+    join(chmod(&changer, id, 0o770), ask_often).await;
+    demand_mode(&other, id, 0o770).await?;
+    sleep(SECOND * 2).await;
     for (mode, elects) in [(0o700, false), (0o711, true)] {
         silent.describe(id).await.expect("all is well");
         set_cut(cluster, &machine, true);
@@ -94,7 +99,6 @@ pub(crate) async fn changes_beside_a_silent_holder(
 #[cfg(test)]
 mod tests {
     use client::namespace::{Access, Cookie, Kind, LEASE_TIME, MAX_PAGE, OpenOptions, RenameMode, XattrMode};
-    use futures::future::join_all;
     use protocol::meta::Counters;
 
     use super::*;

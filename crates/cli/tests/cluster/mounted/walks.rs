@@ -56,7 +56,7 @@ async fn a_call_on_a_deep_path_asks_nothing_with_trusted_clocks_and_otherwise_on
         assert_eq!(questions_in(&cluster, |round| assert!(!file(round).exists())).await, 5 * each);
         assert_eq!(questions_in(&cluster, |round| drop(File::create(file(round)).unwrap())).await, 6 * each);
         assert_eq!(questions_in(&cluster, |_| assert!(file(0).exists())).await, 6 * each);
-        assert_eq!(questions_in(&cluster, |_| drop(File::open(file(0)).unwrap())).await, 7 * each);
+        assert_eq!(questions_in(&cluster, |_| drop(File::open(file(0)).unwrap())).await, 6 * each);
     }
 }
 

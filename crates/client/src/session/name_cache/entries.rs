@@ -194,6 +194,7 @@ impl Entries {
             Request::SetStriping(call) => self.change(&[], Some(call.directory)),
             Request::SetXattr(call) => self.change(&[], Some(call.id)),
             Request::RemoveXattr(call) => self.change(&[], Some(call.id)),
+            Request::BeginWriting(call) => self.change(&[], Some(call.file)),
             Request::Open(call) if call.truncate || call.intent.is_writer => self.change(&[], Some(call.id)),
             _ => return None,
         })

@@ -6,20 +6,24 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use protocol::namespace::{
-    Answer, CacheErrand, Cached, CachedReply, Credentials, Find, Inode, LeaseError, Place, Request, Serial,
+    Answer, CACHE_TERM_AT_LEADER, CacheErrand, Cached, CachedReply, Credentials, Find, Inode, LeaseError,
+    Place, Refusal, Request, Serial,
 };
-use protocol::wire;
+use protocol::wire::{self, Call};
+use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::NameCache;
 use super::entries::Plan;
-use crate::Result;
 use crate::session::Session;
 use crate::session::keepalive::PAUSE;
+use crate::{Liveness, MetaError, MetaLink, Result};
 
 /// A client that has had no call for this long gives its term up, so that it sends nothing and holds nobody up.
 const IDLE_AFTER: Duration = Duration::from_secs(5);
+
+const CHANGE_DEADLINE_MIN: Duration = CACHE_TERM_AT_LEADER.saturating_add(Duration::from_secs(2));
 
 /// Lists a question as on its way, until it is dropped.
 struct Asking<'a> {
@@ -52,19 +56,47 @@ impl NameCache {
 }
 
 impl Session {
-    /// The encoded reply to a request, from the cache if that can give it.
-    pub async fn ask(&self, caller: &Credentials, request: &Request) -> Result<Bytes> {
+    /// The service's answer, from the cache if that can give it.
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        caller: &Credentials,
+        call: impl Call<Request = Request, Reply = Answer<T>>,
+    ) -> Result<Answer<T>> {
+        let request = call.into();
+        loop {
+            match wire::decode(&self.ask(caller, &request).await?).map_err(MetaError::from)? {
+                Answer::<T>::Err(Refusal::Raced) => Liveness::check()?,
+                answer => return Ok(answer),
+            }
+        }
+    }
+
+    async fn ask(&self, caller: &Credentials, request: &Request) -> Result<Bytes> {
         let cache = &self.name_cache;
         if cache.on_drop.get().is_some() {
             if let Some((reply, None)) = cache.answer(caller, request) {
                 return Ok(reply);
             }
             // These futures are large, and an answer from the cache should not pay for them.
-            if let Some(reply) = Box::pin(self.meta.in_time(self.ask_for_cache(caller, request))).await?? {
+            if let Some(reply) =
+                Box::pin(self.link_for(request).in_time(self.ask_for_cache(caller, request))).await??
+            {
                 return Ok(reply);
             }
         }
-        Ok(Box::pin(self.meta.send_as(caller, request.clone())).await?)
+        Ok(Box::pin(self.link_for(request).send_as(caller, request.clone())).await?)
+    }
+
+    /// A change outlasts a dead holder's term, however short the deadline is, because one dead node must not make the calls
+    /// of others fail.
+    fn link_for(&self, request: &Request) -> MetaLink {
+        let plan = self.name_cache.state.lock().entries.plan(request);
+        let is_change = plan.is_some_and(|plan| !plan.suspended.is_empty());
+        self.meta.with_deadline(Some(self.deadline.max(if is_change {
+            CHANGE_DEADLINE_MIN
+        } else {
+            Duration::ZERO
+        })))
     }
 
     async fn ask_for_cache(&self, caller: &Credentials, request: &Request) -> Result<Option<Bytes>> {
