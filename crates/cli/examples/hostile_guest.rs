@@ -123,7 +123,7 @@ impl Guest {
         if acks.len() > group.code.k() {
             let receipts = acks.iter().fold(Receipt::default(), |all, (_, one)| all ^ *one);
             let holders = acks.iter().map(|(seat, _)| *seat).collect();
-            let mark = Mark { group: group.id, header, holders, receipts };
+            let mark = Mark { group: group.id, header, holders, tentative: Default::default(), receipts };
             let send = |seat| self.call(group, seat, Right::Write, Marks(vec![mark.clone()]), Bytes::new());
             join_all(group.code.seats().map(send)).await;
         }

@@ -23,6 +23,7 @@ pub use data::file::{File, Measure};
 pub use data::layout_check::LayoutCheck;
 pub use data::size_query::Proxy;
 pub use data::watches::{Cache, Cause, Watch, Watcher};
+pub use data::write::without_offers;
 pub use data::write_order::{Turn, WriteOrder};
 pub use error::{Error, Result};
 pub use liveness::Liveness;

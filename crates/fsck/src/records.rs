@@ -183,14 +183,18 @@ async fn look_up_in(
             Err(Doubt::TooFew) => return None,
             Err(Doubt::Undecided(header)) => header,
         };
-        let holders = count(&answers, &header, Holding::Fragment);
+        let holders = count(&answers, &header, Holding::is_held);
         if is_stranded(code, answers.len(), holders) {
             let range = chunk + u64::from(header.range().start)..header.end();
             let path = object.path.to_owned();
-            problems.push(match count(&answers, &header, Holding::Inherited(MemberState::Waiting)) {
-                0 => Problem::Stranded { path, range },
-                _ => Problem::InDoubt { path, range },
-            });
+            problems.push(
+                match count(&answers, &header, |it| {
+                    matches!(it, Holding::Inherited(MemberState::Waiting) | Holding::EntrustedTentative)
+                }) {
+                    0 => Problem::Stranded { path, range },
+                    _ => Problem::InDoubt { path, range },
+                },
+            );
         } else {
             passed_over.push((header.clone(), holders >= code.k() && answers.len() > code.k()));
         }
@@ -221,8 +225,8 @@ async fn look_up_in(
     Some(Resolved { epoch: group.epoch, plan, problems, undecided })
 }
 
-fn count(answers: &[(Seat, Found)], header: &Header, holding: Holding) -> usize {
-    let holds = |record: &&Sighting| record.header == *header && record.holding == holding;
+fn count(answers: &[(Seat, Found)], header: &Header, test: fn(Holding) -> bool) -> usize {
+    let holds = |record: &&Sighting| record.header == *header && test(record.holding);
     answers.iter().flat_map(|(_, found)| &found.records).filter(holds).count()
 }
 

@@ -14,7 +14,7 @@
 //! With no rewind a stamp is plain nanoseconds, as in format 9. Otherwise its top bit is set, the next 11 bits count the
 //! rewinds, and the last 52 have the time in units of 1,024 ns. So stamps compare as integers.
 
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use crate::{Sabotage, Timestamp, sabotaged};
@@ -62,13 +62,29 @@ impl Timestamp {
     }
 }
 
+fn boot_nanos(wall_nanos: u64, uptime: Duration) -> u64 {
+    wall_nanos.wrapping_sub(uptime.as_nanos() as u64)
+}
+
 /// What a node adds to its wall clock to get the file system's. It is zero on a sound node.
 #[derive(Default)]
 pub struct Clock {
     offset_nanos: AtomicI64,
+    /// The node's wall clock less its uptime, when it was last compared with the servers' clocks.
+    checked_boot_nanos: AtomicU64,
 }
 
 impl Clock {
+    /// Whether the node's wall clock has been set since [`Self::note_checked`].
+    pub fn has_jumped(&self, wall_nanos: u64, uptime: Duration) -> bool {
+        boot_nanos(wall_nanos, uptime).abs_diff(self.checked_boot_nanos.load(Relaxed)) > TOLERANCE_NANOS
+    }
+
+    /// Call it after [`Self::correct`].
+    pub fn note_checked(&self, wall_nanos: u64, uptime: Duration) {
+        self.checked_boot_nanos.store(boot_nanos(wall_nanos, uptime), Relaxed);
+    }
+
     /// The file system's time, given the node's.
     pub fn now(&self, wall_nanos: u64) -> Timestamp {
         Timestamp(wall_nanos.saturating_add_signed(self.offset_nanos.load(Relaxed)))

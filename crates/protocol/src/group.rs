@@ -153,6 +153,11 @@ pub struct At {
 pub struct Seats(u32);
 
 impl Seats {
+    /// Every seat of a code.
+    pub fn all(code: Code) -> Self {
+        Self(u32::MAX >> (u32::BITS as usize - code.n()))
+    }
+
     /// Adds a seat.
     pub fn insert(&mut self, seat: Seat) {
         self.0 |= Self::bit(seat);
@@ -187,6 +192,30 @@ impl Seats {
 
     fn bit(seat: Seat) -> u32 {
         1u32.checked_shl(seat.0.into()).unwrap_or(0)
+    }
+}
+
+impl std::ops::BitOr for Seats {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+impl std::ops::BitAnd for Seats {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+}
+
+impl std::ops::Sub for Seats {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
     }
 }
 

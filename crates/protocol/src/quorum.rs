@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use layout::{Code, Seat};
 use serde::{Deserialize, Serialize};
 
-use crate::{FormerMember, Group, Header, Holding, Sabotage, Seats, Sighting, Version, sabotaged};
+use crate::{FormerMember, Group, Header, Holding, Mark, Sabotage, Seats, Sighting, Version, sabotaged};
 
 /// How far a member's word can be trusted, least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -123,15 +123,47 @@ pub fn awaits_acceptance(group: &Group, standings: &[(Seat, MemberState)]) -> bo
         && standings.iter().any(|&(seat, standing)| standing == MemberState::Blank && !is_accounted_for(seat))
 }
 
-/// Whether a record that this many members hold is complete.
+/// Whether a code's writes may be [offered](crate::store::WriteMode::Offer). An offer that k members have taken may take
+/// effect, and so may a later writer's. Only if k > m must one member have seen both.
+pub fn takes_offers(code: Code) -> bool {
+    code.k() > code.m() && code.m() > 1
+}
+
+/// Whether an offer that this many members hold, even tentatively, is complete.
+///
+/// One more than k would not do. If a holder then fell silent, and the others restarted, k - 1 holders could be all that there ever
+/// were, or else the rest of a quorum with one old disk. That record could be neither decoded nor dropped.
+pub fn is_complete_at_once(code: Code, holders: usize) -> bool {
+    holders > code.k() + usize::from(!sabotaged(Sabotage::CompleteOfferEarly))
+}
+
+/// Whether members may be made firm holders of an offer, once so many have its fragments. Then it stays decodable after a loss.
+pub fn may_confirm(code: Code, keepers: usize) -> bool {
+    keepers > code.k() || sabotaged(Sabotage::ConfirmAtK) && keepers == code.k()
+}
+
+/// Whether a record that this many members hold firmly is complete.
 pub fn is_complete(code: Code, holders: usize) -> bool {
     holders > code.k() || sabotaged(Sabotage::AckAtK) && holders == code.k()
 }
 
 impl Header {
-    /// Whether the record may be marked once this many members hold it.
-    pub fn is_complete_on(&self, holders: usize) -> bool {
-        if self.compacted { holders == self.stripe.code.n() } else { is_complete(self.stripe.code, holders) }
+    /// Whether the record may be marked once these members hold it, some of them only tentatively.
+    pub fn is_complete_on(&self, holders: Seats, tentative: Seats) -> bool {
+        let code = self.stripe.code;
+        match self.compacted {
+            true => holders.len() == code.n(),
+            false => {
+                is_complete(code, (holders - tentative).len()) || is_complete_at_once(code, holders.len())
+            }
+        }
+    }
+}
+
+impl Mark {
+    /// Whether its holders make the record complete.
+    pub fn has_enough_holders(&self) -> bool {
+        self.header.is_complete_on(self.holders, self.tentative)
     }
 }
 
@@ -193,7 +225,7 @@ pub fn are_settled(group: &Group, settled: &[(Seat, MemberState)]) -> bool {
 /// What is known about a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    /// More than k members have held it.
+    /// k + 1 members have held it firmly, or k + 2 in any way.
     Complete,
     /// It was not complete when the members were asked.
     Absent,
@@ -206,6 +238,10 @@ pub enum Verdict {
 pub struct Evidence {
     /// Those that have their fragment.
     pub holders: Seats,
+    /// Those of them that have only taken its offer.
+    pub tentative: Seats,
+    /// The seats that have its fragment, and can show that they have never held it firmly.
+    never_firm: Seats,
     inherited: Seats,
     inherited_blank: Seats,
     inherited_waiting: Seats,
@@ -216,9 +252,18 @@ impl Evidence {
     /// Adds the word of a member that knows the record.
     pub fn add(&mut self, seat: Seat, holding: Holding, marked: bool) {
         self.marked |= marked;
+        if holding.was_never_firm() {
+            self.never_firm.insert(seat);
+        }
         match holding {
             Holding::Fragment => self.holders.insert(seat),
-            Holding::Inherited(MemberState::Waiting) => self.inherited_waiting.insert(seat),
+            Holding::Tentative | Holding::TentativeOnceBlank => {
+                self.holders.insert(seat);
+                self.tentative.insert(seat);
+            }
+            Holding::Inherited(MemberState::Waiting) | Holding::EntrustedTentative => {
+                self.inherited_waiting.insert(seat)
+            }
             Holding::Inherited(MemberState::Blank) => self.inherited_blank.insert(seat),
             Holding::Inherited(_) => self.inherited.insert(seat),
         }
@@ -272,7 +317,10 @@ impl Evidence {
     /// it instead, so callers must go by those first.
     pub fn verdict(&self, header: &Header, heard: &[(Seat, MemberState)]) -> Verdict {
         let (code, holders) = (header.stripe.code, self.holders.len());
-        if self.marked || header.is_complete_on(holders) || sabotaged(Sabotage::TrustAnyRecord) {
+        if self.marked
+            || header.is_complete_on(self.holders, self.tentative)
+            || sabotaged(Sabotage::TrustAnyRecord)
+        {
             return Verdict::Complete;
         }
         let mut lacking: Tally =
@@ -288,6 +336,25 @@ impl Evidence {
             lacking.has_witnesses(1)
         };
         if is_absent { Verdict::Absent } else { Verdict::Undecided }
+    }
+
+    /// Whether an offer of an earlier epoch was never complete, because those that lack it are a witness set with one more.
+    ///
+    /// Any m + 1 members include two of k + 1 firm holders, and one loss spares one of those. They include three of k + 2
+    /// holders, so only one tentative holder may count. A member that is blank may have lost the second round, and is that loss.
+    pub fn is_outvoted(&self, code: Code, heard: &[(Seat, MemberState)]) -> bool {
+        let mut against: Tally =
+            heard.iter().filter_map(|&(seat, standing)| self.lacks(seat, standing)).collect();
+        let is_sound = |standing| standing > MemberState::Blank || sabotaged(Sabotage::OutvoteOnceBlank);
+        let never_firm =
+            heard.iter().filter(|&&(seat, standing)| self.never_firm.contains(seat) && is_sound(standing));
+        let counted = if sabotaged(Sabotage::OutvoteWithAll) {
+            code.n()
+        } else {
+            usize::from(!sabotaged(Sabotage::NeverOutvote))
+        };
+        never_firm.take(counted).for_each(|_| against.add(MemberState::Joining));
+        !self.marked && against.has_witness_set(code)
     }
 
     /// Whether an unmarked record to which a [`crate::FileEvent::Settled`] applies was never complete.

@@ -191,6 +191,8 @@ pub struct Mark {
     pub header: Header,
     /// Members that acknowledged it in its own epoch, and so need not be told of it.
     pub holders: Seats,
+    /// Those of them that have only taken its offer.
+    pub tentative: Seats,
     /// Theirs, combined, if the writer is a guest.
     pub receipts: Receipt,
 }
@@ -202,6 +204,24 @@ pub enum Holding {
     Fragment,
     /// It has only the header, and may once have had more. For this record it has the standing given here.
     Inherited(MemberState),
+    /// It has its fragment from an [offer](crate::store::WriteMode::Offer), and nobody has confirmed that.
+    Tentative,
+    /// Likewise, but its disk has gone back in time since, and so may have lost the confirmation.
+    TentativeOnceBlank,
+    /// It has a former's fragment, which the seat never held firmly. It is a source, but no holder.
+    EntrustedTentative,
+}
+
+impl Holding {
+    /// Whether the member is a holder, firm or tentative.
+    pub fn is_held(self) -> bool {
+        matches!(self, Self::Fragment | Self::Tentative | Self::TentativeOnceBlank)
+    }
+
+    /// Whether the seat has the fragment, and has counted toward no quorum of k + 1.
+    pub fn was_never_firm(self) -> bool {
+        matches!(self, Self::Tentative | Self::EntrustedTentative)
+    }
 }
 
 /// One member's word on one record.

@@ -164,6 +164,34 @@ rules! {
     IgnoreRestore,
     /// A new leader goes on counting file ids from the last that it knows.
     CountFileIds,
+    /// An offer counts as complete on k + 1 tentative holders.
+    CompleteOfferEarly,
+    /// An offer is confirmed once k members have it.
+    ConfirmAtK,
+    /// A member takes an offer beneath a higher record.
+    OfferBeneathHigher,
+    /// A member takes an offer whatever has arrived since its cursor.
+    OfferOverArrivals,
+    /// A member takes an offer though it has forgotten some of what has arrived since its cursor.
+    TrustEvictedCursor,
+    /// An offer that is sent again carries a cursor from after its caller was last seen alive.
+    OfferWithLateCursor,
+    /// A member takes an offer that was on its way when it named the file's frontier.
+    OfferBeyondFrontier,
+    /// A client offers records without knowing that the members are in their epoch, or what their clocks say.
+    OfferUnprimed,
+    /// The settler counts no tentative holder against an offer.
+    NeverOutvote,
+    /// The settler counts every tentative holder against an offer.
+    OutvoteWithAll,
+    /// The settler counts a tentative holder against an offer though its disk is known to have gone back.
+    OutvoteOnceBlank,
+    /// The settler fills in an offer without first having k + 1 members keep a fragment.
+    FillUnstaged,
+    /// A blank member that adopts a header counts as one that has only restarted.
+    AdoptAsSound,
+    /// A successor never counts against an offer that its former held only tentatively.
+    HandOverAsFirm,
 }
 
 thread_local! {

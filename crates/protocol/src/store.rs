@@ -57,6 +57,7 @@ crate::calls! {
         KeepStamp => (),
         ListMarks => Vec<Answer<MarkPage>>,
         StoreMarks => Vec<Answer<MemberState>>,
+        Prime => Primed,
     }
 }
 
@@ -164,6 +165,37 @@ pub enum WriteMode {
     Staged,
     /// Store the record. It is staged on a quorum, or it changes no byte.
     Unconditional,
+    /// Store the record at once, as *tentative*, or else keep nothing. It is complete on k + 2 holders. With k + 1, a second
+    /// round *confirms* it, as if it had been staged.
+    ///
+    /// No intent has gone before it, so the member itself keeps a dead writer's offer from landing late. It takes one only if it
+    /// has caught up, knows nothing higher, and the range is vacant or has had no arrival since this cursor. The writer had
+    /// the cursor before it last saw its caller alive.
+    Offer(Option<ArrivalCursor>),
+}
+
+/// A moment in one run of a server: how many records, headers and staged fragments had arrived there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArrivalCursor {
+    /// Names the run.
+    pub boot: crate::Boot,
+    /// Rises with each arrival.
+    pub count: u64,
+}
+
+/// Asks a member for what a writer needs before its first [`WriteMode::Offer`]. One that is fenced or full refuses.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prime(pub At);
+
+/// The answer to a [`Prime`]. It waits for no disk, because a restart ends the cursor and the epochs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Primed {
+    /// The server's cursor now.
+    pub cursor: ArrivalCursor,
+    /// Its wall clock.
+    pub clock: crate::Timestamp,
+    /// Every group in which it is a member that is not fenced, with its epoch there.
+    pub entered: Vec<At>,
 }
 
 impl WriteMode {
@@ -207,26 +239,54 @@ pub struct Ack {
     pub floor: Version,
     /// For a guest, which needs it to mark the record.
     pub receipt: Receipt,
-    /// The member has only noted the writer's intent, and staged the fragment.
-    pub is_intent: bool,
+    /// What the member has done with the write.
+    pub kept: Kept,
+    /// Its server's cursor just after that.
+    pub cursor: Option<ArrivalCursor>,
     /// It knows another record or intent that overlaps this one. It looks only for [`WriteMode::Stage`].
     pub overwrites: bool,
-    /// For [`WriteMode::Stage`], its wall clock as it answers. See [`crate::file_time`].
+    /// Its wall clock as it answers. See [`crate::file_time`].
     pub clock: crate::Timestamp,
-    /// Likewise, the file's highest stamp in the record's generation.
+    /// In a first round, the file's highest stamp in the record's generation.
     pub written: crate::Timestamp,
+    /// In a first round, how far its marks and cuts show the file to reach.
+    pub reach: Reach,
+}
+
+/// What a member has of a write that it acknowledges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kept {
+    /// The record, unless that is below the floor.
+    Record,
+    /// The writer's intent, and the staged fragment.
+    Intent,
+    /// It has taken the offer.
+    Tentative,
+    /// It has declined the offer.
+    Nothing,
 }
 
 impl Ack {
-    /// For a record that is stored.
-    pub fn new(standing: MemberState, highest: Version, floor: Version) -> Self {
-        let (receipt, clock, written) = Default::default();
-        Self { standing, highest, floor, receipt, is_intent: false, overwrites: false, clock, written }
+    /// With the highest version and the floor, and no other news.
+    pub fn new(kept: Kept, standing: MemberState, (highest, floor): (Version, Version)) -> Self {
+        let (receipt, clock, written, reach) = Default::default();
+        Self {
+            standing,
+            highest,
+            floor,
+            receipt,
+            kept,
+            cursor: None,
+            overwrites: false,
+            clock,
+            written,
+            reach,
+        }
     }
 
     /// Whether the member counts among the record's holders.
     pub fn holds(&self, header: &Header) -> bool {
-        !self.is_intent && header.version >= self.floor
+        matches!(self.kept, Kept::Record | Kept::Tentative) && header.version >= self.floor
     }
 }
 
@@ -648,8 +708,8 @@ pub enum Vote {
     Covered,
     /// It has not finished looking for marks that cover the record, which must therefore not be dropped or filled in yet.
     Unsure {
-        /// Whether it has its fragment.
-        is_holder: bool,
+        /// How it holds the record, if it has its fragment.
+        held: Option<Holding>,
     },
 }
 
@@ -687,6 +747,19 @@ pub struct Fill {
     pub header: Header,
     /// The highest floor that any member reported for its chunk. This member may be too new to know of it.
     pub floor: Version,
+    /// Whether to store it.
+    pub step: FillStep,
+}
+
+/// The steps of a [`Fill`], which are those of a staged [`Write`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FillStep {
+    /// Only keep the fragment aside. Nobody may hold an offer firmly before k + 1 members have their fragments.
+    Stage,
+    /// Hold the record firmly, with the fragment that is there already. There is no bulk.
+    Confirm,
+    /// Hold the record firmly.
+    Store,
 }
 
 /// From the settler: drop these records, which are absent.

@@ -45,8 +45,10 @@ impl Server {
     }
 
     /// What a member gives a guest for a record that it has acknowledged.
-    pub(crate) fn receipt(&self, group: GroupId, header: &Header, seat: Seat) -> Receipt {
-        Receipt(first_word(&self.config.key.mac("receipt", &wire::encode(&(group, header, seat)))))
+    pub(crate) fn receipt(&self, group: GroupId, header: &Header, seat: Seat, is_tentative: bool) -> Receipt {
+        Receipt(first_word(
+            &self.config.key.mac("receipt", &wire::encode(&(group, header, seat, is_tentative))),
+        ))
     }
 
     fn honour(&self, claim: &[u8], Capability { terms, signature }: Capability) -> Answer<Terms> {
@@ -81,10 +83,10 @@ impl Server {
 
     /// A false mark would have the group try for ever to heal a record that too few members hold.
     fn are_proven(&self, marks: &[Mark]) -> bool {
-        let is_proven = |Mark { group, header, holders, receipts }: &Mark| {
-            let expected = holders.iter().map(|seat| self.receipt(*group, header, seat));
-            holders.len() > header.stripe.code.k()
-                && expected.fold(Receipt::default(), |all, one| all ^ one) == *receipts
+        let is_proven = |mark @ Mark { group, header, holders, tentative, receipts }: &Mark| {
+            let expected =
+                holders.iter().map(|seat| self.receipt(*group, header, seat, tentative.contains(seat)));
+            mark.has_enough_holders() && expected.fold(Receipt::default(), |all, one| all ^ one) == *receipts
         };
         marks.len() <= MAX_MARKS && marks.iter().all(is_proven)
     }

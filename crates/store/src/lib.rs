@@ -20,6 +20,7 @@ mod leases;
 mod membership;
 mod position;
 mod qos;
+mod recent;
 mod revoked;
 mod rpc;
 mod server;
@@ -28,6 +29,7 @@ mod shard;
 mod stamps;
 pub mod upgrade;
 mod workers;
+mod write;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -95,6 +97,8 @@ pub struct Tuning {
     pub takes_capabilities: bool,
     /// Whether this machine is never frozen with its clocks stopped. If it may be, its readers must hear more members.
     pub trusts_clock: bool,
+    /// How many arrivals it remembers. An overwrite whose cursor is older than those may have to be staged.
+    pub recent_arrivals: usize,
     /// The most entries in one page of the header log.
     pub page_limit: usize,
     /// Bytes a second that the scrubber reads.
@@ -119,6 +123,7 @@ impl Default for Tuning {
             scan_limit: 256,
             takes_capabilities: true,
             trusts_clock: false,
+            recent_arrivals: 1 << 17,
             page_limit: 1024,
             scrub_rate: 4 << 20,
             scrub_rest: Duration::from_secs(30),

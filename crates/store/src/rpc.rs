@@ -13,12 +13,12 @@ use futures::future::{BoxFuture, join_all, ready};
 use layout::{MAX_CHUNK, MAX_FILE_SIZE};
 use protocol::guest::{Need, Visit};
 use protocol::history::Stamp;
-use protocol::quorum::MemberState;
+use protocol::quorum::{MemberState, takes_offers};
 use protocol::size::Reach;
 use protocol::store::{
-    Ack, Announce, Answer, Chunks, Clock, Deliver, Envelope, Extent, Fetch, FindCut, FindFrontier, Found,
+    Announce, Answer, Chunks, Clock, Deliver, Envelope, Extent, Fetch, FindCut, FindFrontier, Found,
     Frontier, HandOver, Learn, ListChunks, Lookup, MAX_ITEMS, Marks, Measure, Noted, Poll, Polled, Priority,
-    Refusal, Release, Request, Write, WriteMode,
+    Refusal, Release, Request,
 };
 use protocol::users::Limit;
 use protocol::watch::{Wanted, WatchedLookup, WatchedMeasure};
@@ -30,13 +30,11 @@ use transport::{Caller, Endpoint, Message, Progress, Responder};
 
 use crate::fragments::READ_COST_MIN;
 use crate::leases::serving;
-use crate::leases::watches::{Recall, Told};
 use crate::membership::Member;
-use crate::qos::gate::Admitted;
 use crate::qos::shares::Share;
 use crate::server::{Seen, Server};
 use crate::shard;
-use crate::shard::{Shard, SizeBudget, Supply};
+use crate::shard::{Shard, SizeBudget};
 
 /// The memory that each fragment takes in a lookup's answer, besides its bytes.
 const PART_OVERHEAD: usize = 128;
@@ -253,6 +251,7 @@ impl Server {
             Request::FindCut(call) => async move { reply(Ok(self.find_cut(call).await)) }.boxed(),
             // At once, so that the requests behind it find the member in the new epoch.
             Request::Learn(Learn(group)) => ready(reply(self.learn(group))).boxed(),
+            Request::Prime(call) => ready(reply(self.prime(call))).boxed(),
             Request::Vouch(call) => ready(reply(self.serving.lock().vouch(call))).boxed(),
             Request::KeepStamp(call) => async move { reply(self.keep_stamp(call).await) }.boxed(),
             Request::Decide(call) => ready(reply(self.demand(call))).boxed(),
@@ -273,149 +272,6 @@ impl Server {
             Request::ListChunks(call) => ready(reply(self.list_chunks(call))).boxed(),
             Request::Discard(call) => async move { reply(self.discard(call).await) }.boxed(),
         }
-    }
-
-    pub(crate) fn write(self: &Arc<Self>, call: Admitted, write: Write, fragment: Bytes) {
-        let recall = match write.mode {
-            WriteMode::Stage => None,
-            _ => self.recall_record(&write.header, Some(write.header.version)),
-        };
-        if recall.as_ref().is_none_or(Recall::is_finished) {
-            return self.write_now(call, write, fragment);
-        }
-        let server = self.clone();
-        call.later(async move |call| {
-            let _recall = server.finish_recall(recall).await;
-            server.write_now(call, write, fragment);
-        });
-    }
-
-    fn write_now(self: &Arc<Self>, call: Admitted, write: Write, fragment: Bytes) {
-        let bytes = fragment.len();
-        match self.apply(call.caller(), &call.share, &write, fragment) {
-            Ok((seen, told)) => self.when_durable(seen, move |server, ack| match ack.flatten() {
-                Ok(ack) => server.acknowledge(call, &write, bytes, ack, told),
-                refused => call.reply(server, refused),
-            }),
-            Err(refusal) => call.reply::<Ack>(self, Err(refusal)),
-        }
-    }
-
-    fn apply(
-        &self,
-        caller: &Caller,
-        share: &Share,
-        write: &Write,
-        fragment: Bytes,
-    ) -> Answer<(Seen<Answer<Ack>>, Told)> {
-        let at = At { group: write.group, epoch: write.header.epoch };
-        match write.mode.has_bulk() {
-            false => self.seats.lock().member_at(at)?.check(&write.header)?,
-            true => self.check_fragment(at, &write.header, &fragment)?,
-        }
-        let (mut told, written) = (Told::default(), Some(write.header.version));
-        let stored = self.on_file(at, write.header.file, |member, shard| {
-            if let Err(refusal) = member.admit_record() {
-                return Ok(Err(refusal));
-            }
-            let token = shard.token(write.header.file)?;
-            if write.token.is_some_and(|carried| carried < token) {
-                return Ok(Err(Refusal::Fenced(token)));
-            }
-            // A compaction changes no byte, so it passes.
-            if !write.header.compacted
-                && shard.is_barred(write.header.file)?
-                && !sabotaged(Sabotage::WriteUnderBar)
-            {
-                tracing::debug!(rare = "write held back by a bar", file = %write.header.file);
-                return Ok(Err(Refusal::Barred));
-            }
-            let refuse = |limit, file| {
-                share.count_refusal(limit, Some(file));
-                share.throttle();
-                Ok(Err(Refusal::OverLimit(limit)))
-            };
-            let pile_limit = self.config.tuning.pile_limit;
-            let intent = match member.note_intent(shard, write, pile_limit)?.transpose() {
-                Ok(intent) => intent,
-                Err(limit) => return refuse(limit, write.header.file),
-            };
-            let is_at_hand = intent.is_none() && shard.has_fragment(&write.header)?;
-            if write.mode == WriteMode::Staged && !is_at_hand {
-                return Ok(Err(Refusal::Missing));
-            }
-            // One that is staged has been counted already.
-            if !write.header.compacted
-                && !is_at_hand
-                && let Some(file) = member.unfinished.admit(shard, &write.header, pile_limit)?
-            {
-                return refuse(Limit::Unfinished, file);
-            }
-            // A record takes rows, even if its fragment is empty. The servers' own must pass: they compact, or extend a file over
-            // a write in doubt. One that is staged has been promised its room.
-            let growth = if is_at_hand { Growth::Owed } else { Growth::Refusable };
-            if write.priority == Priority::Client && !shard.has_room_for(&write.header, growth)? {
-                return Ok(Err(Refusal::Full));
-            }
-            if let Some(carried) = write.token.filter(|&carried| carried > token) {
-                shard.note(write.header.file, FileEvent::Fenced(carried))?;
-            }
-            write
-                .cut
-                .into_iter()
-                .try_for_each(|cut| shard.note(write.header.file, FileEvent::Truncation(cut)))?;
-            if let Some(ack) = intent {
-                // The floor has risen if this member has taken a record beneath the compaction.
-                if write.header.compacted && ack.floor > write.header.version {
-                    return Ok(Ok(ack));
-                }
-                return shard.stage(&write.header, fragment).map(|()| Ok(ack));
-            }
-            let fragment = if is_at_hand { Supply::Staged } else { Supply::Sent(fragment) };
-            let (highest, floor) = match shard.write_if_room(&write.header, fragment)? {
-                Ok(versions) => versions,
-                Err(limit) => return refuse(limit, write.header.file),
-            };
-            if !sabotaged(Sabotage::TellWatchersAfterDisk) {
-                told = self.watches.lock().tell_of_record(&write.header, written);
-            }
-            let mut ack = Ack::new(member.word(), highest, floor);
-            if ack.holds(&write.header) {
-                member.term.intents.forget_implied(&write.header);
-            }
-            if caller.claim.is_some() && ack.holds(&write.header) {
-                ack.receipt = self.receipt(at.group, &write.header, member.shard_id.seat);
-            }
-            Ok(Ok(ack))
-        });
-        Ok((stored?, told))
-    }
-
-    fn acknowledge(
-        self: &Arc<Self>,
-        call: Admitted,
-        write: &Write,
-        bytes: usize,
-        mut ack: Ack,
-        mut told: Told,
-    ) {
-        if ack.is_intent {
-            ack.clock = Timestamp(self.host.wall_nanos());
-        }
-        if write.priority == Priority::Client && write.mode.has_bulk() {
-            self.count_write(call.caller(), &call.share, bytes, call.began);
-        }
-        if sabotaged(Sabotage::TellWatchersAfterDisk) && !ack.is_intent {
-            told = self.watches.lock().tell_of_record(&write.header, Some(write.header.version));
-        }
-        if told.is_empty() {
-            return call.reply(self, Ok(ack));
-        }
-        let server = self.clone();
-        call.later(async move |call| {
-            server.await_watchers(told).await;
-            call.reply(&server, Ok(ack));
-        });
     }
 
     pub(crate) async fn mark(&self, share: &Share, marks: &[Mark]) {
@@ -595,7 +451,10 @@ impl Server {
     async fn find_frontier(&self, FindFrontier { file, groups }: FindFrontier) -> Vec<Answer<Frontier>> {
         let mut room = SizeBudget::new(self.config.tuning.pile_limit);
         let find = |at| {
-            self.on_file(at, file, |member, shard| shard.frontier(file, member.word(), &mut room).map(Ok))
+            self.on_file(at, file, |member, shard| {
+                shard.note_frontier(file);
+                shard.frontier(file, member.word(), &mut room).map(Ok)
+            })
         };
         let mut frontiers = join_all(groups.into_iter().map(find).map(|seen| self.answer(seen))).await;
         let is_unsure = self.is_unsure();
@@ -690,7 +549,10 @@ impl Server {
                 return Ok(Err(refusal));
             }
             if adopts {
-                headers.iter().try_for_each(|header| shard.adopt(header))?;
+                let is_blank = member.standing == MemberState::Blank
+                    && takes_offers(member.group.code)
+                    && !sabotaged(Sabotage::AdoptAsSound);
+                headers.iter().try_for_each(|header| shard.adopt(header, is_blank))?;
             }
             let votes = shard.votes(&headers, first as usize, &mut member.term.covered_prefixes)?;
             let [mut settled, mut staged, mut entrusted] = [const { BTreeSet::new() }; 3];
@@ -747,29 +609,6 @@ impl Server {
 }
 
 impl Member {
-    /// Takes a write as an intent, if its mode calls for that. `None` if the record is to be stored.
-    fn note_intent(
-        &mut self,
-        shard: &mut Shard,
-        Write { header, mode, .. }: &Write,
-        limit: usize,
-    ) -> shard::Result<Option<Result<Ack, Limit>>> {
-        if *mode != WriteMode::Stage {
-            return Ok(None);
-        }
-        let rival = self.term.intents.highest_beside(header).filter(|_| !sabotaged(Sabotage::ForgetIntents));
-        let overwrites = self.term.intents.has_rival(header) || shard.is_occupied(header)?;
-        let (highest, floor) = shard.versions_around(header)?;
-        let (standing, highest) =
-            (self.word(), header.version.highest_of(rival.into_iter().chain([highest])));
-        let written = shard.highest_stamp(header)?;
-        let ack = Ack { is_intent: true, overwrites, written, ..Ack::new(standing, highest, floor) };
-        // An intent can arrive after its record, which then stands for it.
-        let noted =
-            if shard.entry(header)?.is_some() { Ok(()) } else { self.term.intents.note(header, limit) };
-        Ok(Some(noted.map(|()| ack)))
-    }
-
     /// Refuses a header that no writer in this group could have made.
     pub(crate) fn check(&self, header: &Header) -> Answer<()> {
         let fits = header.stripe.code == self.group.code && header.stripe.check().is_ok();

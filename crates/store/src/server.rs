@@ -22,6 +22,7 @@ use crate::position::Progress;
 use crate::qos::meter::Clients;
 use crate::qos::pace::Pace;
 use crate::qos::shares::Shares;
+use crate::recent::RecentArrivals;
 use crate::shard::{Result, Shard};
 
 /// How many reads the disk is given at a time.
@@ -41,6 +42,7 @@ pub(crate) struct Server {
     /// Locked after the engine.
     pub(crate) arrivals: Mutex<Arrivals>,
     /// Locked after the engine.
+    pub(crate) recent: Mutex<RecentArrivals>,
     /// Locked after the engine.
     pub(crate) watches: Arc<Mutex<Watches>>,
     /// Locked after the engine.
@@ -86,9 +88,11 @@ impl Server {
         let is_whole = crate::shard::has_registered(&engine.lock())?;
         config.meta.set_stamp(crate::shard::stamp(&engine.lock())?.filter(|_| is_whole));
         crate::shard::descriptors(&engine.lock())?.iter().for_each(|group| config.meta.note_peers(group));
+        let boot = Boot(host.random());
         Ok(Self {
             host: host.clone(),
-            boot: Boot(host.random()),
+            boot,
+            recent: Mutex::new(RecentArrivals::new(boot, config.tuning.recent_arrivals)),
             seats: Mutex::new(seats),
             engine,
             commit_queue: CommitQueue::default(),
@@ -153,9 +157,11 @@ impl Server {
         act: impl FnOnce(&mut Member, &mut Shard) -> Result<T>,
     ) -> Answer<Seen<T>> {
         let mut tables = self.engine.lock();
+        let mut recent = self.recent.lock();
         let mut shard = Shard::new(&mut tables, member.shard_id, member.group.epoch, &self.config.tuning);
         shard.awaits_formers = member.awaits_formers();
         shard.live_files = member.live_files;
+        shard.recent = Some(&mut recent);
         let value = act(member, &mut shard);
         member.live_files = shard.live_files;
         let effects = shard.effects;

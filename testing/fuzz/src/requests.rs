@@ -195,7 +195,13 @@ impl Members {
 
 /// The mark that these replies to a write have earned.
 fn mark(Write { group, header, .. }: Write, replies: &[Option<Message>]) -> Mark {
-    let mut mark = Mark { group, header, holders: Default::default(), receipts: Receipt::default() };
+    let mut mark = Mark {
+        group,
+        header,
+        holders: Default::default(),
+        tentative: Default::default(),
+        receipts: Receipt::default(),
+    };
     for (seat, reply) in (0..).map(Seat).zip(replies) {
         if let Some(Ok(Ok(ack))) = reply.as_ref().map(|reply| wire::decode::<Answer<Ack>>(&reply.head)) {
             mark.holders.insert(seat);

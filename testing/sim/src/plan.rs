@@ -294,6 +294,7 @@ impl Plan {
         tuning.store.lookup_limit = self.page;
         tuning.store.page_limit = self.page;
         tuning.store.scan_limit = self.page;
+        tuning.store.recent_arrivals = 4 * self.page;
         tuning
     }
 }

@@ -24,6 +24,9 @@ pub(crate) const SECOND: Duration = Duration::from_secs(1);
 
 /// Runs one seed of the trouble that is set for this rule, or else a drawn one.
 pub fn spring(rule: Sabotage, seed: u64) -> Report {
+    if let Some(report) = crate::scenarios::offers::spring(rule, seed) {
+        return report;
+    }
     match rule {
         Sabotage::WaitForNoFormer | Sabotage::TrustOldDisk => {
             let trouble =
@@ -253,7 +256,7 @@ pub(crate) async fn after_intent<T>(
             servers.iter().for_each(|server| world.cut(server, machine));
         }
     };
-    join(write, rounds).await.0
+    join(client::without_offers(write), rounds).await.0
 }
 
 /// A file that spans every group.

@@ -293,6 +293,11 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
+    /// Another process on the same mount.
+    pub(crate) fn on_same_client(&self) -> Self {
+        Self::new(&self.workload, self.client.clone(), self.number)
+    }
+
     fn new(workload: &Workload, client: Client, number: u32) -> Self {
         Self {
             workload: workload.clone(),

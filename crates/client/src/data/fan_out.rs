@@ -459,7 +459,10 @@ impl Servers {
                 continue;
             }
             let patience = if calls.len() * 2 > asked { longest } else { began.elapsed().min(longest) };
-            let Ok(Some((seats, reply))) = timeout(patience.max(self.hedge()), calls.next()).await else {
+            // If so many leave it open, a write is under way. Asking again will decide it, even if the others stay silent.
+            let hedge =
+                if answers[first].len() > rosters[first].group.code.k() { RETRY } else { self.hedge() };
+            let Ok(Some((seats, reply))) = timeout(patience.max(hedge), calls.next()).await else {
                 break;
             };
             for ((item, seat), answer) in seats.into_iter().zip(reply.map(|(all, _)| all).unwrap_or_default())
@@ -519,7 +522,7 @@ impl Servers {
                     None => {}
                 },
                 Event::Told(seat) => ask(&mut round, seat),
-                Event::Missed(..) | Event::Tick => {}
+                Event::Missed | Event::Tick => {}
             }
             match question.judge_all(roster, &answers) {
                 Ok(()) => return Ok(()),

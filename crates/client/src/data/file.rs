@@ -740,7 +740,7 @@ impl File {
         if layout.width_for(end) > self.announced_width().0 {
             Box::pin(self.widen(end)).await?;
         }
-        *draft.held_back.cut.lock() = self.announced_width().1;
+        draft.held_back.lock().cut = self.announced_width().1;
         let write = async {
             let _writing = OptionFuture::from(self.sole.is_none().then(|| self.shared.writing.read())).await;
             if !draft.stripe.range.is_empty() && servers.suspects_size(&layout.groups, *id, writer.learnt().0)
@@ -750,9 +750,9 @@ impl File {
             }
             let admit = |epoch| async move {
                 layout_check.admit(*id, layout, epoch).await?;
-                let named = *draft.held_back.token.lock();
+                let named = draft.held_back.lock().token;
                 let token = self.admit_token(named).await?;
-                *draft.held_back.token.lock() = Some(token);
+                draft.held_back.lock().token = Some(token);
                 match change {
                     Some(change) => change.admit(draft.group).await,
                     None => Ok(()),

@@ -235,7 +235,7 @@ impl Reading<'_> {
                     drop(answers.insert(seat, (found, bulk)))
                 }
                 Event::Told(seat) => ask(&mut round, seat, asked[&seat]),
-                Event::Answer(..) | Event::Missed(..) | Event::Tick => {}
+                Event::Answer(..) | Event::Missed | Event::Tick => {}
             }
             let waiting = round.waiting();
             if impatient {

@@ -7,13 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use host::Host;
 use parking_lot::Mutex;
-use protocol::store::{Answer, Envelope, Marks, Refusal, Request};
+use protocol::store::{Ack, Answer, ArrivalCursor, Envelope, Marks, Refusal, Request, Write};
 use protocol::users::ROOT;
 use protocol::wire::{self, Call};
-use protocol::{FileId, MAX_MARKS, Mark, ServerId};
+use protocol::{FileId, MAX_MARKS, Mark, Seat, ServerId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
-use transport::{Link, Message};
+use transport::{Link, Message, ReplySink, Ticket};
 
 use crate::CapCache;
 use crate::rpc::health::{Health, Reading, Wait};
@@ -39,9 +39,6 @@ pub enum RpcError {
     /// The answer made no sense.
     #[error(transparent)]
     Malformed(#[from] wire::Malformed),
-    /// The write had returned, and gave up on this member before its fragment was sent.
-    #[error("the server was skipped")]
-    Skipped,
 }
 
 /// A reply and its bulk.
@@ -57,13 +54,12 @@ pub(crate) struct Peer {
     cap_cache: Option<Arc<CapCache>>,
     gauge: Mutex<Health>,
     /// Told when a gauged call ends.
-    call_ended: Notify,
+    pub(crate) call_ended: Notify,
     /// Held by the deferred fragment that is next. The others queue for it, oldest first.
     turn: tokio::sync::Mutex<()>,
     /// Bytes of unacknowledged fragments whose writes have returned.
     trailing: AtomicUsize,
-    /// Told when `trailing` falls.
-    pub(crate) relieved: Notify,
+    cursor: Mutex<Option<(ArrivalCursor, Instant)>>,
     outbox: Mutex<Outbox>,
 }
 
@@ -86,7 +82,7 @@ impl Peer {
             call_ended: Notify::new(),
             turn: Default::default(),
             trailing: AtomicUsize::new(0),
-            relieved: Notify::new(),
+            cursor: Mutex::default(),
             outbox: Mutex::default(),
         }
     }
@@ -101,25 +97,56 @@ impl Peer {
         call: C,
         bulk: Bytes,
     ) -> impl Future<Output = Reply<C>> + Send + use<C> {
-        let bulk = if bulk.is_empty() { Vec::new() } else { vec![bulk] };
         let request = call.into();
-        let link = self.link_for(&request);
-        let (to, user) = (self.server, READER.try_with(|user| *user).unwrap_or(ROOT));
-        let head = match &self.cap_cache {
-            Some(cap_cache) => wire::encode(&Envelope { to, user, body: cap_cache.present(request) }),
-            None => wire::encode(&Envelope { to, user, body: request }),
-        };
-        let pending = link.call(Message { head, bulk });
+        let pending = self.link_for(&request).call(self.message(request, bulk));
         let reply = async move {
             let message = pending.await?;
             let reply = wire::decode::<Answer<C::Reply>>(&message.head)??;
             Ok((reply, message.into_bulk()))
         };
-        // Most callers just go on to another member, so this is where every failed call is logged.
         let server = self.server;
-        futures::TryFutureExt::inspect_err(reply, move |miss: &RpcError| {
-            tracing::debug!(%server, call = std::any::type_name::<C>(), %miss, "a call failed");
-        })
+        futures::TryFutureExt::inspect_err(reply, move |miss| log_miss::<C>(server, miss))
+    }
+
+    /// Sends a write with no future: its reply goes to the sink, which passes it to [`SentWrite::conclude`].
+    pub(crate) fn write(
+        self: &Arc<Self>,
+        write: Write,
+        fragment: &Bytes,
+        sink: Arc<dyn ReplySink>,
+        seat: Seat,
+    ) -> Result<SentWrite, RpcError> {
+        // A header's time says nothing of how fast the server takes bytes.
+        let gauged = write.mode.has_bulk().then(|| Waiting::begin(self.clone(), Wait::Answer));
+        let bulk = if gauged.is_some() { fragment.clone() } else { Bytes::new() };
+        let mut sent = SentWrite { peer: self.clone(), ticket: None, gauged, bytes: bulk.len() };
+        match self.link.send(self.message(write.into(), bulk), sink, seat.0.into()) {
+            Ok(ticket) => sent.ticket = Some(ticket),
+            Err(error) => _ = sent.conclude(Err(error), Instant::now())?,
+        }
+        Ok(sent)
+    }
+
+    fn message(&self, request: Request, bulk: Bytes) -> Message {
+        let (to, user) = (self.server, READER.try_with(|user| *user).unwrap_or(ROOT));
+        let head = match &self.cap_cache {
+            Some(cap_cache) => wire::encode(&Envelope { to, user, body: cap_cache.present(request) }),
+            None => wire::encode(&Envelope { to, user, body: request }),
+        };
+        Message { head, bulk: if bulk.is_empty() { Vec::new() } else { vec![bulk] } }
+    }
+
+    /// The latest cursor that has come from the server, and when it did.
+    pub(crate) fn cursor(&self) -> Option<(ArrivalCursor, Instant)> {
+        *self.cursor.lock()
+    }
+
+    /// A reply that has waited for the disk can bring an older cursor than one that overtook it.
+    pub(crate) fn note_cursor(&self, cursor: ArrivalCursor, now: Instant) {
+        let mut known = self.cursor.lock();
+        let newer =
+            known.map(|(known, _)| known).filter(|it| it.boot == cursor.boot && it.count > cursor.count);
+        *known = Some((newer.unwrap_or(cursor), now));
     }
 
     fn link_for(&self, request: &Request) -> &Link {
@@ -141,25 +168,12 @@ impl Peer {
         call: C,
         bulk: Bytes,
     ) -> impl Future<Output = Reply<C>> + Send + use<C> {
-        let (sent, began) = (bulk.len(), Instant::now());
+        let sent = bulk.len();
         let reply = self.call(call, bulk);
         let waiting = Waiting::begin(self.clone(), Wait::Answer);
         async move {
             let reply = reply.await;
-            let (mut gauge, now) = (waiting.peer.gauge.lock(), Instant::now());
-            match &reply {
-                Ok((_, received)) if received.is_empty() => {
-                    gauge.deliver(sent, now);
-                    gauge.note_write(now - began);
-                }
-                Ok((_, received)) => {
-                    gauge.deliver(received.len(), now);
-                    gauge.note_read(now - began, now);
-                }
-                Err(RpcError::Refused(refusal)) if *refusal != Refusal::Stranger => gauge.deliver(sent, now),
-                Err(_) => gauge.fail(now),
-            }
-            drop(gauge);
+            waiting.conclude(sent, reply.as_ref().map(|(_, received)| received.len()), Instant::now());
             reply
         }
     }
@@ -241,16 +255,70 @@ impl Peer {
     }
 }
 
+/// Most callers just go on to another member, so this is where every failed call is logged.
+fn log_miss<C>(server: ServerId, miss: &RpcError) {
+    tracing::debug!(%server, call = std::any::type_name::<C>(), %miss, "a call failed");
+}
+
+/// A write that has not been answered.
+pub(crate) struct SentWrite {
+    peer: Arc<Peer>,
+    ticket: Option<Ticket>,
+    gauged: Option<Waiting>,
+    bytes: usize,
+}
+
+impl SentWrite {
+    /// Takes the request back, unless it has begun to be sent. Returns whether it did.
+    pub(crate) fn withdraw(&mut self) -> bool {
+        self.ticket.take().is_some_and(|mut ticket| ticket.withdraw())
+    }
+
+    pub(crate) fn conclude(
+        &mut self,
+        reply: Result<Message, transport::Error>,
+        now: Instant,
+    ) -> Result<Ack, RpcError> {
+        self.ticket.take().into_iter().for_each(Ticket::forget);
+        let decode = || Ok(wire::decode::<Answer<Ack>>(&reply?.head)??);
+        let ack = decode().inspect_err(|miss| log_miss::<Write>(self.peer.server, miss));
+        self.gauged.iter().for_each(|waiting| waiting.conclude(self.bytes, ack.as_ref().map(|_| 0), now));
+        if let Ok(Ack { cursor: Some(cursor), .. }) = ack {
+            self.peer.note_cursor(cursor, now);
+        }
+        ack
+    }
+}
+
 /// A wait that the gauge counts, for as long as this lives.
 struct Waiting {
     peer: Arc<Peer>,
     wait: Wait,
+    began: Instant,
 }
 
 impl Waiting {
     fn begin(peer: Arc<Peer>, wait: Wait) -> Self {
-        peer.gauge.lock().begin(wait, Instant::now());
-        Self { peer, wait }
+        let began = Instant::now();
+        peer.gauge.lock().begin(wait, began);
+        Self { peer, wait, began }
+    }
+
+    /// Tells the gauge how many bytes the call has sent and received.
+    fn conclude(&self, sent: usize, received: Result<usize, &RpcError>, now: Instant) {
+        let mut gauge = self.peer.gauge.lock();
+        match received {
+            Ok(0) => {
+                gauge.deliver(sent, now);
+                gauge.note_write(now - self.began);
+            }
+            Ok(received) => {
+                gauge.deliver(received, now);
+                gauge.note_read(now - self.began, now);
+            }
+            Err(RpcError::Refused(refusal)) if *refusal != Refusal::Stranger => gauge.deliver(sent, now),
+            Err(_) => gauge.fail(now),
+        }
     }
 }
 
@@ -272,6 +340,5 @@ pub(crate) struct Trailing {
 impl Drop for Trailing {
     fn drop(&mut self) {
         self.peer.trailing.fetch_sub(self.bytes, Relaxed);
-        self.peer.relieved.notify_waiters();
     }
 }

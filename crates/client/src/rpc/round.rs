@@ -51,7 +51,7 @@ pub(crate) enum Event<R> {
     Answer(Seat, R, Bytes),
     /// The member was behind, and has been told. Ask it again now.
     Told(Seat),
-    Missed(Seat, RpcError),
+    Missed,
     /// A while has passed.
     Tick,
 }
@@ -80,7 +80,16 @@ pub(crate) struct Round<'a, C: Call> {
 impl<'a, C: Call<Request = Request>> Round<'a, C> {
     /// A round whose first tick comes after `pause`.
     pub(crate) fn new(servers: &'a Servers, roster: &'a Arc<GroupConns>, pause: Duration) -> Self {
-        let began = Instant::now();
+        Self::begun_at(Instant::now(), servers, roster, pause)
+    }
+
+    /// The same, for an exchange that has been going on without it.
+    pub(crate) fn begun_at(
+        began: Instant,
+        servers: &'a Servers,
+        roster: &'a Arc<GroupConns>,
+        pause: Duration,
+    ) -> Self {
         let (calls, probes) = Default::default();
         let (waiting, told, probed) = Default::default();
         Self {
@@ -163,7 +172,7 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
                 self.probe(seat);
                 Ok(Event::Told(seat))
             }
-            Err(miss) => self.servers.heed(&miss).map(|()| Event::Missed(seat, miss)),
+            Err(miss) => self.servers.heed(&miss).map(|()| Event::Missed),
         }
     }
 
@@ -194,7 +203,7 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
     }
 
     /// Tells a member of our epoch. If it knows a later one, it says so.
-    fn probe(&mut self, seat: Seat) {
+    pub(crate) fn probe(&mut self, seat: Seat) {
         self.probed.insert(seat);
         let reply = self.roster.peer(seat).call(Learn(self.roster.group.clone()), Bytes::new());
         self.probes.push(reply.map(move |reply| (seat, reply)).boxed());

@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use transport::{Credential, Link, Service};
 
+use crate::data::flight::Tails;
 use crate::data::read_ahead::Memory;
 use crate::rpc::deadline::timeout_awake;
 use crate::rpc::health::{Reading, Threshold};
@@ -110,6 +111,7 @@ struct Shared {
     watcher: Watcher,
     /// Each write that has returned, but is not yet marked, holds a receiver.
     unfinished: watch::Sender<()>,
+    tails: Tails,
 }
 
 /// Keeps the link to one server open.
@@ -128,9 +130,25 @@ pub(crate) struct GroupConns {
     pub(crate) group: Group,
     members: Vec<Arc<Peer>>,
     pub(crate) formers: Vec<(Seat, Arc<Peer>)>,
+    /// The members that have said that they are in this epoch, and not fenced.
+    entered: Mutex<Seats>,
 }
 
 impl GroupConns {
+    pub(crate) fn entered(&self) -> Seats {
+        *self.entered.lock()
+    }
+
+    /// An offer that reaches only k members leaves its bytes in doubt until another is back, and a staged write does not.
+    /// So a member that has failed must answer again before it counts.
+    pub(crate) fn note_failed(&self, seat: Seat) {
+        self.entered.lock().remove(seat);
+    }
+
+    pub(crate) fn note_entered(&self, seat: Seat) {
+        self.entered.lock().insert(seat);
+    }
+
     pub(crate) fn peer(&self, seat: Seat) -> &Arc<Peer> {
         &self.members[seat.index()]
     }
@@ -172,6 +190,7 @@ impl Servers {
             read_ahead_memory: Arc::default(),
             watcher: Watcher::default(),
             unfinished: watch::Sender::new(()),
+            tails: Tails::default(),
         }))
     }
 
@@ -183,6 +202,23 @@ impl Servers {
     /// The time by that clock.
     pub(crate) fn now(&self) -> protocol::Timestamp {
         self.0.clock.now(self.0.host.wall_nanos())
+    }
+
+    /// See [`protocol::file_time::Clock::correct`].
+    pub(crate) fn correct_clock(
+        &self,
+        given: protocol::Timestamp,
+        elapsed: Duration,
+        readings: &mut [protocol::Timestamp],
+    ) -> bool {
+        let Shared { host, clock, .. } = &*self.0;
+        let is_wrong = clock.correct(given, elapsed, readings, host.wall_nanos());
+        clock.note_checked(host.wall_nanos(), host.uptime());
+        is_wrong
+    }
+
+    pub(crate) fn tails(&self) -> &Tails {
+        &self.0.tails
     }
 
     pub(crate) fn rewinds(&self) -> &crate::data::rewinds::Rewinds {
@@ -208,7 +244,7 @@ impl Servers {
         let formers = formers.collect();
         self.0.epochs_learnt.fetch_add(1, Relaxed);
         self.0.has_met_suspicion.fetch_or(group.suspicion.is_some(), Relaxed);
-        rosters.insert(group.id, Arc::new(GroupConns { group, members, formers }));
+        rosters.insert(group.id, Arc::new(GroupConns { group, members, formers, entered: Mutex::default() }));
     }
 
     /// Whether one of these groups may have lost a write that changed the size of a file in this generation.
@@ -430,7 +466,7 @@ impl Servers {
     }
 
     /// [`Self::drain`] waits until this is dropped.
-    pub(crate) fn unfinished(&self) -> impl Send + use<> {
+    pub(crate) fn unfinished(&self) -> watch::Receiver<()> {
         self.0.unfinished.subscribe()
     }
 

@@ -7,12 +7,12 @@
 //! returned, or at once if the write turns out to need it.
 //!
 //! Deferring a fragment loses nothing, so it needs no proof that the server is slow, and it works from a mount's
-//! first writes. Giving a fragment up is a separate decision, which `write.rs` makes on much more evidence.
+//! first writes. Giving a fragment up is a separate decision, which `flight.rs` makes on much more evidence.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use protocol::Seat;
+use protocol::{Seat, Seats};
 
 use crate::rpc::health::{Reading, Threshold};
 use crate::rpc::servers::GroupConns;
@@ -37,21 +37,35 @@ pub(crate) struct Target {
     latency: Duration,
 }
 
-/// The members whose fragments a write defers, the slowest first.
-pub(crate) fn choose(roster: &GroupConns) -> Vec<(Seat, Target)> {
+/// How one record treats a group's slow members.
+pub(crate) struct Choice {
+    /// The members whose fragments it defers, the slowest first.
+    pub(crate) deferred: Vec<(Seat, Target)>,
+    pub(crate) outliers: Seats,
+    /// The group's median write time.
+    pub(crate) usual_time: Duration,
+}
+
+/// An offer needs k + 2 members to spare itself a second round, so the last that it could defer must be an outlier.
+pub(crate) fn choose(roster: &GroupConns, is_offer: bool) -> Choice {
     let (code, readings) = (roster.group.code, roster.readings());
     let (usual_time, usual_rate) = (median_write_time(&readings), Reading::median(&readings));
+    let outliers: Seats = code
+        .seats()
+        .filter(|seat| readings[seat.index()].is_outlier(usual_rate, Threshold::TO_AVOID))
+        .collect();
     let straggler = |(seat, reading): (Seat, &Reading)| {
-        let target = Target::new(usual_time, reading.is_outlier(usual_rate, Threshold::TO_AVOID));
+        let target = Target::new(usual_time, outliers.contains(seat));
         (roster.peer(seat).has_deferred() || !target.delay(reading).is_zero()).then_some((seat, target))
     };
-    let mut stragglers: Vec<_> = code.seats().zip(&readings).filter_map(straggler).collect();
-    stragglers.sort_by_key(|(seat, _)| {
+    let mut deferred: Vec<_> = code.seats().zip(&readings).filter_map(straggler).collect();
+    deferred.sort_by_key(|(seat, _)| {
         let reading = readings[seat.index()];
         Reverse((reading.down, reading.write_time()))
     });
-    stragglers.truncate(code.m() - 1);
-    stragglers
+    let needs_one_more = is_offer && outliers.len() < code.m() - 1;
+    deferred.truncate(code.m() - 1 - usize::from(needs_one_more));
+    Choice { deferred, outliers, usual_time }
 }
 
 fn median_write_time(readings: &[Reading]) -> Duration {

@@ -20,9 +20,12 @@ use super::{Entry, Result, Shard, ShardId, is_buried, ledger};
 
 /// The unmarked records of which a shard has only the header.
 pub(crate) fn inherited(tables: &Tables, shard_id: ShardId) -> Result<Vec<Entry>> {
+    unmarked_entries(tables, shard_id).filter(|entry| !matches!(entry, Ok(it) if it.is_held())).collect()
+}
+
+pub(super) fn unmarked_entries(tables: &Tables, shard_id: ShardId) -> impl Iterator<Item = Result<Entry>> {
     let unmarked = tables.range(UNMARKED, RecordKey::of_files(shard_id, 0..=u64::MAX));
-    let entries = unmarked.filter_map(|row| row.and_then(|(key, _)| tables.get(RECORDS, &key)).transpose());
-    entries.filter(|entry| !matches!(entry, Ok(it) if it.is_held())).collect()
+    unmarked.filter_map(|row| row.and_then(|(key, _)| tables.get(RECORDS, &key)).transpose())
 }
 
 /// Those of them that it inherited while it was blank, and that no former has since disowned or supplied.
@@ -197,9 +200,7 @@ impl Shard<'_, '_> {
         let mut strangers = inherited_blank(self.tables, self.shard_id)?
             .into_iter()
             .filter(|it| !known.contains(&it.header.version));
-        strangers.try_for_each(|entry| {
-            self.replace(Some(&entry), Some(&Entry { lack: MissingReason::Inherited, ..entry.clone() }))
-        })
+        strangers.try_for_each(|entry| self.set_lack(&entry, MissingReason::Inherited))
     }
 
     pub(crate) fn head(&self) -> Result<Cursor> {

@@ -11,6 +11,7 @@ mod heal_turns;
 mod history;
 mod invariants;
 mod log;
+mod offers;
 mod reclaim;
 mod records;
 mod room;
@@ -49,6 +50,7 @@ pub(crate) use votes::CoveredPrefixes;
 pub(crate) use waste::{last_writer, untidy_chunks};
 
 use crate::Tuning;
+use crate::recent::RecentArrivals;
 
 pub(crate) type Result<T> = std::result::Result<T, engine::Error>;
 
@@ -63,6 +65,8 @@ pub(crate) struct Shard<'a, 'v> {
     /// Carried from one step to the next.
     pub(crate) live_files: Option<LiveFiles>,
     pub(crate) effects: Effects,
+    /// Told of every record, header and staged fragment that this step brings.
+    pub(crate) recent: Option<&'a mut RecentArrivals>,
 }
 
 /// The work that a step has made for others.
@@ -106,6 +110,7 @@ impl<'a, 'v> Shard<'a, 'v> {
             awaits_formers: false,
             live_files: None,
             effects: Effects::default(),
+            recent: None,
         }
     }
 

@@ -48,6 +48,8 @@ pub(super) struct Scan {
 /// Where the fragment of a record comes from.
 pub(crate) enum Supply {
     Sent(Bytes),
+    /// The member then holds it only tentatively.
+    Offered(Bytes),
     /// The caller has seen that it is staged, or stored already.
     Staged,
 }
@@ -102,8 +104,8 @@ impl Shard<'_, '_> {
     }
 
     /// Whether another record may have some of this one's bytes. Those that a truncate has cut off do not count, so a
-    /// file that is rewritten after `O_TRUNC` is vacant even before its old records are freed.
-    pub(crate) fn is_occupied(&self, header: &Header) -> Result<bool> {
+    /// file that is rewritten after `O_TRUNC` is vacant even before its old records are freed. Nor do those that are `exempt`.
+    pub(crate) fn is_occupied(&self, header: &Header, exempt: impl Fn(&Entry) -> bool) -> Result<bool> {
         let (summary, range) = (self.summary_for(header)?, header.range());
         if overlap(&summary.bounds, &range).is_none() {
             return Ok(false);
@@ -115,7 +117,8 @@ impl Shard<'_, '_> {
         }
         let (chunk, mut budget) = (RecordKey::of(self.shard_id, header).chunk, self.tuning.scan_limit);
         let scan = self.overlapping(chunk, &summary, range, usize::MAX, &mut budget)?;
-        let mut versions = scan.entries.iter().map(|entry| entry.header.version);
+        let mut versions =
+            scan.entries.iter().filter(|entry| !exempt(entry)).map(|entry| entry.header.version);
         Ok(scan.is_partial || versions.any(|version| version != header.version && version > uncut_from))
     }
 
@@ -173,6 +176,19 @@ impl Shard<'_, '_> {
         self.keep(header, self.entry(header)?, fragment, Arrival::Supplied)
     }
 
+    /// Stages a settler's fragment, unless the fill would be refused. Returns whether the member has it now.
+    pub(crate) fn stage_for_fill(&mut self, header: &Header, fragment: Bytes) -> Result<bool> {
+        let around = self.above(&self.summary_for(header)?, header)?;
+        if self.is_cleared(header)? || around.covered || around.compactions(header).next().is_some() {
+            return Ok(false);
+        }
+        if !self.has_fragment(header)? {
+            let fragment = self.tables.append_urgent_blob(fragment)?;
+            self.keep_staged(header, fragment)?;
+        }
+        Ok(true)
+    }
+
     fn keep(
         &mut self,
         header: &Header,
@@ -180,15 +196,16 @@ impl Shard<'_, '_> {
         fragment: Supply,
         if_unknown: Arrival,
     ) -> Result<()> {
-        if known.as_ref().is_some_and(Entry::is_held) {
+        let is_offer = matches!(fragment, Supply::Offered(_));
+        if known.as_ref().is_some_and(|known| known.is_held() && (is_offer || !known.is_tentative())) {
             return Ok(());
         }
         self.sweep_under(header)?;
         if stages_compactions(header.stripe.code) {
             self.free_staged_compactions_above(header)?;
         }
-        let mut entry =
-            Entry { lack: MissingReason::Inherited, ..known.clone().unwrap_or_else(|| bare(header)) };
+        let lack = if is_offer { MissingReason::Tentative } else { MissingReason::Inherited };
+        let mut entry = Entry { lack, ..known.clone().unwrap_or_else(|| bare(header)) };
         let mut taken = None;
         if entry.fragment.is_none() {
             // Until the settler has filled a record in, its file cannot be measured, and so not opened or truncated.
@@ -199,7 +216,7 @@ impl Shard<'_, '_> {
                     taken.as_ref().map(|staged| staged.fragment)
                 }
                 (Supply::Sent(bytes), Arrival::Supplied) => Some(self.tables.append_urgent_blob(bytes)?),
-                (Supply::Sent(bytes), _) => Some(self.tables.append_blob(bytes)?),
+                (Supply::Sent(bytes) | Supply::Offered(bytes), _) => Some(self.tables.append_blob(bytes)?),
             };
             let Some(blob) = blob else {
                 return self.assert(false, "a record is stored only with its fragment");
@@ -524,6 +541,9 @@ impl Shard<'_, '_> {
             let mut ledger = ledger(self.tables, self.shard_id)?;
             self.count(&mut ledger.damaged, damaged, 1)?;
             self.tables.put(LEDGERS, &self.shard_id, &ledger);
+        }
+        if change(|_| true) == Some(true) || change(Entry::is_held) == Some(true) {
+            self.note_arrival(header);
         }
         if let Some(entry) = new {
             self.note_in_object(entry)?;

@@ -347,6 +347,10 @@ pub(crate) enum MissingReason {
     /// It has a former's fragment. That serves as a source, but does not count toward k + 1 unless the settler
     /// says so, for the seat may have helped to rule the record out.
     Entrusted,
+    /// It has its fragment, but see the [`Holding`](protocol::Holding) of the same name.
+    Tentative,
+    TentativeOnceBlank,
+    EntrustedTentative,
 }
 
 impl Entry {
@@ -366,7 +370,12 @@ impl Entry {
 
     /// Whether the member counts as a holder.
     pub(crate) fn is_held(&self) -> bool {
-        self.fragment.is_some() && (self.lack != MissingReason::Entrusted || self.is_marked())
+        self.fragment.is_some() && !self.is_entrusted()
+    }
+
+    /// Whether it holds an offer that has been neither confirmed nor marked.
+    pub(crate) fn is_tentative(&self) -> bool {
+        !self.is_marked() && matches!(self.lack, MissingReason::Tentative | MissingReason::TentativeOnceBlank)
     }
 
     /// Whether its seat may have acknowledged the record, and the fragment is not here.
@@ -381,7 +390,7 @@ impl Entry {
 
     /// Whether it has a former's fragment, and no mark.
     pub(crate) fn is_entrusted(&self) -> bool {
-        !self.is_marked() && self.lack == MissingReason::Entrusted
+        !self.is_marked() && matches!(self.lack, MissingReason::Entrusted | MissingReason::EntrustedTentative)
     }
 
     /// Whether what the member says of this record changes once it no longer waits for its formers.

@@ -14,7 +14,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use engine::{Blob, Tables};
 use layout::MAX_CHUNK;
-use protocol::{Epoch, FileId, Header};
+use protocol::{Epoch, FileId, Header, overlap};
 
 use super::schema::{COMPACTIONS, RecordKey, STAGED, Staged};
 use super::{Result, Shard, ShardId};
@@ -35,6 +35,17 @@ impl Shard<'_, '_> {
         Ok(self.staged(header)?.is_some() || self.entry(header)?.is_some_and(|it| it.fragment.is_some()))
     }
 
+    /// Whether a staged fragment overlaps a record. If its chunk has very many, it assumes so.
+    pub(super) fn may_have_staged_beside(&self, header: &Header) -> Result<bool> {
+        let rows = self.tables.range(STAGED, RecordKey::of_chunk(RecordKey::of(self.shard_id, header).chunk));
+        for (nth, row) in rows.enumerate() {
+            if nth == self.tuning.scan_limit || overlap(&row?.1.header.range(), &header.range()).is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Keeps a fragment aside, unless the shard has it already.
     pub(crate) fn stage(&mut self, header: &Header, fragment: Bytes) -> Result<()> {
         if self.has_fragment(header)? {
@@ -51,6 +62,7 @@ impl Shard<'_, '_> {
         }
         self.tables.put(STAGED, &key, &Staged { header: header.clone(), fragment, is_damaged: false });
         self.effects.staged = true;
+        self.note_arrival(header);
         Ok(())
     }
 
@@ -112,12 +124,14 @@ impl Shard<'_, '_> {
 
     /// Inherits the header of a record that another member knows, if its fragment is staged here. A compaction is
     /// stored instead.
-    pub(crate) fn adopt(&mut self, header: &Header) -> Result<()> {
+    ///
+    /// A settler may have staged the fragment on a `blank` member, whose seat may have acknowledged the record.
+    pub(crate) fn adopt(&mut self, header: &Header, blank: bool) -> Result<()> {
         if self.staged(header)?.is_none() || self.is_buried(header.file)? {
             return Ok(());
         }
         // A fill takes the staged fragment.
-        if header.compacted { self.fill(header, Bytes::new()) } else { self.inherit(header, false) }
+        if header.compacted { self.fill(header, Bytes::new()) } else { self.inherit(header, blank) }
     }
 
     /// A page of the records that have a staged fragment, after one of them.

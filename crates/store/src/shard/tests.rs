@@ -499,7 +499,7 @@ fn a_staged_compaction_is_stored_for_the_settler_unless_a_record_has_been_filled
             if is_filled {
                 shard.fill(&failed, FRAGMENT).unwrap();
             }
-            shard.adopt(&compaction).unwrap();
+            shard.adopt(&compaction, false).unwrap();
             assert_eq!(
                 shard.entry(&compaction).unwrap().map(|it| it.is_held()),
                 (!is_filled).then_some(true)

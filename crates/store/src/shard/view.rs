@@ -197,7 +197,13 @@ impl Shard<'_, '_> {
 
     pub(crate) fn holding(&self, entry: &Entry) -> Holding {
         match entry.lack {
-            _ if entry.is_held() => Holding::Fragment,
+            _ if entry.is_held() && !entry.is_tentative() => Holding::Fragment,
+            MissingReason::Tentative => Holding::Tentative,
+            MissingReason::TentativeOnceBlank => Holding::TentativeOnceBlank,
+            MissingReason::EntrustedTentative if self.awaits_formers => {
+                Holding::Inherited(MemberState::Waiting)
+            }
+            MissingReason::EntrustedTentative => Holding::EntrustedTentative,
             MissingReason::Inherited => Holding::Inherited(MemberState::Joining),
             // One source cannot keep a record undecided for good, unless it is a compaction, which needs all n.
             MissingReason::Entrusted if !entry.header.compacted => Holding::Inherited(MemberState::Waiting),

@@ -71,7 +71,7 @@ impl Shard<'_, '_> {
                 let in_chunk = queries.entry(key.chunk).or_default();
                 chunks.extend(in_chunk.is_empty().then_some(key.chunk));
                 in_chunk.push(Query { header, nth, from, vote });
-                Vote::Unsure { is_holder: entry.as_ref().is_some_and(Entry::is_held) }
+                Vote::Unsure { held: entry.filter(Entry::is_held).map(|entry| self.holding(&entry)) }
             };
         }
         let mut budget = SCANS_PER_POLL * self.tuning.scan_limit;

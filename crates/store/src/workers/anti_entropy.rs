@@ -228,6 +228,9 @@ impl Member {
     }
 
     pub(super) fn catch_up(&mut self, shard: &mut Shard) -> Result<()> {
+        if self.standing == MemberState::Blank {
+            shard.note_once_blank()?;
+        }
         self.standing = MemberState::CaughtUp;
         self.undecided = shard::inherited(shard.tables, self.shard_id)?.len() as u64;
         shard.set_trust(self.trust());

@@ -14,11 +14,11 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use protocol::cluster::NewEpoch;
-use protocol::quorum::{Evidence, MemberState, Tally, Verdict, is_stranded};
+use protocol::quorum::{Evidence, MemberState, Tally, Verdict, is_stranded, may_confirm};
 use protocol::size::Reach;
-use protocol::store::{Answer, Decide, Poll, Polled, Settle, Vote};
+use protocol::store::{Answer, Decide, Poll, Polled, Priority, Settle, Vote, Write, WriteMode};
 use protocol::users::Limit;
-use protocol::{Epoch, FileEvent, Header, Holding, Sabotage, Seat, Seats, Unwritten, Version, sabotaged};
+use protocol::{Epoch, FileEvent, Header, Sabotage, Seat, Seats, Unwritten, Version, sabotaged};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::ShardContext;
@@ -167,7 +167,8 @@ pub(super) async fn run(context: ShardContext) {
         let due: Vec<_> =
             left_behind.filter(|header| !pressing.contains(header)).chain(&pressing).cloned().collect();
         let (polled, users) = (due.len() as u32, BTreeSet::from_iter(due.iter().map(|header| header.user)));
-        let (heard, open) = count_holders(&context, due).await;
+        let (heard, mut open) = count_holders(&context, due).await;
+        confirm_offers(&context, &mut open).await;
         let offenders = repeat_offenders(&context, &users);
         // A record that is absent puts no data at risk. If a repeat offender's counted, that user could keep the group
         // degraded for ever, and no seat in it could move. So could a guest who covers each record before it is blamed.
@@ -243,6 +244,32 @@ pub(super) async fn run(context: ShardContext) {
         }
         rest(&context, is_first && page.is_empty() && undecided == 0).await;
     }
+}
+
+/// Sends the second round of the offers of this epoch that k + 1 members hold, and counts their holders again.
+///
+/// Otherwise a write that has returned on k + 2, one of which then falls silent, could be read only after a new epoch.
+async fn confirm_offers(context: &ShardContext, open: &mut Vec<Finding>) {
+    let group = &context.group;
+    let is_due = |it: &mut Finding| {
+        it.header.epoch == group.epoch
+            && it.is_undecided_write()
+            && may_confirm(group.code, it.evidence.holders.len())
+    };
+    let offers = Vec::from_iter(open.extract_if(.., is_due));
+    let confirm = |header: &Header, seat| {
+        let (header, priority, mode) = (header.clone(), Priority::Rescue, WriteMode::Staged);
+        let write =
+            Write { group: group.id, header, priority, marks: Vec::new(), mode, token: None, cut: None };
+        tracing::debug!(rare = "offer confirmed by a member", %seat, header = ?write.header);
+        timeout(POLL, context.ask(seat, write, Bytes::new()))
+    };
+    let mut calls = Vec::new();
+    offers
+        .iter()
+        .for_each(|it| calls.extend(it.evidence.tentative.iter().map(|seat| confirm(&it.header, seat))));
+    join_all(calls).await;
+    open.extend(count_holders(context, offers.into_iter().map(|it| it.header).collect()).await.1);
 }
 
 /// Makes files as long as their records that can be neither filled in nor ruled out, so that `stat` need not wait.
@@ -393,11 +420,9 @@ pub(super) fn judge(
         match polled.votes[nth] {
             Vote::Knows { holding, marked } => evidence.add(seat, holding, marked),
             Vote::Covered => covered = true,
-            Vote::Unsure { is_holder } => {
+            Vote::Unsure { held } => {
                 unsure = true;
-                if is_holder {
-                    evidence.add(seat, Holding::Fragment, false);
-                }
+                held.into_iter().for_each(|holding| evidence.add(seat, holding, false));
             }
             Vote::Lacks => {}
         }
@@ -429,7 +454,19 @@ pub(super) fn judge(
     };
     let meets_full_disk = answers.iter().any(is_full);
     let stagers = answers.iter().filter(|(_, polled)| polled.staged.contains(&header.version));
-    let stagers = stagers.map(|(&seat, _)| seat).collect();
+    let stagers: Seats = stagers.map(|(&seat, _)| seat).collect();
+    // To fill an offer in rests on no assumption about old disks, so it is outvoted only if that might not succeed.
+    let is_fillable = (evidence.holders | stagers).len() >= code.k()
+        && may_fill
+        && !meets_full_disk
+        && floor <= header.version;
+    let verdict = match verdict {
+        Verdict::Undecided if !is_fillable && evidence.is_outvoted(code, &counted) && !header.compacted => {
+            tracing::debug!(rare = "offer outvoted", ?header);
+            Verdict::Absent
+        }
+        verdict => verdict,
+    };
     let is_unsure = unsure && !covered && verdict != Verdict::Complete;
     Finding {
         verdict: (!covered && !is_unsure).then_some(verdict),
@@ -490,6 +527,7 @@ impl Server {
 #[cfg(test)]
 mod tests {
     use layout::{Chunk, Stripe};
+    use protocol::Holding;
 
     use super::*;
 

@@ -22,9 +22,9 @@ use bytes::Bytes;
 use client::RpcError;
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
-use protocol::quorum::MemberState;
+use protocol::quorum::{MemberState, takes_offers};
 use protocol::store::{Answer, Cursor, Follow, HandOver, LogEntry, Page, Refusal, Start};
-use protocol::{FormerMember, Header, Holding, Version};
+use protocol::{FormerMember, Header, Holding, Sabotage, Version, sabotaged};
 use tokio::time::{sleep, timeout};
 
 use super::ShardContext;
@@ -66,12 +66,16 @@ async fn copy_unmarked(context: &ShardContext, former: &FormerMember) {
     }
 }
 
-/// Asks a former for what it may have staged of the records that it does not hold. Once this member has taken over, it no
+/// Asks a former for its staged and tentative fragments. Once this member has taken over, it no
 /// longer asks for those, and the former may be let go.
-async fn copy_staged(context: &ShardContext, former: &FormerMember, held: &BTreeSet<Version>) -> Option<()> {
+async fn copy_unconfirmed(
+    context: &ShardContext,
+    former: &FormerMember,
+    firm: &BTreeSet<Version>,
+) -> Option<()> {
     let mut entries =
         context.step(|member, shard| shard::inherited_blank(shard.tables, member.shard_id)).ok()?;
-    entries.retain(|entry| !held.contains(&entry.header.version));
+    entries.retain(|entry| !firm.contains(&entry.header.version));
     let copies = entries.into_iter().map(async |entry| copy(context, former, &entry.header).await);
     if timeout(STAGED_PATIENCE, stream::iter(copies).buffer_unordered(COPIES).count()).await.is_err() {
         tracing::debug!(group = %context.group.id, former = %former.server, "goes on without a former's staged fragments");
@@ -101,7 +105,7 @@ async fn take_over(context: &ShardContext, formers: &[FormerMember]) -> Option<(
     while !context.server.seats.lock().has_outlived_copies() && is_fenced(context)? {
         sleep(PAUSE).await;
     }
-    let mut held = BTreeSet::new();
+    let (mut held, mut firm) = (BTreeSet::new(), BTreeSet::new());
     // What a former has lost of its own, those before it never knew. They can then vouch for nothing.
     let mut unbroken = true;
     // A former that was removed without force has not said that it has left, and nobody has said so for it.
@@ -114,10 +118,15 @@ async fn take_over(context: &ShardContext, formers: &[FormerMember]) -> Option<(
         }
         let (Page { standing, fenced, heir, .. }, unmarked) = await_shard(context, former).await?;
         let those = |holding| unmarked.iter().filter(move |it| it.1 == holding).map(|it| it.0.version);
-        held.extend(those(Holding::Fragment).chain(those(Holding::Inherited(MemberState::Blank))));
+        let may_be_firm =
+            [Holding::Fragment, Holding::TentativeOnceBlank, Holding::Inherited(MemberState::Blank)];
+        firm.extend(may_be_firm.into_iter().flat_map(those));
+        held.extend(firm.iter().copied().chain(those(Holding::Tentative)));
         // An earlier former may have held these.
-        let doubtful: BTreeSet<_> = those(Holding::Inherited(MemberState::Waiting)).collect();
-        copy_staged(context, former, &held).await?;
+        let perhaps_firm: BTreeSet<_> = those(Holding::Inherited(MemberState::Waiting)).collect();
+        let doubtful: BTreeSet<_> =
+            perhaps_firm.iter().copied().chain(those(Holding::EntrustedTentative)).collect();
+        copy_unconfirmed(context, former, &firm).await?;
         let is_last = standing != MemberState::Blank && !fenced && doubtful.is_empty();
         let step = context.step(|member, shard| {
             member.formers_read = member.formers_read.max(if is_last { formers.len() } else { nth + 1 });
@@ -127,6 +136,9 @@ async fn take_over(context: &ShardContext, formers: &[FormerMember]) -> Option<(
             if standing != MemberState::Blank && member.heir && unbroken {
                 tracing::debug!(rare = "took over from a former", group = %context.group.id, former = %former.server);
                 shard.clear_blanks_but(&(&held | &doubtful))?;
+                if takes_offers(context.group.code) && !sabotaged(Sabotage::HandOverAsFirm) {
+                    shard.note_never_firm_but(&(&firm | &perhaps_firm))?;
+                }
                 member.standing = member.standing.max(MemberState::Joining);
                 shard.set_trust(member.trust());
                 let has_restarted = member.started.0 != member.shard_id.since;

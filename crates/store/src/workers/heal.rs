@@ -17,7 +17,7 @@ use bytes::Bytes;
 use client::RpcError;
 use futures::{StreamExt, stream};
 use protocol::store::{Answer, Fetch, Learn, Priority, Rebuild, Refusal, Vote};
-use protocol::{Header, Holding, Seat};
+use protocol::{Header, Seat};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use transport::Caller;
@@ -97,10 +97,11 @@ async fn triage(context: &ShardContext, headers: Vec<Header>, pass: &Pass) -> Ve
     let silent = context.step(|member, _| Ok(member.term.silent)).unwrap_or_default();
     let order = |(nth, header)| {
         let holds = |seat| match answers.get(&seat) {
-            Some(polled) => matches!(
-                polled.votes[nth],
-                Vote::Knows { holding: Holding::Fragment, .. } | Vote::Unsure { is_holder: true }
-            ),
+            Some(polled) => match polled.votes[nth] {
+                Vote::Knows { holding, .. } => holding.is_held(),
+                Vote::Unsure { held } => held.is_some(),
+                Vote::Lacks | Vote::Covered => false,
+            },
             // A rebuild fills the links, so a peer that is only late is no reason for alarm.
             None => seat != context.seat && !silent.contains(seat),
         };

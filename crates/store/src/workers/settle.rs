@@ -9,9 +9,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use protocol::quorum::Verdict;
-use protocol::store::{Answer, Discard, Fill, Poll, Priority, Rebuild, Refusal, Settle};
-use protocol::{At, FileEvent, Seat, Seats, Version};
+use protocol::quorum::{Verdict, may_confirm, takes_offers};
+use protocol::store::{Answer, Discard, Fill, FillStep, Poll, Priority, Rebuild, Refusal, Settle};
+use protocol::{FileEvent, Sabotage, Seat, Seats, Version, sabotaged};
 use tokio::time::{Duration, timeout};
 
 use super::ShardContext;
@@ -95,13 +95,27 @@ impl Server {
     }
 
     /// The other side: stores a fragment for the settler.
-    pub(crate) async fn fill(&self, Fill { at, header, floor }: Fill, fragment: Bytes) -> Answer<()> {
-        self.check_fragment(at, &header, &fragment)?;
+    pub(crate) async fn fill(&self, Fill { at, header, floor, step }: Fill, fragment: Bytes) -> Answer<()> {
+        match step {
+            FillStep::Confirm => self.seats.lock().member_at(at)?.check(&header)?,
+            FillStep::Stage | FillStep::Store => self.check_fragment(at, &header, &fragment)?,
+        }
         self.engine.room().await;
         let _recalled = self.finish_recall(self.recall_record(&header, None)).await;
         let filled = self.on_file(at, header.file, |member, shard| {
             if let Err(refusal) = member.admit_record() {
                 return Ok(Err(refusal));
+            }
+            match step {
+                FillStep::Stage if header.compacted => return Ok(Err(Refusal::Denied)),
+                FillStep::Stage => {
+                    return Ok(shard
+                        .stage_for_fill(&header, fragment)?
+                        .then_some(())
+                        .ok_or(Refusal::NotReady));
+                }
+                FillStep::Confirm if !shard.has_fragment(&header)? => return Ok(Err(Refusal::Missing)),
+                FillStep::Confirm | FillStep::Store => {}
             }
             // The fill raises it, which tells later settlers that a compaction there would hide this record.
             if floor > header.version {
@@ -207,12 +221,34 @@ async fn fill_in(context: &ShardContext, finding: &Finding, heard: Seats) {
     {
         return tracing::debug!(?header, "too few seats keep a fragment to fill in");
     }
-    for seat in heard.iter().filter(|&seat| !finding.evidence.holders.contains(seat)) {
-        send_fragment(context, context.group.at(), finding, seat).await;
+    let firm = finding.evidence.holders - finding.evidence.tentative;
+    let mut keepers = finding.evidence.holders | finding.stagers;
+    // With no firm holder, it may be an offer of which there have never been k + 1 fragments.
+    if firm.is_empty() && !header.compacted && takes_offers(code) && !sabotaged(Sabotage::FillUnstaged) {
+        for seat in (heard - keepers).iter() {
+            if !may_confirm(code, keepers.len()) && send_fill(context, finding, seat, FillStep::Stage).await {
+                tracing::debug!(rare = "staged for a fill", %seat, ?header);
+                keepers.insert(seat);
+            }
+        }
+        if !may_confirm(code, keepers.len()) {
+            return;
+        }
+    }
+    for seat in (heard - firm).iter() {
+        let step = if finding.evidence.holders.contains(seat) { FillStep::Confirm } else { FillStep::Store };
+        send_fill(context, finding, seat, step).await;
     }
 }
 
-async fn send_fragment(context: &ShardContext, at: At, Finding { header, floor, .. }: &Finding, seat: Seat) {
+/// Returns whether the member has obeyed.
+async fn send_fill(
+    context: &ShardContext,
+    Finding { header, floor, .. }: &Finding,
+    seat: Seat,
+    step: FillStep,
+) -> bool {
+    let at = context.group.at();
     let rebuild = Rebuild {
         group: at.group,
         header: header.clone(),
@@ -220,16 +256,18 @@ async fn send_fragment(context: &ShardContext, at: At, Finding { header, floor, 
         passed_over: Seats::default(),
         priority: Priority::Rescue,
     };
-    let fragment = match context.server.decode(&rebuild).await {
-        Ok(fragment) => fragment,
-        Err(refusal) => {
-            return tracing::debug!(%seat, ?header, %refusal, "cannot decode a fragment to fill in");
-        }
+    let decoded =
+        if step == FillStep::Confirm { Ok(Bytes::new()) } else { context.server.decode(&rebuild).await };
+    let Ok(fragment) = decoded.inspect_err(
+        |refusal| tracing::debug!(%seat, ?header, %refusal, "cannot decode a fragment to fill in"),
+    ) else {
+        return false;
     };
-    let fill = Fill { at, header: header.clone(), floor: *floor };
-    if timeout(PATIENCE, context.ask(seat, fill, fragment)).await.is_err() {
-        tracing::debug!(%seat, ?header, "a member has not taken a fill in time");
-    }
+    let fill = Fill { at, header: header.clone(), floor: *floor, step };
+    let answer = timeout(PATIENCE, context.ask(seat, fill, fragment)).await;
+    answer
+        .inspect_err(|_| tracing::debug!(%seat, ?header, "a member has not taken a fill in time"))
+        .is_ok_and(|it| it.is_some())
 }
 
 #[cfg(test)]

@@ -27,7 +27,11 @@ use crate::workload::Workload;
 use crate::{Failure, bent, inspection, operator};
 
 /// The rare paths at which faults like to strike.
-const CUES: [&str; 15] = [
+const CUES: [&str; 19] = [
+    "record offered",
+    "offer confirmed at once",
+    "offer declined",
+    "staged for a fill",
     "second round",
     "skipped a member",
     "floor set",

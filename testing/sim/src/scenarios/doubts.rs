@@ -459,7 +459,10 @@ fn a_file_whose_last_write_awaits_room_can_be_measured_read_shortened_and_delete
             cluster.hold_down(&down, SECOND * 360).await;
         };
         let calls = async {
-            assert!(worker.write(SIZE, IN_DOUBT).await.is_none(), "only k members can take it");
+            assert!(
+                client::without_offers(worker.write(SIZE, IN_DOUBT)).await.is_none(),
+                "only k members can take it"
+            );
             sleep(SECOND * 60).await;
             assert_eq!(worker.stat().await, Some(SIZE + IN_DOUBT), "the size waits for room");
             let findings = inspection::status(cluster).await.expect("the service is up").findings;

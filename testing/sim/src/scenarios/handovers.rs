@@ -182,7 +182,12 @@ fn a_replacement_takes_no_fill_while_it_is_fenced() {
         let (version, time) = Default::default();
         let header =
             Header { file: file.id(), user: 0, version, epoch: Epoch::FIRST, time, stripe, compacted: false };
-        let fill = Fill { at: group.at(), header, floor: Default::default() };
+        let fill = Fill {
+            at: group.at(),
+            header,
+            floor: Default::default(),
+            step: protocol::store::FillStep::Store,
+        };
         let answer = worker.client.servers().ask_at(&group, &address, fill, fragment).await;
         assert!(matches!(answer, Err(RpcError::Refused(Refusal::NotReady))), "{answer:?}");
 

@@ -22,6 +22,7 @@ pub(crate) mod late_calls;
 pub(crate) mod leaders;
 pub(crate) mod moves;
 pub(crate) mod name_caches;
+pub(crate) mod offers;
 pub(crate) mod old_disks;
 #[cfg(test)]
 pub(crate) mod overwrites;

@@ -118,7 +118,7 @@ fn a_write_does_not_wait_for_a_member_that_stops_between_its_rounds() {
                 cluster.world.next_rare("record sent after its intent").await;
                 members[1].pause();
             };
-            let ((), took) = join(stop, time(100)).await;
+            let ((), took) = join(stop, client::without_offers(time(100))).await;
             assert!(took <= LONGEST_WRITE, "a write took {took:?}");
             members[1].resume();
             members[0].set_link_latency(None);

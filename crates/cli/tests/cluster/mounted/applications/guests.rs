@@ -394,7 +394,14 @@ async fn a_guest_cannot_disturb_a_group() {
             })
             .await,
         guest.refusal(Settle { at, headers: headers() }).await,
-        guest.refusal(Fill { at, header: header.clone(), floor: header.version }).await,
+        guest
+            .refusal(Fill {
+                at,
+                header: header.clone(),
+                floor: header.version,
+                step: protocol::store::FillStep::Store,
+            })
+            .await,
         guest.refusal(Discard { at, headers: headers() }).await,
     ];
     assert_eq!(refusals, [DENIED; 10]);
@@ -414,8 +421,13 @@ async fn a_guest_cannot_disturb_a_group() {
 async fn a_guests_mark_counts_only_with_the_receipts_of_enough_members() {
     let guest = Guest::new(Right::Write);
     let (header, code) = (guest.header(|_| {}), guest.layout.code);
-    let mut mark =
-        Mark { group: guest.group.id, header, holders: Default::default(), receipts: Receipt::default() };
+    let mut mark = Mark {
+        group: guest.group.id,
+        header,
+        holders: Default::default(),
+        tentative: Default::default(),
+        receipts: Receipt::default(),
+    };
     for seat in code.seats().take(code.k() + 1) {
         assert_eq!(guest.refusal(Marks(vec![mark.clone()])).await, DENIED);
         let boast = Mark { holders: code.seats().collect(), ..mark.clone() };

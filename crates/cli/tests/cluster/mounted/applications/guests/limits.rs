@@ -164,7 +164,13 @@ impl User {
         let acks = join_all(holders.iter().map(|seat| self.write(seat, &header, 7))).await;
         if acks.iter().all(Result::is_ok) {
             let receipts = acks.iter().flatten().fold(Receipt::default(), |all, ack| all ^ ack.receipt);
-            let marks = Marks(vec![Mark { group: self.group.id, header, holders, receipts }]);
+            let marks = Marks(vec![Mark {
+                group: self.group.id,
+                header,
+                holders,
+                tentative: Default::default(),
+                receipts,
+            }]);
             join_all(self.group.code.seats().map(|seat| self.call(seat, marks.clone(), Bytes::new()))).await;
         }
     }

@@ -1,0 +1,91 @@
+//! Gets a client ready to offer records to a group.
+//!
+//! An offer is stored with no round before it, so the writer must know beforehand what a first round would have told it:
+//!
+//! - **That k + 1 members have entered the epoch.** Otherwise a later writer could still get a quorum in an earlier one,
+//!   and a dead writer's offer would land above that write.
+//! - **The members' cursors,** without which they take no overwrite.
+//! - **That its clock agrees with theirs,** so that no stamp lies in the future.
+//!
+//! Every acknowledgement renews these. Where they are missing or old, a [`Prime`] fetches them, which waits for no disk.
+//! Its answer is for all of that server's groups, so a rank that passes once through each group primes each server once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use protocol::store::{Prime, Primed};
+use protocol::{Sabotage, Seat, Seats, sabotaged};
+use tokio::time::Instant;
+
+use crate::Servers;
+use crate::data::flight::RETRY;
+use crate::rpc::peer::{Peer, Reply};
+use crate::rpc::round::{Event, Round, Stop};
+use crate::rpc::servers::GroupConns;
+
+/// An older cursor is still safe, but its server may have forgotten what has arrived since, and the clocks may have drifted.
+const FRESH_FOR: Duration = Duration::from_secs(10);
+
+impl Servers {
+    /// Whether records may be offered to a group now. It asks the members if it must, but does not wait long for them.
+    pub(crate) async fn prime(&self, roster: &Arc<GroupConns>) -> Result<bool, Stop> {
+        let (now, host) = (Instant::now(), self.host());
+        let is_fresh = |&seat: &Seat| roster.peer(seat).cursor().is_some_and(|(_, at)| now < at + FRESH_FOR);
+        let primed = match self.clock().has_jumped(host.wall_nanos(), host.uptime()) {
+            true => Seats::default(),
+            false => roster.entered().iter().filter(is_fresh).collect(),
+        };
+        if primed.len() > roster.group.code.k() || sabotaged(Sabotage::OfferUnprimed) {
+            return Ok(true);
+        }
+        Box::pin(self.prime_others(roster, primed)).await
+    }
+
+    async fn prime_others(&self, roster: &Arc<GroupConns>, mut primed: Seats) -> Result<bool, Stop> {
+        tracing::debug!(rare = "primed a group", group = %roster.group.id);
+        let (code, began, given) = (roster.group.code, Instant::now(), self.now());
+        let (mut round, mut clocks) = (Round::<Prime>::new(self, roster, RETRY), Vec::new());
+        (Seats::all(code) - primed).iter().for_each(|seat| round.expect(seat, self.prime_one(roster, seat)));
+        while primed.len() <= code.k() && (primed | round.waiting()).len() > code.k() {
+            match round.next().await? {
+                Event::Answer(seat, Primed { clock, .. }, _) => {
+                    primed.insert(seat);
+                    clocks.push(clock);
+                }
+                Event::Told(seat) => round.expect(seat, self.prime_one(roster, seat)),
+                Event::Missed => {}
+                // One that has failed would not be asked again, so the write is staged instead.
+                Event::Tick if (primed | round.waiting()).len() < code.n() => break,
+                Event::Tick => {}
+            }
+        }
+        self.abandon(round.into_stragglers());
+        if clocks.len() > code.k() {
+            self.correct_clock(given, began.elapsed(), &mut clocks);
+        }
+        Ok(primed.len() > code.k())
+    }
+
+    fn prime_one(
+        &self,
+        roster: &GroupConns,
+        seat: Seat,
+    ) -> impl Future<Output = Reply<Prime>> + Send + use<> {
+        let (servers, peer) = (self.clone(), roster.peer(seat).clone());
+        let reply = peer.call(Prime(roster.group.at()), Bytes::new());
+        async move { reply.await.inspect(|(primed, _)| servers.note_primed(&peer, primed)) }
+    }
+
+    fn note_primed(&self, peer: &Peer, Primed { cursor, entered, .. }: &Primed) {
+        peer.note_cursor(*cursor, Instant::now());
+        for &at in entered {
+            if let Ok(roster) = self.roster(at.group)
+                && roster.group.at() == at
+                && let Some(seat) = roster.group.seat_of(peer.server())
+            {
+                roster.note_entered(seat);
+            }
+        }
+    }
+}

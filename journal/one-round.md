@@ -1,0 +1,63 @@
+# A write takes one round
+
+## The problem
+
+Every write took two rounds to all n members: the fragments were staged, and then the record was sent. For a 1 MiB call at 16+4 that was 50 requests, and twice the wait for the disks.
+A throwaway build that skipped the first round saved a quarter of the servers' CPU, and a fifth of the mounts'.
+
+The first round did two jobs. Staging kept a record decodable after a loss ([A10](bugs/A10-first-write-in-doubt.md)), and the intent kept a dead writer from landing late ([L3](bugs/L3-dead-write-replaces-later-one.md)).
+
+## The design
+
+A quorum of k + 2 replaces the staging, and a condition that each member tests replaces the intent. [ARCHITECTURE.md](../ARCHITECTURE.md#records) has the rules.
+Each weaker rule fails in the model, and most have a switch and a scene in `testing/sim/src/scenarios/offers.rs`.
+
+| weaker rule | what goes wrong | model | switch |
+|---|---|---|---|
+| Complete on k + 1 tentative holders | A returned write is dropped | `without-fast-quorum` | `CompleteOfferEarly` |
+| Confirm on k; fill without staging; count no tentative holder | Saved bytes wait for a lost server | `without-confirming-above-k`, `-staged-fill`, `-outvoting` | `ConfirmAtK`, `FillUnstaged`, `NeverOutvote` |
+| Count every tentative holder | A returned write is dropped | `without-one-waverer` | `OutvoteWithAll` |
+| A blank member adopts as a sound one | The same. Only the exhaustive search found it | `without-adopting-as-blank` | `AdoptAsSound` |
+| A successor forgets that its former was tentative | Saved bytes wait | `without-handing-tentative` | `HandOverAsFirm` |
+| Take an offer beneath a higher record | A stale read | `without-highest` | `OfferBeneathHigher` |
+| No cursor; a late one; one that the table has outrun | A dead writer lands late | `without-calm`, `-cursor-first`, `offers-without-eviction` | `OfferOverArrivals`, `OfferWithLateCursor`, `TrustEvictedCursor` |
+| "Nothing above version X" in place of a cursor | The same | `nothing-above-x` | |
+| Intents are no arrivals; a member stages what it declines | The same | `without-disturbing-intents`, `-discarding` | |
+| Offer at k = m, or in an epoch not yet entered | It lands over a failed write that was read | `without-k-above-m`, `-proven-epoch` | |
+
+## What the first rules missed
+
+- **Old disks that the service has noticed.** Such a disk can go back from firm to tentative. It then counted as a restarted member, beside a second one that counted as blank, and a returned write was dropped
+  (`without-once-blank`, `OutvoteOnceBlank`). So a member that stops being blank notes that on its offers, which then count for nothing.
+- **The frontier** ([D42](bugs/D42-killed-write-outlives-a-truncate.md)). A staged write that can take effect has left a trace on a quorum. A dead writer's offer may have left none, and its range is vacant. So a member that
+  has named a file's frontier declines that file's offers with older cursors (`offers-without-frontier`, `OfferBeyondFrontier`).
+- **Stamps.** The first round checked the writer's clock before anything was stored. Priming now does, and a writer that still finds its stamp wrong writes again (`OfferUnprimed`).
+- **A returned write beside one silent member.** At m = 2 a reader then sees k + 1 tentative holders. If the writer has died before its marks, members confirm the offer themselves, so no new epoch is needed.
+
+## Warming up
+
+A client must know that k + 1 members are in the epoch, and it needs their cursors.
+
+| option | verdict |
+|---|---|
+| Stage the first write to each group | A rank with a 100 MiB slab touches most groups once, so it would seldom offer. |
+| Ask every server at the open | The cost of an open would grow with the cluster. |
+| **Ask the members that have not answered for 10 s, and have each speak for all its groups** | Chosen. It waits for no disk, and costs a burst of writes at most one request for each server. |
+
+## The table behind cursors
+
+A hash of blocks would need no eviction, but ranks' unaligned neighbours would disturb one another. A plain list would cost an offer one step for each arrival since its cursor, which is tens of thousands with 16,384 ranks.
+So it is a ring of exact ranges, chained by chunk. It is consulted before the index, so a rank that writes on through its slab pays for no scan.
+
+## Sending
+
+A record had a boxed future, a channel and a share of a `FuturesUnordered` for each member and round, a task for its stragglers, and nearly always a copy of a late member's fragment.
+It is now one object, into which the connections' tasks put their replies. The writer is woken once. Stragglers share one timer for each client, and a fragment is copied only if it is deferred or joins a backlog.
+
+Acknowledgements also say how far the file is known to reach. So in a shared file a call's records go out together, and still make no hole.
+
+## Costs
+
+- At m = 2 an offer needs every member. Beside a dead or slow one a write takes two rounds, as before.
+- Where nodes overwrite one another within 10 s, an offer is declined, which costs a third round and the bytes twice. After each failure a writer stages twice as many records, up to 64, before it tries again.
+- If m members fail together, the next offer reaches only k, and reads of its bytes wait until one is back. That used to take a failure between a write's two rounds. Later writes are staged, because members that have failed must be primed again.
