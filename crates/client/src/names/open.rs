@@ -167,6 +167,7 @@ impl Client {
         }
         layout.check().map_err(|_| Refusal::Invalid)?;
         self.servers().fetch_unknown(self.meta(), &layout.groups).await?;
+        self.servers().review_suspicions(self.meta(), &layout.groups, id, *generation).await?;
         let check = LayoutCheck::new(self.meta());
         let file = File::new(self.servers(), id, layout.clone(), check, *generation, *mtime_order);
         contents.closed.into_iter().for_each(|closed| file.note_size(closed));

@@ -291,6 +291,20 @@ impl Servers {
         Ok(())
     }
 
+    /// Fetches the groups of a file that seems suspect. It may be newer than they are as this client and their members know them.
+    pub(crate) async fn review_suspicions(
+        &self,
+        meta: &MetaLink,
+        groups: &[GroupId],
+        file: FileId,
+        generation: Generation,
+    ) -> Result<()> {
+        if self.suspects_size(groups, file, generation) {
+            meta.call(FetchGroups(groups.to_vec())).await?.into_iter().for_each(|group| self.learn(group));
+        }
+        Ok(())
+    }
+
     /// No server has answered in a later era than this.
     pub fn era(&self) -> Era {
         Era::of_epoch(protocol::Epoch(self.0.highest_epoch.load(std::sync::atomic::Ordering::SeqCst) as u32))
