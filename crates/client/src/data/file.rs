@@ -32,7 +32,7 @@ use crate::data::write::{BAR_GRACE, Draft, Pinned, Writer};
 use crate::rpc::deadline::timeout_awake;
 use crate::rpc::peer::READER;
 use crate::rpc::round::Attempts;
-use crate::session::Change;
+use crate::session::{Change, Gatherer};
 use crate::{Error, LayoutCheck, Result, Sequel, Servers, Turn, Watch, WriteOrder};
 
 /// How many chunks of one large call are under way at a time, and how many bytes at most.
@@ -116,6 +116,7 @@ struct Shared {
     writing: Arc<RwLock<()>>,
     /// Whether a process has been given a capability to write.
     has_guests: AtomicBool,
+    gatherer: Gatherer,
     /// What every survey is made under: see [`Watch::follow_end`].
     end_watch: Mutex<Weak<Watch>>,
 }
@@ -155,6 +156,7 @@ impl File {
             read_ahead: Arc::default(),
             writing: Arc::default(),
             has_guests: AtomicBool::new(false),
+            gatherer: Gatherer::default(),
             end_watch: Mutex::default(),
         };
         if let Some((generation, stamp)) = servers.rewinds().stamp_of(id) {
@@ -208,6 +210,10 @@ impl File {
             sole: Some(Arc::new(sole)),
             ..self.clone()
         })
+    }
+
+    pub(crate) fn gatherer(&self) -> &Gatherer {
+        &self.shared.gatherer
     }
 
     pub(crate) fn servers(&self) -> &Servers {
@@ -618,6 +624,10 @@ impl File {
     /// What the versions of its records name as their writer.
     pub(crate) fn writer(&self) -> WriterId {
         self.shared.writer.id()
+    }
+
+    pub(crate) fn note_abandoned(&self) {
+        self.shared.writer.note_abandoned();
     }
 
     pub(crate) fn own_writes(&self) -> protocol::watch::OwnWrites {

@@ -177,6 +177,11 @@ impl Writer {
         self.last.lock().writer
     }
 
+    /// For a call that is given up while another call's write, which goes on, carries its bytes.
+    pub(crate) fn note_abandoned(&self) {
+        drop(Unfinished(self));
+    }
+
     pub(crate) fn own_writes(&self) -> OwnWrites {
         OwnWrites { writer: self.id(), abandoned: self.abandoned.load(SeqCst) }
     }

@@ -234,6 +234,7 @@ impl Deref for Handle {
 
 impl Drop for Opened {
     fn drop(&mut self) {
+        self.file.gatherer().forget(&self.watch);
         let Watch { session, id, descriptor, .. } = &*self.watch;
         let state = &mut *session.state.lock();
         session.end_grant(state, *descriptor);

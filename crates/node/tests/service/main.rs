@@ -14,6 +14,7 @@ mod failover;
 mod folders;
 mod format;
 mod full_disks;
+mod gathering;
 mod lapses;
 mod late_truncates;
 mod leftovers;
