@@ -121,7 +121,7 @@ impl<'a> Descriptor<'a> {
     }
 
     /// One whose process has died counts, so that a sync fails there.
-    fn is_of_mount(&self) -> bool {
+    pub(crate) fn is_of_mount(&self) -> bool {
         matches!(self.try_ask(&Question::Hello), Ok(_) | Err(Errno::NOTCONN | Errno::CONNABORTED))
     }
 

@@ -133,6 +133,11 @@ pub fn may_be_on_mount(fd: BorrowedFd) -> bool {
     Descriptor::recognize(fd).is_some()
 }
 
+/// Whether a descriptor is of a regular file on a mount, which is asked.
+pub fn is_on_mount(fd: BorrowedFd) -> bool {
+    Descriptor::recognize(fd).is_some_and(|descriptor| descriptor.is_of_mount())
+}
+
 /// Prepares for a read that the kernel would answer by itself, with no bytes, if it began beyond the size that it
 /// keeps. It starts at `start`, or else at the file position. Leaves `errno` alone.
 ///

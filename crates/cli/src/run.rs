@@ -46,7 +46,12 @@ impl Run {
         let mut sanitizer = OsString::from("verify_asan_link_order=0:");
         sanitizer.extend(env::var_os("ASAN_OPTIONS"));
         let variables = [("LD_PRELOAD", preload), ("ASAN_OPTIONS", sanitizer)];
-        let error = Command::new(program).args(arguments).envs(variables).envs(disjoint).exec();
+        let error = Command::new(program)
+            .args(arguments)
+            .envs(variables)
+            .envs(disjoint)
+            .envs(fortran_buffers())
+            .exec();
         Err(error).with_context(|| format!("cannot run {}", program.display()))
     }
 
@@ -70,4 +75,13 @@ impl Run {
         );
         Ok(library)
     }
+}
+
+/// Has gfortran write in pieces of 1 MiB, unless the user has chosen a size. It would buffer `stderr` likewise if that is a
+/// file, so formatted output is then left as it is.
+fn fortran_buffers() -> impl Iterator<Item = (&'static str, &'static str)> {
+    let is_stderr_a_file = fs::metadata("/dev/stderr").is_ok_and(|stderr| stderr.is_file());
+    let formatted = (!is_stderr_a_file).then_some("GFORTRAN_FORMATTED_BUFFER_SIZE");
+    let names = formatted.into_iter().chain(["GFORTRAN_UNFORMATTED_BUFFER_SIZE"]);
+    names.filter(|name| env::var_os(name).is_none()).map(|name| (name, "1048576"))
 }

@@ -2,14 +2,16 @@
 //!
 //! Each function offers its `call` to the shortcut. If that declines, the next library's function of the same
 //! name gets it, with `errno` as it was. So every complaint about an argument is the kernel's own. Copies, splices
-//! and asynchronous reads always go that way, once `sizes` has prepared for them.
+//! and asynchronous reads go that way, once `sizes` has prepared for them, except those that `copies` makes itself.
 
 #![allow(unsafe_code, reason = "these are C functions")]
 
 mod call;
+mod copies;
 mod opens;
 mod position;
 mod sizes;
+mod streams;
 mod unasked;
 
 use std::ffi::{c_int, c_uint, c_void};
@@ -103,7 +105,7 @@ interpose! {
         (from: c_int, start: *mut off64_t, to: c_int, place: *mut off64_t, len: size_t, flags: c_uint) =>
         sizes::prepare(from, start);
     [sendfile, sendfile64](to: c_int, from: c_int, start: *mut off64_t, len: size_t) =>
-        sizes::prepare(from, start);
+        copies::send_file(to, from, start, len).or_else(|| sizes::prepare(from, start));
 }
 
 const _: () =

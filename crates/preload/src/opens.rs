@@ -12,13 +12,15 @@ use bypass::{DISJOINT_VARIABLE, declare_disjoint, uncancelled};
 use libc::FILE;
 
 use crate::Next;
+use crate::streams::enlarge;
 
 static IS_DISJOINT: AtomicBool = AtomicBool::new(false);
 
 /// Defines functions that call the next library's, and then [`declare`] the descriptor that `$descriptor` finds in the result.
+/// `$after` is given the result in any case.
 macro_rules! after_open {
-    ($([$($name:ident),+] $arguments:tt -> $result:ty => $descriptor:expr;)*) => {
-        $($(after_open!(@one $name $arguments -> $result => $descriptor);)+)*
+    ($([$($name:ident),+] $arguments:tt -> $result:ty => $descriptor:expr $(, then $after:expr)?;)*) => {
+        $(after_open!(@all [$($name),+] $arguments -> $result => $descriptor, [$($after)?]);)*
 
         /// Neither `dlsym` nor `getenv` may be called from a signal handler, as `open` may. So this runs as the library loads.
         #[used]
@@ -32,7 +34,10 @@ macro_rules! after_open {
             prepare
         };
     };
-    (@one $name:ident ($($argument:ident: $type:ty),*) -> $result:ty => $descriptor:expr) => {
+    (@all [$($name:ident),+] $arguments:tt -> $result:ty => $descriptor:expr, $after:tt) => {
+        $(after_open!(@one $name $arguments -> $result => $descriptor, $after);)+
+    };
+    (@one $name:ident ($($argument:ident: $type:ty),*) -> $result:ty => $descriptor:expr, [$($after:expr)?]) => {
         mod $name {
             pub(super) static NEXT: super::Next = super::Next::new(concat!(stringify!($name), "\0"));
         }
@@ -48,6 +53,7 @@ macro_rules! after_open {
                 if IS_DISJOINT.load(Relaxed) {
                     declare($descriptor(result));
                 }
+                $($after(result);)?
                 result
             }
         }
@@ -61,7 +67,8 @@ after_open! {
     // With `_FORTIFY_SOURCE`.
     [__open_2, __open64_2](path: *const c_char, flags: c_int) -> c_int => std::convert::identity;
     [__openat_2, __openat64_2](directory: c_int, path: *const c_char, flags: c_int) -> c_int => std::convert::identity;
-    [fopen, fopen64](path: *const c_char, mode: *const c_char) -> *mut FILE => descriptor_of;
+    [fopen, fopen64](path: *const c_char, mode: *const c_char) -> *mut FILE => descriptor_of, then enlarge;
+    [fdopen](fd: c_int, mode: *const c_char) -> *mut FILE => |_| -1, then enlarge;
 }
 
 /// # Safety
