@@ -70,8 +70,13 @@ impl Entrance {
 
     /// A client. Once connected it waits long for a cluster in trouble, but not for one that it never reached.
     pub async fn connect(&self, options: client::Options) -> client::Result<Client> {
+        self.connect_on(&Host::real(), options).await
+    }
+
+    /// The same, with the client's tasks on `host`.
+    pub async fn connect_on(&self, host: &Host, options: client::Options) -> client::Result<Client> {
         self.meta_link().call(Counters).await?;
-        Client::connect(&Host::real(), &self.meta, self.key.clone(), options).await
+        Client::connect(host, &self.meta, self.key.clone(), options).await
     }
 }
 

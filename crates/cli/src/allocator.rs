@@ -17,8 +17,8 @@ use mimalloc::MiMalloc;
 
 /// Blocks of this size and more hold file data, as a rule.
 const LARGE: usize = 64 << 10;
-/// A larger block is mapped on its own, and so leaves no gap in the heap.
-const HEAP_BLOCK_MAX: i32 = 8 << 20;
+/// A larger block is mapped on its own, and so leaves no gap in the heap. The largest request, encoded at 2+2, is smaller.
+const HEAP_BLOCK_MAX: i32 = 20 << 20;
 /// Free memory is usually needed again at once. So it goes back to the kernel only this often...
 const TRIM_PERIOD: Duration = Duration::from_secs(10);
 /// ...or when there is this much at the end of the heap.

@@ -70,8 +70,7 @@ pub struct Mount {
     access: Access,
 }
 
-/// One thread moves about 1 GiB/s. More of them also wake one another more often, which costs a lightly loaded mount
-/// CPU. So their number grows more slowly than the machine.
+/// The threads of a busy mount. One moves about 1 GiB/s, so their number grows more slowly than the machine.
 fn usual_threads() -> usize {
     match process::cores() {
         ..8 => 2,
@@ -84,11 +83,11 @@ fn usual_threads() -> usize {
 impl Mount {
     pub fn run(self) -> Result<()> {
         let entrance = self.access.resolve()?;
-        self.threads.serve(usual_threads(), async {
+        self.threads.serve_elastically(usual_threads(), async |host| {
             let mut terminated = pin!(process::termination()?);
             let site = self.web.listen(&entrance.meta, &entrance.key).await?;
             let client = tokio::select! {
-                client = self.await_cluster(&entrance) => client?,
+                client = self.await_cluster(&host, &entrance) => client?,
                 () = &mut terminated => return Ok(()),
             };
             site.serve_mount(client.servers().clone());
@@ -98,7 +97,7 @@ impl Mount {
         })
     }
 
-    async fn await_cluster(&self, entrance: &Entrance) -> Result<Client> {
+    async fn await_cluster(&self, host: &host::Host, entrance: &Entrance) -> Result<Client> {
         let (buffered, disjoint) = (self.buffered || self.disjoint, self.disjoint);
         let mut options = client::Options {
             buffered,
@@ -110,7 +109,7 @@ impl Mount {
         options.read_ahead_after = options.read_ahead_after.filter(|_| !self.no_read_ahead);
         let mut last_reason = None;
         loop {
-            match connect(entrance, options.clone()).await {
+            match connect(host, entrance, options.clone()).await {
                 Err(client::Error::Meta(
                     reason @ (MetaError::Unformatted(_) | MetaError::Unreachable(_)),
                 )) => {
@@ -148,8 +147,8 @@ impl Mount {
 }
 
 /// A mount lives long, and starts long before its first job.
-async fn connect(entrance: &Entrance, options: client::Options) -> client::Result<Client> {
-    let client = entrance.connect(options).await?;
+async fn connect(host: &host::Host, entrance: &Entrance, options: client::Options) -> client::Result<Client> {
+    let client = entrance.connect_on(host, options).await?;
     client.servers().fetch_all(client.meta()).await?;
     Ok(client)
 }

@@ -39,6 +39,16 @@ impl Threads {
         builder.build().context("cannot start threads")
     }
 
+    /// Runs a daemon whose tasks use these threads only while it is busy, and otherwise one.
+    pub fn serve_elastically(self, usual: usize, daemon: impl AsyncFnOnce(Host) -> Result<()>) -> Result<()> {
+        let pool = (self.threads != NonZeroUsize::new(1)).then(|| self.runtime(usual)).transpose()?;
+        let host =
+            || pool.as_ref().map_or_else(Host::real, |pool| Host::real_with_pool(pool.handle().clone()));
+        let outcome = Self::default().serve(1, async { daemon(host()).await });
+        pool.into_iter().for_each(Runtime::shutdown_background);
+        outcome
+    }
+
     /// Runs a daemon: in the foreground, logging to stderr, and ending at its first panic.
     pub fn serve(self, usual: usize, daemon: impl Future<Output = Result<()>>) -> Result<()> {
         log_to_stderr("info,openraft=off,fuser=error");

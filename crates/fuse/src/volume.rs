@@ -71,6 +71,8 @@ pub(crate) struct Volume {
     pub has_shared_maps: OnceLock<bool>,
     /// As it was when the mount was made.
     pub least_full_request: usize,
+    /// The most bytes that this kernel puts in a request. Set before the first request.
+    pub full_request: OnceLock<usize>,
     pub files: OpenFiles,
     pub gate: Gate,
     pub backlog: Backlog,
@@ -116,6 +118,7 @@ impl Volume {
             has_parallel_writes: OnceLock::new(),
             has_shared_maps: OnceLock::new(),
             least_full_request: least_full_request(),
+            full_request: OnceLock::new(),
             files: OpenFiles::default(),
             gate: Gate::default(),
             raises: Raises::default(),

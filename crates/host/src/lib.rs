@@ -5,6 +5,7 @@
 
 mod budget;
 mod disk;
+mod elastic;
 mod hypervisor;
 mod real;
 mod resolver;
@@ -120,6 +121,11 @@ impl Host {
     /// This computer, with tasks on the tokio runtime that the caller is in.
     pub fn real() -> Self {
         Self::new(Arc::new(real::Computer::new()))
+    }
+
+    /// The same, but its tasks move to `pool` while the process is busy. The caller's runtime should have one worker.
+    pub fn real_with_pool(pool: tokio::runtime::Handle) -> Self {
+        Self::new(Arc::new(real::Computer::with_pool(pool)))
     }
 
     /// The host that spawned the running task, for libraries whose hooks take no argument.

@@ -26,6 +26,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
+use crate::elastic::Elastic;
 use crate::resolver::Resolver;
 use crate::ring::Ring;
 use crate::window::Windowed;
@@ -47,6 +48,7 @@ type Job = Box<dyn FnOnce() + Send>;
 
 pub(crate) struct Computer {
     runtime: Handle,
+    elastic: Option<Arc<Elastic>>,
     /// Where blocking jobs go, if not to the runtime's pool. Each caller waits for its own, which bounds them.
     own_thread: Option<mpsc::Sender<Job>>,
     /// If the runtime was made for this handle, it stops when the last of these is dropped.
@@ -55,9 +57,14 @@ pub(crate) struct Computer {
 }
 
 impl Computer {
+    pub(crate) fn with_pool(pool: Handle) -> Self {
+        Self { elastic: Some(Elastic::new(Handle::current(), pool)), ..Self::new() }
+    }
+
     pub(crate) fn new() -> Self {
         Self {
             runtime: Handle::current(),
+            elastic: None,
             own_thread: None,
             keep_runtime: None,
             resolver: Resolver::system(),
@@ -72,7 +79,10 @@ pub(crate) fn uptime() -> std::time::Duration {
 
 impl Machine for Computer {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.runtime.spawn(task);
+        match &self.elastic {
+            Some(elastic) => elastic.spawn(task),
+            None => drop(self.runtime.spawn(task)),
+        }
     }
 
     fn spawn_blocking(&self, job: Job) {
@@ -95,6 +105,7 @@ impl Machine for Computer {
         thread::Builder::new().spawn(move || queue.into_iter().for_each(|job| job())).ok()?;
         Some(Arc::new(Self {
             runtime: self.runtime.clone(),
+            elastic: self.elastic.clone(),
             own_thread: Some(jobs),
             keep_runtime: self.keep_runtime.clone(),
             resolver: self.resolver.clone(),
@@ -118,6 +129,7 @@ impl Machine for Computer {
             .ok()?;
         Some(Arc::new(Self {
             runtime,
+            elastic: None,
             own_thread: None,
             keep_runtime: Some(Arc::new(keep)),
             resolver: self.resolver.clone(),

@@ -138,7 +138,8 @@ impl Client {
         &self.0.meta
     }
 
-    pub(crate) fn host(&self) -> &Host {
+    /// The machine on which its tasks run.
+    pub fn host(&self) -> &Host {
         &self.0.host
     }
 

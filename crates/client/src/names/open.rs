@@ -134,12 +134,25 @@ impl Client {
         permissions: Permissions,
         options: OpenOptions,
     ) -> Result<Created> {
+        self.create_buffered_if(false, (parent, name), permissions, options).await
+    }
+
+    /// The same. If `is_buffered`, writes are buffered until the last close, whatever the file's own setting.
+    pub async fn create_buffered_if(
+        &self,
+        is_buffered: bool,
+        (parent, name): (FileId, &[u8]),
+        permissions: Permissions,
+        options: OpenOptions,
+    ) -> Result<Created> {
         let create = |hold, intent| {
             self.ask(Create { place: Place::new(parent, name), permissions, options, hold, intent })
         };
         let mut vanished = None;
         let committed = loop {
-            match self.with_hold(self.intent(options.access), create).await {
+            let mut intent = self.intent(options.access);
+            intent.buffered_mount |= is_buffered;
+            match self.with_hold(intent, create).await {
                 // The file exists, and must be emptied in the one way that orders a cut with its buffer and its locks.
                 Err(Error::Refused(Refusal::Unbarred(id) | Refusal::Buffered(id))) => {
                     match Box::pin(self.open_and_empty(id, options.access)).await {

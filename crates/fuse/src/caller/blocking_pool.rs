@@ -8,7 +8,7 @@
 //! If the answer would be wrong without the job, the request then fails. Time in which the mount was paused does not count.
 
 use std::pin::pin;
-use std::sync::{LazyLock, mpsc};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use client::PerUser;
@@ -23,8 +23,6 @@ use crate::volume::Result;
 pub(crate) const OPTIONAL_JOB_TIMEOUT: Duration = Duration::from_millis(250);
 /// How long it waits for one that keeps the kernel's cached size or pages true.
 pub(crate) const JOB_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a thread that reads requests waits for one. It takes about as long to encode a large write.
-const MOMENT: Duration = Duration::from_millis(1);
 /// The longer waits are counted in steps of this length, so that a pause of the mount uses up only one.
 const TICK: Duration = Duration::from_millis(250);
 
@@ -61,16 +59,6 @@ pub(crate) async fn require<T: Send + 'static>(
 ) -> Result<T> {
     let outcome = within(uid, limit, async { spawn(JOBS.acquire(uid).await, job).await }).await;
     outcome.ok_or(Errno::EIO.into())
-}
-
-/// Runs a brief job for a thread that reads the kernel's requests, and so can spare only a moment. None if it takes longer.
-pub(crate) fn run_at_once<T: Send + 'static>(
-    uid: u32,
-    job: impl FnOnce() -> T + Send + 'static,
-) -> Option<T> {
-    let (permit, (finish, finished)) = (JOBS.try_acquire(uid)?, mpsc::sync_channel(1));
-    THREADS.spawn_blocking(move || drop((finish.send(job()), permit)));
-    finished.recv_timeout(MOMENT).ok()
 }
 
 async fn within<T>(uid: u32, limit: Duration, job: impl Future<Output = Option<T>>) -> Option<T> {

@@ -47,6 +47,12 @@ impl Thread {
         self.stat_field(6).is_none_or(|flags| flags & PF_EXITING != 0)
     }
 
+    /// This can block too.
+    pub(crate) fn is_dumping_core(self) -> bool {
+        const PF_DUMPCORE: u64 = 0x200;
+        self.stat_field(6).is_some_and(|flags| flags & PF_DUMPCORE != 0)
+    }
+
     /// A number from its `stat` file, counted from the field after its name.
     fn stat_field(self, place: usize) -> Option<u64> {
         let shown = fs::read(format!("/proc/{0}/task/{0}/stat", self.0)).ok()?;

@@ -3,8 +3,9 @@
 //! The kernel does not say, but the caller sleeps until it is answered, and `/proc` shows where. That takes the
 //! right to trace the caller: root has it, and so has its own user unless Yama forbids it.
 //!
-//! Every look can block, so each runs in [`isolation`].
+//! Most looks can block, and run in the [`blocking_pool`].
 
+use std::cell::Cell;
 use std::fs::File;
 use std::os::fd::RawFd;
 use std::os::unix::fs::FileExt;
@@ -24,6 +25,8 @@ use crate::volume::Result;
 /// A caller may not have gone to sleep yet. It is looked at this often, and this many times.
 const GLANCE: Duration = Duration::from_millis(1);
 const MAX_GLANCES: usize = 60_000;
+/// A thread that reads requests looks only this many times, with no pause.
+const MAX_YIELDS: usize = 8;
 
 /// All that is shown of a thread that is not asleep.
 const RUNNING: &str = "running\n";
@@ -58,10 +61,29 @@ impl Call {
         Err(Errno::EIO.into())
     }
 
-    /// The same, if it can be seen in a moment.
+    /// The same for the caller of a write, if that takes no waiting. Call it on a thread that reads the kernel's requests.
+    ///
+    /// The look needs a lock that `execve` takes only once the process's other threads have gone, and this caller cannot
+    /// go until it is answered. A call that may be a 32-bit one takes a look at memory, which can block.
     pub(crate) fn at_once(caller: &Caller) -> Option<Option<Self>> {
-        let Some(thread) = caller.thread else { return Some(None) };
-        blocking_pool::run_at_once(caller.uid, move || Self::if_asleep(thread))?
+        thread_local! {
+            /// Opening the file costs more than reading it. It cannot be read once its thread has gone.
+            static LAST: Cell<Option<(Thread, File)>> = const { Cell::new(None) };
+        }
+        let Some(thread) = caller.thread.filter(|_| is_our_proc()) else { return Some(None) };
+        let kept = LAST.take().filter(|(last, _)| *last == thread).map(|(_, file)| file);
+        let file = kept.or_else(|| File::open(format!("/proc/{}/syscall", thread.0)).ok())?;
+        let mut line = [0; 256];
+        for _ in 0..MAX_YIELDS {
+            let length = file.read_at(&mut line, 0).ok()?;
+            if line[..length] != *RUNNING.as_bytes() {
+                LAST.set(Some((thread, file)));
+                return Self::parse(str::from_utf8(&line[..length]).ok()?, |_| None).map(Some);
+            }
+            // This thread may have taken the processor on which the caller was about to go to sleep.
+            std::thread::yield_now();
+        }
+        None
     }
 
     /// None while the thread runs. This can block.

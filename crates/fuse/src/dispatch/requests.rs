@@ -23,7 +23,7 @@ use crate::kernel::inodes::file_of;
 use crate::kernel::pages::read_gate::EVENT_FILE;
 use crate::kernel::release_barrier::PROBE;
 use crate::kernel::size::state::Offset;
-use crate::limits::page_limit::max_request;
+use crate::limits::page_limit::{full_request, max_request};
 use crate::ops::io::Write;
 use crate::ops::ioctl::Ioctl;
 use crate::ops::locks::LockRequest;
@@ -75,6 +75,7 @@ impl Filesystem for Dispatcher {
         // Only some kernels offer it, and a mount on a block device does not need it.
         let _ = config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS);
         let refused = |_| io::Error::other("the limits on requests were refused");
+        self.volume.full_request.get_or_init(full_request);
         config.set_max_write(max_request() as u32).map_err(refused)?;
         config.set_max_background(MAX_BACKGROUND).map_err(|most| refused(most.into()))?;
         config.set_congestion_threshold(CONGESTION_THRESHOLD).map_err(|most| refused(most.into()))?;

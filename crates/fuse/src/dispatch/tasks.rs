@@ -45,7 +45,7 @@ impl Dispatcher {
     ) where
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        self.runtime.spawn(self.answering(asked, reply, on_death(&Caller::of(asked.2)), work));
+        self.volume.client.host().detach(self.answering(asked, reply, on_death(&Caller::of(asked.2)), work));
     }
 
     /// The same for work that is brief until it first waits, and often need not wait. It starts on this
@@ -91,7 +91,7 @@ impl Dispatcher {
     fn start_here(&self, mut answering: BoxFuture<'static, ()>) {
         let _entered = self.runtime.enter();
         if answering.as_mut().now_or_never().is_none() {
-            self.runtime.spawn(answering);
+            self.volume.client.host().detach(answering);
         }
     }
 
@@ -126,7 +126,7 @@ impl Dispatcher {
         }
         let give_up = GiveUpOn::Signal(self.interrupts.listen(asked.2.request_id()));
         let volume = self.volume.clone();
-        self.runtime.spawn(
+        self.volume.client.host().detach(
             async move { reply.send(unless(give_up, volume.set_lock(lock, true)).await) }
                 .instrument(span(asked)),
         );
@@ -175,7 +175,7 @@ impl Dispatcher {
         };
         if let Some(pieces) = write.take_remainder() {
             let acknowledged = unless(GiveUpOn::Nothing, write.acknowledge(pieces));
-            self.runtime.spawn(async move { conclude(acknowledged.await) });
+            self.volume.client.host().detach(async move { conclude(acknowledged.await) });
             return;
         }
         write.placement = placement;
@@ -190,8 +190,10 @@ impl Dispatcher {
         };
         let (volume, stored) = (self.volume.clone(), self.volume.take_in(write.clone(), bytes));
         let work = unless(give_up, volume.client.while_watched(liveness).scope(stored));
-        self.runtime
-            .spawn(async move { volume.store_and_answer(write, work, conclude).await }.in_current_span());
+        self.volume
+            .client
+            .host()
+            .detach(async move { volume.store_and_answer(write, work, conclude).await }.in_current_span());
     }
 }
 

@@ -12,4 +12,5 @@ pub(crate) mod recalls;
 pub(crate) mod release_barrier;
 pub(crate) mod root;
 pub(crate) mod size;
+pub(crate) mod split_writes;
 pub(crate) mod support;

@@ -12,18 +12,23 @@ use std::io::{self, Read};
 use std::time::Duration;
 
 const SETTING: &str = "/proc/sys/fs/fuse/max_pages_limit";
+const USUAL_PAGES: usize = 256;
 
-/// The largest read or write that the mount takes as one request: 4 MiB, at any alignment.
+/// The largest read or write that the mount takes as one request: 8 MiB, at any alignment.
 pub(crate) fn max_request() -> usize {
-    (4 << 20) + rustix::param::page_size()
+    (8 << 20) + rustix::param::page_size()
 }
 
 /// A request with fewer bytes than this is the last of its call. Each of a full request's pages gives it one byte at least.
 /// With large pages, the mount itself asks for fewer than the kernel allows.
 pub(crate) fn least_full_request() -> usize {
-    const USUAL: usize = 256;
+    (full_request() / rustix::param::page_size()).min(USUAL_PAGES)
+}
+
+/// The most bytes in one request, for a mount that is made now.
+pub(crate) fn full_request() -> usize {
     let setting = std::fs::read_to_string(SETTING).ok().and_then(|text| text.trim().parse().ok());
-    setting.unwrap_or(USUAL).min(USUAL).min(max_request() / rustix::param::page_size())
+    (setting.unwrap_or(USUAL_PAGES) * rustix::param::page_size()).min(max_request())
 }
 
 /// Puts the limit back when it is dropped.

@@ -89,7 +89,11 @@ impl Volume {
         }
         let handle = &write.file.handle;
         let (drops_privileges, may_buffer) = (self.drops_privileges(write), write.may_buffer());
-        if write.placement == Placement::AtOffset && !drops_privileges && !may_buffer {
+        if write.placement == Placement::AtOffset
+            && !drops_privileges
+            && !may_buffer
+            && self.cut_at(write).is_none()
+        {
             return handle.write_through(write.offset, bytes).map(|outcome| Ok(outcome?)).boxed();
         }
 
@@ -104,7 +108,7 @@ impl Volume {
                 Intent::Append(append) => append,
                 Intent::Either => return volume.write_if_vacant(&write, &bytes).await,
                 Intent::Plain if may_buffer => return Ok(handle.write_all(write.offset, &bytes).await?),
-                Intent::Plain => return Ok(handle.write_through(write.offset, &bytes).await?),
+                Intent::Plain => return volume.write_with_next_pieces(&write, &bytes).await,
             };
             let place = if may_buffer && !append.may_go_on && !volume.turns.has(write.file.node()) {
                 handle.append(&append.bytes).await?

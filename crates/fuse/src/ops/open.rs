@@ -249,7 +249,8 @@ impl Volume {
         let slot = self.files.reserve(caller.uid)?;
         let (client, exclusive) = (self.client_for(caller), has(flags, libc::O_EXCL));
         let options = OpenOptions { exclusive, access: access(flags), ..OpenOptions::default() };
-        let created = client.create(file_of(parent), name, permissions, options).await;
+        let is_core = is_core_dump(caller, flags).await;
+        let created = client.create_buffered_if(is_core, (file_of(parent), name), permissions, options).await;
         let created = created.map_err(|error| match error.into() {
             Failure(Errno::EEXIST | Errno::ETXTBSY) if !options.exclusive => Failure(Errno::ESTALE),
             failure => failure,
@@ -272,6 +273,10 @@ impl Volume {
         let file = OpenFile::new(slot, created.handle, (inode, None), flags);
         // The kernel takes this reply's size, and does not truncate.
         let file = self.admit(caller, file, OpenFlags(flags.0 & !libc::O_TRUNC)).await?;
+        if is_core {
+            // Its writes come from no system call, so only a far size shows that they are not appends.
+            self.note_asynchronous_write(node);
+        }
         Ok((Found { node, attributes }, file))
     }
 
@@ -310,6 +315,17 @@ async fn until_exit_is_stuck(caller: &Caller, handle: &Handle) {
     }
     handle.leave_buffered_writes(EXIT_STALL_MAX).await;
     tracing::warn!(file = %handle.id(), "a process exits before its buffered writes are on disk");
+}
+
+/// The kernel writes a core a page at a time, and no program sees those writes return. So they may be buffered until the close.
+async fn is_core_dump(caller: &Caller, flags: OpenFlags) -> bool {
+    let Some(thread) = caller.thread.filter(|_| has(flags, libc::O_EXCL) && has(flags, libc::O_NOFOLLOW))
+    else {
+        return false;
+    };
+    blocking_pool::run(caller.uid, blocking_pool::OPTIONAL_JOB_TIMEOUT, move || thread.is_dumping_core())
+        .await
+        == Some(true)
 }
 
 pub(crate) fn has(flags: OpenFlags, flag: i32) -> bool {

@@ -310,7 +310,7 @@ fn append_around(
     meanwhile: impl FnOnce(&File, &File),
 ) -> (usize, Vec<u8>) {
     /// Two of the largest requests.
-    const LATE: usize = 2 * ((4 << 20) + 4096);
+    const LATE: usize = 2 * ((8 << 20) + 4096);
     let (other, bytes) = (open(there), &HELD_APPEND[..]);
     other.set_len(0).unwrap();
     let (own, (early, last)) = (appender(here), bytes.split_at(bytes.len() - 4096));

@@ -13,7 +13,8 @@
 
 #define CHECK(condition) ((condition) ? (void)0 : (perror(#condition), exit(1)))
 
-enum { MAPPED = 32 << 20, TOUCHED = 5 << 20 };
+// TOUCHED covers the first request.
+enum { MAPPED = 32 << 20, TOUCHED = 9 << 20 };
 
 static void ignore(int signal) { (void)signal; }
 

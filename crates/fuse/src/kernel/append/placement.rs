@@ -137,7 +137,8 @@ impl Write {
     /// Some if this write seems to be the next piece of an append that is already in the file.
     pub(crate) fn take_remainder(&self) -> Option<Pieces> {
         let pieces = self.file.remainder.0.lock().take_if(|_| !self.is_of_mapped_pages())?;
-        ((pieces.thread, pieces.offsets.start) == (self.caller.thread, self.offset)).then_some(pieces)
+        let is_next = (pieces.thread, pieces.offsets.start) == (self.caller.thread, self.offset);
+        (is_next && self.offset + self.length as u64 <= pieces.offsets.end).then_some(pieces)
     }
 
     /// Fails if the write is of another call after all, because the kernel has cut the append's own short.
@@ -159,7 +160,8 @@ impl Write {
         }
     }
 
-    fn expect_pieces(&self, call: Call, end: u64) {
+    /// Takes note that the call's bytes up to `end` are in the file.
+    pub(crate) fn expect_pieces(&self, call: Call, end: u64) {
         let (thread, offsets) = (self.caller.thread, self.offset + self.length as u64..end);
         *self.file.remainder.0.lock() = (!offsets.is_empty()).then_some(Pieces { thread, call, offsets });
     }
@@ -394,7 +396,7 @@ fn open_memory(thread: Thread) -> io::Result<File> {
     File::open(format!("/proc/{}/mem", thread.0))
 }
 
-fn size_limit(thread: Thread) -> io::Result<u64> {
+pub(crate) fn size_limit(thread: Thread) -> io::Result<u64> {
     let limits = std::fs::read_to_string(format!("/proc/{}/limits", thread.0))?;
     let soft = limits.lines().find_map(|line| line.strip_prefix("Max file size")?.split_whitespace().next());
     Ok(soft.and_then(|soft| soft.parse().ok()).unwrap_or(u64::MAX))

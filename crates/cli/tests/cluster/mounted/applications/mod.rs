@@ -8,6 +8,7 @@ mod mpi;
 mod package;
 mod permits;
 mod preload;
+mod small_pieces;
 mod unasked;
 mod wiretap;
 
