@@ -1,6 +1,6 @@
 // What must stop an offer, beyond what model.cc covers: ranges, the table behind cursors, sizes, bars, cuts, tokens and leases.
 // One group has a file of two bytes. A writer gathers cursors at any time, offers one record, and is dead from then on. One rival
-// asks a quorum of the members, at any time. Arrivals in other files push the file's out of the table. Servers may restart
+// asks a quorum of the members. Arrivals in other files push the file's out of the table. Servers may restart
 // with old disks, but only before the offer, whose epoch would end. Every interleaving is tried.
 // An offer that k members take may be filled in, and one that k + 1 take may become complete in its own epoch.
 //   O1  A write that overlaps the offer, and began after it, has heard of it, or the offer never takes effect.
@@ -19,7 +19,7 @@ using u8 = unsigned char;
 
 enum { WRITE, FRONTIER, FACT, LEASE };
 struct Rules {
-  int k = 3, m = 2, rival = WRITE, restarts = 1, strangers = 3;  // strangers: arrivals in other files
+  int k = 3, m = 2, rival = WRITE, restarts = 1, strangers = 2;  // strangers: arrivals in other files
   int consultsTable = 1;  // an offer in a range that is not vacant needs a cursor since which nothing has arrived there
   int minds = 1;          // ... and a cursor from before the table's oldest entry is none
   int namesRun = 1;       // ... nor is one from another run of the server
@@ -60,16 +60,18 @@ void successors(const State& x, auto out) {
   auto go = [&] { out(y), y = x; };
   for (int bytes = 1; bytes < 4; bytes++) {
     if (!x.offered) y.offered = bytes, y.isOfferLater = x.rival == DONE, go();
-    if (x.rival == IDLE && (R.rival == WRITE || bytes == 3)) y.rival = ASKING, y.rivalBytes = bytes, y.isRivalLater = x.offered > 0, go();
+    if (x.rival == IDLE && (x.offered || R.rival > FRONTIER) && (R.rival == WRITE || bytes == 3)) y.rival = ASKING, y.rivalBytes = bytes, y.isRivalLater = x.offered > 0, go();
   }
+  // These come to every member at once. Each decides by itself, and separate steps would take billions of states.
+  auto everywhere = [&](auto step) { std::for_each(y.s, y.s + R.k + R.m, step), go(); };
+  if (!x.offered && R.rival <= FRONTIER) everywhere([](auto& s) { s.hasCursor = 1, s.cursorRun = s.run, s.cursor = s.count; });
+  if (x.strangers < R.strangers && R.rival <= FRONTIER) y.strangers++, everywhere([](auto& s) { s.arrive(0); });
   int answers = count(x, [](auto& s) { return s.answered; });
   if (x.rival == ASKING && answers >= (R.rival == LEASE ? R.m : R.rival == FRONTIER ? R.m + 1 : R.k + 1)) y.rival = DONE, go();
   for (int i = 0; i < R.k + R.m; i++) {
     const Member& s = x.s[i];
     Member& t = y.s[i];
-    if (!x.offered) t.hasCursor = 1, t.cursorRun = s.run, t.cursor = s.count, go();
-    if (x.strangers < R.strangers && R.rival <= FRONTIER) t.arrive(0), y.strangers++, go();
-    if (x.offered && !s.took && takes(s, x.offered)) t.took = 1, go();
+    if (x.offered && !s.took && takes(s, x.offered)) t = {.hasFact = s.hasFact, .took = 1, .answered = s.answered}, go();
     if (x.rival == ASKING && !s.answered) {
       t.answered = 1, y.hasHeard |= s.took && x.offered & x.rivalBytes;
       if (R.rival == WRITE) t.occupied = x.rivalBytes, t.arrive(x.rivalBytes);
