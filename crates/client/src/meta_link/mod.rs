@@ -153,7 +153,8 @@ impl MetaLink {
             let slot = self.shared.slots.take();
             self.deliver(Question::Call(slot.id(), request)).await
         };
-        self.in_time(delivery).await?
+        // Every call that might ask the service would otherwise hold copies of this large future, and move them.
+        self.in_time(Box::pin(delivery)).await?
     }
 
     /// Gives up on something that waits for the service, at this link's deadline.

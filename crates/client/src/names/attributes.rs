@@ -270,7 +270,7 @@ impl Client {
     async fn inspect(&self, id: FileId) -> Result<(Inode, Option<Measure>)> {
         if let Some(file) = self.session().written_file(id) {
             return futures::try_join!(self.ask(Describe(id)), async {
-                self.session().measure(&file).await.map(Some)
+                Box::pin(self.session().measure(&file)).await.map(Some)
             });
         }
         let inode = self.ask(Describe(id)).await?;
@@ -284,7 +284,7 @@ impl Client {
             self.servers().rewinds().note(inode.attributes.id, reach.generation, stamp, self.servers().now());
             return Ok(Some(Measure { size: reach.end, written: stamp }));
         }
-        self.session().measure(&self.file(inode.attributes.id, contents).await?).await.map(Some)
+        Box::pin(self.session().measure(&self.file(inode.attributes.id, contents).await?)).await.map(Some)
     }
 }
 

@@ -428,6 +428,11 @@ impl Servers {
         self.0.held_back.lock().get(&user).is_some_and(|when| when.elapsed() < within)
     }
 
+    /// The same of any user.
+    pub fn was_any_held_back(&self, within: Duration) -> bool {
+        self.0.held_back.lock().values().any(|when| when.elapsed() < within)
+    }
+
     pub(crate) fn note_held_back(&self, user: u32) {
         self.0.held_back.lock().insert(user, Instant::now());
     }

@@ -10,7 +10,7 @@ use crate::kernel::inodes::{file_of, node_of};
 use crate::volume::{Result, Volume};
 
 /// A user whom the servers have held back may have stuck writes for this long.
-const AT_LIMIT_FOR: Duration = Duration::from_secs(60);
+pub(crate) const AT_LIMIT_FOR: Duration = Duration::from_secs(60);
 
 /// What a name leads to.
 pub(crate) struct Found {

@@ -217,7 +217,7 @@ impl Volume {
         let open = || async {
             if has(flags, libc::O_TRUNC) {
                 let _truncating = self.begin_truncate(file);
-                client.open_truncated_for(file, access(flags)).await
+                Box::pin(client.open_truncated_for(file, access(flags))).await
             } else {
                 client.open_for(file, access(flags)).await
             }

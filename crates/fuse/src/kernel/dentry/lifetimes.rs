@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Options;
 use crate::kernel::inodes::node_of;
+use crate::ops::lookup::AT_LIMIT_FOR;
 use crate::volume::Volume;
 use crate::watchdog::eviction::invalidate;
 use crate::watchdog::ledger::{LEDGER, Row, Use};
@@ -128,6 +129,7 @@ impl Volume {
         directory.id != ROOT && !is_in_place()
             || self.publications.is_expected_in(directory.id)
             || self.sightings.are_fresh()
+            || self.client.servers().was_any_held_back(AT_LIMIT_FOR)
     }
 
     /// Returns whether enough of it is left.
@@ -142,7 +144,8 @@ impl Volume {
             sleep(REVIEW_INTERVAL).await;
             let count = self.lifetimes.given.lock().as_ref().map_or(0, HashMap::len);
             let is_over = self.client.name_cache().term_left().is_none();
-            if !self.tell_watchdog_of_term() || is_over || count > DIRECTORIES_MAX {
+            let is_at_limit = self.client.servers().was_any_held_back(AT_LIMIT_FOR);
+            if !self.tell_watchdog_of_term() || is_over || is_at_limit || count > DIRECTORIES_MAX {
                 self.expire_attributes(None);
             }
             let mut given = self.lifetimes.given.lock();
