@@ -705,6 +705,24 @@ impl File {
         self.shared.width.note_announced((width, cut));
     }
 
+    /// Whether an append's record has been cut off by a truncate that came before the file was widened over it.
+    ///
+    /// The record's group gets only the newest of those cuts. For example, the file is emptied and then lengthened, and
+    /// the second cut alone would leave the record standing. The first group has them all.
+    async fn is_under_missed_cut(&self, draft: &Draft) -> Result<bool> {
+        let Some((pinned, cut)) = draft.pinned.as_ref().zip(self.announced_width().1) else {
+            return Ok(false);
+        };
+        let first = self.layout().piece_at(0);
+        if cut.generation <= pinned.generation || draft.group == first.group {
+            return Ok(false);
+        }
+        let chunk = layout::Chunk { start: draft.stripe.chunk.start, ..first.chunk };
+        let (piece, byte) = (Piece { chunk, range: 0..1, ..first }, &mut [0]);
+        let reading = read::read(self.servers(), self.id(), &piece, ReadOptions::default(), byte);
+        Ok(READER.scope(self.user, reading).await?.cut_off_in > pinned.generation)
+    }
+
     pub(crate) fn announced_width(&self) -> Announced {
         self.shared.width.announced()
     }
@@ -751,6 +769,10 @@ impl File {
             Box::pin(self.widen(end)).await?;
         }
         draft.held_back.lock().cut = self.announced_width().1;
+        if draft.pinned.is_some() && Box::pin(self.is_under_missed_cut(draft)).await? {
+            draft.turn.pass_on();
+            return Ok(());
+        }
         let write = async {
             let _writing = OptionFuture::from(self.sole.is_none().then(|| self.shared.writing.read())).await;
             if !draft.stripe.range.is_empty() && servers.suspects_size(&layout.groups, *id, writer.learnt().0)

@@ -46,9 +46,11 @@ pub(crate) async fn widen_around_truncates(cluster: &Cluster, workload: &Workloa
 
 #[cfg(test)]
 mod tests {
+    use client::Sequel;
     use client::namespace::Fence;
     use layout::Width;
     use protocol::Generation;
+    use protocol::size::Reach;
     use tokio::time::{sleep, timeout};
 
     use super::*;
@@ -60,6 +62,30 @@ mod tests {
         for code in ["1+2", "2+2", "4+2"] {
             passes(2, plan(code), widen_around_truncates);
         }
+    }
+
+    #[test]
+    fn an_append_that_widens_its_file_is_cut_off_by_exactly_the_truncates_that_overtook_it() {
+        passes(2, plan("2+2"), async |cluster, workload| {
+            let (writer, other) = (
+                opener(cluster, workload, "writer").await.client,
+                opener(cluster, workload, "other").await.client,
+            );
+            for (sizes, expected) in [([0, 200], [0; 8]), ([150, 200], *b"headtail")] {
+                let file = writer.create_path("log", Default::default()).await.unwrap();
+                file.write(0, &[1; 60]).await.unwrap();
+                let turn = file.await_append_turn().await.unwrap();
+                let (start, turn) = file.append_in_turn(turn, b"head", Sequel::No).await.unwrap();
+                for size in sizes {
+                    other.truncate(file.id(), size).await.unwrap();
+                }
+                let sequel = Sequel::Surely(Reach { end: 64, ..start.unwrap() });
+                file.append_in_turn(turn, b"tail", sequel).await.unwrap();
+                assert_eq!(file.read(60, 8).await.unwrap(), expected[..], "after truncates to {sizes:?}");
+                writer.remove_path("log").await.unwrap();
+            }
+            Ok(())
+        });
     }
 
     #[test]
