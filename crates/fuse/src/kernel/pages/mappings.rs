@@ -438,7 +438,7 @@ impl Fault {
                 && volume.may_be_stored_to(pages.node)
             {
                 volume.keep_twins(pages.node, range.start, bytes, (range.end - range.start) as usize).await?;
-                tokio::spawn(pages.clone().trim_twins());
+                Box::pin(pages.clone().trim_twins()).await;
             }
             // A lapse that is overdue will soon mark this read, if it rests on that session.
             while !LEDGER.is_in_time() {
