@@ -36,7 +36,8 @@ const DIRECTORIES_MAX: usize = 1024;
 const TERM: u64 = u64::MAX;
 
 pub(crate) struct Lifetimes {
-    is_allowed: bool,
+    /// Whether the kernel may answer by itself under a lease, which it may not if the machine can be suspended.
+    pub is_allowed: bool,
     /// The directories whose attributes the kernel may be keeping. None while no task reviews the term.
     given: Mutex<Option<HashMap<FileId, Row>>>,
 }

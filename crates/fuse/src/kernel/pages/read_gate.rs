@@ -79,7 +79,7 @@ impl Volume {
     }
 
     fn hold_reads(self: &Arc<Self>, group: RawFd) -> io::Result<()> {
-        if self.client.servers().options().trusts_clocks {
+        if self.client.servers().options().trusts_clocks && self.lifetimes.is_allowed {
             self.gate.exemptions.group.get_or_init(|| group);
         }
         let ((report, reported), (hold, held)) = (mpsc::channel(), mpsc::channel::<HeldRead>());
