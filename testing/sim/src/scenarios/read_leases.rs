@@ -345,6 +345,30 @@ mod tests {
     }
 
     #[test]
+    fn a_read_at_the_end_of_a_closed_file_asks_no_server_and_sees_the_next_writer() {
+        let scene = async |cluster: &Cluster, workload: &Workload| {
+            sleep(SECOND * 30).await;
+            let mut writer = writer_of_a_new_file(cluster, workload).await;
+            let file = writer.open.take().expect("it is open").id();
+            sleep(SECOND * 3).await;
+            let Reader { worker: Worker { client, .. }, machine } = Reader::new(cluster, workload, 0).await;
+            client.name_cache().enable(Box::new(|_| None));
+            let reader = client.open_for(file, client::namespace::Access::READ).await.expect("all is well");
+            client.stat(file).await.expect("all is well");
+            let machine = [machine];
+            crate::traps::set_paths(cluster, false, &machine, &servers(cluster));
+            assert!(reader.read(SIZE, 10).await.expect("it needs no server").is_empty());
+            crate::traps::set_paths(cluster, true, &machine, &servers(cluster));
+            writer.create("a", false).await.expect("all is well");
+            writer.write(SIZE, 5).await.expect("all is well");
+            assert_eq!(reader.read(SIZE, 10).await.expect("all is well").len(), 5);
+            Ok(())
+        };
+        let report = stage(0, Tracing::Off, plan, scene);
+        assert!(report.outcome.is_ok(), "{}", report.outcome.as_ref().err().unwrap());
+    }
+
+    #[test]
     fn readers_cannot_starve_a_writer() {
         passes("read lease denied", one_reader_after_another);
     }
