@@ -46,8 +46,8 @@ rules! {
     WriteUnderLease,
     /// A member stores a write while a truncate's bar stands.
     WriteUnderBar,
-    /// A member tells watchers of a record only once it is on disk, and so never if the writer has gone by then.
-    TellWatchersAfterDisk,
+    /// A member does not tell the watchers of mapped pages of a record.
+    NeverTellWatchers,
     /// A member acknowledges a truncate under a read lease.
     TruncateUnderLease,
     /// A member goes on granting leases on bytes that it is recalling.

@@ -77,20 +77,10 @@ impl Server {
         }
     }
 
-    fn acknowledge(
-        self: &Arc<Self>,
-        call: Admitted,
-        write: &Write,
-        bytes: usize,
-        mut ack: Ack,
-        mut told: Told,
-    ) {
+    fn acknowledge(self: &Arc<Self>, call: Admitted, write: &Write, bytes: usize, mut ack: Ack, told: Told) {
         ack.clock = Timestamp(self.host.wall_nanos());
         if write.priority == Priority::Client && write.mode.has_bulk() {
             self.count_write(call.caller(), &call.share, bytes, call.began);
-        }
-        if sabotaged(Sabotage::TellWatchersAfterDisk) && ack.holds(&write.header) {
-            told = self.watches.lock().tell_of_record(&write.header, Some(write.header.version));
         }
         if told.is_empty() {
             return call.reply(self, Ok(ack));
@@ -128,7 +118,7 @@ impl Server {
             let mut told = Told::default();
             if ack.holds(header) {
                 member.term.intents.forget_implied(header);
-                if !sabotaged(Sabotage::TellWatchersAfterDisk) {
+                if !sabotaged(Sabotage::NeverTellWatchers) {
                     told = self.watches.lock().tell_of_record(header, Some(header.version));
                 }
                 if is_guest {

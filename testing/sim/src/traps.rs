@@ -171,7 +171,7 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         Sabotage::WriteUnderLease | Sabotage::NoLeaseMargin | Sabotage::ReadAfterLease => {
             stage(seed, Tracing::Off, read_leases::plan, read_leases::write)
         }
-        Sabotage::TellWatchersAfterDisk => {
+        Sabotage::NeverTellWatchers => {
             use crate::scenarios::watches;
             stage(seed, Tracing::Off, watches::plan, watches::writer_dies_before_the_disks_answer)
         }
