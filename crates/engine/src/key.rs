@@ -11,10 +11,12 @@ pub trait Key: Sized {
 macro_rules! integer_keys {
     ($($integer:ty),*) => {$(
         impl Key for $integer {
+            #[inline]
             fn encode(&self, out: &mut Vec<u8>) {
                 out.extend_from_slice(&self.to_be_bytes());
             }
 
+            #[inline]
             fn decode(input: &mut &[u8]) -> Option<Self> {
                 let (bytes, rest) = input.split_first_chunk()?;
                 *input = rest;

@@ -19,6 +19,7 @@ mod error;
 mod index;
 mod key;
 mod options;
+mod prefetch;
 mod raw;
 mod recover;
 mod signal;
@@ -40,6 +41,7 @@ pub use disk::format::{DISK_VERSION, PREVIOUS_DISK_VERSION};
 pub use error::Error;
 pub use key::Key;
 pub use options::Options;
+pub use prefetch::Prefetch;
 pub use raw::Frozen;
 pub use space::headroom::{Growth, Headroom};
 pub use state::Usage;
@@ -146,18 +148,9 @@ impl Engine {
         Tables::new(&self.shared)
     }
 
-    /// Whether the index has the node for this key in memory, so that reading it would not keep the tables locked for the disk.
-    pub fn is_cached<K: Key, V>(&self, table: Table<K, V>, key: &K) -> bool {
-        self.shared.state.lock().index.is_cached(&table.encode_key(key))
-    }
-
-    /// Brings that node into memory, without the lock.
-    pub async fn prefetch<K: Key, V>(&self, table: Table<K, V>, key: &K) -> Result<(), Error> {
-        if self.is_cached(table, key) {
-            return Ok(());
-        }
-        let (index, key) = (self.shared.state.lock().index.clone(), table.encode_key(key));
-        self.shared.host.unblock(move || index.get(&key).map(drop)).await
+    /// Begins a list of rows that a step is about to read.
+    pub fn prefetch(&self) -> Prefetch {
+        Prefetch::new(&self.shared)
     }
 
     /// Waits until every change up to `lsn` is on disk, and starts a commit if none runs.

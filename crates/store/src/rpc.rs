@@ -314,6 +314,9 @@ impl Server {
         if lookup.floor.is_none() {
             share.note_active();
         }
+        if let Some(rows) = self.cold_rows(lookup.at.group, lookup.file, lookup.chunk, None) {
+            rows.finish().await;
+        }
         let read_shard = || {
             self.on_file(lookup.at, lookup.file, |member, shard| {
                 if let Some(watch) = watch

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use client::{Proxy, Servers};
-use engine::{Engine, Lsn};
+use engine::{Engine, Lsn, Prefetch};
 use host::Host;
 use parking_lot::Mutex;
 use protocol::cluster::Traffic;
 use protocol::store::{Answer, Priority, Refusal};
-use protocol::{At, Boot, GroupId, Sabotage, sabotaged};
+use protocol::{At, Boot, FileId, GroupId, Header, Sabotage, sabotaged};
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::Config;
@@ -141,6 +141,19 @@ impl Server {
     ) -> Answer<Seen<T>> {
         let mut seats = self.seats.lock();
         self.act(seats.confirmed_member(group)?, act)
+    }
+
+    /// What a step on this chunk would have to read from the disk, if anything. See [`crate::shard::prefetch`].
+    pub(crate) fn cold_rows(
+        &self,
+        group: GroupId,
+        file: FileId,
+        chunk: u64,
+        record: Option<&Header>,
+    ) -> Option<Prefetch> {
+        let shard_id = self.seats.lock().confirmed_member(group).ok()?.shard_id;
+        Some(crate::shard::prefetch(&self.engine, shard_id, file, chunk, record))
+            .filter(|rows| !rows.is_done())
     }
 
     /// Waits until all that a step saw or did is on disk.

@@ -4,7 +4,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use engine::Growth;
+use engine::{Growth, Prefetch};
+use futures::future::OptionFuture;
 use protocol::quorum::{MemberState, takes_offers};
 use protocol::store::{Ack, Answer, Kept, Prime, Primed, Priority, Refusal, Write, WriteMode};
 use protocol::users::Limit;
@@ -56,12 +57,14 @@ impl Server {
             WriteMode::Stage => None,
             _ => self.recall_record(&write.header, Some(write.header.version)),
         };
-        if recall.as_ref().is_none_or(Recall::is_finished) {
+        let cold = self.cold_rows(write.group, write.header.file, write.header.chunk(), Some(&write.header));
+        if cold.is_none() && recall.as_ref().is_none_or(Recall::is_finished) {
             return self.write_now(call, write, fragment);
         }
         let server = self.clone();
         call.later(async move |call| {
             let _recall = server.finish_recall(recall).await;
+            OptionFuture::from(cold.map(Prefetch::finish)).await;
             server.write_now(call, write, fragment);
         });
     }

@@ -58,10 +58,16 @@ impl Direction {
 }
 
 /// A range of keys, from `start` up to but not including `end`.
-#[derive(Clone)]
 pub(crate) struct Span {
     pub start: RawKey,
     pub end: RawKey,
+}
+
+/// A `SmallVec` would clone itself byte by byte.
+impl Clone for Span {
+    fn clone(&self) -> Self {
+        Self::new(&self.start, &self.end)
+    }
 }
 
 impl Span {

@@ -100,13 +100,14 @@ impl Snapshot {
         Ok((nth < node.len() && node.key(nth) == key).then_some(Slice::Value(node, nth)))
     }
 
-    /// Whether [`Self::get`] would need no disk.
-    pub(crate) fn is_cached(&self, key: &[u8]) -> bool {
-        let (mut node, mut cache) = (Some(self.root.clone()), self.nodes.cache.lock());
-        while let Some(parent) = node.take_if(|node| node.height > 0) {
-            node = cache.get(parent.link(parent.child_for(key)).extent);
-        }
-        node.is_some()
+    /// Has `load` give the first `most` nodes that a scan of `span` needs. Returns whether it gave them all.
+    pub(crate) fn visit(
+        &self,
+        span: &Span,
+        mut most: usize,
+        load: impl Fn(&Node, Extent) -> Option<Arc<Node>>,
+    ) -> bool {
+        visit(&self.root, span, &mut most, &load)
     }
 
     pub(crate) fn cursor(&self, span: &Span, direction: Direction) -> Cursor<'_> {
@@ -114,6 +115,26 @@ impl Snapshot {
         walk.enter(self.root.clone());
         Box::new(std::iter::from_fn(move || walk.next().inspect_err(|_| walk.path.clear()).transpose()))
     }
+}
+
+fn visit(
+    node: &Node,
+    span: &Span,
+    left: &mut usize,
+    load: &impl Fn(&Node, Extent) -> Option<Arc<Node>>,
+) -> bool {
+    if node.height == 0 {
+        return true;
+    }
+    let first = node.child_for(&span.start);
+    for nth in (first..node.len()).take_while(|&nth| nth == first || node.key(nth) < &span.end[..]) {
+        let Some(fewer) = left.checked_sub(1) else { break };
+        *left = fewer;
+        if !load(node, node.link(nth).extent).is_some_and(|child| visit(&child, span, left, load)) {
+            return false;
+        }
+    }
+    true
 }
 
 struct Walk<'a> {

@@ -11,6 +11,8 @@ mod heal_turns;
 mod history;
 mod invariants;
 mod log;
+#[cfg(test)]
+mod measure;
 mod offers;
 mod reclaim;
 mod records;
@@ -26,10 +28,10 @@ mod view;
 mod votes;
 mod waste;
 
-use engine::Tables;
+use engine::{Engine, Prefetch, Tables};
 use protocol::position::Position;
 use protocol::store::Cursor;
-use protocol::{Epoch, Seats};
+use protocol::{Epoch, FileId, Header, Seats};
 
 pub(crate) use bars::standing_bars;
 pub(crate) use facts::lacks_cut;
@@ -41,8 +43,8 @@ pub(crate) use history::{
 pub(crate) use log::{count_unmarked, has_marked_before, inherited, inherited_blank};
 pub(crate) use reclaim::{Reclamation, next_unreclaimed};
 pub(crate) use records::Supply;
+use schema::{CHUNKS, LEDGERS, OBJECTS, POSITION, RECORDS, REGISTERED, SHARDS, ShardStats, object_key};
 pub(crate) use schema::{ChunkKey, Entry, Logged, MissingReason, RecordKey, ShardFlags, ShardId, entry};
-use schema::{LEDGERS, POSITION, REGISTERED, SHARDS, ShardStats};
 pub(crate) use scrub::{next_to_scrub, note_scrubbed};
 pub(crate) use staged::staged;
 pub(crate) use view::{Blocks, SizeBudget};
@@ -116,6 +118,22 @@ impl<'a, 'v> Shard<'a, 'v> {
 
     pub(crate) fn set_trust(&mut self, trust: ShardFlags) {
         self.tables.put(SHARDS, &self.shard_id, &trust);
+    }
+}
+
+/// The rows that a step on a chunk reads: those of its file and its chunk, and of one record or else of all.
+pub(crate) fn prefetch(
+    engine: &Engine,
+    shard_id: ShardId,
+    file: FileId,
+    chunk: u64,
+    record: Option<&Header>,
+) -> Prefetch {
+    let chunk @ (object, _) = (object_key(shard_id, file), chunk);
+    let rows = engine.prefetch().and(OBJECTS, object..=object).and(CHUNKS, chunk..=chunk);
+    match record.map(|header| RecordKey::of(shard_id, header)) {
+        Some(key) => rows.and(RECORDS, key..=key),
+        None => rows.and(RECORDS, RecordKey::of_chunk(chunk)),
     }
 }
 
