@@ -125,11 +125,12 @@ async fn find_layout(
     let mut reason = "no layout fits its chunks".to_owned();
     for code in members.codes().into_iter().rev() {
         let inferred = match client.meta().call(PlanOrphan { id: file, unit, code: Some(code) }).await? {
-            // A file from disk format 9 has no large chunks.
-            Ok(usual) => [usual.large_chunk, None].into_iter().find_map(|large_chunk| {
-                let usual = Layout { large_chunk, ..usual.clone() };
-                infer(&usual, first.filter(|&(_, first_code)| first_code != code), found, bare)
-            }),
+            Ok(usual) => {
+                let first = first.filter(|&(_, first_code)| first_code != code);
+                // A file from disk format 9 has no large chunks. Only bytes can show that, because a bare chunk may fit by chance.
+                let as_old = || infer(&Layout { large_chunk: None, ..usual.clone() }, first, found, &[]);
+                infer(&usual, first, found, bare).or_else(|| bare.is_empty().then(as_old).flatten())
+            }
             Err(refusal) => {
                 reason = format!("the metadata service has no layout for it: {refusal}");
                 continue;
