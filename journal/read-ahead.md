@@ -1,5 +1,7 @@
 # Read-ahead
 
+Its leases have since been replaced by [leases with recall](byte-leases.md).
+
 ## The problem
 
 Every read cost a round trip to several servers, so `tar` read a file at 17 MiB/s, and a restart in 8 KiB calls ran at 6% of

@@ -1,0 +1,30 @@
+# One lease on bytes, with recall
+
+## The problem
+
+There were two mechanisms. [Read leases](read-ahead.md) refused a write for up to 2.2 s, and then banned read-ahead on the file for a minute. Watches told a mount to evict mapped pages.
+Each descriptor had its own blocks, any write of the node's own dropped them all, and strided reads got none.
+
+## The choice
+
+Read-ahead now uses the watches' sessions and notices. ARCHITECTURE.md has the rules. What differs between the two uses is when the notice is sent.
+
+| option | verdict |
+|---|---|
+| Store the change first and hold its answer back, as for mappings | A third node could read the new bytes while the cache still gave the old. So could the next holder of a dead writer's lock. Read leases had ruled that out. |
+| Recall first for mappings too | A member must deny new leases while it recalls, and a fault cannot do without one. |
+| **Recall first for read-ahead, and tell mappings afterwards** | Kept. It is one flag in the request. |
+| Keep blocks for as long as the session is renewed | Not built. A node without trusted clocks would need its sessions confirmed at each read. Blocks are used for 2 s from their fetch, as before, so a file that is read again and again costs one fetch in that time. |
+
+A member keeps one range for each file and mount, from the first byte looked up to the last. That needs no limit, but a write between two of a node's ranks is recalled without need, which costs it a round trip.
+
+## What the model showed
+
+`testing/model/leases.cc` fails without each of the three new rules: the denial during a recall, the dropping of bytes that are on their way, and a whole term from each lookup.
+With every member free to recall at once, one configuration had 17.6 million states. So members recall one at a time, and in the four largest configurations the reader is silent.
+One-round writes are not modelled apart: they need k + 1 holders at least, and the model shows that no change gets so many.
+
+## Reads that end at a closed file's size
+
+While the mount holds the lease on a closed file's inode, a read is cut at that size, and one at the end asks no server. For a file of six bytes the medians of 200 went from 3.2 to 2.3 ms for the first read, and from 1.4 to 0.27 ms for the second
+(development builds, six servers, an overloaded machine, one run each).
