@@ -39,6 +39,7 @@ impl Client {
 
     /// Opens a regular file. It is up to the caller to use the handle for nothing beyond `access`.
     pub async fn open_for(&self, id: FileId, access: Access) -> Result<Handle> {
+        let (mut may_wait, mut _opening) = (!access.includes(Access::WRITE), None);
         loop {
             if let Some(handle) = Handle::reopen(self, id) {
                 if !self.credentials().is_root() {
@@ -51,6 +52,10 @@ impl Client {
             let committed = match self.open_on_spare_hold(id, access).await? {
                 Some(committed) => committed,
                 None if self.session().file(id).is_some() => continue,
+                None if std::mem::take(&mut may_wait) => {
+                    _opening = self.session().begin_opening(id).await;
+                    continue;
+                }
                 None => Box::pin(self.commit_open(id, access)).await?,
             };
             if let Some(handle) = self.adopt(committed, access).await? {

@@ -34,7 +34,7 @@ impl Client {
         Ok(self.ask(Find(Place::new(parent, name))).await?.attributes)
     }
 
-    /// Like [`Self::find`], but never from the cache. A directory comes with a lease on its place.
+    /// Like [`Self::find`], but a directory comes with a lease on its place, and so never from the cache.
     pub async fn find_leased(&self, place: Place) -> Result<Inode> {
         self.ask(FindLeased(place, self.holder())).await
     }

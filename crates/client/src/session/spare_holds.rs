@@ -14,8 +14,10 @@ use tokio::time::{Instant, sleep};
 
 use super::{Reservation, Session, State};
 
-/// A spare hold lasts at least this long, and at most twice that.
+/// Spare holds end once none has been added for this long, because the files are then no longer being read.
 const LIFETIME: Duration = Duration::from_secs(1);
+/// Otherwise each lasts this long.
+const LIFETIME_MAX: Duration = Duration::from_secs(10);
 const SPARES_MAX: usize = 1024;
 /// The most holds that one commit takes ahead.
 const AHEAD_MAX: usize = 64;
@@ -62,11 +64,13 @@ impl Session {
         }
     }
 
-    /// Closes those that have had their time, and returns whether any are left.
-    fn close_old_spares(&self) -> bool {
+    /// Closes those that have had their time, or all, and returns whether any are left.
+    fn close_old_spares(&self, all: bool) -> bool {
         let state = &mut *self.state.lock();
+        let is_busy = state.spares.holds.values().any(|(_, since)| since.elapsed() < LIFETIME);
+        let lifetime = if is_busy && !all { LIFETIME_MAX } else { Duration::ZERO };
         let old =
-            Vec::from_iter(state.spares.holds.extract_if(.., |_, (_, since)| since.elapsed() >= LIFETIME));
+            Vec::from_iter(state.spares.holds.extract_if(.., |_, (_, since)| since.elapsed() >= lifetime));
         old.into_iter().for_each(|(_, (hold, _))| self.close_later(state, hold.id, Some(Written::default())));
         !state.spares.holds.is_empty()
     }
@@ -83,6 +87,9 @@ impl Session {
             runs.push_front((files.last().copied().unwrap_or(file), length + 1 + files.len()));
             runs.truncate(READERS_MAX);
             for file in files {
+                if state.files.contains_key(&file) || state.spares.holds.contains_key(&file) {
+                    continue;
+                }
                 let hold = Hold { lease, id: HoldId(state.next()) };
                 ahead.push((file, Reservation { session: self, hold, in_doubt: true }));
             }
@@ -97,11 +104,12 @@ impl Session {
         }
     }
 
-    /// Waits for the present ones to end, because full voters limit a client's holds. Returns whether there were any.
+    /// Closes them all, because full voters limit a client's holds. Returns whether there were any.
     pub async fn outlast_spares(&self) -> bool {
         let has_any = !self.state.lock().spares.holds.is_empty();
         if has_any {
-            sleep(LIFETIME * 3).await;
+            self.close_old_spares(true);
+            sleep(LIFETIME).await;
         }
         has_any
     }
@@ -110,7 +118,7 @@ impl Session {
     pub(super) async fn expire_spares(&self) {
         loop {
             self.spares_due.notified().await;
-            while self.close_old_spares() {
+            while self.close_old_spares(false) {
                 sleep(LIFETIME).await;
             }
         }

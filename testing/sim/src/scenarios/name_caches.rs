@@ -226,7 +226,8 @@ mod tests {
                 sleep(SECOND * 2).await;
                 let entries = reader.readdir(directory, Cookie::DOT_DOT, MAX_PAGE).await.unwrap();
                 for entry in entries.iter().chain(&entries) {
-                    reader.open_for(entry.id, Access::READ).await.unwrap();
+                    let ranks = (0..8).map(|_| reader.open_for(entry.id, Access::READ));
+                    futures::future::try_join_all(ranks).await.unwrap();
                 }
                 let last = reader.open_for(entries[59].id, Access::READ).await.unwrap();
                 let counts = maker.meta().call(Counters).await.unwrap();

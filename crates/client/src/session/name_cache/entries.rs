@@ -5,8 +5,8 @@ use std::ops::Bound::{Excluded, Included};
 
 use bytes::Bytes;
 use protocol::namespace::{
-    Access, Answer, Body, CacheUpdate, Cookie, Credentials, Entry, Inode, LeasedInode, List, ListingPage,
-    MAX_NAME, MAX_PAGE, Place, Refusal, Request, Want,
+    Access, Answer, Body, CacheUpdate, Cookie, Credentials, Entry, Inode, Kind, LeasedInode, List,
+    ListingPage, MAX_NAME, MAX_PAGE, Place, Refusal, Request, Want,
 };
 use protocol::{FileId, wire};
 
@@ -143,6 +143,12 @@ impl Entries {
             Request::Describe(call) => wire::encode(&Answer::Ok(&inode(call.0)?.inode)),
             Request::Find(call) => match directory(call.0.parent)?.find(&call.0.name)? {
                 Some(id) => wire::encode(&Answer::Ok(&inode(id)?.inode)),
+                None => refuse(Refusal::NotFound),
+            },
+            Request::FindLeased(call) => match directory(call.0.parent)?.find(&call.0.name)? {
+                Some(id) => wire::encode(&Answer::Ok(
+                    &inode(id).filter(|it| it.inode.attributes.kind != Kind::Directory)?.inode,
+                )),
                 None => refuse(Refusal::NotFound),
             },
             Request::List(call) => wire::encode(&Answer::Ok(directory(call.directory)?.list(call)?)),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use protocol::FileId;
 use protocol::namespace::{
     Answer, CACHE_TERM_AT_LEADER, CacheErrand, Cached, CachedReply, Credentials, Find, Inode, LeaseError,
     Place, Refusal, Request, Serial,
@@ -12,7 +13,7 @@ use protocol::namespace::{
 use protocol::wire::{self, Call};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::NameCache;
 use super::entries::Plan;
@@ -26,7 +27,7 @@ const IDLE_AFTER: Duration = Duration::from_secs(5);
 const CHANGE_DEADLINE_MIN: Duration = CACHE_TERM_AT_LEADER.saturating_add(Duration::from_secs(2));
 
 /// Lists a question as on its way, until it is dropped.
-struct Asking<'a> {
+pub(crate) struct Asking<'a> {
     cache: &'a NameCache,
     question: (u32, Bytes),
     _end: watch::Sender<()>,
@@ -87,6 +88,17 @@ impl Session {
         Ok(Box::pin(self.link_for(request).send_as(caller, request.clone())).await?)
     }
 
+    /// Lists an open for reading as on its way, or else waits a while for the one that is. The ranks of a job open the same file
+    /// at the same moment, and can share one hold.
+    pub async fn begin_opening(&self, file: FileId) -> Option<Asking<'_>> {
+        let mut earlier = match self.name_cache.begin_asking((u32::MAX, wire::encode(&file))) {
+            Ok(asking) => return Some(asking),
+            Err(earlier) => earlier,
+        };
+        let _has_ended = timeout(self.deadline / 32, earlier.changed()).await;
+        None
+    }
+
     /// A change outlasts a dead holder's term, however short the deadline is, because one dead node must not make the calls
     /// of others fail.
     fn link_for(&self, request: &Request) -> MetaLink {
@@ -107,7 +119,8 @@ impl Session {
         let Some(plan) = cache.state.lock().entries.plan(request) else { return Ok(None) };
         let encoded = wire::encode(request);
         // The ranks of a job miss the same name at the same moment. The first fills the cache for the rest.
-        let mut asking = plan.suspended.is_empty().then(|| cache.begin_asking((caller.uid, encoded.clone())));
+        let mut asking =
+            plan.suspended.is_empty().then(|| cache.begin_asking((caller.uid, wire::encode(&plan.wants))));
         if let Some(Err(earlier)) = &mut asking {
             let _has_ended = earlier.changed().await;
             if let Some(reply) = self.confirmed_answer(caller, request).await? {
