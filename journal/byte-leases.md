@@ -28,3 +28,18 @@ One-round writes are not modelled apart: they need k + 1 holders at least, and t
 
 While the mount holds the lease on a closed file's inode, a read is cut at that size, and one at the end asks no server. For a file of six bytes the medians of 200 went from 3.2 to 2.3 ms for the first read, and from 1.4 to 0.27 ms for the second
 (development builds, six servers, an overloaded machine, one run each).
+
+## Measured
+
+MiB/s with every byte checked, for `60e3e56` and for these leases with the two changes of [page-cache.md](page-cache.md). The builds ran in turn, twice, with twelve servers on eight cores of an overloaded machine.
+Each range has six runs with trusted clocks, and two without.
+
+| reads | `60e3e56`, trusted clocks | now | `60e3e56`, untrusted | now |
+|---|--:|--:|--:|--:|
+| strided, 47,008 bytes, three mounts | 35 to 77 | 169 to 323 | 33 to 70 | 93 to 161 |
+| 8 KiB, three mounts | 177 to 227 | 306 to 401 | 40 to 60 | 59 to 61 |
+| 8 KiB, one reader | 76 to 105 | 186 to 226 | 19 to 21 | 29 to 31 |
+| 1 MiB, one reader | 708 to 836 | 883 to 961 | 456 to 597 | 575 to 590 |
+
+Fetching strides ahead hides latency, and saves no lookup. With 24 servers, eight mounts and a file of about 15 MiB, one run showed no gain (19.6 against 19.2), and 8 KiB reads of about 4 MiB showed little (9.9 against 11.9).
+Neighbouring ranks' strides on one node are still fetched apart.
