@@ -1,44 +1,47 @@
 //! A limit that each user has to itself, so that one who reaches it delays nobody else.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
+use host::{Budget, Charge};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// A semaphore for each uid. Each user's callers are served in order of arrival.
-pub struct PerUser {
-    permits: usize,
-    users: Mutex<BTreeMap<u32, Arc<Semaphore>>>,
+/// A [`Budget`] for each uid, and whatever `Extra` is kept about a user for as long as that is in use.
+pub struct PerUser<Extra = ()> {
+    each: usize,
+    /// What all users together may hold, if that is bounded.
+    whole: Option<Budget>,
+    users: Mutex<BTreeMap<u32, (Budget, Extra)>>,
 }
 
-impl PerUser {
-    /// Gives each user this many permits.
-    pub const fn new(permits: usize) -> Self {
-        Self { permits, users: Mutex::new(BTreeMap::new()) }
+impl<Extra: Clone + Default> PerUser<Extra> {
+    /// Gives each user this much.
+    pub const fn new(each: usize) -> Self {
+        Self { each, whole: None, users: Mutex::new(BTreeMap::new()) }
     }
 
-    /// Waits for one of the user's permits.
-    pub async fn acquire(&self, uid: u32) -> OwnedSemaphorePermit {
-        self.semaphore(uid).acquire_owned().await.expect("the semaphore is never closed")
+    /// Gives each user this much of `whole`.
+    pub fn sharing(whole: Budget, each: usize) -> Self {
+        Self { whole: Some(whole), ..Self::new(each) }
     }
 
-    /// Waits for several of the user's permits at once.
-    pub async fn acquire_many(&self, uid: u32, count: u32) -> OwnedSemaphorePermit {
-        self.semaphore(uid).acquire_many_owned(count).await.expect("the semaphore is never closed")
+    /// Waits for one unit of the user's budget.
+    pub async fn acquire(&self, uid: u32) -> Charge {
+        self.of(uid).0.charge(1).await
     }
 
-    /// None if the user has no permit left.
-    pub fn try_acquire(&self, uid: u32) -> Option<OwnedSemaphorePermit> {
-        self.semaphore(uid).try_acquire_owned().ok()
+    /// None if the user has nothing left.
+    pub fn try_acquire(&self, uid: u32) -> Option<Charge> {
+        self.of(uid).0.try_charge(1)
     }
 
-    fn semaphore(&self, uid: u32) -> Arc<Semaphore> {
+    /// The user's budget, and what is kept with it.
+    pub fn of(&self, uid: u32) -> (Budget, Extra) {
         let mut users = self.users.lock();
         if !users.contains_key(&uid) {
-            // Every permit and every waiter holds a reference, so this forgets only idle users.
-            users.retain(|_, semaphore| Arc::strong_count(semaphore) > 1);
+            users.retain(|_, (budget, _)| budget.is_in_use());
         }
-        users.entry(uid).or_insert_with(|| Arc::new(Semaphore::new(self.permits))).clone()
+        let new =
+            || self.whole.as_ref().map_or_else(|| Budget::new(self.each), |whole| whole.share(self.each));
+        users.entry(uid).or_insert_with(|| (new(), Extra::default())).clone()
     }
 }

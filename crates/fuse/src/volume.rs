@@ -45,7 +45,7 @@ const READ_BUDGET: usize = 64 << 20;
 /// All users together may hold this many users' shares of each.
 const FULL_SHARES: usize = 3;
 
-/// The bytes of one user's writes that may wait in local files: 512 of the largest. All users may have twice that.
+/// The bytes of one user's writes that may wait in local files: 256 of the largest. All users may have twice that.
 const PARKED_BUDGET: usize = 2 << 30;
 
 /// How many of one user's writes of mapped pages are under way at once.

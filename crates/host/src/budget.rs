@@ -58,6 +58,16 @@ impl Budget {
         })
     }
 
+    /// How much is charged, or has been set aside for the first in line.
+    pub fn used(&self) -> usize {
+        self.total - self.free.available_permits()
+    }
+
+    /// Whether it has any charge, waiter, share or other handle.
+    pub fn is_in_use(&self) -> bool {
+        Arc::strong_count(&self.free) > 1
+    }
+
     /// True while anyone waits, because the first in line takes whatever is free.
     pub fn is_spent(&self) -> bool {
         self.parent.iter().chain([&self.free]).any(|free| free.available_permits() == 0)

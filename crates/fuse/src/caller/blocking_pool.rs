@@ -14,7 +14,7 @@ use std::time::Duration;
 use client::PerUser;
 use fuser::Errno;
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::OwnedSemaphorePermit;
+
 use tokio::time::timeout;
 
 use crate::volume::Result;
@@ -85,7 +85,7 @@ pub(crate) async fn notify<T: Send + 'static>(
 
 /// The thread keeps the permit until the job returns, even if nobody waits for it any longer.
 async fn spawn<T: Send + 'static>(
-    permit: OwnedSemaphorePermit,
+    permit: host::Charge,
     job: impl FnOnce() -> T + Send + 'static,
 ) -> Option<T> {
     THREADS.spawn_blocking(move || (job(), permit).0).await.ok()

@@ -8,6 +8,7 @@
 use std::io;
 
 use bytes::Bytes;
+use host::Charge;
 use rustix::param::page_size;
 
 use crate::caller::blocking_pool::{self, OPTIONAL_JOB_TIMEOUT};
@@ -15,7 +16,6 @@ use crate::caller::descriptors::{Kept, run_apart};
 use crate::caller::last_request::Thread;
 use crate::caller::syscall::Call;
 use crate::kernel::append::placement::size_limit;
-use crate::limits::budget::Charge;
 use crate::limits::page_limit::max_request;
 use crate::ops::io::Write;
 use crate::ops::seeks::position;

@@ -7,13 +7,13 @@
 //! front of the others, so shares shrink while users compete. The whole shrinks with them, so that many users together
 //! hold about as much memory as one may alone.
 
-use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use client::PerUser;
+use host::Charge;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
 use crate::limits::recent_users::RecentUsers;
@@ -31,38 +31,30 @@ const STUCK: Duration = Duration::from_secs(1);
 
 /// A number of bytes, lent out in order of asking.
 pub(crate) struct Budget {
-    free: Arc<Semaphore>,
-    total: usize,
-    per_user: usize,
-    shares: Mutex<BTreeMap<u32, Arc<Share>>>,
+    whole: host::Budget,
+    shares: PerUser<Arc<Queue>>,
     /// `None` if shares never shrink.
     borrowers: Option<RecentUsers>,
 }
 
-struct Share {
-    free: Arc<Semaphore>,
+/// One user's requests.
+struct Queue {
     /// Waiters line up here, so that each one's cost is decided when its turn comes.
-    queue: tokio::sync::Mutex<()>,
+    turn: tokio::sync::Mutex<()>,
     last_lent: Mutex<Instant>,
 }
 
-/// Bytes on loan, until it is dropped.
-pub(crate) struct Charge {
-    _permits: [OwnedSemaphorePermit; 2],
-    _share: Arc<Share>,
+impl Default for Queue {
+    fn default() -> Self {
+        Self { turn: Default::default(), last_lent: Mutex::new(Instant::now()) }
+    }
 }
 
 impl Budget {
     /// Lends `per_user` bytes to each user, and `shares` times as much in all.
     pub(crate) fn new(per_user: usize, shares: usize) -> Self {
-        let total = per_user * shares;
-        Self {
-            free: Arc::new(Semaphore::new(total)),
-            total,
-            per_user,
-            shares: Mutex::default(),
-            borrowers: None,
-        }
+        let whole = host::Budget::new(per_user * shares);
+        Self { shares: PerUser::sharing(whole.clone(), per_user), whole, borrowers: None }
     }
 
     /// The same, for requests that go to the servers.
@@ -72,30 +64,24 @@ impl Budget {
 
     /// Borrows at once, if nobody is waiting and there is room.
     pub(crate) fn try_borrow(&self, user: u32, bytes: usize) -> Option<Charge> {
-        let share = self.share(user);
-        let cost = self.cost(&share, bytes);
-        let take = |free: &Arc<Semaphore>| free.clone().try_acquire_many_owned(cost).ok();
-        let permits = [take(&share.free)?, take(&self.free)?];
-        Some(share.lend(permits))
+        let (share, queue) = self.share(user);
+        share.try_charge(self.cost(&share, bytes)).inspect(|_| *queue.last_lent.lock() = Instant::now())
     }
 
     /// Waits for room.
     pub(crate) async fn borrow(&self, user: u32, bytes: usize) -> Charge {
-        let share = self.share(user);
-        let (cost, own) = {
-            let _first_in_queue = share.queue.lock().await;
-            let cost = self.cost(&share, bytes);
-            (cost, share.free.clone().acquire_many_owned(cost).await)
-        };
-        let common = self.free.clone().acquire_many_owned(cost).await;
-        share.lend([own, common].map(|permit| permit.expect("a budget is never closed")))
+        let (share, queue) = self.share(user);
+        let _first_in_queue = queue.turn.lock().await;
+        let charge = share.clone().charge(self.cost(&share, bytes)).await;
+        *queue.last_lent.lock() = Instant::now();
+        charge
     }
 
     /// Waits for room, as long as the user's requests that are ahead are getting theirs.
     pub(crate) async fn borrow_unless_stuck(&self, user: u32, bytes: usize) -> Option<Charge> {
-        let share = self.share(user);
+        let (_kept_in_use, queue) = self.share(user);
         let mut borrow = pin!(self.borrow(user, bytes));
-        let stuck_at = || *share.last_lent.lock() + STUCK;
+        let stuck_at = || *queue.last_lent.lock() + STUCK;
         while Instant::now() < stuck_at() {
             if let Ok(loan) = timeout_at(stuck_at(), &mut borrow).await {
                 return Some(loan);
@@ -104,37 +90,18 @@ impl Budget {
         None
     }
 
-    fn share(&self, user: u32) -> Arc<Share> {
+    fn share(&self, user: u32) -> (host::Budget, Arc<Queue>) {
         self.borrowers.iter().for_each(|borrowers| borrowers.note(user));
-        let mut shares = self.shares.lock();
-        if !shares.contains_key(&user) {
-            // Every loan and every waiter holds a reference, so this forgets only idle users.
-            shares.retain(|_, share| Arc::strong_count(share) > 1);
-        }
-        let new = || Share {
-            free: Arc::new(Semaphore::new(self.per_user)),
-            queue: Default::default(),
-            last_lent: Mutex::new(Instant::now()),
-        };
-        shares.entry(user).or_insert_with(|| Arc::new(new())).clone()
+        self.shares.of(user)
     }
 
-    fn cost(&self, share: &Share, bytes: usize) -> u32 {
-        let lent = self.total - self.free.available_permits();
-        let others_have_loans = lent > self.per_user - share.free.available_permits();
+    fn cost(&self, share: &host::Budget, bytes: usize) -> usize {
+        let others_have_loans = self.whole.used() > share.used();
         let is_competing = self
             .borrowers
             .as_ref()
             .is_some_and(|users| others_have_loans || users.are_several(COMPETING_FOR));
-        let bytes = if is_competing { bytes * COMPETING_COST_FACTOR } else { bytes };
-        (bytes + OVERHEAD).min(self.per_user) as u32
-    }
-}
-
-impl Share {
-    fn lend(self: Arc<Self>, permits: [OwnedSemaphorePermit; 2]) -> Charge {
-        *self.last_lent.lock() = Instant::now();
-        Charge { _permits: permits, _share: self }
+        OVERHEAD + if is_competing { bytes * COMPETING_COST_FACTOR } else { bytes }
     }
 }
 

@@ -18,7 +18,7 @@ use fuser::{Errno, FileHandle, OpenFlags};
 use parking_lot::Mutex;
 use protocol::{FileId, users};
 use rustix::fs::Dev;
-use tokio::sync::{OnceCell, OwnedSemaphorePermit, watch};
+use tokio::sync::{OnceCell, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::caller::blocking_pool;
@@ -56,7 +56,7 @@ struct Guard {
     number: u64,
     directory: FileId,
     opener: Client,
-    _slot: OwnedSemaphorePermit,
+    _slot: host::Charge,
     placed: OnceCell<Instant>,
     /// Each open has a receiver.
     phase: watch::Sender<Phase>,

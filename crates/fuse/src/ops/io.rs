@@ -8,13 +8,14 @@ use client::Buffering;
 use fuser::{Errno, FallocateFlags, FileHandle, OpenFlags, WriteFlags};
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
+use host::Charge;
 
 use crate::caller::last_request::{Caller, Step};
 use crate::kernel::append::placement::{Intent, Placement};
 use crate::kernel::pages::mappings::Fault;
 use crate::kernel::size::far::file_size_limit;
 use crate::kernel::size::state::Offset;
-use crate::limits::budget::{Budget, Charge};
+use crate::limits::budget::Budget;
 use crate::limits::page_limit::max_request;
 use crate::ops::open::{OpenFile, has};
 use crate::volume::{Result, Volume};

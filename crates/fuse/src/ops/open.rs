@@ -12,7 +12,6 @@ use futures::FutureExt;
 use futures::future::OptionFuture;
 use parking_lot::RwLock;
 use protocol::guest::Right;
-use tokio::sync::OwnedSemaphorePermit;
 
 use crate::caller::blocking_pool;
 use crate::caller::blocking_pool::JOB_TIMEOUT;
@@ -42,7 +41,7 @@ pub(crate) struct OpenFile {
     pub handle: Handle,
     /// Who opened it. Its reads and writes are charged to that user.
     pub user: u32,
-    _slot: OwnedSemaphorePermit,
+    _slot: host::Charge,
     _row: Row,
     opened: Opened,
     running: Option<Running>,
@@ -138,7 +137,7 @@ pub(crate) struct OpenFiles {
 /// A user's right to open one more file.
 struct Slot {
     user: u32,
-    permit: OwnedSemaphorePermit,
+    permit: host::Charge,
 }
 
 impl Default for OpenFiles {

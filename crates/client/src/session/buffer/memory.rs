@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Notify;
 
 use crate::PerUser;
 
@@ -29,8 +29,7 @@ pub(in crate::session) struct Memory {
     pub(super) freed: Notify,
     /// Wakes every file's sender when a writer finds no room.
     pub(super) exhausted: Notify,
-    in_flight_by_user: PerUser,
-    in_flight: Arc<Semaphore>,
+    in_flight: PerUser,
 }
 
 #[derive(Default)]
@@ -54,8 +53,7 @@ impl Default for Memory {
             unsent: Mutex::default(),
             freed: Notify::new(),
             exhausted: Notify::new(),
-            in_flight_by_user: PerUser::new(IN_FLIGHT_PER_USER_MAX),
-            in_flight: Arc::new(Semaphore::new(IN_FLIGHT_MAX)),
+            in_flight: PerUser::sharing(host::Budget::new(IN_FLIGHT_MAX), IN_FLIGHT_PER_USER_MAX),
         }
     }
 }
@@ -81,11 +79,8 @@ impl Memory {
     }
 
     /// Waits until one more record of this encoded size may be in flight.
-    pub(super) async fn admit_record(&self, user: u32, encoded: usize) -> [OwnedSemaphorePermit; 2] {
-        let cost = encoded.clamp(RECORD_COST_MIN, IN_FLIGHT_PER_USER_MAX) as u32;
-        let own = self.in_flight_by_user.acquire_many(user, cost).await;
-        let common = self.in_flight.clone().acquire_many_owned(cost).await;
-        [own, common.expect("the semaphore is never closed")]
+    pub(super) async fn admit_record(&self, user: u32, encoded: usize) -> host::Charge {
+        self.in_flight.of(user).0.charge(encoded.max(RECORD_COST_MIN)).await
     }
 }
 

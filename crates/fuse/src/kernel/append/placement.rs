@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::Errno;
+use host::Charge;
 use parking_lot::Mutex;
 
 use crate::caller::blocking_pool;
@@ -29,7 +30,6 @@ use crate::caller::descriptors::{Kept, run_apart};
 use crate::caller::last_request::Thread;
 use crate::caller::syscall::Call;
 use crate::kernel::size::state::Offset;
-use crate::limits::budget::Charge;
 use crate::ops::io::Write;
 use crate::ops::open::has;
 use crate::volume::{Result, Volume};
