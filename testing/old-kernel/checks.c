@@ -311,8 +311,7 @@ static void modes_hold(void) {
     open_both();
     IS(chmod(there_path, 0600), 0);
     IN_CHILD(IS(setuid(SOME_USER), 0); IS(open(here_path, O_RDONLY), -1));
-    IS(chmod(there_path, 06777), -1);
-    IS(errno, ETXTBSY);
+    IS(chmod(there_path, 06777) == -1 ? errno : 0, ETXTBSY);
     IS(close(here), 0);
     IS(chmod(there_path, 06777), 0);
     IN_CHILD(IS(setuid(SOME_USER), 0); fill(opened(here_path, O_WRONLY), 'u', 1, 0));
