@@ -129,6 +129,11 @@ impl Call {
             || self.number == libc::SYS_pwritev2 && has_no_offset
     }
 
+    /// Whether it writes bytes from another descriptor. No flag makes such a call append.
+    pub(crate) fn is_copy(&self) -> bool {
+        [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range].contains(&self.number)
+    }
+
     pub(crate) fn is_poll(&self) -> bool {
         match self.number {
             libc::SYS_ppoll | libc::SYS_pselect6 | libc::SYS_epoll_ctl | libc::SYS_epoll_pwait => true,

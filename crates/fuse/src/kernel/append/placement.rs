@@ -190,6 +190,7 @@ impl Volume {
         match call.and_then(Asked::by) {
             _ if call.is_some_and(|call| call.number == libc::SYS_io_submit) => Placement::Undecided,
             _ if write.offset_is == Offset::Far && !has_append_flag => Placement::Undecided,
+            None if !has_append_flag && call.is_some_and(|call| call.is_copy()) => Placement::AtOffset,
             None => Placement::Undecided,
             Some(asked) if asked.appends(has_append_flag) != has_append_flag => Placement::Undecided,
             Some(_) if !has_append_flag => Placement::AtOffset,
@@ -217,6 +218,7 @@ impl Volume {
         let mut candidates = match Asked::by(call) {
             // The usual case, in which the call and the descriptor agree on a plain write.
             Some(asked) if !asked.appends(false) && !has_flag && !is_far => return Ok(Intent::Plain),
+            None if call.is_copy() && !has_flag && !is_far => return Ok(Intent::Plain),
             Some(_) if self.is_elsewhere(&write.caller, call, write.file.node()).await? => Vec::new(),
             Some(asked) => vec![asked],
             None if call.number == libc::SYS_io_submit => self.submitted(write, thread, call).await?,
