@@ -82,6 +82,11 @@ fn a_process_that_waits_for_servers_can_be_killed() -> Result<()> {
     let mut trial = Trial::start(binary(), Plan { code: Some("3+3".into()), ..with_deadline("1h") }, PLAIN)?;
     let down = too_many(&trial)?;
     Job::new(&mut trial, 8)?.checkpoint("checkpoint")?;
+    // Only a file that has a writer needs its servers for a `stat`.
+    let mut writer = Command::new("sh");
+    writer.args(["-c", "exec 3<> \"$0\"/checkpoint; echo; exec cat"]).arg(trial.dir(1));
+    let mut writer = writer.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+    std::io::Read::read_exact(writer.stdout.as_mut().expect("it is piped"), &mut [0])?;
     trial.cluster.kill_all(down)?;
     // Not through a recorder, so these must change no file that is judged.
     let scripts = [
@@ -102,6 +107,7 @@ fn a_process_that_waits_for_servers_can_be_killed() -> Result<()> {
     }
     trial.kill_load()?;
     down.into_iter().try_for_each(|node| trial.cluster.start(node))?;
+    writer.wait()?;
     trial.start_load()?;
     trial.conclude().map(drop)
 }
