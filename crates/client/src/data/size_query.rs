@@ -58,6 +58,8 @@ impl Surveys {
 impl Servers {
     /// What a file's groups know of its size. Its first group comes first. `None` if no proxy tells in time.
     pub(crate) async fn outline_by_proxy(&self, file: FileId, groups: &[GroupId]) -> Option<Outline> {
+        // A proxy would not tell this client that a suspicion has ended.
+        (!self.suspects_size(groups, file, Default::default())).then_some(())?;
         let roster = self.roster(*groups.first()?).ok()?;
         let ask = |seat| roster.peer(seat).call(Survey { file, groups: groups.to_vec() }, Bytes::new());
         let calls = select_ok(roster.group.code.seats().take(PROXIES).map(|seat| ask(seat).boxed()));
@@ -89,7 +91,10 @@ impl Proxy {
         let survey = async {
             tracing::debug!(rare = "survey by a proxy", %file);
             self.servers.fetch_unknown(&self.meta, groups).await?;
-            self.servers.outline(*file, groups).await
+            let outline = self.servers.outline(*file, groups).await?;
+            // The client must then ask the groups itself, and so hear of their suspicion.
+            let is_suspect = self.servers.suspects_size(groups, *file, outline.reach.generation);
+            if is_suspect { Err(Error::Suspect(outline.reach.end)) } else { Ok(outline) }
         };
         timeout_awake(PATIENCE, self.surveys_for(&wanted).share(survey))
             .await

@@ -414,6 +414,24 @@ mod tests {
         });
     }
 
+    #[test]
+    fn a_proxy_hides_no_suspicion_from_a_client_that_has_not_heard_of_it() {
+        let plan = |dice: &Dice| Plan { proxy_above: 0, ..plan("1+2", 8, true)(dice) };
+        passes(2, plan, async |cluster, workload| {
+            let mut observer = workload.worker_on(cluster, &cluster.world.node("observer")).await;
+            observer.stripes_widely = true;
+            observer.create("a", false).await.expect("all is well");
+            let file = observer.open.take().expect("it is open");
+            file.widen(layout::MAX_FILE_SIZE).await.expect("all is well");
+            let worker = lose_a_write(cluster, workload).await;
+            let shown = observer.client.stat(file.id()).await.expect("it can still be listed").size;
+            assert_eq!(shown, file.measure().await.expect("a size is still given").size + 1);
+            worker.write(0, cluster.plan.span).await.expect("the group has new members");
+            accept_losses(cluster).await;
+            Ok(())
+        });
+    }
+
     /// A file's only opener remembers its size, and would answer a read at the end without asking the servers.
     #[test]
     fn a_mount_that_buffers_takes_no_suspect_size_for_the_end_of_the_file() {
