@@ -33,7 +33,7 @@ struct stripeline_layout {
     uint32_t data_columns;   /* k, in a code of k+m */
     uint32_t parity_columns; /* m */
     uint32_t unit;           /* The bytes that go to one server before the next takes its turn. */
-    uint32_t chunk;          /* The bytes that go to one group of k+m servers before another takes its turn. Chunks after the first 16 may be a multiple of this. */
+    uint32_t chunk;          /* The bytes that go to one group of k+m servers before another takes its turn. Chunks after the first 256 may be a multiple of this. */
     uint32_t groups;
 };
 

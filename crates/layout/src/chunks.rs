@@ -6,7 +6,7 @@
 //! A layout may set one more group aside for the first chunk, so that a small file never touches a wide group. That
 //! group takes no part in the runs, and the first run lacks its first chunk.
 //!
-//! The first [`SMALL_CHUNKS`] chunks spread a small shared file over many groups. Later ones may be larger, so that fewer
+//! The first [`SMALL_CHUNKS`] chunks spread a small shared file evenly over many groups. Later ones may be larger, so that fewer
 //! calls are cut in two.
 
 use std::collections::BTreeSet;
@@ -27,8 +27,8 @@ pub const MAX_FILE_SIZE: u64 = i64::MAX as u64;
 /// The most groups that one file can spread over.
 pub const MAX_GROUPS: usize = 1 << 16;
 
-/// How many chunks come before the first large one.
-pub const SMALL_CHUNKS: u64 = 16;
+/// How many chunks come before the first large one. With 16, a file of 512 MiB loaded 17 servers unevenly by over a tenth.
+pub const SMALL_CHUNKS: u64 = 256;
 
 const USUAL_CHUNK: u64 = 4 << 20;
 /// A large chunk is this many small ones, if [`MAX_CHUNK`] allows.

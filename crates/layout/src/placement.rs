@@ -85,7 +85,7 @@ mod tests {
             let layout =
                 Layout { code, first_code, unit: 4, chunk: 16, large_chunk: Some(64), groups, seed: 9 };
             let placement = Placement::from(&layout);
-            for piece in layout.pieces(0..400) {
+            for piece in layout.pieces(0..5000) {
                 let stripe = Stripe {
                     code: layout.code_at(piece.chunk.start),
                     chunk: piece.chunk,

@@ -25,7 +25,7 @@ fn nth_chunk(layout: &Layout, index: u64) -> Piece {
 
 proptest! {
     #[test]
-    fn pieces_tile_a_range(start in prop_oneof![0..1_u64 << 27, 0..1_u64 << 40, Just(MAX_FILE_SIZE - (1 << 26))], len in 0..1_u64 << 26) {
+    fn pieces_tile_a_range(start in prop_oneof![15_u64 << 26..1 << 30, 0..1_u64 << 40, Just(MAX_FILE_SIZE - (1 << 26))], len in 0..1_u64 << 26) {
         let layout = Layout { large_chunk: (len % 2 == 0).then_some(MAX_CHUNK), ..layout(7, start) };
         let mut next = start;
         for piece in layout.pieces(start..start + len) {
@@ -60,15 +60,15 @@ proptest! {
 }
 
 #[test]
-fn chunks_are_large_after_the_first_64_mib_and_still_take_every_group_in_turn() {
+fn chunks_are_large_after_the_first_gib_and_still_take_every_group_in_turn() {
     let small = layout(64, 1);
     let large = Layout { large_chunk: Layout::large_chunk_for(small.chunk), ..small.clone() };
-    let pieces = Vec::from_iter(large.pieces(0..832 << 20));
+    let pieces = Vec::from_iter(large.pieces(0..2 << 30));
     assert_eq!(
         Vec::from_iter(pieces.iter().map(|piece| piece.range.end >> 20)),
-        [&[4; 16][..], &[16; 48]].concat()
+        [&[4; 256][..], &[16; 64]].concat()
     );
-    assert_eq!(BTreeSet::from_iter(pieces.iter().map(|piece| piece.group)).len(), 64);
+    assert_eq!(BTreeSet::from_iter(pieces[256..].iter().map(|piece| piece.group)).len(), 64);
     for large_chunk in [0, small.chunk + 1, 2 * MAX_CHUNK].map(Some) {
         assert!(matches!(Layout { large_chunk, ..small.clone() }.check(), Err(Error::Chunk { .. })));
     }

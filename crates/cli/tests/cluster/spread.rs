@@ -29,7 +29,7 @@ async fn equal_slabs_do_not_move_over_the_groups_in_lockstep() {
     let client = connect(&cluster, &Host::real()).await;
     let file = client.create_path("file", OpenOptions::default()).await.unwrap();
     let layout = file.layout();
-    let (groups, chunk) = (layout.groups.len() as u64, u64::from(layout.chunk));
+    let (groups, chunk) = (layout.groups.len() as u64, u64::from(layout.largest_chunk()));
     assert!(groups >= 6);
     for step in 0..groups {
         let busy: BTreeSet<_> =

@@ -89,6 +89,27 @@ mod tests {
     }
 
     #[test]
+    fn writes_reads_and_truncates_cross_from_small_chunks_to_large_ones() {
+        passes(
+            2,
+            |dice| Plan { span: 18_000, ..plan("2+2")(dice) },
+            async |cluster, workload| {
+                let (worker, dice) = (opener(cluster, workload, "writer").await, cluster.world.dice());
+                let edge = layout::SMALL_CHUNKS * 64;
+                for _ in 0..20 {
+                    worker
+                        .write(edge - 200 + dice.range(0..600), dice.range(1..600))
+                        .await
+                        .expect("all is well");
+                    worker.truncate(edge - 100 + dice.range(0..900)).await.expect("all is well");
+                    worker.read(edge - 300, 1500).await.expect("all is well");
+                }
+                Ok(())
+            },
+        );
+    }
+
+    #[test]
     fn a_truncate_reaches_only_the_groups_within_its_files_width() {
         passes(2, plan("2+2"), async |cluster, workload| {
             let worker = opener(cluster, workload, "writer").await;
