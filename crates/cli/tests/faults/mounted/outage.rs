@@ -119,6 +119,8 @@ fn a_stat_that_waits_for_servers_does_not_keep_its_directory_locked() -> Result<
     // The three servers that are left keep the metadata service going, and are too few for a size.
     let down = [&voters[..2], &others].concat();
     let [here, there] = [0, 1].map(|mount| trial.cluster.home(Node::Mount(mount)));
+    // The size of a file that has no writer needs no server.
+    let _writer = fs::File::create(there.join("unseen"))?;
     fs::write(there.join("unseen"), "seven b")?;
     down.iter().try_for_each(|&node| trial.cluster.pause(node))?;
 
