@@ -18,10 +18,11 @@ use tokio::runtime::Handle;
 /// The load is measured over at least this long.
 const LOAD_PERIOD: Duration = Duration::from_millis(20);
 /// The load is the time that passes in tasks, as a share of all time. CPU time would not do, because a thread that shares
-/// its core with a spinning MPI rank is saturated at half a core. Tasks go to the pool above this load...
-const SPREAD_ABOVE: f64 = 0.7;
+/// its core with a spinning MPI rank is saturated at half a core. And a lone rank that writes without a pause gains from
+/// having its fragments encrypted side by side, long before one thread is full. So tasks go to the pool above this load...
+const SPREAD_ABOVE: f64 = 0.35;
 /// ...and come back below this one.
-const RETURN_BELOW: f64 = 0.5;
+const RETURN_BELOW: f64 = 0.25;
 
 pub(crate) struct Elastic {
     home: Handle,

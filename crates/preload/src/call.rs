@@ -11,6 +11,9 @@ use libc::{iovec, ssize_t};
 
 use crate::position::{self, Outcome};
 
+/// A smaller write is as fast through the mount, where it can also share a record with its neighbours' writes.
+const LEAST_WRITE: usize = 64 << 10;
+
 thread_local! {
     /// Set while this thread is in the shortcut, so that a call from the handler of a fault goes to the kernel.
     static BUSY: Cell<bool> = const { Cell::new(false) };
@@ -54,7 +57,8 @@ pub(crate) unsafe fn offer(fd: c_int, right: Right, memory: Memory, at: At) -> O
         }
         Memory::Parts(..) => return None,
     };
-    let len = length(parts).filter(|&len| len >= LEAST_CALL as i64)?;
+    let least = if right == Right::Write { LEAST_WRITE } else { LEAST_CALL };
+    let len = length(parts).filter(|&len| len >= least as i64)?;
     // SAFETY: it is not -1, and any other number that is not open gives errors.
     if fd < 0 || !may_be_on_mount(unsafe { BorrowedFd::borrow_raw(fd) }) {
         return None;
