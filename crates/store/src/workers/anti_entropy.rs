@@ -22,10 +22,9 @@ use crate::shard::{Result, Shard, ShardFlags};
 use crate::workers::handoff;
 
 /// How long a question for news waits for some. Its answer moves the cursor on even if there is none, so
-/// this bounds what a restart has to read. All of a server's waits end together, so that their answers share packets.
+/// this bounds what a restart has to read. The next question also shows whether the peer can still be reached.
+/// All of a server's waits end together, so that their answers share packets.
 const LONG_POLL: Duration = Duration::from_secs(20);
-/// While the log has not grown at all, a question waits this many times as long.
-const IDLE_POLLS: usize = 15;
 /// Between two questions to one peer, so that news comes in batches.
 const PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
@@ -246,19 +245,8 @@ impl Server {
         }
         if let Start::LogEntry(cursor) = from {
             let mut news = self.seats.lock().member_at(at)?.note_collected(seat, cursor)?.subscribe();
-            let is_idle = || {
-                !self.engine.is_hung()
-                    && self.in_epoch(at, |_, shard| shard.head()).is_ok_and(|head| head.value == cursor)
-            };
-            for _ in 0..IDLE_POLLS {
-                let gone =
-                    Duration::from_nanos((self.host.uptime().as_nanos() % LONG_POLL.as_nanos()) as u64);
-                if timeout(LONG_POLL - gone, news.wait_for(|&latest| latest > cursor)).await.is_ok()
-                    || !is_idle()
-                {
-                    break;
-                }
-            }
+            let gone = Duration::from_nanos((self.host.uptime().as_nanos() % LONG_POLL.as_nanos()) as u64);
+            let _ = timeout(LONG_POLL - gone, news.wait_for(|&latest| latest > cursor)).await;
         }
         let has_outlived_copies = self.seats.lock().has_outlived_copies();
         let page = self.in_epoch(at, |member, shard| {
