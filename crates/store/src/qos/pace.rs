@@ -73,6 +73,7 @@ struct Meter {
 /// The clients' work from one lull to the next.
 struct Load {
     began: Instant,
+    bytes: f64,
     /// The bytes that they may yet move before freeing goes ahead, once it has asked to wait.
     reprieve: Option<f64>,
 }
@@ -135,10 +136,11 @@ impl Meter {
         }
         self.rate += bytes / MEMORY;
         if self.rate >= ONSET * self.quiet_rate() {
-            self.load.get_or_insert(Load { began: now, reprieve: None });
+            self.load.get_or_insert(Load { began: now, bytes: 0.0, reprieve: None });
         }
-        if let Some(Load { reprieve: Some(left), .. }) = &mut self.load {
-            *left -= bytes;
+        if let Some(load) = &mut self.load {
+            load.bytes += bytes;
+            load.reprieve = load.reprieve.map(|left| left - bytes);
         }
     }
 
@@ -158,7 +160,11 @@ impl Meter {
 
     /// How much longer the load can count as a burst, if it does.
     fn rest_of_burst(&self, now: Instant) -> Option<Duration> {
-        BURST.checked_sub(now - self.load.as_ref()?.began).filter(|_| self.rate >= self.quiet_rate())
+        let load = self.load.as_ref()?;
+        let age = now - load.began;
+        // Read-ahead turns a trickle into spikes, any of which begins a load.
+        let is_trickle = age > LULL && load.bytes < ONSET * QUIET * age.as_secs_f64();
+        BURST.checked_sub(age).filter(|_| self.rate >= self.quiet_rate() && !is_trickle)
     }
 
     fn reprieve(&mut self, now: Instant, held: u64) -> Option<u64> {
@@ -291,5 +297,15 @@ mod tests {
         let ((rescues, beside_them), afterwards) = run.outcome.unwrap();
         assert_eq!((rescues, beside_them), (100, 4));
         assert!(afterwards > 70);
+    }
+
+    #[test]
+    fn one_spike_does_not_make_a_burst_of_a_trickle() {
+        let began = Instant::now();
+        let mut meter = Meter::new(began);
+        meter.note(began, 1.5 * MIB);
+        assert!(meter.rest_of_burst(began).is_some());
+        (1..=50).for_each(|tenth| meter.note(began + Duration::from_millis(100 * tenth), 0.14 * MIB));
+        assert!(meter.rate > QUIET && meter.rest_of_burst(began + Duration::from_secs(5)).is_none());
     }
 }
