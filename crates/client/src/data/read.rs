@@ -208,6 +208,10 @@ impl Reading<'_> {
     async fn look_up(&self, range: Range<u32>) -> Result<(Plan, Answers), Stop> {
         let began = Instant::now();
         let code = self.roster.group.code;
+        if usize::from(self.piece.chunk.rotation) >= code.n() {
+            tracing::warn!(file = %self.file, %code, "a file's layout does not fit the code of its group");
+            return Err(Error::Refused(protocol::namespace::Refusal::Invalid).into());
+        }
         let avoided = self.roster.outliers(Threshold::TO_AVOID);
         let mut asked = self.first_wave(range.clone(), avoided);
         let mut round = Round::new(self.servers, self.roster, self.servers.hedge());
