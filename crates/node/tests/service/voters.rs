@@ -344,6 +344,8 @@ fn a_former_voter_that_is_seated_again_does_not_depose_the_leader_with_its_old_v
     scenario(async |site| {
         let link = site.cluster(6).await;
         let (spare, leaver) = leave_a_former_voter_behind(site, &link, true).await;
+        // A restored service changes nothing until the caches that it has forgotten have run out. That is no election.
+        sleep(protocol::namespace::CACHE_TERM_AT_LEADER).await;
         site.start(&spare).await;
         site.power_off(&leaver);
         for name in 200..400 {
