@@ -143,9 +143,14 @@ fn a_deferred_fragment_that_has_gone_to_be_staged_is_not_sent_again() {
                 worker.write(offset, 1).await.expect("one server can be spared");
             }
             sleep(SECOND * 10).await;
-            let received = Vec::from_iter(
-                status(cluster).await.expect("all is well").servers.iter().map(|it| it.traffic.writes),
-            );
+            // The slow server may lead, and lose the lead. A new leader counts nothing for a server until it has heard from it.
+            let received = loop {
+                let servers = status(cluster).await.expect("all is well").servers;
+                if servers.iter().all(|it| it.traffic.writes > 0) {
+                    break Vec::from_iter(servers.iter().map(|it| it.traffic.writes));
+                }
+                sleep(SECOND).await;
+            };
             let most = received.iter().zip(&before).map(|(now, before)| now - before).max();
             assert!(most <= Some(2), "a server was sent {most:?} fragments of two writes");
             before = received;
