@@ -178,7 +178,7 @@ fn intents_that_dead_writers_leave_behind_bring_a_new_epoch_before_they_stop_the
             }
             servers.iter().for_each(|server| site.world.cut(server, &scene.machine));
             let writes = join_all((0..5).map(|nth| scene.dying.write(100 + 10 * round + nth, b"D")));
-            assert!(timeout(seconds(1), writes).await.is_err());
+            assert!(timeout(seconds(1), client::without_offers(writes)).await.is_err());
             servers.iter().for_each(|server| site.world.mend(server, &scene.machine));
             sleep(seconds(65)).await;
         }

@@ -154,14 +154,16 @@ fn a_successor_fences_from_a_node_that_had_a_live_rank_and_still_has_a_reader() 
 #[test]
 fn all_ranks_of_a_successor_share_one_fence_and_wait_for_it_across_a_change_of_leader() {
     scenario(async |site| {
-        let (_client, old) = old_job(site).await;
+        let (client, old) = old_job(site).await;
         let ranks = join_all(["a", "b", "c", "d"].map(|name| site.client(name))).await;
         let id = old.id();
         let requeue = async {
-            let (leader, servers) = (site.world.node("m0"), &daemons(site)[1..]);
+            let (leader, group) =
+                (site.world.node("m0"), client.servers().group(old.layout().first_group()).unwrap());
             let mut opens = pin!(join_all(ranks.iter().map(|rank| rank.open(id))));
-            // Two servers are enough to stop the fence, and not the service.
-            let silent = &servers[..2];
+            // Two members are enough to stop the fence, and not the service.
+            let silent =
+                [0, 1].map(|seat| site.world.node(group.members[seat].address.trim_end_matches(":1")));
             silent.iter().for_each(Node::pause);
             let any = async {
                 tokio::select! { biased; _ = &mut opens => {}, _ = ranks[0].open(id) => {} }

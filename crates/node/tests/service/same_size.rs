@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use client::namespace::{Changes, Credentials};
-use client::{Client, Error, Handle, Movers};
+use client::{Client, Error, Handle, Movers, without_offers};
 use futures::future::{join, join_all};
 use protocol::cluster::{Retire, Retirement};
 use simhost::{Latency, Node};
@@ -64,7 +64,10 @@ async fn kill_writer(site: &Site, scene: &Scene, offset: u64, delay: Duration) -
         servers.iter().for_each(|server| site.world.mend(server, &machine));
     };
     assert!(
-        join(timeout(seconds(1) / 2, scene.dying.write(offset, b"DEAD")), hold_up_record).await.0.is_err()
+        join(timeout(seconds(1) / 2, without_offers(scene.dying.write(offset, b"DEAD"))), hold_up_record)
+            .await
+            .0
+            .is_err()
     );
     async move {
         sleep(delay).await;
@@ -85,6 +88,23 @@ fn a_dead_write_that_lands_during_the_call_is_cut_off() {
             blind.truncate(END, announced).await.unwrap();
             assert_eq!(blind.size().await, END);
         }
+    });
+}
+
+#[test]
+fn a_dead_writers_offer_that_arrives_after_the_call_does_not_land() {
+    scenario(async |site| {
+        let scene = Scene::with_code(site, 3, 2).await;
+        let (blind, servers) = (Blind::open(site, &scene).await, SERVERS.map(|name| site.world.node(name)));
+        scene.dying.write(0, OLD).await.unwrap();
+        let offers = site.world.count_rare("record offered");
+        servers.iter().for_each(|server| site.world.cut(&scene.machine, server));
+        assert!(timeout(seconds(1) / 2, scene.dying.write(END, b"DEAD")).await.is_err());
+        assert_eq!(site.world.count_rare("record offered"), offers + 1);
+        blind.truncate(END, blind.announce().await).await.unwrap();
+        servers.iter().for_each(|server| site.world.mend(&scene.machine, server));
+        sleep(seconds(60)).await;
+        assert_eq!(scene.contents().await, OLD);
     });
 }
 
@@ -206,7 +226,7 @@ async fn kill_writer_in_first_round(site: &Site, scene: &Scene) {
     let servers = SERVERS.map(|name| site.world.node(name));
     scene.dying.write(0, OLD).await.unwrap();
     servers.iter().for_each(|server| site.world.cut(server, &scene.machine));
-    assert!(timeout(seconds(1) / 2, scene.dying.write(10_000, b"DEAD")).await.is_err());
+    assert!(timeout(seconds(1) / 2, without_offers(scene.dying.write(10_000, b"DEAD"))).await.is_err());
     servers.iter().for_each(|server| site.world.mend(server, &scene.machine));
 }
 

@@ -145,8 +145,9 @@ fn a_deferred_fragment_that_has_gone_to_be_staged_is_not_sent_again() {
             sleep(SECOND * 10).await;
             // The slow server may lead, and lose the lead. A new leader counts nothing for a server until it has heard from it.
             let received = loop {
-                let servers = status(cluster).await.expect("all is well").servers;
-                if servers.iter().all(|it| it.traffic.writes > 0) {
+                if let Ok(protocol::status::Status { servers, .. }) = status(cluster).await
+                    && servers.iter().all(|it| it.traffic.writes > 0)
+                {
                     break Vec::from_iter(servers.iter().map(|it| it.traffic.writes));
                 }
                 sleep(SECOND).await;

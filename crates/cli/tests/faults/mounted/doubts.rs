@@ -14,7 +14,7 @@ use checker::Outcome;
 use client::Servers;
 use harness::{Node, Plan};
 use protocol::store::{Measure, Refusal};
-use protocol::{FileId, Group, Header};
+use protocol::{FileId, Group, Header, Holding};
 use rustix::event::{PollFd, PollFlags, poll};
 use serde_json::Value;
 use soak::Trial;
@@ -56,21 +56,28 @@ impl Observer {
     }
 }
 
-/// The unmarked records that a member has beyond the file's end. It follows the group into later epochs.
+/// The unmarked records that a member holds firmly beyond the file's end. It follows the group into later epochs.
 async fn unmarked(servers: &Servers, group: &mut Group, address: &str, file: FileId) -> Vec<Header> {
     loop {
         let measure = Measure { file, groups: vec![group.at()] };
         let reply = servers.ask_at(group, address, measure, Bytes::new()).await;
         match reply.map(|(mut extents, _)| extents.remove(0)) {
-            Ok(Ok(extent)) => return extent.beyond.into_iter().map(|record| record.header).collect(),
+            Ok(Ok(extent)) => {
+                return extent
+                    .beyond
+                    .into_iter()
+                    .filter(|it| it.holding == Holding::Fragment)
+                    .map(|record| record.header)
+                    .collect();
+            }
             Ok(Err(Refusal::Ahead(later))) => *group = *later,
             _ => return Vec::new(),
         }
     }
 }
 
-/// Lets a write be staged on k + 1 members, and held by only k. The two servers take turns to run until both have staged
-/// one, which its record shows. The one that is frozen by then stays so, and the write cannot complete.
+/// Lets a write pass its first round on k + 1 members, and its second on only k. The two servers take turns to run until both
+/// have had the first, which the second shows. The one that is frozen by then stays so, and the write cannot complete.
 fn pass_the_first_round(trial: &Trial, observer: &mut Observer, forgetful: Node, absent: Node) -> Result<()> {
     const TURN: Duration = Duration::from_secs(3);
     let (mut running, mut frozen, mut turn_ends) = (forgetful, absent, Instant::now());
