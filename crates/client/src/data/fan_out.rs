@@ -28,6 +28,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::data::watches::Watching;
 use crate::data::write::BAR_GRACE;
+use crate::rpc::health::Threshold;
 use crate::rpc::peer::{Peer, Reply, RpcError};
 use crate::rpc::round::{Attempts, Event, Round, Stop};
 use crate::rpc::servers::GroupConns;
@@ -458,6 +459,9 @@ impl Servers {
                 open.remove(&first);
                 continue;
             }
+            if open.iter().all(|&item| lacks_only_outliers(&rosters[item], &answers[item])) {
+                break;
+            }
             let patience = if calls.len() * 2 > asked { longest } else { began.elapsed().min(longest) };
             // If so many leave it open, a write is under way. Asking again will decide it, even if the others stay silent.
             let hedge =
@@ -526,7 +530,9 @@ impl Servers {
             }
             match question.judge_all(roster, &answers) {
                 Ok(()) => return Ok(()),
-                Err(Doubt::Undecided(header)) if impatient => return Err(Stop::SizeUndecided(header)),
+                Err(Doubt::Undecided(header)) if impatient || lacks_only_outliers(roster, &answers) => {
+                    return Err(Stop::SizeUndecided(header));
+                }
                 Err(_) => {}
             }
             // Those that answered are asked again too, for they may have caught up since.
@@ -536,4 +542,12 @@ impl Servers {
             }
         }
     }
+}
+
+/// Whether more than k members have answered, and there are others, none of which is worth waiting for.
+fn lacks_only_outliers<A>(roster: &GroupConns, answers: &BTreeMap<Seat, A>) -> bool {
+    let missing = protocol::Seats::all(roster.group.code) - answers.keys().copied().collect();
+    answers.len() > roster.group.code.k()
+        && !missing.is_empty()
+        && (missing - roster.outliers(Threshold::TO_AVOID)).is_empty()
 }

@@ -182,6 +182,10 @@ impl Sender {
         Ok(self.round(begin).await?.1)
     }
 
+    pub(crate) fn expects_one_round(&self) -> bool {
+        self.0.state.lock().sending.expects_one_round()
+    }
+
     pub(crate) fn clocks(&self) -> Vec<Timestamp> {
         self.0.state.lock().sending.clocks()
     }

@@ -244,7 +244,9 @@ impl Reading<'_> {
             let waiting = round.waiting();
             if impatient {
                 late = waiting;
-            } else if waiting.iter().any(|seat| !late.contains(seat)) {
+            } else if !(waiting - late - if answers.len() > code.k() { avoided } else { Seats::default() })
+                .is_empty()
+            {
                 continue;
             }
             let found: Vec<_> = answers.iter().map(|(&seat, (found, _))| (seat, found)).collect();

@@ -212,6 +212,11 @@ impl Sending {
         self.phase == Phase::Offer && may_confirm(self.code, self.holders.len())
     }
 
+    /// Whether k + 2 members are neither down nor far slower than the rest.
+    pub(crate) fn expects_one_round(&self) -> bool {
+        is_complete_at_once(self.code, self.code.n() - self.outliers.len())
+    }
+
     /// Begins the second round.
     pub(crate) fn store(&mut self) {
         (self.phase, self.asked, self.answered, self.full) =

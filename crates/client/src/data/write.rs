@@ -288,6 +288,10 @@ impl Writer {
         draft.turn.wait(header.version.generation, self.reach()).await;
         let sender =
             Sender::new(servers, roster, header.clone(), &draft.fragments, &draft.held_back, Phase::Offer);
+        // If it takes two rounds anyway, staging is better: readers wait for a tentative record, and never for a staged one.
+        if !sender.expects_one_round() {
+            return Ok(Offered::Beneath(Version::default()));
+        }
         // The cursors are fixed before this look, so whatever begins after the caller's death arrives after them.
         let caller = Liveness::current();
         if !caller.is_alive() && !sabotaged(Sabotage::WriteForDeadCaller) {

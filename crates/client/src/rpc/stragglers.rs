@@ -46,7 +46,7 @@ pub(crate) struct Choice {
     pub(crate) usual_time: Duration,
 }
 
-/// An offer needs k + 2 members to spare itself a second round, so the last that it could defer must be an outlier.
+/// An offer needs k + 2 members to spare itself a second round, so it defers one fewer.
 pub(crate) fn choose(roster: &GroupConns, is_offer: bool) -> Choice {
     let (code, readings) = (roster.group.code, roster.readings());
     let (usual_time, usual_rate) = (median_write_time(&readings), Reading::median(&readings));
@@ -63,8 +63,7 @@ pub(crate) fn choose(roster: &GroupConns, is_offer: bool) -> Choice {
         let reading = readings[seat.index()];
         Reverse((reading.down, reading.write_time()))
     });
-    let needs_one_more = is_offer && outliers.len() < code.m() - 1;
-    deferred.truncate(code.m() - 1 - usize::from(needs_one_more));
+    deferred.truncate(code.m() - 1 - usize::from(is_offer));
     Choice { deferred, outliers, usual_time }
 }
 

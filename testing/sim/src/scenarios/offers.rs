@@ -356,13 +356,13 @@ mod tests {
     }
 
     #[test]
-    fn overwrites_are_never_staged_and_beside_a_dead_member_take_two_rounds_at_two_parities() {
+    fn overwrites_at_two_parities_are_staged_only_once_a_member_is_known_to_be_dead() {
         passes(2, plan("4+2"), async |cluster, workload| {
             let scene = Scene::set(cluster, workload).await;
             assert!(matches!(overwrite(&scene).await, [10, 0, 0, _, 0]));
             assert_eq!(scene.writer.client.servers().skipped(), 0);
             let beside_a_dead_member =
-                async { assert!(matches!(overwrite(&scene).await, [10, 0, 9..=10, _, 0])) };
+                async { assert!(matches!(overwrite(&scene).await, [1..=2, 0, _, _, 8..=9])) };
             scene.members[0].kill();
             cluster.hold_down_while(&daemon(cluster, &scene.members[0]), beside_a_dead_member).await;
             Ok(())
