@@ -16,7 +16,9 @@ They were compared by their messages, and not timed.
 | A `stat` that has measured commits its result | `ls -l` would write. It also cannot tell that a failed write will not land later. |
 | **Each writer reports its own reach and stamp with its close** | Chosen. The size is a maximum, so reports merge in any order. It adds no message and no commit. |
 
-## What it costs
+## What it gains and costs
+
+On 64 servers, a `stat` of a closed 8 MiB file took 4.4 CPU-ms on the servers, no more than that of a directory, where it had taken 33. That is one run, and includes the cheaper polls of the leader.
 
 One row for each file, and a few lookups for each inode that is reported. Closes are gathered for 100 ms, and a `stat` within that time still measures.
 
@@ -24,3 +26,5 @@ One row for each file, and a few lookups for each inode that is reported. Closes
 
 A file whose row was dropped is measured as before, until its next truncate. So is one from disk format 9, and one that was written under `stripeline run`, because the mount does not see whether a guest's writes succeeded.
 To make the row again, somebody must prove that no failed write can still land. That takes a fence, which restarts all writes to the file's groups.
+
+If every voter is put back by hand without its anchor, and the few servers that stored the stamp of a later open are all silent, the service shows the size from before that open. That lasts until one of them, or the opener, is heard.

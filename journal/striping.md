@@ -35,6 +35,14 @@ A rank stays with one group for a chunk, so smaller chunks mix the load faster. 
 The gain is about a point for each halving, which is within the noise of one run. An unaligned 1 MiB call makes
 1.125 records at 8 MiB, 1.25 at 4 and 1.5 at 2, and index work grows with records. 4 MiB is the compromise.
 
+### Large chunks
+
+Where the servers' CPU is the limit, the cut calls matter more: a prototype with 16 MiB chunks throughout took 11% less of it. So chunks after the first 256 are now four times as large, and an unaligned 1 MiB call there makes 1.06 records.
+The final layout was not timed by itself, nor on capped links.
+
+**What failed.** At first only 16 chunks were small. A checkpoint of 512 MiB then gave 17 servers from 88% to 108% of an even share, because its last run of large chunks was far from whole.
+Ranks that interleave 1 MiB calls beyond the first GiB still meet a quarter as many groups at a time as they did.
+
 ## Stripe unit
 
 One run each, on one machine, where 47,008-byte records are limited by its 8 cores.

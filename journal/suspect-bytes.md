@@ -32,6 +32,7 @@ At first `stat` gave the size that was left. `tar` and `rsync` read only that ma
 | **`stat` counts one more byte, and a read that runs past the end fails** | Chosen. Whoever trusts the size reads that byte. `rsync` also sees that the size differs from its older copy's. |
 
 A write at the size that is shown would leave a gap of one byte, so it fails too. `O_APPEND` writes at the end of what is left.
+A proxy names no epochs, so it refuses to give a suspect size, and its client then hears of the suspicion from the groups.
 
 At first a mount that buffered a file alone answered a read at the end from the size that it knew. Such a mount now reads a suspect file around its buffer.
 
