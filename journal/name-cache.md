@@ -33,3 +33,25 @@ The first design opened a cached file with no hold, and took one at a recall. It
 writes to a file that the mount might have open. After an election, that is every file.
 
 Spare holds keep the service's knowledge whole. Their price is that a mount which dies leaves up to 1,024 more files marked as abandoned, so files in buffered directories get none.
+
+## Figures
+
+Files a second, with 24 servers and 16 mounts on 8 cores of a busy virtual machine. Each cell is the range of three runs, made in turn with the others. The machine's load moved the same build by up to four times, so only large ratios mean anything.
+The new build also has [sizes in inodes](closed-sizes.md) and fewer polls, and what each gains alone was not measured. Its first run was before the last two fixes below. Only the mounts were given the flag.
+
+| | make | list | read | stat again | remove |
+|---|--:|--:|--:|--:|--:|
+| 16 mounts: `60e3e56` | 110 to 232 | 432 to 1,189 | 137 to 276 | 655 to 1,460 | 414 to 870 |
+| the cache | 117 to 325 | 500 to 1,599 | 153 to 464 | 681 to 1,869 | 346 to 798 |
+| with `--trust-clocks` | 299 to 445 | 7,462 to 13,764 | 1,010 to 1,121 | 6,238 to 28,176 | 817 to 1,934 |
+| one mount: `60e3e56` | 16 to 68 | 77 to 204 | 23 to 70 | 101 to 197 | 45 to 147 |
+| the cache | 24 to 83 | 98 to 243 | 31 to 100 | 106 to 254 | 65 to 153 |
+| with `--trust-clocks` | 52 to 142 | 1,219 to 3,853 | 185 to 318 | 4,012 to 10,907 | 120 to 291 |
+
+Without trusted clocks the cache gains little, and in one of the three runs it was twice as slow. A confirmation costs what a question did, and a path needs as many. The next thing to try is to confirm only at the mount's root when the caller's path is absolute,
+which needs a look at the caller, and care for bind mounts.
+
+## A job's start
+
+64 ranks on each of 64 mounts made 254,000 `stat`s and opens of 100 files, on the same 8 cores. The first build had not finished after 35 s, in three tries. Each rank committed its own open, and spare holds ran out before the next rank came.
+With one open for all of a node's ranks, and spare holds that last while it is busy, it took 8.7 s and 7.8 s. A million calls took 32 s. That build also has smaller futures: copying them had been 17% of the mount's time in a cached `stat`.
