@@ -34,3 +34,23 @@ None of those files could be buffered again, and every lock would wait for that 
 
 - A restore takes 9 s longer. With six or more servers silent it waits for an operator, and with seven that takes `--trust-clocks`.
 - If six seated servers are silent when the leader changes, locks can wait 16 s, and no file is buffered until they are back, rebuilt or removed.
+
+## What was measured
+
+TCP segments for one call through a mount, net of the idle rate, on 64 servers at 16+4. Each column is one run. 256 servers were not measured.
+
+| | before | with this change¹ | and the cache of names | the same, with `--trust-clocks` |
+|---|--:|--:|--:|--:|
+| `mkdir` | 259 | 83 | 123 | 44 |
+| `stat` of a directory | 145 | 65 | 49 | 0 |
+| create and close | 557 | 115 | 189 | 87 |
+| `stat` of an empty file | 281 | 46 | 56 | 0 |
+| open to write, and close | 975 | 134 | 190 | 114 |
+| unlink | 258 | 58 | 147 | 44 |
+
+¹ That build also kept a closed file's size in its inode. The first two columns are from a busy machine, where the idle rate is a large part of what was counted.
+
+The aim of 50 for a create is missed. With trusted clocks what is left is Raft: a create and its close are two commits, and each costs four messages for each of nine followers, because an empty append follows to tell of the commit.
+
+[names-without-polls.patch](names-without-polls.patch) lets that news wait 20 ms for the next entry, which should spare 18 messages a commit. It applies to `8cafd8bb`, and 172 simulator seeds passed with it.
+It is not merged, because the tests of `consensus` and `node` have not run with it and its gain has not been measured.
