@@ -61,3 +61,9 @@ Acknowledgements also say how far the file is known to reach. So in a shared fil
 - At m = 2 an offer needs every member. Beside a dead or slow one a write is staged, as before. To offer and confirm it took as many rounds, but kept the record undecided for both, and readers of busy bytes then waited 509 ms where 350 is allowed.
 - Where nodes overwrite one another within 10 s, an offer is declined, which costs a third round and the bytes twice. After each failure a writer stages twice as many records, up to 64, before it tries again.
 - If m members fail together, the next offer reaches only k, and reads of its bytes wait until one is back. That used to take a failure between a write's two rounds. Later writes are staged, because members that have failed must be primed again.
+
+## Not done
+
+- **Marks by range.** Each mark still carries its header, and takes a step of its own on each member. A throwaway that sent none saved a tenth of the servers' CPU, which bounds the gain.
+- **Scenes** for the rules above that have no switch. `OfferUnprimed` is caught by its stamp, and not by its epoch.
+- **What each change gains by itself.** The offers and the new sending came in one commit, and were not timed apart.
