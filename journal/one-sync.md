@@ -39,4 +39,7 @@ A batch's second block always begins with a copy of its header. With no header, 
 ## What checks it
 
 `engine/tests/engine/last_batch.rs` tries every case of the model on the real layout, and tears by sectors on simulated disks of both kinds. Half of the simulator's machines store data before length.
-No real power cut has been tried.
+
+A second reader ran six servers and a metadata node on one loop device, and shut its file system down under load without flushing the journal (`FS_IOC_SHUTDOWN`), 15 times each on XFS and on ext4's three data modes.
+All 1,345 writes that had returned read back right, and no node called itself damaged or old. But no log reported a torn batch, because such a cut loses only what the journal had not committed. So this checks the order of data
+and length, and not the stamps. No real power cut has been tried.
