@@ -31,8 +31,8 @@ use crate::{Error, Servers};
 
 /// How long a write waits before it asks again those that failed.
 pub(crate) const RETRY: Duration = Duration::from_millis(100);
-/// An offer waits at least this long for the member that would complete it, before it is confirmed instead.
-const HEDGE_MIN: Duration = Duration::from_millis(2);
+/// An offer waits this much longer for the member that would complete it, so that jitter alone does not have it confirmed.
+const HEDGE_MIN: Duration = Duration::from_millis(3);
 /// Only an outlier may use more than one part in this many of its budget. The rest lets it recover unskipped.
 const HEALTHY_SHARE: usize = 4;
 /// The longest that a complete write waits for its stragglers.
@@ -221,7 +221,9 @@ impl Sender {
                     seats.iter().for_each(|seat| round.probe(seat));
                     flight.step(|state| state.sending.ask_again(seats));
                 }
-                Some(News::MayConfirm) => confirm_at = flight.state.lock().overdue_at(),
+                Some(News::MayConfirm) => {
+                    confirm_at = flight.state.lock().overdue_at().map(|at| at + HEDGE_MIN)
+                }
                 None => {}
             }
             let hedge = async {
