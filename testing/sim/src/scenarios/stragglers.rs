@@ -231,10 +231,10 @@ fn what_one_more_loss_would_destroy_is_healed_first() {
     /// Far more than a seat asks for at once.
     const MANY: u64 = 1000;
     const FEW: u64 = 5;
-    let plan = |dice: &Dice| Plan { page: 1024, span: 1_100_000, ..Plan::quiet(dice, "2+3", 5) };
+    let plan = |dice: &Dice| Plan { page: 1024, span: 4_200_000, ..Plan::quiet(dice, "2+3", 5) };
     passes(2, plan, async |cluster, workload| {
         let (world, servers, mut worker) = (&cluster.world, servers(cluster), workload.worker(cluster).await);
-        let (chunk, behind) = (u64::from(cluster.plan.chunk), &servers[..2]);
+        let behind = &servers[..2];
         let options = OpenOptions {
             striping: Striping { unit: None, count: Some(1), ..Striping::default() },
             ..Default::default()
@@ -244,9 +244,13 @@ fn what_one_more_loss_would_destroy_is_healed_first() {
         // Two servers cannot heal. Each misses many records, and both miss the last few.
         let paths = || behind.iter().flat_map(|to| servers.iter().map(move |from| (from, to)));
         paths().for_each(|(from, to)| world.cut(from, to));
-        write_past(cluster, &behind[..1], worker.write(0, MANY * chunk)).await;
-        write_past(cluster, &behind[1..], worker.write(MANY * chunk, MANY * chunk)).await;
-        write_past(cluster, behind, worker.write(2 * MANY * chunk, FEW * chunk)).await;
+        let layout = worker.open.as_ref().expect("it is open").layout();
+        let [first, second, third] = [MANY, 2 * MANY, 2 * MANY + FEW].map(|chunks| {
+            layout.pieces(0..cluster.plan.span).nth(chunks as usize).expect("the span has it").in_file().start
+        });
+        write_past(cluster, &behind[..1], worker.write(0, first)).await;
+        write_past(cluster, &behind[1..], worker.write(first, second - first)).await;
+        write_past(cluster, behind, worker.write(second, third - second)).await;
         servers[4].kill();
         // Links have no limit here, so only their delay makes healing take time.
         world.set_latency(Latency { usual: 100, ..Latency::QUICK });
