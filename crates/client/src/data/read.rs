@@ -62,7 +62,7 @@ pub(crate) struct Coverage {
 /// How a read is made.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ReadOptions<'a> {
-    /// Only answers that come with this watch are used. If a member denies it, the read fails with [`Error::Denied`].
+    /// Every answer comes with this watch, or else its bytes are evicted from the cache.
     pub(crate) watch: Option<Watching<'a>>,
     /// Whether the file's last read met records that were shorter than a row of units, on average.
     pub(crate) expects_small_records: bool,

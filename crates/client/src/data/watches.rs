@@ -199,7 +199,21 @@ impl Watching<'_> {
         peer: &Arc<Peer>,
         lookup: Lookup,
     ) -> BoxFuture<'static, Reply<Lookup>> {
-        self.ask(servers, peer, |peer, watch| peer.gauged(WatchedLookup { lookup, watch }, Bytes::new()))
+        let (plain, cache, member) = (lookup.clone(), self.watch.cache.clone(), peer.clone());
+        let watched =
+            self.ask(servers, peer, |peer, watch| peer.gauged(WatchedLookup { lookup, watch }, Bytes::new()));
+        Box::pin(async move {
+            match watched.await {
+                // A denial counts as a recall. The reads that already wait still get their bytes, because to start over
+                // would make them wait for a silent member a second time.
+                Err(RpcError::Refused(Refusal::NoLease)) => {
+                    let in_file = |offset| plain.chunk + u64::from(offset);
+                    cache.evict(in_file(plain.range.start)..in_file(plain.range.end), Cause::Write).await;
+                    member.gauged(plain, Bytes::new()).await
+                }
+                reply => reply,
+            }
+        })
     }
 
     pub(crate) fn measure(
