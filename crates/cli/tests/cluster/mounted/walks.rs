@@ -159,3 +159,21 @@ fn one_buffer_that_holds_a_new_path_is_a_new_call() {
         assert_eq!(found.unwrap() & 0o777, round);
     }
 }
+
+#[test]
+fn a_moved_directory_lists_its_new_parent_on_the_mount_that_moved_it() {
+    let [here, _] = directories("new-parent");
+    let listed_parent = |path: &str| {
+        let mut entries =
+            rustix::fs::Dir::new(File::open(here.join(path)).unwrap()).unwrap().map(Result::unwrap);
+        entries.find(|entry| entry.file_name() == c"..").unwrap().ino()
+    };
+    ["old/child", "new"].iter().for_each(|path| fs::create_dir_all(here.join(path)).unwrap());
+    // A directory that has just been recalled is not cached, so it goes back and forth with pauses.
+    for (from, to) in [("old", "new"), ("new", "old")].repeat(3) {
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        assert_eq!(listed_parent(&format!("{from}/child")), here.join(from).metadata().unwrap().ino());
+        fs::rename(here.join(from).join("child"), here.join(to).join("child")).unwrap();
+        assert_eq!(listed_parent(&format!("{to}/child")), here.join(to).metadata().unwrap().ino());
+    }
+}

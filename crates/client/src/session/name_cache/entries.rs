@@ -209,6 +209,9 @@ impl Entries {
     fn change(&self, places: &[&Place], inode: Option<FileId>) -> Plan {
         let children =
             places.iter().filter_map(|place| self.directories.get(&place.parent)?.find(&place.name)?);
+        // A directory that moves gets a new "..", which no reply would correct in its listing. So that one is recalled.
+        let is_move = places.iter().any(|place| place.parent != places[0].parent);
+        let children = children.filter(|child| !(is_move && self.directories.contains_key(child)));
         Plan {
             wants: places
                 .iter()
