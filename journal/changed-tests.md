@@ -27,3 +27,20 @@ These are in `testing/sim`, `testing/simhost`, `crates/node/tests` and `meta/src
 | A lapsed opener's write fails after another node's open (`permits.rs`) | Sound: it follows the fence, and the test now demands directly that nobody buffers. |
 | `a_new_leader_holds_up_no_open_…` deletes its two files | Sound: it is for the check that nothing is left, and comes after the opens. |
 | Unit tests name the code that four or six servers used to get, and `watches.rs` moved into a module | No change. |
+
+## With one-round writes and the caches
+
+| change | verdict |
+|---|---|
+| `same_size.rs` and `dead_writers.rs` stage the write that they hold between its rounds | As strict for the two rounds. For an offer there is one new test, so most of those scenes have no twin for it. |
+| `doubts.rs` waits for firm holders | Sound: it stages the same doubt, by way of a confirmation. |
+| `requeues.rs` pauses two members of the file's first group | Sound: a fence now goes only there. |
+| `outage.rs` keeps a writer on the file whose `stat` must wait | Sound. Without one the call no longer waits. |
+| `voters.rs` sleeps out a cache's term after a restore | Sound for the election that it tests. That wait is a new cost of a restore. |
+| `stragglers.rs` counts chunks by the layout, and waits until the leader has every server's count | Sound: the numbers of records and the limits are the same. |
+| `permissions.rs` and the old kernel's `modes_hold` set a set-id bit from the writer's mount, or after its close | They follow the new refusal, and demand it. |
+| Three tests of the far size open a second writer first | Sound: a lone writer's size is no longer far. |
+| The promise check's `lapses` trusts its clocks, and `lapses-virtual` excuses overwrites made while the mount was away | The first is as strict. The second is weaker, by the case that [F1](bugs) proves undecidable, and 5 s more. |
+| E4's expected failure shortens files in place of emptying them | The old scene now passes, with four times the room. The new one is harsher. |
+
+The changes to the engine's tests of damage, tears and space, which follow the new index and the one sync, have had no second reading. Their author calls one weaker: a last batch whose second copy and parity have both rotted now leaves its server blank.

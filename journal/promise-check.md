@@ -34,3 +34,14 @@ These promises were broken then. [docs/AUDIT.md](../docs/AUDIT.md) has the runs 
 | P50 | broken: changes to names are undone, and one voter never mends |
 | P51 | broken (11 of 478) |
 | P52 | broken (22 of 426) |
+
+## With one-round writes, the new index and the caches
+
+Ten runs had the seed 116696, on a development build from just after those were merged, on a busy machine. The mounts did not trust their clocks, except in `lapses`.
+
+| runs | result |
+|---|---|
+| `losses`, `overwrites`, `writes`, `ways`, `requeued`, `mapped`, `posix`, `lapses`, `restores` | Every promise held. |
+| `all` | P19 broke in 1 of 600 kills: a process took 12.3 s to die in an `open`. That looks like D17, but was not traced. All else held. |
+
+The check has not been extended to shared mappings, gathered writes, widths or cached names under a term.
