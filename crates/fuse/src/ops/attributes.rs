@@ -10,6 +10,7 @@ use protocol::guest::Right;
 
 use crate::caller::last_request::{Caller, Step};
 use crate::kernel::inodes::file_of;
+use crate::kernel::pages::mappings::Truncate;
 use crate::kernel::size::rollbacks::Origin;
 use crate::kernel::size::state::Holder;
 use crate::volume::{Failure, Result, Volume};
@@ -91,7 +92,7 @@ impl Volume {
             Some(size) => self.origin_of_truncate(caller, node, size, announced).await?,
             None => Origin::Program,
         };
-        let _truncating = wanted.size.and_then(|_| self.begin_truncate(file_of(node)));
+        let truncating = wanted.size.and_then(|size| self.begin_truncate(file_of(node), size));
         let changed = match (truncated, origin) {
             (Some(file), Origin::Either(movers)) => {
                 self.clear_set_id_unless_root(caller, &file.handle).await?;
@@ -110,6 +111,7 @@ impl Volume {
             }
         };
         let mut attributes = changed.map_err(Failure::of_inode)?;
+        truncating.into_iter().for_each(Truncate::succeed);
         self.observe(&attributes);
         self.rights.note_set(node, &attributes);
         self.gate.rises.note_fall(node, attributes.size);

@@ -21,6 +21,7 @@ use crate::caller::syscall::can_trace_everyone;
 use crate::kernel::append::placement::Remainder;
 use crate::kernel::early_answers::SharedPosition;
 use crate::kernel::inodes::{Opened, file_of, node_of};
+use crate::kernel::pages::mappings::Truncate;
 use crate::kernel::size::state::KernelSize;
 use crate::ops::locks::announce_close;
 use crate::ops::lookup::Found;
@@ -215,8 +216,9 @@ impl Volume {
         let file = file_of(node);
         let open = || async {
             if has(flags, libc::O_TRUNC) {
-                let _truncating = self.begin_truncate(file);
-                Box::pin(client.open_truncated_for(file, access(flags))).await
+                let truncating = self.begin_truncate(file, 0);
+                let opened = Box::pin(client.open_truncated_for(file, access(flags))).await;
+                opened.inspect(|_| truncating.into_iter().for_each(Truncate::succeed))
             } else {
                 client.open_for(file, access(flags)).await
             }

@@ -511,3 +511,48 @@ fn without_the_gate_no_read_of_a_mapped_file_stops_at_an_old_end() {
         assert_eq!(rustix::fs::copy_file_range(&reader, Some(&mut (offset + 3)), &copy, None, 100), Ok(4));
     }
 }
+
+fn run_on_both(script: &str, paths: [std::path::PathBuf; 2]) -> bool {
+    Command::new("python3").args(["-c", script]).args(paths).status().unwrap().success()
+}
+
+#[test]
+fn a_mapping_follows_another_mounts_truncate_while_its_own_mount_truncates() {
+    let script = "
+import mmap, os, sys, threading, time
+here, there = (os.open(path, os.O_RDWR | os.O_CREAT) for path in sys.argv[1:])
+os.ftruncate(here, 4096)
+mapping = mmap.mmap(here, 4096)
+def keep_size():
+    while not stop.wait(0.003): os.ftruncate(here, 4096)
+for turn in range(20):
+    os.pwrite(there, b'X' * 4096, 0)
+    assert mapping[100]
+    stop, keeper = threading.Event(), threading.Thread(target=keep_size)
+    keeper.start(), time.sleep(turn / 1000), mapping[100]
+    os.ftruncate(there, 10)
+    stop.set(), keeper.join()
+    os.ftruncate(there, 4096)
+    assert os.fstat(here).st_size == 4096 and not mapping[100]";
+    assert!(run_on_both(script, on_both(&launch(&[]), "file")));
+}
+
+#[test]
+#[should_panic(expected = "D91: two mounts waited for each other's page")]
+fn known_bug_d91_two_mounts_that_have_dirtied_one_page_do_not_wait_for_each_other() {
+    let script = "
+import mmap, os, sys, time
+mappings = [mmap.mmap(os.open(path, os.O_RDWR), 2) for path in sys.argv[1:]]
+def seconds(byte):
+    mappings[0][0] = mappings[1][1] = byte
+    start = time.monotonic()
+    for mapping in mappings: mapping.flush()
+    return time.monotonic() - start
+sys.exit(any(seconds(byte) > 15 for byte in range(1, 11)))";
+    let cluster = launch(&[]);
+    let paths = on_both(&cluster, "file");
+    fs::write(&paths[0], [0, 0]).unwrap();
+    let is_prompt = run_on_both(script, paths.clone());
+    assert!(matches!(fs::read(&paths[0]).unwrap()[..], [first, second] if first == second && first > 0));
+    assert!(is_prompt, "D91: two mounts waited for each other's page");
+}

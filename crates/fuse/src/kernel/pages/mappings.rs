@@ -63,7 +63,7 @@ pub(crate) struct Mappings {
     pub(super) twin_file: OnceCell<Arc<TwinFile>>,
     nodes: Mutex<BTreeMap<(FileId, INodeNo), Mapped>>,
     /// See [`Volume::begin_truncate`].
-    truncates: Arc<Mutex<Vec<FileId>>>,
+    truncates: Arc<Mutex<Vec<(FileId, u64)>>>,
 }
 
 impl Mappings {
@@ -84,7 +84,7 @@ struct Pages {
     node: INodeNo,
     _row: Row,
     kernel: Option<Notifier>,
-    truncates: Arc<Mutex<Vec<FileId>>>,
+    truncates: Arc<Mutex<Vec<(FileId, u64)>>>,
     state: Mutex<State>,
     read_ended: Notify,
     lapsed: Notify,
@@ -129,7 +129,12 @@ pub(crate) struct Fault {
 }
 
 /// See [`Volume::begin_truncate`].
-pub(crate) struct Truncate<'a>(&'a Mappings, FileId);
+pub(crate) struct Truncate<'a> {
+    mappings: &'a Mappings,
+    file: FileId,
+    size: u64,
+    has_succeeded: bool,
+}
 
 impl Mappings {
     /// Whether the node has been read under a watch since it was opened.
@@ -233,12 +238,12 @@ impl Mappings {
 }
 
 impl Volume {
-    /// For a truncate of this mount's. If pages may be dirty, the file's cuts are left to the kernel until the
+    /// For a truncate of this mount's. If pages may be dirty, cuts at or beyond `size` are left to the kernel until the
     /// result is dropped. An eviction would write dirty pages back, which would wait for the truncate and then undo it.
-    pub(crate) fn begin_truncate(&self, file: FileId) -> Option<Truncate<'_>> {
+    pub(crate) fn begin_truncate(&self, file: FileId, size: u64) -> Option<Truncate<'_>> {
         self.may_be_stored_to(node_of(file)).then(|| {
-            self.mappings.truncates.lock().push(file);
-            Truncate(&self.mappings, file)
+            self.mappings.truncates.lock().push((file, size));
+            Truncate { mappings: &self.mappings, file, size, has_succeeded: false }
         })
     }
 
@@ -398,10 +403,21 @@ impl Volume {
     }
 }
 
+impl Truncate<'_> {
+    pub(crate) fn succeed(mut self) {
+        self.has_succeeded = true;
+    }
+}
+
 impl Drop for Truncate<'_> {
     fn drop(&mut self) {
-        let mut truncates = self.0.truncates.lock();
-        truncates.iter().position(|&file| file == self.1).map(|nth| truncates.swap_remove(nth));
+        let mut truncates = self.mappings.truncates.lock();
+        truncates.iter().position(|&it| it == (self.file, self.size)).map(|nth| truncates.swap_remove(nth));
+        drop(truncates);
+        // The kernel will cut nothing, but another node's cut may have been left to it.
+        if !self.has_succeeded {
+            drop(self.mappings.evict_written(self.file, self.size..u64::MAX));
+        }
     }
 }
 
@@ -490,7 +506,8 @@ impl Cache for Pages {
             Cause::Lapse => drop(follow()),
             Cause::Write | Cause::Truncation => {}
         }
-        if cause == Cause::Truncation && self.truncates.lock().contains(&file_of(self.node)) {
+        let covers = |&(file, size): &(FileId, u64)| file == file_of(self.node) && size <= range.start;
+        if cause == Cause::Truncation && self.truncates.lock().iter().any(covers) {
             return async {}.boxed();
         }
         let (page, date) = (rustix::param::page_size() as u64, self.state.lock().date);
