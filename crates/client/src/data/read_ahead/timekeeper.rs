@@ -34,7 +34,9 @@ const ANSWER_TIME_MAX: Duration = Duration::from_millis(500);
 pub(super) type Reading = Arc<[Clock]>;
 
 pub(super) struct Timekeeper {
+    client: Servers,
     group: GroupId,
+    seats: Vec<protocol::Seat>,
     ids: Vec<ServerId>,
     servers: Vec<Arc<Peer>>,
     /// The last reading, and when it was asked for.
@@ -55,7 +57,9 @@ impl Timekeeper {
         seats.rotate_left(first);
         let seats = seats.get(..read_quorum(code).max(2))?;
         Some(Self {
+            client: servers.clone(),
             group,
+            seats: seats.to_vec(),
             ids: seats.iter().map(|&seat| roster.group.member(seat).server).collect(),
             servers: seats.iter().map(|&seat| roster.peer(seat).clone()).collect(),
             latest: Mutex::default(),
@@ -75,7 +79,11 @@ impl Timekeeper {
 
     /// A reading that was taken during this call. Calls that wait together share one.
     pub(super) async fn now(&self) -> Option<Reading> {
-        timeout(ANSWER_TIME_MAX, self.after(self.begun.load(SeqCst))).await.ok()?
+        // A read at the servers goes around a silent member, so this must wait no longer for one.
+        if self.client.outliers(self.group).iter().any(|seat| self.seats.contains(&seat)) {
+            return None;
+        }
+        timeout(self.client.hedge().min(ANSWER_TIME_MAX), self.after(self.begun.load(SeqCst))).await.ok()?
     }
 
     async fn after(&self, too_early: u64) -> Option<Reading> {
