@@ -29,6 +29,37 @@ Only the first was built. The others were rejected by reasoning.
 | LZ4 for pages | The size of a page is known only afterwards, so pages cannot be filled exactly. A match costs three bytes, and most equal runs here are not much longer. |
 | Parity over fixed groups of pages, updated in place | A crash leaves it stale, and a rotten free page poisons it. |
 
+## Measurements
+
+`store/src/shard/measure.rs` stores and marks the records of checkpoints of 512 ranks in unaligned 1 MiB calls at 16+4, on a real disk with no network. Fragments are cut to 64 bytes, which saves perhaps 3 bytes in each file.
+One run, in a release build without link-time optimisation, on a busy machine. Each start follows a clean stop, with the files in the kernel's cache.
+
+| fragments | CPU for each | bytes for each, in each of the two files | peak memory | a start takes | and reads |
+|--:|--:|--:|--:|--:|--:|
+| 5 million | 32.8 µs | 75 | 226 MiB | 68 ms | 0.6 MiB |
+| 10 million | 33.2 µs | 75 | 228 MiB | 65 ms | 1.1 MiB |
+| 15 million | 32.4 µs | 75 | 228 MiB | 122 ms | 1.4 MiB |
+| 20 million | 33.4 µs | 75 | 232 MiB | 87 ms | 1.4 MiB |
+
+Interleaved calls of 47,008 bytes take 30 µs and 67 bytes in each file, at a million fragments. What a start reads stops growing at 256 segments.
+
+By extrapolation, 30 TB are 570 million fragments and twice 40 GiB of index. A start reads as little, but lists a directory of 450,000 segments about ten times, which will take seconds. The cache stays at 128 MiB.
+
+Two goals were missed:
+
+- **Both files together take 150 bytes for a fragment,** where the goal was 100 and the old files took about 1,000. A fragment still has three rows, for its record, its mark and its blob, and a share of its chunk's.
+- **A fragment still takes some 25 table operations,** where the goal was one. In a profile, changes to the memtable take 30% of the CPU, checkpoints 24%, and reads of rows 15%. Fewer operations need typed entries in the log, which
+  the store's own rules would replay. That was not built.
+
+| tried by itself, at a million fragments | slabs | interleaved |
+|---|--:|--:|
+| as above | 32.5 µs | 30.4 µs |
+| [a hash table of recent rows](index-hot-rows.patch) before the memtables, and cheaper copies of keys | 33.6 µs | 28.0 µs |
+
+So the repeated reads of one row, which make up most of the count, cost little. Only the copies of keys were kept.
+
+A write or a lookup first brings its file's, its chunk's and its records' nodes into memory, outside the server's locks (`engine/src/prefetch.rs`). Its gain was not measured. Sizes, cuts, marks, background work and voters still read a missing node under the lock.
+
 ## What we got wrong
 
 - We first held no room for the index at all, and shrank it only when its rows had. But the files grow by every checkpoint while a backup pins a snapshot, and a voter's small disk filled with free pages that the log could not use.

@@ -64,3 +64,9 @@ mount cannot see its caller. So the command polls, and a job that is not polled 
 
 To delete the groups' rows would break restores: a server that reports an unknown group begins a new era, and stamps count groups. To free the shards on the leader's word would destroy files that a restored service does not know of.
 So the rows and the empty shards stay, and the groups only leave every list.
+
+## With the new index
+
+The [new index](index.md) and [one sync](one-sync.md) changed the files themselves. So rows are no longer rewritten where they lie, behind a cursor. `engine/src/upgrade/format9` reads the old tables and the old log, and the migration writes a new index beside them and renames it.
+A crash starts it again, which is simpler than a cursor, and leaves the directory to the old build until the very end. On a server, the new files take about a sixth of the room of the old ones.
+The old index is read five times in all, so this one start of a full server is slow. That was not timed.

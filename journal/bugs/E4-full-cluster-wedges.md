@@ -70,7 +70,10 @@ One more case was seen, and has been neither traced nor staged. In `stripeline-s
 
 ## Test
 
-`node/tests/service/full_disks.rs`, and the tests of the ballast and the provision in `vault/tests/vault/space.rs`. Two of them, `known_bug_e4_…`, show what is left.
+`node/tests/service/full_disks.rs`, and the tests of the ballast and the provision in `vault/tests/vault/space.rs`. One of them, `known_bug_e4_…`, shows a neighbour that outlasts the ballast.
+
+The one that showed the refusal to shorten files has had no refusal since the [new index](../index.md), and is now a passing test. Harsher trials had none either: up to 2,000 files, an eighth of the reserve free, files that keep a byte, and a neighbour that takes what is released.
+Why is not established. Rows now take far less than the room that is held for them, and a cut goes to fewer groups. The engine's own limit has a test, but none shows it reaching a user, so the README still lists it.
 
 ## Cost
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use host::{Access, BLOCK, Host};
 use simhost::{Latency, Node, Stop};
-use stripeline_engine::{Blob, Engine, Error, Options};
+use stripeline_engine::{Blob, Engine, Error, Growth, Options};
 
 use crate::machine::{DIRECTORY, allocated, commit, disk, open, open_with, settle, simulate, while_running};
 use crate::model::{ROWS, noise};
@@ -472,5 +472,27 @@ fn an_engine_that_fills_its_own_disk_provides_about_a_64th_of_it_and_keeps_that_
         engine.lock().delete(ROWS, &0);
         settle().await;
         assert!(allocated(&node, "ballast") < DISK_BYTES / 256);
+    });
+}
+
+#[test]
+fn a_full_disk_refuses_even_the_last_kind_of_rows_before_it_stops_the_engine() {
+    simulate(0, async |node| {
+        let engine = open(&node).await.unwrap();
+        engine.lock().provide_for(u64::MAX);
+        let blobs = fill(&engine, 150).await;
+        settle().await;
+        let mut rows = 0;
+        while engine.lock().has_room(Growth::Last) {
+            assert!(rows < 5000, "rows are never refused");
+            node.set_capacity(node.used() + Options::tiny().reserve_bytes / 8);
+            (rows..rows + 10).for_each(|key| engine.lock().put(ROWS, &key, &noise(key.into(), 100)));
+            rows += 10;
+            settle().await;
+        }
+        assert!(rows > 100, "only {rows} rows were taken");
+        blobs.iter().for_each(|&blob| engine.lock().free_blob(blob));
+        settle().await;
+        assert_eq!(fill(&engine, 20).await.len(), 20);
     });
 }

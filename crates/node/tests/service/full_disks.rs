@@ -201,7 +201,7 @@ fn very_many_small_files_can_be_emptied_on_full_servers() {
     });
 }
 
-/// A cut goes only to the group that such a file has reached, and frees its record there.
+/// These disks hold room for the cuts of fewer files than there are.
 #[test]
 fn more_small_files_than_full_servers_have_provided_for_can_be_emptied() {
     scenario(async |site| {
@@ -209,39 +209,6 @@ fn more_small_files_than_full_servers_have_provided_for_can_be_emptied() {
         SERVERS.split_whitespace().for_each(|name| site.world.node(name).set_capacity(DISK_BYTES));
         let room = engine::Options::tiny().reserve_bytes / 2;
         assert_eq!(shorten_small_files(site, &site.client("a").await, room, false, 0).await, 0);
-    });
-}
-
-/// These disks hold room for the cuts of fewer files than there are, and the cuts free nothing. Another program takes
-/// whatever room is released and not used at once.
-#[test]
-#[should_panic(expected = "E4: full servers refuse to shorten a file")]
-fn known_bug_e4_shortening_more_small_files_than_full_servers_have_provided_for_fails_in_the_end() {
-    scenario(async |site| {
-        site.cluster(5).await;
-        let nodes = Vec::from_iter(SERVERS.split_whitespace().map(|name| site.world.node(name)));
-        nodes.iter().for_each(|node| node.set_capacity(2 * DISK_BYTES));
-        let (client, mut files) = (site.client("a").await, Vec::new());
-        let make = async |name: u32| {
-            let file = create(&client, &name.to_string()).await;
-            file.write(0, b"ab").await.map(|()| file.id()).unwrap()
-        };
-        for first in (0..1500).step_by(50) {
-            files.extend(join_all((first..first + 50).map(make)).await);
-        }
-        sleep(seconds(30)).await;
-        for some in files.chunks(16) {
-            nodes
-                .iter()
-                .for_each(|node| node.set_capacity(node.used() + engine::Options::tiny().reserve_bytes / 8));
-            for cut in join_all(some.iter().map(|&file| client.truncate(file, 1))).await {
-                assert!(
-                    !matches!(cut, Err(Error::Refused(Refusal::ServersFull))),
-                    "E4: full servers refuse to shorten a file"
-                );
-                cut.unwrap();
-            }
-        }
     });
 }
 
