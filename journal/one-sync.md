@@ -42,6 +42,7 @@ A batch's second block always begins with a copy of its header. With no header, 
 
 A second reader ran six servers and a metadata node on one loop device, and shut its file system down under load without flushing the journal (`FS_IOC_SHUTDOWN`), 15 times each on XFS and on ext4's three data modes.
 All 1,345 writes that had returned read back right, and no node called itself damaged or old. But no log reported a torn batch, because such a cut loses only what the journal had not committed. So this checks the order of data
-and length, and not the stamps. No real power cut has been tried.
+and length, and not the stamps.
+
 On loop devices with XFS and with journaled ext4, a server synced its log 229 and 308 times for 300 writes of mixed sizes, and its receipts never. On each, six servers were then stopped under load four times, and started from a copy of the device.
 Every write that had returned was read back. None of those copies had a torn batch, and no real power cut has been tried.

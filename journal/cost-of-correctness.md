@@ -1,0 +1,21 @@
+# What the fixes up to disk format 9 cost
+
+Each cause is a file in [bugs](bugs). The script is in the history.
+
+The speeds are from `bench/costs.py`, at `f579b4d` and `f5ac3c4`: 64 servers at 16+4, four mounts and 64 ranks, all on one machine of 32 cores that ran nothing else.
+Each is the median of three runs in turn, with the range in brackets. Neither build had link-time optimisation. The causes are inferred, not measured one by one.
+The whole benchmark takes 3.0 times the CPU.
+
+| | before | after | cause |
+|---|--:|--:|---|
+| Checkpoint in 1 MiB calls, MiB/s | 1,281 (1,198 to 1,422) | **822** (785 to 903) | A10, E6, D4 |
+| Its restart | 1,696 (1,616 to 1,774) | 1,678 (1,620 to 1,789) | K2, D13 |
+| The same calls over existing bytes | 789 (424 to 1,078) | 421 (398 to 451) | L4, E6 |
+| Checkpoint in buffered 8 KiB calls, now with `--disjoint` | 1,113 (974 to 1,136) | **353** (326 to 368) | D4 |
+| Its restart in 8 KiB calls | 859 (764 to 907) | **127** (84 to 166) | K2, D13 |
+| One rank that reads in 8 KiB calls | 166 (143 to 186) | **12** (11 to 13) | K2, D13 |
+| One preloaded rank that extends a file | 844 (777 to 884) | **227** (198 to 238) | D8, A10, E6 |
+| 512 opens of one file with `O_TRUNC`, ms | 811 (670 to 816) | 912 (869 to 1,329) | L1 |
+| One truncate, ms | 102 (97 to 157) | 208 (190 to 290) | L1 |
+| One `mkdir`, ms | 4.1 (3.8 to 5.0) | 7.7 (7.6 to 8.5) | M6, M10, E6 |
+| One `stat` of a directory, ms | 1.1 (1.0 to 1.1) | **3.4** (3.4 to 4.2) | M6, M10, D71 |
