@@ -45,3 +45,5 @@ Ten runs had the seed 116696, on a development build from just after those were 
 | `all` | P19 broke in 1 of 600 kills: a process took 12.3 s to die in an `open`. That looks like D17, but was not traced. All else held. |
 
 The check has not been extended to shared mappings, gathered writes, widths or cached names under a term.
+
+After the last fixes, `ways`, `requeued`, `mapped`, `posix`, `lapses` and `late` ran on another new seed, 225048. Every promise held.
