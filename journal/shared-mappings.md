@@ -33,6 +33,18 @@ The last row is why the flag stays. It suits a job whose nodes all map one file,
 
 Surplus twins were first evicted in the background. Faults outran that, and a file of 1,300 MiB had 1,299 slots. A fault now waits for the eviction, and the same run has 1,024.
 
+## A mapping beside two truncates
+
+During its own truncate, a mount acknowledged every cut at or beyond that size and left the pages to the kernel. So another node's truncate could return while this node's mapping still showed the bytes.
+That was found by reading, and a test then showed it in its second round.
+
+| option | verdict |
+|---|---|
+| Skip only the mount's own cut | Callers that want one length share a cut, so its own can be another's too. |
+| Evict as usual | The kernel writes no page back during an `ftruncate`. A dirty page would hold up the cut, which holds up the `ftruncate`, for 22 s. |
+| Count a page as gone once an eviction sleeps on it, as the watchdog does | A store that waits for a write-back holds the page's lock, and maps the page before the eviction wakes. |
+| **Evict before the truncate, and hold faults until it ends** (`fuse/src/kernel/pages/truncates.rs`) | Kept. No page can be dirty, so no notice needs an exception. Dirty pages beyond the new end are now written before they are cut off. |
+
 ## What is left
 
 - A private mapping pays for twins too, if the file is open with `O_RDWR` on that node.

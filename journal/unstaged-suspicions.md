@@ -2,6 +2,5 @@
 
 Each was found by reading. Each needs a scene, and then a fix or a proof.
 
-- **A mapping beside two truncates.** During a mount's own truncate, it acknowledges another node's cut at or beyond that size before the pages are gone (`fuse/src/kernel/pages/mappings.rs`). They go when its own call ends.
 - **A closed file's size after an unnoticed restore.** All voters are put back by hand without their anchors, while the seven servers that know of a later open, and its client, are silent. The inode's size is then old. Before [widths and cached sizes](../ARCHITECTURE.md#size-truncate-delete), the size was measured.
 - **A copy beside frozen members.** At a code with k ≤ m + 1, such as 5+4, a frozen server whose copy runs, together with m more frozen members, may serve old bytes.

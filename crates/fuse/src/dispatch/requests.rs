@@ -338,7 +338,7 @@ impl Filesystem for Dispatcher {
         let unbuffered = if self.volume.may_buffer.load(Ordering::Relaxed) { 0 } else { libc::O_DSYNC };
         let open_flags = OpenFlags(open_flags.0 | unbuffered);
         let (length, offset_is) = (bytes.len(), Offset::Chosen);
-        let write = |file| Write { caller, file, offset, length, write_flags, open_flags, offset_is, placement };
+        let write = |file| Write { caller, file, offset, length, write_flags, open_flags, offset_is, placement, seen: None };
         match self.volume.files.get(file) {
             Ok(file) => self.answer_write(("write", node, request), reply, write(file), bytes),
             Err(Failure(errno)) => reply.error(errno),

@@ -179,6 +179,7 @@ impl Dispatcher {
             return;
         }
         write.placement = placement;
+        write.seen = (placement == Placement::Undecided).then(Arc::default);
         match self.volume.try_buffer(&write, bytes) {
             Ok(false) => {}
             Ok(true) => return conclude(Ok(())),

@@ -76,6 +76,18 @@ impl SharedPosition {
     }
 }
 
+impl HeldCalls {
+    fn has(&self, thread: Thread) -> bool {
+        self.0.lock().contains_key(&thread)
+    }
+}
+
+impl HeldCall {
+    fn new(position: Option<SharedPosition>) -> Self {
+        Self { pieces: Vec::new(), stored: None, room: Arc::new(Semaphore::new(PIECES_AHEAD)), position }
+    }
+}
+
 impl Drop for HeldCall {
     fn drop(&mut self) {
         self.position.iter().for_each(|position| *position.0.lock() = None);
@@ -84,7 +96,7 @@ impl Drop for HeldCall {
 
 impl Volume {
     /// Whether this write keeps others waiting for the inode's lock. Pages would show its bytes too soon, as zeros.
-    fn holds_others_up(&self, write: &Write, is_slow: bool) -> bool {
+    async fn holds_others_up(&self, write: &Write, is_slow: bool) -> bool {
         let node = write.file.node();
         let is_in_the_way = match is_slow {
             true => self.recent_users.are_several(SHARED_FOR),
@@ -94,10 +106,18 @@ impl Volume {
                     == Some(true)
             }
         };
-        let is_plain =
-            write.placement == Placement::AtOffset && !write.is_of_mapped_pages() && !write.may_buffer();
-        is_plain && is_in_the_way && !self.padding.may_have_pages(node)
-            || write.caller.thread.is_some_and(|thread| self.held_calls.0.lock().contains_key(&thread))
+        let is_plain = async {
+            write.placement == Placement::AtOffset
+                || write.placement == Placement::Undecided
+                    && Box::pin(write.call())
+                        .await
+                        .is_ok_and(|call| write.placement_by(call) == Placement::AtOffset)
+        };
+        is_in_the_way
+            && !write.is_of_mapped_pages()
+            && !write.may_buffer()
+            && !self.padding.may_have_pages(node)
+            && is_plain.await
     }
 
     /// Calls `answer` when `store` has ended, or sooner if that frees others and the caller can be held.
@@ -111,47 +131,48 @@ impl Volume {
             return answer(Err(errno));
         }
         let (mut store, mut is_slow) = (pin!(store), false);
-        while !self.holds_others_up(&write, is_slow) {
+        let thread = loop {
+            if let Some(thread) = write.caller.thread
+                && (self.held_calls.has(thread)
+                    || self.holds_others_up(&write, is_slow).await
+                        && Box::pin(self.hold_writer(&write, thread)).await)
+            {
+                break thread;
+            }
             if let Ok(outcome) = timeout(SLOW, &mut store).await {
                 drop(write);
                 return answer(outcome);
             }
             is_slow = true;
-        }
-        Box::pin(self.answer_early(write, store, answer)).await
+        };
+        Box::pin(self.answer_early((write, thread), store, answer)).await
+    }
+
+    /// Returns false if the caller cannot be held.
+    async fn hold_writer(&self, write: &Write, thread: Thread) -> bool {
+        let calls = self.held_calls.clone();
+        let finish = move |stopped: Option<&Stopped>| {
+            let call = calls.0.lock().remove(&thread);
+            stopped.zip(call).map_or(Ok(()), |(stopped, call)| finish(stopped, call))
+        };
+        let held = self.hold((&write.caller, &write.file), Call::is_64_bit_write, true, finish).await;
+        let Some(call) = held else { return false };
+        let position = call.writes_at_position().then(|| write.file.position.clone());
+        position.iter().for_each(|position| *position.0.lock() = Some((thread, false)));
+        self.held_calls.0.lock().insert(thread, HeldCall::new(position));
+        true
     }
 
     async fn answer_early(
         &self,
-        write: Write,
+        (write, thread): (Write, Thread),
         store: impl Future<Output = Outcome>,
         answer: impl FnOnce(Outcome),
     ) {
-        let Some(thread) = write.caller.thread else { return answer(store.await) };
-        let (calls, mut position) = (self.held_calls.clone(), None);
-        if !calls.0.lock().contains_key(&thread) {
-            let finish = move |stopped: Option<&Stopped>| {
-                let call = calls.0.lock().remove(&thread);
-                stopped.zip(call).map_or(Ok(()), |(stopped, call)| finish(stopped, call))
-            };
-            let Some(call) =
-                self.hold((&write.caller, &write.file), Call::is_64_bit_write, true, finish).await
-            else {
-                return answer(store.await);
-            };
-            position = call.writes_at_position().then(|| write.file.position.clone());
-            position.iter().for_each(|position| *position.0.lock() = Some((thread, false)));
-        }
         let ((report, reported), (pass_on, stored)) = (mpsc::channel(), oneshot::channel());
         let (earlier, room) = {
             let mut calls = self.held_calls.0.lock();
-            let new = || HeldCall {
-                pieces: Vec::new(),
-                stored: None,
-                room: Arc::new(Semaphore::new(PIECES_AHEAD)),
-                position,
-            };
-            let call = calls.entry(thread).or_insert_with(new);
+            let call = calls.entry(thread).or_insert_with(|| HeldCall::new(None));
             call.pieces.push((write.length as u64, reported));
             (call.stored.replace(stored), call.room.clone())
         };

@@ -12,6 +12,7 @@ use protocol::FileId;
 use tokio::sync::OnceCell;
 
 use crate::kernel::file_leases::Mirror;
+use crate::kernel::pages::truncates::Truncates;
 use crate::kernel::size::state::KernelSize;
 
 /// The file that a kernel inode stands for. Only the mount's hidden nodes have higher bits.
@@ -28,6 +29,7 @@ pub(crate) fn node_of(file: FileId) -> INodeNo {
 pub(crate) struct Inode {
     pub opens: usize,
     pub size: KernelSize,
+    pub truncates: Truncates,
     /// What its create has given, until the kernel asks at the end of that call.
     pub as_created: Option<Box<client::namespace::Attributes>>,
     pub mirror: Option<Arc<OnceCell<Mirror>>>,

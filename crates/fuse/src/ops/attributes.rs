@@ -10,7 +10,6 @@ use protocol::guest::Right;
 
 use crate::caller::last_request::{Caller, Step};
 use crate::kernel::inodes::file_of;
-use crate::kernel::pages::mappings::Truncate;
 use crate::kernel::size::rollbacks::Origin;
 use crate::kernel::size::state::Holder;
 use crate::volume::{Failure, Result, Volume};
@@ -85,6 +84,7 @@ impl Volume {
         wanted: SetAttr,
         handle: Option<FileHandle>,
     ) -> Result<Attributes> {
+        let _truncate = self.continue_truncate(node).filter(|_| wanted.size.is_some());
         let truncated = wanted.size.and(handle).map(|handle| self.files.get(handle)).transpose()?;
         self.turns.end(node);
         let announced = self.announcements.withdraw(node);
@@ -92,7 +92,6 @@ impl Volume {
             Some(size) => self.origin_of_truncate(caller, node, size, announced).await?,
             None => Origin::Program,
         };
-        let truncating = wanted.size.and_then(|size| self.begin_truncate(file_of(node), size));
         let changed = match (truncated, origin) {
             (Some(file), Origin::Either(movers)) => {
                 self.clear_set_id_unless_root(caller, &file.handle).await?;
@@ -111,7 +110,6 @@ impl Volume {
             }
         };
         let mut attributes = changed.map_err(Failure::of_inode)?;
-        truncating.into_iter().for_each(Truncate::succeed);
         self.observe(&attributes);
         self.rights.note_set(node, &attributes);
         self.gate.rises.note_fall(node, attributes.size);

@@ -9,8 +9,10 @@ use fuser::{Errno, FallocateFlags, FileHandle, OpenFlags, WriteFlags};
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use host::Charge;
+use tokio::sync::OnceCell;
 
 use crate::caller::last_request::{Caller, Step};
+use crate::caller::syscall::Call;
 use crate::kernel::append::placement::{Intent, Placement};
 use crate::kernel::pages::mappings::Fault;
 use crate::kernel::size::far::file_size_limit;
@@ -31,6 +33,8 @@ pub(crate) struct Write {
     pub open_flags: OpenFlags,
     pub offset_is: Offset,
     pub placement: Placement,
+    /// See [`Self::call`].
+    pub seen: Option<Arc<OnceCell<Option<Call>>>>,
 }
 
 impl Write {

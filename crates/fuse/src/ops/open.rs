@@ -21,7 +21,6 @@ use crate::caller::syscall::can_trace_everyone;
 use crate::kernel::append::placement::Remainder;
 use crate::kernel::early_answers::SharedPosition;
 use crate::kernel::inodes::{Opened, file_of, node_of};
-use crate::kernel::pages::mappings::Truncate;
 use crate::kernel::size::state::KernelSize;
 use crate::ops::locks::announce_close;
 use crate::ops::lookup::Found;
@@ -214,17 +213,18 @@ impl Volume {
         let inode = self.inodes.open(node, flags.acc_mode() != OpenAccMode::O_RDONLY);
         let client = self.client_for(caller);
         let file = file_of(node);
+        let truncate = has(flags, libc::O_TRUNC).then(|| Box::pin(self.begin_truncate(node)));
+        let truncate = OptionFuture::from(truncate).await.transpose()?;
         let open = || async {
             if has(flags, libc::O_TRUNC) {
-                let truncating = self.begin_truncate(file, 0);
-                let opened = Box::pin(client.open_truncated_for(file, access(flags))).await;
-                opened.inspect(|_| truncating.into_iter().for_each(Truncate::succeed))
+                Box::pin(client.open_truncated_for(file, access(flags))).await
             } else {
                 client.open_for(file, access(flags)).await
             }
         };
         let run = OptionFuture::from((access(flags) == Access::EXECUTE).then(|| Box::pin(client.run(file))));
         let opened = futures::try_join!(client.despite_late_closes(open), run.map(Option::transpose));
+        drop(truncate);
         let (handle, running) = opened.map_err(Failure::of_inode)?;
         if running.is_some() {
             self.end_mirror(node).await.map_err(unreached)?;

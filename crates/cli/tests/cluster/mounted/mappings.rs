@@ -537,6 +537,31 @@ for turn in range(20):
     assert!(run_on_both(script, on_both(&launch(&[]), "file")));
 }
 
+/// Whichever of the two goes first, the other mount's may return while this mount's is still under way. In the later
+/// rounds a process keeps the page dirty, and the kernel writes no page back during a truncate.
+#[test]
+fn a_mapping_follows_another_mounts_truncate_that_overtakes_its_own_mounts_deeper_one() {
+    let script = "
+import mmap, os, sys, threading
+here, there = (os.open(path, os.O_RDWR | os.O_CREAT) for path in sys.argv[1:])
+os.ftruncate(here, 4096)
+mapping, flags = mmap.mmap(here, 4096), mmap.mmap(-1, 1)
+for turn in range(60):
+    os.pwrite(there, b'X' * 4096, 0)
+    assert os.fstat(here).st_size == 4096 and mapping[100]
+    flags[0] = turn >= 40
+    if not (storer := os.fork()):
+        while flags[0]: mapping[0] = turn
+        os._exit(0)
+    own = threading.Timer(turn % 10 / 2000, os.ftruncate, [here, 10])
+    own.start(), os.ftruncate(there, 10 + turn % 2 * 10)
+    seen = mapping[100]
+    own.join()
+    flags[0] = 0
+    assert os.waitpid(storer, 0)[1] == 0 and not seen, turn";
+    assert!(run_on_both(script, on_both(&launch(&[]), "file")));
+}
+
 #[test]
 #[should_panic(expected = "D91: two mounts waited for each other's page")]
 fn known_bug_d91_two_mounts_that_have_dirtied_one_page_do_not_wait_for_each_other() {

@@ -166,6 +166,27 @@ impl Write {
         *self.file.remainder.0.lock() = (!offsets.is_empty()).then_some(Pieces { thread, call, offsets });
     }
 
+    /// The system call behind the write. An undecided write is looked at once, because it may then be answered early.
+    pub(crate) async fn call(&self) -> Result<Option<Call>> {
+        self.seen.clone().unwrap_or_default().get_or_try_init(|| Call::of(&self.caller)).await.copied()
+    }
+
+    pub(crate) fn placement_by(&self, call: Option<Call>) -> Placement {
+        let has_append_flag = self.has_append_flag();
+        match call.and_then(Asked::by) {
+            _ if call.is_some_and(|call| call.number == libc::SYS_io_submit) => Placement::Undecided,
+            _ if self.offset_is == Offset::Far && !has_append_flag => Placement::Undecided,
+            None if !has_append_flag && call.is_some_and(|call| call.is_copy()) => Placement::AtOffset,
+            None => Placement::Undecided,
+            Some(asked) if asked.appends(has_append_flag) != has_append_flag => Placement::Undecided,
+            Some(_) if !has_append_flag => Placement::AtOffset,
+            Some(Asked { memory: Memory::Whole(span), .. }) if span.length == self.length as u64 => {
+                Placement::AtEnd
+            }
+            Some(_) => Placement::Undecided,
+        }
+    }
+
     fn has_append_flag(&self) -> bool {
         has(self.open_flags, libc::O_APPEND)
     }
@@ -185,20 +206,7 @@ impl Volume {
         if write.offset_is == Offset::Chosen && !write.has_append_flag() && !self.turns.expects(write) {
             return Placement::AtOffset;
         }
-        let Some(call) = Call::at_once(&write.caller) else { return Placement::Undecided };
-        let has_append_flag = write.has_append_flag();
-        match call.and_then(Asked::by) {
-            _ if call.is_some_and(|call| call.number == libc::SYS_io_submit) => Placement::Undecided,
-            _ if write.offset_is == Offset::Far && !has_append_flag => Placement::Undecided,
-            None if !has_append_flag && call.is_some_and(|call| call.is_copy()) => Placement::AtOffset,
-            None => Placement::Undecided,
-            Some(asked) if asked.appends(has_append_flag) != has_append_flag => Placement::Undecided,
-            Some(_) if !has_append_flag => Placement::AtOffset,
-            Some(Asked { memory: Memory::Whole(span), .. }) if span.length == write.length as u64 => {
-                Placement::AtEnd
-            }
-            Some(_) => Placement::Undecided,
-        }
+        Call::at_once(&write.caller).map_or(Placement::Undecided, |call| write.placement_by(call))
     }
 
     /// Takes the longer look.
@@ -208,7 +216,7 @@ impl Volume {
             Placement::AtEnd => return Ok(Intent::Append(Append::whole(bytes))),
             Placement::Undecided => {}
         }
-        let (Some(thread), Some(call)) = (write.caller.thread, Call::of(&write.caller).await?) else {
+        let (Some(thread), Some(call)) = (write.caller.thread, write.call().await?) else {
             return self.intent_of_unseen(write, bytes).await;
         };
         if [libc::SYS_io_submit, libc::SYS_io_uring_enter].contains(&call.number) {

@@ -40,7 +40,7 @@ use crate::caller::blocking_pool;
 use crate::caller::blocking_pool::JOB_TIMEOUT;
 use crate::caller::descriptors::DISPLACED;
 use crate::caller::last_request::{Caller, Thread};
-use crate::kernel::inodes::{file_of, node_of};
+use crate::kernel::inodes::file_of;
 use crate::ops::open::OpenFile;
 use crate::volume::{Result, Volume};
 use crate::watchdog::ledger::{LEDGER, Row, Use};
@@ -62,14 +62,12 @@ pub(crate) struct Mappings {
     watcher: Watcher,
     pub(super) twin_file: OnceCell<Arc<TwinFile>>,
     nodes: Mutex<BTreeMap<(FileId, INodeNo), Mapped>>,
-    /// See [`Volume::begin_truncate`].
-    truncates: Arc<Mutex<Vec<(FileId, u64)>>>,
 }
 
 impl Mappings {
     pub(crate) fn new(watcher: Watcher) -> Self {
         watcher.set_backstop(|session, end| LEDGER.set_end(session.0, end));
-        Self { watcher, twin_file: OnceCell::new(), nodes: Mutex::default(), truncates: Arc::default() }
+        Self { watcher, twin_file: OnceCell::new(), nodes: Mutex::default() }
     }
 }
 
@@ -84,7 +82,6 @@ struct Pages {
     node: INodeNo,
     _row: Row,
     kernel: Option<Notifier>,
-    truncates: Arc<Mutex<Vec<(FileId, u64)>>>,
     state: Mutex<State>,
     read_ended: Notify,
     lapsed: Notify,
@@ -128,14 +125,6 @@ pub(crate) struct Fault {
     date: u64,
 }
 
-/// See [`Volume::begin_truncate`].
-pub(crate) struct Truncate<'a> {
-    mappings: &'a Mappings,
-    file: FileId,
-    size: u64,
-    has_succeeded: bool,
-}
-
 impl Mappings {
     /// Whether the node has been read under a watch since it was opened.
     pub(crate) fn has(&self, node: INodeNo) -> bool {
@@ -152,12 +141,10 @@ impl Mappings {
         let mut nodes = self.nodes.lock();
         let mapped = nodes.entry((file_of(node), node)).or_insert_with(|| {
             let (state, read_ended, lapsed, turn, settling, lowering) = Default::default();
-            let (kernel, truncates) = (kernel.cloned(), self.truncates.clone());
             let pages = Arc::new(Pages {
                 node,
                 _row: LEDGER.list(node.0, Use::Leased),
-                kernel,
-                truncates,
+                kernel: kernel.cloned(),
                 state,
                 read_ended,
                 lapsed,
@@ -238,15 +225,6 @@ impl Mappings {
 }
 
 impl Volume {
-    /// For a truncate of this mount's. If pages may be dirty, cuts at or beyond `size` are left to the kernel until the
-    /// result is dropped. An eviction would write dirty pages back, which would wait for the truncate and then undo it.
-    pub(crate) fn begin_truncate(&self, file: FileId, size: u64) -> Option<Truncate<'_>> {
-        self.may_be_stored_to(node_of(file)).then(|| {
-            self.mappings.truncates.lock().push((file, size));
-            Truncate { mappings: &self.mappings, file, size, has_succeeded: false }
-        })
-    }
-
     /// Has the kernel take attributes that are no older than these, since it may drop the reply. It would then go by the old
     /// mode, and a mapping would give `SIGBUS` below the size that a `stat` has just reported.
     pub(crate) async fn settle_attributes(
@@ -403,24 +381,6 @@ impl Volume {
     }
 }
 
-impl Truncate<'_> {
-    pub(crate) fn succeed(mut self) {
-        self.has_succeeded = true;
-    }
-}
-
-impl Drop for Truncate<'_> {
-    fn drop(&mut self) {
-        let mut truncates = self.mappings.truncates.lock();
-        truncates.iter().position(|&it| it == (self.file, self.size)).map(|nth| truncates.swap_remove(nth));
-        drop(truncates);
-        // The kernel will cut nothing, but another node's cut may have been left to it.
-        if !self.has_succeeded {
-            drop(self.mappings.evict_written(self.file, self.size..u64::MAX));
-        }
-    }
-}
-
 impl Fault {
     /// A failure would end a program with `SIGBUS`. So a page that the mount has taken from it is waited for without limit.
     pub(crate) fn must_outwait_deadline(&self) -> bool {
@@ -432,6 +392,13 @@ impl Fault {
         let (Mapped { watch, pages }, range) = (self.mapped.clone(), self.range.clone());
         let mut lowerings = 0;
         loop {
+            while volume.must_fault_wait(pages.node) {
+                pages.state.lock().reads.entry(self.date).and_modify(|read| read.is_outdated = true);
+                sleep(PATIENCE / 20).await;
+                let mut state = pages.state.lock();
+                state.reads.remove(&self.date);
+                self.date = state.begin_read(range.clone());
+            }
             let mut read = file
                 .handle
                 .read_watched(watch.clone(), range.start, (range.end - range.start) as usize)
@@ -505,10 +472,6 @@ impl Cache for Pages {
             Cause::Growth => return OptionFuture::from(follow()).map(drop).boxed(),
             Cause::Lapse => drop(follow()),
             Cause::Write | Cause::Truncation => {}
-        }
-        let covers = |&(file, size): &(FileId, u64)| file == file_of(self.node) && size <= range.start;
-        if cause == Cause::Truncation && self.truncates.lock().iter().any(covers) {
-            return async {}.boxed();
         }
         let (page, date) = (rustix::param::page_size() as u64, self.state.lock().date);
         let range = range.start - range.start % page..range.end.min(MAX_FILE_SIZE).next_multiple_of(page);

@@ -5,4 +5,5 @@ pub(crate) mod fanotify;
 pub(crate) mod mappings;
 pub(crate) mod read_gate;
 pub(crate) mod splices;
+pub(crate) mod truncates;
 pub(crate) mod twins;

@@ -328,6 +328,11 @@ impl Padding {
         };
     }
 
+    /// For when the node has no page, and can get none.
+    pub(crate) fn note_evicted(&self, node: INodeNo) {
+        self.0.lock().entry(node).and_modify(|pages| pages.zeros = None);
+    }
+
     pub(crate) fn may_have_pages(&self, node: INodeNo) -> bool {
         self.0.lock().contains_key(&node)
     }

@@ -181,7 +181,7 @@ impl Volume {
         } else if !can_trace_everyone() && self.inodes.is_open(node) {
             let _already_logged = self.announce_by_size(caller, node).await;
         }
-        Ok(())
+        self.announce_truncate(node).await
     }
 
     async fn announce_by_size(&self, caller: &Caller, node: INodeNo) -> Result<()> {
