@@ -9,7 +9,7 @@ use std::sync::mpsc;
 use std::thread;
 
 use harness::{Cluster, Node, wait_until};
-use rustix::process::{Pid, Signal, getsid, kill_process};
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::mappings::{FAR, Mapper, with_old_bytes};
 use super::trouble::{freeze, thaw};
@@ -22,11 +22,18 @@ fn watchdog_after(cluster: &Cluster, former: Option<Pid>) -> Pid {
         let threads = fs::read_dir(format!("/proc/{}/task", cluster.pid(Node::Mount(1))?)).ok()?;
         let children = threads.filter_map(|it| fs::read_to_string(it.ok()?.path().join("children")).ok());
         let child = Pid::from_raw(String::from_iter(children).trim().parse().ok()?)?;
-        (Some(child) != former && getsid(Some(child)) == Ok(child)).then_some(child)
+        (Some(child) != former && leads_a_session(child)).then_some(child)
     };
     let mut found = None;
     wait_until("a watchdog", || Ok(look().map(|child| found = Some(child)).is_some())).unwrap();
     found.unwrap()
+}
+
+/// Not by rustix's `getsid`, which panics on the session 0 that a process inherits from outside its pid namespace.
+fn leads_a_session(process: Pid) -> bool {
+    let id = process.as_raw_nonzero().to_string();
+    let stat = fs::read_to_string(format!("/proc/{id}/stat")).unwrap_or_default();
+    stat.rsplit_once(") ").and_then(|(_, fields)| fields.split(' ').nth(3)) == Some(&id)
 }
 
 fn has_ended(process: Pid) -> bool {
