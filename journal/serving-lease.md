@@ -65,6 +65,19 @@ So two sides serve, whatever the protocol. A rule can only choose how many clone
 
 To count one restarted server fewer was weighed. It would tolerate one more clone. But after a power cut that two of five servers do not survive, no fence would lift and force would be refused, though the code tolerates that loss.
 
+### A frozen original
+
+Waiting out a lease does nothing against an original that is frozen. With m more frozen members it makes m + 1 in the old epoch, which are k at 5+4, 3+2 and 2+1. They gave old bytes in the simulator.
+At k ≤ m the copy and the k - 1 others are no witness set, so that side cannot write.
+
+| option | verdict |
+|---|---|
+| Count one restarted member fewer toward a fence | m dead servers and a restart would wait for an operator. At 2+1 that is one dead server. |
+| Have readers hear m + 2 | No read could do without m members. |
+| Have readers hear m + 2, or else m + 1 that each renew their lease after the read began | Chosen. It costs one more header on virtual machines, and a call to the other servers only while m members are down or late. |
+
+A reader that counts its own leases by the servers' clocks had the same gap at every code, and now asks m + 2 too. That was not staged.
+
 ## A blank disk beside the old voters
 
 After a restore, force takes a bare majority, where serving names unaided takes one more. So one of that majority could get an empty or an old disk, register with the old voters, and give them their half. That was staged on twelve servers, and both sides answered.

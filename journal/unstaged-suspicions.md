@@ -3,4 +3,3 @@
 Each was found by reading. Each needs a scene, and then a fix or a proof.
 
 - **A closed file's size after an unnoticed restore.** All voters are put back by hand without their anchors, while the seven servers that know of a later open, and its client, are silent. The inode's size is then old. Before [widths and cached sizes](../ARCHITECTURE.md#size-truncate-delete), the size was measured.
-- **A copy beside frozen members.** At a code with k ≤ m + 1, such as 5+4, a frozen server whose copy runs, together with m more frozen members, may serve old bytes.

@@ -191,7 +191,21 @@ pub fn read_quorum(code: Code) -> usize {
 /// A fence leaves m members in the old epoch, and one more for each that was forced out or has a running copy. At 8+2,
 /// three such members are a read quorum. But k is the most that a read can ask for and still do without m members.
 pub fn unsure_read_quorum(code: Code) -> usize {
-    read_quorum(code).max(code.k())
+    (read_quorum(code) + usize::from(needs_spare_reader(code))).max(code.k())
+}
+
+/// Whether a group can go on without a whole read quorum, given a copy of one of those members. The rest then lift a fence, and
+/// are a witness set if they are more than m.
+pub fn copy_can_desert_a_read_quorum(code: Code) -> bool {
+    fence_quorum(code) > code.m() && !sabotaged(Sabotage::OverlookFrozenOriginal)
+}
+
+/// Whether k unsure members are too few for a read.
+///
+/// At 5+4, five members are frozen, and a copy of one goes on with the other four. The five wake with their leases intact. So a
+/// read needs a sixth. If m members are down it cannot have one, and the five [prove their leases](crate::serving::ProveLease).
+pub fn needs_spare_reader(code: Code) -> bool {
+    code.k() <= read_quorum(code) && copy_can_desert_a_read_quorum(code)
 }
 
 /// Whether these answers, each with its member's standing and whether that is unsure, are enough for a read.

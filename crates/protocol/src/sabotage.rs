@@ -80,6 +80,8 @@ rules! {
     FillUnderCompaction,
     /// A member takes requests of an earlier epoch.
     AcceptOldEpoch,
+    /// A reader takes m + 1 members that may be frozen for enough, though a copy of one may have gone on with the group.
+    OverlookFrozenOriginal,
     /// A server answers clients though its serving lease has ended.
     ServeWithoutLease,
     /// A forced removal does not wait for the leaver's serving lease to end.

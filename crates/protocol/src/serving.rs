@@ -23,7 +23,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::history::Era;
-use crate::{Boot, ServerId};
+use crate::{At, Boot, ServerId};
 
 /// How long a lease lasts, from when it was asked for, by a clock that counts suspends.
 pub const TERM: Duration = Duration::from_secs(8);
@@ -95,3 +95,8 @@ pub struct LeaseReply {
 /// A run that has had no list from the service refuses.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Vouch(pub PeerListId);
+
+/// Answered once this epoch's member has got a lease that it asked for after the request arrived. So it had then been neither
+/// forced out nor succeeded by a copy, whatever its clock says. See [`crate::quorum::needs_spare_reader`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProveLease(pub At);

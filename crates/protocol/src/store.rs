@@ -13,7 +13,7 @@ use crate::guest::Receipt;
 use crate::history::{KeepStamp, Stamp};
 use crate::position::Position;
 use crate::quorum::MemberState;
-use crate::serving::{PeerList, Vouch};
+use crate::serving::{PeerList, ProveLease, Vouch};
 use crate::size::{Outline, Reach};
 use crate::users::Limit;
 use crate::watch::HolderId;
@@ -58,6 +58,7 @@ crate::calls! {
         ListMarks => Vec<Answer<MarkPage>>,
         StoreMarks => Vec<Answer<MemberState>>,
         Prime => Primed,
+        ProveLease => (),
     }
 }
 

@@ -252,6 +252,7 @@ impl Server {
             // At once, so that the requests behind it find the member in the new epoch.
             Request::Learn(Learn(group)) => ready(reply(self.learn(group))).boxed(),
             Request::Prime(call) => ready(reply(self.prime(call))).boxed(),
+            Request::ProveLease(call) => async move { reply(self.prove_lease(call).await) }.boxed(),
             Request::Vouch(call) => ready(reply(self.serving.lock().vouch(call))).boxed(),
             Request::KeepStamp(call) => async move { reply(self.keep_stamp(call).await) }.boxed(),
             Request::Decide(call) => ready(reply(self.demand(call))).boxed(),

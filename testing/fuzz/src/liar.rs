@@ -116,6 +116,7 @@ fn as_store(tape: &mut Tape, request: store::Request) -> Option<Message> {
         StoreMarks(call) => answer(tape, &call),
         FindFrontier(call) => answer(tape, &call),
         Follow(call) => answer(tape, &call),
+        ProveLease(call) => answer(tape, &call),
         Vouch(call) => answer(tape, &call),
         KeepStamp(call) => answer(tape, &call),
         Poll(call) => answer(tape, &call),

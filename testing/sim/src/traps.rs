@@ -90,6 +90,9 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             };
             stage(seed, Tracing::Off, serving::plan("2+2", 9, true), trouble)
         }
+        Sabotage::OverlookFrozenOriginal => {
+            stage(seed, Tracing::Off, serving::plan("3+2", 9, false), serving::freeze_an_original)
+        }
         Sabotage::TrustFrozenClock => {
             let trouble = async |cluster: &_, workload: &_| {
                 serving::force_out_an_island(cluster, workload, 3, Castaways::AreFrozen).await

@@ -65,6 +65,11 @@ pub(super) trait Question: Sync {
         self.send_watched(servers, peer, &call).unwrap_or_else(|| peer.call(call, Bytes::new()).boxed())
     }
 
+    /// An answer's [`protocol::store::Found::is_unsure`], if this question heeds it.
+    fn unsure_flag(_: &mut Self::Answer) -> Option<&mut bool> {
+        None
+    }
+
     /// Whether one group has said enough. That may change with what others have said since.
     fn judge(&self, group: &Group, answers: &[(Seat, &Self::Answer)]) -> Result<(), Doubt>;
 
@@ -113,6 +118,10 @@ impl<'a> HowLong<'a> {
 impl Question for HowLong<'_> {
     type Call = Measure;
     type Answer = Extent;
+
+    fn unsure_flag(extent: &mut Extent) -> Option<&mut bool> {
+        Some(&mut extent.is_unsure)
+    }
 
     fn send_watched(
         &self,
@@ -229,6 +238,10 @@ impl Question for PastBars {
     type Call = Measure;
     type Answer = Extent;
 
+    fn unsure_flag(extent: &mut Extent) -> Option<&mut bool> {
+        Some(&mut extent.is_unsure)
+    }
+
     fn call(&self, items: &[(usize, At)]) -> Measure {
         Measure { file: self.0, groups: items.iter().map(|(_, at)| *at).collect() }
     }
@@ -265,6 +278,10 @@ impl HowFar {
 impl Question for HowFar {
     type Call = FindFrontier;
     type Answer = Frontier;
+
+    fn unsure_flag(frontier: &mut Frontier) -> Option<&mut bool> {
+        Some(&mut frontier.is_unsure)
+    }
 
     fn call(&self, items: &[(usize, At)]) -> FindFrontier {
         FindFrontier { file: self.file, groups: items.iter().map(|(_, at)| *at).collect() }
@@ -528,8 +545,18 @@ impl Servers {
                 Event::Told(seat) => ask(&mut round, seat),
                 Event::Missed | Event::Tick => {}
             }
+            let mut is_any_unsure = false;
+            for (&seat, answer) in &mut answers {
+                if let Some(is_unsure) = Q::unsure_flag(answer) {
+                    *is_unsure &= !round.proven().contains(seat);
+                    is_any_unsure |= *is_unsure;
+                }
+            }
             match question.judge_all(roster, &answers) {
                 Ok(()) => return Ok(()),
+                Err(Doubt::TooFew) if impatient && is_any_unsure => {
+                    round.ask_for_proofs(answers.keys().copied().collect())
+                }
                 Err(Doubt::Undecided(header)) if impatient || lacks_only_outliers(roster, &answers) => {
                     return Err(Stop::SizeUndecided(header));
                 }

@@ -249,6 +249,9 @@ impl Reading<'_> {
             {
                 continue;
             }
+            answers
+                .iter_mut()
+                .for_each(|(&seat, (found, _))| found.is_unsure &= !round.proven().contains(seat));
             let found: Vec<_> = answers.iter().map(|(&seat, (found, _))| (seat, found)).collect();
             self.servers.note_unsure(found.iter().any(|(_, found)| found.is_unsure));
             let all_asked = asked.len() == code.n();
@@ -265,6 +268,7 @@ impl Reading<'_> {
                 {
                     break Err(Stop::Again);
                 }
+                Err(Doubt::TooFew) if all_asked => round.ask_for_proofs(answers.keys().copied().collect()),
                 Err(_) => {}
             }
             for seat in code.seats().filter(|&seat| !answers.contains_key(&seat) && !waiting.contains(seat)) {

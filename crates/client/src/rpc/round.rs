@@ -11,7 +11,8 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use protocol::quorum::read_quorum;
+use protocol::quorum::{needs_spare_reader, read_quorum};
+use protocol::serving::ProveLease;
 use protocol::store::{Decide, Learn, Refusal, Request};
 use protocol::wire::Call;
 use protocol::{Header, Seat, Seats};
@@ -66,6 +67,9 @@ pub(crate) struct Round<'a, C: Call> {
     told: Seats,
     probes: Calls<Learn>,
     probed: Seats,
+    proofs: Calls<ProveLease>,
+    proving: Seats,
+    proven: Seats,
     began: Instant,
     /// When a read quorum had last said that they are in this epoch, and who has said so since.
     affirmed: Instant,
@@ -90,8 +94,8 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
         roster: &'a Arc<GroupConns>,
         pause: Duration,
     ) -> Self {
-        let (calls, probes) = Default::default();
-        let (waiting, told, probed) = Default::default();
+        let (calls, probes, proofs) = Default::default();
+        let (waiting, told, probed, proving, proven) = Default::default();
         Self {
             servers,
             roster,
@@ -100,6 +104,9 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
             told,
             probes,
             probed,
+            proofs,
+            proving,
+            proven,
             began,
             affirmed: began,
             affirming: Seats::default(),
@@ -148,6 +155,16 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
                         Err(miss) => self.servers.heed(&miss)?,
                     }
                 }
+                Some((seat, reply)) = self.proofs.next() => match reply {
+                    Ok(_) => {
+                        self.proven.insert(seat);
+                        return Ok(Event::Missed);
+                    }
+                    Err(miss) => {
+                        self.proving.remove(seat);
+                        self.servers.heed(&miss)?
+                    }
+                },
                 () = &mut self.tick => return self.tick(),
             }
         }
@@ -200,6 +217,23 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
         }
         self.tick.as_mut().reset(Instant::now() + self.pause);
         Ok(Event::Tick)
+    }
+
+    /// Has the members that have answered a read prove their leases, if that would make up for a [spare](needs_spare_reader).
+    pub(crate) fn ask_for_proofs(&mut self, heard: Seats) {
+        let group = &self.roster.group;
+        if needs_spare_reader(group.code) && heard.len() == read_quorum(group.code) {
+            for seat in (heard - self.proving).iter() {
+                self.proving.insert(seat);
+                let reply = self.roster.peer(seat).call(ProveLease(group.at()), Bytes::new());
+                self.proofs.push(reply.map(move |reply| (seat, reply)).boxed());
+            }
+        }
+    }
+
+    /// The members whose answers in this round are sure, whatever they say.
+    pub(crate) fn proven(&self) -> Seats {
+        self.proven
     }
 
     /// Tells a member of our epoch. If it knows a later one, it says so.

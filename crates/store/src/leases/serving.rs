@@ -11,7 +11,7 @@ use client::Contact;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use protocol::serving::{LeaseReply, LeaseRequest, PeerList, PeerListId, Round, TERM, Vouch};
+use protocol::serving::{LeaseReply, LeaseRequest, PeerList, PeerListId, ProveLease, Round, TERM, Vouch};
 use protocol::store::{Answer, Refusal, Request};
 use protocol::{Sabotage, ServerId, sabotaged};
 use tokio::time::{sleep, timeout};
@@ -38,6 +38,8 @@ pub(crate) struct ServingLease {
     from_service_until: Duration,
     /// When the lease ends, from either source.
     until: Duration,
+    /// A [`ProveLease`] waits for a lease that lasts this long.
+    wanted_until: Duration,
     /// The latest list that the service or a peer has sent.
     list: Option<Arc<PeerList>>,
     /// The last that the service has sent.
@@ -54,7 +56,7 @@ impl ServingLease {
     }
 
     pub(crate) fn request(&self, now: Duration) -> LeaseRequest {
-        let is_urgent = self.from_service_until < now + URGENT_BELOW;
+        let is_urgent = self.from_service_until < now + URGENT_BELOW || self.until < self.wanted_until;
         LeaseRequest { list: self.told, round: self.round, is_urgent }
     }
 
@@ -128,6 +130,26 @@ impl Server {
         if self.leased_registration() == Some(registration) { Ok(()) } else { Err(Refusal::NotReady) }
     }
 
+    /// Concurrent requests share one renewal.
+    pub(crate) async fn prove_lease(&self, ProveLease(at): ProveLease) -> Answer<()> {
+        self.seats.lock().member_at(at)?;
+        let (wanted, mut renewals) = (self.host.uptime() + TERM, self.lease_renewed.subscribe());
+        let registration = {
+            let mut lease = self.serving.lock();
+            lease.wanted_until = wanted;
+            lease.registration
+        };
+        tracing::debug!(rare = "reader asks for proof of a serving lease");
+        self.lease_wanted.notify_one();
+        let renewal = async {
+            while self.serving.lock().until < wanted {
+                _ = renewals.changed().await;
+            }
+        };
+        timeout(TERM, renewal).await.map_err(|_| Refusal::NotReady)?;
+        self.check_lease(registration)
+    }
+
     /// See [`protocol::store::Found::is_unsure`].
     pub(crate) fn is_unsure(&self) -> bool {
         let is_sure =
@@ -162,17 +184,17 @@ impl Server {
     }
 }
 
-/// Renews the lease from the peers whenever the service has let it run low.
+/// Renews the lease from the peers whenever the service has let it run low, or a reader wants it proved.
 pub(crate) async fn run(server: Arc<Server>) {
     // These keep their connections open from one renewal to the next.
     let mut contacts = BTreeMap::new();
     loop {
-        let (until, list) = {
+        let (until, wanted_until, list) = {
             let lease = server.serving.lock();
-            (lease.until, lease.list.clone())
+            (lease.until, lease.wanted_until, lease.list.clone())
         };
         let rest = until.saturating_sub(server.host.uptime() + ASK_PEERS_BELOW);
-        if !rest.is_zero() {
+        if !rest.is_zero() && until >= wanted_until {
             _ = timeout(rest, server.lease_wanted.notified()).await;
             if !server.serving.lock().request(server.host.uptime()).is_urgent {
                 contacts.clear();

@@ -53,7 +53,6 @@ pub(crate) async fn accept_losses(cluster: &Cluster) {
 }
 
 /// Starts a copy of a server's directory on a new machine.
-#[cfg(test)]
 pub(crate) fn start_a_copy(cluster: &Cluster, original: &Node) -> Node {
     cluster.add(crate::cluster::Role::Store);
     let copy = cluster.daemons().pop().expect("it was just added").node.clone();

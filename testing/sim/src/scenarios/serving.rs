@@ -6,7 +6,7 @@ use simhost::{Dice, Node};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, Role};
-use crate::scenarios::props::{self, accept_losses, daemon, retire, row, write_a_file};
+use crate::scenarios::props::{self, accept_losses, daemon, retire, row, start_a_copy, write_a_file};
 use crate::traps::{SECOND, set_paths};
 use crate::workload::{Worker, Workload};
 use crate::{Failure, Plan};
@@ -98,6 +98,28 @@ pub(crate) async fn force_out_an_island(
     Ok(())
 }
 
+/// m + 1 members are frozen beside a reader. A copy of one takes its place, and the others are replaced.
+pub(crate) async fn freeze_an_original(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let ((worker, all), code) = (write_a_file(cluster, workload).await, cluster.plan.code);
+    let island = Island::cut_off(cluster, workload, &all[..=code.m()]).await;
+    let copy = [start_a_copy(cluster, &all[0])];
+    daemon(cluster, &copy[0]).twin_of.replace(Some(all[0].clone()));
+    cluster.world.share_name(&all[0], &copy[0]);
+    set_paths(cluster, false, &island.sides[0], &copy);
+    island.sides[1].iter().for_each(|node| node.reset_connections(1.0));
+    let go_on = async {
+        sleep(SECOND * 120).await;
+        let has_gone_on = worker.write(0, cluster.plan.span).await.is_some();
+        assert_eq!(has_gone_on, code.k() > code.m(), "that takes a witness set");
+    };
+    island.pass(Castaways::AreFrozen, go_on).await;
+    join_all((0..8).map(|unit| island.reader.read(unit * 16, 16))).await;
+    cluster.scrap(&daemon(cluster, &all[0]));
+    set_paths(cluster, true, &island.sides[0], &copy);
+    island.read_and_rejoin().await;
+    Ok(())
+}
+
 /// Three of four members lose the service, but still reach the other servers, which renew their leases until the removal.
 /// A reader that reaches only those three reads all along.
 pub(crate) async fn force_out_servers_that_their_peers_hear(
@@ -162,7 +184,7 @@ mod tests {
     use tokio::time::timeout;
 
     use super::*;
-    use crate::scenarios::props::{start_a_copy, status};
+    use crate::scenarios::props::status;
     use crate::scenarios::regressions::passes;
 
     #[test]
@@ -212,28 +234,31 @@ mod tests {
         }
     }
 
-    /// The copy takes the original's place, and the other two are replaced.
     #[test]
-    fn a_frozen_original_and_two_members_serve_no_old_bytes_beside_its_copy_at_8_2() {
-        passes(4, plan("8+2", 13, false), async |cluster, workload| {
-            let (worker, all) = write_a_file(cluster, workload).await;
-            let island = Island::cut_off(cluster, workload, &all[..3]).await;
-            let copy = [start_a_copy(cluster, &all[0])];
-            daemon(cluster, &copy[0]).twin_of.replace(Some(all[0].clone()));
-            cluster.world.share_name(&all[0], &copy[0]);
-            set_paths(cluster, false, &island.sides[0], &copy);
-            island.sides[1].iter().for_each(|node| node.reset_connections(1.0));
-            let go_on = async {
-                sleep(SECOND * 120).await;
-                worker.write(0, cluster.plan.span).await.expect("the group has new members");
-            };
-            island.pass(Castaways::AreFrozen, go_on).await;
-            join_all((0..8).map(|unit| island.reader.read(unit * 16, 16))).await;
-            cluster.scrap(&daemon(cluster, &all[0]));
-            set_paths(cluster, true, &island.sides[0], &copy);
-            island.read_and_rejoin().await;
-            Ok(())
-        });
+    fn a_frozen_original_and_m_members_serve_no_old_bytes_beside_its_copy() {
+        for (seeds, code, servers) in
+            [(4, "8+2", 13), (1, "5+4", 14), (1, "3+2", 9), (1, "2+1", 8), (1, "2+2", 9)]
+        {
+            passes(seeds, plan(code, servers, false), freeze_an_original);
+        }
+    }
+
+    #[test]
+    fn unsure_members_serve_reads_and_sizes_with_m_others_down() {
+        for (code, servers) in [("5+4", 9), ("3+2", 5)] {
+            passes(1, plan(code, servers, false), async |cluster, workload| {
+                let (worker, all) = write_a_file(cluster, workload).await;
+                let proofs = || cluster.world.count_rare("reader asks for proof of a serving lease");
+                worker.read(0, cluster.plan.span).await.expect("all is well");
+                assert_eq!(proofs(), 0);
+                let silent = &all[..cluster.plan.code.m()];
+                silent.iter().for_each(Node::pause);
+                worker.read(0, cluster.plan.span + 1).await.expect("k members are up");
+                assert!(proofs() > 0);
+                silent.iter().for_each(Node::resume);
+                Ok(())
+            });
+        }
     }
 
     /// One of the two is being drained, so its seat moves just as the three are cut off. The copy then completes the fence.

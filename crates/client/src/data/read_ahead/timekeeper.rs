@@ -3,8 +3,8 @@
 //! A virtual machine can be frozen with all its clocks stopped. When it wakes, nothing in it shows that its leases have run
 //! out. So each read asks servers for the time, and compares that with a reading from before its bytes were fetched.
 //!
-//! Servers may be frozen with the reader. So it asks a read quorum of each group that the bytes are in, and two members at
-//! least. With so many stopped, that group can neither complete a write nor replace them.
+//! Servers may be frozen with the reader. So it asks a read quorum of each group that the bytes are in, and one more in case a
+//! copy of one runs. With so many stopped, that group can neither complete a write nor replace them.
 //!
 //! Asking whether a server still has the lease would not do. A reader may be frozen between its questions to two
 //! members, so that one has the lease long after the others have let a write through.
@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use protocol::quorum::read_quorum;
+use protocol::quorum::{copy_can_desert_a_read_quorum, read_quorum};
 use protocol::store::{Clock, ReadClock};
 use protocol::watch::READER_TERM;
 use protocol::{GroupId, ServerId};
@@ -55,7 +55,8 @@ impl Timekeeper {
         let mut seats = Vec::from_iter(code.seats().filter(|&seat| !outliers.contains(seat)));
         let first = (servers.host().random() as usize).checked_rem(seats.len())?;
         seats.rotate_left(first);
-        let seats = seats.get(..read_quorum(code).max(2))?;
+        let seats =
+            seats.get(..(read_quorum(code) + usize::from(copy_can_desert_a_read_quorum(code))).max(2))?;
         Some(Self {
             client: servers.clone(),
             group,
