@@ -27,4 +27,10 @@ One row for each file, and a few lookups for each inode that is reported. Closes
 A file whose row was dropped is measured as before, until its next truncate. So is one from disk format 9, and one that was written under `stripeline run`, because the mount does not see whether a guest's writes succeeded.
 To make the row again, somebody must prove that no failed write can still land. That takes a fence, which restarts all writes to the file's groups.
 
-If every voter is put back by hand without its anchor, and the few servers that stored the stamp of a later open are all silent, the service shows the size from before that open. That lasts until one of them, or the opener, is heard.
+## After a restore that nobody has noticed
+
+The first version showed a row from any leader. If every voter was put back by hand, and the few servers that knew of a later open were silent, `stat` gave the old size. Waiting out the opener's lease, as locks do,
+is no fix, because its bytes stay. So a leader now shows no row until it has heard all but six servers, as for permits, and files are measured meanwhile.
+
+Reading for that fix found a second way. A truncate by name has no open, and its stamp went only to the file's first group, which can be fewer than seven servers. Its bar is now revealed like an open, while it is being delivered.
+`closed_files.rs` in the simulator stages both.

@@ -136,6 +136,8 @@ rules! {
     MoveBeforeClaims,
     /// The service keeps a file's size although a writer has ended without reporting its writes.
     KeepUnreportedSize,
+    /// A leader shows the sizes of closed files although a restore may have made it forget a writer.
+    ShowSizesInDoubt,
     /// A writer that widens a file ignores the cut that its first group names.
     WidenPastCut,
     /// A barred member lets a writer widen the file.

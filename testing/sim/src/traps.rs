@@ -76,6 +76,10 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             use crate::scenarios::closed_files;
             stage(seed, Tracing::Off, closed_files::plan, closed_files::writers_end_with_no_report)
         }
+        Sabotage::ShowSizesInDoubt => {
+            use crate::scenarios::closed_files;
+            stage(seed, Tracing::Off, closed_files::large_plan, closed_files::a_restore_forgets_a_writer)
+        }
         Sabotage::WidenPastCut | Sabotage::WidenUnderBar | Sabotage::IgnoreWidth => {
             use crate::scenarios::widths;
             stage(seed, Tracing::Off, widths::plan("2+2"), widths::widen_around_truncates)

@@ -46,7 +46,7 @@ pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
     }
     node.save_changed(edit);
 
-    let mut inode = node.report(edit.tables)?;
+    let mut inode = node.report(edit.tables, edit.may_permit)?;
     if let (Some(generation), Body::File(contents)) = (cut, &mut inode.body) {
         contents.generation = generation;
     }

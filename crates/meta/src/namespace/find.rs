@@ -9,18 +9,18 @@ use protocol::namespace::{Cookie, Entry, Inode, Kind, List, MAX_PAGE, Place, Ref
 use super::schema::{Detail, INODES, LISTINGS, Node};
 use super::{Stop, entries};
 
-pub fn find(tables: &Tables, place: &Place) -> Result<Inode, Stop> {
+pub fn find(tables: &Tables, place: &Place, knows_all_opens: bool) -> Result<Inode, Stop> {
     let directory = || Ok::<_, Stop>(Node::load(tables, place.parent)?.directory()?);
     let id = match place.name.as_slice() {
         b"." => directory().map(|_| place.parent)?,
         b".." => directory()?.parent,
         _ => entries::child(tables, place)?.ok_or(Refusal::NotFound)?.id,
     };
-    describe(tables, id)
+    describe(tables, id, knows_all_opens)
 }
 
-pub fn describe(tables: &Tables, id: FileId) -> Result<Inode, Stop> {
-    Node::load(tables, id)?.report(tables)
+pub fn describe(tables: &Tables, id: FileId, knows_all_opens: bool) -> Result<Inode, Stop> {
+    Node::load(tables, id)?.report(tables, knows_all_opens)
 }
 
 pub fn list(tables: &Tables, call: &List) -> Result<Vec<Entry>, Stop> {
@@ -35,8 +35,8 @@ pub fn list(tables: &Tables, call: &List) -> Result<Vec<Entry>, Stop> {
     dots.chain(children).take(limit.clamp(1, MAX_PAGE) as usize).collect()
 }
 
-pub fn list_inodes(tables: &Tables, call: &List) -> Result<Vec<(Entry, Inode)>, Stop> {
-    let with_inode = |entry: Entry| describe(tables, entry.id).map(|inode| (entry, inode));
+pub fn list_inodes(tables: &Tables, call: &List, knows_all_opens: bool) -> Result<Vec<(Entry, Inode)>, Stop> {
+    let with_inode = |entry: Entry| describe(tables, entry.id, knows_all_opens).map(|inode| (entry, inode));
     list(tables, call)?.into_iter().map(with_inode).collect()
 }
 

@@ -138,7 +138,7 @@ pub fn open(edit: &mut Edit, call: Open) -> Result<Opened, Stop> {
             },
         )?
     } else {
-        node.clone().report(edit.tables)?
+        node.clone().report(edit.tables, edit.may_permit)?
     };
     reopened::note(edit.tables, id)?;
     super::recode::cancel(edit.tables, id)?;

@@ -75,10 +75,14 @@ impl InodeLeases {
     }
 
     /// Looks a name up, and in the same step grants a lease on the place of a directory that it finds.
-    pub async fn find(&self, FindLeased(place, holder): FindLeased) -> Result<Answer<Inode>, NotLeader> {
+    pub async fn find(
+        &self,
+        FindLeased(place, holder): FindLeased,
+        knows_all_opens: bool,
+    ) -> Result<Answer<Inode>, NotLeader> {
         self.leader.confirm().await?;
         self.until(|memory, tables| {
-            let found = answer(find::find(tables, &place))?;
+            let found = answer(find::find(tables, &place, knows_all_opens))?;
             if let (Some(holder), Ok(Inode { attributes, .. })) = (holder, &found)
                 && attributes.kind == Kind::Directory
             {

@@ -26,7 +26,7 @@ pub fn open(edit: &mut Edit, OpenLockFile(hold): OpenLockFile) -> Result<Opened,
     edit.tables.put(LOCK_FILE, &(), &node.attributes.id);
     holds::take(edit.tables, hold, node.attributes.id, false);
     Ok(Opened {
-        inode: node.report(edit.tables)?,
+        inode: node.report(edit.tables, edit.may_permit)?,
         existed,
         grant: Grant::Nothing,
         token: None,

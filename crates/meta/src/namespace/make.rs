@@ -42,7 +42,7 @@ pub fn make(edit: &mut Edit, call: Make) -> Result<Inode, Stop> {
     let permissions = edit.caller.may_make(&parent.attributes, kind, permissions)?;
     let node = add_inode(edit, kind, device, permissions, detail)?;
     edit.attach(&place, node.attributes.id, kind, None)?;
-    node.report(edit.tables)
+    node.report(edit.tables, edit.may_permit)
 }
 
 /// A file that has just been made is not truncated, so the first of many ranks costs no cut. Its maker may open it
@@ -93,7 +93,7 @@ pub fn link(edit: &mut Edit, call: Link) -> Result<Inode, Stop> {
     edit.attach(&call.place, call.id, kind, None)?;
     node.attributes.links += 1;
     node.save_changed(edit);
-    node.report(edit.tables)
+    node.report(edit.tables, edit.may_permit)
 }
 
 /// An empty file of root's. The caller must hold it open, or it is never buried.

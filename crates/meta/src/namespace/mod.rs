@@ -64,7 +64,7 @@ pub struct Command {
     caller: Credentials,
     /// False if the leader found a voter too short of room for the metadata to grow.
     may_grow: bool,
-    /// False if the leader cannot rule out that a restore has made it forget an open.
+    /// False if the leader cannot rule out that a restore has made it forget an open. It then shows no file's size either.
     may_permit: bool,
     /// False in commands of disk format 9, in which any user's inode inherited a directory's choice of buffering.
     #[serde(default)]

@@ -64,7 +64,7 @@ pub fn begin(edit: &mut Edit, Recode { id, names, code }: Recode) -> Result<Opti
     cancel(edit.tables, id)?;
     edit.tables.put(COPIES, &id.0, &copy);
     edit.tables.put(ORIGINALS, &copy.0, &(id, edition));
-    Ok(Some(Recoding { original: original.report(edit.tables)?, copy }))
+    Ok(Some(Recoding { original: original.report(edit.tables, edit.may_permit)?, copy }))
 }
 
 /// The original is buried at once. So an open that has looked it up already fails with `ESTALE`, and the kernel looks again.

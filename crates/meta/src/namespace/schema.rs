@@ -143,12 +143,12 @@ impl Node {
     }
 
     /// The inode as a client sees it.
-    pub(super) fn report(self, tables: &Tables) -> Result<Inode, Stop> {
+    pub(super) fn report(self, tables: &Tables, knows_all_opens: bool) -> Result<Inode, Stop> {
         let body = match self.detail {
             Detail::File { layout, mtime_order, buffered, disjoint, has_changed_owner, .. } => {
                 let only_owner = (!has_changed_owner).then_some(self.attributes.uid);
                 let generation = cluster::generation(tables, self.attributes.id)?;
-                let closed = super::sizes::of_closed(tables, self.attributes.id)?;
+                let closed = super::sizes::of_closed(tables, self.attributes.id, knows_all_opens)?;
                 Body::File(Contents {
                     layout,
                     generation,

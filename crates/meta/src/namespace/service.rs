@@ -148,20 +148,30 @@ impl Service {
             CacheErrand::Confirm | CacheErrand::AwaitRecalls => None,
         };
         let inner = inner.map(|request| Box::pin(self.serve(id, caller, request)));
-        Ok(wire::encode(&self.caches.serve(id, call, inner).await?))
+        let knows_all_opens = self.cluster.is_sure(cluster::Doubt::Opens)?;
+        Ok(wire::encode(&self.caches.serve(id, call, knows_all_opens, inner).await?))
     }
 
     async fn serve(&self, id: RequestId, caller: Credentials, request: Request) -> Result<Bytes, NotLeader> {
         // Root has no limit, because leases, locks and closes are sent as root, and some of those wait for long.
         let _permit = if caller.is_root() { None } else { Some(self.in_progress.acquire(caller.uid).await) };
         let fencing = Fencing { leader: &self.leader, cluster: &self.cluster };
+        let knows_all_opens = self.cluster.is_sure(cluster::Doubt::Opens)?;
         let change = match request {
-            Request::Find(call) => return self.ask(|tables| find::find(tables, &call.0)).await,
-            Request::FindLeased(call) => return Ok(wire::encode(&self.inode_leases.find(call).await?)),
+            Request::Find(call) => {
+                return self.ask(|tables| find::find(tables, &call.0, knows_all_opens)).await;
+            }
+            Request::FindLeased(call) => {
+                return Ok(wire::encode(&self.inode_leases.find(call, knows_all_opens).await?));
+            }
             Request::Cached(_) => return Ok(wire::encode(&Answer::<()>::Err(Refusal::Invalid))),
-            Request::Describe(call) => return self.ask(|tables| find::describe(tables, call.0)).await,
+            Request::Describe(call) => {
+                return self.ask(|tables| find::describe(tables, call.0, knows_all_opens)).await;
+            }
             Request::List(call) => return self.ask(|tables| find::list(tables, &call)).await,
-            Request::ListInodes(call) => return self.ask(|tables| find::list_inodes(tables, &call.0)).await,
+            Request::ListInodes(call) => {
+                return self.ask(|tables| find::list_inodes(tables, &call.0, knows_all_opens)).await;
+            }
             Request::ReadLink(call) => return self.ask(|tables| find::read_link(tables, call.0)).await,
             Request::GetXattr(call) => return self.ask(|tables| xattr::get(tables, &caller, call)).await,
             Request::ListXattrs(call) => return self.ask(|tables| xattr::list(tables, call.0)).await,
@@ -433,7 +443,7 @@ impl Service {
             (true, true) => change,
         };
         let (can_open, stake) = (change.can_open(), change.stake_test());
-        let may_permit = can_open && self.cluster.is_sure(cluster::Doubt::Opens)?;
+        let may_permit = self.cluster.is_sure(cluster::Doubt::Opens)?;
         let duty = self.duty_after(&change);
         let command = Command { caller, may_grow, may_permit, ..Command::new(&self.leader, change) };
         let duties = |outcome: &Bytes| {

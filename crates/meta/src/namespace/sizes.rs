@@ -6,6 +6,9 @@
 //!
 //! A row is only a cache. It is dropped when a writer ends with no report, because a failed write may still land. The next
 //! truncate makes it again, since its generation outranks every earlier record.
+//!
+//! Tables that were put back by hand may lack a later writer or truncate. A few servers store a stamp that reveals each of those
+//! before it can change a byte. So a leader shows no row until it is [sure](cluster::Doubt::Opens) that it has heard one of them.
 
 use engine::{Error, Table, Tables};
 use layout::{Layout, Width};
@@ -20,8 +23,9 @@ use crate::cluster;
 const SIZES: Table<u64, (Written, Generation)> = Table::new(120);
 
 /// A file's size and last stamp, if they are known and nothing can change them without the service.
-pub fn of_closed(tables: &Tables, file: FileId) -> Result<Option<Written>, Error> {
-    let Some(written) = reported(tables, file)? else { return Ok(None) };
+pub fn of_closed(tables: &Tables, file: FileId, knows_all_opens: bool) -> Result<Option<Written>, Error> {
+    let is_current = knows_all_opens || sabotaged(Sabotage::ShowSizesInDoubt);
+    let Some(written) = reported(tables, file)?.filter(|_| is_current) else { return Ok(None) };
     let may_change = writers::has_any(tables, file)? || cluster::truncate_under_way(tables, file)?.is_some();
     Ok((!may_change).then_some(written))
 }

@@ -154,7 +154,7 @@ impl Tree {
     }
 
     fn inode(&self, id: FileId) -> Answer<Inode> {
-        answer(find::describe(&self.engine.lock(), id)).unwrap()
+        answer(find::describe(&self.engine.lock(), id, true)).unwrap()
     }
 
     fn links(&self, id: FileId) -> Answer<u32> {
@@ -162,7 +162,7 @@ impl Tree {
     }
 
     fn find(&self, place: Place) -> Answer<FileId> {
-        answer(find::find(&self.engine.lock(), &place)).unwrap().map(|inode| inode.attributes.id)
+        answer(find::find(&self.engine.lock(), &place, true)).unwrap().map(|inode| inode.attributes.id)
     }
 
     fn list(&self, directory: FileId, after: Cookie, limit: u32) -> Vec<Entry> {
@@ -544,7 +544,7 @@ async fn buffering_is_inherited_only_from_a_directory_of_the_same_owner_or_of_ro
         let below = tree.change::<Inode>(Change::Make(below)).unwrap().attributes.id;
         for parent in [directory, below] {
             let file = tree.file(parent, "file");
-            let inode = find::describe(&tree.engine.lock(), file).unwrap();
+            let inode = find::describe(&tree.engine.lock(), file, true).unwrap();
             let Body::File(contents) = inode.body else { panic!("not a file") };
             assert_eq!(
                 (contents.buffered, contents.disjoint),

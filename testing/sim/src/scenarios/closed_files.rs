@@ -1,15 +1,23 @@
 //! The sizes and times that the service keeps for closed files. They must be what measuring would give.
 
-use client::namespace::{Access, OpenOptions};
-use client::{Client, Handle};
-use protocol::FileId;
-use simhost::Dice;
-use tokio::time::sleep;
+use std::rc::Rc;
 
-use crate::cluster::Cluster;
-use crate::traps::SECOND;
+use client::namespace::{Access, Attributes, OpenOptions};
+use client::{Client, Handle};
+use futures::future::join_all;
+use protocol::history::Stamp;
+use protocol::meta::{Answer, Ask, Question};
+use protocol::{FileId, wire};
+use simhost::Dice;
+use tokio::time::{sleep, timeout};
+use transport::{Link, Message, Service};
+
+use crate::cluster::{Cluster, DIR, Daemon, Role};
+use crate::traps::{SECOND, set_paths};
 use crate::workload::Workload;
-use crate::{Failure, Plan};
+use crate::{Failure, Plan, inspection};
+
+const NEW_SIZE: u64 = 100;
 
 pub(crate) fn plan(dice: &Dice) -> Plan {
     Plan { buffered: false, ..Plan::quiet(dice, "2+2", 8) }
@@ -65,13 +73,108 @@ pub(crate) async fn writers_end_with_no_report(
     Ok(())
 }
 
+/// Enough servers that names go on without those that know of the last open.
+pub(crate) fn large_plan(dice: &Dice) -> Plan {
+    Plan { servers: 24, grace: SECOND * 600, ..plan(dice) }
+}
+
+pub(crate) async fn a_restore_forgets_a_writer(
+    cluster: &Cluster,
+    workload: &Workload,
+) -> Result<(), Failure> {
+    a_restore_forgets(cluster, workload, async |client, id| {
+        let file = client.open(id).await.expect("all is well");
+        file.write(NEW_SIZE - 4, b"more").await.expect("all is well");
+    })
+    .await
+}
+
+/// Every voter is put back to before `resize`, while its client and each server whose stamp could show that are silent.
+async fn a_restore_forgets(
+    cluster: &Cluster,
+    workload: &Workload,
+    resize: impl AsyncFn(&Client, FileId),
+) -> Result<(), Failure> {
+    let writer = client(cluster, workload, "writer").await;
+    let id = open(&writer).await.id();
+    // The quickest servers keep the stamps of opens. A short pause leaves the voters out of those.
+    let voters = writer.meta().directory().borrow().clone().expect("it has been answered").voters;
+    let votes = |daemon: &Rc<Daemon>| voters.iter().any(|voter| voter.address == daemon.address());
+    for voter in cluster.with_role(Role::Store).into_iter().filter(votes) {
+        sleep(SECOND).await;
+        voter.node.pause();
+        drop(open(&writer).await);
+        voter.node.resume();
+    }
+    sleep(SECOND * 10).await;
+    let copies = Vec::from_iter(cluster.daemons().iter().map(|daemon| daemon.node.snapshot()));
+    let before = stamps(cluster).await;
+    resize(&writer, id).await;
+    cluster.world.node("writer").kill();
+    cluster.with_role(Role::Meta)[0].node.power_off();
+    let (after, mut silent) = (stamps(cluster).await, Vec::new());
+    for (index, daemon) in cluster.with_role(Role::Store).iter().enumerate() {
+        silent.extend((before[index] != after[index]).then(|| daemon.node.clone()));
+    }
+    let mut everyone = Vec::from_iter(cluster.daemons().iter().map(|daemon| daemon.node.clone()));
+    everyone
+        .iter()
+        .zip(&copies)
+        .for_each(|(node, copy)| node.restore_directory(copy, &format!("{DIR}/voter")));
+    everyone.push(cluster.world.node("observer"));
+    set_paths(cluster, false, &silent, &everyone);
+
+    let shown =
+        timeout(SECOND * 60, async { client(cluster, workload, "observer").await.stat(id).await }).await;
+    set_paths(cluster, true, &silent, &everyone);
+    cluster.world.node("observer").kill();
+    if let Ok(Ok(Attributes { size, .. })) = shown
+        && size != NEW_SIZE
+    {
+        return Err(Failure::Error(format!("stat gives {size} bytes, and the file has {NEW_SIZE}")));
+    }
+    sleep(SECOND * 30).await;
+    inspection::await_health(cluster).await?;
+    let latecomer = client(cluster, workload, "latecomer").await;
+    assert_eq!(latecomer.stat(id).await.expect("all is well").size, NEW_SIZE);
+    latecomer.remove_path("closed").await.expect("all is well");
+    Ok(())
+}
+
+/// What each storage server has last heard of the service's history.
+async fn stamps(cluster: &Cluster) -> Vec<Option<Stamp>> {
+    let question = wire::encode(&Ask { knows: None, seen: None, question: Question::LastStamp });
+    let ask = async |daemon: Rc<Daemon>| {
+        let link = Link::new(&cluster.console, &daemon.address(), Service::Meta, cluster.key.clone().into());
+        let reply = link.call(Message::new(question.clone())).await.expect("it is up");
+        let answer: Answer = wire::decode(&reply.head).expect("it is an answer");
+        wire::decode(&answer.reply).expect("it is a stamp")
+    };
+    join_all(cluster.with_role(Role::Store).into_iter().map(ask)).await
+}
+
 #[cfg(test)]
 mod tests {
     use client::namespace::{Changes, SetTime, Time};
 
     use super::*;
     use crate::scenarios::regressions::passes;
-    use crate::traps::{servers, set_paths};
+    use crate::traps::servers;
+
+    #[test]
+    fn an_unnoticed_restore_shows_no_size_from_before_a_write() {
+        passes(2, large_plan, a_restore_forgets_a_writer);
+    }
+
+    #[test]
+    fn an_unnoticed_restore_shows_no_size_from_before_a_truncate_by_name() {
+        passes(2, large_plan, async |cluster, workload| {
+            a_restore_forgets(cluster, workload, async |client, id| {
+                client.truncate(id, NEW_SIZE).await.unwrap()
+            })
+            .await
+        });
+    }
 
     #[test]
     fn a_file_is_measured_again_after_a_late_write_or_a_lapse() {

@@ -79,7 +79,12 @@ impl Service {
         call: &RaiseBar,
         groups: &[GroupId],
     ) -> Result<Option<WriteBarrier>, NotLeader> {
-        let raised = async { self.await_bar(self.await_turn(call, groups).await?).await };
+        let raised = async {
+            let bar = self.await_turn(call, groups).await?;
+            // Tables from before the bar would show the old size, and no open for writing reveals that they are old.
+            let reveal = async { if call.open_for_writing { Ok(()) } else { self.reveal_opens().await } };
+            futures::try_join!(self.await_bar(bar), reveal).map(|(bar, ())| bar)
+        };
         timeout(BAR_REQUEST_HOLD, raised).await.unwrap_or(Ok(None))
     }
 

@@ -19,6 +19,7 @@ pub struct Fill<'a, 'engine> {
     pub table: &'a mut CacheTable,
     pub holder: Holder,
     pub now: Instant,
+    pub knows_all_opens: bool,
     pub granted: BTreeSet<FileId>,
     pub update: CacheUpdate,
 }
@@ -69,9 +70,10 @@ impl Fill<'_, '_> {
         let mut target = None;
         match &node.detail {
             _ if node.attributes.links == 0 => return Ok(false),
-            // A close or a complete cut gives such a file its size, and recalls nothing.
+            // A close, a complete cut or a server's report gives such a file its size, and recalls nothing.
             Detail::File { .. }
-                if writers::has_live_writer(tables, id)?
+                if !self.knows_all_opens
+                    || writers::has_live_writer(tables, id)?
                     || cluster::truncate_under_way(tables, id)?.is_some() =>
             {
                 return Ok(false);
@@ -84,8 +86,11 @@ impl Fill<'_, '_> {
             Detail::Symlink(path) => target = Some(path.clone()),
             Detail::File { .. } | Detail::Directory(_) | Detail::Special => {}
         }
-        let leased =
-            LeasedInode { inode: node.report(tables)?, target, has_xattrs: xattr::has_any(tables, id)? };
+        let leased = LeasedInode {
+            inode: node.report(tables, self.knows_all_opens)?,
+            target,
+            has_xattrs: xattr::has_any(tables, id)?,
+        };
         self.table.grant(self.holder, id);
         self.update.inodes.push(leased);
         Ok(self.granted.insert(id))

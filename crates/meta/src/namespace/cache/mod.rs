@@ -68,6 +68,7 @@ impl Caches {
         &self,
         id: RequestId,
         Cached { report, errand, wants }: Cached,
+        knows_all_opens: bool,
         inner: Option<impl Future<Output = Result<Bytes, NotLeader>>>,
     ) -> Result<CachedReply, NotLeader> {
         let (holder, ours) = (report.holder, Term(self.leader.term()));
@@ -100,8 +101,9 @@ impl Caches {
         let ((version, recalls), now) = (table.news_for(&report), Instant::now());
         let (update, granted) =
             (CacheUpdate { version, recalls, ..CacheUpdate::default() }, Default::default());
-        let update =
-            self.leader.peek(|tables| Fill { tables, table, holder, now, granted, update }.with(wants))?;
+        let update = self.leader.peek(|tables| {
+            Fill { tables, table, holder, now, knows_all_opens, granted, update }.with(wants)
+        })?;
         Ok(CachedReply { served, update: Ok(update) })
     }
 
