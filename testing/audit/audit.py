@@ -443,7 +443,7 @@ def finish(processes, seconds):
 c = Cluster(A.servers, A.code, A.deadline, A.mounts, lambda **e: note(op='exit', **e), A.disk, A.trust_clocks)
 os.mkdir(c.mnt[0] + '/w'), os.chmod(c.mnt[0] + '/w', 0o777)
 if A.buffered: must(sh(f'{BIN} setstripe {c.mnt[0]}/w --buffered'))
-for folder in 'names', 'race', 'slabs', 'moving': os.mkdir(f'{c.mnt[0]}/w/{folder}')
+for folder in 'names', 'race', 'slabs', 'moving', 'cached', 'spare': os.mkdir(f'{c.mnt[0]}/w/{folder}')
 for code in MIGRATED_CODES if 'migrate' in A.faults else []: operate(f'code add {code}')
 if A.buffered and '--disjoint' in sh(f'{BIN} setstripe --help'):  # true of the slabs alone
     must(sh(f'{BIN} setstripe {c.mnt[0]}/w/slabs --buffered --disjoint'))

@@ -7,9 +7,10 @@ from data import ZERO, cuts, line, pattern, tag, unpack
 
 RULES = ('saved disjoint fresh size garbage outage woken old-disk late buffered readable zeros agree locks append names '
          'no-error deadline killable alive heals write-only restored misplaced full advice async flags caches unsynced ranges rot '
-         'fenced mapped migrated position mtime').split()
-NUMBERS = [*range(1, 23), 34, 46, 33, 47, 48, 49, 40, 39, 66, 31, 70, 71, 72, 73, 74]
+         'fenced mapped migrated position mtime shared gathered wide cached').split()
+NUMBERS = [*range(1, 23), 34, 46, 33, 47, 48, 49, 40, 39, 66, 31, 70, 71, 72, 73, 74, 64, 84, 85, 86]
 OF_ANSWERS = 'saved disjoint fresh size garbage outage woken old-disk zeros agree append unsynced'.split()
+OF_SUFFIXES = 'async flags ranges fenced mapped migrated shared gathered wide'.split()
 OF_FAULTS = {'wipe': 'old-disk', 'old-disk': 'old-disk', 'old-voter': 'old-disk', 'loss': 'old-disk', 'two-old-disks': 'old-disk',
              'recover': 'restored', 'by-hand': 'restored', 'misplaced': 'misplaced', 'late-mount': 'misplaced', 'unmounted': 'misplaced',
              'rot': 'rot', 'old-disks': 'old-disk'}
@@ -60,7 +61,7 @@ def overtaking(e): return 'write-only' if e['file'].startswith('blind') else 'bu
 def own_rule(e):
     """Wrong answers to these calls have rules of their own, so that they hide no others."""
     if e['op'] == 'read' and e.get('way') not in (None, 'mmap'): return 'caches'
-    return next((rule for rule in ('async', 'flags', 'ranges', 'fenced', 'mapped', 'migrated') if e.get('file', '').endswith('.' + rule)), None)
+    return next((rule for rule in OF_SUFFIXES if e.get('file', '').endswith('.' + rule)), None)
 
 
 class Judge:
@@ -76,6 +77,7 @@ class Judge:
         s.restores, s.forgotten = [f for f in s.events['fault'] if 'copied' in f], {}
         for name, all_calls in s.files.items():
             kind = name.split('.')[0]
+            if name.startswith('cached/'): s.entry(all_calls)
             for calls in s.lives(all_calls) if '.' in name else []:
                 if kind == 'counter': s.counter(calls)
                 elif kind == 'log': s.log(calls)
@@ -316,6 +318,14 @@ class Judge:
             elif e['op'] == 'race' and e['ok']:
                 rivals = [x for x in s.files[e['file']] if x['ok'] and x is not e and not s.undone(x, e) and not s.undone(e, x)]
                 s.answer('names', e, not rivals, lambda: 'is not the only winner')
+
+    def entry(s, calls: list[dict]) -> None:
+        """A name or an attribute is a register too. A change that failed may take effect at any later time."""
+        changes = [EMPTY, *(e for e in calls if e['op'] != 'get')]
+        for e in (e for e in calls if e['op'] == 'get' and e['ok']):
+            may = possible(changes, e)
+            good = any(e['got'] in ((x['id'], None) if x['op'] == 'set' else (0,)) for x in may)
+            s.answer('cached', e, good, lambda: f'gives {e["got"]}, and may show only {[*map(s.say, may)]}')
 
     def mount_died(s, e):
         return e.get('error') in ('ENOTCONN', 'ECONNABORTED') or any(restarts(f, e['mount']) for f in s.faults(e))

@@ -79,6 +79,14 @@ def read_mapped(pages, n, at):
         return os.pread(copy.fileno(), n, 0)
 
 
+def write_mapped(pages: mmap.mmap, data: bytes, at: int) -> None:
+    """Stores in the same way, and waits for `msync`."""
+    with open(os.memfd_create('copy'), 'rb') as copy, memoryview(pages)[at:at + len(data)] as view:
+        os.write(copy.fileno(), data)
+        if os.preadv(copy.fileno(), [view], 0) < len(data): result(-errno.EFAULT)
+    pages.flush()
+
+
 def read(way, fd, n, at):
     """Goes on after a short read, so that only a result of 0 counts as the end of the file."""
     def once(n, at):
