@@ -60,6 +60,8 @@ def kill_clients(slots):
 
 
 def start_clients():
+    for slot in [slot for slot, (_, process) in clients.items() if process.poll() == -9]:  # the judge asks whether a mount held it
+        note(op='reaped', client=clients.pop(slot)[0], t1=now(), unasked=True)
     for m, (i, role) in itertools.product(range(A.mounts), enumerate(ROLES)):
         if (m, i) not in clients: clients[m, i] = spawn(role, m)
 
