@@ -96,10 +96,10 @@ reply!(ReplyLock, Option<Lock>, |reply, obstacle| match obstacle {
     }
 });
 
-reply!(ReplyStatfs, Capacity, |reply, Capacity { total, free, files }| {
+reply!(ReplyStatfs, Capacity, |reply, Capacity { total, unused, free, files }| {
     // A file needs no inode set aside, so as many can be made as there are free blocks.
     let (blocks, free) = (total / 4096, free / 4096);
-    reply.statfs(blocks, free, free, files + free, free, GOOD_CALL, MAX_NAME as u32, 4096)
+    reply.statfs(blocks, unused / 4096, free, files + free, free, GOOD_CALL, MAX_NAME as u32, 4096)
 });
 
 /// A value, and the room that the caller has for it. A caller with none wants to know its size.

@@ -33,6 +33,7 @@ impl ClusterSnapshot {
             id: server.id,
             domain: server.domain.clone(),
             capacity: server.capacity,
+            stored: self.stored(server),
             appetite: self.appetite(server, &typical),
         };
         let present = |server: &&Server| self.is_up(server.id) || self.roster.is_seated(server.id);
@@ -82,6 +83,12 @@ impl ClusterSnapshot {
             .report
             .space
             .has_room_to_rebuild(uncounted.chain([pulse.debt()]).fold(bytes, u64::saturating_add))
+    }
+
+    /// What a server holds, in whole percents of its disk, so that the plan is not made again after each heartbeat.
+    fn stored(&self, server: &Server) -> u64 {
+        let used = self.pulses.get(&server.id).map_or(0, |pulse| pulse.report.space.used);
+        used - used % (server.capacity / 100).max(1)
     }
 
     fn typical_disk(&self) -> Typical {

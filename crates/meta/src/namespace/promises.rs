@@ -141,7 +141,7 @@ pub struct Reviewer<'a> {
 impl Reviewer<'_> {
     /// What to commit for a call. There is nothing if it fits and is too small to count, or has been promised already.
     pub async fn prepare(&self, call: Allocate) -> Result<Option<Proposal>, NotLeader> {
-        let cluster::Capacity { total, free } = self.cluster.capacity().await?;
+        let cluster::Capacity { total, free, .. } = self.cluster.capacity().await?;
         let mut proposal = Proposal { call, counted: None, free };
         let Allocate { id, range } = proposal.call.clone();
         if self.leader.read(|tables| proposal.judge(tables)).await?.is_none() && length(&range) <= total {

@@ -483,9 +483,10 @@ impl Service {
     }
 
     async fn capacity(&self) -> Result<Capacity, NotLeader> {
-        let cluster::Capacity { total, free } = self.cluster.capacity().await?;
+        let cluster::Capacity { total, unused, free } = self.cluster.capacity().await?;
         let counts = self.leader.peek(|tables| tables.get(COUNTS, &()))?.unwrap_or_default();
-        let free = free.saturating_sub(self.leader.peek(promises::total)?);
-        Ok(Capacity { total, free, files: counts.live_inodes })
+        let promised = self.leader.peek(promises::total)?;
+        let [unused, free] = [unused, free].map(|bytes| bytes.saturating_sub(promised));
+        Ok(Capacity { total, unused, free, files: counts.live_inodes })
     }
 }

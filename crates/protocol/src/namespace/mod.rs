@@ -214,7 +214,9 @@ pub struct StatFs;
 pub struct Capacity {
     /// What the servers can hold.
     pub total: u64,
-    /// What they can still take, less what `fallocate` has promised.
+    /// The part of that which is neither stored nor promised.
+    pub unused: u64,
+    /// What they can take before any seat has to move, less what `fallocate` has promised.
     pub free: u64,
     /// The inodes in use.
     pub files: u64,

@@ -15,10 +15,15 @@ use super::{Appetite, Move, Seating, Site, most_in_one_domain, quota};
 /// How many exchanges [`Draft::mingle`] considers for each seat.
 const EXCHANGES_PER_SEAT: usize = 40;
 
+/// How heavily seats weigh on a site: how full they make it, unless it has room, and then how many they are.
+pub type Burden = (u64, usize);
+
 pub struct Draft<'a> {
     sites: &'a [Site],
     domains: Vec<usize>,
     weights: Vec<u64>,
+    /// See [`quota::roomy_fill`].
+    roomy_fill: u64,
     loads: Vec<usize>,
     /// How many groups each pair of sites shares.
     shared: Vec<Vec<u16>>,
@@ -56,6 +61,7 @@ impl<'a> Draft<'a> {
             sites,
             domains: sites.iter().map(|site| by_domain[&site.domain]).collect(),
             weights: quota::weights(sites),
+            roomy_fill: u64::MAX,
             loads: vec![0; sites.len()],
             shared: vec![vec![0; sites.len()]; sites.len()],
             groups: Vec::new(),
@@ -65,7 +71,15 @@ impl<'a> Draft<'a> {
             draft.groups.push(Bench { moves: formers.len(), formers, newest, ..Bench::default() });
             indexes(&seating.members).into_iter().for_each(|site| draft.add_member(group, site));
         }
+        draft.expect_seats(0);
         draft
+    }
+
+    /// Judges the sites' room as if their data were spread over so many more seats.
+    pub fn expect_seats(&mut self, more: usize) {
+        let fills = self.loads.iter().zip(&self.weights).map(|(&load, &weight)| quota::fill(load, weight));
+        let seats = self.loads.iter().sum::<usize>() + more;
+        self.roomy_fill = quota::roomy_fill(self.sites, seats, fills.max().unwrap_or(0));
     }
 
     pub fn group_count(&self) -> usize {
@@ -97,13 +111,13 @@ impl<'a> Draft<'a> {
     }
 
     /// How heavily one more seat would weigh on a site.
-    pub fn burden(&self, site: usize) -> u64 {
+    pub fn burden(&self, site: usize) -> Burden {
         self.burden_of(site, self.loads[site] + 1)
     }
 
     /// How heavily this many seats weigh on a site.
-    pub fn burden_of(&self, site: usize, seats: usize) -> u64 {
-        ((seats as u64) << 20) / self.weights[site]
+    pub fn burden_of(&self, site: usize, seats: usize) -> Burden {
+        (quota::fill(seats, self.weights[site]).max(self.roomy_fill), seats)
     }
 
     /// How many groups a site already shares with the members of the other seats.

@@ -28,13 +28,15 @@ pub struct Site {
     pub id: ServerId,
     pub domain: String,
     pub capacity: u64,
+    /// About how many bytes it holds.
+    pub stored: u64,
     pub appetite: Appetite,
 }
 
 /// How many seats a server should hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Appetite {
-    /// Its share, by capacity.
+    /// Its share: see [`quota`].
     Share,
     /// No more than it has, except to replace a lost member where no other server can.
     Sated,
@@ -71,6 +73,7 @@ pub fn grow(sites: &[Site], groups: &[Seating], count: usize, width: usize) -> O
     let mut draft = Draft::new(sites, groups);
     draft.level(&quota::of(&draft, 0, width)?);
 
+    draft.expect_seats(count * width);
     let quotas = quota::of(&draft, count, width)?;
     draft.pin_all_but(&[]);
     for _ in 0..count {

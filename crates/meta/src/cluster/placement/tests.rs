@@ -27,7 +27,7 @@ impl Cluster {
     fn add(&mut self, domains: impl Iterator<Item = usize>) {
         for domain in domains {
             let (id, domain) = (ServerId(self.sites.len() as u64), format!("rack{domain}"));
-            self.sites.push(Site { id, domain, capacity: TIB, appetite: Appetite::Share });
+            self.sites.push(Site { id, domain, capacity: TIB, stored: 0, appetite: Appetite::Share });
         }
         self.grow();
     }
@@ -62,6 +62,13 @@ impl Cluster {
             self.make(&moves);
         }
         panic!("rebalancing never ends");
+    }
+
+    /// Spreads so many bytes over the seats, and returns how many seats that moves.
+    fn store(&mut self, bytes: u64) -> usize {
+        let (loads, seats) = (self.loads(), (self.groups.len() * self.width) as u64);
+        self.sites.iter_mut().zip(loads).for_each(|(site, load)| site.stored = bytes / seats * load as u64);
+        self.settle()
     }
 
     fn lose(&mut self, site: usize) -> Vec<Move> {
@@ -125,14 +132,53 @@ fn two_servers_share_few_groups() {
 }
 
 #[test]
-fn nearly_equal_disks_count_as_equal_and_a_double_disk_as_double() {
+fn nearly_equal_disks_count_as_equal_and_a_double_disk_as_double_once_they_fill() {
     let mut cluster = Cluster::of(40, 10);
     cluster.sites.iter_mut().zip(0..).for_each(|(site, nth)| site.capacity += nth * TIB / 200);
-    assert_eq!(cluster.settle(), 0);
+    assert_eq!(cluster.store(35 * TIB), 0);
 
     cluster.sites[20].capacity *= 2;
     cluster.settle();
     assert!((19..=20).contains(&cluster.loads()[20]), "{:?}", cluster.loads());
+}
+
+#[test]
+fn larger_disks_take_more_seats_only_as_the_small_ones_fill_and_rotating_checkpoints_move_none() {
+    let mut cluster = Cluster::of(40, 20);
+    cluster.sites[32..].iter_mut().for_each(|site| site.capacity *= 8);
+    assert_eq!((cluster.settle(), cluster.store(23 * TIB)), (0, 0));
+
+    let mut moved = 0;
+    for tib in 24..=50 {
+        moved += cluster.store(tib * TIB);
+        let (most, fewest_possible) = (*cluster.loads()[..32].iter().max().unwrap() as u64, 15);
+        assert_eq!(most, (800 * 60 / 100 / tib).max(fewest_possible), "with {tib} TiB");
+    }
+    assert_eq!((moved, &cluster.loads()[32..]), (8 * 20, &[40; 8][..]));
+
+    for tib in [20, 30, 20, 50] {
+        assert_eq!(cluster.store(tib * TIB), 0, "with {tib} TiB");
+    }
+    cluster.store(10 * TIB);
+    assert_eq!(cluster.loads(), vec![20; 40]);
+}
+
+#[test]
+fn larger_disks_that_join_full_ones_relieve_them() {
+    let mut cluster = Cluster::of(20, 10);
+    cluster.store(19 * TIB);
+    let new = (20..24).map(|id| Site {
+        id: ServerId(id),
+        domain: format!("rack{id}"),
+        capacity: 8 * TIB,
+        stored: 0,
+        appetite: Appetite::Share,
+    });
+    cluster.sites.extend(new);
+    cluster.grow();
+    cluster.settle();
+    let old_seats = cluster.loads_in(&cluster.groups[..20]);
+    assert!(old_seats[..20].iter().all(|&seats| seats <= 7), "{old_seats:?}");
 }
 
 #[test]
