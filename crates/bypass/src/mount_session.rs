@@ -61,11 +61,11 @@ impl MountSession {
         }
     }
 
-    /// The file that a pass is for, ready for a call.
+    /// The file that a pass is for.
     pub(crate) fn visit(&self, descriptor: &Descriptor, pass: &Pass) -> Option<Arc<Visit>> {
         let visit = self.find_or_begin(descriptor, pass)?;
         visit.renew(pass);
-        self.can_reach(&visit).then_some(visit)
+        Some(visit)
     }
 
     fn find_or_begin(&self, descriptor: &Descriptor, pass: &Pass) -> Option<Arc<Visit>> {
@@ -104,7 +104,7 @@ impl MountSession {
     }
 
     /// A write that has begun here must end here, so this is asked before the first.
-    fn can_reach(&self, visit: &Visit) -> bool {
+    pub(crate) fn can_reach(&self, visit: &Visit) -> bool {
         let mut reach = lock(&self.reach);
         match *reach {
             Reach::Proven => return true,

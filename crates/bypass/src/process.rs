@@ -8,9 +8,11 @@
 //! the library, or one that has used it. The last keeper closes it, and waits for that, as it ends.
 
 use std::ffi::c_void;
-use std::sync::atomic::{AtomicPtr, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 use std::{mem, ptr};
+
+use rustix::process::{Resource, getrlimit};
 
 use crate::descriptor::{Descriptor, Pass};
 use crate::mount_session::{MountSession, Visit};
@@ -36,6 +38,9 @@ static ON_LOAD: extern "C" fn() = {
     on_load
 };
 
+/// Beside a socket for each server: the runtime's own descriptors, and repeated attempts to reach servers that are silent.
+const SPARE_DESCRIPTORS: usize = 48;
+
 #[derive(Default)]
 pub(crate) struct Process {
     id: u32,
@@ -43,6 +48,7 @@ pub(crate) struct Process {
     keepers: AtomicUsize,
     annex: OnceLock<Option<Annex>>,
     stays: Mutex<Vec<Arc<MountSession>>>,
+    has_warned_of_limit: AtomicBool,
 }
 
 impl Process {
@@ -84,7 +90,20 @@ impl Process {
     /// The file that a pass is for, ready for a call.
     pub(crate) fn visit(&'static self, descriptor: &Descriptor, pass: Pass) -> Option<Arc<Visit>> {
         let annex = self.annex.get_or_init(open_annex).as_ref()?;
-        self.stay(annex, &pass).visit(descriptor, &pass)
+        let stay = self.stay(annex, &pass);
+        stay.visit(descriptor, &pass).filter(|visit| self.has_enough_descriptors() && stay.can_reach(visit))
+    }
+
+    /// The annex has a table of its own, but the program's limit. A write that lacked a socket for some of its servers would
+    /// wait for them until its deadline. The program may lower the limit at any time.
+    fn has_enough_descriptors(&self) -> bool {
+        let servers: usize = lock(&self.stays).iter().map(|stay| stay.servers.server_count()).sum();
+        let needed = (servers + SPARE_DESCRIPTORS) as u64;
+        let is_enough = getrlimit(Resource::Nofile).current.is_none_or(|limit| limit >= needed);
+        if !is_enough && !self.has_warned_of_limit.swap(true, SeqCst) {
+            warn(&format!("{servers} storage servers need `ulimit -n` to be at least {needed}"));
+        }
+        is_enough
     }
 
     fn stay(&self, annex: &'static Annex, pass: &Pass) -> Arc<MountSession> {

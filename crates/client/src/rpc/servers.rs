@@ -323,6 +323,11 @@ impl Servers {
         Ok(())
     }
 
+    /// How many servers it may connect to.
+    pub fn server_count(&self) -> usize {
+        self.0.peers.lock().len()
+    }
+
     /// Every group that it has learnt.
     pub(crate) fn known_groups(&self) -> Vec<GroupId> {
         self.0.rosters.read().keys().copied().collect()

@@ -279,3 +279,17 @@ fn the_position_after_an_append_is_at_its_end_whatever_another_mount_has_done() 
         succeed(&mut Site::with_mount_flags(flags).scene("position_after_appends"));
     }
 }
+
+#[test]
+fn a_program_with_too_few_descriptors_for_the_servers_writes_through_the_mount() {
+    let site = Site::new();
+    let (source, bytes) = (site.workshop.path().join("source"), noise(3 << 20));
+    fs::write(&source, &bytes).unwrap();
+    for limit in 8..16 {
+        let script = format!("ulimit -n {limit}; exec dd if=\"$0\" of={limit} bs=1M status=none");
+        let output = site.run("sh").args(["-c", &script]).arg(&source).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && said.contains("`ulimit -n`"), "with {limit}: {said}");
+        assert!(fs::read(site.mount(1).join(limit.to_string())).unwrap() == bytes);
+    }
+}
