@@ -240,6 +240,11 @@ impl Engine {
         self.shared.usage(&self.shared.state.lock())
     }
 
+    /// Gives back the space of every blob that has been freed so far, with none of the usual delay.
+    pub async fn reclaim(&self) -> Result<(), Error> {
+        wal::gc::reclaim(&self.shared).await
+    }
+
     /// The room that so many more bytes of blobs would take in the end. The ballast grows with them, in steps.
     pub fn room_needed_for(&self, bytes: u64) -> u64 {
         bytes + self.shared.ballast_owed(&self.shared.state.lock(), bytes)

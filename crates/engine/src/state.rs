@@ -57,6 +57,10 @@ pub(crate) struct State {
     /// What waits to be swept, and what is being swept.
     pub dead_ranges: DeadRanges,
     pub sweeping: DeadRanges,
+    /// Covers the change that freed a blob last.
+    pub last_freed: Lsn,
+    /// A checkpoint is urgent until the index has come this far.
+    pub awaited_in_index: Lsn,
     pub closing: bool,
     /// Whether there was no room for the checkpoint at opening, and has been none since. See [`crate::space::starved`].
     pub is_starved: bool,
@@ -76,6 +80,8 @@ impl State {
             dead_ranges: index.summary.dead_ranges.clone(),
             sweeping: DeadRanges::default(),
             index,
+            last_freed: head.lsn,
+            awaited_in_index: Lsn(0),
             closing: false,
             is_starved: false,
             revisions: Box::new([0; 256]),
@@ -234,7 +240,10 @@ impl Shared {
             Urgency::Now
         } else if state.live.bytes() == 0 {
             Urgency::Idle
-        } else if log_is_long || state.live.bytes() >= self.options.memtable_bytes {
+        } else if log_is_long
+            || state.index.summary.boundary.lsn < state.awaited_in_index
+            || state.live.bytes() >= self.options.memtable_bytes
+        {
             Urgency::Now
         } else {
             Urgency::Soon

@@ -240,6 +240,7 @@ impl<'a> Tables<'a> {
             let live_bytes = &mut self.state.filling.outline.live_bytes;
             *live_bytes = live_bytes.checked_sub(length).expect("a live blob is counted");
             self.delete(BLOBS, &blob.at);
+            self.state.last_freed = self.lsn();
         }
     }
 

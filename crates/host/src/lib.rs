@@ -216,6 +216,11 @@ impl Host {
         self.0.random()
     }
 
+    /// A random time from half of `pause` to all of it, so that nodes which have failed together do not retry together.
+    pub fn jittered(&self, pause: Duration) -> Duration {
+        pause.mul_f64(0.5 + 0.5 * (self.random() as f64 / u64::MAX as f64))
+    }
+
     /// Opens a connection to `HOST:PORT`.
     pub async fn connect(&self, address: &str) -> io::Result<Stream> {
         self.0.connect(address).await

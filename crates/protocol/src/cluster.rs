@@ -10,6 +10,7 @@ use crate::history::Stamp;
 use crate::meta::AddressError;
 use crate::position::{Account, Position};
 use crate::quorum::MemberState;
+use crate::room::{Deletions, GetDeletions};
 use crate::status::Status;
 use crate::users::UserLoad;
 use crate::{At, Boot, FileId, Group, ProcessId, Seats, ServerId};
@@ -33,6 +34,7 @@ crate::calls! {
         AcceptLosses => u32,
         Salvage => (),
         AcceptDisks => Result<Vec<GroupId>, AcceptError>,
+        GetDeletions => Deletions,
     }
 }
 

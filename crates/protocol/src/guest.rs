@@ -107,9 +107,11 @@ impl Need {
     pub fn of(request: &Request) -> Self {
         use crate::store::Priority::Client;
         match request {
-            Request::Marks(_) | Request::Learn(_) | Request::Prime(_) | Request::ProveLease(_) => {
-                Self::Nothing
-            }
+            Request::Marks(_)
+            | Request::Learn(_)
+            | Request::Prime(_)
+            | Request::ProveLease(_)
+            | Request::AskRoom(_) => Self::Nothing,
             Request::Measure(call) => Self::Any(call.file),
             Request::Decide(call) => Self::Any(call.header.file),
             Request::Lookup(call) if call.floor.is_none() => Self::Right(call.file, Right::Read),

@@ -14,6 +14,7 @@ pub mod position;
 pub mod quorum;
 pub mod resolve;
 pub mod revocation;
+pub mod room;
 pub mod serving;
 pub mod size;
 pub mod status;

@@ -13,6 +13,7 @@ use crate::guest::Receipt;
 use crate::history::{KeepStamp, Stamp};
 use crate::position::Position;
 use crate::quorum::MemberState;
+use crate::room::{AskRoom, Room};
 use crate::serving::{PeerList, ProveLease, Vouch};
 use crate::size::{Outline, Reach};
 use crate::users::Limit;
@@ -59,6 +60,7 @@ crate::calls! {
         StoreMarks => Vec<Answer<MemberState>>,
         Prime => Primed,
         ProveLease => (),
+        AskRoom => Room,
     }
 }
 
@@ -492,6 +494,8 @@ pub struct Deliver {
     pub stamp: Stamp,
     /// The facts.
     pub facts: Announce,
+    /// Whether a member may refuse them if it has only the room for deletes. It then misses them, as a silent one does.
+    pub is_optional: bool,
 }
 
 /// From the metadata leader: asks for a file's newest cut in each of several groups. It is refused as a [`Deliver`] is,

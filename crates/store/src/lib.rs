@@ -134,7 +134,7 @@ impl Default for Tuning {
 /// A running storage server. Dropping it without [`Store::close`] is like a crash.
 pub struct Store {
     server: Arc<Server>,
-    _workers: [Task; 9],
+    _workers: [Task; 10],
 }
 
 impl Store {

@@ -244,15 +244,18 @@ impl Server {
             Request::Survey(call) => {
                 async move { reply(self.proxy.survey(call).await.map_err(|_| Refusal::NotReady)) }.boxed()
             }
-            Request::Announce(call) => async move { reply(Ok(self.announce(call, None).await)) }.boxed(),
-            Request::Deliver(Deliver { stamp, facts }) => {
-                async move { reply(Ok(self.announce(facts, Some(stamp)).await)) }.boxed()
+            Request::Announce(call) => {
+                async move { reply(Ok(self.announce(call, None, false).await)) }.boxed()
+            }
+            Request::Deliver(Deliver { stamp, facts, is_optional }) => {
+                async move { reply(Ok(self.announce(facts, Some(stamp), is_optional).await)) }.boxed()
             }
             Request::FindCut(call) => async move { reply(Ok(self.find_cut(call).await)) }.boxed(),
             // At once, so that the requests behind it find the member in the new epoch.
             Request::Learn(Learn(group)) => ready(reply(self.learn(group))).boxed(),
             Request::Prime(call) => ready(reply(self.prime(call))).boxed(),
             Request::ProveLease(call) => async move { reply(self.prove_lease(call).await) }.boxed(),
+            Request::AskRoom(call) => ready(reply(Ok(self.room_for(call)))).boxed(),
             Request::Vouch(call) => ready(reply(self.serving.lock().vouch(call))).boxed(),
             Request::KeepStamp(call) => async move { reply(self.keep_stamp(call).await) }.boxed(),
             Request::Decide(call) => ready(reply(self.demand(call))).boxed(),
@@ -466,7 +469,12 @@ impl Server {
         frontiers
     }
 
-    async fn announce(&self, Announce(facts): Announce, stamp: Option<Stamp>) -> Vec<Answer<Noted>> {
+    async fn announce(
+        &self,
+        Announce(facts): Announce,
+        stamp: Option<Stamp>,
+        is_optional: bool,
+    ) -> Vec<Answer<Noted>> {
         let recalled =
             join_all(facts.iter().map(|(_, file, fact)| self.finish_recall(self.recall_event(*file, fact))))
                 .await;
@@ -501,6 +509,10 @@ impl Server {
                 }
                 // The leader has judged the room for a truncate already.
                 if stamp.is_none() && !shard.has_room_to_note(file, fact, Growth::Refusable)? {
+                    return Ok(Err(Refusal::Full));
+                }
+                if is_optional && !shard.has_room_for_truncate(file, fact)? {
+                    tracing::debug!(rare = "exhausted member misses a truncate", %file);
                     return Ok(Err(Refusal::Full));
                 }
                 // Any user can have files extended over failed writes, so those rows must not take the room to delete.

@@ -63,6 +63,7 @@ pub(crate) struct Server {
     pub(crate) rescuing: Semaphore,
     /// Wakes the worker that frees what was deleted or cut.
     pub(crate) garbage: Notify,
+    pub(crate) room_maker: crate::workers::RoomMaker,
     /// Wakes the worker that compacts.
     pub(crate) untidy: Notify,
     /// Locked after the engine.
@@ -111,6 +112,7 @@ impl Server {
             decoding: Semaphore::new(DECODING),
             rescuing: Semaphore::new(DECODING),
             garbage: Notify::new(),
+            room_maker: Default::default(),
             untidy: Notify::new(),
             appends: Mutex::default(),
             unreclaimed: Notify::new(),

@@ -184,15 +184,15 @@ pub(super) fn complete_a_write(
     if members.collect::<Tally>().completes_write(group.code) { Ok(()) } else { Err(Doubt::TooFew) }
 }
 
-/// The same, from the metadata leader.
-struct Obey<'a>(Remember<'a>, Stamp);
+/// The same, from the metadata leader. The flag is [`Deliver::is_optional`].
+struct Obey<'a>(Remember<'a>, Stamp, bool);
 
 impl Question for Obey<'_> {
     type Call = Deliver;
     type Answer = Noted;
 
     fn call(&self, items: &[(usize, At)]) -> Deliver {
-        Deliver { stamp: self.1, facts: self.0.call(items) }
+        Deliver { stamp: self.1, facts: self.0.call(items), is_optional: self.2 }
     }
 
     fn judge(&self, group: &Group, answers: &[(Seat, &Noted)]) -> Result<(), Doubt> {
@@ -338,7 +338,10 @@ impl Servers {
         let states = Mutex::default();
         for batch in facts.chunks(MAX_ITEMS) {
             let groups: Vec<_> = batch.iter().map(|(group, ..)| *group).collect();
-            self.in_time(self.canvass(&Obey(Remember(batch, &states), stamp), &groups)).await?;
+            // A member with no room is spared, unless its group cannot do without it.
+            let [first, then] =
+                [true, false].map(|is_optional| Obey(Remember(batch, &states), stamp, is_optional));
+            self.in_time(self.canvass_then(&first, &then, &groups)).await?;
         }
         Ok(states.into_inner())
     }
@@ -346,7 +349,14 @@ impl Servers {
     /// Makes a file's width complete in its first group, after any truncate that is under way: see [`FileEvent::Widened`].
     pub(crate) async fn widen(&self, file: FileId, first: GroupId, width: Width) -> Result<FileState, Error> {
         let (facts, states) = ([(first, file, FileEvent::Widened(width))], Mutex::default());
-        self.canvass(&Remember(&facts, &states), &[first]).await?;
+        let mut attempts = Attempts::default();
+        loop {
+            match self.canvass(&Remember(&facts, &states), &[first]).await {
+                Err(Error::Full) => self.await_room(first, |_| 0).await?,
+                outcome => break outcome?,
+            }
+            attempts.pause(self).await;
+        }
         Ok(states.into_inner().remove(&file).unwrap_or_default())
     }
 
@@ -441,8 +451,18 @@ impl Servers {
     }
 
     pub(super) async fn canvass<Q: Question>(&self, question: &Q, groups: &[GroupId]) -> Result<(), Error> {
+        self.canvass_then(question, question, groups).await
+    }
+
+    /// Puts the `first` question to all, and the other `question` to the groups that this leaves open.
+    async fn canvass_then<Q: Question>(
+        &self,
+        first: &Q,
+        question: &Q,
+        groups: &[GroupId],
+    ) -> Result<(), Error> {
         let rosters = groups.iter().map(|&group| self.roster(group)).collect::<Result<Vec<_>, _>>()?;
-        let open = self.sweep(question, &rosters).await;
+        let open = self.sweep(first, &rosters).await;
         let insisting: Vec<_> =
             open.into_iter().map(|item| self.insist(question, item, groups[item])).collect();
         try_join_all(insisting).await.map(drop)

@@ -426,7 +426,7 @@ impl File {
         let catch_up = async {
             let mut attempts = Attempts::default();
             while outline.generation < generation {
-                attempts.pause().await;
+                attempts.pause(&self.shared.servers).await;
                 outline = self.survey(Route::Direct).await?;
             }
             Ok(outline.reach)
@@ -447,7 +447,7 @@ impl File {
                 *unreached.lock() = Some(frontier);
                 return Ok(false);
             }
-            attempts.pause().await;
+            attempts.pause(&self.shared.servers).await;
             reach = self.survey(Route::Direct).await?.reach;
         }
         Ok(true)
@@ -556,7 +556,7 @@ impl File {
                 self.refuse_suspect(&coverage, offset..end, out.len(), known)?;
                 return coverage.unwritten.map_or(Ok(len), |span| Err(Error::Unwritten(span)));
             }
-            attempts.pause().await;
+            attempts.pause(&self.shared.servers).await;
             known = survey.await?.reach;
             end = known.end.clamp(offset, end);
             if coverage.reaches(known) || sabotaged(Sabotage::SizeAfterLookup) {
@@ -857,7 +857,7 @@ impl File {
             match outline.size() {
                 _ if outline.width > asked => width.note_seen(outline.width),
                 Some(_) => return Ok(outline),
-                None => attempts.pause().await,
+                None => attempts.pause(&self.shared.servers).await,
             }
         }
     }

@@ -54,6 +54,8 @@ pub(crate) struct HeldBack {
     pub(crate) limit: Option<Limit>,
     pub(crate) by_read_lease: bool,
     pub(crate) by_bar: bool,
+    /// Whether it is waiting for full members to free space.
+    pub(crate) awaits_room: bool,
     /// What the record's requests carry: see [`Write::token`]. A member that refuses it names a higher one, and the next
     /// attempt must be admitted with that.
     pub(crate) token: Option<FencingToken>,

@@ -10,6 +10,7 @@ mod priming;
 pub(crate) mod read;
 pub(crate) mod read_ahead;
 pub(crate) mod rewinds;
+mod room;
 pub(crate) mod sending;
 mod settlement;
 pub(crate) mod size_query;

@@ -156,8 +156,10 @@ impl Draft {
         if outcome.is_err() && self.held_back.lock().by_bar {
             outcome = timeout(BAR_GRACE, write).await;
         }
-        outcome
-            .unwrap_or_else(|_| Err(self.held_back.lock().limit.map_or(Error::Unavailable, Error::OverLimit)))
+        outcome.unwrap_or_else(|_| match *self.held_back.lock() {
+            HeldBack { awaits_room: true, .. } => Err(Error::Full),
+            HeldBack { limit, .. } => Err(limit.map_or(Error::Unavailable, Error::OverLimit)),
+        })
     }
 }
 
@@ -264,6 +266,13 @@ impl Writer {
                     draft.turn.pass_on();
                     mem::forget(unfinished);
                     return Ok(());
+                }
+                Err(Stop::Failed(Error::Full)) => {
+                    draft.held_back.lock().awaits_room = true;
+                    Box::pin(servers.await_room(draft.group, |seat| draft.fragments[seat.index()].len()))
+                        .await?;
+                    attempts.pause(servers).await;
+                    draft.held_back.lock().awaits_room = false;
                 }
                 Err(stop) => attempts.after(stop, servers, &roster).await?,
             }

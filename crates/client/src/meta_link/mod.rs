@@ -242,7 +242,7 @@ impl MetaLink {
                 }
             }
             if !pause.is_zero() {
-                sleep(pause).await;
+                sleep(self.shared.host.jittered(pause)).await;
             }
             pause = RETRY;
         }

@@ -147,7 +147,7 @@ impl Shared {
 
     async fn probe(&self, probe: Probe) -> (Probe, Finding) {
         if !probe.delay.is_zero() {
-            sleep(probe.delay).await;
+            sleep(self.host.jittered(probe.delay)).await;
         }
         let finding = match timeout(PATIENCE, self.ask(&probe.link, Question::Locate)).await {
             Ok(Ok((verdict, _))) => Ok(verdict),

@@ -215,7 +215,7 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
             // Only a tick notices the answer.
             self.pause = self.pause.min(self.servers.fit_to_deadline(LONGEST_PAUSE));
         }
-        self.tick.as_mut().reset(Instant::now() + self.pause);
+        self.tick.as_mut().reset(Instant::now() + self.servers.host().jittered(self.pause));
         Ok(Event::Tick)
     }
 
@@ -289,7 +289,7 @@ impl Attempts {
             }
             Stop::Undecided(_) | Stop::SizeUndecided(_) | Stop::Again => {}
         }
-        self.pause().await;
+        self.pause(servers).await;
         Ok(())
     }
 
@@ -300,9 +300,10 @@ impl Attempts {
     }
 
     /// Returns at once the first time, and then ever later.
-    pub(crate) async fn pause(&mut self) {
+    pub(crate) async fn pause(&mut self, servers: &Servers) {
         if self.0 > 0 {
-            sleep(Duration::from_millis(4 << self.0.min(8)).min(LONGEST_PAUSE)).await;
+            sleep(servers.host().jittered(Duration::from_millis(4 << self.0.min(8)).min(LONGEST_PAUSE)))
+                .await;
         }
         self.0 += 1;
     }

@@ -116,7 +116,26 @@ async fn keep_sweeping(shared: &Arc<Shared>) -> Result<()> {
         }
         let job = shared.clone();
         turn = sweeper.unblock(move || sweep_next(&job, turn)).await?;
+        if shared.state.lock().dead_ranges.0.is_empty() {
+            shared.progress.raise();
+        }
     }
+}
+
+/// See [`crate::Engine::reclaim`]. A starved engine punches its holes itself, as soon as it can.
+pub(crate) async fn reclaim(shared: &Shared) -> Result<()> {
+    let freed = {
+        let mut state = shared.state.lock();
+        state.awaited_in_index = state.last_freed;
+        state.last_freed
+    };
+    shared.checkpoint_due.raise();
+    let is_done = || {
+        let state = shared.state.lock();
+        let is_swept = state.dead_ranges.0.is_empty() && state.sweeping.0.is_empty();
+        state.is_starved || state.index.summary.boundary.lsn >= freed && is_swept
+    };
+    shared.unless_stopped(shared.progress.until(is_done)).await
 }
 
 /// Sweeps all that is waiting, before any task runs.

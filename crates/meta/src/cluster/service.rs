@@ -157,6 +157,7 @@ impl Service {
             Request::Salvage(request) => encode(&self.propose(Some(id), Command::Salvage(request)).await?),
             Request::AcceptDisks(request) => encode(&self.accept_disks(request).await?),
             Request::Remind(request) => encode(&self.remind(request).await?),
+            Request::GetDeletions(_) => encode(&self.leader.peek(super::tombstones::deletions)?),
             Request::ListGroups(_) => {
                 encode(&self.leader.read(crate::cluster::rollback::restore::list_groups).await?)
             }

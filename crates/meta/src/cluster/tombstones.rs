@@ -6,9 +6,11 @@
 use engine::{Error, Tables};
 use protocol::FileId;
 use protocol::cluster::{HeartbeatReply, Tombstone, TombstoneCursor};
+use protocol::room::Deletions;
 
 use super::tables::{TOMBSTONE_LOG, TOMBSTONES};
 use crate::cluster::truncate::cuts;
+use crate::namespace;
 use crate::rollback::history;
 
 /// The most tombstones in one reply.
@@ -71,6 +73,11 @@ fn last_change(tables: &Tables) -> Result<u64, Error> {
 /// The cursor of a server that has every tombstone.
 pub fn latest(tables: &Tables) -> Result<TombstoneCursor, Error> {
     Ok(TombstoneCursor(history::era(tables)?.base_cursor().0 + last_change(tables)?))
+}
+
+/// What a full server must hear of before it fails a write.
+pub fn deletions(tables: &Tables) -> Result<Deletions, Error> {
+    Ok(Deletions { latest: latest(tables)?, more_within: namespace::burials_due_within(tables)? })
 }
 
 /// Orders that bring the tombstones which changed after a cursor, and no groups. A cursor of an earlier era says nothing

@@ -26,6 +26,11 @@ pub fn contains(tables: &Tables, id: FileId) -> Result<bool, engine::Error> {
     Ok(tables.get(LIMBO, &id.0)?.is_some())
 }
 
+/// About the longest that the files which are here now will stay, if there are any.
+pub fn longest_stay(tables: &Tables) -> Result<Option<Duration>, engine::Error> {
+    Ok(tables.range(LIMBO, ..).next().transpose()?.map(|_| 3 * STAY))
+}
+
 pub fn leave(edit: &mut Edit, ids: Vec<FileId>) -> Result<(), Stop> {
     for id in ids {
         if contains(edit.tables, id)? {

@@ -252,6 +252,11 @@ pub fn count_files(tables: &Tables) -> Result<u64, engine::Error> {
     Ok(tables.get(schema::COUNTS, &())?.unwrap_or_default().live_inodes)
 }
 
+/// If some deleted files have no tombstones yet, about the longest that those will take.
+pub fn burials_due_within(tables: &Tables) -> Result<Option<std::time::Duration>, engine::Error> {
+    limbo::longest_stay(tables)
+}
+
 /// What is left of the block that new files take their ids from.
 pub fn unused_file_ids(tables: &Tables) -> Result<std::ops::Range<u64>, engine::Error> {
     let counts = tables.get(schema::COUNTS, &())?.unwrap_or_default();

@@ -93,6 +93,96 @@ fn first_writes_to_many_files_do_not_eat_the_reserve() {
     a_job_goes_on(2500, 1, async |file, offset| file.write(offset, b"x").await.map(drop));
 }
 
+/// Fills the disks, makes room with `free`, and writes into that room at once.
+fn write_straight_after(free: impl AsyncFn(&Client, FileId)) {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let (client, other) = (site.client("a").await, site.client("b").await);
+        let new = create(&other, "new").await;
+        fill(site, &client, SERVERS, DISK_BYTES, u64::MAX).await;
+        let (bytes, began) = (vec![1; 1 << 20], site.world.elapsed());
+        assert!(matches!(new.write(0, &bytes).await, Err(Error::Full)));
+        assert!(site.world.elapsed() - began < seconds(1), "with nothing to free, a write fails promptly");
+
+        let big = create(&client, "big").await.id();
+        free(&client, big).await;
+        // The second needs room for a wider layout first.
+        let written = join_all([0, STRIDE].map(|offset| new.write_all(offset, &bytes))).await;
+        written.into_iter().for_each(Result::unwrap);
+        assert!(new.read(0, bytes.len()).await.unwrap() == bytes);
+    });
+}
+
+#[test]
+fn a_write_waits_for_the_room_of_a_file_that_has_been_deleted() {
+    write_straight_after(async |client, _| client.unlink(ROOT, b"big").await.unwrap());
+}
+
+#[test]
+fn a_write_waits_for_the_room_of_a_file_that_has_been_emptied() {
+    write_straight_after(async |client, big| client.truncate(big, 0).await.unwrap());
+}
+
+#[test]
+fn endless_deletes_of_empty_files_do_not_keep_a_write_from_failing() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let client = site.client("a").await;
+        let (new, names) =
+            (create(&client, "new").await, Vec::from_iter((0..60).map(|it: u32| it.to_string())));
+        join_all(names.iter().map(|name| create(&client, name))).await;
+        fill(site, &client, SERVERS, DISK_BYTES, u64::MAX).await;
+        let deletes = async {
+            for name in &names {
+                client.unlink(ROOT, name.as_bytes()).await.unwrap();
+                sleep(seconds(1) / 2).await;
+            }
+        };
+        let write = async {
+            sleep(seconds(1)).await;
+            new.write(0, &vec![1; 1 << 20]).await
+        };
+        tokio::select! {
+            biased;
+            () = deletes => panic!("the write waits for deletes that came after it"),
+            written = write => assert!(matches!(written, Err(Error::Full))),
+        }
+    });
+}
+
+/// One server has less room than the cuts of its files would take. Those that are `down` stop once it has run out.
+fn empty_files_beside_an_exhausted_server(down: &'static str) {
+    scenario(async |site| {
+        site.start("m0 s0 s1 s2 s3 s4").await;
+        site.link("m0").format(5, "3+2".parse().ok(), |_| {}).await.unwrap();
+        site.world.node("s0").set_capacity(DISK_BYTES);
+        let client = site.client("a").await;
+        let last = create(&client, "last").await;
+        last.write_all(0, b"old").await.unwrap();
+        let room = engine::Options::tiny().reserve_bytes / 2;
+        assert_eq!(shorten_small_files(site, &client, "s0", room, false, 1).await, 0);
+        assert!(site.world.count_rare("exhausted member misses a truncate") > 0);
+        site.power_off(down);
+        client.truncate(last.id(), 0).await.unwrap();
+        assert_eq!(last.read(0, 3).await.unwrap(), "");
+        for name in 0..600 {
+            let file = client.open_path(&name.to_string()).await.unwrap();
+            assert_eq!(file.read(0, 2).await.unwrap(), [0][..]);
+        }
+        assert_eq!(site.world.count_rare("store reopened"), 0);
+    });
+}
+
+#[test]
+fn one_exhausted_server_refuses_no_truncate() {
+    empty_files_beside_an_exhausted_server("");
+}
+
+#[test]
+fn an_exhausted_server_takes_a_truncate_that_needs_it_because_another_is_down() {
+    empty_files_beside_an_exhausted_server("s1");
+}
+
 #[test]
 fn writes_that_go_around_a_full_server_do_not_eat_its_reserve() {
     scenario(async |site| {
@@ -144,6 +234,7 @@ fn emptying_many_small_files_does_not_eat_the_room_for_deletes() {
 async fn shorten_small_files(
     site: &Site,
     client: &Client,
+    servers: &str,
     room: u64,
     were_emptied: bool,
     size: u64,
@@ -160,8 +251,11 @@ async fn shorten_small_files(
         files.extend(join_all((first..first + 25).map(make)).await);
     }
     sleep(seconds(30)).await;
-    for node in SERVERS.split_whitespace().map(|name| site.world.node(name)) {
-        node.set_capacity(node.used() + room);
+    for node in servers.split_whitespace().map(|name| site.world.node(name)) {
+        eprintln!("USED {} reserve {}", node.used(), (node.used() + room) / 8);
+        // The reserve is at most an eighth of the disk, so a disk that is merely made small would not be full.
+        node.set_capacity(DISK_BYTES);
+        node.set_foreign_bytes(DISK_BYTES - node.used() - room);
     }
     sleep(seconds(5)).await;
     for some in files.chunks(16) {
@@ -179,7 +273,7 @@ fn shortening_many_small_files_that_have_been_cut_before_stops_no_node() {
         site.cluster(5).await;
         let client = site.client("a").await;
         let room = engine::Options::tiny().reserve_bytes / 2;
-        shorten_small_files(site, &client, room, true, 1).await;
+        shorten_small_files(site, &client, SERVERS, room, true, 1).await;
         sleep(seconds(30)).await;
         assert_eq!(site.world.count_rare("store reopened"), 0);
         for name in 0..600 {
@@ -195,7 +289,7 @@ fn very_many_small_files_can_be_emptied_on_full_servers() {
     scenario(async |site| {
         site.cluster(5).await;
         let room = engine::Options::tiny().reserve_bytes / 2;
-        let refused = shorten_small_files(site, &site.client("a").await, room, false, 0).await;
+        let refused = shorten_small_files(site, &site.client("a").await, SERVERS, room, false, 0).await;
         assert_eq!(refused, 0);
         assert_eq!(site.world.count_rare("store reopened"), 0);
     });
@@ -208,7 +302,7 @@ fn more_small_files_than_full_servers_have_provided_for_can_be_emptied() {
         site.cluster(5).await;
         SERVERS.split_whitespace().for_each(|name| site.world.node(name).set_capacity(DISK_BYTES));
         let room = engine::Options::tiny().reserve_bytes / 2;
-        assert_eq!(shorten_small_files(site, &site.client("a").await, room, false, 0).await, 0);
+        assert_eq!(shorten_small_files(site, &site.client("a").await, SERVERS, room, false, 0).await, 0);
     });
 }
 

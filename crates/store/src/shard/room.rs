@@ -10,6 +10,9 @@ use protocol::{FileEvent, FileId, Header};
 use super::schema::Object;
 use super::{Result, Shard, is_buried};
 
+/// A cut that takes this much off a file frees more than its rows take.
+const WORTHWHILE_CUT_BYTES: u64 = 64 << 10;
+
 impl Shard<'_, '_> {
     /// Whether the shard knows a record already, or has room to.
     pub(crate) fn has_room_for(&self, header: &Header, growth: Growth) -> Result<bool> {
@@ -35,19 +38,39 @@ impl Shard<'_, '_> {
         Ok(has_room || is_buried(self.tables, file)?)
     }
 
+    /// The same for a step of a truncate that the group can do without this member. Any other fact passes.
+    pub(crate) fn has_room_for_truncate(&self, file: FileId, fact: FileEvent) -> Result<bool> {
+        if self.tables.has_room(Growth::Last) || is_buried(self.tables, file)? {
+            return Ok(true);
+        }
+        let Object { outline, is_barred, .. } = self.object(file)?;
+        Ok(match fact {
+            _ if is_barred => true,
+            FileEvent::WriteBarrier(bar) | FileEvent::Lift(bar, _) => bar <= outline.generation,
+            FileEvent::Truncation(cut) => {
+                cut.generation <= outline.generation
+                    || outline.reach.end.saturating_sub(cut.from) >= WORTHWHILE_CUT_BYTES
+                    || self.last_cut(file)?.is_some_and(|last| cut.from <= last.from)
+            }
+            _ => true,
+        })
+    }
+
     /// The same for an entry of a peer's log. A member that has no room for one is like one that cannot reach that peer.
     pub(crate) fn has_room_to_hear(&self, news: &LogEntry) -> Result<bool> {
         match news {
             LogEntry::Marked(header) | LogEntry::Unmarked(header, _) => {
                 self.has_room_for(header, Growth::Owed)
             }
-            // A successor has every truncate of its group to hear of.
-            LogEntry::FileEvent(
-                file,
-                FileEvent::Truncation(_) | FileEvent::Lift(..) | FileEvent::Fenced(_),
-            ) => Ok(self.tables.has_room(Growth::Last)
-                || self.object(*file)? != Object::default()
-                || is_buried(self.tables, *file)?),
+            LogEntry::FileEvent(file, fact @ (FileEvent::WriteBarrier(_) | FileEvent::Truncation(_))) => {
+                self.has_room_for_truncate(*file, *fact)
+            }
+            // A successor has those of every file in its group to hear of.
+            LogEntry::FileEvent(file, FileEvent::Lift(..) | FileEvent::Fenced(_)) => {
+                Ok(self.tables.has_room(Growth::Last)
+                    || self.object(*file)? != Object::default()
+                    || is_buried(self.tables, *file)?)
+            }
             LogEntry::FileEvent(file, fact) => self.has_room_to_note(*file, *fact, Growth::Owed),
         }
     }

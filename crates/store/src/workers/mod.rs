@@ -8,6 +8,7 @@ mod handoff;
 mod heal;
 mod heartbeat;
 mod intents;
+mod make_room;
 mod reclaim;
 mod scrub;
 mod settle;
@@ -22,6 +23,7 @@ use protocol::store::{Answer, Refusal, Request};
 use protocol::wire::Call;
 use protocol::{Group, Header, Seat};
 
+pub(crate) use make_room::RoomMaker;
 pub(crate) use settle::Decisions;
 
 use crate::membership::{Member, Wakers};
@@ -29,12 +31,13 @@ use crate::server::Server;
 use crate::shard::{Result, Shard};
 
 /// The workers that last as long as the server.
-pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 9] {
+pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 10] {
     let (host, engine) = (&server.host, server.engine.clone());
     [
         host.spawn(crate::commit_queue::run(server.clone())),
         host.spawn(heartbeat::run(server.clone())),
         host.spawn(free::run(server.clone())),
+        host.spawn(make_room::run(server.clone())),
         host.spawn(reclaim::run(server.clone())),
         host.spawn(crate::qos::unfinished::throttle_hoarders(server.clone())),
         host.spawn(compact::run(server.clone())),

@@ -40,7 +40,8 @@ impl Dialer {
                 }
                 Err(refusal) => {
                     let error = refusal.into_error(&self.address, self.service);
-                    queue.lock().back_off = Some((Instant::now() + back_off, error.clone()));
+                    queue.lock().back_off =
+                        Some((Instant::now() + self.host.jittered(back_off), error.clone()));
                     back_off = MOST_BACK_OFF.min(back_off * 2);
                     error
                 }

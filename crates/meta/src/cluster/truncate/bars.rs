@@ -33,7 +33,7 @@ struct Room {
     is_cramped: bool,
     /// Whether a group has so many full members that it takes no write.
     stops_writes: bool,
-    /// See [`protocol::cluster::Heartbeat::exhausted`].
+    /// Whether so many of them are [exhausted](protocol::cluster::Heartbeat::exhausted) that a cut cannot go around them.
     is_exhausted: bool,
 }
 
@@ -92,7 +92,7 @@ impl Service {
     ///
     /// One that does not shorten the file is refused wherever writes are. Each leaves rows even in groups that hold
     /// none of the file, so shortening many small files takes more room than it frees. Beside a full server those go one
-    /// by one, each on the servers' fresh word, and they are refused once a server has only the room for deletes.
+    /// by one, each on the servers' fresh word, and they are refused once m members have only the room for deletes.
     pub async fn admit_truncate(&self, call: &RaiseBar, groups: &[GroupId]) -> Result<bool, NotLeader> {
         let frees_more = call.shortens_by.is_some_and(|bytes| bytes >= FREED_BYTES_MIN * groups.len() as u64);
         let mut room = self.room_in(groups)?;
@@ -119,7 +119,8 @@ impl Service {
             let full = reports().filter(|report| report.space.free == 0).count();
             room.is_cramped |= reports().any(|it| it.space.free < CRAMPED_BYTES.min(it.space.total / 16));
             room.stops_writes |= full >= group.code.m();
-            room.is_exhausted |= reports().any(|report| report.space.free == 0 && report.exhausted);
+            room.is_exhausted |=
+                reports().filter(|it| it.space.free == 0 && it.exhausted).count() >= group.code.m();
         }
         Ok(room)
     }
