@@ -64,6 +64,9 @@ pub struct Store {
     /// Its failure domain, such as a rack: servers that may fail together [default: the host that it advertises]
     #[arg(long, value_name = "NAME")]
     domain: Option<String>,
+    /// The longest that the scrubber should take to read all that is stored. It reads at least 4 MiB/s [default: 7d]
+    #[arg(long, value_name = "TIME", value_parser = values::duration)]
+    scrub_period: Option<Duration>,
     /// How long the scrubber rests between passes over the disk [default: 30s]
     #[arg(long, value_name = "TIME", value_parser = values::duration)]
     scrub_rest: Option<Duration>,
@@ -134,6 +137,7 @@ fn default_anchor_dir() -> PathBuf {
 impl Store {
     pub fn run(self) -> Result<()> {
         let mut config = self.daemon.config()?;
+        config.tuning.store.scrub_period = self.scrub_period.unwrap_or(config.tuning.store.scrub_period);
         config.tuning.store.scrub_rest = self.scrub_rest.unwrap_or(config.tuning.store.scrub_rest);
         config.tuning.store.takes_capabilities = !self.no_capabilities;
         self.daemon.serve(STORE_THREADS, config, async |host, config| {

@@ -8,12 +8,12 @@ use protocol::{FileId, Generation, Group, Timestamp};
 
 use crate::Problem;
 use crate::members::Members;
-use crate::names::{Named, Tree};
+use crate::names::{Batch, Named};
 
 const GROUPS_AT_ONCE: usize = 32;
 
-pub async fn check(members: &Members, tree: &Tree) -> Vec<Problem> {
-    let truncated = tree.files.iter().filter(|(_, named)| named.generation > Generation::default());
+pub async fn check(members: &Members, batch: &Batch) -> Vec<Problem> {
+    let truncated = batch.files.iter().filter(|(_, named)| named.generation > Generation::default());
     let parts = stream::iter(truncated).map(async |(&file, named)| {
         let groups = named
             .layout

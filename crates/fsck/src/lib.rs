@@ -2,10 +2,14 @@
 //!
 //! It only reads, except after a restore of the metadata: see `restored` and `orphans`. Files may be written and deleted meanwhile, so whatever looks lost is looked at again.
 //!
-//! 1. `names` walks the tree.
+//! 1. `names` walks the tree. For each batch of files, `cuts` looks for the last truncate in each of a file's groups, and
+//!    `suspects` for groups that may have lost writes.
 //! 2. `objects` lists the chunks that each group's members have, and matches them to files.
-//! 3. `cuts` looks for each file's last truncate in each of its groups, and `suspects` for groups that may have lost writes.
-//! 4. `records` fetches every fragment of every live record in those chunks.
+//! 3. `records` fetches every fragment of every live record in a chunk. It runs on the servers (`screening`), and again here
+//!    for a chunk that they are in doubt about.
+//! 4. A second walk finds the paths of the files that have problems.
+//!
+//! So its memory grows with what is wrong, and not with what is stored. Only a check of a subtree keeps its files' ids.
 
 mod cuts;
 mod escape;
@@ -16,20 +20,26 @@ mod orphans;
 mod records;
 mod report;
 mod restored;
+mod screening;
 mod suspects;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use client::{Client, Result};
 use futures::{StreamExt, stream};
 use protocol::cluster::GetStatus;
 use protocol::status::{awaited_advice, force_flags};
+use protocol::{FileId, GroupId};
 
 use members::Members;
+use names::Walk;
+use objects::Object;
 use records::Findings;
 pub use report::{Problem, Report};
+pub use screening::Screener;
 
-/// How many chunks are checked at a time.
+/// How many doubtful chunks are checked at a time.
 const CHUNKS_AT_ONCE: usize = 8;
 /// The pauses between looks. The later ones are only for records that are being decided, which takes a new epoch.
 const PAUSES: [Duration; 5] = [
@@ -47,6 +57,8 @@ pub enum Progress {
     Names(usize),
     /// This many chunks have been checked, of so many.
     Chunks(usize, usize),
+    /// This many have had a closer look, of so many that need one.
+    Doubts(usize, usize),
 }
 
 /// Checks everything at or under `path`, which starts at the root of the file system.
@@ -55,20 +67,58 @@ pub async fn check(
     path: impl AsRef<[u8]>,
     mut progress: impl FnMut(Progress),
 ) -> Result<Report> {
-    let mut report = Report::default();
-    let mut tree =
-        names::walk(client, path.as_ref(), &mut report, |files| progress(Progress::Names(files))).await?;
+    let (mut report, mut walk) = (Report::default(), Walk::begin(client, path.as_ref()).await?);
     let members = Members::fetch(client).await?;
-    restored::reconcile(client, &members, &mut tree, &mut report).await?;
-    let chunks = objects::list(client, &members, &tree, &mut report).await?;
-    report.problems.extend(cuts::check(&members, &tree).await);
-    report.problems.extend(suspects::check(client, &members, &tree).await);
+    // All of a subtree's files. Otherwise only those that must not be counted again under another name.
+    let mut seen = BTreeSet::new();
+    while let Some(mut batch) = walk.next().await? {
+        // The cluster may have grown since the check began.
+        members.add_unknown(client, batch.files.values().flat_map(|named| &named.layout.groups)).await?;
+        let is_new = |(file, named): &(&FileId, &names::Named)| {
+            walk.is_whole && !named.has_links || seen.insert(**file)
+        };
+        report.files += batch.files.iter().filter(is_new).count() as u64;
+        restored::reconcile(client, &members, &mut batch, &mut report).await?;
+        report.problems.extend(cuts::check(&members, &batch).await);
+        report.problems.extend(suspects::check(client, &members, &batch).await);
+        report.problems.extend(batch.dangling);
+        progress(Progress::Names(report.files as usize));
+    }
 
-    // Chunks that need another look wait together, so that a pause is not paid for each of them.
+    let found =
+        objects::check(client, &members, Some(&seen).filter(|_| !walk.is_whole), &mut progress).await?;
+    report.absorb(found.sound);
+    let has_every_group = members.unreported_groups == 0 && found.unlisted.is_empty();
+    for (file, mut chunks) in found.orphans {
+        chunks.sort_unstable();
+        orphans::link(client, &members, file, &chunks, has_every_group, &mut report).await?;
+    }
+    let mut problems = look_closer(client, &members, &found.doubtful, &mut report, progress).await?;
+    found.misplaced.into_iter().for_each(|(file, problem)| problems.entry(file).or_default().push(problem));
+    report.problems.extend(find_paths(client, path.as_ref(), problems, &found.unlisted).await?);
+
+    report.silent_servers = members.silent();
+    let status = client.meta().call(GetStatus).await?;
+    let flags = force_flags(status.may_be_frozen);
+    let awaited = status.servers.into_iter().filter(|server| server.awaited);
+    report.awaited_servers =
+        awaited.map(|server| awaited_advice(server.id, &server.address, flags)).collect();
+    report.put_in_order();
+    Ok(report)
+}
+
+/// Returns the problems that last. Chunks that need another look wait together, so that a pause is not paid for each of them.
+async fn look_closer(
+    client: &Client,
+    members: &Members,
+    chunks: &[Object],
+    report: &mut Report,
+    mut progress: impl FnMut(Progress),
+) -> Result<BTreeMap<FileId, Vec<Problem>>> {
     let mut open: Vec<_> = chunks.iter().map(|chunk| (chunk, None)).collect();
-    let (mut pauses, mut done) = (PAUSES.into_iter(), 0);
+    let (mut pauses, mut done, mut problems) = (PAUSES.into_iter(), 0, BTreeMap::<_, Vec<_>>::new());
     while !open.is_empty() {
-        let (pause, members) = (pauses.next(), &members);
+        let pause = pauses.next();
         let look = async |(chunk, earlier): (_, Option<Box<Findings>>)| {
             let mut findings = earlier.unwrap_or_default();
             (findings.look(members, chunk).await, chunk, findings)
@@ -80,24 +130,43 @@ pub async fn check(
                 continue;
             }
             let mut found = findings.into_report(chunk);
-            if !found.problems.is_empty() && names::unless_gone(client.describe(chunk.file).await)?.is_none()
-            {
-                found.problems.clear();
-            }
+            found
+                .problems
+                .drain(..)
+                .for_each(|problem| problems.entry(chunk.file).or_default().push(problem));
             report.absorb(found);
             done += 1;
-            progress(Progress::Chunks(done, chunks.len()));
+            progress(Progress::Doubts(done, chunks.len()));
         }
         if let Some(pause) = pause.filter(|_| !open.is_empty()) {
-            members.look_again_after(client, pause).await?;
+            members.look_again_after(client, pause, &members.group_ids()).await?;
         }
     }
-    report.silent_servers = members.silent();
-    let status = client.meta().call(GetStatus).await?;
-    let flags = force_flags(status.may_be_frozen);
-    let awaited = status.servers.into_iter().filter(|server| server.awaited);
-    report.awaited_servers =
-        awaited.map(|server| awaited_advice(server.id, &server.address, flags)).collect();
-    report.put_in_order();
-    Ok(report)
+    Ok(problems)
+}
+
+/// Gives the problems their files' paths, and adds one for each file in a group that is `unlisted`. A file that has been
+/// deleted meanwhile has no problem. One that was renamed past the walk goes by its id.
+async fn find_paths(
+    client: &Client,
+    path: &[u8],
+    mut by_file: BTreeMap<FileId, Vec<Problem>>,
+    unlisted: &BTreeSet<GroupId>,
+) -> Result<Vec<Problem>> {
+    let (mut walk, mut problems) = (Walk::begin(client, path).await?, Vec::new());
+    while !(by_file.is_empty() && unlisted.is_empty())
+        && let Some(batch) = walk.next().await?
+    {
+        for (file, names::Named { path, layout, .. }) in batch.files {
+            problems.extend(by_file.remove(&file).into_iter().flatten().map(|problem| problem.at(&path)));
+            let groups = unlisted.iter().filter(|group| layout.groups.contains(group));
+            problems.extend(groups.map(|&group| Problem::Unchecked { path: path.clone(), group }));
+        }
+    }
+    for (file, unnamed) in by_file {
+        if names::describe(client, file).await?.is_some_and(|inode| inode.attributes.links > 0) {
+            problems.extend(unnamed);
+        }
+    }
+    Ok(problems)
 }

@@ -37,20 +37,37 @@ pub struct Members {
 impl Members {
     pub async fn fetch(client: &Client) -> Result<Self> {
         let GroupList { ids, unreported } = client.meta().call(ListGroups).await?;
-        let mut groups = BTreeMap::new();
-        for page in ids.chunks(PAGE) {
+        let (groups, silent) = Default::default();
+        let members =
+            Self { servers: client.servers().clone(), groups, silent, unreported_groups: unreported };
+        members.add_unknown(client, &ids).await?;
+        Ok(members)
+    }
+
+    pub async fn add_unknown(&self, client: &Client, ids: impl IntoIterator<Item = &GroupId>) -> Result<()> {
+        let unknown = {
+            let groups = self.groups.lock();
+            BTreeSet::from_iter(ids.into_iter().copied().filter(|id| !groups.contains_key(id)))
+        };
+        for page in Vec::from_iter(unknown).chunks(PAGE) {
             for group in client.meta().call(FetchGroups(page.to_vec())).await? {
                 // That keeps the links to its members open.
-                client.servers().learn(group.clone());
-                groups.insert(group.id, group);
+                self.servers.learn(group.clone());
+                self.groups.lock().insert(group.id, group);
             }
         }
-        Ok(Self {
-            servers: client.servers().clone(),
-            groups: groups.into(),
-            silent: Mutex::default(),
-            unreported_groups: unreported,
-        })
+        Ok(())
+    }
+
+    /// Those of one group, as another has found them.
+    pub fn of(servers: &Servers, group: Group, silent: &[String]) -> Self {
+        let silent = silent.iter().map(|address| (address.clone(), Instant::now() + SILENCE));
+        Self {
+            servers: servers.clone(),
+            groups: BTreeMap::from([(group.id, group)]).into(),
+            silent: BTreeMap::from_iter(silent).into(),
+            unreported_groups: 0,
+        }
     }
 
     pub async fn refresh(&self, client: &Client, groups: &[GroupId]) -> Result<()> {
@@ -65,10 +82,10 @@ impl Members {
         Ok(())
     }
 
-    /// Waits, and then catches up with the groups' members and with the servers that have come back.
-    pub async fn look_again_after(&self, client: &Client, pause: Duration) -> Result<()> {
+    /// Waits, and then catches up with these groups' members and with the servers that have come back.
+    pub async fn look_again_after(&self, client: &Client, pause: Duration, groups: &[GroupId]) -> Result<()> {
         sleep(pause).await;
-        self.refresh(client, &self.group_ids()).await?;
+        self.refresh(client, groups).await?;
         let group_of =
             |address: &str| self.groups.lock().values().find(|it| it.server_at(address).is_some()).cloned();
         let hail = async |address: String| {

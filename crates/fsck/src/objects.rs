@@ -1,121 +1,214 @@
-//! Lists the chunks that the servers have, and matches them to files.
+//! Lists the chunks that the servers have, a page at a time, matches them to files, and has the servers check them.
 //!
 //! The list comes from the servers and not from sizes, so holes cost nothing and strays are found.
 
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use client::{Client, Result};
 use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use layout::Piece;
-use protocol::quorum::{MemberState, Tally};
-use protocol::store::ListChunks;
-use protocol::{FileId, Group, Seat};
-use tokio::time::sleep;
+use protocol::namespace::{Body, Contents, Inode};
+use protocol::quorum::Tally;
+use protocol::screening::Screened;
+use protocol::store::{Chunks, ListChunks};
+use protocol::{FileId, Group, GroupId, Member};
 
 use crate::members::Members;
-use crate::names::{Named, Tree, unless_gone};
-use crate::{PAUSES, Problem, Report, orphans};
+use crate::names::describe;
+use crate::{PAUSES, Problem, Progress, Report, screening};
+
+const GROUPS_AT_ONCE: usize = 128;
+/// For each of those groups.
+const LOOKUPS_AT_ONCE: usize = 8;
+const REQUESTS_AT_ONCE: usize = 2;
+const CHUNKS_PER_REQUEST: usize = 16;
+
+/// A file, and the offset of one of its chunks.
+type Key = (FileId, u64);
 
 /// A chunk that some member has records in.
-pub struct Object<'a> {
+#[derive(Clone)]
+pub struct Object {
     pub file: FileId,
-    pub path: &'a str,
     /// All of the chunk.
     pub piece: Piece,
 }
 
-pub async fn list<'a>(
+impl Object {
+    /// Stands for the file's path, which is sought only if the file has a problem.
+    pub fn path(&self) -> String {
+        format!("file {}", self.file)
+    }
+}
+
+/// What a pass over the groups leaves to be done.
+#[derive(Default)]
+pub struct Outcome {
+    /// Counts the chunks that need no other look.
+    pub sound: Report,
+    pub doubtful: Vec<Object>,
+    pub misplaced: Vec<(FileId, Problem)>,
+    /// The chunks of files that have no inode.
+    pub orphans: BTreeMap<FileId, Vec<(GroupId, u64)>>,
+    /// The groups that could not be listed to the end.
+    pub unlisted: BTreeSet<GroupId>,
+}
+
+struct Pass<'a> {
+    client: &'a Client,
+    members: &'a Members,
+    /// `None` for the whole file system.
+    files: Option<&'a BTreeSet<FileId>>,
+    outcome: RefCell<Outcome>,
+    requests: Cell<usize>,
+}
+
+/// Goes through the chunks of these `files`, or of all, in many groups at once.
+pub async fn check(
     client: &Client,
     members: &Members,
-    tree: &'a Tree,
-    report: &mut Report,
-) -> Result<Vec<Object<'a>>> {
-    let (mut objects, mut nameless) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-    let mut has_every_group = members.unreported_groups == 0;
-    let mut pauses = PAUSES[..2].iter();
-    for id in members.group_ids() {
-        let mut chunks = chunks_in(members, &members.group(id), tree).await;
-        // A server may be restarting, or seats may have moved. Groups that fail in a row share the time for that.
-        if chunks.is_none() {
-            members.refresh(client, &[id]).await?;
-            chunks = chunks_in(members, &members.group(id), tree).await;
+    files: Option<&BTreeSet<FileId>>,
+    progress: impl FnMut(Progress),
+) -> Result<Outcome> {
+    let pass = Pass { client, members, files, outcome: RefCell::default(), requests: Cell::new(0) };
+    let counts = stream::iter(members.group_ids()).map(|id| pass.count(id)).buffer_unordered(GROUPS_AT_ONCE);
+    let total = counts.fold(0, async |sum, count| sum + count).await;
+    let (done, progress) = (Cell::new(0), RefCell::new(progress));
+    let advance = |chunks| {
+        done.set(done.get() + chunks);
+        progress.borrow_mut()(Progress::Chunks(done.get(), done.get().max(total)));
+    };
+    let groups = stream::iter(members.group_ids()).map(Ok);
+    groups.try_for_each_concurrent(GROUPS_AT_ONCE, |id| pass.check_group(id, &advance)).await?;
+    Ok(pass.outcome.into_inner())
+}
+
+impl Pass<'_> {
+    /// About how many chunks a group has. One member's word is enough for a progress bar.
+    async fn count(&self, id: GroupId) -> usize {
+        let (group, mut count, mut next) = (self.members.group(id), 0, Some(Key::default()));
+        for member in &group.members {
+            while let Some(from) = self.skip_to_wanted(next)
+                && let Some(page) = self.page_of(&group, member, from).await
+            {
+                count += page.chunks.iter().filter(|(file, _)| self.wants(*file)).count();
+                next = page.next;
+            }
         }
-        while chunks.is_none()
-            && let Some(&pause) = pauses.next()
-        {
-            members.look_again_after(client, pause).await?;
-            chunks = chunks_in(members, &members.group(id), tree).await;
-        }
-        let group = members.group(id);
-        let Some(chunks) = chunks else {
-            has_every_group = false;
-            let affected = tree.files.values().filter(|named| named.layout.groups.contains(&group.id));
-            report.problems.extend(
-                affected.map(|named| Problem::Unchecked { path: named.path.clone(), group: group.id }),
-            );
-            continue;
-        };
-        pauses = PAUSES[..2].iter();
-        for (file, offset) in chunks {
-            let Some(Named { path, layout, .. }) = tree.files.get(&file) else {
-                nameless.entry(file).or_default().push((group.id, offset));
-                continue;
+        count
+    }
+
+    async fn check_group(&self, id: GroupId, advance: &impl Fn(usize)) -> Result<()> {
+        let mut next = Some(Key::default());
+        while let Some(from) = self.skip_to_wanted(next) {
+            // A long list outlasts a rolling restart, so a group that has begun one is given more time.
+            let pauses = if next == Some(Key::default()) { &PAUSES[..2] } else { &PAUSES[..4] };
+            let Some((chunks, after)) = self.await_page(id, from, pauses).await? else {
+                self.outcome.borrow_mut().unlisted.insert(id);
+                break;
             };
+            let placed =
+                stream::iter(chunks.chunk_by(|a, b| a.0 == b.0)).map(|of_file| self.place(id, of_file));
+            let objects: Vec<_> = placed.buffered(LOOKUPS_AT_ONCE).try_concat().await?;
+            advance(chunks.len() - objects.len());
+            let screen = async |some: &[Object]| {
+                self.screen(some).await;
+                advance(some.len());
+            };
+            stream::iter(objects.chunks(CHUNKS_PER_REQUEST))
+                .for_each_concurrent(REQUESTS_AT_ONCE, screen)
+                .await;
+            next = after;
+        }
+        Ok(())
+    }
+
+    /// Those of one file's chunks that its layout puts in this group. There are none if it has lost its last name.
+    async fn place(&self, group: GroupId, chunks: &[Key]) -> Result<Vec<Object>> {
+        let (file, mut objects) = (chunks[0].0, Vec::new());
+        let layout = match describe(self.client, file).await? {
+            Some(Inode { attributes, body: Body::File(Contents { layout, .. }), .. })
+                if attributes.links > 0 =>
+            {
+                layout
+            }
+            None if self.files.is_none() => {
+                let spots = chunks.iter().map(|&(_, offset)| (group, offset));
+                self.outcome.borrow_mut().orphans.entry(file).or_default().extend(spots);
+                return Ok(objects);
+            }
+            _ => return Ok(objects),
+        };
+        for &(_, offset) in chunks {
             let span = layout.chunk_at(offset);
             let piece = Piece { range: 0..(span.end - span.start) as u32, ..layout.piece_at(offset) };
-            if (piece.group, piece.chunk.start) == (group.id, offset) {
-                objects.push(Object { file, path, piece });
-            } else if !orphans::is_spent(client, members, file, layout, (group.id, offset)).await {
-                report.problems.push(Problem::Misplaced { path: path.clone(), group: group.id, offset });
+            let object = Object { file, piece };
+            if (object.piece.group, object.piece.chunk.start) == (group, offset) {
+                objects.push(object);
+            } else if !crate::orphans::is_spent(self.client, self.members, file, &layout, (group, offset))
+                .await
+            {
+                let problem = Problem::Misplaced { path: object.path(), group, offset };
+                self.outcome.borrow_mut().misplaced.push((file, problem));
+            }
+        }
+        Ok(objects)
+    }
+
+    async fn screen(&self, objects: &[Object]) {
+        let turn = self.requests.replace(self.requests.get() + 1);
+        let answers = screening::ask(self.members, objects, turn).await;
+        let mut outcome = self.outcome.borrow_mut();
+        for (object, answer) in objects.iter().zip(answers) {
+            match answer {
+                Some(Screened { records, bytes, weakened_records }) => {
+                    outcome.sound.absorb(Report { records, bytes, weakened_records, ..Report::default() })
+                }
+                None => outcome.doubtful.push(object.clone()),
             }
         }
     }
-    // The others are new, or renamed past the walk, or still open.
-    for (file, chunks) in nameless.into_iter().filter(|_| tree.is_whole) {
-        if unless_gone(client.describe(file).await)?.is_none() {
-            orphans::link(client, members, file, &chunks, has_every_group, report).await?;
+
+    /// A server may be restarting, or seats may have moved.
+    async fn await_page(
+        &self,
+        id: GroupId,
+        from: Key,
+        pauses: &[Duration],
+    ) -> Result<Option<(Vec<Key>, Option<Key>)>> {
+        let mut pauses = [Duration::ZERO].iter().chain(pauses);
+        loop {
+            match (self.page(&self.members.group(id), from).await, pauses.next()) {
+                (None, Some(&pause)) => self.members.look_again_after(self.client, pause, &[id]).await?,
+                (page, _) => return Ok(page),
+            }
         }
     }
-    objects.sort_by_key(|object| (object.file, object.piece.chunk.start));
-    Ok(objects)
-}
 
-/// `None` unless a witness set answers, for only then is every complete record's chunk listed.
-async fn chunks_in(members: &Members, group: &Group, tree: &Tree) -> Option<BTreeSet<(FileId, u64)>> {
-    let lists = join_all(group.code.seats().map(|seat| chunks_of(members, group, seat, tree))).await;
-    let tally: Tally = lists.iter().flatten().map(|(standing, _)| *standing).collect();
-    tally
-        .has_witness_set(group.code)
-        .then(|| lists.into_iter().flatten().flat_map(|(_, chunks)| chunks).collect())
-}
-
-async fn chunks_of(
-    members: &Members,
-    group: &Group,
-    seat: Seat,
-    tree: &Tree,
-) -> Option<(MemberState, Vec<(FileId, u64)>)> {
-    let (mut standing, mut chunks) = (MemberState::CaughtUp, Vec::new());
-    let (mut next, mut pauses) = (Some((FileId(0), 0)), [].iter());
-    while let Some(from) = next.and_then(|from| skip_to_wanted(tree, from)) {
-        let call = ListChunks { group: group.id, from };
-        let Some((page, _)) = members.ask(group, &group.member(seat).address, call).await else {
-            sleep(*pauses.next()?).await;
-            continue;
-        };
-        // A long list outlasts a rolling restart, so a member that has begun one is given time to come back.
-        pauses = PAUSES[..4].iter();
-        standing = standing.min(page.standing);
-        chunks.extend(page.chunks);
-        next = page.next;
+    /// The next chunks of a group, in order, and where the rest begin. `None` unless a witness set answers, because only then
+    /// is every complete record's chunk listed.
+    async fn page(&self, group: &Group, from: Key) -> Option<(Vec<Key>, Option<Key>)> {
+        let pages = join_all(group.members.iter().map(|member| self.page_of(group, member, from))).await;
+        let tally: Tally = pages.iter().flatten().map(|page| page.standing).collect();
+        let next = pages.iter().flatten().filter_map(|page| page.next).min();
+        let chunks = pages.into_iter().flatten().flat_map(|page| page.chunks);
+        let chunks = chunks.filter(|&key| self.wants(key.0) && next.is_none_or(|next| key < next));
+        tally.has_witness_set(group.code).then(|| (Vec::from_iter(BTreeSet::from_iter(chunks)), next))
     }
-    Some((standing, chunks))
-}
 
-fn skip_to_wanted(tree: &Tree, from: (FileId, u64)) -> Option<(FileId, u64)> {
-    if tree.is_whole {
-        Some(from)
-    } else {
-        tree.files.range(from.0..).next().map(|(&file, _)| from.max((file, 0)))
+    async fn page_of(&self, group: &Group, member: &Member, from: Key) -> Option<Chunks> {
+        Some(self.members.ask(group, &member.address, ListChunks { group: group.id, from }).await?.0)
+    }
+
+    fn wants(&self, file: FileId) -> bool {
+        self.files.is_none_or(|files| files.contains(&file))
+    }
+
+    fn skip_to_wanted(&self, from: Option<Key>) -> Option<Key> {
+        let (from, Some(files)) = (from?, self.files) else { return from };
+        files.range(from.0..).next().map(|&file| from.max((file, 0)))
     }
 }

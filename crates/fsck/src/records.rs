@@ -42,7 +42,7 @@ pub struct Findings {
 }
 
 /// A record that a reader would have to wait for. It may have been acknowledged.
-struct Undecided {
+pub struct Undecided {
     header: Header,
     /// Its bytes that no later record covers, in the file.
     ranges: Vec<Range<u64>>,
@@ -54,7 +54,7 @@ struct Undecided {
 
 impl Findings {
     /// Looks at the chunk once more. Returns whether that leaves something that a later look may clear up.
-    pub async fn look(&mut self, members: &Members, object: &Object<'_>) -> bool {
+    pub async fn look(&mut self, members: &Members, object: &Object) -> bool {
         let (report, mut undecided) = look(members, object).await;
         let was_blind = self.report.problems.iter().any(|it| matches!(it, Problem::Unchecked { .. }));
         for record in &mut undecided {
@@ -71,14 +71,12 @@ impl Findings {
     }
 
     /// A record that the members were asked to decide, and could not, makes reads of its bytes fail.
-    pub fn into_report(self, object: &Object<'_>) -> Report {
+    pub fn into_report(self, object: &Object) -> Report {
         let Self { mut report, undecided, .. } = self;
         for Undecided { ranges, has_lasted, .. } in undecided {
             report.undecided_records += u64::from(!has_lasted);
             let ranges = ranges.into_iter().filter(|_| has_lasted);
-            report
-                .problems
-                .extend(ranges.map(|range| Problem::Unreachable { path: object.path.to_owned(), range }));
+            report.problems.extend(ranges.map(|range| Problem::Unreachable { path: object.path(), range }));
         }
         report
     }
@@ -90,11 +88,11 @@ async fn ask_to_decide(members: &Members, group: &Group, header: &Header) {
     join_all(group.members.iter().map(|member| members.ask(group, &member.address, decide.clone()))).await;
 }
 
-async fn look(members: &Members, object: &Object<'_>) -> (Report, Vec<Undecided>) {
+pub async fn look(members: &Members, object: &Object) -> (Report, Vec<Undecided>) {
     let (mut report, mut all_undecided) = (Report::default(), Vec::new());
     let start = object.piece.chunk.start;
     let in_file = |span: &Range<u32>| start + u64::from(span.start)..start + u64::from(span.end);
-    let path = || object.path.to_owned();
+    let path = || object.path();
 
     let mut left = object.piece.range.clone();
     while !left.is_empty() {
@@ -106,7 +104,8 @@ async fn look(members: &Members, object: &Object<'_>) -> (Report, Vec<Undecided>
         report.problems.extend(problems);
         all_undecided.extend(undecided);
         let examine = |source| async move { (source, condition_if_live(members, object, source).await) };
-        let mut examined = stream::iter(&plan.sources).map(examine).buffered(RECORDS_AT_ONCE);
+        let examinations = Vec::from_iter(plan.sources.iter().map(examine));
+        let mut examined = stream::iter(examinations).buffered(RECORDS_AT_ONCE);
         while let Some((Source { spans, .. }, condition)) = examined.next().await {
             let Some(condition) = condition else { continue };
             report.records += 1;
@@ -141,7 +140,7 @@ struct Resolved {
 }
 
 /// Resolves a range as a reader would, but passes over a record that a reader would have settled, or waited for in vain.
-async fn look_up(members: &Members, object: &Object<'_>, range: Range<u32>) -> Option<Resolved> {
+async fn look_up(members: &Members, object: &Object, range: Range<u32>) -> Option<Resolved> {
     for _ in 0..EPOCHS_MAX {
         let group = members.group(object.piece.group);
         let (epoch, resolved) = (group.epoch, look_up_in(members, group, object, range.clone()).await);
@@ -152,12 +151,7 @@ async fn look_up(members: &Members, object: &Object<'_>, range: Range<u32>) -> O
     None
 }
 
-async fn look_up_in(
-    members: &Members,
-    group: Group,
-    object: &Object<'_>,
-    range: Range<u32>,
-) -> Option<Resolved> {
+async fn look_up_in(members: &Members, group: Group, object: &Object, range: Range<u32>) -> Option<Resolved> {
     let (file, chunk, code) = (object.file, object.piece.chunk.start, group.code);
     let lookup = Lookup {
         at: group.at(),
@@ -186,7 +180,7 @@ async fn look_up_in(
         let holders = count(&answers, &header, Holding::is_held);
         if is_stranded(code, answers.len(), holders) {
             let range = chunk + u64::from(header.range().start)..header.end();
-            let path = object.path.to_owned();
+            let path = object.path();
             problems.push(
                 match count(&answers, &header, |it| {
                     matches!(it, Holding::Inherited(MemberState::Waiting) | Holding::EntrustedTentative)
@@ -203,8 +197,7 @@ async fn look_up_in(
     // While its write is undecided, such a range is reported as that.
     let unwritten = plan.unwritten.iter().filter(|_| problems.is_empty() && passed_over.is_empty());
     let in_file = |span: &Range<u32>| chunk + u64::from(span.start)..chunk + u64::from(span.end);
-    let unwritten =
-        unwritten.map(|span| Problem::Unwritten { path: object.path.to_owned(), range: in_file(span) });
+    let unwritten = unwritten.map(|span| Problem::Unwritten { path: object.path(), range: in_file(span) });
     let unwritten = Vec::from_iter(unwritten);
     problems.extend(unwritten);
     if let Some(suspicion) = &group.suspicion {
@@ -212,7 +205,7 @@ async fn look_up_in(
             suspicion.spans((file, chunk, range.start), &plan, answers.iter().flat_map(|(_, it)| &it.cuts));
         let mut stored = plan.sources.iter().flat_map(|source| &source.spans);
         let is_suspect = stored.any(|stored| spans.iter().any(|span| span.contains(&stored.start)));
-        problems.extend(is_suspect.then(|| Problem::Suspect { path: object.path.to_owned() }));
+        problems.extend(is_suspect.then(|| Problem::Suspect { path: object.path() }));
     }
     let describe = |(header, may_be_filled): (Header, bool)| {
         let mut live = Ranges::new(header.range());
@@ -235,7 +228,7 @@ fn count(answers: &[(Seat, Found)], header: &Header, test: fn(Holding) -> bool) 
 ///
 /// A record is lost only if a lookup finds it live afterwards, in the epoch in which its fragments were sought. In a later
 /// one they may have moved.
-async fn condition_if_live(members: &Members, object: &Object<'_>, source: &Source) -> Option<Condition> {
+async fn condition_if_live(members: &Members, object: &Object, source: &Source) -> Option<Condition> {
     for _ in 0..EPOCHS_MAX {
         let sought_in = members.group(object.piece.group);
         let condition = condition(members, &sought_in, source).await;

@@ -91,6 +91,24 @@ impl Report {
 }
 
 impl Problem {
+    /// The same problem, with this path.
+    pub(crate) fn at(mut self, found: &str) -> Self {
+        let (Self::Lost { path, .. }
+        | Self::Unreachable { path, .. }
+        | Self::Stranded { path, .. }
+        | Self::InDoubt { path, .. }
+        | Self::Unwritten { path, .. }
+        | Self::WrongParity { path, .. }
+        | Self::Unchecked { path, .. }
+        | Self::Misplaced { path, .. }
+        | Self::LostTruncate { path }
+        | Self::Suspect { path }
+        | Self::Orphan { path, .. }
+        | Self::Dangling { path }) = &mut self;
+        found.clone_into(path);
+        self
+    }
+
     fn order(&self) -> (&str, Option<GroupId>, u64) {
         match self {
             Self::Lost { path, range }

@@ -15,28 +15,28 @@ use protocol::{FileEvent, FileId, GroupId, Seats};
 
 use crate::Report;
 use crate::members::Members;
-use crate::names::Tree;
+use crate::names::Batch;
 
 const FILES_AT_ONCE: usize = 8;
 
-/// Removes the names of deleted files, from the file system and from `tree`, and finishes truncates.
+/// Removes the names of deleted files, from the file system and from `batch`, and finishes truncates.
 pub async fn reconcile(
     client: &Client,
     members: &Members,
-    tree: &mut Tree,
+    batch: &mut Batch,
     report: &mut Report,
 ) -> Result<()> {
     let era = client.meta().directory().borrow().as_ref().map(|directory| directory.era).unwrap_or_default();
     if era == Era::default() {
         return Ok(());
     }
-    let checks = stream::iter(&tree.files).map(async |(&file, named)| {
+    let checks = stream::iter(&batch.files).map(async |(&file, named)| {
         let exists = spread_last_cut(client, members, file, &named.layout.groups).await?;
         Ok::<_, client::Error>((!exists).then_some(file))
     });
     let deleted: Vec<_> = checks.buffered(FILES_AT_ONCE).try_collect().await?;
-    deleted.into_iter().flatten().for_each(|file| drop(tree.files.remove(&file)));
-    for (_, place, path) in tree.names.iter().filter(|(file, ..)| !tree.files.contains_key(file)) {
+    deleted.into_iter().flatten().for_each(|file| drop(batch.files.remove(&file)));
+    for (_, place, path) in batch.names.iter().filter(|(file, ..)| !batch.files.contains_key(file)) {
         // It is refused if the name has been removed, or given to another file, since the walk.
         if client.meta().call(UnlinkDeleted(place.clone())).await?.is_ok() {
             report.removed.push(path.clone());

@@ -5,14 +5,14 @@ use layout::Width;
 
 use crate::Problem;
 use crate::members::Members;
-use crate::names::Tree;
+use crate::names::Batch;
 
-pub async fn check(client: &Client, members: &Members, tree: &Tree) -> Vec<Problem> {
+pub async fn check(client: &Client, members: &Members, batch: &Batch) -> Vec<Problem> {
     let groups = Vec::from_iter(members.group_ids().into_iter().map(|id| members.group(id)));
     let suspicions =
         Vec::from_iter(groups.iter().filter_map(|group| Some((group.id, group.suspicion.as_ref()?))));
     let mut problems = Vec::new();
-    for (&file, named) in &tree.files {
+    for (&file, named) in &batch.files {
         let is_suspect =
             |group| suspicions.iter().any(|(id, it)| *id == group && it.covers_size(file, named.generation));
         let first = named.layout.first_group();

@@ -15,6 +15,7 @@ pub mod quorum;
 pub mod resolve;
 pub mod revocation;
 pub mod room;
+pub mod screening;
 pub mod serving;
 pub mod size;
 pub mod status;

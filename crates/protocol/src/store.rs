@@ -14,6 +14,7 @@ use crate::history::{KeepStamp, Stamp};
 use crate::position::Position;
 use crate::quorum::MemberState;
 use crate::room::{AskRoom, Room};
+use crate::screening::{Screen, Screened};
 use crate::serving::{PeerList, ProveLease, Vouch};
 use crate::size::{Outline, Reach};
 use crate::users::Limit;
@@ -61,6 +62,7 @@ crate::calls! {
         Prime => Primed,
         ProveLease => (),
         AskRoom => Room,
+        Screen => Vec<Option<Screened>>,
     }
 }
 

@@ -23,6 +23,7 @@ mod qos;
 mod recent;
 mod revoked;
 mod rpc;
+mod screening;
 mod server;
 mod settlement;
 mod shard;
@@ -101,8 +102,10 @@ pub struct Tuning {
     pub recent_arrivals: usize,
     /// The most entries in one page of the header log.
     pub page_limit: usize,
-    /// Bytes a second that the scrubber reads.
+    /// The fewest bytes a second that the scrubber reads.
     pub scrub_rate: u64,
+    /// It reads faster if a pass would otherwise take longer than this.
+    pub scrub_period: Duration,
     /// Before each pass the scrubber rests for this long.
     pub scrub_rest: Duration,
 }
@@ -126,6 +129,7 @@ impl Default for Tuning {
             recent_arrivals: 1 << 17,
             page_limit: 1024,
             scrub_rate: 4 << 20,
+            scrub_period: Duration::from_secs(7 * 24 * 3600),
             scrub_rest: Duration::from_secs(30),
         }
     }

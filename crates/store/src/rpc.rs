@@ -121,6 +121,7 @@ fn within_limits(request: Request) -> Answer<Request> {
         Request::ListMarks(call) => call.0.len(),
         Request::StoreMarks(call) => call.0.len(),
         Request::Deliver(call) => call.facts.0.len(),
+        Request::Screen(call) => call.chunks.len(),
         Request::FindCut(call) => call.groups.len(),
         Request::FindFrontier(call) => call.groups.len(),
         _ => 0,
@@ -273,6 +274,7 @@ impl Server {
                 let counted = self.in_group(call.group, |_, shard| shard.count_stored(call.file, call.range));
                 ready(reply(counted.map(|seen| seen.value))).boxed()
             }
+            Request::Screen(call) => async move { reply(self.screen(call).await) }.boxed(),
             Request::ListChunks(call) => ready(reply(self.list_chunks(call))).boxed(),
             Request::Discard(call) => async move { reply(self.discard(call).await) }.boxed(),
         }

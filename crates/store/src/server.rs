@@ -58,6 +58,7 @@ pub(crate) struct Server {
     pub(crate) capabilities_off: std::sync::atomic::AtomicBool,
     pub(crate) revoked: Mutex<crate::revoked::Revoked>,
     pub(crate) disk_reads: Semaphore,
+    pub(crate) screening: Semaphore,
     pub(crate) decoding: Semaphore,
     /// Apart from `decoding`, which is held by the very work that gives way to a rescue.
     pub(crate) rescuing: Semaphore,
@@ -109,6 +110,7 @@ impl Server {
             capabilities_off: false.into(),
             revoked: Mutex::default(),
             disk_reads: Semaphore::new(DISK_READS),
+            screening: Semaphore::new(crate::screening::CHUNKS_AT_ONCE),
             decoding: Semaphore::new(DECODING),
             rescuing: Semaphore::new(DECODING),
             garbage: Notify::new(),

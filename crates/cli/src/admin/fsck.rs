@@ -40,6 +40,7 @@ impl Fsck {
             let (done, total, what) = match progress {
                 Progress::Names(files) => (0, files, "files found"),
                 Progress::Chunks(done, total) => (done, total, "chunks"),
+                Progress::Doubts(done, total) => (done, total, "chunks that need a closer look"),
             };
             bar.set_length(total as u64);
             bar.set_position(done as u64);

@@ -28,6 +28,33 @@ async fn problems(checker: &Worker) -> Vec<Problem> {
     fsck::check(&checker.client, "/", |_| {}).await.expect("the service is up").problems
 }
 
+/// The lists take many pages. If `fsck` had fetched a chunk itself, its last progress would be about doubts.
+#[test]
+fn the_servers_check_every_sound_chunk_once_and_fsck_fetches_none() {
+    let plan = |dice: &Dice| Plan { unit: 1 << 10, chunk: 2 << 10, page: 7, ..plan("2+2", 6)(dice) };
+    passes(2, plan, async |cluster, workload| {
+        let client = workload.worker(cluster).await.client;
+        let files = [("large", 600 << 10), ("small", 100)];
+        for (name, size) in files {
+            let file = client.create_path(name, OpenOptions::default()).await.expect("all is well");
+            file.write_all(0, &vec![7; size]).await.expect("all is well");
+        }
+        sleep(SECOND * 30).await;
+        for (path, files, bytes) in
+            [("/", 2, (600 << 10) + 100), ("/large", 1, 600 << 10), ("/small", 1, 100)]
+        {
+            let mut last = None;
+            let report = fsck::check(&client, path, |it| last = Some(it)).await.expect("the service is up");
+            assert_eq!((report.files, report.bytes, report.problems), (files, bytes, vec![]));
+            assert!(matches!(last, Some(fsck::Progress::Chunks(done, total)) if done == total), "{last:?}");
+        }
+        for (name, _) in files {
+            client.remove_path(name).await.expect("all is well");
+        }
+        Ok(())
+    });
+}
+
 /// The write returns and its writer dies before it has sent the marks. Then two of its holders are cut off.
 #[test]
 fn fsck_names_an_acknowledged_write_that_cannot_be_read() {
