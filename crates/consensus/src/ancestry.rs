@@ -47,7 +47,7 @@ pub(crate) fn record(tables: &mut Tables, entry: &Entry) -> Result<(), Error> {
     Ok(())
 }
 
-fn digest_at(tables: &Tables, index: u64) -> Result<u64, Error> {
+pub(crate) fn digest_at(tables: &Tables, index: u64) -> Result<u64, Error> {
     Ok(tables.range(DIGESTS, ..=index).next_back().transpose()?.map_or(0, |(_, digest)| digest))
 }
 

@@ -35,8 +35,9 @@ use crate::validate::{fit_to, is_reachable};
 
 /// How long a voter has to answer. This bounds no failover: it only starts a lost exchange again.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
-/// How long it has to install a snapshot.
+/// How long it has to install a snapshot, and how much longer for each page.
 const INSTALL_PATIENCE: Duration = Duration::from_secs(600);
+const INSTALL_TIME_PER_PAGE: Duration = Duration::from_millis(250);
 /// When links to more addresses than this have been kept, most are to former voters.
 const MAX_LINKS: usize = 32;
 
@@ -334,11 +335,10 @@ impl Peer {
             pages += 1;
         }
         tracing::debug!(rare = "snapshot sent", to = %self.id, pages);
+        let patience = INSTALL_PATIENCE + INSTALL_TIME_PER_PAGE.mul_f64(pages as f64);
         let install = Body::Install { transfer, pages, vote, meta: snapshot.meta };
         let is_credible = |reply: &SnapshotResponse<Types>| is_reachable(&reply.vote);
-        Ok(SnapshotResponse::new(
-            self.disown(self.ask(install, INSTALL_PATIENCE, is_credible).await?.vote, vote),
-        ))
+        Ok(SnapshotResponse::new(self.disown(self.ask(install, patience, is_credible).await?.vote, vote)))
     }
 }
 

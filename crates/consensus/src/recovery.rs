@@ -11,17 +11,20 @@
 //! with other entries under the same terms and indexes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
+use bytes::Bytes;
 use engine::{Engine, Error, Frozen, Tables};
 use protocol::backup::Row;
 use protocol::history::RecoveryId;
 use protocol::meta::{Directory, Voter};
+use protocol::wire;
 
 use crate::machine::Machine;
 use crate::summary::Summary;
 use crate::tables::{APPLIED, ID, LOG, MEMBERSHIP, PURGED, RECOVERY, REPLICATED, VOTE};
-use crate::types::{LogId, Membership, Vote, VoterId};
-use crate::{Apply, snapshot};
+use crate::types::{Entry, LogId, Membership, Vote, VoterId};
+use crate::{Apply, ancestry, snapshot};
 
 /// How many bytes of rows are copied under one lock.
 const COPY_STEP: usize = 256 << 10;
@@ -106,14 +109,58 @@ pub fn rows(view: &Frozen, after: Option<(u8, &[u8])>, bytes: usize) -> Result<V
     Ok(rows)
 }
 
-/// Puts rows that [`rows`] gave into a new engine.
-pub async fn put_rows(engine: &Engine, rows: &[Row]) -> Result<(), Error> {
-    if let Some(row) = rows.iter().find(|row| !REPLICATED.contains(&row.table)) {
-        return Err(Error::Corrupt(format!("table {} is no part of the metadata", row.table)));
+/// A digest of the history up to an entry that has been applied: see `ancestry`.
+pub fn digest(tables: &Tables, index: u64) -> Result<u64, Error> {
+    ancestry::digest_at(tables, index)
+}
+
+/// About `bytes` of the entries that have been applied after this index, each with its term. `None` if the log has been cut
+/// beyond that index.
+pub fn log_after(tables: &Tables, index: u64, bytes: usize) -> Result<Option<Vec<(u64, Row)>>, Error> {
+    let (applied, mut rows, mut taken) = (tables.get(APPLIED, &())?.map_or(0, |id| id.index), Vec::new(), 0);
+    // A snapshot can leave entries below it for a while, which need not be the ones that were committed.
+    if tables.get(PURGED, &())?.is_some_and(|purged| purged.index > index) {
+        return Ok(None);
     }
+    for next in index + 1..=applied {
+        let Some(entry) = tables.get(LOG, &next)? else { return Ok(None) };
+        let row = Row { table: LOG.number(), key: Bytes::new(), value: wire::encode(&entry) };
+        taken += row.value.len();
+        rows.push((entry.log_id.leader_id.term, row));
+        if taken >= bytes {
+            break;
+        }
+    }
+    Ok(Some(rows))
+}
+
+/// Applies these entries, which [`put_rows`] has stored, and takes them out of the log.
+pub async fn replay(engine: &Engine, indexes: RangeInclusive<u64>, apply: Apply) -> Result<(), Error> {
+    let machine = Machine::new(engine.clone(), apply);
+    for index in indexes {
+        engine.room().await;
+        let entry = engine.lock().get(LOG, &index)?;
+        machine
+            .apply_entry(entry.ok_or_else(|| Error::Corrupt(format!("the backup lacks entry {index}")))?)?;
+        engine.lock().delete(LOG, &index);
+    }
+    Ok(())
+}
+
+/// Puts rows that [`rows`] or [`log_after`] gave into a new engine.
+pub async fn put_rows(engine: &Engine, rows: &[Row]) -> Result<(), Error> {
     engine.room().await;
     let mut tables = engine.lock();
-    rows.iter().for_each(|row| tables.raw_put(row.table, &row.key, &row.value));
+    for Row { table, key, value } in rows {
+        if REPLICATED.contains(table) {
+            tables.raw_put(*table, key, value);
+        } else if *table == LOG.number() {
+            let entry: Entry = wire::decode(value).map_err(|error| Error::Corrupt(error.to_string()))?;
+            tables.put(LOG, &entry.log_id.index, &entry);
+        } else {
+            return Err(Error::Corrupt(format!("table {table} is no part of the metadata")));
+        }
+    }
     Ok(())
 }
 

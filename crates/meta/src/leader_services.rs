@@ -104,7 +104,13 @@ impl LeaderServices {
                 Ok(wire::encode(&self.leader.requests_by_user()))
             }
             Request::Service(ServiceRequest::BeginBackup(_)) => {
-                Ok(wire::encode(&self.views.open(&self.leader, 1).await?))
+                Ok(wire::encode(&self.views.open(&self.leader, false).await?))
+            }
+            Request::Service(ServiceRequest::RenewBackup(_)) => {
+                Ok(wire::encode(&self.views.open_unasked(&self.leader).await?))
+            }
+            Request::Service(ServiceRequest::ReadLog(request)) => {
+                Ok(wire::encode(&crate::backup::read_log(&self.leader, request.0)?))
             }
             Request::Service(ServiceRequest::ReadBackup(request)) => {
                 Ok(wire::encode(&self.views.read(&self.leader, request).await))

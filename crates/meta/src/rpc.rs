@@ -119,7 +119,7 @@ impl RpcHandler {
         let mut stamp = None;
         let reply = match question {
             Question::Locate | Question::Call(..) if order.is_gt() => None,
-            Question::Enlist | Question::Renew { .. } | Question::KeepBackup(_) if order.is_ne() => None,
+            Question::Enlist | Question::Renew { .. } | Question::KeepBackup if order.is_ne() => None,
             Question::Locate => self.office().map(|_| (Verdict::Leading, Bytes::new())),
             Question::Greet(greeting) => self.greet(greeting),
             Question::Identify => Some((Verdict::Answered, wire::encode(&self.context.process))),
@@ -143,8 +143,8 @@ impl RpcHandler {
             }),
             Question::LastStamp => Some((Verdict::Answered, wire::encode(&self.context.link.stamp()))),
             Question::Inspect => Some((Verdict::Answered, wire::encode(&self.report().await))),
-            Question::KeepBackup(view) => {
-                self.shelf.ask_to_keep(view);
+            Question::KeepBackup => {
+                self.shelf.ask_to_keep();
                 Some((Verdict::Answered, Bytes::new()))
             }
             Question::FetchBackup(offset) => {

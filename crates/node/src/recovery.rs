@@ -236,12 +236,13 @@ pub async fn install_backup(
     latest: RecoveryId,
 ) -> Result<RecoveryId, Refusal> {
     let (disk, path) = (host.open_disk(dir).map_err(at(dir))?, dir.join(VOTER));
-    let (reader, copy) = Reader::open(backup).map_err(in_backup(dir))?;
+    let opened = Reader::open(backup).map_err(in_backup(dir))?;
+    let copy = opened.1.clone();
     let node = identity::last(&*disk).map_err(at(dir))?.map(|identity| identity.server);
     let owner = Owner { folder: VOTER.into(), node, cluster: Some(copy.cluster) };
     disk.folder(VOTER).and_then(|folder| owner.claim(&*folder)).map_err(at(&path))?;
     let (engine, id) = (open(host, &path).await?, next_id(host, latest.max(copy.progress.recovery)));
-    load_pages(reader, dir, &engine, &path).await?;
+    let copy = load_pages(opened, dir, &engine, &path).await?;
     found(host, &engine, &copy, id);
     engine.close().await.map_err(in_engine(&path))?;
     note_recovery(&*disk, &copy, id).map_err(at(dir))?;
@@ -346,12 +347,21 @@ async fn best_copy(
     let beats =
         |copy: &CopyInfo, other: Option<&CopyInfo>| other.is_none_or(|other| copy.progress > other.progress);
     let best_voter = others.best_voter().map(|(_, copy)| copy);
-    for (address, copy) in others.backups() {
+    let mut backups =
+        Vec::from_iter(others.backups().into_iter().map(|(address, copy)| (address, copy.clone())));
+    while !backups.is_empty() {
+        let (address, copy) = &backups.remove(0);
         if !beats(copy, own.map(|(own, _)| own)) || best_voter.is_some_and(|voter| beats(voter, Some(copy))) {
             break;
         }
         match fetch(link, address, &dir.join(FETCHED)).await {
-            Ok(copy) => return Some((copy, Source::Server(address.into()))),
+            Ok(fetched) if backups.first().is_none_or(|(_, next)| !beats(next, Some(&fetched))) => {
+                let fetched = (fetched, Source::Server(address.to_string()));
+                return [fetched].into_iter().chain(own.cloned()).max_by_key(|(copy, _)| copy.progress);
+            }
+            // Damage has cut its log short, so it goes back in line.
+            Ok(fetched) => backups
+                .insert(backups.partition_point(|(_, it)| beats(it, Some(&fetched))), (address, fetched)),
             Err(error) => {
                 unreadable.push(Refusal::Backup { path: format!("the backup on {address}").into(), error })
             }
@@ -376,7 +386,7 @@ fn check_backup(path: &Path) -> Result<CopyInfo, Refusal> {
 fn read_through(path: &Path) -> Result<CopyInfo, BackupError> {
     let (mut reader, copy) = open_backup(path)?;
     while reader.page()?.is_some() {}
-    Ok(copy)
+    Ok(reader.newest().unwrap_or(copy))
 }
 
 fn open_backup(path: &Path) -> Result<(Reader<BufReader<File>>, CopyInfo), BackupError> {
@@ -384,19 +394,22 @@ fn open_backup(path: &Path) -> Result<(Reader<BufReader<File>>, CopyInfo), Backu
 }
 
 async fn load_backup(file: &Path, engine: &Engine, engine_path: &Path) -> Result<(), Refusal> {
-    load_pages(open_backup(file).map_err(in_backup(file))?.0, file, engine, engine_path).await
+    load_pages(open_backup(file).map_err(in_backup(file))?, file, engine, engine_path).await.map(drop)
 }
 
+/// Loads the tables, and applies the log that follows them. Returns how far that has brought them.
 async fn load_pages(
-    mut reader: Reader<impl io::Read>,
+    (mut reader, base): (Reader<impl io::Read>, CopyInfo),
     file: &Path,
     engine: &Engine,
     engine_path: &Path,
-) -> Result<(), Refusal> {
+) -> Result<CopyInfo, Refusal> {
     while let Some(rows) = reader.page().map_err(in_backup(file))? {
         consensus::recovery::put_rows(engine, &rows).await.map_err(in_engine(engine_path))?;
     }
-    Ok(())
+    let (first, copy) = (base.progress.index + 1, reader.newest().unwrap_or(base));
+    let replayed = consensus::recovery::replay(engine, first..=copy.progress.index, meta::apply).await;
+    replayed.map(|()| copy).map_err(in_engine(engine_path))
 }
 
 async fn open(host: &Host, path: &Path) -> Result<Engine, Refusal> {

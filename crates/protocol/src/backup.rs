@@ -1,6 +1,7 @@
 //! Copies of the metadata: backups, and the copies that voters hold.
 //!
-//! A backup is the rows of the replicated tables, read page by page from a view that the leader has frozen.
+//! A backup is the rows of the replicated tables, read page by page from a view that the leader has frozen. A storage
+//! server that keeps one then follows the Raft log, so that its backup stays about a second old at any size.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,38 @@ pub struct BackupView {
     pub id: u64,
     /// What it holds.
     pub info: CopyInfo,
+    /// Where its log goes on.
+    pub end: LogPlace,
+}
+
+/// [`BeginBackup`], from a server that keeps a backup unasked. A leader whose disk is full gives no view.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewBackup;
+
+/// An entry of the Raft log, in one history. After a restore, the same index may hold another entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPlace {
+    /// The entry.
+    pub progress: Progress,
+    /// A digest of the history up to it.
+    pub digest: u64,
+}
+
+/// Asks for the committed entries after a place. The reply is `None` if the leader's log does not lead on from there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadLog(pub LogPlace);
+
+/// The reply to [`ReadLog`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogPage {
+    /// The next entries, as rows of the log's table.
+    pub entries: Vec<Row>,
+    /// The last of them.
+    pub end: LogPlace,
+    /// Describes a copy that has come so far. Only its progress is exact, unless the page is the last.
+    pub info: CopyInfo,
+    /// If it is the last, the position of the service's [stamp](crate::history::Stamp).
+    pub position: Option<u64>,
 }
 
 /// Asks for the next rows of a view. The reply has none at the end, and is `None` if the view is gone, as it is when
@@ -73,15 +106,13 @@ pub struct ReadBackup {
     pub after: Option<(u8, Bytes)>,
 }
 
-/// A storage server has a view on its disk.
+/// A storage server has tried to bring its backup up to date.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BackupKept {
-    /// The view.
-    pub view: u64,
     /// The server's address.
     pub address: String,
-    /// The size of the file.
-    pub bytes: u64,
+    /// The [`LogPage::position`] that is on its disk, or `None` if it has failed.
+    pub position: Option<u64>,
 }
 
 /// The latest backup that the service has made by itself.

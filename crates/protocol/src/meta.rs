@@ -11,7 +11,9 @@ use bytes::Bytes;
 use layout::Code;
 use serde::{Deserialize, Serialize};
 
-use crate::backup::{BackupKept, BackupView, BeginBackup, CopyInfo, ReadBackup, Row};
+use crate::backup::{
+    BackupKept, BackupView, BeginBackup, CopyInfo, LogPage, ReadBackup, ReadLog, RenewBackup, Row,
+};
 use crate::history::{Era, RecoveryId};
 use crate::{ProcessId, ServerId, cluster, namespace};
 
@@ -126,8 +128,8 @@ pub enum Question {
     LastStamp,
     /// What it knows and holds of the service. The reply is a [`NodeReport`].
     Inspect,
-    /// To read a view from the leader, and keep it as its backup.
-    KeepBackup(BackupView),
+    /// To bring its backup up to date, or make one. It then sends a [`BackupKept`].
+    KeepBackup,
     /// The bytes of its backup file from this offset, or some of them. There are none at the end.
     FetchBackup(u64),
     /// Where voters have lately been heard from. The reply is the same news from the node that was asked.
@@ -387,6 +389,8 @@ crate::calls! {
         ReadBackup => Option<Vec<Row>>,
         BackupKept => (),
         CountersByUser => BTreeMap<u32, u64>,
+        RenewBackup => Option<BackupView>,
+        ReadLog => Option<LogPage>,
     }
 }
 

@@ -1,67 +1,63 @@
-//! The directory in which a storage server keeps the backup that the leader gave it.
+//! The directory in which a storage server keeps a backup.
 //!
-//! It holds at most three files: the latest backup, the last one from before a restore, and a draft.
+//! It holds at most four files: the latest backup, its [`Tip`], the last backup from before a restore, and a draft.
 
-use std::convert::Infallible;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use client::MetaLink;
 use host::{Access, Disk, DiskFile, Host};
-use protocol::backup::{BackupKept, BackupView, CopyInfo};
-use tokio::sync::{Mutex, watch};
+use protocol::backup::{CopyInfo, LogPlace};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex, Notify};
 
-use super::{BackupError, Download, Reader};
+use super::file::Framer;
+use super::{BackupError, Reader};
 
 /// The name of the latest backup.
 pub const LATEST: &str = "latest";
 /// After a restore from an older copy, this may be the only record of what came later.
 const BEFORE_RESTORE: &str = "before-restore";
-const DRAFT: &str = "draft";
+pub(super) const DRAFT: &str = "draft";
+const TIP: &str = "tip";
 const FETCH_BYTES: usize = 1 << 20;
 /// A backup is abandoned if it would leave less than one part in this many of the disk free, or `ROOM_ENOUGH`.
 /// That is more than the reserve which a full store keeps for deletes.
 const ROOM_SHARE: u64 = 6;
 const ROOM_ENOUGH: u64 = 1 << 30;
 
+/// Where a backup ends, so that nobody has to read through it. It is written after the backup has been synced, and counts
+/// only if the backup has its checksum at that place. Without one the backup is still whole, and is soon renewed.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Tip {
+    pub length: u64,
+    /// The length before the first increment.
+    pub table_bytes: u64,
+    pub framer: Framer,
+    pub end: LogPlace,
+    pub info: CopyInfo,
+}
+
 pub(crate) struct Shelf {
     host: Host,
     dir: PathBuf,
     /// Opened at the first use.
     disk: Mutex<Option<Arc<dyn Disk>>>,
-    /// The view that the leader last asked it to keep.
-    wanted: watch::Sender<Option<BackupView>>,
+    wanted: Notify,
 }
 
 impl Shelf {
     pub fn new(host: &Host, dir: PathBuf) -> Self {
-        Self { host: host.clone(), dir, disk: Mutex::default(), wanted: watch::Sender::new(None) }
+        Self { host: host.clone(), dir, disk: Mutex::default(), wanted: Notify::new() }
     }
 
-    pub fn ask_to_keep(&self, view: BackupView) {
-        self.wanted.send_replace(Some(view));
+    pub fn ask_to_keep(&self) {
+        self.wanted.notify_one();
     }
 
-    /// Keeps each view that it is asked to, and tells the leader.
-    pub async fn run(&self, link: &MetaLink, address: &str) -> Infallible {
-        let mut wanted = self.wanted.subscribe();
-        wanted.mark_changed();
-        loop {
-            wanted.changed().await.expect("the shelf holds the sender");
-            let Some(view) = wanted.borrow_and_update().clone() else { continue };
-            let keep = async {
-                let bytes = self.keep(link, &view).await?;
-                Ok::<_, BackupError>(
-                    link.call(BackupKept { view: view.id, address: address.into(), bytes }).await?,
-                )
-            };
-            if let Err(error) = keep.await {
-                let removed = self.on_disk(|disk| disk.remove(DRAFT)).await.is_ok();
-                tracing::warn!(dir = %self.dir.display(), removed, "cannot keep a backup of the metadata: {error}");
-            }
-        }
+    pub(super) async fn asked(&self) {
+        self.wanted.notified().await;
     }
 
     /// Describes the latest backup, if there is one whose beginning can be read.
@@ -76,7 +72,7 @@ impl Shelf {
     pub async fn fetch(&self, offset: u64) -> Option<Bytes> {
         let read = self.on_disk(move |disk| {
             let (mut bytes, file) =
-                (vec![0; FETCH_BYTES], open_latest(disk)?.ok_or(io::ErrorKind::NotFound)?);
+                (vec![0; FETCH_BYTES], open(disk, LATEST)?.ok_or(io::ErrorKind::NotFound)?);
             let length = file.read_at(offset.min(file.length()?), &mut bytes)?;
             Ok(Bytes::from(bytes).slice(..length))
         });
@@ -85,18 +81,40 @@ impl Shelf {
             .ok()
     }
 
-    async fn keep(&self, link: &MetaLink, view: &BackupView) -> Result<u64, BackupError> {
-        let draft = self.on_disk(|disk| disk.open(DRAFT, Access::Cached)).await?;
-        let (mut download, mut length) = (Download::new(link.clone(), view), 0);
-        while let Some(bytes) = download.next().await? {
-            let (draft, offset) = (draft.clone(), length);
-            length += bytes.len() as u64;
-            self.on_disk(move |disk| check_room(disk).and_then(|()| draft.write_at(offset, &bytes))).await?;
-        }
-        let new = view.info.progress;
+    pub(super) async fn tip(&self) -> io::Result<Option<Tip>> {
+        self.on_disk(read_tip).await
+    }
+
+    /// Returns the file's new length.
+    pub(super) async fn append(&self, file: &'static str, length: u64, bytes: Vec<u8>) -> io::Result<u64> {
+        self.on_disk(move |disk| {
+            check_room(disk)?;
+            disk.open(file, Access::Cached)?.write_at(length, &bytes).map(|()| length + bytes.len() as u64)
+        })
+        .await
+    }
+
+    /// Makes a file durable, as far as `tip`.
+    pub(super) async fn seal(&self, name: &'static str, tip: &Tip) -> io::Result<()> {
+        let tip = tip.clone();
+        self.on_disk(move |disk| {
+            let file = disk.open(name, Access::Cached)?;
+            file.set_length(tip.length)?;
+            file.sync()?;
+            if name == LATEST { write_tip(disk, &tip) } else { Ok(()) }
+        })
+        .await
+    }
+
+    pub(super) async fn abandon_draft(&self, error: &BackupError) {
+        let removed = self.on_disk(|disk| disk.remove(DRAFT)).await.is_ok();
+        tracing::warn!(dir = %self.dir.display(), removed, "cannot keep a backup of the metadata: {error}");
+    }
+
+    /// Makes the draft the latest backup. It must have been sealed.
+    pub(super) async fn publish_draft(&self, tip: &Tip) -> io::Result<()> {
+        let (new, tip) = (tip.info.progress, tip.clone());
         let publish = self.on_disk(move |disk| {
-            draft.set_length(length)?;
-            draft.sync()?;
             let is_restored =
                 |old: CopyInfo| (old.progress.recovery, old.progress.era) != (new.recovery, new.era);
             let old =
@@ -105,9 +123,10 @@ impl Shelf {
                 disk.rename(LATEST, BEFORE_RESTORE)?;
             }
             disk.rename(DRAFT, LATEST)?;
+            write_tip(disk, &tip)?;
             disk.sync()
         });
-        Ok(publish.await.map(|()| length)?)
+        publish.await
     }
 
     async fn on_disk<T: Send + 'static>(
@@ -130,12 +149,34 @@ fn check_room(disk: &dyn Disk) -> io::Result<()> {
     if has_room { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
 }
 
-fn open_latest(disk: &dyn Disk) -> io::Result<Option<Arc<dyn DiskFile>>> {
-    disk.list()?.iter().any(|name| name == LATEST).then(|| disk.open(LATEST, Access::Cached)).transpose()
+fn open(disk: &dyn Disk, name: &str) -> io::Result<Option<Arc<dyn DiskFile>>> {
+    disk.list()?.iter().any(|it| it == name).then(|| disk.open(name, Access::Cached)).transpose()
 }
 
+fn write_tip(disk: &dyn Disk, tip: &Tip) -> io::Result<()> {
+    let file = disk.open(TIP, Access::Cached)?;
+    file.write_at(0, &[Framer::magic(), Framer::default().frame(tip)].concat())?;
+    file.sync()
+}
+
+fn read_tip(disk: &dyn Disk) -> io::Result<Option<Tip>> {
+    let Some((file, latest)) = open(disk, TIP)?.zip(open(disk, LATEST)?) else { return Ok(None) };
+    let fits = |tip: &Tip| {
+        let mut last = [0; size_of::<u64>()];
+        latest.read_at(tip.length - last.len() as u64, &mut last).is_ok()
+            && u64::from_le_bytes(last) == tip.framer.checksum
+    };
+    Ok(Reader::only_frame(Sequential { file, offset: 0 }).filter(fits))
+}
+
+/// Without a tip it describes the tables alone, and the backup may be newer than that.
 fn describe(disk: &dyn Disk) -> Result<Option<CopyInfo>, BackupError> {
-    open_latest(disk)?.map(|file| Ok(Reader::open(Sequential { file, offset: 0 })?.1)).transpose()
+    match read_tip(disk)? {
+        Some(tip) => Ok(Some(tip.info)),
+        None => {
+            open(disk, LATEST)?.map(|file| Ok(Reader::open(Sequential { file, offset: 0 })?.1)).transpose()
+        }
+    }
 }
 
 struct Sequential {

@@ -10,13 +10,13 @@ use protocol::Timestamp;
 use protocol::backup::{BackupView, ReadBackup, Row};
 use tokio::time::Instant;
 
+use super::PAGE_BYTES;
 use crate::{Leader, NotLeader};
 
-const PAGE_BYTES: usize = 256 << 10;
 /// The index cannot reuse its pages while a view is held. So there are few, and one that nobody reads is dropped.
 const VIEWS_MAX: usize = 8;
 const IDLE_MAX: Duration = Duration::from_secs(30);
-/// Once every reader has reached the end, a view stays this long, for a request that is retried.
+/// Once its reader has reached the end, a view stays this long, for a request that is retried.
 const IDLE_WHEN_READ: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -24,26 +24,34 @@ pub(crate) struct Views(Mutex<BTreeMap<u64, View>>);
 
 struct View {
     tables: Arc<Frozen>,
-    /// How many readers have yet to reach the end.
-    readers: usize,
+    is_read: bool,
+    /// Whether no administrator has asked for it.
+    is_unasked: bool,
     used: Instant,
 }
 
 impl Views {
-    /// Freezes everything that was committed before the call, for so many readers.
-    pub async fn open(&self, leader: &Leader, readers: usize) -> Result<BackupView, NotLeader> {
+    /// Freezes everything that was committed before the call.
+    pub async fn open(&self, leader: &Leader, is_unasked: bool) -> Result<BackupView, NotLeader> {
         let now = Timestamp(leader.host().wall_nanos());
         let freeze = |tables: &engine::Tables| {
-            Ok(super::describe(tables, now, |position| position.applied)?
-                .map(|(_, info)| (info, tables.freeze())))
+            let found = super::describe(tables, now, |position| position.applied)?;
+            found
+                .map(|(_, info)| Ok((super::place(tables, info.progress)?, info, tables.freeze())))
+                .transpose()
         };
         // A leader serves only once it has a file system.
-        let (info, tables) = leader.read(freeze).await?.ok_or(NotLeader)?;
+        let (end, info, tables) = leader.read(freeze).await?.ok_or(NotLeader)?;
         let (id, mut views) = (leader.host().random(), self.0.lock());
         let oldest = views.iter().min_by_key(|(_, view)| view.used).map(|(&id, _)| id);
         oldest.filter(|_| views.len() >= VIEWS_MAX).and_then(|oldest| views.remove(&oldest));
-        views.insert(id, View { tables: Arc::new(tables), readers, used: Instant::now() });
-        Ok(BackupView { id, info })
+        views.insert(id, View { tables: Arc::new(tables), is_read: false, is_unasked, used: Instant::now() });
+        Ok(BackupView { id, info, end })
+    }
+
+    /// The same, unless the disk is full, because deletes then need the index to reuse its pages.
+    pub async fn open_unasked(&self, leader: &Leader) -> Result<Option<BackupView>, NotLeader> {
+        if leader.tenure.is_out_of_room() { Ok(None) } else { self.open(leader, true).await.map(Some) }
     }
 
     /// Reads a page, on a thread that may wait for the disk.
@@ -61,23 +69,16 @@ impl Views {
             rows.inspect_err(|error| tracing::error!(%error, "cannot read the tables for a backup")).ok()?;
         if let Some(view) = self.0.lock().get_mut(&view) {
             view.used = Instant::now();
-            view.readers = view.readers.saturating_sub(usize::from(rows.is_empty()));
+            view.is_read |= rows.is_empty();
         }
         Some(rows)
     }
 
-    /// Whether somebody may still be reading a view.
-    pub fn is_open(&self, view: u64) -> bool {
-        self.0.lock().contains_key(&view)
-    }
-
-    pub fn close(&self, view: u64) {
-        self.0.lock().remove(&view);
-    }
-
-    /// Drops the views that are done with.
-    pub fn expire(&self) {
-        let limit = |view: &View| if view.readers == 0 { IDLE_WHEN_READ } else { IDLE_MAX };
-        self.0.lock().retain(|_, view| view.used.elapsed() < limit(view));
+    /// Drops the views that are done with, and those that a full disk cannot afford.
+    pub fn expire(&self, is_out_of_room: bool) {
+        let limit = |view: &View| if view.is_read { IDLE_WHEN_READ } else { IDLE_MAX };
+        self.0
+            .lock()
+            .retain(|_, view| view.used.elapsed() < limit(view) && !(is_out_of_room && view.is_unasked));
     }
 }
