@@ -32,6 +32,7 @@ pub use names::{Client, Created, Movers, Publication, Stripes};
 pub use per_user::PerUser;
 pub use protocol::namespace;
 pub use rpc::cap_cache::CapCache;
+pub use rpc::deadline::with_shorter_deadline;
 pub use rpc::peer::RpcError;
 pub use rpc::servers::{Contact, Options, Servers};
 pub use session::{AppendTurn, Buffering, Handle, InodeLeases, LockHolder, NameCache, Running, Sequel};

@@ -29,6 +29,7 @@ use crate::kernel::root::Root;
 use crate::kernel::size::refresh::{Padding, Raises};
 use crate::kernel::size::rollbacks::Announcements;
 use crate::limits::budget::Budget;
+use crate::limits::kernel_queues::KernelQueues;
 use crate::limits::lookup_timeout::Patience;
 use crate::limits::page_limit::least_full_request;
 use crate::limits::recent_users::RecentUsers;
@@ -90,6 +91,7 @@ pub(crate) struct Volume {
     pub mappings: Mappings,
     pub announcements: Announcements,
     pub patience: Patience,
+    pub kernel_queues: KernelQueues,
     pub publications: Publications,
     pub recodings: Arc<crate::recoding::Jobs>,
     pub trails: Trails,
@@ -137,6 +139,7 @@ impl Volume {
             parking: Parking::outside(&mount_point),
             whole_appends: Budget::new(WHOLE_APPEND_MAX, FULL_SHARES),
             patience: Patience::default(),
+            kernel_queues: KernelQueues::default(),
             publications: Publications::default(),
             recodings: Arc::default(),
             trails: Trails::default(),

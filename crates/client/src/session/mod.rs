@@ -247,7 +247,8 @@ impl Session {
 
     /// Waits if there is none. The keeper is then asking for one, so only the service can be at fault.
     pub async fn lease(&self) -> Result<LeaseId> {
-        let lease = timeout(self.deadline, self.until(|state| state.lease)).await;
+        let lease =
+            timeout(crate::rpc::deadline::shortened(self.deadline), self.until(|state| state.lease)).await;
         Ok(lease.map_err(|_| self.meta.unreachable())?)
     }
 
@@ -263,7 +264,9 @@ impl Session {
     }
 
     async fn in_time<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
-        Ok(timeout(self.deadline, wait).await.map_err(|_| Refusal::Lapsed)?)
+        Ok(timeout(crate::rpc::deadline::shortened(self.deadline), wait)
+            .await
+            .map_err(|_| Refusal::Lapsed)?)
     }
 
     fn close_later(&self, state: &mut State, hold: HoldId, written: Option<Written>) {

@@ -111,9 +111,9 @@ impl Dispatcher {
             self.volume.recent_users.note(caller.uid);
         }
         let (work, span) = (work(self.volume.clone(), caller), span(asked));
-        let (volume, work) = (self.volume.clone(), Box::pin(work));
+        let (volume, work, operation) = (self.volume.clone(), Box::pin(work), asked.0);
         Box::pin(async move {
-            let work = work.instrument(span);
+            let work = volume.within_deadline(operation, caller.thread, work).instrument(span);
             let outcome = unless(give_up, volume.client.while_watched(caller.liveness()).scope(work)).await;
             reply.send(outcome);
         })
@@ -190,6 +190,8 @@ impl Dispatcher {
             false => (caller.liveness(), on_death(&caller)),
         };
         let (volume, stored) = (self.volume.clone(), self.volume.take_in(write.clone(), bytes));
+        let (waiting, stored) = (volume.clone(), Box::pin(stored));
+        let stored = async move { waiting.within_deadline("write", caller.thread, stored).await };
         let work = unless(give_up, volume.client.while_watched(liveness).scope(stored));
         self.volume
             .client

@@ -2,6 +2,7 @@
 
 pub(crate) mod budget;
 pub(crate) mod dirty_limit;
+pub(crate) mod kernel_queues;
 pub(crate) mod lookup_timeout;
 pub(crate) mod page_limit;
 pub(crate) mod recent_users;

@@ -105,30 +105,41 @@ fn known_bug_d17_an_appender_that_waits_behind_another_cannot_be_killed() {
     assert!(has_died, "D17: a process outlived SIGKILL");
 }
 
-/// `fchmod` takes the directory's lock before it asks the mount anything, so these calls are sure to queue. Creates do only if they
-/// are under way when the servers stop.
+/// Each of these calls takes one of the kernel's locks before it asks the mount anything, or soon after, so they queue. With a deadline for
+/// each in turn, they would take four times as long as is allowed here.
 #[test]
-#[should_panic(expected = "U1: calls that queued for a directory took three deadlines")]
-fn known_bug_u1_calls_that_queue_for_a_directory_fail_within_two_deadlines() {
+fn calls_that_queue_in_the_kernel_do_not_wait_for_one_deadline_after_another() {
     const DEADLINE: Duration = Duration::from_secs(3);
+    const CALLS: u32 = 80;
     let cluster = launch(&[&format!("--deadline={}s", DEADLINE.as_secs())]);
-    let mut opened = None;
-    wait_until("an open within the deadline", || {
-        opened = File::open(&cluster.mount_points()[0]).ok();
+    let (root, mut opened) = (&cluster.mount_points()[0], None);
+    wait_until("opens within the deadline", || {
+        let log = File::options().append(true).create(true).open(root.join("log"));
+        opened = File::open(root).ok().zip(log.ok());
         Ok(opened.is_some())
     })
     .unwrap();
-    let directory = opened.unwrap();
+    let (directory, log) = opened.unwrap();
+    let call = |nth: u32| match nth % 4 {
+        0 => File::create(root.join(nth.to_string())).map(drop),
+        1 => log.write_at(b"line", 0).map(drop),
+        _ => directory.set_permissions(PermissionsExt::from_mode(0o700)),
+    };
+    let time_to_fail = |nth| {
+        let began = Instant::now();
+        assert_eq!(call(nth).unwrap_err().raw_os_error(), Some(libc::EIO));
+        began.elapsed()
+    };
     freeze(&cluster);
-    let began = Instant::now();
-    thread::scope(|scope| {
-        for _ in 0..6 {
-            scope.spawn(|| directory.set_permissions(PermissionsExt::from_mode(0o700)));
-        }
+    let times = thread::scope(|scope| {
+        let calls = Vec::from_iter((0..CALLS).map(|nth| scope.spawn(move || time_to_fail(nth))));
+        Vec::from_iter(calls.into_iter().map(|call| call.join().unwrap()))
     });
-    let took = began.elapsed();
+    let fresh = time_to_fail(2);
     thaw(&cluster);
-    assert!(took < 3 * DEADLINE, "U1: calls that queued for a directory took three deadlines: {took:?}");
+    assert!(times.iter().all(|took| (DEADLINE..DEADLINE * CALLS / 4).contains(took)), "{times:?}");
+    assert!(fresh >= DEADLINE, "a call that had not queued failed after {fresh:?}");
+    eprintln!("the last failed after {:?}", times.iter().max());
 }
 
 /// Whether a thread of the mount is waiting for the mount itself to answer a `stat`.
