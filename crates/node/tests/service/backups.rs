@@ -88,10 +88,7 @@ fn a_slow_copy_of_the_tables_misses_no_change_that_is_made_meanwhile() {
         site.world.node(&keeper).set_link_latency(Some(Latency { usual: 150, ..Latency::QUICK }));
         for name in 0..100 {
             let file = client.create_path(&name.to_string(), Default::default()).await.unwrap();
-            client
-                .set_xattr(file.id(), b"user.large", &[7; 30_000], XattrMode::Create)
-                .await
-                .unwrap();
+            client.set_xattr(file.id(), b"user.large", &[7; 30_000], XattrMode::Create).await.unwrap();
         }
         for name in 100..200 {
             make(&link, name).await;

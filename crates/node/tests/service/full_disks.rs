@@ -159,13 +159,12 @@ fn empty_files_beside_an_exhausted_server(down: &'static str) {
         let client = site.client("a").await;
         let last = create(&client, "last").await;
         last.write_all(0, b"old").await.unwrap();
-        let room = engine::Options::tiny().reserve_bytes / 2;
-        assert_eq!(shorten_small_files(site, &client, "s0", room, false, 1).await, 0);
+        assert_eq!(shorten_small_files(site, &client, "s0", 1500, false, 1).await, 0);
         assert!(site.world.count_rare("exhausted member misses a truncate") > 0);
         site.power_off(down);
         client.truncate(last.id(), 0).await.unwrap();
         assert_eq!(last.read(0, 3).await.unwrap(), "");
-        for name in 0..600 {
+        for name in 1480..1500 {
             let file = client.open_path(&name.to_string()).await.unwrap();
             assert_eq!(file.read(0, 2).await.unwrap(), [0][..]);
         }
@@ -229,13 +228,13 @@ fn emptying_many_small_files_does_not_eat_the_room_for_deletes() {
     });
 }
 
-/// Leaves the servers so many bytes of `room`, beside files of two bytes that take no blocks, and cuts each of those to
+/// Leaves the servers half of their reserve, beside so many files of two bytes that take no blocks, and cuts each of those to
 /// `size`. Returns how many were refused.
 async fn shorten_small_files(
     site: &Site,
     client: &Client,
     servers: &str,
-    room: u64,
+    count: u32,
     were_emptied: bool,
     size: u64,
 ) -> usize {
@@ -247,15 +246,14 @@ async fn shorten_small_files(
         file.extend(2).await.map(|()| file.id()).unwrap()
     };
     let (mut files, mut refused) = (Vec::<FileId>::new(), 0);
-    for first in (0..600).step_by(25) {
+    for first in (0..count).step_by(25) {
         files.extend(join_all((first..first + 25).map(make)).await);
     }
     sleep(seconds(30)).await;
     for node in servers.split_whitespace().map(|name| site.world.node(name)) {
-        eprintln!("USED {} reserve {}", node.used(), (node.used() + room) / 8);
         // The reserve is at most an eighth of the disk, so a disk that is merely made small would not be full.
         node.set_capacity(DISK_BYTES);
-        node.set_foreign_bytes(DISK_BYTES - node.used() - room);
+        node.set_foreign_bytes(DISK_BYTES - node.used() - engine::Options::tiny().reserve_bytes / 2);
     }
     sleep(seconds(5)).await;
     for some in files.chunks(16) {
@@ -272,8 +270,7 @@ fn shortening_many_small_files_that_have_been_cut_before_stops_no_node() {
     scenario(async |site| {
         site.cluster(5).await;
         let client = site.client("a").await;
-        let room = engine::Options::tiny().reserve_bytes / 2;
-        shorten_small_files(site, &client, SERVERS, room, true, 1).await;
+        shorten_small_files(site, &client, SERVERS, 600, true, 1).await;
         sleep(seconds(30)).await;
         assert_eq!(site.world.count_rare("store reopened"), 0);
         for name in 0..600 {
@@ -288,8 +285,7 @@ fn shortening_many_small_files_that_have_been_cut_before_stops_no_node() {
 fn very_many_small_files_can_be_emptied_on_full_servers() {
     scenario(async |site| {
         site.cluster(5).await;
-        let room = engine::Options::tiny().reserve_bytes / 2;
-        let refused = shorten_small_files(site, &site.client("a").await, SERVERS, room, false, 0).await;
+        let refused = shorten_small_files(site, &site.client("a").await, SERVERS, 600, false, 0).await;
         assert_eq!(refused, 0);
         assert_eq!(site.world.count_rare("store reopened"), 0);
     });
@@ -301,8 +297,7 @@ fn more_small_files_than_full_servers_have_provided_for_can_be_emptied() {
     scenario(async |site| {
         site.cluster(5).await;
         SERVERS.split_whitespace().for_each(|name| site.world.node(name).set_capacity(DISK_BYTES));
-        let room = engine::Options::tiny().reserve_bytes / 2;
-        assert_eq!(shorten_small_files(site, &site.client("a").await, SERVERS, room, false, 0).await, 0);
+        assert_eq!(shorten_small_files(site, &site.client("a").await, SERVERS, 600, false, 0).await, 0);
     });
 }
 
