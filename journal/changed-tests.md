@@ -45,4 +45,4 @@ These are in `testing/sim`, `testing/simhost`, `crates/node/tests` and `meta/src
 
 The changes to the engine's tests of damage, tears and space, which follow the new index and the one sync, have had no second reading. Their author calls one weaker: a last batch whose second copy and parity have both rotted now leaves its server blank.
 
-The harsher scene of E4 did not fail either, and was deleted. So no test now shows full servers refusing a truncate to a user. That is weaker, and why the refusal has gone is not known.
+The harsher scene of E4 did not fail either, and was deleted. So no test now shows full servers refusing a truncate to a user. That is weaker, and [E4](bugs/E4-full-cluster-wedges.md#test) says why the refusal has gone.

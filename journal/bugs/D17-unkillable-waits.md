@@ -37,7 +37,7 @@ So it helps only while nothing else takes that lock, and any lookup of a name th
 With 100 ms for that, four processes of a user who may not even write the directory cut another's creates from 131 a second to 12. A shorter time lets the queue form in the kernel again whenever the machine is busy. We took it out.
 
 A directory cannot have lanes, because the kernel allows it only one place in the tree. The fixes of [D7](D7-eintr-repeats-append.md) and [D9](D9-killed-mapper-drops-pages.md) add two cases.
-Each ends when the calls ahead of it do, and killing the whole job ends this one at once. Otherwise it can take many deadlines: see [U1](U1-queued-calls-outlast-the-deadline.md).
+Each ends when the calls ahead of it do, and killing the whole job ends this one at once. Otherwise it takes about two deadlines: see [U1](U1-queued-calls-outlast-the-deadline.md).
 
 Since lanes were [removed](../far-size.md), an `fsync` also waits for that lock behind another descriptor's stuck write. The mount can answer the write early, but the writer then dies if the mount does. So it does that only while several users are active.
 

@@ -66,18 +66,23 @@ None of these loses data or gives a wrong answer.
   simulated disk always wins, and a voter has no fragments to free. So it was not kept.
   Another trial had one row rewritten again and again beside such a neighbour, with more and more provision. The vault stopped after 2 commits with none, 19 with 1 MiB, and 73 with 4 MiB. Room that is held only puts the stop off.
 
-One more case was seen, and has been neither traced nor staged. In `stripeline-sim --restores --from 78204867 --seeds 1` at `899e85c`, four truncates to nothing gave `ENOSPC` while one server was full and another was down.
+One exhausted member used to refuse every small truncate in its groups (`stripeline-sim --restores --from 78204867 --seeds 1` at `899e85c`). It now takes m: see [waiting for room](../waiting-for-room.md).
 
 ## Test
 
 `node/tests/service/full_disks.rs`, and the tests of the ballast and the provision in `vault/tests/vault/space.rs`. One of them, `known_bug_e4_…`, shows a neighbour that outlasts the ballast.
 
-The one that showed the refusal to shorten files has had no refusal since the [new index](../index.md), and is now a passing test. Harsher trials had none either: up to 2,000 files, an eighth of the reserve free, files that keep a byte, and a neighbour that takes what is released.
-Why is not established. Rows now take far less than the room that is held for them, and a cut goes to fewer groups. The engine's own limit has a test, but none shows it reaching a user, so the README still lists it.
+The one that showed the refusal to shorten files stopped failing, for two reasons, and either is enough.
+
+- **Its disks were no longer full.** It shrank each disk to what was used plus 256 KiB, which was meant to be half of the reserve. But the reserve is at most an eighth of the disk, and with the [new index](../index.md) only 2.1 MiB were used.
+  So the reserve was about 300 KiB, and 256 KiB was well above the five eighths at which cuts begin to count. The test now has another program fill a larger disk.
+- **Emptying a small file now frees more rows than it takes.** Since [widths](../widths.md), its cut goes only to the group that has its record. On disks that are truly full, a server's rows fell from 121 KB to under 49 KB as the 600 files were emptied.
+
+Cuts that free nothing, such as those of empty files, still exhaust a server. `truncates_go_around_one_exhausted_server_…` shows that.
 
 ## Cost
 
-`fallocate` fails with `ENOSPC` on full servers, and so in the end does shortening many small files, even if only one of their servers is full. A full server may stay "catching up" until it has room or its seats have moved. Each vault holds 1 MiB more of ballast.
+`fallocate` fails with `ENOSPC` on full servers, and so in the end does shortening many small files. A full server may stay "catching up" until it has room or its seats have moved. Each vault holds 1 MiB more of ballast.
 Once there are more than about 5,000 inodes for a server with one seat, or 500 for one with ten, it holds the provision too, which `df` does not count as available. Any user who makes enough files can raise it to its limit.
 At first that limit was a 64th of the disk for every vault, also where they shared one: 20,000 empty files took 2 GiB under `local up --servers 12`, and 64 servers could have taken nearly all of their disk.
 Beyond 32 MiB, a provision now grows only by a 64th of what its vault stores, and by the size of its tables. So a server that stores little, and whose disk another program fills, has room for fewer cuts.

@@ -1,6 +1,6 @@
 # U1. Calls that queue in the kernel reach their deadlines one after another
 
-Status: open. It costs time, and no answer is wrong
+Status: fixed
 
 ## How it showed
 
@@ -13,7 +13,7 @@ A creating open can even wait twice: the kernel asks for the directory's mode, a
 
 ## Fix
 
-None. The mount would have to know how long a caller has been in its call, and no request says so. Six such creates were watched through `/proc` on Linux 7.3, to see whether that does.
+The mount has to know how long a caller has been in its call, and no request says so. Six such creates were watched through `/proc` on Linux 7.3, to see whether that does.
 
 | What the mount could go by | Why it is not enough |
 |---|---|
@@ -23,14 +23,17 @@ None. The mount would have to know how long a caller has been in its call, and n
 | The time since that thread's last request | A queued create goes on by asking for the directory's mode, which is also how a new call begins. |
 | That another call has just met its deadline | Failing the next ones at once would also fail those that have only just begun, in an outage that may be about to end. |
 
-The count would tell if the mount had also seen the thread asleep in that very call. For that it would have to keep tracing every thread on the machine during a stall, because a call such as `fchmod` queues before it has asked anything.
-That fails for callers that it may not trace, and a mistake would give a new call an error that it has not waited for. It was not built.
-Nor was one deadline for a create's two questions, which would only halve the wait.
+The count does tell if the mount has also seen the thread asleep in that very call. That was first thought to need tracing, but `/proc/TID/status` has both the state and the count, and anyone may read it.
+So while some request has waited for an eighth of the deadline, the mount lists the threads in uninterruptible sleep at that interval (`fuse/src/limits/kernel_queues.rs`). A listed thread that has slept at most four more times when its request comes has the time
+between its first and last listing taken off its deadline. It always gets a 64th of it, up to 1 s, in case the cluster is back.
+
+The shorter deadline is a task-local that the client's own time-outs obey. Dropping the work from outside would have been simpler, but a call would then fail at points where no deadline ever had, and failed writes and truncates rely on those.
 
 ## Test
 
-`cli/tests/cluster/mounted/stalls.rs`: `known_bug_u1_…`.
+`calls_that_queue_in_the_kernel_…` in `cli/tests/cluster/mounted/stalls.rs`. Of 80 creates, appends and `fchmod`s at a deadline of 3 s, the last failed after 7.7 s, and none before 3 s.
 
 ## Cost
 
-None.
+A timer and two atomic loads for each request. A thread that was in uninterruptible sleep on another file system during our stall, and comes straight to ours, gets a shorter deadline that it has not earned.
+A mount that cannot see its callers in `/proc` behaves as before.

@@ -150,36 +150,47 @@ fn endless_deletes_of_empty_files_do_not_keep_a_write_from_failing() {
     });
 }
 
-/// One server has less room than the cuts of its files would take. Those that are `down` stop once it has run out.
-fn empty_files_beside_an_exhausted_server(down: &'static str) {
+/// A cut of an empty file frees nothing, so these use up all that the full server holds for cuts.
+#[test]
+fn truncates_go_around_one_exhausted_server_unless_another_is_down() {
     scenario(async |site| {
         site.start("m0 s0 s1 s2 s3 s4").await;
         site.link("m0").format(5, "3+2".parse().ok(), |_| {}).await.unwrap();
-        site.world.node("s0").set_capacity(DISK_BYTES);
-        let client = site.client("a").await;
+        let (client, full) = (site.client("a").await, site.world.node("s0"));
         let last = create(&client, "last").await;
         last.write_all(0, b"old").await.unwrap();
-        assert_eq!(shorten_small_files(site, &client, "s0", 1500, false, 1).await, 0);
-        assert!(site.world.count_rare("exhausted member misses a truncate") > 0);
-        site.power_off(down);
+        full.set_capacity(DISK_BYTES / 2);
+        let mut files = Vec::new();
+        for first in (0..600).step_by(25) {
+            files.extend(
+                join_all((first..first + 25).map(async |name| create(&client, &name.to_string()).await.id()))
+                    .await,
+            );
+        }
+        sleep(seconds(30)).await;
+        full.set_capacity(DISK_BYTES);
+        full.set_foreign_bytes(DISK_BYTES - full.used() - engine::Options::tiny().reserve_bytes / 2);
+
+        let mut batches = files.chunks(16);
+        while site.world.count_rare("exhausted member misses a truncate") < 200 {
+            let cuts = batches
+                .next()
+                .expect("the server is never exhausted")
+                .iter()
+                .map(|&file| client.truncate(file, 0));
+            join_all(cuts).await.into_iter().for_each(Result::unwrap);
+        }
+        site.power_off("s1");
         client.truncate(last.id(), 0).await.unwrap();
         assert_eq!(last.read(0, 3).await.unwrap(), "");
-        for name in 1480..1500 {
-            let file = client.open_path(&name.to_string()).await.unwrap();
-            assert_eq!(file.read(0, 2).await.unwrap(), [0][..]);
-        }
         assert_eq!(site.world.count_rare("store reopened"), 0);
+
+        full.set_foreign_bytes(0);
+        site.start("s1").await;
+        while client.meta().call(GetStatus).await.unwrap().health != Health::Ok {
+            sleep(seconds(1)).await;
+        }
     });
-}
-
-#[test]
-fn one_exhausted_server_refuses_no_truncate() {
-    empty_files_beside_an_exhausted_server("");
-}
-
-#[test]
-fn an_exhausted_server_takes_a_truncate_that_needs_it_because_another_is_down() {
-    empty_files_beside_an_exhausted_server("s1");
 }
 
 #[test]
@@ -228,16 +239,9 @@ fn emptying_many_small_files_does_not_eat_the_room_for_deletes() {
     });
 }
 
-/// Leaves the servers half of their reserve, beside so many files of two bytes that take no blocks, and cuts each of those to
+/// Leaves the servers half of their reserve, beside 600 files of two bytes that take no blocks, and cuts each of those to
 /// `size`. Returns how many were refused.
-async fn shorten_small_files(
-    site: &Site,
-    client: &Client,
-    servers: &str,
-    count: u32,
-    were_emptied: bool,
-    size: u64,
-) -> usize {
+async fn shorten_small_files(site: &Site, client: &Client, were_emptied: bool, size: u64) -> usize {
     let make = async |name: u32| {
         let file = create(client, &name.to_string()).await;
         if were_emptied {
@@ -246,11 +250,11 @@ async fn shorten_small_files(
         file.extend(2).await.map(|()| file.id()).unwrap()
     };
     let (mut files, mut refused) = (Vec::<FileId>::new(), 0);
-    for first in (0..count).step_by(25) {
+    for first in (0..600).step_by(25) {
         files.extend(join_all((first..first + 25).map(make)).await);
     }
     sleep(seconds(30)).await;
-    for node in servers.split_whitespace().map(|name| site.world.node(name)) {
+    for node in SERVERS.split_whitespace().map(|name| site.world.node(name)) {
         // The reserve is at most an eighth of the disk, so a disk that is merely made small would not be full.
         node.set_capacity(DISK_BYTES);
         node.set_foreign_bytes(DISK_BYTES - node.used() - engine::Options::tiny().reserve_bytes / 2);
@@ -270,7 +274,7 @@ fn shortening_many_small_files_that_have_been_cut_before_stops_no_node() {
     scenario(async |site| {
         site.cluster(5).await;
         let client = site.client("a").await;
-        shorten_small_files(site, &client, SERVERS, 600, true, 1).await;
+        shorten_small_files(site, &client, true, 1).await;
         sleep(seconds(30)).await;
         assert_eq!(site.world.count_rare("store reopened"), 0);
         for name in 0..600 {
@@ -285,7 +289,7 @@ fn shortening_many_small_files_that_have_been_cut_before_stops_no_node() {
 fn very_many_small_files_can_be_emptied_on_full_servers() {
     scenario(async |site| {
         site.cluster(5).await;
-        let refused = shorten_small_files(site, &site.client("a").await, SERVERS, 600, false, 0).await;
+        let refused = shorten_small_files(site, &site.client("a").await, false, 0).await;
         assert_eq!(refused, 0);
         assert_eq!(site.world.count_rare("store reopened"), 0);
     });
@@ -297,7 +301,7 @@ fn more_small_files_than_full_servers_have_provided_for_can_be_emptied() {
     scenario(async |site| {
         site.cluster(5).await;
         SERVERS.split_whitespace().for_each(|name| site.world.node(name).set_capacity(DISK_BYTES));
-        assert_eq!(shorten_small_files(site, &site.client("a").await, SERVERS, 600, false, 0).await, 0);
+        assert_eq!(shorten_small_files(site, &site.client("a").await, false, 0).await, 0);
     });
 }
 
