@@ -37,6 +37,22 @@ little, so the test pins what we have.
 Capacities within 80% to 125% of the median count as equal. Otherwise disks that differ by a few percent would
 tip one server to 11 seats.
 
+## Unequal disks
+
+Seats first went by capacity, up to four times the median's. With 8 of 40 disks eight times as large, at 16+4 on equal links, those eight sat in every group and set the pace. `statfs` counted all their bytes, though a server holds at most one column.
+
+Equal seats for good would waste the large disks. So a seat's burden is now the pair of how full it makes its disk, counted only beyond 60%, and how many seats the server has. That is even while there is room, and by capacity once all are beyond 60%.
+In a test that fills that cluster step by step, 162 seats move where 160 must. Checkpoints that come and go must not move seats back and forth. A separate threshold for held and for new seats was rejected on paper, because equal disks between the two would never be levelled.
+Instead the threshold is that of the fullest server as the seats are now, kept between 35% and 60%, which needs no state.
+
+| one run each | checkpoint, over the ideal for equal disks | `statfs` offers, MiB | first disk is full at, MiB |
+|---|--:|--:|--:|
+| by capacity | 2.70 | 73,640 | 34,696 |
+| even while there is room | 1.11 | 28,528 | 25,860, unless seats move |
+
+That was still 10.3% too much. Checkpoints with 84% of the room that `statfs` offered had taken 89% of it, so it now keeps back a sixteenth for padding, checksums, the index and the ballast.
+`f_bavail` is what fits with the seats as they are, because a fast job can fill the small disks before any seat has moved. `f_blocks` and `f_bfree` count what fits in the end.
+
 ## Growth
 
 Layouts name groups for good, so growth has two halves: new groups, so that each server stays in about n, and

@@ -21,6 +21,8 @@ use crate::cluster::tables::{Charter, Server};
 
 /// How long a member has to count what it stores of a file, before the next is asked.
 const COUNT_TIMEOUT: Duration = Duration::from_secs(2);
+/// About one part in so many of a disk goes on more than data and parity: on padding, checksums, the index and the ballast.
+const OVERHEAD_PARTS: u64 = 16;
 /// A disk with less than this share free is nearly full.
 const NEARLY_FULL_SHARE: f64 = 0.1;
 
@@ -54,7 +56,8 @@ impl Service {
         };
         let groups = survey.roster.groups.iter().filter(|group| group.code == code);
         let groups = groups.map(|group| group.members.iter().map(|member| member.server).collect());
-        Ok(capacity_of(code, &seated(&survey).map(disk).collect(), &Vec::from_iter(groups)))
+        let capacity = capacity_of(code, &seated(&survey).map(disk).collect(), &Vec::from_iter(groups));
+        Ok(Capacity { free: capacity.free - capacity.free / OVERHEAD_PARTS, ..capacity })
     }
 
     /// About how many bytes of a range of a file are stored, if a member of each of its groups answers.
