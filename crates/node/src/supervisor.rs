@@ -11,7 +11,7 @@ use protocol::wire;
 use store::Store;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
-use transport::{Endpoint, Limit, Message, Responder};
+use transport::{Caller, Endpoint, Limit, Message, Responder, TunnelPermit};
 
 /// The least and the greatest pause before a store is opened again.
 const BACK_OFF: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(15));
@@ -32,6 +32,11 @@ impl Endpoint for StoreHandler {
             Some(store) => store.receive(request, responder),
             None => responder.send(Message::new(wire::encode(&Err::<(), _>(Refusal::NotReady)))),
         }
+    }
+
+    fn permit_tunnel(&self, caller: &Caller, target: &str) -> Option<Arc<dyn TunnelPermit>> {
+        let store = self.handler.lock().clone();
+        store?.permit_tunnel(caller, target)
     }
 
     fn over_limit(&self, user: u32, limit: Limit) {

@@ -246,6 +246,17 @@ pub struct Heartbeat {
     pub compacting: Vec<FileId>,
     /// The highest position that is on its disk.
     pub position: Position,
+    /// Some of the routes for which it is a relay.
+    pub relayed: Vec<BrokenRoute>,
+}
+
+/// A machine says that it cannot reach a node, which a relay can.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BrokenRoute {
+    /// The machine's address, without a port.
+    pub from: String,
+    /// The node's address.
+    pub to: String,
 }
 
 /// How one seat is doing.

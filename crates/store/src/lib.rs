@@ -28,6 +28,7 @@ mod server;
 mod settlement;
 mod shard;
 mod stamps;
+mod tunnels;
 pub mod upgrade;
 mod workers;
 mod write;
@@ -96,6 +97,8 @@ pub struct Tuning {
     pub scan_limit: usize,
     /// Whether it serves guests.
     pub takes_capabilities: bool,
+    /// Whether it relays for callers that have no route to another node. Tests turn it off to keep two nodes apart.
+    pub relays: bool,
     /// Whether this machine is never frozen with its clocks stopped. If it may be, its readers must hear more members.
     pub trusts_clock: bool,
     /// How many arrivals it remembers. An overwrite whose cursor is older than those may have to be staged.
@@ -125,6 +128,7 @@ impl Default for Tuning {
             pile_limit: 16_384,
             scan_limit: 256,
             takes_capabilities: true,
+            relays: true,
             trusts_clock: false,
             recent_arrivals: 1 << 17,
             page_limit: 1024,

@@ -73,6 +73,10 @@ impl Endpoint for Server {
         if file.is_some() { in_turn(share, (bytes, file), responder, serve) } else { serve(share, responder) }
     }
 
+    fn permit_tunnel(&self, caller: &Caller, target: &str) -> Option<Arc<dyn transport::TunnelPermit>> {
+        self.admit_tunnel(caller, target)
+    }
+
     fn over_limit(&self, user: u32, limit: transport::Limit) {
         let limit = match limit {
             transport::Limit::Connections => Limit::Connections,

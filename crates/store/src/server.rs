@@ -24,6 +24,7 @@ use crate::qos::pace::Pace;
 use crate::qos::shares::Shares;
 use crate::recent::RecentArrivals;
 use crate::shard::{Result, Shard};
+use crate::tunnels::Tunnels;
 
 /// How many reads the disk is given at a time.
 const DISK_READS: usize = 32;
@@ -51,6 +52,7 @@ pub(crate) struct Server {
     pub(crate) peers: Servers,
     pub(crate) proxy: Proxy,
     pub(crate) pace: Pace,
+    pub(crate) tunnels: Tunnels,
     pub(crate) traffic: Mutex<Traffic>,
     pub(crate) clients: Mutex<Clients>,
     pub(crate) shares: Shares,
@@ -104,6 +106,7 @@ impl Server {
             peers: Servers::new(host, config.key.clone().into(), options),
             proxy: Proxy::new(host, config.key.clone(), config.meta.clone()),
             pace: Pace::new(),
+            tunnels: Tunnels::default(),
             traffic: Mutex::default(),
             clients: Mutex::default(),
             shares: Shares::default(),

@@ -14,6 +14,7 @@ mod inbox;
 mod key;
 mod link;
 mod outbox;
+mod relay;
 mod server;
 mod silence;
 
@@ -25,7 +26,8 @@ pub use error::Error;
 pub use frame::{MAX_BULK, MAX_HEAD};
 pub use handshake::WIRE_VERSION;
 pub use key::{BadKey, ClusterKey, Credential, MAX_CLAIM};
-pub use link::{Link, Pending, ReplySink, Ticket};
+pub use link::{Link, Pending, Relays, ReplySink, Ticket};
+pub use relay::TunnelPermit;
 pub use server::{Caller, Endpoint, Handler, Limit, Progress, Reservation, Responder, serve};
 
 /// What a connection is for.
@@ -37,6 +39,8 @@ pub enum Service {
     Meta = 2,
     /// The voters' own traffic.
     Raft = 3,
+    /// A tunnel to another node. The storage service permits it, and its accounts are charged.
+    Relay = 4,
 }
 
 impl fmt::Display for Service {
@@ -45,6 +49,7 @@ impl fmt::Display for Service {
             Self::Store => "storage",
             Self::Meta => "metadata",
             Self::Raft => "Raft",
+            Self::Relay => "relay",
         })
     }
 }

@@ -15,6 +15,8 @@ use tokio::time::{Sleep, sleep};
 pub(crate) const TICK: Duration = Duration::from_secs(1);
 /// How many ticks of silence end a connection, or an attempt at one.
 pub(crate) const PATIENCE: u32 = 10;
+/// After this many, a caller looks for another route. Signs of life come two ticks apart, and the two ends' ticks differ.
+pub(crate) const STALL: u32 = 4;
 /// Less than one packet of a usual network, so that any link that delivers packets makes progress.
 const LEAST_PROGRESS: usize = 1024;
 
@@ -61,6 +63,10 @@ pub(crate) struct Silence {
 impl Silence {
     pub(crate) fn reset(&mut self) {
         *self = Self::default();
+    }
+
+    pub(crate) fn ticks(&self) -> u32 {
+        self.ticks
     }
 
     /// Counts bytes that have moved. A few at a time do not end the silence, or dripping them would keep it short.

@@ -79,6 +79,8 @@ pub struct Plan {
     pub(crate) buffered: bool,
     /// See [`client::Options::trusts_clocks`].
     pub(crate) trusts_clocks: bool,
+    /// Whether servers relay around a cut. Staged scenarios need their cuts to hold.
+    pub(crate) relays: bool,
     /// The share of writes, truncates and fallocates whose caller is killed while its client lives on.
     pub(crate) kill_share: f64,
 }
@@ -104,7 +106,7 @@ impl Plan {
         let plan = if dice.chance(MIXED_SHARE) { plan.with_other_codes(dice) } else { plan };
         let plan = Self { buffered: dice.chance(0.2), kill_share: dice.pick(&KILL_SHARES), ..plan };
         // About half of all plans. A draw of its own would change the run of every seed.
-        Self { trusts_clocks: plan.bursts.is_multiple_of(2), ..plan }
+        Self { trusts_clocks: plan.bursts.is_multiple_of(2), relays: plan.bursts % 4 < 2, ..plan }
     }
 
     fn with_other_codes(mut self, dice: &Dice) -> Self {
@@ -249,6 +251,7 @@ impl Plan {
             requeues: false,
             buffered: false,
             trusts_clocks: false,
+            relays: false,
             kill_share: 0.0,
             twin_loss: dice.chance(0.2),
         }
@@ -279,6 +282,7 @@ impl Plan {
         tuning.cluster.grace = self.grace;
         tuning.cluster.unit = self.unit;
         tuning.store.trusts_clock = self.trusts_clocks;
+        tuning.store.relays = self.relays;
         tuning.cluster.trusts_clock = self.trusts_clocks;
         tuning.cluster.chunk = Some(self.chunk);
         if !self.shrunken {

@@ -23,7 +23,7 @@ use protocol::wire::{self, Call};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-use transport::{Credential, Link, Message};
+use transport::{Credential, Link, Message, Relays};
 
 pub use inspect::{GiveUpError, Inspection, Outage, RISK_OF_GIVING_UP, VoterState};
 use search::{Leader, Map};
@@ -191,8 +191,9 @@ impl MetaLink {
     }
 
     /// Names a way to list the storage servers, which are asked for the leader when no other known node answers.
-    pub(crate) fn fall_back_on(&self, servers: impl Fn() -> Vec<String> + Send + Sync + 'static) {
-        self.shared.map.lock().servers = Arc::new(servers);
+    /// They also relay to a voter that this node has no route to.
+    pub(crate) fn fall_back_on(&self, servers: Relays) {
+        self.shared.map.lock().servers = servers;
     }
 
     /// The servers that this node's storage server has shared a group with. They lead `stripeline recover` to the rest.

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use protocol::meta::{ClusterId, Directory, Question, Verdict};
 use tokio::time::{Instant, sleep, timeout};
-use transport::{Link, Service};
+use transport::{Link, Relays, Service};
 
 use super::{MetaError, Shared};
 
@@ -37,7 +37,7 @@ pub(super) struct Map {
     /// The best directory heard of while the link has none of its own.
     rumour: Option<Directory>,
     /// Lists the storage servers that the link's owner knows.
-    pub servers: Arc<dyn Fn() -> Vec<String> + Send + Sync>,
+    pub servers: Relays,
     pub leader: Option<Leader>,
     /// Why there is none, for messages.
     pub trouble: String,
@@ -158,7 +158,8 @@ impl Shared {
     }
 
     pub(super) fn link(&self, address: &str) -> Link {
-        Link::new(&self.host, address, Service::Meta, self.credential.clone())
+        let relays = self.map.lock().servers.clone();
+        Link::with_relays(&self.host, address, Service::Meta, self.credential.clone(), Some(relays))
     }
 
     /// The addresses that were given, and those of the voters.

@@ -18,7 +18,7 @@ use protocol::wire::Call;
 use protocol::{FileId, Generation, Group, GroupId, Seat, Seats, ServerId};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
-use transport::{Credential, Link, Service};
+use transport::{Credential, Link, Relays, Service};
 
 use crate::data::flight::Tails;
 use crate::data::read_ahead::Memory;
@@ -263,11 +263,7 @@ impl Servers {
 
     /// Names the service to ask for a group if too few of its members answer: they may have been replaced.
     pub fn set_directory(&self, meta: MetaLink) {
-        let shared = Arc::downgrade(&self.0);
-        meta.fall_back_on(move || {
-            let Some(shared) = shared.upgrade() else { return Vec::new() };
-            shared.peers.lock().keys().map(|(_, address)| address.clone()).collect()
-        });
+        meta.fall_back_on(self.addresses());
         if let Ok(mut directory) = self.0.directory.try_lock() {
             *directory = Some(meta);
         }
@@ -494,10 +490,22 @@ impl Servers {
         self.0.unfinished.subscribe()
     }
 
+    /// A way to list the servers that it knows at the time.
+    fn addresses(&self) -> Relays {
+        let shared = Arc::downgrade(&self.0);
+        Arc::new(move || {
+            let Some(shared) = shared.upgrade() else { return Vec::new() };
+            shared.peers.lock().keys().map(|(_, address)| address.clone()).collect()
+        })
+    }
+
     fn peer(&self, server: ServerId, address: &str) -> Arc<Peer> {
         let (mut peers, name) = (self.0.peers.lock(), (server, address.to_owned()));
         peers.get(&name).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let link = || Link::new(&self.0.host, address, Service::Store, self.0.credential.clone());
+            let Shared { host, credential, .. } = &*self.0;
+            let link = || {
+                Link::with_relays(host, address, Service::Store, credential.clone(), Some(self.addresses()))
+            };
             let peer = Arc::new(Peer::new(server, link, self.0.cap_cache.clone()));
             peers.retain(|_, peer| peer.strong_count() > 0);
             peers.insert(name, Arc::downgrade(&peer));

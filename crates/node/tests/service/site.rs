@@ -81,6 +81,8 @@ impl Site {
             tuning.store.engine = self.engine.clone();
             tuning.store.pile_limit = self.pile_limit;
             tuning.store.page_limit = self.page_limit;
+            // These tests stage their faults by cutting single paths.
+            tuning.store.relays = false;
             tuning.cluster.trusts_clock = self.leader_trusts_clock;
             let (listen, meta) = (address.clone(), addresses(known));
             let config = Config {

@@ -78,6 +78,11 @@ impl ServingLease {
         self.until = self.until.max(self.from_service_until);
     }
 
+    /// Whether a server on its peer list has this address.
+    pub(crate) fn lists(&self, address: &str) -> bool {
+        self.list.iter().flat_map(|list| list.runs.values()).any(|(_, listed)| listed == address)
+    }
+
     fn adopt(&mut self, list: PeerList) {
         if self.list.as_ref().is_none_or(|own| own.id <= list.id) {
             self.list = Some(Arc::new(list));

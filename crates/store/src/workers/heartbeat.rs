@@ -250,6 +250,7 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
         stored: ServerListId::default(),
         peer_stamps: seats.members().flat_map(|member| member.peer_stamps.iter().copied()).collect(),
         compacting: Vec::new(),
+        relayed: server.tunnels.routes(),
         position: server.durable_position(),
         lease: server.serving.lock().request(server.host.uptime()),
         bars: shard::standing_bars(&tables, || server.host.random())?,

@@ -1,7 +1,6 @@
 //! The caller's end of one connection: sends what is queued, and pairs each reply with its call.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::task::{Context, Poll, ready};
@@ -15,7 +14,7 @@ use crate::cipher::Ciphers;
 use crate::frame::CallId;
 use crate::inbox::Inbox;
 use crate::outbox::Outbox;
-use crate::silence::{PATIENCE, Silence, Ticker, no_answer};
+use crate::silence::{PATIENCE, STALL, Silence, Ticker, no_answer};
 
 /// Requests are taken from the queue until this much is unsent.
 const BATCH: usize = 256 << 10;
@@ -42,17 +41,26 @@ impl<'a> Connection<'a> {
         }
     }
 
-    /// Returns why it ended, which the calls that it had sent have been told.
-    pub(super) async fn run(mut self, address: &str) -> Error {
-        let Err(reason) = poll_fn(|context| self.poll(context)).await;
+    /// Serves calls until `is_done` holds, or the connection fails. It may be cancelled and called again.
+    pub(super) async fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) -> io::Result<()> {
+        poll_fn(|context| self.poll(context, &is_done)).await
+    }
+
+    /// Whether the server has missed a sign of life.
+    pub(super) fn is_stalled(&self) -> bool {
+        self.unheard.ticks() >= STALL
+    }
+
+    /// Tells the calls that it has sent why it ends, and returns that error.
+    pub(super) fn close(self, address: &str, reason: impl ToString) -> Error {
         let error = lost(address, reason);
         fail(self.sent.into_values(), &error);
         error
     }
 
     /// Replies are read even while requests cannot be written, or the two ends could wait for each other.
-    fn poll(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Infallible>> {
-        loop {
+    fn poll(&mut self, context: &mut Context<'_>, is_done: impl Fn(&Self) -> bool) -> Poll<io::Result<()>> {
+        while !is_done(self) {
             self.take_requests(context);
             let wrote = self.outbox.poll_write(context)?.is_ready();
             if self.inbox.poll_read(context)?.is_ready() {
@@ -65,6 +73,7 @@ impl<'a> Connection<'a> {
                 }
             }
         }
+        Poll::Ready(Ok(()))
     }
 
     fn take_requests(&mut self, context: &mut Context<'_>) {

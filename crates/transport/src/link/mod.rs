@@ -5,6 +5,7 @@
 //! Every call ends, with a reply or with its connection.
 
 mod connection;
+mod detour;
 mod dialer;
 
 use std::collections::BTreeMap;
@@ -29,6 +30,9 @@ pub trait ReplySink: Send + Sync + 'static {
     /// Runs on the connection's task, with no lock held, so it may send on any link. It must not block.
     fn reply(self: Arc<Self>, tag: u32, reply: Result<Message, Error>);
 }
+
+/// Lists the addresses of the storage servers that a link may ask for a tunnel.
+pub type Relays = Arc<dyn Fn() -> Vec<String> + Send + Sync>;
 
 /// Where a call's reply goes.
 enum Answer {
@@ -80,8 +84,19 @@ impl Drop for Served {
 impl Link {
     /// A link to `HOST:PORT`. Nothing is sent before the first call.
     pub fn new(host: &Host, address: &str, service: Service, credential: Credential) -> Self {
+        Self::with_relays(host, address, service, credential, None)
+    }
+
+    /// The same, for a link that goes through one of `relays` while it has no route of its own.
+    pub fn with_relays(
+        host: &Host,
+        address: &str,
+        service: Service,
+        credential: Credential,
+        relays: Option<Relays>,
+    ) -> Self {
         let queue = Arc::<Mutex<Queue>>::default();
-        let dialer = Dialer { host: host.clone(), address: address.to_owned(), service, credential };
+        let dialer = Dialer { host: host.clone(), address: address.to_owned(), service, credential, relays };
         Self(Arc::new(Inner {
             address: address.to_owned(),
             _task: host.spawn(dialer.run(Served(queue.clone()))),

@@ -34,7 +34,7 @@ impl Account {
     pub(super) fn for_key_holders(service: Service, connections: usize) -> Self {
         let (requests, replies) = match service {
             Service::Store => (64 << 20, 32 << 20),
-            Service::Meta | Service::Raft => (16 << 20, 8 << 20),
+            Service::Meta | Service::Raft | Service::Relay => (16 << 20, 8 << 20),
         };
         Self {
             connections: Budget::new(connections),

@@ -26,7 +26,7 @@ use crate::cipher::Ciphers;
 use crate::handshake::{Hello, Refusal, Verdict};
 use crate::key::user_of;
 use crate::silence::{PATIENCE, TICK};
-use crate::{ClusterKey, Message, Service};
+use crate::{ClusterKey, Message, Service, TunnelPermit, relay};
 use accounts::{Account, Users};
 use handshakes::{Entry, Handshakes};
 pub use reservation::Reservation;
@@ -48,6 +48,11 @@ pub trait Endpoint: Send + Sync + 'static {
 
     /// Told each time a guest of `user` runs into one of the port's limits, so that the service can count it.
     fn over_limit(&self, _user: u32, _limit: Limit) {}
+
+    /// Asked before a caller is relayed to `target`. It must refuse any address that is not a node of the cluster.
+    fn permit_tunnel(&self, _caller: &Caller, _target: &str) -> Option<Arc<dyn TunnelPermit>> {
+        None
+    }
 }
 
 impl<T: Handler> Endpoint for T {
@@ -169,6 +174,7 @@ struct Port {
 struct Admitted {
     handler: Arc<dyn Endpoint>,
     caller: Caller,
+    is_tunnel: bool,
     _connection: Charge,
 }
 
@@ -201,6 +207,12 @@ impl Port {
             _ = evicted => return,
         };
         match greeted {
+            Ok(Ok((admitted, ciphers))) if admitted.is_tunnel => {
+                let Admitted { handler, caller, .. } = &admitted;
+                let ended =
+                    Box::pin(relay::serve(&self.host, stream, ciphers.receiving, &**handler, caller)).await;
+                tracing::debug!(peer = caller.peer, ?ended, "a tunnel ended");
+            }
             Ok(Ok((admitted, ciphers))) => converse(&self.host, stream, ciphers, admitted).await,
             Ok(Err(Refusal::Io(_))) | Err(_) => {
                 tracing::trace!(peer = stream.peer, "left before proving the key")
@@ -222,12 +234,14 @@ impl Port {
 
     fn admit(&self, hello: &Hello, peer: &str) -> Result<Admitted, Verdict> {
         let user = hello.claim.as_deref().map(user_of);
+        let is_tunnel = hello.service == Service::Relay as u8;
+        let (service, descriptors) = if is_tunnel { (Service::Store as u8, 2) } else { (hello.service, 1) };
         let is_wanted = |offer: &&Offer| {
-            offer.service as u8 == hello.service && (user.is_none() || offer.service == Service::Store)
+            offer.service as u8 == service && (user.is_none() || offer.service == Service::Store)
         };
         let offer = self.offers.iter().find(is_wanted).ok_or(Verdict::NoService)?;
         let account = user.map_or_else(|| offer.key_holders.clone(), |user| self.users.account(user));
-        let Some(connection) = account.connections.try_charge(1) else {
+        let Some(connection) = account.connections.try_charge(descriptors) else {
             tracing::warn!(
                 peer,
                 user,
@@ -244,12 +258,12 @@ impl Port {
             account,
             mailbox: Mailbox::default(),
         };
-        Ok(Admitted { handler: offer.handler.clone(), caller, _connection: connection })
+        Ok(Admitted { handler: offer.handler.clone(), caller, is_tunnel, _connection: connection })
     }
 }
 
 async fn converse(host: &Host, stream: Stream, ciphers: Ciphers, admitted: Admitted) {
-    let Admitted { handler, caller, _connection } = admitted;
+    let Admitted { handler, caller, _connection, .. } = admitted;
     let (peer, user) = (stream.peer.clone(), caller.user());
     let error = Session::new(host, stream, ciphers, handler.clone(), caller).run().await;
     match error.kind() {

@@ -38,6 +38,8 @@ pub(crate) mod regressions;
 pub(crate) mod removals;
 pub(crate) mod requeues;
 pub(crate) mod restores;
+#[cfg(test)]
+mod routes;
 pub(crate) mod serving;
 #[cfg(test)]
 pub(crate) mod sizes;

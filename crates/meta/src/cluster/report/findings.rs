@@ -9,7 +9,7 @@ use protocol::status::{Rates, ServerState, ServerStatus, Status, awaited_advice,
 use protocol::{Group, ServerId};
 use tokio::time::Instant;
 
-use super::misconfiguration::crowded_groups;
+use super::misconfiguration::{broken_routes, crowded_groups};
 use crate::cluster::health::ServerHealth;
 use crate::cluster::snapshot::{ClusterSnapshot, median};
 use crate::cluster::tables::AdminState;
@@ -127,6 +127,7 @@ pub fn of(status: &Status, survey: &ClusterSnapshot, laggards: &Laggards) -> Vec
     findings.extend(uncut(survey));
     findings.extend(crate::cluster::truncate::lost_bars::finding(survey));
     findings.extend(crowded_groups(survey));
+    findings.extend(first_few(broken_routes(survey)));
     let cramped = reconciler::unreplaced_for_lack_of_room(survey);
     let remarks: &[Remark] = &[
         &|server| displaced(server, survey),
@@ -151,15 +152,19 @@ pub fn of(status: &Status, survey: &ClusterSnapshot, laggards: &Laggards) -> Vec
         let named = |server: &ServerStatus| {
             Some(format!("server {} ({}) {}", server.id, server.address, remark(server)?))
         };
-        let mut sentences = status.servers.iter().filter_map(named);
-        findings.extend(sentences.by_ref().take(MOST_NAMED));
-        findings.extend(
-            Some(sentences.count()).filter(|&more| more > 0).map(|more| format!("and {more} more likewise")),
-        );
+        findings.extend(first_few(status.servers.iter().filter_map(named)));
     }
     findings.extend(catching_up(status));
     findings.extend(unhealable(survey));
     findings
+}
+
+fn first_few(mut sentences: impl Iterator<Item = String>) -> Vec<String> {
+    let mut few = Vec::from_iter(sentences.by_ref().take(MOST_NAMED));
+    few.extend(
+        Some(sentences.count()).filter(|&more| more > 0).map(|more| format!("and {more} more likewise")),
+    );
+    few
 }
 
 /// What is amiss with the metadata service itself.

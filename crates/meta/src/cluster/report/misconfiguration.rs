@@ -14,6 +14,8 @@ use crate::cluster::snapshot::ClusterSnapshot;
 
 /// How long `status` shows a refused registration. A server that keeps trying is shown for as long as it does.
 const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(60);
+/// The most machines that one finding about a broken route names.
+const CALLERS_NAMED: usize = 4;
 
 /// The registrations that this leader refused lately, by server and address.
 #[derive(Default)]
@@ -53,6 +55,25 @@ pub fn is_unreachable(survey: &ClusterSnapshot, server: ServerId) -> bool {
         peers.filter_map(move |peer| Some(survey.report(group, peer)?.silent.contains(own?)))
     });
     survey.is_up(server) && reports.reduce(|all, silent| all && silent).unwrap_or(false)
+}
+
+/// Names each node that some machines reach only through a relay, and those machines.
+pub fn broken_routes(survey: &ClusterSnapshot) -> impl Iterator<Item = String> {
+    let mut callers = BTreeMap::<&str, BTreeSet<&str>>::new();
+    for route in survey.pulses.keys().filter_map(|&id| survey.live(id)).flat_map(|it| &it.report.relayed) {
+        callers.entry(&route.to).or_default().insert(&route.from);
+    }
+    callers.into_iter().map(|(address, callers)| {
+        let node = match survey.roster.servers.values().find(|it| it.address == address) {
+            Some(server) => format!("server {} ({address})", server.id),
+            None => format!("the metadata node {address}"),
+        };
+        let mut named = Vec::from_iter(callers.iter().take(CALLERS_NAMED).copied()).join(", ");
+        if callers.len() > CALLERS_NAMED {
+            named += &format!(" and {} more", callers.len() - CALLERS_NAMED);
+        }
+        format!("{node} cannot be reached from {named}, so other servers relay that traffic; check the routes, firewalls and MTU between them")
+    })
 }
 
 /// Says so if the loss of one domain would take several members of some groups.

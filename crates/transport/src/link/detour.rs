@@ -1,0 +1,85 @@
+//! Finds another way to a node that this one cannot reach, and notices when the direct way is back.
+//!
+//! A caller cannot tell a dead node from a dead route by itself. A handshake through a [relay](crate::relay) can: if
+//! that succeeds while the direct way stays silent, the route is at fault.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{sleep, timeout};
+
+use super::dialer::{Channel, Dialer};
+use crate::relay;
+use crate::silence::TICK;
+
+/// A search has this many rounds, each of which tries a few relays for a while. They may be out of reach too.
+const ROUNDS: usize = 5;
+const RELAYS_PER_ROUND: usize = 3;
+const ROUND: Duration = TICK.saturating_mul(2);
+/// How long the direct way gets to connect before a tunnel is preferred to it.
+const DIRECT_HEAD_START: Duration = TICK;
+
+/// A connection that is ready for calls.
+pub(super) enum Route {
+    Direct(Channel),
+    Relayed(Channel),
+}
+
+impl Dialer {
+    /// A new connection, if some relay shows that the target is alive. It is a direct one if that works and is trusted,
+    /// as when the target has just restarted.
+    pub(super) async fn find_detour(&self, trusts_direct: bool) -> Option<Route> {
+        for _ in 0..ROUNDS {
+            let relays = self.choose_relays()?;
+            let Ok(tunnel) = timeout(ROUND, self.first_tunnel(&relays)).await else { continue };
+            if trusts_direct && let Ok(Ok(direct)) = timeout(DIRECT_HEAD_START, self.dial()).await {
+                return Some(Route::Direct(direct));
+            }
+            tracing::warn!(
+                rare = "relayed",
+                address = self.address,
+                "no route to a node; going through a storage server"
+            );
+            return Some(Route::Relayed(tunnel));
+        }
+        None
+    }
+
+    /// Tries the direct way until it connects.
+    pub(super) async fn await_direct(&self) -> Channel {
+        loop {
+            sleep(ROUND).await;
+            if let Ok(direct) = self.dial().await {
+                tracing::info!(address = self.address, "the route to a node is back");
+                return direct;
+            }
+        }
+    }
+
+    /// At random, so that a thousand callers spread their traffic over all the servers.
+    fn choose_relays(&self) -> Option<Vec<String>> {
+        let mut known = self.relays.as_ref()?();
+        known.retain(|relay| *relay != self.address);
+        let draw = || Some(known.swap_remove((self.host.random() as usize).checked_rem(known.len())?));
+        Some(Vec::from_iter(std::iter::from_fn(draw).take(RELAYS_PER_ROUND)))
+            .filter(|chosen| !chosen.is_empty())
+    }
+
+    /// Never returns if all fail.
+    async fn first_tunnel(&self, relays: &[String]) -> Channel {
+        let mut attempts = FuturesUnordered::new();
+        for relay in relays {
+            attempts.push(async move {
+                self.introduce(relay::open(&self.host, relay, &self.address, &self.credential).await?).await
+            });
+        }
+        while let Some(attempt) = attempts.next().await {
+            match attempt {
+                Ok(tunnel) => return tunnel,
+                Err(refusal) => tracing::trace!(address = self.address, %refusal, "no way through a relay"),
+            }
+        }
+        std::future::pending().await
+    }
+}
