@@ -20,7 +20,7 @@ groups:
           runbook: RUNBOOK.md#the-metadata-service-does-not-answer
 
       - alert: StripelineServerDown
-        expr: max without (instance) (stripeline_server_down) == 1
+        expr: max without (instance) (stripeline_server_down unless stripeline_server_maintenance == 1) == 1
         for: 5m
         labels: { severity: page }
         annotations:

@@ -94,6 +94,9 @@ enum Command {
     /// Take a storage server out of service
     #[command(subcommand)]
     Server(admin::server::Server),
+    /// Plan a stop of a server, a rack or the whole cluster, during which nothing is rebuilt
+    #[command(subcommand)]
+    Maintenance(admin::maintenance::Maintenance),
     /// Change the erasure code of new files, add one for `setstripe` to choose, or remove one
     #[command(subcommand)]
     Code(admin::code::Code),
@@ -142,6 +145,7 @@ impl Command {
             Command::Df(df) => df.run(),
             Command::Top(top) => top.run(),
             Command::Server(server) => server.run(),
+            Command::Maintenance(maintenance) => maintenance.run(),
             Command::Code(code) => code.run(),
             Command::Capabilities(switch) => switch.run(),
             Command::Fsck(fsck) => fsck.run(),

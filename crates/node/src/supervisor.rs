@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use host::{Host, Task};
 use parking_lot::Mutex;
+use protocol::cluster::Starting;
 use protocol::store::Refusal;
 use protocol::wire;
 use store::Store;
@@ -48,6 +49,7 @@ impl Endpoint for StoreHandler {
 pub(crate) struct Keeper {
     task: Task,
     stop: watch::Sender<()>,
+    _announcer: Task,
 }
 
 impl Keeper {
@@ -57,17 +59,38 @@ impl Keeper {
         config: store::Config,
         door: Arc<StoreHandler>,
     ) -> Result<Self, store::Error> {
+        let (is_opening, opening) = watch::channel(());
+        let announcer = host.spawn(announce_start(config.clone(), opening));
         let first = Store::open(host, config.clone()).await;
+        drop(is_opening);
         if let Err(error @ (store::Error::InUse(_) | store::Error::OtherFormat { .. })) = first {
             return Err(error);
         }
         let (stop, stopping) = watch::channel(());
-        Ok(Self { task: host.spawn(keep(host.clone(), config, door, first, stopping)), stop })
+        Ok(Self {
+            task: host.spawn(keep(host.clone(), config, door, first, stopping)),
+            stop,
+            _announcer: announcer,
+        })
     }
 
     pub async fn stop(self) {
         drop(self.stop);
         self.task.await;
+    }
+}
+
+/// Has the leader wait for this server, until `opening` closes. A store that fails and opens again is not announced.
+async fn announce_start(config: store::Config, mut opening: watch::Receiver<()>) {
+    loop {
+        if let Err(error) =
+            config.meta.call(Starting { server: config.server, process: config.process }).await
+        {
+            tracing::debug!(%error, "cannot announce this server's start");
+        }
+        if timeout(Starting::EVERY, opening.changed()).await.is_ok() {
+            return;
+        }
     }
 }
 

@@ -35,6 +35,8 @@ crate::calls! {
         Salvage => (),
         AcceptDisks => Result<Vec<GroupId>, AcceptError>,
         GetDeletions => Deletions,
+        Starting => (),
+        Maintain => Result<(), MaintenanceError>,
     }
 }
 
@@ -69,6 +71,58 @@ pub struct Register {
     /// Whether its disk is new, or is known to have lost commits. It may then have forgotten that it followed another service.
     #[serde(default)]
     pub is_blank: bool,
+}
+
+/// A storage server's process has begun to open its records, and will then register. It is waited for beyond the grace.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Starting {
+    /// Who it is.
+    pub server: ServerId,
+    /// Only the first process is waited for, or one that keeps crashing as it starts would never be replaced.
+    pub process: ProcessId,
+}
+
+impl Starting {
+    /// How often it is repeated, until the records are open.
+    pub const EVERY: std::time::Duration = std::time::Duration::from_secs(1);
+}
+
+/// Announces a planned stop, during which these servers are not replaced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Maintain {
+    /// `None` is the whole cluster, which is never refused.
+    pub servers: Option<Vec<ServerId>>,
+    /// How long it lasts from now. Zero ends it.
+    pub length: std::time::Duration,
+}
+
+/// Why a planned stop was refused. Nothing has changed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum MaintenanceError {
+    /// No such server has registered.
+    #[error("there is no server {0}; `stripeline status` lists them")]
+    Unknown(ServerId),
+    /// Too few of a group's members would be left.
+    #[error(
+        "that would stop writes: group {group} would be without {}; stop fewer servers at a time, bring back those that are \
+         down, or end the maintenance of those that are back", missing.join(", ")
+    )]
+    WouldStopWrites {
+        /// The first such group.
+        group: GroupId,
+        /// The addresses of its members that are named, in maintenance, down or not ready.
+        missing: Vec<String>,
+    },
+    /// Too few voters would be left.
+    #[error(
+        "that would stop the metadata service: only {left} of its {all} voters would be left; stop fewer servers at a time"
+    )]
+    WouldStopVoters {
+        /// How many would be left.
+        left: usize,
+        /// How many there are.
+        all: usize,
+    },
 }
 
 /// The reply to a [`Register`].
@@ -312,10 +366,14 @@ impl SeatReport {
     /// Whether it has all but [withheld](Self::withheld) fragments. Its formers are then no longer needed, and another
     /// seat of its group can be drained. Each withheld record is on k + 1 other members, which a drain does not reduce.
     pub fn is_ready_for_handoff(&self) -> bool {
+        self.lacks_only_fragments() && self.wanted == self.withheld
+    }
+
+    /// Whether its formers have nothing to give it but the fragments of marked records.
+    pub fn lacks_only_fragments(&self) -> bool {
         self.standing == MemberState::CaughtUp
             && self.undecided == 0
-            && self.lacks_only_withheld()
-            && !self.lacks_compaction
+            && !(self.fenced || self.leans_on_formers || self.lacks_compaction)
     }
 
     /// Whether it has every fragment that it, or any former of its seat, knows of, unmarked compactions aside.
@@ -407,6 +465,8 @@ pub struct HeartbeatReply {
     pub accepted: Vec<At>,
     /// How many inodes there are. It holds room for a cut of each.
     pub inodes: u64,
+    /// The groups in which it should rebuild only what is urgent, because the seat's former is back with the fragments.
+    pub paused_rebuilds: Vec<GroupId>,
 }
 
 /// The tombstones of a run of file ids.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::Lineage;
 use crate::suspicion::Suspicion;
-use crate::{Boot, Epoch, ServerId};
+use crate::{Boot, Epoch, ServerId, wire};
 
 /// An ordered list of servers. Only the metadata service changes one, and every change has a new epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +72,10 @@ pub struct FormerMember {
     /// Whether an operator removed it by force, though the group may have needed it. The group has gone on without
     /// the writes that only it knew of. So if it returns, its fragments are used but its word is not.
     pub forced: bool,
+    /// The epoch in which it took the seat, or zero if it left under disk format 9. A server can have had a seat twice, and
+    /// must not answer for the second time from the shard of the first.
+    #[serde(default)]
+    pub since: Epoch,
 }
 
 impl FormerMember {
@@ -83,6 +87,25 @@ impl FormerMember {
 }
 
 impl Group {
+    /// Decodes a descriptor as disk format 9 stored it, on voters and on storage servers.
+    pub fn decode_format_9(bytes: &[u8]) -> Result<Self, wire::Malformed> {
+        type OldMember = (ServerId, String, Boot, Epoch, Epoch, Vec<(ServerId, String, bool)>, bool);
+        let former =
+            |(server, address, forced)| FormerMember { server, address, forced, since: Epoch::default() };
+        let member = |(server, address, boot, since, joined, formers, forced): OldMember| Member {
+            server,
+            address,
+            boot,
+            since,
+            joined,
+            formers: formers.into_iter().map(former).collect(),
+            forced,
+        };
+        let (id, epoch, code, members, settler, founded, lineage, unconfirmed) = wire::decode(bytes)?;
+        let members = Vec::into_iter(members).map(member).collect();
+        Ok(Self { id, epoch, code, members, settler, founded, lineage, unconfirmed, suspicion: None })
+    }
+
     /// The group in its present epoch.
     pub fn at(&self) -> At {
         At { group: self.id, epoch: self.epoch }

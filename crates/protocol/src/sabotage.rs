@@ -166,6 +166,10 @@ rules! {
     RepeatRetries,
     /// A metadata service that was restored from an old copy goes on as if it had forgotten nothing.
     IgnoreRestore,
+    /// A server that has had a seat twice answers for the second time from the shard of the first.
+    AnswerFromEarlierShard,
+    /// A server that gets its seat back frees what it had there.
+    FreeEarlierShard,
     /// A new leader goes on counting file ids from the last that it knows.
     CountFileIds,
     /// An offer counts as complete on k + 1 tentative holders.

@@ -103,6 +103,10 @@ pub struct ServerStatus {
     pub awaited: bool,
     /// Whether an operator has removed it. It is listed until no group names it.
     pub removed: bool,
+    /// Whether it is down, and has said that it is opening its records.
+    pub starting: bool,
+    /// How many more seconds it is in maintenance, if it is.
+    pub maintenance_seconds: Option<u64>,
     /// Whether it votes in the metadata service.
     pub votes: bool,
     /// Its disk, when it last reported.

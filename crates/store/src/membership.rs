@@ -35,7 +35,7 @@ pub(crate) struct Seats {
     remembered: BTreeMap<GroupId, Arc<Group>>,
     /// The groups whose shards it keeps against the service's word, so that it says so only once.
     disputed: BTreeSet<GroupId>,
-    /// The shards on disk: those of the members, and those kept as a former.
+    /// The latest shard of each group: those of the members, and those kept as a former.
     shard_ids: BTreeMap<GroupId, ShardId>,
     members: BTreeMap<GroupId, Member>,
     /// The shards of the seats that it left while caught up and unfenced. This is never stored, because after a restart
@@ -210,10 +210,6 @@ impl Seats {
 
     pub(crate) fn shard_id(&self, group: GroupId) -> Option<ShardId> {
         self.shard_ids.get(&group).copied()
-    }
-
-    pub(crate) fn shard_ids(&self) -> impl Iterator<Item = ShardId> {
-        self.shard_ids.values().copied()
     }
 
     /// The groups of which it holds a shard, each in the highest epoch that it has seen.
@@ -456,10 +452,12 @@ impl Server {
         match group.seat_of(self.config.server) {
             Some(seat) if group.member(seat).boot == self.boot && !group.member(seat).forced => {
                 let shard_id = ShardId { group: group.id, since: group.member(seat).since, seat };
-                if seats.shard_id(group.id) != Some(shard_id) {
-                    self.give_up(seats, tables, group.id);
+                self.switch_to(seats, tables, shard_id)?;
+                // The earlier shards hold what the formers were spared from rebuilding, so they go when the formers do.
+                if group.member(seat).formers.is_empty() {
+                    shard::close_earlier(tables, shard_id)?;
+                    self.garbage.notify_one();
                 }
-                seats.shard_ids.insert(group.id, shard_id);
                 seats.left_caught_up.remove(&shard_id);
                 let term = self.begin_term(&group, seat, shard::head(tables, shard_id)?);
                 let mut before = before.filter(|before| before.shard_id == shard_id);
@@ -482,9 +480,7 @@ impl Server {
                 let sound =
                     before.filter(|before| before.standing == MemberState::CaughtUp && !before.fenced);
                 seats.left_caught_up.extend(sound.map(|before| before.shard_id));
-                if !shard::has_registered(tables)? {
-                    self.note_lost_shard(seats, tables, &group)?;
-                }
+                self.make_up_missing_shard(seats, tables, &group)?;
             }
             // Its shard stays until the service orders it freed.
             None => {}
@@ -493,13 +489,14 @@ impl Server {
     }
 
     /// Frees the shard of a group that has no part for this server in that epoch, unless it knows a later one.
-    pub(crate) fn free_shard(&self, at: At) {
+    pub(crate) fn free_shard(&self, at: At) -> Result<()> {
         let (mut seats, own) = (self.seats.lock(), self.config.server);
         let is_left_out =
             |group: &Arc<Group>| group.at() == at && group.seat_of(own).is_none() && !group.has_former(own);
         if seats.groups.get(&at.group).is_some_and(is_left_out) {
-            self.give_up(&mut seats, &mut self.engine.lock(), at.group);
+            self.give_up(&mut seats, &mut self.engine.lock(), at.group)?;
         }
+        Ok(())
     }
 
     fn begin_term(self: &Arc<Self>, group: &Arc<Group>, seat: Seat, head: Cursor) -> EpochState {
@@ -521,29 +518,53 @@ impl Server {
         }
     }
 
-    /// A former whose records were erased must not pass for one that never took up its seat.
-    fn note_lost_shard(&self, seats: &mut Seats, tables: &mut Tables, group: &Group) -> Result<()> {
-        let had = |&seat: &Seat| group.member(seat).formers.iter().any(|it| it.server == self.config.server);
-        if let Some(seat) = group.code.seats().find(had)
-            // A shard that survived is still a source, and says itself that it is blank.
-            && seats.shard_id(group.id).is_none_or(|kept| kept.seat != seat)
-        {
-            self.give_up(seats, tables, group.id);
-            let shard_id = ShardId { group: group.id, since: Epoch::default(), seat };
-            shard::open(tables, shard_id, ShardFlags { blank: true, fenced: true, heir: false })?;
-            seats.shard_ids.insert(group.id, shard_id);
+    /// Gives a former an empty shard, where it would otherwise be mistaken. One whose records were erased must not pass for one
+    /// that never took up its seat. And one that never heard that it had its seat back must not answer from its earlier shard,
+    /// which knows nothing of the time between.
+    fn make_up_missing_shard(&self, seats: &mut Seats, tables: &mut Tables, group: &Group) -> Result<()> {
+        let left = |seat| {
+            let former = group.member(seat).formers.iter().find(|it| it.server == self.config.server)?;
+            Some(ShardId { group: group.id, since: former.since, seat })
+        };
+        let Some(shard_id) = group.code.seats().find_map(left) else { return Ok(()) };
+        let is_intact = shard::has_registered(tables)?;
+        let is_missing = match seats.shard_id(group.id).filter(|kept| kept.seat == shard_id.seat) {
+            // A shard that survived an erasure is still a source, and says itself that it is blank.
+            Some(kept) => kept.since < shard_id.since && !sabotaged(Sabotage::AnswerFromEarlierShard),
+            None => !is_intact,
+        };
+        if is_missing {
+            self.switch_to(seats, tables, shard_id)?;
+            shard::open(tables, shard_id, ShardFlags { blank: true, fenced: true, heir: is_intact })?;
         }
         Ok(())
     }
 
-    /// Frees the shard that it has for a group, if any.
-    fn give_up(&self, seats: &mut Seats, tables: &mut Tables, group: GroupId) {
+    /// Makes this the group's latest shard. Those that it has are freed, unless they are earlier ones of the same seat.
+    fn switch_to(&self, seats: &mut Seats, tables: &mut Tables, shard_id: ShardId) -> Result<()> {
+        if let Some(held) = seats.shard_id(shard_id.group).filter(|&held| held != shard_id) {
+            seats.left_caught_up.remove(&held);
+            if held.seat != shard_id.seat
+                || held.since > shard_id.since
+                || sabotaged(Sabotage::FreeEarlierShard)
+            {
+                self.give_up(seats, tables, shard_id.group)?;
+            }
+        }
+        seats.shard_ids.insert(shard_id.group, shard_id);
+        Ok(())
+    }
+
+    /// Frees the shards that it has for a group, if any.
+    fn give_up(&self, seats: &mut Seats, tables: &mut Tables, group: GroupId) -> Result<()> {
         if let Some(shard_id) = seats.shard_ids.remove(&group) {
             tracing::debug!(rare = "seat given up", %group);
             seats.left_caught_up.remove(&shard_id);
+            shard::close_earlier(tables, shard_id)?;
             shard::close(tables, shard_id);
             self.garbage.notify_one();
         }
+        Ok(())
     }
 }
 

@@ -385,7 +385,12 @@ impl Server {
             None if !fetch.header.compacted => shard::staged(tables, shard_id, &fetch.header),
             stored => Ok(stored),
         };
-        let fragment = find(&self.engine.lock()).map_err(crate::server::refusal)?.ok_or(Refusal::Missing)?;
+        let find_anywhere = |tables: &engine::Tables| match find(tables)? {
+            Some(fragment) => Ok(Some((shard_id, fragment))),
+            None => shard::earlier_fragment(tables, shard_id, &fetch.header),
+        };
+        let found = find_anywhere(&self.engine.lock()).map_err(crate::server::refusal)?;
+        let (shard_id, fragment) = found.ok_or(Refusal::Missing)?;
         let bytes = fetch.header.stripe.sealed_range(fetch.seat, fetch.blocks.clone()).len();
         self.pace.admit(fetch.priority, bytes).await;
         let room = caller.reserve(bytes).await;

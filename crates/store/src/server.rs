@@ -52,6 +52,8 @@ pub(crate) struct Server {
     pub(crate) peers: Servers,
     pub(crate) proxy: Proxy,
     pub(crate) pace: Pace,
+    /// See [`protocol::cluster::HeartbeatReply::paused_rebuilds`].
+    pub(crate) paused_rebuilds: Mutex<Vec<GroupId>>,
     pub(crate) tunnels: Tunnels,
     pub(crate) traffic: Mutex<Traffic>,
     pub(crate) clients: Mutex<Clients>,
@@ -106,6 +108,7 @@ impl Server {
             peers: Servers::new(host, config.key.clone().into(), options),
             proxy: Proxy::new(host, config.key.clone(), config.meta.clone()),
             pace: Pace::new(),
+            paused_rebuilds: Mutex::default(),
             tunnels: Tunnels::default(),
             traffic: Mutex::default(),
             clients: Mutex::default(),

@@ -5,9 +5,11 @@
 
 mod format9;
 
-use engine::upgrade::{ADD_NONE, DROP, Step};
+use engine::upgrade::{DROP, Step};
 
 /// The tables of a storage server that have changed since format 9. Tables 44 and 45 named the peers that kept its disk's
-/// position, and held the positions that it kept for them. The groups' descriptors, in table 40, have gained a suspicion.
+/// position, and held the positions that it kept for them. The groups' descriptors, in table 40, have gained a suspicion,
+/// and an epoch for each former.
 /// The header log and the records, in tables 4 and 8, no longer repeat a record's key.
-pub const STEP: Step = &[(4, format9::logged), (8, format9::entry), (40, ADD_NONE), (44, DROP), (45, DROP)];
+pub const STEP: Step =
+    &[(4, format9::logged), (8, format9::entry), (40, format9::group), (44, DROP), (45, DROP)];

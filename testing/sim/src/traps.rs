@@ -15,7 +15,7 @@ use crate::cluster::{Cluster, Role};
 use crate::scenario::stage;
 use crate::scenarios::serving::{self, Castaways};
 use crate::scenarios::{
-    dead_writers, disks, late_calls, old_disks, permissions, permits, read_leases, requeues, voters,
+    dead_writers, disks, late_calls, old_disks, permissions, permits, read_leases, requeues, returns, voters,
 };
 use crate::workload::{Worker, Workload};
 use crate::{Failure, Plan, Report, simulate};
@@ -141,6 +141,12 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             crate::scenarios::growth::plan,
             crate::scenarios::growth::first_chunk_is_held_up,
         ),
+        Sabotage::FreeEarlierShard => {
+            stage(seed, Tracing::Off, returns::plan("2+2", 8), returns::two_are_lost_as_a_seat_goes_back)
+        }
+        Sabotage::AnswerFromEarlierShard => {
+            stage(seed, Tracing::Off, returns::plan("2+2", 8), returns::owner_never_hears_of_its_seat)
+        }
         Sabotage::OddVoters => stage(seed, Tracing::Off, voters::plan, voters::forget_a_create),
         Sabotage::TrustRestartedVoters => {
             stage(seed, Tracing::Off, voters::plan, voters::forget_a_create_twice)

@@ -5,6 +5,7 @@ pub mod capabilities;
 pub mod code;
 pub mod df;
 pub mod fsck;
+pub mod maintenance;
 pub mod recover;
 pub mod salvage;
 pub mod server;

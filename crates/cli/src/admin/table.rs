@@ -38,6 +38,8 @@ pub fn remarks(server: &ServerStatus) -> String {
     let remarks = [
         (server.state != ServerState::Up, &*state),
         (server.removed, "removed"),
+        (server.starting, "starting"),
+        (server.maintenance_seconds.is_some(), "maintenance"),
         (server.awaited, "AWAITED"),
         (server.hung, "HUNG"),
         (server.slow, "SLOW"),

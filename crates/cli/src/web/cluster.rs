@@ -48,6 +48,9 @@ fn add_servers(metrics: &mut Metrics, servers: &[ServerStatus]) {
     each("server_awaited", "1 if a group waits for its return or its removal", |server| {
         server.awaited.into()
     });
+    each("server_maintenance", "1 during its planned stop", |server| {
+        server.maintenance_seconds.is_some().into()
+    });
     each("server_hung", "1 if its disk has stopped answering", |server| server.hung.into());
     each("server_slow", "1 if it is far behind its peers", |server| server.slow.into());
     each("server_seats", "The groups that it is in", |server| server.seats as f64);

@@ -64,9 +64,6 @@ impl From<protocol::wire::Malformed> for Unconvertible {
 /// The conversion for a table that no longer exists.
 pub const DROP: Convert = |_| Ok(None);
 
-/// The conversion for a value that has gained an `Option` as its last field. `None` is encoded as one zero byte.
-pub const ADD_NONE: Convert = |value| Ok(Some([value, &[0]].concat()));
-
 /// Converts one row of any table, for rows that are kept outside the tables, as in a backup.
 pub fn convert(step: Step, table: u8, value: &[u8]) -> Result<Option<Vec<u8>>> {
     match step.iter().find(|(number, _)| *number == table) {

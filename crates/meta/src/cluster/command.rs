@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::placement::most_in_one_domain;
 use super::tables::{self, AdminState, CHARTER, Charter, SERVERS, STAND_INS_MAX, Server};
-use super::{old_disks, positions};
+use super::{maintenance, old_disks, positions, returns};
 use crate::cluster::rollback::{restarts, restore};
 use crate::cluster::truncate::cuts;
 use crate::rollback::history;
@@ -80,6 +80,8 @@ pub enum Command {
     RaiseFloors(Vec<RaiseFloor>),
     /// Lets these groups go on from their old disks, if they are still in these epochs.
     AcceptDisks(Vec<At>),
+    /// Keeps these servers from being replaced until this time, or no longer.
+    PlanStop(std::collections::BTreeSet<ServerId>, Option<protocol::Timestamp>),
 }
 
 /// A group's code, and its members by seat.
@@ -99,6 +101,9 @@ pub struct GroupChange {
     pub released: Seats,
     /// Seats that change hands. The outgoing member becomes a former.
     pub successors: Vec<(Seat, ServerId)>,
+    /// Those of them whose members are down, and may [have them back](super::returns). `None` in a log from disk format 9.
+    #[serde(default)]
+    pub down: Option<Seats>,
 }
 
 /// Applies a committed command.
@@ -128,6 +133,9 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<DrainError>
             return raises.into_iter().try_for_each(|it| positions::raise_floor(tables, it)).map(|()| None);
         }
         Command::AcceptDisks(groups) => old_disks::accept(tables, &groups)?,
+        Command::PlanStop(servers, end) => {
+            servers.into_iter().for_each(|id| maintenance::set(tables, id, end))
+        }
         Command::Register { request, settlers } => register(tables, request, &settlers)?,
         Command::Found { code, first_code, unit, chunk, groups } => {
             let charter = Charter { code, first_code, unit, chunk, groups: 0, newest: GroupId(0) };
@@ -255,6 +263,8 @@ fn assign(tables: &mut Tables, id: ServerId, duty: AdminState, forced: &[GroupId
 
 /// Tells a server's groups that it is gone for good, so that its successors stop waiting for it.
 fn declare_lost(tables: &mut Tables, id: ServerId, forced: &[GroupId]) -> Result<(), Error> {
+    returns::forget(tables, id)?;
+    maintenance::set(tables, id, None);
     for before in tables::all_groups(tables)? {
         let mut group = before.clone();
         let lose = |server: ServerId, address: &mut String, is_forced: &mut bool| {
@@ -328,12 +338,21 @@ fn amend(tables: &mut Tables, amendment: &GroupChange) -> Result<(), Error> {
         {
             return Ok(());
         }
-        let Member { server: leaver, address, mut formers, forced, .. } = group.member(seat).clone();
-        formers.push(FormerMember { server: leaver, address, forced });
+        let Member { server: leaver, address, mut formers, forced, since, .. } = group.member(seat).clone();
+        let since = if amendment.down.is_some() { since } else { Epoch::default() };
+        formers.push(FormerMember { server: leaver, address, forced, since });
         group.members[seat.index()] = seated(&server, group.epoch, formers);
         if seats_a_stand_in_too_many(tables, &group, &server)? {
             return Ok(());
         }
+    }
+    for &(seat, _) in &amendment.successors {
+        returns::note_succession(
+            tables,
+            &group,
+            seat,
+            amendment.down.is_some_and(|down| down.contains(seat)),
+        )?;
     }
     tables::put_group(tables, group);
     Ok(())

@@ -10,7 +10,7 @@ use std::time::Duration;
 use protocol::cluster::{Heartbeat, HeartbeatReply, Register, Registered, SeatReport};
 use protocol::meta::{AddressError, Process, RequestId};
 use protocol::quorum::MemberState;
-use protocol::{At, Group, Seats, ServerId};
+use protocol::{At, Group, GroupId, Seats, ServerId};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::tables::AdminState;
@@ -36,6 +36,7 @@ pub struct Attendance {
     pub pulses: BTreeMap<ServerId, ServerHealth>,
     /// When each server last said that its disk hangs, unless it has since said otherwise.
     pub hung: BTreeMap<ServerId, Instant>,
+    pub starts: BTreeMap<ServerId, super::maintenance::Start>,
     exchanges: BTreeMap<ServerId, Exchange>,
     /// Counts roll calls, from a random number, so that an answer to another leader's is not taken for one.
     roll: u64,
@@ -59,6 +60,7 @@ impl Attendance {
         if report.roll_call == exchange.called {
             exchange.answered = exchange.called;
         }
+        self.starts.remove(&report.server);
         if report.disk_hung {
             // Its pulse is left to age, so that it goes down and is replaced exactly as a dead server is.
             if self.hung.insert(report.server, now).is_none() {
@@ -81,6 +83,7 @@ impl Attendance {
     pub fn prune(&mut self, roster: &ClusterMap) {
         self.pulses.retain(|id, pulse| pulse.starting || roster.servers.contains_key(id));
         self.hung.retain(|id, _| roster.servers.contains_key(id));
+        self.starts.retain(|id, _| roster.servers.contains_key(id));
         self.exchanges.retain(|id, _| roster.servers.contains_key(id));
     }
 
@@ -201,10 +204,14 @@ impl Service {
                 overdue || is_lease_due || server_list.is_some(),
             );
             if let Some(roll_call) = reply {
-                let free = self.reconciler.lock().dispensable(&report.former_seats);
+                let free = self.reconciler.lock().dispensable(report.server, &report.former_seats);
+                let own = (report.server, GroupId(0))..=(report.server, GroupId(u32::MAX));
+                let paused_rebuilds =
+                    self.reconciler.lock().paused_rebuilds.range(own).map(|it| it.1).collect();
                 return Ok(Some(HeartbeatReply {
                     groups,
                     free,
+                    paused_rebuilds,
                     dissolved: self.leader.peek(super::code_removal::dissolved)?,
                     roll_call,
                     server_list,
@@ -222,6 +229,18 @@ impl Service {
         }
     }
 
+    /// Answers every heartbeat that is held, which brings fresh reports. Returns the number of this roll call.
+    pub(super) fn begin_roll_call(&self) -> u64 {
+        let roll = {
+            let mut attendance = self.attendance.lock();
+            attendance.roll =
+                1 + if attendance.roll == 0 { self.leader.host().random() / 2 } else { attendance.roll };
+            attendance.roll
+        };
+        self.summons.send_replace(());
+        roll
+    }
+
     /// A survey in which every server that is up has reported since this was called.
     pub(super) async fn call_the_roll(&self) -> Result<ClusterSnapshot, NotLeader> {
         let mut reports = self.reports.subscribe();
@@ -230,13 +249,7 @@ impl Service {
             !survey.is_gone(id) && !survey.is_displaced(id) && !survey.is_overdue(id, Duration::ZERO)
         };
         let mut absent: Vec<ServerId> = survey.roster.servers.keys().copied().filter(expected).collect();
-        let roll = {
-            let mut attendance = self.attendance.lock();
-            attendance.roll =
-                1 + if attendance.roll == 0 { self.leader.host().random() / 2 } else { attendance.roll };
-            attendance.roll
-        };
-        self.summons.send_replace(());
+        let roll = self.begin_roll_call();
 
         let answers = async {
             while !absent.is_empty() && reports.changed().await.is_ok() {

@@ -22,6 +22,9 @@ pub struct ClusterMap {
     pub servers: BTreeMap<ServerId, Server>,
     /// The servers whose machines are never frozen.
     pub trusted_clocks: BTreeSet<ServerId>,
+    /// When each server's planned stop ends, or has ended.
+    pub planned_stops: BTreeMap<ServerId, protocol::Timestamp>,
+    pub lost_seats: super::returns::LostSeats,
     /// In order of id.
     pub groups: Vec<Group>,
     /// The indexes in `groups` of those that have each code.
@@ -41,6 +44,8 @@ impl ClusterMap {
             charter: tables.get(CHARTER, &())?,
             servers: tables::all_servers(tables)?.into_iter().map(|server| (server.id, server)).collect(),
             trusted_clocks: super::freezes::trusted_clocks(tables)?,
+            planned_stops: super::maintenance::load(tables)?,
+            lost_seats: super::returns::load(tables)?,
             groups: tables::all_groups(tables)?,
             ..Self::default()
         };

@@ -5,7 +5,8 @@
 //!   complete record. With more servers down than that, waiting is the only thing that can help.
 //! - A Move starts only when all the group's other seats are whole. Fragments that guests have withheld do not hold
 //!   up a server that must leave, because a hostile guest can keep withholding more.
-//! - A former is let go only when its successor has all that it had, or is down and no other seat needs the former.
+//! - A former is let go only when its successor has all that it had, or is down and no other seat needs the former, or
+//!   the former [gets the seat back](super::returns).
 //! - A shard is freed only when its group is whole, or has no other server to rebuild onto and can do without it.
 //! - A replacement is seated only where there is room for it, unless writes wait for one.
 
@@ -18,9 +19,9 @@ use protocol::{At, Group, Member, Seats, ServerId};
 use tokio::time::Instant;
 
 use super::command::{Command, GroupChange};
-use super::founding;
 use super::placement::{self, Appetite, Move, Site};
 use super::tables::{AdminState, STAND_INS_MAX, Server};
+use super::{founding, returns};
 use crate::cluster::rollback::restore;
 use crate::cluster::snapshot::ClusterSnapshot;
 
@@ -31,10 +32,16 @@ const ARRIVAL_PAUSE: Duration = Duration::from_secs(3);
 pub struct Reconciler {
     /// The last rebalancing plan, and the revision and sites that it was made for.
     plan: (u64, Vec<Site>, Vec<Move>),
+    /// The seats that were to be given back then. The plan begins with those.
+    planned_returns: Vec<Move>,
+    /// See [`returns::needless_rebuilds`].
+    pub paused_rebuilds: BTreeSet<(ServerId, GroupId)>,
     /// When a reader last said that it was blocked in each group.
     blocked: BTreeMap<GroupId, Instant>,
     /// The groups that can do without the shards of servers that they no longer name.
     self_sufficient: BTreeSet<At>,
+    /// The shards that are kept all the same, because their servers may get their seats back.
+    kept: BTreeSet<(GroupId, ServerId)>,
 }
 
 /// What is to become of the seats whose members are given up on. Groups are named by their indexes in the roster.
@@ -50,8 +57,10 @@ impl Reconciler {
     }
 
     /// Those of a server's left-over shards that it may free, unless their groups still name it.
-    pub fn dispensable(&self, shards: &[At]) -> Vec<At> {
-        shards.iter().copied().filter(|at| self.self_sufficient.contains(at)).collect()
+    pub fn dispensable(&self, server: ServerId, shards: &[At]) -> Vec<At> {
+        let is_dispensable =
+            |at: &At| self.self_sufficient.contains(at) && !self.kept.contains(&(at.group, server));
+        shards.iter().copied().filter(is_dispensable).collect()
     }
 
     /// What should be proposed now. At most one amendment names each group.
@@ -70,6 +79,11 @@ impl Reconciler {
         amendments.extend(
             survey.roster.groups.iter().filter_map(|group| Some((group.id, release(survey, group)?))),
         );
+        let returning = returns::pending(survey);
+        self.paused_rebuilds = returns::needless_rebuilds(survey, &returning);
+        let steady = returning.iter().filter(|step| survey.is_steady(step.to, ARRIVAL_PAUSE));
+        amendments
+            .extend(steady.filter_map(|&step| returns::give_back(survey, step)).map(|it| (it.at.group, it)));
         let Replacements { filled, unfilled } = self.replacements(survey);
         let roster = &survey.roster;
         let is_self_sufficient = |&(index, group): &(usize, &Group)| {
@@ -79,6 +93,10 @@ impl Reconciler {
         };
         self.self_sufficient =
             roster.groups.iter().enumerate().filter(is_self_sufficient).map(|(_, it)| it.at()).collect();
+        // A server that is down may report its shards before the next decision. One that is the only spare must take another seat.
+        let absent = roster.lost_seats.keys().copied().filter(|&(_, owner)| !survey.is_up(owner));
+        let unneeded = returning.iter().filter(|step| unfilled.iter().all(|&(group, _)| group != step.group));
+        self.kept = absent.chain(unneeded.map(|step| (roster.groups[step.group].id, step.to))).collect();
         let unbarred =
             unfilled.iter().filter_map(|&(group, seat)| unbar(survey, &roster.groups[group], seat));
         let replaced =
@@ -104,14 +122,20 @@ impl Reconciler {
         if !survey.all_members_up() {
             return &[];
         }
-        let (revision, sites) = (survey.roster.revision, survey.sites());
-        if (revision, &sites) != (self.plan.0, &self.plan.1) {
-            let mut moves = Vec::new();
+        let (revision, sites, returning) = (survey.roster.revision, survey.sites(), returns::pending(survey));
+        if (revision, &sites, &returning) != (self.plan.0, &self.plan.1, &self.planned_returns) {
+            let mut moves = returning.clone();
             for (&code, indexes) in &survey.roster.by_code {
-                let of_code = placement::rebalance(&sites, &survey.seatings(code));
+                let mut seatings = survey.seatings(code);
+                for step in &returning {
+                    if let Ok(index) = indexes.binary_search(&step.group) {
+                        seatings[index].members[step.seat.index()] = step.to;
+                    }
+                }
+                let of_code = placement::rebalance(&sites, &seatings);
                 moves.extend(of_code.into_iter().map(|step| Move { group: indexes[step.group], ..step }));
             }
-            self.plan = (revision, sites, moves);
+            (self.plan, self.planned_returns) = ((revision, sites, moves), returning);
         }
         &self.plan.2
     }
@@ -179,7 +203,11 @@ impl Reconciler {
             // Somebody has been at a displaced server, so it is not about to return by itself. But its disk may be
             // mounted yet. If the others cannot catch up without it, a successor would only be one more to wait for.
             let is_displaced = survey.is_displaced(server(seat)) && has_witnesses(survey, group);
-            possible && (flaps || is_out || is_displaced) || steady && survey.is_overdue(server(seat), grace)
+            let is_planned = survey.maintenance_left(server(seat)).is_some();
+            let is_late = steady
+                && survey.is_overdue(server(seat), grace)
+                && (urgent || !survey.is_starting(server(seat)));
+            possible && (is_out || is_displaced) || !is_planned && (possible && flaps || is_late)
         };
         group.code.seats().filter(is_lost).collect()
     }
@@ -189,7 +217,7 @@ impl Reconciler {
 pub fn is_replaceable(survey: &ClusterSnapshot, server: ServerId) -> bool {
     survey.roster.groups_of(server).all(|group| {
         let is_spare = |it: &Server| {
-            let has_own_domain = group.seat_of(server).is_some_and(|seat| !clashes(survey, group, seat, it));
+            let has_own_domain = group.seat_of(server).is_some_and(|seat| !survey.clashes(group, seat, it));
             has_own_domain && group.seat_of(it.id).is_none()
         };
         restore::is_confirmed(group, survey.roster.era)
@@ -256,7 +284,7 @@ fn cramped_successors(survey: &ClusterSnapshot, group: &Group) -> Vec<ServerId> 
     survey.serving().map(|server| server.id).filter(|&id| !survey.has_room_for(id, bytes)).collect()
 }
 
-/// A server at a lost one's address inherits its seats. The other seats go to as many servers as possible.
+/// A seat goes to its earlier owner, or else to a server at the lost one's address. The other seats go to as many servers as possible.
 fn successors_for(survey: &ClusterSnapshot, vacancies: &[(usize, Seat)]) -> Vec<Move> {
     survey.roster.by_code.keys().flat_map(|&code| successors_in_code(survey, code, vacancies)).collect()
 }
@@ -269,7 +297,7 @@ fn successors_in_code(survey: &ClusterSnapshot, code: Code, vacancies: &[(usize,
         return Vec::new();
     }
     let (sites, mut seatings) = (survey.sites(), survey.seatings(code));
-    let (mut inherited, mut open) = (Vec::new(), Vec::new());
+    let (mut inherited, mut open, returning) = (Vec::new(), Vec::new(), returns::pending(survey));
     for (index, seat) in vacancies {
         let group = &survey.roster.groups[indexes[index]];
         let barred = &mut seatings[index].formers;
@@ -277,11 +305,13 @@ fn successors_in_code(survey: &ClusterSnapshot, code: Code, vacancies: &[(usize,
         let cramped = cramped_successors(survey, group);
         let is_roomy = |id| !barred.contains(&id) && !cramped.contains(&id) && group.seat_of(id).is_none();
         if !stalls_writes(survey, group)
-            || survey.serving().any(|it| is_roomy(it.id) && !clashes(survey, group, seat, it))
+            || survey.serving().any(|it| is_roomy(it.id) && !survey.clashes(group, seat, it))
         {
             barred.extend(cramped);
         }
-        match heir(survey, group, seat, barred) {
+        let is_owner = |it: &&Move| (it.group, it.seat) == (indexes[index], seat) && !group.has_former(it.to);
+        let owner = returning.iter().find(is_owner).map(|step| Heir::Ready(step.to));
+        match owner.unwrap_or_else(|| heir(survey, group, seat, barred)) {
             Heir::Ready(to) => {
                 seatings[index].members[seat.index()] = to;
                 inherited.push(Move { group: index, seat, to });
@@ -314,16 +344,9 @@ fn heir(survey: &ClusterSnapshot, group: &Group, seat: Seat, barred: &[ServerId]
     let is_fit = !barred.contains(&heir.id) && group.seat_of(heir.id).is_none();
     match survey.live(heir.id) {
         Some(pulse) if pulse.starting => Heir::Starting,
-        Some(_) if is_fit && !clashes(survey, group, seat, heir) => Heir::Ready(heir.id),
+        Some(_) if is_fit && !survey.clashes(group, seat, heir) => Heir::Ready(heir.id),
         _ => Heir::None,
     }
-}
-
-/// Whether a server shares a domain with the member of another seat.
-fn clashes(survey: &ClusterSnapshot, group: &Group, seat: Seat, server: &Server) -> bool {
-    let others = group.code.seats().filter(|&other| other != seat);
-    let mut others = others.filter_map(|other| survey.roster.servers.get(&group.member(other).server));
-    others.any(|other| other.shares_domain(server))
 }
 
 /// Lets go of the formers of seats that have all that those could give.
@@ -395,7 +418,7 @@ pub fn unreplaced_for_lack_of_room(survey: &ClusterSnapshot) -> BTreeSet<ServerI
     let is_cramped = |&(index, seat): &(usize, Seat)| {
         let group = &survey.roster.groups[index];
         let mut cramped = cramped_successors(survey, group).into_iter().map(|id| &survey.roster.servers[&id]);
-        cramped.any(|it| group.seat_of(it.id).is_none() && !clashes(survey, group, seat, it))
+        cramped.any(|it| group.seat_of(it.id).is_none() && !survey.clashes(group, seat, it))
     };
     let seats = Reconciler::default().replacements(survey).unfilled.into_iter().filter(is_cramped);
     seats.map(|(index, seat)| survey.roster.groups[index].member(seat).server).collect()

@@ -70,6 +70,7 @@ pub struct Service {
     pub(super) raising: client::PerUser,
     /// Held by each truncate that must go slowly, because a server is full.
     pub(super) cramped_truncates: tokio::sync::Mutex<()>,
+    pub(super) planning_stops: tokio::sync::Mutex<()>,
     pub(super) leases: Mutex<super::serving::Leases>,
     pub(super) round_bell: Notify,
     pub(super) list_bell: Notify,
@@ -105,6 +106,7 @@ impl Service {
             testifying: Default::default(),
             raising: client::PerUser::new(protocol::namespace::MAX_REQUESTS_PER_USER),
             cramped_truncates: Default::default(),
+            planning_stops: Default::default(),
             leases: Mutex::default(),
             round_bell: Notify::new(),
             list_bell: Notify::new(),
@@ -156,6 +158,8 @@ impl Service {
             }
             Request::Salvage(request) => encode(&self.propose(Some(id), Command::Salvage(request)).await?),
             Request::AcceptDisks(request) => encode(&self.accept_disks(request).await?),
+            Request::Starting(request) => encode(&self.hear_start(request)),
+            Request::Maintain(request) => encode(&self.maintain(request).await?),
             Request::Remind(request) => encode(&self.remind(request).await?),
             Request::GetDeletions(_) => encode(&self.leader.peek(super::tombstones::deletions)?),
             Request::ListGroups(_) => {
@@ -179,6 +183,7 @@ impl Service {
                 _ if server.is_displaced() || surplus.contains(&server.id) => MemberState::Gone,
                 AdminState::Serve if survey.is_up(server.id) => MemberState::Up,
                 AdminState::Serve if !survey.is_overdue(server.id, self.tuning.grace) => MemberState::Silent,
+                AdminState::Serve if survey.maintenance_left(server.id).is_some() => MemberState::Silent,
                 AdminState::Gone => MemberState::Gone,
                 _ => MemberState::Leaving,
             };
@@ -210,7 +215,11 @@ impl Service {
             let balanced = self.reconciler.lock().plan(&survey).is_empty();
             self.chronicle.lock().record(&survey, balanced);
             self.chronicle.lock().users.count_requests(survey.now, || self.leader.requests_by_user());
+            let paused = self.reconciler.lock().paused_rebuilds.clone();
             let commands = self.reconciler.lock().decide(&survey);
+            if !self.reconciler.lock().paused_rebuilds.is_subset(&paused) {
+                self.begin_roll_call();
+            }
             for command in commands {
                 narrate(&survey, &command);
                 self.propose(None, command).await?;
@@ -243,8 +252,9 @@ impl Service {
     pub(super) fn survey(&self) -> Result<ClusterSnapshot, NotLeader> {
         let (roster, pulses) = (self.roster()?, self.attendance.lock().pulses.clone());
         let hung = self.attendance.lock().hung.clone();
+        let (starts, time) = (self.attendance.lock().starts.clone(), self.leader.now());
         let (tuning, started, now) = (self.tuning.clone(), self.started, Instant::now());
-        Ok(ClusterSnapshot { roster, pulses, absent: Vec::new(), hung, tuning, started, now })
+        Ok(ClusterSnapshot { roster, pulses, absent: Vec::new(), hung, starts, tuning, started, now, time })
     }
 
     /// The first survey that will do.
@@ -291,7 +301,9 @@ fn narrate_amendment(survey: &ClusterSnapshot, GroupChange { at, released, succe
     }
     for &(seat, to) in successors {
         let from = group.member(seat).server;
-        if survey.is_up(from) {
+        if survey.roster.lost_seats.get(&(group.id, to)) == Some(&seat) {
+            tracing::info!(rare = "seat given back", group = %group.id, epoch = %at.epoch.next(), %seat, %from, %to, "giving a seat back");
+        } else if survey.is_up(from) {
             tracing::info!(rare = "move", group = %group.id, epoch = %at.epoch.next(), %seat, %from, %to, "moving a seat");
         } else {
             tracing::warn!(rare = "replace", group = %group.id, epoch = %at.epoch.next(), %seat, %from, %to, "rebuilding a seat");

@@ -26,10 +26,13 @@ pub struct ClusterSnapshot {
     pub absent: Vec<ServerId>,
     /// When each server last said that its disk hangs.
     pub hung: BTreeMap<ServerId, Instant>,
+    pub starts: BTreeMap<ServerId, super::maintenance::Start>,
     pub tuning: Tuning,
     /// When this leader began to listen.
     pub started: Instant,
     pub now: Instant,
+    /// The same by the file system's clock.
+    pub time: protocol::Timestamp,
 }
 
 impl ClusterSnapshot {
@@ -192,7 +195,16 @@ impl ClusterSnapshot {
     /// A group's next epoch, in which these seats change hands.
     pub fn amendment(&self, group: &Group, successors: Vec<(Seat, ServerId)>) -> GroupChange {
         let settler = self.settler(group, successors.iter().map(|&(seat, _)| seat).collect());
-        GroupChange { at: group.at(), settler, released: Seats::default(), successors }
+        let down =
+            successors.iter().map(|it| it.0).filter(|&seat| !self.is_up(group.member(seat).server)).collect();
+        GroupChange { at: group.at(), settler, released: Seats::default(), successors, down: Some(down) }
+    }
+
+    /// Whether a server shares a domain with the member of another seat.
+    pub fn clashes(&self, group: &Group, seat: Seat, server: &Server) -> bool {
+        let others = group.code.seats().filter(|&other| other != seat);
+        let mut others = others.filter_map(|other| self.roster.servers.get(&group.member(other).server));
+        others.any(|other| other.shares_domain(server))
     }
 }
 

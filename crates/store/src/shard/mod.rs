@@ -4,6 +4,7 @@
 //! `facts` change them; `view`, `votes` and `log` answer from them; `waste`, `reclaim` and `garbage` find what can go.
 
 mod bars;
+mod earlier;
 mod encoding;
 mod facts;
 mod garbage;
@@ -34,6 +35,7 @@ use protocol::store::Cursor;
 use protocol::{Epoch, FileId, Header, Seats};
 
 pub(crate) use bars::standing_bars;
+pub(crate) use earlier::{close_earlier, earlier_fragment};
 pub(crate) use facts::lacks_cut;
 pub(crate) use garbage::{LiveFiles, bury, close, free_some, has_garbage, is_buried, tombstones};
 pub(crate) use heal_turns::HealTurns;

@@ -70,7 +70,7 @@ pub(super) const STAGED: Table<RecordKey, Staged> = Table::new(63);
 pub(super) const POSITION: Table<(), protocol::position::Position> = Table::new(43);
 pub(super) type UnwrittenKey = (ObjectKey, (u64, u64, u64));
 
-/// One spell in one seat. A server that comes back to a group begins a new shard.
+/// One spell in one seat. A server that comes back to a group begins a new shard: see [`super::earlier`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct ShardId {
     pub(crate) group: GroupId,

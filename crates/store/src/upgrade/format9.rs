@@ -3,7 +3,7 @@
 use engine::upgrade::Unconvertible;
 use engine::{Blob, Value};
 use protocol::store::{Cursor, LogEntry};
-use protocol::{Header, Seats, wire};
+use protocol::{Group, Header, Seats, wire};
 
 use crate::shard::{Entry, Logged, MissingReason};
 
@@ -16,4 +16,8 @@ pub(super) fn entry(old: &[u8]) -> Result<Option<Vec<u8>>, Unconvertible> {
 pub(super) fn logged(old: &[u8]) -> Result<Option<Vec<u8>>, Unconvertible> {
     let (news, holders): (LogEntry, Seats) = wire::decode(old)?;
     Ok(Some(wire::encode(&Logged { holders, news: news.into() }).into()))
+}
+
+pub(super) fn group(old: &[u8]) -> Result<Option<Vec<u8>>, Unconvertible> {
+    Ok(Some(wire::encode(&Group::decode_format_9(old)?).into()))
 }

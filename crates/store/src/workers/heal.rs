@@ -19,6 +19,7 @@ use futures::{StreamExt, stream};
 use protocol::store::{Answer, Fetch, Learn, Priority, Rebuild, Refusal, Vote};
 use protocol::{Header, Seat};
 use tokio::sync::Semaphore;
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
 use transport::Caller;
 
@@ -31,6 +32,8 @@ use crate::shard::HealTurns;
 /// The most fragments, and bytes of them, that one seat asks for at a time.
 const FRAGMENTS: usize = 64;
 const BYTES: usize = 3 << 20;
+/// Requests get a turn after this many fragments have moved from an earlier shard.
+const KEPT_PER_STEP: usize = 64;
 /// The bytes that it is paced as, to have the peers look up one record.
 const COST_OF_COUNTING: usize = 1024;
 /// Before going over those that could not be healed.
@@ -84,14 +87,32 @@ async fn heal_all(context: &ShardContext, priority: Priority) {
 fn wanted(context: &ShardContext, pass: &Pass) -> impl futures::Stream<Item = Rebuild> {
     let pages = stream::unfold(HealTurns::default(), async |mut turns| {
         let headers = context.step(|_, shard| turns.next_page(shard)).ok()??;
+        let headers = take_from_earlier(context, headers).await?;
         Some((stream::iter(triage(context, headers, pass).await), turns))
     });
     pages.flatten()
 }
 
+/// Leaves out the fragments that this server still has from an earlier time in the seat.
+async fn take_from_earlier(context: &ShardContext, headers: Vec<Header>) -> Option<Vec<Header>> {
+    let mut left = Vec::new();
+    for some in headers.chunks(KEPT_PER_STEP) {
+        context.server.engine.room().await;
+        let lacking = context.step(|_, shard| shard.take_from_earlier(some.to_vec())).ok()?;
+        if lacking.len() < some.len() {
+            yield_now().await;
+        }
+        left.extend(lacking);
+    }
+    Some(left)
+}
+
 /// Finds out who holds each record. With fewer than k fragments in sight, haste would be of no use, and
 /// nobody can be passed over.
 async fn triage(context: &ShardContext, headers: Vec<Header>, pass: &Pass) -> Vec<Rebuild> {
+    if headers.is_empty() {
+        return Vec::new();
+    }
     context.server.pace.await_allowance(headers.len() * COST_OF_COUNTING).await;
     let (answers, code) = (poll(context, &headers).await, context.group.code);
     let silent = context.step(|member, _| Ok(member.term.silent)).unwrap_or_default();
@@ -124,6 +145,9 @@ async fn heal(context: &ShardContext, rebuild: Rebuild, turn: usize, pass: &Pass
     let bytes = stripe.sealed_len(context.seat);
     let _room = pass.room.acquire_many(bytes.min(BYTES) as u32).await.ok()?;
     check_room(context, rebuild.priority, bytes as u64)?;
+    while rebuild.priority == Priority::Background && server.paused_rebuilds.lock().contains(&rebuild.group) {
+        sleep(RETRY).await;
+    }
     server.pace.admit(rebuild.priority, bytes).await;
     let peer = context.step(|member, shard| {
         let still_wanted = shard.entry(header)?.is_some_and(|entry| entry.fragment.is_none());

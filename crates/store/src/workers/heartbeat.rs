@@ -182,6 +182,7 @@ async fn report(server: &Arc<Server>) -> Result<()> {
             Ok(None) => return Ok(()),
             Err(error) => {
                 tracing::debug!("no heartbeat: {error}");
+                server.paused_rebuilds.lock().clear();
                 sleep(RETRY).await;
             }
         }
@@ -193,13 +194,14 @@ async fn obey(server: &Arc<Server>, mut orders: HeartbeatReply) -> Result<()> {
     orders.groups.drain(..).for_each(|group| server.learn_or_log(group));
     server.seats.lock().leave(&orders.dissolved);
     orders.accepted.iter().for_each(|&at| server.seats.lock().accept_old_disks(at));
-    orders.free.iter().for_each(|&at| server.free_shard(at));
+    orders.free.iter().try_for_each(|&at| server.free_shard(at))?;
+    *server.paused_rebuilds.lock() = std::mem::take(&mut orders.paused_rebuilds);
     // Tombstones that are passed over now come again with the next reply.
     if timeout(DISK_PATIENCE, server.engine.room()).await.is_err() {
         return Ok(());
     }
-    let seats = server.seats.lock();
-    let (mut tables, shard_ids) = (server.engine.lock(), Vec::from_iter(seats.shard_ids()));
+    let mut tables = server.engine.lock();
+    let shard_ids = shard::shard_ids(&tables)?;
     tables.provide_for(orders.inodes.saturating_mul(shard_ids.len() as u64 * CUT_ROW_BYTES));
     shard::bury(&mut tables, &shard_ids, &orders)?;
     if !orders.tombstones.is_empty() {
@@ -217,7 +219,9 @@ async fn vouch(server: &Server) -> Result<Heartbeat> {
         heartbeat
             .seats
             .iter_mut()
-            .filter(|seat| seat.lacks_only_withheld() && succeeds(seat.at.group))
+            .filter(|seat| {
+                (seat.lacks_only_withheld() || seat.lacks_only_fragments()) && succeeds(seat.at.group)
+            })
             .collect()
     };
     if !ready.is_empty() && !matches!(timeout(DISK_PATIENCE, server.engine.durable(lsn)).await, Ok(Ok(()))) {

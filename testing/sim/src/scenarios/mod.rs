@@ -20,6 +20,8 @@ pub(crate) mod handovers;
 pub(crate) mod late_calls;
 #[cfg(test)]
 pub(crate) mod leaders;
+#[cfg(test)]
+mod maintenance;
 pub(crate) mod moves;
 pub(crate) mod name_caches;
 pub(crate) mod offers;
@@ -38,6 +40,7 @@ pub(crate) mod regressions;
 pub(crate) mod removals;
 pub(crate) mod requeues;
 pub(crate) mod restores;
+pub(crate) mod returns;
 #[cfg(test)]
 mod routes;
 pub(crate) mod serving;

@@ -154,6 +154,7 @@ pub fn of(status: &Status, survey: &ClusterSnapshot, laggards: &Laggards) -> Vec
         };
         findings.extend(first_few(status.servers.iter().filter_map(named)));
     }
+    findings.extend(in_maintenance(status));
     findings.extend(catching_up(status));
     findings.extend(unhealable(survey));
     findings
@@ -290,6 +291,8 @@ fn down(server: &ServerStatus, survey: &ClusterSnapshot, is_cramped: bool) -> Op
     }
     let is_replaceable = || reconciler::is_replaceable(survey, server.id);
     let outlook = match grace.checked_sub(silence) {
+        _ if server.maintenance_seconds.is_some() => "it is not replaced during its maintenance".to_owned(),
+        _ if server.starting => "it is starting, and is waited for".to_owned(),
         _ if is_cramped => {
             "there is no room to rebuild its share; start it, delete files or add servers".to_owned()
         }
@@ -342,6 +345,18 @@ fn damage(server: &ServerStatus) -> Option<String> {
              check its disk"
         )
     })
+}
+
+fn in_maintenance(status: &Status) -> Option<String> {
+    let planned = Vec::from_iter(status.servers.iter().filter(|it| it.maintenance_seconds.is_some()));
+    let seconds = planned.iter().filter_map(|it| it.maintenance_seconds).max()?;
+    let (who, target) = match planned[..] {
+        [server] => (format!("server {} ({}) is", server.id, server.address), server.id.to_string()),
+        _ => (format!("{} servers are", planned.len()), "--all".to_owned()),
+    };
+    Some(format!(
+        "{who} in maintenance for up to {seconds} s more; `stripeline maintenance end {target}` ends that"
+    ))
 }
 
 fn catching_up(status: &Status) -> Option<String> {

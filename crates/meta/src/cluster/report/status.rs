@@ -182,6 +182,8 @@ fn server_status(survey: &ClusterSnapshot, server: &Server, votes: bool, slow: b
         former_seats: survey.roster.former_groups_of(server.id).len(),
         awaited: false,
         removed: server.duty == AdminState::Gone,
+        starting: survey.is_starting(server.id),
+        maintenance_seconds: survey.maintenance_left(server.id).map(|left| left.as_secs()),
         votes,
         space,
         full: space.percent_full() >= NEARLY_FULL,

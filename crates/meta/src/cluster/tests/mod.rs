@@ -4,6 +4,7 @@ mod codes;
 mod files;
 mod findings;
 mod groups;
+mod maintenance;
 mod truncates;
 
 pub(crate) use truncates::next_bar;
@@ -36,6 +37,7 @@ struct Cluster {
     attendance: Attendance,
     reconciler: Reconciler,
     chronicle: Chronicle,
+    founded: Instant,
     started: Instant,
     now: Instant,
     /// The servers that send heartbeats.
@@ -65,6 +67,7 @@ impl Cluster {
             attendance: Attendance::default(),
             reconciler: Reconciler::default(),
             chronicle: Chronicle::default(),
+            founded: Instant::now(),
             started: Instant::now(),
             now: Instant::now(),
             running: BTreeSet::new(),
@@ -176,6 +179,8 @@ impl Cluster {
             pulses,
             absent: Vec::new(),
             hung: self.attendance.hung.clone(),
+            starts: self.attendance.starts.clone(),
+            time: protocol::Timestamp((self.now - self.founded).as_nanos() as u64),
             tuning: Tuning::default(),
             started: self.started,
             now: self.now,

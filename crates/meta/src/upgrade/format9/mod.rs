@@ -12,8 +12,8 @@ mod types;
 
 use bytes::Bytes;
 use consensus::upgrade::{LOG, STAGED, entry, staged_page};
-use engine::upgrade::{ADD_NONE, Step, Unconvertible};
-use protocol::wire;
+use engine::upgrade::{Step, Unconvertible};
+use protocol::{Group, wire};
 use serde::de::DeserializeOwned;
 use serde::{Serialize, Serializer};
 
@@ -21,14 +21,14 @@ use super::by_name;
 use crate::command::Command;
 use crate::namespace::Node;
 
-/// The groups' descriptors, which have gained a suspicion.
+/// The groups' descriptors, which have gained a suspicion, and an epoch for each former.
 const GROUPS: u8 = 19;
 /// The inodes, whose layouts have gained large chunks, and list their groups as runs.
 const INODES: u8 = 49;
 
 /// The tables of a voter that have changed since format 9.
 pub static STEP: Step = &[
-    (GROUPS, ADD_NONE),
+    (GROUPS, |value| Ok(Some(wire::encode(&Group::decode_format_9(value)?).into()))),
     (INODES, |value| convert::<types::Node, Node>(value).map(|row| Some(row.into()))),
     (LOG, |value| entry(value, command)),
     (STAGED, |value| staged_page(value, STEP)),

@@ -1,0 +1,101 @@
+//! A server that was replaced while it was down gets its own seats back, so that it need heal only what it has missed.
+//!
+//! It takes each as any replacement does: blank and fenced, with the present member as its former. Its earlier shard has no
+//! say in anything. That only supplies fragments, which never change.
+//!
+//! So it need not wait for the rebuild. A former is kept for what it knows and for its fragments. Once the present member
+//! lacks only fragments, the former is let go and seated in one step, and those fragments never leave the seat.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use engine::{Error, Table, Tables};
+use layout::{GroupId, Seat};
+use protocol::{Group, ServerId};
+
+use super::command::GroupChange;
+use super::placement::Move;
+use super::snapshot::ClusterSnapshot;
+use super::tables::AdminState;
+
+/// By group and server: the seat that the server lost while it was down.
+const LOST_SEATS: Table<(u32, u64), Seat> = Table::new(36);
+
+pub type LostSeats = BTreeMap<(GroupId, ServerId), Seat>;
+
+pub fn load(tables: &Tables) -> Result<LostSeats, Error> {
+    let rows = tables.range(LOST_SEATS, ..);
+    rows.map(|row| row.map(|((group, server), seat)| ((GroupId(group), ServerId(server)), seat))).collect()
+}
+
+/// Notes that a seat changes hands. A seat that is given back is owed to nobody else, so it cannot pass to and fro.
+pub fn note_succession(tables: &mut Tables, group: &Group, seat: Seat, was_down: bool) -> Result<(), Error> {
+    let (id, member) = (group.id.0, group.member(seat));
+    let owed = tables.range(LOST_SEATS, (id, 0)..=(id, u64::MAX)).collect::<Result<Vec<_>, _>>()?;
+    let is_given_back = owed.contains(&((id, member.server.0), seat));
+    for (key @ (_, server), lost) in owed {
+        if server == member.server.0 || is_given_back && lost == seat {
+            tables.delete(LOST_SEATS, &key);
+        }
+    }
+    if let Some(leaver) =
+        member.formers.last().filter(|leaver| was_down && !leaver.is_lost() && !is_given_back)
+    {
+        tables.put(LOST_SEATS, &(id, leaver.server.0), &seat);
+    }
+    Ok(())
+}
+
+/// A server that an operator has removed is owed nothing.
+pub fn forget(tables: &mut Tables, server: ServerId) -> Result<(), Error> {
+    for (group, _) in load(tables)?.into_keys().filter(|&(_, owner)| owner == server) {
+        tables.delete(LOST_SEATS, &(group.0, server.0));
+    }
+    Ok(())
+}
+
+/// The seats whose owners are back with their shards, and are fit to have them.
+pub fn pending(survey: &ClusterSnapshot) -> Vec<Move> {
+    let roster = &survey.roster;
+    let step = |(&(id, to), &seat): (&(GroupId, ServerId), &Seat)| {
+        let (space, server) = (survey.live(to)?.report.space, roster.servers.get(&to)?);
+        let index = roster.groups.binary_search_by_key(&id, |group| group.id).ok()?;
+        let group = &roster.groups[index];
+        let is_sound = server.duty == AdminState::Serve && !survey.is_failing(to) && !survey.is_stand_in(to);
+        let fits = group.seat_of(to).is_none()
+            && !survey.clashes(group, seat, server)
+            && space.has_room_to_rebuild(0);
+        (is_sound && fits && survey.has_leftovers(to, group)).then_some(Move { group: index, seat, to })
+    };
+    roster.lost_seats.iter().filter_map(step).collect()
+}
+
+/// The change for a [`pending`] seat, if its group is ready. Every member must be, because the owner begins blank.
+pub fn give_back(survey: &ClusterSnapshot, Move { group, seat, to }: Move) -> Option<GroupChange> {
+    let group = &survey.roster.groups[group];
+    let is_ready =
+        |seat| survey.report(group, seat).is_some_and(|it| it.at == group.at() && it.lacks_only_fragments());
+    let has_left = survey.live(to)?.report.former_seats.contains(&group.at());
+    // Any other former may have fragments that neither the member nor the owner has.
+    let needs_no_other = group.member(seat).formers.iter().all(|former| former.server == to);
+    (has_left && needs_no_other && group.code.seats().all(is_ready)).then(|| GroupChange {
+        released: [seat].into_iter().collect(),
+        ..survey.amendment(group, vec![(seat, to)])
+    })
+}
+
+/// The members, with their groups, whose rebuilds would be wasted because the seat's owner is on its way back.
+pub fn needless_rebuilds(survey: &ClusterSnapshot, pending: &[Move]) -> BTreeSet<(ServerId, GroupId)> {
+    let member = |(&(id, owner), &seat): (&(GroupId, ServerId), &Seat)| {
+        let group = survey.roster.group(id)?;
+        // If the seat has not been given back within a grace, something is stuck, and the rebuild may be what ends that.
+        let is_back = || {
+            !survey.is_steady(owner, survey.tuning.grace)
+                && pending.iter().any(|it| it.to == owner && survey.roster.groups[it.group].id == id)
+        };
+        let is_needless = group.has_former(owner)
+            && (survey.is_starting(owner) || is_back())
+            && group.members.iter().all(|member| survey.is_up(member.server));
+        is_needless.then_some((group.member(seat).server, id))
+    };
+    survey.roster.lost_seats.iter().filter_map(member).collect()
+}

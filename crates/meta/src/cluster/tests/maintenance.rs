@@ -1,0 +1,54 @@
+//! Which silent servers are waited for beyond the grace, and for how long.
+
+use protocol::ProcessId;
+use protocol::cluster::{MaintenanceError, Starting};
+
+use super::*;
+use crate::cluster::maintenance::{check, note_start};
+
+impl Cluster {
+    /// Server 0 says each second that it is starting, in the process that `process` gives for that second.
+    fn keep_starting(&mut self, seconds: u64, process: impl Fn(u64) -> u64) {
+        for second in 0..seconds {
+            let request = Starting { server: ServerId(0), process: ProcessId(process(second)) };
+            note_start(&mut self.attendance.starts, request, self.now);
+            self.pass(1);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_starting_server_is_waited_for_but_not_for_ever() {
+    let mut cluster = Cluster::formatted(12).await;
+    cluster.stop([0]);
+    cluster.pass(50);
+    cluster.keep_starting(590, |_| 1);
+    assert_eq!(cluster.seats(0), 10);
+    cluster.keep_starting(20, |_| 1);
+    assert_eq!(cluster.seats(0), 0);
+}
+
+#[tokio::test]
+async fn a_server_that_crashes_at_each_start_gets_only_the_grace() {
+    let mut cluster = Cluster::formatted(12).await;
+    cluster.stop([0]);
+    cluster.keep_starting(65, |second| second / 2);
+    assert_eq!(cluster.seats(0), 0);
+}
+
+#[tokio::test]
+async fn a_starting_server_is_not_waited_for_while_writes_wait() {
+    let mut cluster = Cluster::formatted(13).await;
+    cluster.stop([0, 1]);
+    cluster.keep_starting(20, |_| 1);
+    assert_eq!(cluster.status().unavailable_groups, 0);
+}
+
+#[tokio::test]
+async fn a_planned_stop_must_leave_a_majority_of_the_voters() {
+    let cluster = Cluster::with_code(24, "16+4".parse().unwrap()).await;
+    let voters = [None, Some(0), Some(1), Some(2)].map(|voter| voter.map(ServerId));
+    assert_eq!(check(&cluster.survey(), &[0, 5].map(ServerId).into(), &voters), Ok(()));
+    let refusal = check(&cluster.survey(), &[0, 1].map(ServerId).into(), &voters);
+    assert_eq!(refusal, Err(MaintenanceError::WouldStopVoters { left: 2, all: 4 }));
+}

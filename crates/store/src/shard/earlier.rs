@@ -1,0 +1,71 @@
+//! The shards that a server has from the earlier times that it had a seat.
+//!
+//! A server that gets its seat back begins a new shard, and learns everything from its peers as any replacement does.
+//! An earlier shard is only a source of fragments, which are the same in every epoch. Once the new shard has a record's
+//! mark, the fragment moves over in the index alone, and its bytes stay where they are.
+
+use bytes::Bytes;
+use engine::{Blob, Tables};
+use protocol::{Epoch, Header, Seat};
+
+use super::schema::SHARDS;
+use super::{Entry, Result, Shard, ShardId, close, entry};
+
+pub(crate) fn earlier_shards(tables: &Tables, present: ShardId) -> Result<Vec<ShardId>> {
+    let first = ShardId { group: present.group, since: Epoch::default(), seat: Seat(0) };
+    tables.range(SHARDS, first..present).map(|row| Ok(row?.0)).collect()
+}
+
+/// Queues the earlier shards to be freed.
+pub(crate) fn close_earlier(tables: &mut Tables, present: ShardId) -> Result<()> {
+    earlier_shards(tables, present)?.into_iter().for_each(|earlier| close(tables, earlier));
+    Ok(())
+}
+
+/// A fragment that the present shard has yet to take over, and the shard that has it.
+pub(crate) fn earlier_fragment(
+    tables: &Tables,
+    present: ShardId,
+    header: &Header,
+) -> Result<Option<(ShardId, Blob)>> {
+    let found = find(tables, &earlier_shards(tables, present)?, header)?;
+    Ok(found.and_then(|(shard_id, kept)| Some((shard_id, kept.blob()?))))
+}
+
+fn find(tables: &Tables, shards: &[ShardId], header: &Header) -> Result<Option<(ShardId, Entry)>> {
+    for &shard_id in shards.iter().rev() {
+        if let Some(kept) = entry(tables, shard_id, header)?.filter(|it| it.blob().is_some()) {
+            return Ok(Some((shard_id, kept)));
+        }
+    }
+    Ok(None)
+}
+
+impl Shard<'_, '_> {
+    /// Takes over what the earlier shards have of these marked records. Returns those that must still be healed.
+    pub(crate) fn take_from_earlier(&mut self, wanted: Vec<Header>) -> Result<Vec<Header>> {
+        let (earlier, mut left) = (earlier_shards(self.tables, self.shard_id)?, Vec::new());
+        for header in wanted {
+            if !self.take_one(&earlier, &header)? {
+                left.push(header);
+            }
+        }
+        Ok(left)
+    }
+
+    /// A damaged fragment moves too, because its sound blocks may be needed to decode it.
+    fn take_one(&mut self, earlier: &[ShardId], header: &Header) -> Result<bool> {
+        let Some((shard_id, kept)) = find(self.tables, earlier, header)? else { return Ok(false) };
+        let Some(known) = self.entry(header)?.filter(|it| it.is_marked() && it.blob().is_none()) else {
+            return Ok(false);
+        };
+        let taken = Entry { fragment: kept.fragment, damaged: kept.damaged, ..known.clone() };
+        // Dropping a row frees its blob, so the old row is dropped as one whose blob is empty.
+        let empty = Some(self.tables.append_blob(Bytes::new())?);
+        let emptied = Entry { fragment: kept.fragment.and(empty), damaged: kept.damaged.and(empty), ..kept };
+        Shard::new(self.tables, shard_id, self.epoch, self.tuning).replace(Some(&emptied), None)?;
+        self.replace(Some(&known), Some(&taken))?;
+        tracing::debug!(rare = "kept a fragment", ?header);
+        Ok(taken.fragment.is_some())
+    }
+}
