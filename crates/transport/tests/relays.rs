@@ -8,7 +8,7 @@ use simhost::Tracing;
 use stripeline_transport::{
     Caller, ClusterKey, Endpoint, Link, Message, Relays, Responder, Service, TunnelPermit, serve,
 };
-use tokio::io::{AsyncReadExt, copy};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::time::{Instant, sleep};
 
 /// Answers every call, and relays to any address.
@@ -28,14 +28,21 @@ impl TunnelPermit for Obliging {
     fn note_answered(&self) {}
 }
 
-/// Stands in front of the server. Of each connection from the client, it passes on little more than the handshake.
+/// Stands in front of the server. A connection from the client stops for good at its first large packet.
 async fn run_router(host: Host) {
-    let mut port = host.listen("router:1").await.unwrap();
-    while let Ok(Stream { peer, reader, mut writer, .. }) = port.accept().await {
-        let mut far = host.connect("server:1").await.unwrap();
-        let mut passed = reader.take(if peer.starts_with("client") { 1000 } else { u64::MAX });
+    let mut port = host.listen("router:1").await.expect("the port is free");
+    while let Ok(Stream { peer, mut reader, mut writer, .. }) = port.accept().await {
+        let mut far = host.connect("server:1").await.expect("the server is up");
         host.detach(async move {
-            drop(futures::join!(copy(&mut passed, &mut far.writer), copy(&mut far.reader, &mut writer)));
+            let requests = async {
+                let mut packet = vec![0; 9000];
+                while let Ok(length @ 1..) = reader.read(&mut packet).await
+                    && (length <= 1500 || peer != "client")
+                {
+                    drop(far.writer.write_all(&packet[..length]).await);
+                }
+            };
+            drop(futures::join!(requests, copy(&mut far.reader, &mut writer)));
         });
     }
 }
