@@ -70,6 +70,7 @@ impl Plan {
             fault_millis: (&[1, 1000, 4000], dice.pick(&[15_000, 30_000, 100_000])),
             fault_share: dice.pick(&[0.4, 0.6, 0.9]),
             bent: true,
+            relays: plan.bursts % 4 < 2,
             ..plan
         }
         .with_shipped_timers()
