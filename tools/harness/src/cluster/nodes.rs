@@ -65,6 +65,16 @@ impl Cluster {
         }
     }
 
+    /// Detaches a mount, so that its daemon ends by itself once the last file is closed.
+    ///
+    /// Any mount namespace that was made meanwhile has a copy of the mount, which would keep the daemon running. Removing
+    /// the mount point detaches those copies too.
+    pub fn detach(&self, mount: usize) -> Result<()> {
+        let home = self.home(Node::Mount(mount));
+        fuse::unmount(&home)?;
+        fs::remove_dir(&home).map_err(at(home))
+    }
+
     pub(super) fn spawn(&self, node: Node) -> Result<()> {
         if self.pid(node).is_some() {
             return Ok(());

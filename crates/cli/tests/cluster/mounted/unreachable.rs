@@ -74,7 +74,7 @@ fn as_root_a_detached_mount_reaches_itself_and_ends_with_its_last_file() {
     let cluster = launch(&[]);
     let [file, elsewhere] = on_both(&cluster, "file").map(|path| open(&path));
     let daemon = format!("/proc/{}/fd/0", cluster.pid(Node::Mount(0)).unwrap());
-    fuse::unmount(&cluster.mount_points()[0]).unwrap();
+    cluster.detach(0).unwrap();
     assert_eq!(access_after_chmod(&file, &elsewhere), Ok(()));
     drop(file);
     wait_until("the daemon to end", || Ok(std::fs::read_link(&daemon).is_err())).unwrap();

@@ -104,7 +104,7 @@ fn a_watchdog_outlasts_signals_is_replaced_if_killed_and_ends_with_its_mount() {
     kill_process(first, Signal::KILL).unwrap();
     let second = watchdog_after(&cluster, Some(first));
     assert_paused_mount_shows_no_old_page(&cluster);
-    fuse::unmount(&cluster.mount_points()[1]).unwrap();
+    cluster.detach(1).unwrap();
     wait_until("the watchdog to end", || Ok(has_ended(second))).unwrap();
 }
 

@@ -135,7 +135,7 @@ fn as_root_writers_with_a_limit_on_the_size_of_files_wait_for_the_servers_togeth
 
 #[test]
 fn as_root_a_held_write_that_fails_gives_its_error_and_leaves_the_position() {
-    let cluster = launch(&["--deadline", "3s"]);
+    let cluster = launch(&["--deadline", "15s"]);
     let (path, _appender) = beside_an_appender(&cluster);
     let mut writers = [start_writer(&path, 1)];
     hold_all(&cluster, &mut writers);
@@ -162,7 +162,7 @@ fn as_root_a_held_write_does_not_return_if_its_mount_is_killed() {
 /// The second starts from the position that the first has left, before the first has failed.
 #[test]
 fn as_root_a_write_after_a_held_one_that_fails_leaves_no_gap() {
-    let cluster = launch(&["--deadline", "3s"]);
+    let cluster = launch(&["--deadline", "15s"]);
     let (path, _appender) = beside_an_appender(&cluster);
     let file = open(&path);
     freeze(&cluster);
