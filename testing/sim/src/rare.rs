@@ -10,9 +10,14 @@ const MARKER: &str = concat!("rare", " = \"");
 /// The paths that drawn seeds reach too seldom for `./test` to demand it, each with the reason, and what tests it.
 const OUT_OF_REACH: &[(&str, &str)] = &[
     ("awaited server removed", "needs a destroyed server beside restarts; staged in handovers.rs"),
+    ("backup takes entries among its pages", "needs large tables; staged in the node's tests of backups"),
     ("broken invariant", "only a bug reaches it"),
     ("buffer lost with its lease", "needs an unsent write at a lapse; staged in the node's tests of buffers"),
     ("code removed", "drawn seeds remove no code; staged in the node's tests of upgrades"),
+    (
+        "exhausted member misses a truncate",
+        "needs hundreds of cuts on a full disk; staged in the node's tests of full disks",
+    ),
     ("file extended over a write in doubt", "needs a silent server beside restarts; staged in doubts.rs"),
     ("fill refused under a compaction", "needs an old disk during a compaction; staged in traps.rs"),
     ("filled in under a floor", "needs a failed write beneath a compaction: about 1 seed in 400"),
@@ -33,6 +38,10 @@ const OUT_OF_REACH: &[(&str, &str)] = &[
     (
         "shard disputed",
         "needs a restored service that has placed a group anew; see the tests of membership.rs",
+    ),
+    (
+        "write has waited for room",
+        "needs room to come back during a write: about 1 seed in 100; staged in the node's tests of full disks",
     ),
     ("writer fenced", "needs a node that wakes after its file was taken over; `--requeues` draws it"),
 ];
