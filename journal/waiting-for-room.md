@@ -29,7 +29,7 @@ A write that is not refused pays nothing. In an outage of the service, `ENOSPC` 
 | 3 s after it | `ENOSPC` | 2.1 s |
 | with no shortage | 1.4 s | 1.9 s (a debug build) |
 
-Most of the wait is limbo. `fallocate` is judged by the service from heartbeats, and still does not wait.
+Most of the wait is limbo. `fallocate` is judged by the service from heartbeats, so there the leader waits, while limbo or any report shows that space is coming, for 15 s at most.
 
 ## One exhausted member
 

@@ -245,6 +245,12 @@ impl Engine {
         wal::gc::reclaim(&self.shared).await
     }
 
+    /// Whether some blob that has been freed still takes space.
+    pub fn is_reclaiming(&self) -> bool {
+        let state = self.shared.state.lock();
+        !wal::gc::has_reclaimed(&state, state.last_freed)
+    }
+
     /// The room that so many more bytes of blobs would take in the end. The ballast grows with them, in steps.
     pub fn room_needed_for(&self, bytes: u64) -> u64 {
         bytes + self.shared.ballast_owed(&self.shared.state.lock(), bytes)

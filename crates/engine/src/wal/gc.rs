@@ -18,7 +18,7 @@ use crate::error::{Error, Result};
 use crate::index::memtable::Memtable;
 use crate::index::scan::View;
 use crate::index::tree::Snapshot;
-use crate::state::Shared;
+use crate::state::{Shared, State};
 use crate::tables::BLOBS;
 use crate::wal::batch::Lsn;
 use crate::wal::segments::{Position, SegmentId, Segments};
@@ -130,12 +130,13 @@ pub(crate) async fn reclaim(shared: &Shared) -> Result<()> {
         state.last_freed
     };
     shared.checkpoint_due.raise();
-    let is_done = || {
-        let state = shared.state.lock();
-        let is_swept = state.dead_ranges.0.is_empty() && state.sweeping.0.is_empty();
-        state.is_starved || state.index.summary.boundary.lsn >= freed && is_swept
-    };
-    shared.unless_stopped(shared.progress.until(is_done)).await
+    shared.unless_stopped(shared.progress.until(|| has_reclaimed(&shared.state.lock(), freed))).await
+}
+
+/// Whether the blobs that were freed up to this change have given their space back.
+pub(crate) fn has_reclaimed(state: &State, freed: Lsn) -> bool {
+    let is_swept = state.dead_ranges.0.is_empty() && state.sweeping.0.is_empty();
+    state.is_starved || state.index.summary.boundary.lsn >= freed && is_swept
 }
 
 /// Sweeps all that is waiting, before any task runs.

@@ -33,6 +33,11 @@ const REVIEW_PAGE: usize = 256;
 const REVIEWS_AT_ONCE: usize = 8;
 /// How long a call that does not seem to fit waits for a review.
 const REVIEW_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest that a promise waits for space to be freed, and how often it looks.
+const ROOM_TIMEOUT: Duration = Duration::from_secs(15);
+const ROOM_POLL: Duration = Duration::from_millis(250);
+/// Every server that is up reports within this time.
+const REPORT_AGE_MAX: Duration = Duration::from_millis(1250);
 
 /// All that one file has been promised.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,11 +157,28 @@ impl Reviewer<'_> {
                 Ok(())
             };
             timeout(REVIEW_TIMEOUT, review).await.unwrap_or(Ok(()))?;
-            proposal.free = self.cluster.capacity().await?.free;
+            self.await_room(&mut proposal).await?;
         }
         let judged = self.leader.peek(|tables| proposal.judge(tables))?;
         let is_needless = judged.is_some_and(|(old, new)| old == new || range.end < free / COUNTED_PARTS);
         Ok((!is_needless).then_some(proposal))
+    }
+
+    /// Like a write, a promise that does not fit waits for the space of what has been deleted.
+    async fn await_room(&self, proposal: &mut Proposal) -> Result<(), NotLeader> {
+        let began = tokio::time::Instant::now();
+        loop {
+            // The reports may be from before a truncate that has just returned.
+            let may_grow = began.elapsed() < REPORT_AGE_MAX || self.cluster.is_freeing()?;
+            proposal.free = self.cluster.capacity().await?.free;
+            if !may_grow
+                || began.elapsed() >= ROOM_TIMEOUT
+                || self.leader.peek(|tables| proposal.judge(tables))?.is_some()
+            {
+                return Ok(());
+            }
+            sleep(ROOM_POLL).await;
+        }
     }
 
     /// Reviews the promises for as long as this node leads.

@@ -124,6 +124,19 @@ fn a_write_waits_for_the_room_of_a_file_that_has_been_emptied() {
 }
 
 #[test]
+fn an_allocation_waits_for_the_room_of_a_file_that_has_been_deleted() {
+    write_straight_after(async |client, _| {
+        let new = create(client, "new").await;
+        assert!(matches!(
+            client.allocate(new.id(), 0..2 << 20).await,
+            Err(Error::Refused(Refusal::DoesNotFit))
+        ));
+        client.unlink(ROOT, b"big").await.unwrap();
+        client.allocate(new.id(), 0..2 << 20).await.unwrap();
+    });
+}
+
+#[test]
 fn endless_deletes_of_empty_files_do_not_keep_a_write_from_failing() {
     scenario(async |site| {
         site.cluster(5).await;

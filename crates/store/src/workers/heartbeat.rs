@@ -232,6 +232,8 @@ async fn vouch(server: &Server) -> Result<Heartbeat> {
 
 /// What the server has to report, and how far its disk must have got for that to be true after a crash.
 fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
+    // Before the space is measured, so that none comes back unnoticed in between.
+    let is_reclaiming = server.engine.is_reclaiming();
     let (space, traffic) = (server.space(), *server.traffic.lock());
     let seats = server.seats.lock();
     let tables = server.engine.lock();
@@ -246,7 +248,7 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
         seats: seats.members().map(|member| seat_report(&tables, member)).collect::<Result<_>>()?,
         former_seats: seats.former_seats(),
         tombstones: shard::tombstones(&tables)?.read,
-        freeing: shard::has_garbage(&tables),
+        freeing: is_reclaiming || shard::has_garbage(&tables),
         traffic,
         clients: server.clients.lock().take(),
         users: server.shares.take_loads(),

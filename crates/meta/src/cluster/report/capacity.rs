@@ -15,9 +15,9 @@ use protocol::{FileId, Group, GroupId, ServerId};
 use tokio::time::timeout;
 
 use crate::NotLeader;
-use crate::cluster::Service;
 use crate::cluster::snapshot::ClusterSnapshot;
 use crate::cluster::tables::{Charter, Server};
+use crate::cluster::{Service, tombstones};
 
 /// How long a member has to count what it stores of a file, before the next is asked.
 const COUNT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -58,6 +58,14 @@ impl Service {
         let groups = groups.map(|group| group.members.iter().map(|member| member.server).collect());
         let capacity = capacity_of(code, &seated(&survey).map(disk).collect(), &Vec::from_iter(groups));
         Ok(Capacity { free: capacity.free - capacity.free / OVERHEAD_PARTS, ..capacity })
+    }
+
+    /// Whether something has been deleted whose space is not yet in the servers' reports.
+    pub fn is_freeing(&self) -> Result<bool, NotLeader> {
+        let (deletions, survey) = (self.leader.peek(tombstones::deletions)?, self.survey()?);
+        let mut reports = seated(&survey).filter_map(|server| Some(&survey.live(server.id)?.report));
+        Ok(deletions.more_within.is_some()
+            || reports.any(|it| it.freeing || it.tombstones < deletions.latest))
     }
 
     /// About how many bytes of a range of a file are stored, if a member of each of its groups answers.
