@@ -31,13 +31,17 @@ pub const READER_TERM: Duration = Duration::from_secs(2);
 /// [`SERVER_TERM`] is its time to do so.
 pub const WATCHER_TERM: Duration = Duration::from_millis(1700);
 
-/// A server that has no notice for a watcher answers its renewal after this long.
+/// A server that has no notice for a watcher of mappings answers its renewal after this long.
 pub const RENEWAL_WAIT: Duration = Duration::from_millis(300);
+
+/// The same for read-ahead. Its bytes expire by themselves, so its renewals only fetch notices, and can be rare.
+const READ_AHEAD_RENEWAL_WAIT: Duration = Duration::from_millis(1500);
 
 /// A watcher that needs long to drop its bytes, because gigabytes are mapped, keeps its session for up to this long meanwhile.
 pub const DROP_TIME_MAX: Duration = Duration::from_secs(20);
 
 const _: () = assert!(SERVER_TERM.as_millis() * 10 >= READER_TERM.as_millis() * 11);
+const _: () = assert!(READ_AHEAD_RENEWAL_WAIT.as_millis() + 500 <= SERVER_TERM.as_millis());
 const _: () = assert!(WATCHER_TERM.as_millis() + 500 <= SERVER_TERM.as_millis());
 
 /// Names a session. It is random, and is never used again.
@@ -45,7 +49,7 @@ const _: () = assert!(WATCHER_TERM.as_millis() + 500 <= SERVER_TERM.as_millis())
 pub struct HolderId(pub u64);
 
 /// When a watcher hears of a change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
     /// Before the member stores it, so nobody can read the new bytes while the old ones are in use. Meanwhile the member
     /// denies such watches on those bytes. This is for read-ahead, which a reader can do without.
@@ -53,6 +57,16 @@ pub enum Kind {
     /// After the member has stored it, and before its writer is answered. This is for mapped pages, which cannot be read
     /// with no watch. It is never denied, so a busy writer cannot starve a fault.
     ToldAfterwards,
+}
+
+impl Kind {
+    /// How long a server holds a renewal back if it has no notice.
+    pub fn renewal_wait(self) -> Duration {
+        match self {
+            Self::RecalledFirst => READ_AHEAD_RENEWAL_WAIT,
+            Self::ToldAfterwards => RENEWAL_WAIT,
+        }
+    }
 }
 
 /// Names one watch of one file. A watcher never uses a serial number twice.
@@ -122,6 +136,8 @@ impl OwnWrites {
 pub struct Renew {
     /// It is random.
     pub session: HolderId,
+    /// The kind of all the session's watches.
+    pub kind: Kind,
     /// Whether it begins the session. It is then answered at once.
     pub is_first: bool,
     /// Whether the bytes of all earlier notices have been dropped. If not, their changes go on waiting, and this is

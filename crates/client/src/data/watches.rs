@@ -1,6 +1,6 @@
 //! Keeps caches true, such as read-ahead and the kernel's mapped pages: see [`protocol::watch`].
 //!
-//! A [`Watcher`] has one session at each server that it has asked, for all files together. When a session fails, every
+//! A [`Watcher`] has one session of each [`Kind`] at each server that it has asked, for all files together. When a session fails, every
 //! cache that rests on an answer from that server is emptied.
 
 use std::collections::BTreeMap;
@@ -38,13 +38,14 @@ pub struct Watcher(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
-    sessions: BTreeMap<ServerId, Session>,
+    sessions: BTreeMap<SessionKey, Session>,
     serial: u64,
     backstop: Option<Backstop>,
-    /// The task of each session holds a receiver.
+    /// The task of each session holds a receiver. A message has those without watches end at once.
     keepers: watch::Sender<()>,
 }
 
+type SessionKey = (ServerId, Kind);
 type Backstop = fn(HolderId, Option<Instant>);
 
 struct Session {
@@ -87,9 +88,10 @@ impl Watcher {
         self.0.lock().backstop = Some(backstop);
     }
 
-    /// Waits until the sessions have been given back, which they are soon after their last watches.
+    /// Gives back the sessions that have no watch left, and waits until all have been given back.
     pub(crate) async fn outlast_sessions(&self) {
         let keepers = self.0.lock().keepers.clone();
+        keepers.send_replace(());
         keepers.closed().await;
     }
 
@@ -107,18 +109,29 @@ impl Watcher {
     }
 
     /// Runs a session until it fails or has no watch left.
-    async fn keep(self, server: ServerId, peer: Arc<Peer>, id: HolderId, begun: watch::Sender<bool>) {
-        let (mut ends, backstop) =
-            (Instant::now() + WATCHER_TERM, self.0.lock().backstop.unwrap_or(|_, _| {}));
-        let _keeper = self.0.lock().keepers.subscribe();
+    async fn keep(self, key: SessionKey, peer: Arc<Peer>, id: HolderId, begun: watch::Sender<bool>) {
+        let (_, kind) = key;
+        // Only mapped pages rest on the session's term. For read-ahead it is a time-out.
+        let (term, backstop) = match kind {
+            Kind::ToldAfterwards => (WATCHER_TERM, self.0.lock().backstop),
+            Kind::RecalledFirst => (2 * kind.renewal_wait() + WATCHER_TERM, None),
+        };
+        let (mut ends, backstop) = (Instant::now() + WATCHER_TERM, backstop.unwrap_or(|_, _| {}));
+        let mut leaving = self.0.lock().keepers.subscribe();
         // The evictions that are under way, and when the session stops waiting for them.
         let mut dropping = None;
         let session = loop {
-            let renew = match self.0.lock().sessions.entry(server) {
+            let renew = match self.0.lock().sessions.entry(key) {
                 Entry::Occupied(session) if session.get().watches.is_empty() => break session.remove(),
                 Entry::Occupied(mut session) => {
                     let ended = std::mem::take(&mut session.get_mut().ended);
-                    Renew { session: id, is_first: !*begun.borrow(), has_dropped: dropping.is_none(), ended }
+                    Renew {
+                        session: id,
+                        kind,
+                        is_first: !*begun.borrow(),
+                        has_dropped: dropping.is_none(),
+                        ended,
+                    }
                 }
                 Entry::Vacant(_) => unreachable!("only this task ends the session"),
             };
@@ -128,13 +141,21 @@ impl Watcher {
                 true => Either::Left(peer.gauged(renew, Bytes::new())),
                 false => Either::Right(peer.call(renew, Bytes::new())),
             };
-            if let Ok(Ok((notices, _))) = timeout_at(ends, renewal).await {
-                ends = sent + WATCHER_TERM;
+            let dismissed = async {
+                while leaving.changed().await.is_ok() && !self.0.lock().sessions[&key].watches.is_empty() {}
+            };
+            let renewed = tokio::select! {
+                biased;
+                renewed = timeout_at(ends, renewal) => renewed.ok(),
+                () = dismissed => None,
+            };
+            if let Some(Ok((notices, _))) = renewed {
+                ends = sent + term;
                 backstop(id, Some(ends));
                 begun.send_replace(true);
                 let (mut evictions, limit) = dropping
                     .take()
-                    .unwrap_or_else(|| (join_all(self.evictions(server, notices)), sent + DROP_TIME_MAX));
+                    .unwrap_or_else(|| (join_all(self.evictions(key, notices)), sent + DROP_TIME_MAX));
                 if timeout_at(ends.min(Instant::now() + RENEWAL_WAIT), &mut evictions).await.is_err() {
                     dropping = Some((evictions, limit));
                 }
@@ -142,7 +163,7 @@ impl Watcher {
                     continue;
                 }
             }
-            break self.0.lock().sessions.remove(&server).expect("only this task ends the session");
+            break self.0.lock().sessions.remove(&key).expect("only this task ends the session");
         };
         drop(begun);
         let relying = session.watches.into_values().filter(|asker| asker.has_relied);
@@ -157,9 +178,9 @@ impl Watcher {
         let _ = timeout(SERVER_TERM, peer.call(Release(id), Bytes::new())).await;
     }
 
-    fn evictions(&self, server: ServerId, notices: Vec<Notice>) -> Vec<BoxFuture<'static, ()>> {
+    fn evictions(&self, key: SessionKey, notices: Vec<Notice>) -> Vec<BoxFuture<'static, ()>> {
         let mut due = Vec::new();
-        if let Some(session) = self.0.lock().sessions.get_mut(&server) {
+        if let Some(session) = self.0.lock().sessions.get_mut(&key) {
             for Notice { watch, range, cause } in notices {
                 match session.watches.get(&watch) {
                     Some(asker) => due.push((asker.cache.clone(), range, cause)),
@@ -236,12 +257,12 @@ impl Watching<'_> {
         peer: &Arc<Peer>,
         call: impl FnOnce(&Arc<Peer>, Wanted) -> F + Send + 'static,
     ) -> BoxFuture<'static, Result<T, RpcError>> {
-        let (watcher, id, peer, server) =
-            (self.watch.watcher.clone(), self.watch.id, peer.clone(), peer.server());
+        let (watcher, id, peer, key) =
+            (self.watch.watcher.clone(), self.watch.id, peer.clone(), (peer.server(), self.watch.kind));
         let mut state = self.watch.watcher.0.lock();
-        let session = state.sessions.entry(server).or_insert_with(|| {
+        let session = state.sessions.entry(key).or_insert_with(|| {
             let (id, (begun, has_begun)) = (HolderId(servers.host().random()), watch::channel(false));
-            servers.host().detach(watcher.clone().keep(server, peer.clone(), id, begun));
+            servers.host().detach(watcher.clone().keep(key, peer.clone(), id, begun));
             Session { id, has_begun, watches: BTreeMap::new(), ended: Vec::new() }
         });
         session
@@ -254,7 +275,7 @@ impl Watching<'_> {
             has_begun.wait_for(|&has_begun| has_begun).await.map_err(|_| Refusal::NotReady)?;
             let answer = call(&peer, wanted).await?;
             let mut state = watcher.0.lock();
-            let session = state.sessions.get_mut(&server).filter(|session| session.id == wanted.session);
+            let session = state.sessions.get_mut(&key).filter(|session| session.id == wanted.session);
             session.and_then(|it| it.watches.get_mut(&id)).ok_or(Refusal::NotReady)?.has_relied = true;
             Ok(answer)
         })

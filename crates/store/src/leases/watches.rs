@@ -10,7 +10,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use protocol::size::Reach;
 use protocol::store::{Answer, Lookup, Refusal};
-use protocol::watch::{Cause, Kind, Notice, OwnWrites, READER_TERM, RENEWAL_WAIT, Renew, Wanted, WatchId};
+use protocol::watch::{Cause, Kind, Notice, OwnWrites, READER_TERM, Renew, Wanted, WatchId};
 use protocol::watch::{HolderId, SERVER_TERM};
 use protocol::{At, FileEvent, FileId, Header, Sabotage, Version, sabotaged};
 use tokio::sync::{Notify, oneshot};
@@ -214,7 +214,7 @@ impl Watches {
 
     /// Returns what rings for the session's next notice, and the epochs that must still stand.
     fn renew(&mut self, renew: Renew) -> Answer<(Arc<Notify>, Vec<At>)> {
-        let Renew { session: id, is_first, has_dropped, ended } = renew;
+        let Renew { session: id, is_first, has_dropped, ended, .. } = renew;
         self.sweep();
         let ends = Instant::now() + SERVER_TERM;
         if is_first {
@@ -263,13 +263,13 @@ fn bytes_of(header: &Header) -> Range<u64> {
 
 impl Server {
     pub(crate) async fn renew(&self, renew: Renew) -> Answer<Vec<Notice>> {
-        let Renew { session, is_first, has_dropped, .. } = renew;
+        let Renew { session, kind, is_first, has_dropped, .. } = renew;
         let (has_notice, epochs) = self.watches.lock().renew(renew)?;
         epochs.iter().try_for_each(|&at| self.seats.lock().member_at(at).map(drop))?;
         if is_first || !has_dropped {
             return Ok(Vec::new());
         }
-        let _ = timeout(RENEWAL_WAIT, has_notice.notified()).await;
+        let _ = timeout(kind.renewal_wait(), has_notice.notified()).await;
         self.watches.lock().take_notices(session)
     }
 
@@ -344,7 +344,15 @@ mod tests {
     fn a_watcher_is_told_of_its_own_write_only_if_it_had_given_that_up() {
         let (mut watches, session, file) =
             (Watches::new(LeaseHorizon::after_start()), HolderId(1), FileId(7));
-        watches.renew(Renew { session, is_first: true, has_dropped: true, ended: Vec::new() }).unwrap();
+        watches
+            .renew(Renew {
+                session,
+                kind: Kind::ToldAfterwards,
+                is_first: true,
+                has_dropped: true,
+                ended: Vec::new(),
+            })
+            .unwrap();
         let (at, columns) = (At { group: GroupId(0), epoch: Epoch::FIRST }, Seats::default());
         let lookup = Lookup { at, file, chunk: 0, range: 0..10, columns, floor: None };
         let own = OwnWrites { writer: WriterId(1), abandoned: 5 };
