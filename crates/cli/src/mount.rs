@@ -150,5 +150,6 @@ impl Mount {
 async fn connect(host: &host::Host, entrance: &Entrance, options: client::Options) -> client::Result<Client> {
     let client = entrance.connect_on(host, options).await?;
     client.servers().fetch_all(client.meta()).await?;
+    client.servers().connect_all().await;
     Ok(client)
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use host::Host;
 use parking_lot::Mutex;
-use protocol::store::{Ack, Answer, ArrivalCursor, Envelope, Marks, Refusal, Request, Write};
+use protocol::store::{Ack, Answer, ArrivalCursor, Envelope, Marks, ReadClock, Refusal, Request, Write};
 use protocol::users::ROOT;
 use protocol::wire::{self, Call};
 use protocol::{FileId, MAX_MARKS, Mark, Seat, ServerId};
@@ -91,12 +91,21 @@ impl Peer {
         self.server
     }
 
+    /// Opens both connections, with a question that costs nothing. A failure is left for the first real call to meet.
+    pub(crate) async fn connect(&self) {
+        let ask = |link: &Link| link.call(self.message(ReadClock.into(), Bytes::new()));
+        if let Err(error) = futures::try_join!(ask(&self.link), ask(&self.bypass)) {
+            log_miss::<ReadClock>(self.server, &error.into());
+        }
+    }
+
     /// Sends a request now. Dropping the future withdraws it, if it has not left.
     pub(crate) fn call<C: Call<Request = Request>>(
         &self,
         call: C,
         bulk: Bytes,
     ) -> impl Future<Output = Reply<C>> + Send + use<C> {
+        tracing::trace!(server = %self.server, call = std::any::type_name::<C>(), "calling");
         let request = call.into();
         let pending = self.link_for(&request).call(self.message(request, bulk));
         let reply = async move {

@@ -34,6 +34,8 @@ const LEAST_HEDGE: Duration = Duration::from_millis(50);
 const BACKGROUND_HEDGE: Duration = Duration::from_secs(2);
 /// How long [`Servers::drain`] waits, first for fragments and then for marks.
 const DRAIN: Duration = Duration::from_secs(1);
+/// How long [`Servers::connect_all`] waits.
+const CONNECT_WAIT: Duration = Duration::from_millis(500);
 const CONSULTATION: Duration = Duration::from_secs(5);
 /// The shortest deadline that leaves a call the usual times to find that its group has moved on.
 const AMPLE_DEADLINE: Duration = Duration::from_secs(10);
@@ -322,6 +324,13 @@ impl Servers {
     /// How many servers it may connect to.
     pub fn server_count(&self) -> usize {
         self.0.peers.lock().len()
+    }
+
+    /// Connects to every server that it has learnt, ahead of need. Otherwise a job's first calls wait while each server
+    /// shakes hands with all the job's nodes. It waits only briefly for a server that is silent.
+    pub async fn connect_all(&self) {
+        let peers: Vec<_> = self.0.peers.lock().values().filter_map(Weak::upgrade).collect();
+        let _ = timeout(CONNECT_WAIT, join_all(peers.iter().map(|peer| peer.connect()))).await;
     }
 
     /// Every group that it has learnt.
