@@ -166,6 +166,17 @@ impl Gathering<'_> {
             .then(|| own.sealed.slice(wanted.start - held.start..wanted.end - held.start))
     }
 
+    /// Decodes blocks, if k other seats' are at hand.
+    pub(crate) fn decode_at_hand(&self, seat: Seat, blocks: &Range<u32>) -> Option<Bytes> {
+        let stripe = &self.header.stripe;
+        let have = stripe.code.seats().filter_map(|other| Some((other, self.without_asking(other, blocks)?)));
+        let sources = Vec::from_iter(have);
+        (sources.len() >= stripe.code.k()).then(|| {
+            tracing::debug!(rare = "decode", %seat, header = ?self.header, sources = sources.len());
+            stripe.rebuild(seat, blocks.clone(), &sources)
+        })
+    }
+
     /// Whom to ask, best first: servers that answer, and among them those that spare the decoding.
     fn sources(&self, seat: Seat) -> VecDeque<(Seat, &Arc<Peer>)> {
         let code = self.header.stripe.code;

@@ -224,6 +224,11 @@ impl File {
         self.user
     }
 
+    /// See [`ReadOptions::expects_small_records`].
+    pub(crate) fn has_small_records(&self) -> bool {
+        self.shared.has_small_records.load(SeqCst)
+    }
+
     /// The latest size seen, which may be out of date.
     pub(crate) fn known_size(&self) -> u64 {
         self.shared.reach.lock().end
@@ -530,14 +535,13 @@ impl File {
         Ok(parts)
     }
 
-    /// Fills `out` for read-ahead. Returns false if a read of those bytes might fail, or find the end of the file.
-    pub(crate) async fn read_block(&self, offset: u64, out: &mut [u8]) -> Result<bool> {
+    /// Reads a range of one chunk for read-ahead. Returns false if a read of it might fail, or find the end of the file.
+    pub(crate) async fn read_block(&self, range: Range<u64>, out: &mut impl AsMut<[u8]>) -> Result<bool> {
         let known = *self.shared.reach.lock();
-        let coverage = self.read_pieces(offset, out).await?;
+        let piece = self.layout().pieces(range.clone()).next().filter(|piece| piece.in_file() == range);
+        let coverage = self.read_each(range, vec![(piece.expect("a block lies in one chunk"), out)]).await?;
         // A truncate need not reach a group that has no record of the file, so nothing would recall a hole there.
-        let is_reached =
-            coverage.records > 0 && self.layout().pieces(offset..offset + out.len() as u64).count() == 1;
-        let is_final = coverage.holes.is_none() || is_reached && coverage.is_inside(known);
+        let is_final = coverage.holes.is_none() || coverage.records > 0 && coverage.is_inside(known);
         Ok(is_final && coverage.unwritten.is_none() && coverage.suspect.is_none())
     }
 
@@ -796,17 +800,30 @@ impl File {
     }
 
     async fn read_pieces(&self, offset: u64, mut out: &mut [u8]) -> Result<Coverage> {
+        let range = offset..offset + out.len() as u64;
+        let pieces = self.layout().pieces(range.clone()).map(|piece| {
+            let out = out.split_off_mut(..piece.range.len()).expect("the pieces make up the range");
+            (piece, out)
+        });
+        self.read_each(range, pieces.collect()).await
+    }
+
+    /// Reads each piece of a range into its own memory.
+    async fn read_each(
+        &self,
+        range: Range<u64>,
+        pieces: Vec<(Piece, &mut (impl AsMut<[u8]> + ?Sized))>,
+    ) -> Result<Coverage> {
         let Shared { servers, id, layout, has_small_records, .. } = &*self.shared;
         let expects_small_records = has_small_records.load(SeqCst);
         let watch = self.watch.as_ref().map(|watch| watch.for_read(self));
         let options = ReadOptions { watch, expects_small_records, lists_origins: false };
-        let rows = out.len() / (layout.code.k() * layout.unit as usize);
-        let (mut reads, pipeline) = (Vec::new(), self.pipeline(offset + out.len() as u64));
-        for piece in layout.pieces(offset..offset + out.len() as u64) {
-            let out = out.split_off_mut(..piece.range.len()).expect("the pieces make up the range");
-            reads.push(
+        let rows = (range.end - range.start) as usize / (layout.code.k() * layout.unit as usize);
+        let (mut reads, pipeline) = (Vec::with_capacity(pieces.len()), self.pipeline(range.end));
+        for (piece, out) in pieces {
+            reads.push(Box::pin(
                 READER.scope(self.user, async move { read::read(servers, *id, &piece, options, out).await }),
-            );
+            ));
         }
         let mut reads = stream::iter(reads).buffer_unordered(pipeline);
         let mut all = Coverage::default();

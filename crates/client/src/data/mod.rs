@@ -14,6 +14,7 @@ mod room;
 pub(crate) mod sending;
 mod settlement;
 pub(crate) mod size_query;
+mod spares;
 pub(crate) mod watches;
 pub(crate) mod width;
 pub(crate) mod write;

@@ -16,6 +16,7 @@ use protocol::{FileId, Generation, Ranges, Seat, Seats, Timestamp, Version};
 use tokio::time::Instant;
 
 use crate::data::degraded_read::{Blocks, Gathering};
+use crate::data::spares::Spares;
 use crate::data::watches::Watching;
 use crate::rpc::health::Threshold;
 use crate::rpc::round::{Attempts, Event, Round, Stop};
@@ -116,13 +117,13 @@ impl Coverage {
 }
 
 /// Reads a piece of a file into `out`, which is as long as the piece. Many small records take many lookups, so each
-/// page of them has a deadline of its own.
+/// page of them has a deadline of its own. It asks `out` for its memory only once there are bytes for it.
 pub(crate) async fn read(
     servers: &Servers,
     file: FileId,
     piece: &Piece,
     options: ReadOptions<'_>,
-    out: &mut [u8],
+    out: &mut (impl AsMut<[u8]> + ?Sized),
 ) -> Result<Coverage, Error> {
     let (mut coverage, mut start) = (Coverage::default(), piece.range.start);
     while start < piece.range.end {
@@ -138,7 +139,7 @@ async fn read_page(
     piece: &Piece,
     options: ReadOptions<'_>,
     start: u32,
-    out: &mut [u8],
+    out: &mut (impl AsMut<[u8]> + ?Sized),
     coverage: &mut Coverage,
 ) -> Result<u32, Error> {
     let mut attempts = Attempts::default();
@@ -186,9 +187,14 @@ impl Reading<'_> {
     }
 
     /// Reads on from `start` as far as one lookup reaches, and says how far that was.
-    async fn read_page(&self, start: u32, out: &mut [u8], coverage: &mut Coverage) -> Result<u32, Stop> {
+    async fn read_page(
+        &self,
+        start: u32,
+        out: &mut (impl AsMut<[u8]> + ?Sized),
+        coverage: &mut Coverage,
+    ) -> Result<u32, Stop> {
         let (plan, answers) = self.look_up(start..self.piece.range.end).await?;
-        let out = &mut out[(start - self.piece.range.start) as usize..];
+        let out = &mut out.as_mut()[(start - self.piece.range.start) as usize..];
         self.assemble(&plan, &answers, start, out).await?;
         self.note_coverage(&plan, start, out, coverage);
         if let Some(suspicion) = &self.roster.group.suspicion {
@@ -231,6 +237,7 @@ impl Reading<'_> {
         // The code cannot do without more than m, and asking them twice would only lengthen their queues.
         let mut late = if avoided.len() > code.m() { Seats::default() } else { avoided };
         let mut answers = Answers::new();
+        let mut spares = Spares::beside(code, &asked, avoided, self.servers.hedge());
         let outcome = loop {
             let event = round.next().await?;
             let impatient = matches!(event, Event::Tick) && round.is_overdue();
@@ -240,6 +247,17 @@ impl Reading<'_> {
                 }
                 Event::Told(seat) => ask(&mut round, seat, asked[&seat]),
                 Event::Answer(..) | Event::Missed | Event::Tick => {}
+            }
+            if let Some(reserve) = &mut spares {
+                let heard = answers.keys().copied().collect();
+                for (seat, columns) in reserve.call_up(heard, round.waiting(), impatient) {
+                    asked.insert(seat, columns);
+                    ask(&mut round, seat, columns);
+                }
+                if reserve.is_worth_waiting(heard, round.waiting()) {
+                    continue;
+                }
+                (late, spares) = (late | round.waiting(), None);
             }
             let waiting = round.waiting();
             if impatient {
@@ -346,7 +364,10 @@ impl Reading<'_> {
             };
             for seat in source.header.stripe.seats_for(hull(source)) {
                 let blocks = source.header.stripe.blocks(seat, hull(source));
-                match gathering.without_asking(seat, &blocks) {
+                match gathering
+                    .without_asking(seat, &blocks)
+                    .or_else(|| gathering.decode_at_hand(seat, &blocks))
+                {
                     Some(sealed) => copy(source, Blocks { seat, blocks, sealed }),
                     None => needs.push(async move { (source, gathering.blocks(seat, blocks).await) }),
                 }

@@ -1,7 +1,7 @@
 //! The blocks of one file that have been fetched ahead or are on their way. All of a node's descriptors share them.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,8 +44,8 @@ struct Block {
     expires: Duration,
     /// `None` if the fetch failed. Dropping the last clone cancels the fetch.
     fetched: Shared<Task<Option<Fetched>>>,
-    /// One for each group that it is in. It is empty if this machine's own clock is enough.
-    timekeepers: Arc<[Arc<Timekeeper>]>,
+    /// Its group's. `None` if this machine's own clock is enough.
+    timekeeper: Option<Arc<Timekeeper>>,
     watch: Arc<Watch>,
     _charge: Charge,
 }
@@ -53,8 +53,15 @@ struct Block {
 #[derive(Clone)]
 struct Fetched {
     bytes: Bytes,
-    /// Each timekeeper's clocks before the lease was asked for.
-    began: Arc<[Reading]>,
+    /// The timekeeper's clocks before the lease was asked for.
+    began: Option<Reading>,
+}
+
+/// Why a read cannot use its blocks.
+pub(super) enum Miss {
+    Unfetched,
+    /// A timekeeper is silent, or says that a lease has run out.
+    Untimed,
 }
 
 impl Blocks {
@@ -80,13 +87,14 @@ impl Blocks {
     pub(super) fn take(&mut self, read: &Range<u64>, now: Duration) -> Option<Vec<Part>> {
         let (mut parts, mut next) = (Vec::new(), read.start);
         while next < read.end {
-            let (_, part) = self.parts.range_mut(..=next).next_back()?;
-            if part.range.end <= next || part.has_expired(now) {
-                return None;
-            }
-            part.is_consumed |= part.range.end <= read.end;
+            let part = self.part_at(next).filter(|part| !part.has_expired(now))?;
             next = part.range.end;
             parts.push(part.clone());
+        }
+        // Not before all are found: a read that must fetch its second part still needs its first.
+        for part in parts.iter_mut().filter(|part| part.range.end <= read.end) {
+            part.is_consumed = true;
+            self.parts.insert(part.range.start, part.clone());
         }
         Some(parts)
     }
@@ -128,12 +136,16 @@ impl Blocks {
         }
     }
 
-    /// After a failure, which may have been a timekeeper's.
-    pub(super) fn choose_other_timekeepers(&mut self) {
-        self.timekeepers.clear();
+    /// Drops these parts' timekeepers, and every block that rests on one of them.
+    pub(super) fn dismiss_timekeepers_of(&mut self, failed: &[Part]) {
+        let has_failed = |keeper: &Arc<Timekeeper>| {
+            failed.iter().flat_map(|part| &part.block.timekeeper).any(|it| Arc::ptr_eq(it, keeper))
+        };
+        self.timekeepers.retain(|_, keeper| !has_failed(keeper));
+        self.parts.retain(|_, part| !part.block.timekeeper.iter().any(has_failed));
     }
 
-    /// Starts to fetch bytes that no block has. `None` if there is no memory, or too few servers to keep the time.
+    /// Starts to fetch bytes of one chunk that no block has. `None` if there is no memory, or too few servers to keep the time.
     pub(super) fn fetch(
         &mut self,
         file: &File,
@@ -142,23 +154,25 @@ impl Blocks {
         range: Range<u64>,
     ) -> Option<()> {
         let (servers, start, length) = (file.servers(), range.start, (range.end - range.start) as usize);
-        let (charge, fragments) = (window.try_add(length)?, window.try_add(length)?);
-        let groups = file.layout().pieces(range.clone()).map(|piece| piece.group);
-        let timekeepers = self.timekeepers_for(servers, groups.collect())?;
+        let charge = window.try_add(length)?;
+        let mut buffer = charge.buffer();
+        let timekeeper = match servers.options().trusts_clocks {
+            true => None,
+            false => Some(self.timekeeper_of(servers, file.layout().piece_at(start).group)?),
+        };
         let expires = servers.host().uptime() + READER_TERM;
-        let (file, keepers) = (file.without_descriptor().watched(watch.clone()), timekeepers.clone());
+        let (file, keeper) = (file.without_descriptor().watched(watch.clone()), timekeeper.clone());
         let fetch = servers.host().spawn(async move {
             let began =
-                join_all(keepers.iter().map(|it| it.lately())).await.into_iter().collect::<Option<_>>()?;
-            let (mut buffer, _fragments) = (fragments.buffer(), fragments);
-            let is_whole = timeout(FETCH_TIME_MAX, file.read_block(start, buffer.as_mut())).await;
+                if let Some(keeper) = &keeper { Some(Box::pin(keeper.lately()).await?) } else { None };
+            let is_whole = timeout(FETCH_TIME_MAX, file.read_block(start..range.end, &mut buffer)).await;
             let log = |error: &Error| tracing::debug!(%error, file = %file.id(), "cannot read ahead");
             let is_whole = is_whole.unwrap_or(Err(Error::Unavailable)).inspect_err(log).ok()?;
-            let is_timed = keepers.iter().all(|it| it.is_seated(file.servers()));
+            let is_timed = keeper.iter().all(|it| it.is_seated(file.servers()));
             (is_whole && is_timed).then(|| Fetched { bytes: Bytes::from_owner(buffer), began })
         });
         let block =
-            Arc::new(Block { start, expires, fetched: fetch.shared(), timekeepers, watch, _charge: charge });
+            Arc::new(Block { start, expires, fetched: fetch.shared(), timekeeper, watch, _charge: charge });
         self.parts.insert(start, Part { range, block, is_consumed: false });
         Some(())
     }
@@ -167,16 +181,11 @@ impl Blocks {
         self.parts.range(..=offset).next_back().map(|(_, part)| part).filter(|part| part.range.end > offset)
     }
 
-    fn timekeepers_for(
-        &mut self,
-        servers: &Servers,
-        groups: BTreeSet<GroupId>,
-    ) -> Option<Arc<[Arc<Timekeeper>]>> {
-        let of_group = |group| match self.timekeepers.entry(group) {
+    fn timekeeper_of(&mut self, servers: &Servers, group: GroupId) -> Option<Arc<Timekeeper>> {
+        match self.timekeepers.entry(group) {
             Entry::Occupied(known) => Some(known.get().clone()),
             Entry::Vacant(new) => Some(new.insert(Arc::new(Timekeeper::choose(servers, group)?)).clone()),
-        };
-        groups.into_iter().filter(|_| !servers.options().trusts_clocks).map(of_group).collect()
+        }
     }
 }
 
@@ -190,7 +199,7 @@ impl Part {
     }
 
     fn at_once(&self, read: &Range<u64>) -> Option<Bytes> {
-        Some(self.share_of(read, self.block.fetched.peek()?.as_ref().filter(|it| it.began.is_empty())?))
+        Some(self.share_of(read, self.block.fetched.peek()?.as_ref().filter(|it| it.began.is_none())?))
     }
 
     fn share_of(&self, read: &Range<u64>, fetched: &Fetched) -> Bytes {
@@ -200,26 +209,29 @@ impl Part {
     }
 }
 
-/// The bytes of a read, from [`Blocks::take`]. `None` if any block could not be fetched, or may be stale.
-pub(super) async fn bytes(parts: &[Part], read: &Range<u64>) -> Option<Vec<Bytes>> {
+/// The bytes of a read, from [`Blocks::take`].
+pub(super) async fn bytes(parts: &[Part], read: &Range<u64>) -> Result<Vec<Bytes>, Miss> {
     match parts.iter().map(|part| part.at_once(read)).collect() {
         None => Box::pin(await_bytes(parts, read)).await,
-        bytes => bytes,
+        Some(bytes) => Ok(bytes),
     }
 }
 
-async fn await_bytes(parts: &[Part], read: &Range<u64>) -> Option<Vec<Bytes>> {
-    let keepers = || parts.iter().flat_map(|part| &*part.block.timekeepers);
+async fn await_bytes(parts: &[Part], read: &Range<u64>) -> Result<Vec<Bytes>, Miss> {
+    let keepers = || parts.iter().flat_map(|part| &part.block.timekeeper);
     let asked = BTreeMap::from_iter(keepers().map(|it| (it.group(), it)));
     let now = join_all(asked.into_iter().map(|(group, it)| it.now().map(move |now| Some((group, now?)))));
     let (now, fetched) = join(now, join_all(parts.iter().map(|part| part.block.fetched.clone()))).await;
-    let now = now.into_iter().collect::<Option<BTreeMap<_, _>>>()?;
+    let now = now.into_iter().collect::<Option<BTreeMap<_, _>>>().ok_or(Miss::Untimed)?;
     let share = |(part, fetched): (&Part, Option<Fetched>)| {
-        let fetched = fetched?;
-        let mut clocks = part.block.timekeepers.iter().zip(&*fetched.began);
-        clocks
+        let fetched = fetched.ok_or(Miss::Unfetched)?;
+        part.block
+            .timekeeper
+            .iter()
+            .zip(&fetched.began)
             .all(|(it, began)| is_within_term(began, &now[&it.group()]))
             .then(|| part.share_of(read, &fetched))
+            .ok_or(Miss::Untimed)
     };
     parts.iter().zip(fetched).map(share).collect()
 }

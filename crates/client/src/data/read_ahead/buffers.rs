@@ -16,24 +16,29 @@ const SPARES_MAX: usize = 4;
 #[derive(Default)]
 pub(super) struct Buffers(Mutex<Vec<MmapMut>>);
 
-pub(super) enum Buffer {
+/// It takes its memory when it is first written to. Until then its bytes are on their way, in other memory.
+pub(super) struct Buffer {
+    backing: Backing,
+    length: usize,
+    pool: Arc<Buffers>,
+}
+
+enum Backing {
+    None,
     Heap(Vec<u8>),
-    /// The first `length` bytes of `map`, which is `None` only once it has gone back to the `pool`.
-    Pooled {
-        map: Option<MmapMut>,
-        length: usize,
-        pool: Arc<Buffers>,
-    },
+    Pooled(MmapMut),
 }
 
 impl Buffers {
     pub(super) fn take(self: &Arc<Self>, length: usize) -> Buffer {
+        Buffer { backing: Backing::None, length, pool: self.clone() }
+    }
+
+    fn back(&self, length: usize) -> Backing {
         let capacity = length.next_multiple_of(HUGE_PAGE);
         let is_large = length > HUGE_PAGE / 2;
-        match is_large.then(|| self.take_spare(capacity).or_else(|| map_huge_pages(capacity))).flatten() {
-            Some(map) => Buffer::Pooled { map: Some(map), length, pool: self.clone() },
-            None => Buffer::Heap(vec![0; length]),
-        }
+        let map = is_large.then(|| self.take_spare(capacity).or_else(|| map_huge_pages(capacity))).flatten();
+        map.map_or_else(|| Backing::Heap(vec![0; length]), Backing::Pooled)
     }
 
     fn take_spare(&self, capacity: usize) -> Option<MmapMut> {
@@ -60,28 +65,31 @@ fn map_huge_pages(capacity: usize) -> Option<MmapMut> {
 
 impl AsRef<[u8]> for Buffer {
     fn as_ref(&self) -> &[u8] {
-        match self {
-            Self::Heap(bytes) => bytes,
-            Self::Pooled { map, length, .. } => map.as_ref().map_or(&[], |map| &map[..*length]),
+        match &self.backing {
+            Backing::None => &[],
+            Backing::Heap(bytes) => bytes,
+            Backing::Pooled(map) => &map[..self.length],
         }
     }
 }
 
 impl AsMut<[u8]> for Buffer {
     fn as_mut(&mut self) -> &mut [u8] {
-        match self {
-            Self::Heap(bytes) => bytes,
-            Self::Pooled { map, length, .. } => map.as_mut().map_or(&mut [], |map| &mut map[..*length]),
+        if let Backing::None = self.backing {
+            self.backing = self.pool.back(self.length);
+        }
+        match &mut self.backing {
+            Backing::None => unreachable!("it has just been given memory"),
+            Backing::Heap(bytes) => bytes,
+            Backing::Pooled(map) => &mut map[..self.length],
         }
     }
 }
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        if let Self::Pooled { map, pool, .. } = self
-            && let Some(map) = map.take()
-        {
-            pool.give_back(map);
+        if let Backing::Pooled(map) = std::mem::replace(&mut self.backing, Backing::None) {
+            self.pool.give_back(map);
         }
     }
 }
@@ -94,8 +102,8 @@ mod tests {
     fn a_large_buffer_is_reused_and_few_are_kept() {
         let (pool, length) = (Arc::new(Buffers::default()), 3 << 20);
         pool.take(length).as_mut().fill(7);
-        let (reused, fresh) = (pool.take(length - 1), pool.take(length));
-        assert!(reused.as_ref() == vec![7; length - 1] && fresh.as_ref() == vec![0; length]);
+        let (mut reused, mut fresh) = (pool.take(length - 1), pool.take(length));
+        assert!(reused.as_mut() == vec![7; length - 1] && fresh.as_mut() == vec![0; length]);
         drop(Vec::from_iter((0..2 * SPARES_MAX).map(|_| pool.take(length))));
         assert_eq!(pool.0.lock().len(), SPARES_MAX);
     }

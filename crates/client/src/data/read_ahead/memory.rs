@@ -7,7 +7,8 @@ use parking_lot::Mutex;
 
 use super::buffers::{Buffer, Buffers};
 
-/// The most bytes that a client holds ahead of its readers, including the fragments that are on their way.
+/// The most bytes that a client holds ahead of its readers. A block is in its fragments while it is on its way, and in
+/// its buffer afterwards.
 const BYTES_MAX: usize = 64 << 20;
 
 #[derive(Default)]

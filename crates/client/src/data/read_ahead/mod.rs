@@ -22,13 +22,12 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use host::Task;
-use layout::Layout;
 use parking_lot::Mutex;
 use protocol::watch::{Kind, READER_TERM};
 use protocol::{Sabotage, sabotaged};
 use tokio::time::sleep;
 
-use self::blocks::{Blocks, Part};
+use self::blocks::{Blocks, Miss, Part};
 pub(crate) use self::memory::Memory;
 use self::runs::{Run, Runs};
 use crate::{Cache, Cause, File};
@@ -138,16 +137,20 @@ impl Reader {
     /// Takes note of a read, and answers it if its bytes were fetched ahead. Otherwise the caller must read them.
     pub(crate) async fn read(&self, file: &File, offset: u64, len: usize) -> Option<Vec<Bytes>> {
         let read = offset..offset.checked_add(len as u64)?;
-        let bytes = blocks::bytes(&self.advance(file, &read)?, &read).await;
-        if bytes.is_some() {
-            tracing::debug!(rare = "read from read-ahead");
-        } else {
-            let State { runs, blocks, .. } = &mut *self.read_ahead.0.lock();
-            blocks.evict(&read);
-            runs.remove(&self.id).iter().flat_map(Runs::iter).for_each(|run| blocks.evict(&run.ahead()));
-            blocks.choose_other_timekeepers();
+        let parts = self.advance(file, &read)?;
+        let bytes = blocks::bytes(&parts, &read).await;
+        match bytes {
+            Ok(_) => tracing::debug!(rare = "read from read-ahead"),
+            // One lost packet can cause this, so the run goes on, and keeps the blocks that others keep the time for.
+            Err(Miss::Untimed) => self.read_ahead.0.lock().blocks.dismiss_timekeepers_of(&parts),
+            Err(Miss::Unfetched) => {
+                let State { runs, blocks, .. } = &mut *self.read_ahead.0.lock();
+                blocks.evict(&read);
+                runs.remove(&self.id).iter().flat_map(Runs::iter).for_each(|run| blocks.evict(&run.ahead()));
+                blocks.dismiss_timekeepers_of(&parts);
+            }
         }
-        bytes
+        bytes.ok()
     }
 
     /// Adds a read to its run, and fetches ahead of that. Returns the blocks of the read.
@@ -196,16 +199,24 @@ impl Reader {
         blocks: &mut Blocks,
         is_written: impl Fn(&Range<u64>) -> bool,
     ) -> Option<()> {
-        let (window, sizes, read) = (run.window.as_ref()?, run.sizes(), run.last.clone());
-        // A block on its way is charged twice, so the window must stay under half of its share.
-        let (room, call) = (window.window_share() as u64 * 2 / 5, read.end - read.start);
+        let (window, sizes, read) =
+            (run.window.as_ref()?, run.sizes(file.has_small_records()), run.last.clone());
+        // The other half of its share is for the block that is being read.
+        let (room, call) = (window.window_share() as u64 / 2, read.end - read.start);
         let ahead = sizes.ahead.min(room);
         // A power of two divides the usual chunk, which then leaves no short block at its end.
         let length = (1 << sizes.block.min(room).max(1).ilog2()).max(call);
         let (stride, is_strided) = (call.saturating_add(run.gap), run.gap > 0);
+        // Half a block lies beyond the limit, on average.
+        let lead = sizes
+            .ahead
+            .saturating_sub(length / 2)
+            .max(sizes.ahead / 2)
+            .min(room.saturating_sub(call))
+            .max(call.min(ahead));
         let limit = match is_strided {
             true => read.end.saturating_add((ahead / call).saturating_mul(stride)),
-            false => read.end.saturating_add(ahead - length.min(ahead) / 2),
+            false => read.end.saturating_add(lead),
         };
         // Strides are fetched in bursts, so that their requests share packets and wake-ups.
         if is_strided && run.fetched_to > read.end.midpoint(limit) {
@@ -213,7 +224,7 @@ impl Reader {
         }
         loop {
             let mut start = run.fetched_to.max(read.start);
-            if is_strided {
+            if is_strided && (start - read.start) % stride >= call {
                 start = read.start.checked_add((start - read.start).checked_next_multiple_of(stride)?)?;
             }
             if start >= limit.min(size) {
@@ -224,7 +235,11 @@ impl Reader {
                 run.fetched_to = gap.start;
                 continue;
             }
-            let end = if is_strided { start + call } else { block_end(file.layout(), start, length) };
+            let end = file
+                .layout()
+                .chunk_at(start)
+                .end
+                .min(start + if is_strided { call - (start - read.start) % stride } else { length });
             let range = Some(start..end.min(gap.end).min(size)).filter(|range| !is_written(range))?;
             let watch = blocks.watch().unwrap_or_else(|| {
                 let recalls = Arc::new(Recalls(Arc::downgrade(&self.read_ahead)));
@@ -234,13 +249,6 @@ impl Reader {
             run.fetched_to = range.end;
         }
     }
-}
-
-/// Where a block of up to `length` bytes ends. Each chunk that a block touches costs a lookup at k servers, so a block
-/// stops at the last edge of a chunk that it would cross.
-fn block_end(layout: &Layout, start: u64, length: u64) -> u64 {
-    let edge = layout.piece_at((start + length).min(layout::MAX_FILE_SIZE - 1)).chunk.start;
-    if edge > start { edge } else { start + length }
 }
 
 impl Drop for Reader {

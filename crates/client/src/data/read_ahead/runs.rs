@@ -10,22 +10,21 @@ use super::memory::Charge;
 
 /// The most runs of one descriptor that are followed, for threads that share it.
 const RUNS_MAX: usize = 8;
-/// A window is as long as its run so far, up to this.
+/// A window is half as long as its run so far, up to this.
 const AHEAD_QUICKLY: u64 = 1 << 20;
 /// Beyond that it is this fraction of the run, because what lies ahead when the run ends was fetched in vain.
 const AHEAD_DIVISOR: u64 = 32;
 /// The same for a run from the start of the file. It usually goes on to the end, where nothing lies ahead.
-const AHEAD_DIVISOR_FROM_START: u64 = 4;
+const AHEAD_DIVISOR_FROM_START: u64 = 1;
 pub(super) const AHEAD_MAX: u64 = 24 << 20;
 /// A window holds what its reader consumes in this time, at most.
-const AHEAD_TIME: Duration = Duration::from_millis(500);
-/// A lookup costs about as much CPU as a megabyte of its bytes, so blocks grow until one covers the usual chunk.
-const BLOCK_MAX: u64 = 4 << 20;
-/// A block may be longer than the window, up to this fraction of the run...
-const BLOCK_DIVISOR: u64 = 8;
-/// ...if its reader consumes this many in [`AHEAD_TIME`]. A slower reader is probably short of bandwidth and not of
-/// CPU, so it would lose more by the bytes that a long block fetches in vain than it would gain.
-const BLOCKS_PER_AHEAD_TIME: u64 = 4;
+const AHEAD_TIME: Duration = Duration::from_millis(250);
+/// A block's lookups cost about as much CPU as this many of its bytes. Half of a run's last block is fetched in vain. For a
+/// run of length L, the sum of the two is least with blocks of sqrt(2 * L * this): 2 MiB after 2, and 8 MiB after 32.
+const LOOKUP_COST: u64 = 1 << 20;
+/// The same for small records, whose bytes are dearer because each record takes its own disk reads.
+const LOOKUP_COST_FOR_SMALL_RECORDS: u64 = 32 << 10;
+const BLOCK_MAX: u64 = 8 << 20;
 /// A run gets a window with this call at the earliest. Two adjacent reads are often a header and its body.
 const CALLS_MIN: u32 = 3;
 /// The most calls that are fetched ahead of a run that leaves gaps.
@@ -120,7 +119,7 @@ impl Run {
         self.last.start..self.fetched_to
     }
 
-    pub(super) fn sizes(&self) -> Sizes {
+    pub(super) fn sizes(&self, has_small_records: bool) -> Sizes {
         let time = (self.last_time - self.began).max(Duration::from_micros(1));
         let by_pace = (self.bytes as f64 * AHEAD_TIME.div_duration_f64(time)) as u64;
         if self.gap > 0 {
@@ -128,8 +127,9 @@ impl Run {
             return Sizes { ahead: (STRIDES_AHEAD_MAX * block).min(self.bytes).min(by_pace), block };
         }
         let divisor = if self.first == 0 { AHEAD_DIVISOR_FROM_START } else { AHEAD_DIVISOR };
-        let ahead = (self.bytes / divisor).clamp(self.bytes.min(AHEAD_QUICKLY), AHEAD_MAX).min(by_pace);
-        let block_for_fast_reader = (self.bytes / BLOCK_DIVISOR).min(by_pace / BLOCKS_PER_AHEAD_TIME);
-        Sizes { ahead, block: ahead.max(block_for_fast_reader).min(BLOCK_MAX) }
+        let ahead = (self.bytes / divisor).clamp((self.bytes / 2).min(AHEAD_QUICKLY), AHEAD_MAX).min(by_pace);
+        let lookup_cost = if has_small_records { LOOKUP_COST_FOR_SMALL_RECORDS } else { LOOKUP_COST };
+        let cheapest = self.bytes.saturating_mul(2 * lookup_cost).isqrt().min(self.bytes).min(by_pace);
+        Sizes { ahead, block: cheapest.max(ahead / 4).min(BLOCK_MAX) }
     }
 }
