@@ -494,8 +494,9 @@ impl Flight {
         let Stage::Tail { unmarked, .. } = &mut state.stage else { return };
         let Some(_unmarked) = unmarked.take() else { return };
         let mark = state.sending.mark(self.roster.group.id, &self.header);
+        self.servers.lull().note_write(self.usual_time);
         for seat in mark.holders.iter().filter(|_| mark.has_enough_holders()) {
-            self.roster.peer(seat).mark(self.servers.host(), mark.clone());
+            self.roster.peer(seat).mark(self.servers.host(), self.servers.lull(), mark.clone());
         }
     }
 

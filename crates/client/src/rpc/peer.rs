@@ -19,8 +19,25 @@ use crate::CapCache;
 use crate::rpc::health::{Health, Reading, Wait};
 use crate::rpc::stragglers::Target;
 
-/// How long marks wait for a write to ride on.
+/// Marks wait for a write to ride on, until their client has paused for this long...
 const MARK_DELAY: Duration = Duration::from_millis(200);
+/// ...and for this long at most. Members begin to count a record's holders by themselves after 2 s.
+const MARK_DELAY_MAX: Duration = Duration::from_millis(1500);
+
+/// When a client that completes no further write will count as having paused.
+#[derive(Clone)]
+pub(crate) struct Lull(Arc<Mutex<Instant>>);
+
+impl Lull {
+    pub(crate) fn new() -> Self {
+        Self(Arc::new(Mutex::new(Instant::now())))
+    }
+
+    /// Allows for a next write that takes twice as long as this one.
+    pub(crate) fn note_write(&self, took: Duration) {
+        *self.0.lock() = Instant::now() + MARK_DELAY.max(2 * took);
+    }
+}
 
 tokio::task_local! {
     /// The uid that the present read or size query is for. A mount's users share its peers, so each request says.
@@ -220,14 +237,14 @@ impl Peer {
 
     /// Queues a mark, to go with the next write or after a short while. If there is no room for it, members
     /// count holders themselves.
-    pub(crate) fn mark(self: &Arc<Self>, host: &Host, mark: Mark) {
+    pub(crate) fn mark(self: &Arc<Self>, host: &Host, lull: &Lull, mark: Mark) {
         let mut outbox = self.outbox.lock();
         if outbox.marks.len() < MAX_MARKS {
             outbox.marks.push(mark);
         }
-        outbox.due.get_or_insert_with(|| Instant::now() + MARK_DELAY);
+        outbox.due.get_or_insert_with(|| Instant::now() + MARK_DELAY_MAX);
         if !std::mem::replace(&mut outbox.timer_runs, true) {
-            host.detach(self.clone().post_marks());
+            host.detach(self.clone().post_marks(lull.clone()));
         }
     }
 
@@ -250,8 +267,8 @@ impl Peer {
         }
     }
 
-    async fn post_marks(self: Arc<Self>) {
-        while let Some(due) = self.marks_due() {
+    async fn post_marks(self: Arc<Self>, lull: Lull) {
+        while let Some(due) = self.marks_due().map(|due| due.min(*lull.0.lock())) {
             if due <= Instant::now() { self.flush_marks().await } else { sleep_until(due).await }
         }
     }

@@ -24,7 +24,7 @@ use crate::data::flight::Tails;
 use crate::data::read_ahead::Memory;
 use crate::rpc::deadline::timeout_awake;
 use crate::rpc::health::{Reading, Threshold};
-use crate::rpc::peer::{Peer, RpcError};
+use crate::rpc::peer::{Lull, Peer, RpcError};
 use crate::{CapCache, Error, MetaLink, Result, Watcher};
 
 /// Ask others once a read has taken this many times the usual.
@@ -114,6 +114,7 @@ struct Shared {
     /// Each write that has returned, but is not yet marked, holds a receiver.
     unfinished: watch::Sender<()>,
     tails: Tails,
+    lull: Lull,
 }
 
 /// Keeps the link to one server open.
@@ -193,6 +194,7 @@ impl Servers {
             watcher: Watcher::default(),
             unfinished: watch::Sender::new(()),
             tails: Tails::default(),
+            lull: Lull::new(),
         }))
     }
 
@@ -217,6 +219,10 @@ impl Servers {
         let is_wrong = clock.correct(given, elapsed, readings, host.wall_nanos());
         clock.note_checked(host.wall_nanos(), host.uptime());
         is_wrong
+    }
+
+    pub(crate) fn lull(&self) -> &Lull {
+        &self.0.lull
     }
 
     pub(crate) fn tails(&self) -> &Tails {
