@@ -5,10 +5,12 @@
 //! send buffer of a few packets more than its path holds. The sum of those does not grow with the work that
 //! waits, which stays in this process, where it can still be reordered or withdrawn.
 //!
-//! A connection that has lost nothing lately, or is fast or long, has the buffer that the kernel chooses.
+//! A connection that has lost nothing lately, or is fast or long, has the buffer that the kernel chooses. A packet that was
+//! sent again and then arrived twice was not lost. Busy machines answer late, and so cause many of those.
 
 #![allow(unsafe_code, reason = "rustix has neither TCP_INFO nor SO_BUF_LOCK")]
 
+use std::cmp::Ordering;
 use std::io::{self, IoSlice};
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
@@ -57,7 +59,9 @@ struct Totals {
     delivered: u64,
     /// The time for which some byte was undelivered.
     busy: Duration,
+    /// The packets that were sent again and have been acknowledged, and how many the receiver has reported as duplicates.
     resent: u32,
+    duplicates: u32,
     shortest_trip: Duration,
     packet: usize,
 }
@@ -65,15 +69,21 @@ struct Totals {
 #[derive(Default)]
 struct Window {
     seen: Totals,
+    /// When a loss was last seen, and the time before that.
     lost: Option<Instant>,
+    lost_before: Option<Instant>,
 }
 
 impl Window {
     /// How many bytes to keep in flight from now on, if they need a limit.
     fn review(&mut self, totals: Totals, now: Instant) -> Option<usize> {
         let before = std::mem::replace(&mut self.seen, totals);
-        if totals.resent != before.resent {
-            self.lost = Some(now);
+        let losses = |it: Totals| it.resent.saturating_sub(it.duplicates);
+        match losses(totals).cmp(&losses(before)) {
+            Ordering::Greater => self.lost_before = self.lost.replace(now),
+            // The report of a duplicate can come after the review that saw the acknowledgement.
+            Ordering::Less => self.lost = self.lost_before,
+            Ordering::Equal => {}
         }
         self.lost.filter(|&lost| now < lost + MEMORY && totals.shortest_trip <= LONGEST_TRIP)?;
         // A short burst may pass a slow link at any speed.
@@ -195,7 +205,8 @@ fn totals(socket: &TcpStream) -> io::Result<Totals> {
     Ok(Totals {
         delivered: info.tcpi_bytes_acked,
         busy: Duration::from_micros(info.tcpi_busy_time),
-        resent: info.tcpi_total_retrans,
+        resent: info.tcpi_total_retrans.saturating_sub(info.tcpi_retrans),
+        duplicates: info.tcpi_dsack_dups,
         shortest_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
         packet: info.tcpi_snd_mss as usize,
     })
@@ -231,6 +242,18 @@ mod tests {
         let mut windows = windows(1e6, Duration::from_micros(100));
         assert!(windows.nth(100).flatten().is_some_and(|bytes| bytes < SPARE + 2 * PACKET));
         assert_eq!(windows.nth(600), Some(None));
+    }
+
+    #[test]
+    fn a_packet_that_arrived_twice_is_no_loss_even_if_that_is_reported_late() {
+        let mut window = Window::default();
+        let mut has_window = |(resent, duplicates)| {
+            window.review(Totals { resent, duplicates, ..Totals::default() }, Instant::now()).is_some()
+        };
+        assert_eq!(
+            [(1, 1), (2, 1), (2, 2), (3, 2), (4, 2), (4, 3)].map(&mut has_window),
+            [false, true, false, true, true, true]
+        );
     }
 
     #[test]
