@@ -31,7 +31,7 @@ pub struct Options {
     pub commit_delay: Duration,
     /// How long after a change a checkpoint starts, at the latest. Freed space comes back after it.
     pub checkpoint_delay: Duration,
-    /// Whether the runtime's thread makes small commits itself, and may pause for up to 3 ms before each. Its other tasks
+    /// Whether the runtime's thread makes small commits itself, and may pause for up to 15 ms before each. Its other tasks
     /// wait meanwhile, unless they call [`crate::Engine::stay_responsive`].
     pub commits_in_place: bool,
     /// The log is idle for this long before it gets an end marker, so that a busy log never pays for one.
