@@ -19,7 +19,7 @@ pub struct Options {
     pub segment_bytes: u64,
     /// The length at which a batch takes no more guards.
     pub batch_bytes: u64,
-    /// How far the log is written ahead of small batches.
+    /// How far the log is written ahead of small batches, at most.
     pub prealloc_bytes: u64,
     /// The table changes in memory that start a checkpoint.
     pub memtable_bytes: u64,
@@ -51,7 +51,7 @@ impl Default for Options {
             anchors: None,
             segment_bytes: 64 * MIB,
             batch_bytes: 16 * MIB,
-            prealloc_bytes: 256 << 10,
+            prealloc_bytes: 4 * MIB,
             memtable_bytes: 8 * MIB,
             replay_bytes: 256 * MIB,
             cache_bytes: 128 * MIB,

@@ -27,7 +27,7 @@ use crate::wal::stamps;
 
 /// A blocking job goes on to further batches without a hand-off, up to this many.
 const BATCHES_PER_JOB: usize = 64;
-/// The buffer for batches is given up after this long without a change.
+/// The buffers are given up after this long without a change.
 const BATCH_BUFFER_LIFE: Duration = Duration::from_secs(1);
 /// How often, and for how long, a batch that finds no room is tried again.
 const FULL_RETRY: Duration = Duration::from_millis(250);
@@ -55,7 +55,7 @@ async fn keep_committing(shared: &Arc<Shared>) -> Result<Infallible> {
     loop {
         let changed = timeout(BATCH_BUFFER_LIFE, shared.commit_due.until(|| urgency() != Urgency::Idle));
         if shared.unless_stopped(changed).await?.is_err() {
-            writer.buffer = BatchBuffer::default();
+            (writer.buffer, writer.prealloc.buffer) = Default::default();
         }
         shared.unless_stopped(shared.commit_due.until_due(shared.options.commit_delay, urgency)).await?;
         while urgency() != Urgency::Idle {
