@@ -4,7 +4,6 @@
 //! [`HUNG_AFTER`]. Time spent queueing for a thread does not count, so load alone cannot make a disk look hung,
 //! however long the backlog. An idle engine makes no calls, so its owner runs a probe that makes a few.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::ops::{ControlFlow, Range};
@@ -44,8 +43,8 @@ pub(crate) struct Watchdog {
 #[derive(Default)]
 struct Calls {
     begun: u64,
-    /// Each call's name and start, oldest first.
-    under_way: BTreeMap<u64, (&'static str, Instant)>,
+    /// Each call's number, name and start, oldest first. Each has a thread, so they are few.
+    under_way: Vec<(u64, &'static str, Instant)>,
 }
 
 /// A call is under way until this is dropped.
@@ -56,7 +55,7 @@ struct Call<'a> {
 
 impl Drop for Call<'_> {
     fn drop(&mut self) {
-        self.watchdog.calls.lock().under_way.remove(&self.number);
+        self.watchdog.calls.lock().under_way.retain(|&(number, ..)| number != self.number);
     }
 }
 
@@ -72,7 +71,7 @@ impl Watchdog {
 
     /// The name of the call that has hung, if one has.
     pub(crate) fn hung_call(&self) -> Option<&'static str> {
-        let &(name, began) = self.calls.lock().under_way.values().next()?;
+        let &(_, name, began) = self.calls.lock().under_way.first()?;
         (began.elapsed() >= HUNG_AFTER).then_some(name)
     }
 
@@ -80,7 +79,7 @@ impl Watchdog {
         let mut calls = self.calls.lock();
         calls.begun += 1;
         let number = calls.begun;
-        calls.under_way.insert(number, (name, Instant::now()));
+        calls.under_way.push((number, name, Instant::now()));
         Call { watchdog: self, number }
     }
 

@@ -32,6 +32,8 @@ use crate::wal::stamps::{self, SECTOR};
 pub(crate) const HEADER_BYTES: u64 = 73 + size_of::<Displaced>() as u64;
 /// Room for the changes of about eight fragments, so that most batches allocate it once.
 const CHANGE_BYTES_EXPECTED: usize = 8 << 10;
+/// A blob is summed and copied in pieces that stay in the processor's cache meanwhile.
+const RENDER_PIECE: usize = 128 << 10;
 
 /// A point in the order of changes: the sequence number of a batch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -297,12 +299,16 @@ impl Batch {
         let (mut sum, mut parity) = (Digest::new(CrcAlgorithm::Crc32Iscsi), Parity::default());
         let mut done = outline.blobs().start;
         for (offset, blob) in self.blobs.iter().chain([&(outline.blobs().end, Bytes::new())]) {
-            let end = offset + blob.len() as u64;
-            bytes[within(done..*offset)].fill(0);
-            bytes[within(*offset..end)].copy_from_slice(blob);
-            sum.update(&bytes[within(done..end)]);
-            parity.add(*offset, blob);
-            done = end;
+            let gap = &mut bytes[within(done..*offset)];
+            gap.fill(0);
+            sum.update(gap);
+            done = *offset;
+            for piece in blob.chunks(RENDER_PIECE) {
+                sum.update(piece);
+                parity.add(done, piece);
+                bytes[outline.in_buffer(done)..][..piece.len()].copy_from_slice(piece);
+                done += piece.len() as u64;
+            }
         }
         let (blob_sum, change_sum) = (sum.finalize() as u32, checksum(changes));
         let header = Header { outline, indexed, blob_sum, change_sum, displaced: parity.under_stamps() }

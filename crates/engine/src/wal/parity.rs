@@ -40,7 +40,19 @@ impl Parity {
 
     /// Adds bytes that lie at this offset of a segment.
     pub(crate) fn add(&mut self, offset: u64, bytes: &[u8]) {
-        by_block(offset, bytes).for_each(|(within, part)| xor(&mut self.0[within..], part));
+        let within = offset as usize % BLOCK;
+        let (first, rest) = bytes.split_at(bytes.len().min(BLOCK - within));
+        xor(&mut self.0[within..], first);
+        // Five blocks at a time load and store the parity a fifth as often.
+        let (blocks, last) = rest.as_chunks::<BLOCK>();
+        let (fives, others) = blocks.as_chunks();
+        for [a, b, c, d, e] in fives {
+            for (at, byte) in self.0.iter_mut().enumerate() {
+                *byte ^= a[at] ^ b[at] ^ c[at] ^ d[at] ^ e[at];
+            }
+        }
+        others.iter().for_each(|block| xor(&mut *self.0, block));
+        xor(&mut *self.0, last);
     }
 
     /// Finds the one block whose repair gives `blobs`, which lie at `offset`, the checksum `sum`. Returns the offset

@@ -94,7 +94,7 @@ impl Receipts {
 }
 
 fn encode(identity: Identity, receipt: Receipt) -> Vec<u8> {
-    let mut bytes = Vec::new();
+    let mut bytes = Vec::with_capacity(32);
     (identity.0, receipt.lsn.0, receipt.exempt_until).encode(&mut bytes);
     checksum(&bytes).encode(&mut bytes);
     bytes
