@@ -14,6 +14,7 @@
 //! copies of its batch until it is in both files of the index, either of which repairs the other. Damage
 //! beyond that makes opening fail and say why. It never makes the engine delete anything.
 
+mod bursts;
 mod disk;
 mod error;
 mod index;

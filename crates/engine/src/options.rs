@@ -29,7 +29,7 @@ pub struct Options {
     pub cache_bytes: u64,
     /// How long a change that nobody waits for stays uncommitted.
     pub commit_delay: Duration,
-    /// How long after a change a checkpoint starts, at the latest. Freed space comes back after it.
+    /// How long after a change a checkpoint starts, unless a burst of writes delays it. Freed space comes back after it.
     pub checkpoint_delay: Duration,
     /// Whether the runtime's thread makes small commits itself, and may pause for up to 15 ms before each. Its other tasks
     /// wait meanwhile, unless they call [`crate::Engine::stay_responsive`].
@@ -53,7 +53,7 @@ impl Default for Options {
             batch_bytes: 16 * MIB,
             prealloc_bytes: 4 * MIB,
             memtable_bytes: 8 * MIB,
-            replay_bytes: 256 * MIB,
+            replay_bytes: 1024 * MIB,
             cache_bytes: 128 * MIB,
             commit_delay: Duration::from_millis(200),
             checkpoint_delay: Duration::from_secs(2),

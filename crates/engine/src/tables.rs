@@ -233,7 +233,7 @@ impl<'a> Tables<'a> {
         Ok(blob)
     }
 
-    /// Gives up a blob. Its space comes back within seconds. Freeing it again does nothing.
+    /// Gives up a blob. Its space comes back within seconds, or after a burst of writes. Freeing it again does nothing.
     pub fn free_blob(&mut self, blob: Blob) {
         // A failed read of the index stops the engine, so it needs no handling here.
         if let Ok(Some(length)) = self.get(BLOBS, &blob.at) {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 
+use crate::bursts::{BurstMeter, SAMPLE_TIME, Sample};
 use crate::error::Result;
 use crate::index::memtable::Memtable;
 use crate::index::writer::IndexWriter;
@@ -34,13 +35,19 @@ async fn keep_checkpointing(shared: &Arc<Shared>) -> Result<()> {
     let urgency = || shared.checkpoint_urgency(&shared.state.lock());
     let indexer = shared.host.with_own_thread();
     let mut pause = shared.indexing.lock().should_shrink().then_some(Duration::ZERO);
+    let turns_urgent_within = async |time| {
+        let urgent = shared.checkpoint_due.until(|| urgency() == Urgency::Now);
+        shared.unless_stopped(timeout(time, urgent)).await.map(|outcome| outcome.is_ok())
+    };
     loop {
         if let Some(pause) = pause {
-            let urgent = shared.checkpoint_due.until(|| urgency() == Urgency::Now);
-            _ = shared.unless_stopped(timeout(pause, urgent)).await?;
+            turns_urgent_within(pause).await?;
         } else {
-            let due = shared.checkpoint_due.until_due(shared.options.checkpoint_delay, urgency);
-            shared.unless_stopped(due).await?;
+            shared.unless_stopped(shared.checkpoint_due.until(|| urgency() != Urgency::Idle)).await?;
+            let mut meter = BurstMeter::new(shared);
+            turns_urgent_within(shared.options.checkpoint_delay).await?;
+            let due = Sample::now(shared);
+            while meter.delays_checkpoint(shared, due) && !turns_urgent_within(SAMPLE_TIME).await? {}
         }
         let is_last = shared.state.lock().closing;
         let frozen = freeze(shared);

@@ -13,7 +13,9 @@ use std::sync::Arc;
 
 use host::BLOCK;
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
+use crate::bursts::{BurstMeter, SAMPLE_TIME, Sample};
 use crate::error::{Error, Result};
 use crate::index::memtable::Memtable;
 use crate::index::scan::View;
@@ -109,10 +111,16 @@ async fn keep_sweeping(shared: &Arc<Shared>) -> Result<()> {
         state.closing || !state.dead_ranges.0.is_empty()
     };
     let (sweeper, mut turn) = (shared.host.with_own_thread(), SegmentId::default());
+    let (mut meter, mut due) = (BurstMeter::new(shared), None);
     loop {
+        due.take_if(|_| !is_due());
         shared.unless_stopped(shared.sweep_due.until(is_due)).await?;
         if shared.state.lock().closing {
             return Ok(());
+        }
+        if meter.delays_sweep(shared, *due.get_or_insert_with(|| Sample::now(shared))) {
+            shared.unless_stopped(sleep(SAMPLE_TIME)).await?;
+            continue;
         }
         let job = shared.clone();
         turn = sweeper.unblock(move || sweep_next(&job, turn)).await?;
