@@ -17,6 +17,7 @@ mod fragments;
 mod guests;
 mod intents;
 mod leases;
+mod mark_queue;
 mod membership;
 mod position;
 mod qos;
@@ -174,6 +175,7 @@ impl Store {
 
     /// Stops, and releases the directory.
     pub async fn close(self) {
+        self.server.apply_queued_marks();
         let engine = self.server.engine.clone();
         drop(self);
         close(&engine).await;

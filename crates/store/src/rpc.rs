@@ -189,6 +189,7 @@ impl Server {
         if let Request::Write(write) = request {
             return self.gate(share, write, bulk, responder);
         }
+        self.apply_queued_marks();
         let needs_lease = serving::is_needed_for(&request);
         let mut serve = self.clone().route(responder.caller().clone(), share.clone(), request, bulk);
         if needs_lease {

@@ -17,6 +17,7 @@ use crate::arrivals::Arrivals;
 use crate::commit_queue::CommitQueue;
 use crate::leases::serving::ServingLease;
 use crate::leases::watches::Watches;
+use crate::mark_queue::MarkQueue;
 use crate::membership::{Member, Seats};
 use crate::position::Progress;
 use crate::qos::meter::Clients;
@@ -40,6 +41,7 @@ pub(crate) struct Server {
     pub(crate) seats: Mutex<Seats>,
     pub(crate) engine: Engine,
     pub(crate) commit_queue: CommitQueue,
+    pub(crate) mark_queue: MarkQueue,
     /// Locked after the engine.
     pub(crate) arrivals: Mutex<Arrivals>,
     /// Locked after the engine.
@@ -102,6 +104,7 @@ impl Server {
             seats: Mutex::new(seats),
             engine,
             commit_queue: CommitQueue::default(),
+            mark_queue: MarkQueue::default(),
             arrivals: Mutex::default(),
             watches: Arc::new(Mutex::new(Watches::new(config.lease_horizon.clone()))),
             progress,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use host::Charge;
-use protocol::store::{Answer, Priority, Write};
+use protocol::store::{Answer, Priority, Write, WriteMode};
 use serde::Serialize;
 use tokio::time::Instant;
 use transport::{Caller, Responder};
@@ -54,12 +54,19 @@ impl Server {
     pub(crate) fn gate(
         self: Arc<Self>,
         share: Arc<Share>,
-        write: Write,
+        mut write: Write,
         fragment: Bytes,
         responder: Responder,
     ) {
         let began = Instant::now();
         if let Some(pass) = self.try_pass(&share, &write, fragment.len()) {
+            // Where users compete, each pays for its own marks.
+            if matches!(write.mode, WriteMode::Offer(_)) && !self.shares.is_contended() {
+                self.queue_marks(&mut write.marks);
+            } else {
+                self.apply_queued_marks();
+                self.apply_marks(&write.marks);
+            }
             return self.write(Admitted { share, began, responder, pass }, write, fragment);
         }
         responder.later(async move |responder| {
@@ -83,7 +90,6 @@ impl Server {
         let pass = Pass { registration: self.leased_registration()?, disk_window: share.try_disk(bytes)? };
         self.pace.count_client(bytes);
         share.note_active();
-        self.apply_marks(&write.marks);
         Some(pass)
     }
 

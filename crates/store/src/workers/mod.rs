@@ -35,6 +35,7 @@ pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 10] {
     let (host, engine) = (&server.host, server.engine.clone());
     [
         host.spawn(crate::commit_queue::run(server.clone())),
+        host.spawn(crate::mark_queue::run(server.clone())),
         host.spawn(heartbeat::run(server.clone())),
         host.spawn(free::run(server.clone())),
         host.spawn(make_room::run(server.clone())),
