@@ -36,6 +36,12 @@ impl Prefetch {
         self
     }
 
+    /// Whether a row has changed since the last checkpoint. The step that changed it has then fetched its neighbours.
+    pub fn is_fresh<K: Key, V>(&self, table: Table<K, V>, key: &K) -> bool {
+        let (state, key) = (self.shared.state.lock(), table.encode_key(key));
+        state.view().memtables.into_iter().flatten().any(|memtable| memtable.get(&key).is_some())
+    }
+
     /// Whether all are in memory already.
     pub fn is_done(&self) -> bool {
         self.missing.is_empty()

@@ -141,13 +141,13 @@ impl Shard<'_, '_> {
     }
 
     pub(super) fn object(&self, file: FileId) -> Result<Object> {
-        Ok(self.tables.get(OBJECTS, &object_key(self.shard_id, file))?.unwrap_or_default())
+        Ok(self.last_object.get(self.tables, &object_key(self.shard_id, file))?.unwrap_or_default())
     }
 
     /// Every file with a record has an object, which is how its records are found when it is deleted.
     pub(super) fn note_in_object(&mut self, entry: &Entry) -> Result<()> {
         let key = object_key(self.shard_id, entry.header.file);
-        let old = self.tables.get(OBJECTS, &key)?;
+        let old = self.last_object.get(self.tables, &key)?;
         let mut object = old.unwrap_or_default();
         if entry.is_marked() {
             object.outline = object.outline.merge(Outline::from(&entry.header));

@@ -29,7 +29,7 @@ mod view;
 mod votes;
 mod waste;
 
-use engine::{Engine, Prefetch, Tables};
+use engine::{Engine, LastRow, Prefetch, Tables};
 use protocol::position::Position;
 use protocol::store::Cursor;
 use protocol::{Epoch, FileId, Header, Seats};
@@ -71,6 +71,9 @@ pub(crate) struct Shard<'a, 'v> {
     pub(crate) effects: Effects,
     /// Told of every record, header and staged fragment that this step brings.
     pub(crate) recent: Option<&'a mut RecentArrivals>,
+    /// A write reads each of these rows several times.
+    last_object: LastRow<schema::ObjectKey, schema::Object>,
+    last_summary: LastRow<ChunkKey, schema::Summary>,
 }
 
 /// The work that a step has made for others.
@@ -115,6 +118,8 @@ impl<'a, 'v> Shard<'a, 'v> {
             live_files: None,
             effects: Effects::default(),
             recent: None,
+            last_object: LastRow::of(OBJECTS),
+            last_summary: LastRow::of(CHUNKS),
         }
     }
 
@@ -132,7 +137,11 @@ pub(crate) fn prefetch(
     record: Option<&Header>,
 ) -> Prefetch {
     let chunk @ (object, _) = (object_key(shard_id, file), chunk);
-    let rows = engine.prefetch().and(OBJECTS, object..=object).and(CHUNKS, chunk..=chunk);
+    let rows = engine.prefetch();
+    if record.is_some() && rows.is_fresh(CHUNKS, &chunk) {
+        return rows;
+    }
+    let rows = rows.and(OBJECTS, object..=object).and(CHUNKS, chunk..=chunk);
     match record.map(|header| RecordKey::of(shard_id, header)) {
         Some(key) => rows.and(RECORDS, key..=key),
         None => rows.and(RECORDS, RecordKey::of_chunk(chunk)),

@@ -501,7 +501,7 @@ impl Shard<'_, '_> {
     }
 
     pub(super) fn summary(&self, chunk: ChunkKey) -> Result<Summary> {
-        Ok(self.tables.get(CHUNKS, &chunk)?.unwrap_or_default())
+        Ok(self.last_summary.get(self.tables, &chunk)?.unwrap_or_default())
     }
 
     /// The one place where a record's row changes. It keeps every other table in step.
