@@ -56,14 +56,20 @@ impl BurstMeter {
     pub(crate) fn delays_checkpoint(&mut self, shared: &Shared, Sample(due, _): Sample) -> bool {
         let (is_burst, state) = (self.is_burst(shared), shared.state.lock());
         let batches = state.head().lsn.0 - state.index.summary.boundary.lsn.0;
-        is_burst && due.elapsed() < CHECKPOINT_WAIT_MAX && batches < UNINDEXED_BATCHES_MAX && has_ample_room(shared, &state)
+        is_burst
+            && due.elapsed() < CHECKPOINT_WAIT_MAX
+            && batches < UNINDEXED_BATCHES_MAX
+            && has_ample_room(shared, &state)
     }
 
     /// Whether a sweep that fell due then should wait. No more bytes die meanwhile than are live.
     pub(crate) fn delays_sweep(&mut self, shared: &Shared, Sample(due, before): Sample) -> bool {
         let (is_burst, now) = (self.is_burst(shared), shared.committed());
         let taken = before.live_bytes + now.logged_bytes - before.logged_bytes;
-        is_burst && due.elapsed() < SWEEP_WAIT_MAX && taken < 2 * now.live_bytes && has_ample_room(shared, &shared.state.lock())
+        is_burst
+            && due.elapsed() < SWEEP_WAIT_MAX
+            && taken < 2 * now.live_bytes
+            && has_ample_room(shared, &shared.state.lock())
     }
 }
 

@@ -67,7 +67,7 @@ impl Coalescing {
             return Duration::ZERO;
         }
         let unqueued = self.fastest_commit.unwrap_or_default().mul_f64(JITTER_FACTOR)
- + Duration::from_secs_f64(self.bytes / SLOW_DISK_BYTES_PER_SECOND);
+            + Duration::from_secs_f64(self.bytes / SLOW_DISK_BYTES_PER_SECOND);
         let by_delay = self.commit_time.saturating_sub(unqueued).mul_f64(PAUSE_PER_QUEUEING_DELAY);
         let by_waiters = PAUSE_PER_WAITER.mul_f64(self.waiters - WAITERS_MIN).min(PAUSE_MAX);
         let size_factor = (self.bytes / self.waiters / SMALL_WRITE_BYTES).clamp(1.0, LARGE_WRITE_FACTOR_MAX);

@@ -53,7 +53,8 @@ impl Prealloc {
             return Ok(start.max(self.end));
         }
         let length = options.prealloc_bytes.min(BATCHES_AHEAD * self.usual_length.max(ALWAYS_SMALL / 2));
-        let length = length.min(options.segment_bytes.saturating_sub(start.offset)).next_multiple_of(BLOCK as u64);
+        let length =
+            length.min(options.segment_bytes.saturating_sub(start.offset)).next_multiple_of(BLOCK as u64);
         let blocks = self.buffer.get(length as usize);
         stamps::apply(blocks, shared.identity, start, batch.end().lsn);
         match file.write_at(start.offset, blocks).map_err(Error::from) {
