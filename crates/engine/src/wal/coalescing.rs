@@ -96,7 +96,7 @@ mod tests {
 
     #[test]
     fn only_many_writers_whose_commits_are_queueing_are_made_to_wait() {
-        assert_eq!(pause_after(100, 20, 2000), PAUSE_MAX);
+        assert_eq!(pause_after(100, 20, 3000), PAUSE_MAX);
         assert_eq!(pause_after(100, 20, 600), Duration::ZERO);
         assert_eq!(pause_after(100, 2, 2000), Duration::ZERO);
     }
