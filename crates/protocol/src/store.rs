@@ -642,6 +642,8 @@ pub struct Page {
     pub formers_left: bool,
     /// The entries.
     pub news: Vec<LogEntry>,
+    /// Members that have acknowledged every marked record among them, in this epoch. The asker need not tell those.
+    pub holders: Seats,
     /// Where the next page of the log starts.
     pub next: Cursor,
     /// Whether this page reaches the end.

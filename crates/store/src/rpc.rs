@@ -531,7 +531,7 @@ impl Server {
                 if matches!(fact, FileEvent::Unwritten(_)) && !shard.tables.has_room(Growth::Last) {
                     return Ok(Err(Refusal::Full));
                 }
-                shard.hear(&protocol::store::LogEntry::FileEvent(file, fact), false)?;
+                shard.hear(&protocol::store::LogEntry::FileEvent(file, fact), Default::default(), false)?;
                 if matches!(fact, FileEvent::Settled(_)) && member.word() == MemberState::CaughtUp {
                     shard.clear_settled(file)?;
                 }

@@ -107,6 +107,13 @@ impl Pace {
         self.meter.lock().note(Instant::now(), bytes.max(REQUEST_BYTES_MIN) as f64);
     }
 
+    /// Whether clients are moving more than a trickle.
+    pub(crate) fn is_busy(&self) -> bool {
+        let mut meter = self.meter.lock();
+        meter.note(Instant::now(), 0.0);
+        meter.rate >= ONSET * meter.quiet_rate()
+    }
+
     /// If freeing may wait for a burst, how many more bytes the clients can move meanwhile. In all they get
     /// as many as the server `held` when it first asked, which is enough to replace a checkpoint once.
     pub(crate) fn reprieve(&self, held: u64) -> Option<u64> {

@@ -66,39 +66,44 @@ fn count(
 }
 
 impl Shard<'_, '_> {
-    /// Acts on an entry of a peer's log.
-    pub(crate) fn hear(&mut self, news: &LogEntry, blank: bool) -> Result<()> {
+    /// Acts on an entry of a peer's log. `holders` are known to have its record.
+    pub(crate) fn hear(&mut self, news: &LogEntry, holders: Seats, blank: bool) -> Result<()> {
         let (LogEntry::Marked(Header { file, .. })
         | LogEntry::Unmarked(Header { file, .. }, _)
         | LogEntry::FileEvent(file, _)) = news;
         match news {
-            _ if is_buried(self.tables, *file)? => Ok(()),
-            LogEntry::Marked(header) => self.mark(header, Seats::default()),
+            _ if self.is_buried(*file)? => Ok(()),
+            LogEntry::Marked(header) => self.mark(header, holders),
             LogEntry::Unmarked(header, _) => self.inherit(header, blank),
             LogEntry::FileEvent(file, fact) => self.note(*file, *fact),
         }
     }
 
-    /// A page of the log after a cursor, less what `holder` is known to have; the cursor that follows it; and
-    /// whether it is the last.
+    /// A page of the log after a cursor, less what `holder` is known to have; the cursor that follows it;
+    /// whether it is the last; and who is known to have all its records.
     pub(crate) fn excerpt(
         &self,
         after: Cursor,
         holder: Option<Seat>,
-    ) -> Result<(Vec<LogEntry>, Cursor, bool)> {
+    ) -> Result<(Vec<LogEntry>, Cursor, bool, Seats)> {
         let end = (self.shard_id, u32::MAX, u64::MAX);
         let mut rows =
             self.tables.range(LOG, (Bound::Excluded(log_key(self.shard_id, after)), Bound::Included(end)));
-        let (mut page, mut next) = (Vec::new(), after);
+        let (mut page, mut next, mut common) = (Vec::new(), after, None);
         for row in rows.by_ref().take(self.tuning.page_limit) {
             let ((_, epoch, count), Logged { news, holders }) = row?;
             next = Cursor { epoch: Epoch(epoch), count };
-            if !(holder.is_some_and(|seat| holders.contains(seat)) && next.epoch == self.epoch) {
+            let holders =
+                if holder.is_some() && next.epoch == self.epoch { holders } else { Seats::default() };
+            if !holder.is_some_and(|seat| holders.contains(seat)) {
+                if matches!(news, News::Mark(_)) {
+                    common = Some(common.unwrap_or(holders) & holders);
+                }
                 page.push(self.expand(news, next)?);
             }
         }
         let last = rows.next().is_none();
-        Ok((page, if last { self.head()? } else { next }, last))
+        Ok((page, if last { self.head()? } else { next }, last, common.unwrap_or_default()))
     }
 
     fn expand(&self, news: News, logged: Cursor) -> Result<LogEntry> {

@@ -10,7 +10,7 @@ use futures::future::{join, join_all};
 use protocol::cluster::TombstoneCursor;
 use protocol::quorum::{MemberState, Tally, awaits_acceptance, fence_quorum};
 use protocol::store::{Answer, Cursor, Follow, Learn, LogEntry, Page, Refusal, Start};
-use protocol::{Sabotage, Seat, sabotaged};
+use protocol::{Sabotage, Seat, Seats, sabotaged};
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
@@ -25,6 +25,8 @@ use crate::workers::handoff;
 /// this bounds what a restart has to read. The next question also shows whether the peer can still be reached.
 /// All of a server's waits end together, so that their answers share packets.
 const LONG_POLL: Duration = Duration::from_secs(20);
+/// A server that is busy with clients gives all its news together, this often. Whatever is missing would hardly be healed sooner.
+const BUSY_NEWS_PERIOD: Duration = Duration::from_secs(2);
 /// Between two questions to one peer, so that news comes in batches.
 const PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
@@ -110,7 +112,7 @@ async fn read_page(context: &ShardContext, peer: Seat, from: Start) -> Option<Pa
             yield_now().await;
         }
         let hear = |member: &mut Member, shard: &mut Shard| {
-            member.hear_what_fits(some, member.standing == MemberState::Blank, shard)
+            member.hear_what_fits(some, page.holders, member.standing == MemberState::Blank, shard)
         };
         has_heard_all &= context.step(hear).ok()?;
     }
@@ -135,13 +137,14 @@ impl Member {
     pub(super) fn hear_what_fits(
         &self,
         entries: &[LogEntry],
+        holders: Seats,
         blank: bool,
         shard: &mut Shard,
     ) -> Result<bool> {
         let mut has_heard_all = true;
         for news in entries {
             match shard.has_room_to_hear(news)? {
-                true => self.hear(news, blank, shard)?,
+                true => self.hear(news, holders, blank, shard)?,
                 false => has_heard_all = false,
             }
         }
@@ -152,14 +155,14 @@ impl Member {
     ///
     /// A member that has caught up knows every complete record, so an unmarked one that is new to it never was. If it
     /// took that header, it could have the record filled in after it had told the service that the file was settled.
-    fn hear(&self, news: &LogEntry, blank: bool, shard: &mut Shard) -> Result<()> {
+    fn hear(&self, news: &LogEntry, holders: Seats, blank: bool, shard: &mut Shard) -> Result<()> {
         match news {
             LogEntry::Unmarked(header, _)
                 if self.standing == MemberState::CaughtUp && shard.entry(header)?.is_none() =>
             {
                 Ok(())
             }
-            _ => shard.hear(news, blank),
+            _ => shard.hear(news, holders, blank),
         }
     }
 
@@ -238,6 +241,11 @@ impl Member {
 }
 
 impl Server {
+    /// Waits of this length end at the same moment, whenever they begin.
+    fn until_next(&self, period: Duration) -> Duration {
+        period - Duration::from_nanos((self.host.uptime().as_nanos() % period.as_nanos()) as u64)
+    }
+
     /// The other side: answers a peer that follows this member.
     pub(crate) async fn inform(&self, Follow { at, seat, from }: Follow) -> Answer<Page> {
         if self.seats.lock().former_shard_id(at, seat, self.config.server).is_ok() {
@@ -245,8 +253,13 @@ impl Server {
         }
         if let Start::LogEntry(cursor) = from {
             let mut news = self.seats.lock().member_at(at)?.note_collected(seat, cursor)?.subscribe();
-            let gone = Duration::from_nanos((self.host.uptime().as_nanos() % LONG_POLL.as_nanos()) as u64);
-            let _ = timeout(LONG_POLL - gone, news.wait_for(|&latest| latest > cursor)).await;
+            let has_news = timeout(self.until_next(LONG_POLL), news.wait_for(|&latest| latest > cursor))
+                .await
+                .is_ok_and(|it| it.is_ok());
+            let unread = news.borrow().count.saturating_sub(cursor.count);
+            if has_news && unread < self.config.tuning.page_limit as u64 && self.pace.is_busy() {
+                sleep(self.until_next(BUSY_NEWS_PERIOD)).await;
+            }
         }
         let has_outlived_copies = self.seats.lock().has_outlived_copies();
         let page = self.in_epoch(at, |member, shard| {
@@ -277,7 +290,7 @@ pub(super) fn page_of(
     standing: MemberState,
     ShardFlags { fenced, heir, .. }: ShardFlags,
 ) -> Result<Page> {
-    let (news, next, last) = match from {
+    let (news, next, last, holders) = match from {
         Start::Unmarked(after) => {
             let unmarked = shard.unmarked(after.as_ref())?;
             let last = !shard.is_full_page(&unmarked);
@@ -288,6 +301,7 @@ pub(super) fn page_of(
                     .collect(),
                 Cursor::default(),
                 last,
+                Seats::default(),
             )
         }
         Start::LogEntry(cursor) => shard.excerpt(*cursor, Some(seat))?,
@@ -295,7 +309,19 @@ pub(super) fn page_of(
     };
     let (followed, tombstones) = (shard.cursor(seat)?, shard::tombstones(shard.tables)?.read);
     let stamp = shard::stamp(shard.tables)?;
-    Ok(Page { standing, fenced, heir, formers_left: false, news, next, last, followed, tombstones, stamp })
+    Ok(Page {
+        standing,
+        fenced,
+        heir,
+        formers_left: false,
+        news,
+        holders,
+        next,
+        last,
+        followed,
+        tombstones,
+        stamp,
+    })
 }
 
 impl Member {

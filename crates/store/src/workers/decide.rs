@@ -16,9 +16,11 @@ use futures::stream::FuturesUnordered;
 use protocol::cluster::NewEpoch;
 use protocol::quorum::{Evidence, MemberState, Tally, Verdict, is_stranded, may_confirm};
 use protocol::size::Reach;
-use protocol::store::{Answer, Decide, Poll, Polled, Priority, Settle, Vote, Write, WriteMode};
+use protocol::store::{Answer, Decide, Marks, Poll, Polled, Priority, Settle, Vote, Write, WriteMode};
 use protocol::users::Limit;
-use protocol::{Epoch, FileEvent, Header, Sabotage, Seat, Seats, Unwritten, Version, sabotaged};
+use protocol::{
+    Epoch, FileEvent, Header, MAX_MARKS, Mark, Sabotage, Seat, Seats, Unwritten, Version, sabotaged,
+};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::ShardContext;
@@ -29,6 +31,10 @@ use crate::shard;
 const PERIOD: Duration = Duration::from_secs(1);
 /// A live writer marks its record sooner than this.
 const ABANDONED: Duration = Duration::from_secs(2);
+/// Under load, a live writer's mark can wait for seconds for a slow member. If all n members then polled, each would examine the
+/// record n times. So they wait longer: the settler by this much, the next member by twice as much, and so on up to a limit.
+const BUSY_STAGGER: Duration = Duration::from_secs(2);
+const BUSY_STAGGERS_MAX: usize = 4;
 /// How long a poll waits in all, and how long for the rest once k + 1 have answered.
 const POLL: Duration = Duration::from_secs(3);
 const STRAGGLERS: Duration = Duration::from_millis(300);
@@ -140,11 +146,22 @@ impl Watch {
     }
 
     /// Goes on to the next page, or back to the first, once this one's records have had time to be polled.
-    fn turn(&mut self, page: &[Header], is_full: bool, epoch: Epoch) {
-        if page.iter().all(|header| header.epoch < epoch) || self.turned.elapsed() > ABANDONED + 2 * PERIOD {
+    fn turn(&mut self, page: &[Header], is_full: bool, epoch: Epoch, patience: Duration) {
+        if page.iter().all(|header| header.epoch < epoch) || self.turned.elapsed() > patience + 2 * PERIOD {
             (self.after, self.turned) = (page.last().filter(|_| is_full).cloned(), Instant::now());
         }
     }
+}
+
+/// For how long this member leaves an unmarked record to its writer, and to the members before it.
+fn patience(context: &ShardContext) -> Duration {
+    if !context.server.pace.is_busy() {
+        return ABANDONED;
+    }
+    let seats = context.group.code.n();
+    let rank = (context.seat.index() + seats - context.group.settler.index()) % seats;
+    let stagger = BUSY_STAGGER * (rank + 1).min(BUSY_STAGGERS_MAX) as u32;
+    ABANDONED + stagger.min(context.server.config.tuning.settle_after / 2)
 }
 
 pub(super) async fn run(context: ShardContext) {
@@ -159,8 +176,9 @@ pub(super) async fn run(context: ShardContext) {
             (watch.after.is_none(), page.len() == context.server.config.tuning.page_limit);
         watch.see(&page);
 
+        let patience = patience(&context);
         let left_behind =
-            page.iter().filter(|header| header.epoch < context.group.epoch || watch.age(header) >= ABANDONED);
+            page.iter().filter(|header| header.epoch < context.group.epoch || watch.age(header) >= patience);
         let mut pressing = leaning(&context);
         pressing.retain(|header| !demanded.contains(header));
         pressing.extend(demanded.iter().cloned());
@@ -237,7 +255,7 @@ pub(super) async fn run(context: ShardContext) {
             ask_for_epoch(&context, silent, !demanded.iter().all(is_deferred)).await;
         }
         if current.iter().all(is_deferred) {
-            watch.turn(&page, is_full, context.group.epoch);
+            watch.turn(&page, is_full, context.group.epoch, patience);
         }
         if users.iter().any(|&user| context.server.shares.is_contended_for(user)) {
             sleep(REST_PER_RECORD * polled).await;
@@ -378,11 +396,34 @@ pub(super) async fn count_holders(context: &ShardContext, headers: Vec<Header>) 
         .enumerate()
         .map(|(nth, header)| judge(header, nth, &answers, vacant, has_formers));
     let (complete, open): (Vec<_>, Vec<_>) = findings.partition(|it| it.verdict == Some(Verdict::Complete));
+    share_marks(context, &complete);
     for Finding { header, evidence, .. } in complete {
         tracing::debug!(rare = "marked by counting", group = %context.group.id, ?header);
         let _ = context.step(|_, shard| shard.mark(&header, evidence.holders));
     }
     (answers.into_keys().collect(), open)
+}
+
+/// Sends the marks of complete writes to their holders, as their writers would have. That spares those members a poll each.
+fn share_marks(context: &ShardContext, complete: &[Finding]) {
+    let writes = complete.iter().filter(|it| !it.header.compacted && it.header.epoch == context.group.epoch);
+    let mark = |Finding { header, evidence, .. }: &Finding| Mark {
+        group: context.group.id,
+        header: header.clone(),
+        holders: evidence.holders,
+        tentative: evidence.tentative,
+        receipts: Default::default(),
+    };
+    for seat in context.others() {
+        let marks = Vec::from_iter(writes.clone().filter(|it| it.evidence.holders.contains(seat)).map(mark));
+        for some in marks.chunks(MAX_MARKS) {
+            let (peers, marks) = (context.clone(), Marks(some.to_vec()));
+            context
+                .server
+                .host
+                .detach(async move { _ = timeout(POLL, peers.ask(seat, marks, Bytes::new())).await });
+        }
+    }
 }
 
 pub(super) async fn poll(context: &ShardContext, headers: &[Header]) -> BTreeMap<Seat, Polled> {

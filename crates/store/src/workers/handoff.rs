@@ -196,7 +196,10 @@ async fn read_shard(context: &ShardContext, former: &FormerMember) -> Option<(Pa
         let (page, _) = asked.await.ok().filter(|(page, _)| page.fits(context.group.code))?;
         context.server.engine.room().await;
         // The former may have acknowledged these, so for them its successor counts as blank.
-        context.step(|member, shard| member.hear_what_fits(&page.news, true, shard)).ok()?.then_some(())?;
+        context
+            .step(|member, shard| member.hear_what_fits(&page.news, Default::default(), true, shard))
+            .ok()?
+            .then_some(())?;
         unmarked.extend(page.news.iter().filter_map(|news| match news {
             LogEntry::Unmarked(header, holding) => Some((header.clone(), *holding)),
             _ => None,
