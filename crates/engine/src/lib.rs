@@ -177,6 +177,12 @@ impl Engine {
         self.shared.stay_responsive();
     }
 
+    /// Says how long a writer's calls usually take in all. A busy log may keep its commits a part of that apart.
+    pub fn note_latency(&self, latency: std::time::Duration) {
+        let mut least = self.shared.least_latency.lock();
+        *least = Some(least.map_or(latency, |least| least.min(latency)));
+    }
+
     /// How far the changes are on disk.
     pub fn on_disk(&self) -> Lsn {
         self.shared.committed().lsn

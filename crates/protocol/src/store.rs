@@ -230,6 +230,8 @@ pub struct Write {
     pub token: Option<FencingToken>,
     /// The file's newest cut when its writer last widened it. This group may not have been sent that, so a member stores it.
     pub cut: Option<Truncation>,
+    /// How long this group's members usually take to answer the writer. A busy one may gather writes for a part of that.
+    pub usual_time: std::time::Duration,
 }
 
 /// A record is on disk, or is wholly covered by complete ones; unless it is below the floor, or only an intent.

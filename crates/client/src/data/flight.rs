@@ -387,6 +387,7 @@ impl Flight {
             mode,
             cut: self.cut,
             token: self.token,
+            usual_time: self.usual_time,
         };
         slot.deferral = None;
         match peer.write(write, &slot.fragment, self.clone(), seat) {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use host::{BLOCK, DiskFile};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::disk::aligned::AlignedBuffer;
 use crate::disk::blocks::{BLOCK_BYTES, block_floor, read_or_zeros};
@@ -23,6 +23,7 @@ use crate::wal::buffer::BatchBuffer;
 use crate::wal::coalescing::Coalescing;
 use crate::wal::prealloc::Prealloc;
 use crate::wal::receipts::{Receipt, Receipts};
+use crate::wal::spacing::Spacing;
 use crate::wal::stamps;
 
 /// A blocking job goes on to further batches without a hand-off, up to this many.
@@ -42,6 +43,7 @@ pub(crate) struct Writer {
     receipts: Receipts,
     prealloc: Prealloc,
     coalescing: Coalescing,
+    spacing: Spacing,
 }
 
 pub(crate) async fn run(shared: Arc<Shared>) {
@@ -61,6 +63,9 @@ async fn keep_committing(shared: &Arc<Shared>) -> Result<Infallible> {
         while urgency() != Urgency::Idle {
             if writer.commits_in_place(shared) {
                 shared.host.pause_thread(writer.coalescing.pause()).await;
+            }
+            if let Some(start) = writer.spacing.admit(Instant::now()).filter(|_| may_wait(shared)) {
+                sleep_until(start).await;
             }
             writer = commit_patiently(shared, writer).await?;
             let next = timeout(
@@ -115,6 +120,7 @@ impl Writer {
             receipts,
             prealloc: Prealloc::default(),
             coalescing: Coalescing::default(),
+            spacing: Spacing::default(),
         })
     }
 
@@ -164,6 +170,7 @@ impl Writer {
         let in_place = self.commits_in_place(shared);
         for round in 0..BATCHES_PER_JOB {
             let Some((batch, indexed)) = next_batch(shared, round == 0) else { break };
+            self.spacing.note_start(Instant::now(), shared.least_latency.lock().take());
             self.coalescing.note_batch(shared.take_waiters(), batch.outline.length());
             if let Err(error) = self.append(shared, &batch, indexed) {
                 shared.state.lock().sealed.push_front(batch);
@@ -173,6 +180,9 @@ impl Writer {
             shared.note_committed(batch.outline.end());
             if in_place {
                 // The writes that have arrived meanwhile are still in their sockets, and belong in the next batch.
+                break;
+            }
+            if self.spacing.is_early(Instant::now()) && may_wait(shared) {
                 break;
             }
         }
@@ -206,6 +216,11 @@ impl Writer {
         self.file = (!outline.ends_segment).then_some(file);
         shared.directory.check()
     }
+}
+
+/// Whether no reader needs the next commit soon, and its batch has room for more.
+fn may_wait(shared: &Shared) -> bool {
+    shared.may_coalesce() && shared.state.lock().sealed.is_empty()
 }
 
 /// Also says where the last checkpoint is.

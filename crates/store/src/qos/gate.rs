@@ -59,6 +59,7 @@ impl Server {
         responder: Responder,
     ) {
         let began = Instant::now();
+        self.engine.note_latency(write.usual_time);
         if let Some(pass) = self.try_pass(&share, &write, fragment.len()) {
             // Where users compete, each pays for its own marks.
             if matches!(write.mode, WriteMode::Offer(_)) && !self.shares.is_contended() {

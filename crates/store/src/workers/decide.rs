@@ -277,8 +277,16 @@ async fn confirm_offers(context: &ShardContext, open: &mut Vec<Finding>) {
     let offers = Vec::from_iter(open.extract_if(.., is_due));
     let confirm = |header: &Header, seat| {
         let (header, priority, mode) = (header.clone(), Priority::Rescue, WriteMode::Staged);
-        let write =
-            Write { group: group.id, header, priority, marks: Vec::new(), mode, token: None, cut: None };
+        let write = Write {
+            group: group.id,
+            header,
+            priority,
+            marks: Vec::new(),
+            mode,
+            token: None,
+            cut: None,
+            usual_time: Default::default(),
+        };
         tracing::debug!(rare = "offer confirmed by a member", %seat, header = ?write.header);
         timeout(POLL, context.ask(seat, write, Bytes::new()))
     };

@@ -137,6 +137,7 @@ impl Guest {
             mode,
             token: Some(Default::default()),
             cut: None,
+            usual_time: Default::default(),
         };
         self.call(seat, write, header.stripe.encode(&[0; 100]).swap_remove(seat.index())).await
     }
@@ -303,8 +304,16 @@ async fn no_record_of_a_guest_stops_the_writes_of_the_preload_library() {
     let servers = client::Servers::new(&Host::real(), key(&guest.site.cluster).into(), Default::default());
     for (seat, fragment) in guest.group.code.seats().zip(header.stripe.encode(&[1; 100])) {
         let (priority, mode) = (Priority::Client, WriteMode::Unconditional);
-        let write =
-            Write { group, header: header.clone(), priority, marks: vec![], mode, token: None, cut: None };
+        let write = Write {
+            group,
+            header: header.clone(),
+            priority,
+            marks: vec![],
+            mode,
+            token: None,
+            cut: None,
+            usual_time: Default::default(),
+        };
         servers.ask(&guest.group, seat, write, fragment).await.unwrap();
     }
     overwrite();
@@ -372,6 +381,7 @@ async fn a_guest_cannot_disturb_a_group() {
                 mode: WriteMode::Unconditional,
                 token: Some(Default::default()),
                 cut: None,
+                usual_time: Default::default(),
             })
             .await,
         guest.refusal(Measure { file: guest.file(), groups: vec![at; 2] }).await,
