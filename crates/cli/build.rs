@@ -9,6 +9,8 @@ fn git(arguments: &[&str]) -> Option<String> {
 }
 
 fn main() {
+    // Code can lie in huge pages only if it is aligned to them: see `src/huge_pages.rs`.
+    println!("cargo::rustc-link-arg-bins=-Wl,-z,max-page-size=0x200000");
     println!("cargo::rerun-if-env-changed=STRIPELINE_COMMIT");
     // Git appends to this file whenever HEAD moves.
     if let Some(log) = git(&["rev-parse", "--path-format=absolute", "--git-path", "logs/HEAD"]) {

@@ -11,6 +11,7 @@ mod check;
 mod daemon;
 mod demo;
 mod format;
+mod huge_pages;
 mod key;
 mod local;
 mod log_limit;

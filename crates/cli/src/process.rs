@@ -14,8 +14,8 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
-use crate::allocator;
 use crate::log_limit::LogLimit;
+use crate::{allocator, huge_pages};
 
 /// Holds a filter for the logs, such as `debug` or `info,stripeline_store=trace`.
 const LOG_VARIABLE: &str = "STRIPELINE_LOG";
@@ -53,7 +53,7 @@ impl Threads {
     pub fn serve(self, usual: usize, daemon: impl Future<Output = Result<()>>) -> Result<()> {
         log_to_stderr("info,openraft=off,fuser=error");
         abort_on_panic();
-        refuse_unasked_huge_pages();
+        huge_pages::configure();
         let daemon = async {
             allocator::trim_periodically(&Host::real());
             daemon.await
@@ -115,15 +115,6 @@ pub fn log_to_stderr(usual: &str) {
     // Reporting that stderr has failed, on stderr, would be a panic.
     let logger = logger.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false);
     let _ = logger.finish().with(LogLimit).try_init();
-}
-
-/// Some kernels back the whole heap with huge pages, which doubles a daemon's memory. To refuse those is also to
-/// refuse the few that it asks for, so it does this only there.
-fn refuse_unasked_huge_pages() {
-    let setting = std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
-    if setting.is_ok_and(|setting| setting.contains("[always]")) {
-        let _ = rustix::thread::disable_transparent_huge_pages(true);
-    }
 }
 
 /// A daemon that has lost a task is worse than a dead one, which the cluster knows how to survive.
