@@ -61,6 +61,8 @@ pub(crate) struct State {
     pub last_freed: Lsn,
     /// A checkpoint is urgent until the index has come this far.
     pub awaited_in_index: Lsn,
+    /// How far the index was when there was last nothing to sweep.
+    pub swept_through: Lsn,
     pub closing: bool,
     /// Whether there was no room for the checkpoint at opening, and has been none since. See [`crate::space::starved`].
     pub is_starved: bool,
@@ -82,6 +84,7 @@ impl State {
             index,
             last_freed: head.lsn,
             awaited_in_index: Lsn(0),
+            swept_through: Lsn(0),
             closing: false,
             is_starved: false,
             revisions: Box::new([0; 256]),

@@ -178,11 +178,12 @@ impl Server {
         bulk: Bytes,
         responder: Responder,
     ) {
-        // A read needs no commit, and users who compete take turns in rounds that are shorter than one.
-        let is_read = matches!(
-            request,
-            Request::Lookup(_) | Request::WatchedLookup(_) | Request::Fetch(_) | Request::Measure(_)
-        );
+        // A client's read needs no commit, and users who compete take turns in rounds that are shorter than one.
+        let is_read = match &request {
+            Request::Lookup(lookup) => lookup.floor.is_none(),
+            Request::Fetch(fetch) => fetch.priority != Priority::Background,
+            request => matches!(request, Request::WatchedLookup(_) | Request::Measure(_)),
+        };
         if is_read || self.shares.is_contended() {
             self.engine.stay_responsive();
         }

@@ -124,7 +124,9 @@ async fn keep_sweeping(shared: &Arc<Shared>) -> Result<()> {
         }
         let job = shared.clone();
         turn = sweeper.unblock(move || sweep_next(&job, turn)).await?;
-        if shared.state.lock().dead_ranges.0.is_empty() {
+        let mut state = shared.state.lock();
+        if state.dead_ranges.0.is_empty() {
+            state.swept_through = state.index.summary.boundary.lsn;
             shared.progress.raise();
         }
     }

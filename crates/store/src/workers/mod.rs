@@ -31,7 +31,7 @@ use crate::server::Server;
 use crate::shard::{Result, Shard};
 
 /// The workers that last as long as the server.
-pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 10] {
+pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 11] {
     let (host, engine) = (&server.host, server.engine.clone());
     [
         host.spawn(crate::commit_queue::run(server.clone())),
