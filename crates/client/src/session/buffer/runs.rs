@@ -1,4 +1,4 @@
-//! The bytes of one file that are in memory, as *runs*: exact ranges, each of which becomes one record.
+//! The bytes of one file that are in memory, as *runs*: exact ranges, each of which goes in one record.
 //!
 //! Waiting runs never overlap each other, because a write merges with those that it touches. Runs in flight never
 //! overlap each other either, because a run is not sent while an older one that overlaps it is in flight. So for any
@@ -69,7 +69,7 @@ pub(super) struct Waiting {
 pub(super) struct InFlight {
     pub bytes: Bytes,
     pub number: u64,
-    pub charge: Charge,
+    _charge: Charge,
 }
 
 /// Both maps go by the offset of a run's first byte.
@@ -91,10 +91,30 @@ impl Runs {
         waiting.max(in_flight).unwrap_or(0)
     }
 
+    /// Whether the last run has filled the window before this one, as that of a sequential writer has.
+    pub fn ends_with_full_run(&self, next: &Range<u64>) -> bool {
+        let waiting = self.waiting.last_key_value().map(|(&start, run)| (start, run.bytes.len() as u64));
+        let in_flight = self.in_flight.last_key_value().map(|(&start, run)| (start, run.bytes.len() as u64));
+        waiting
+            .max(in_flight)
+            .is_some_and(|(start, len)| start + len == next.start && len >= next.end - next.start)
+    }
+
     /// Whether any of the first `count` writes is still here.
     pub fn has_any_of_first(&self, count: u64) -> bool {
         self.in_flight.values().any(|run| run.number < count)
             || self.waiting.values().any(|run| run.stamp.number < count)
+    }
+
+    /// Puts the waiting run at `offset` in flight.
+    pub fn launch(&mut self, offset: u64) -> Bytes {
+        let Waiting { bytes, stamp, mut charge, .. } =
+            self.waiting.remove(&offset).expect("it was just found");
+        charge.mark_sent();
+        let bytes = Bytes::from(bytes);
+        self.in_flight
+            .insert(offset, InFlight { bytes: bytes.clone(), number: stamp.number, _charge: charge });
+        bytes
     }
 
     pub fn overlaps_flight(&self, range: Range<u64>) -> bool {

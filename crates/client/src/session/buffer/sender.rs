@@ -1,17 +1,19 @@
 //! The task that turns one file's runs into records. It exists while the buffer holds any.
 
 use std::mem;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
+use layout::Layout;
 use parking_lot::Mutex;
 use protocol::FencingToken;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::runs::{InFlight, Waiting};
+use super::runs::Waiting;
 use super::{Buffer, Cache, Memory, State};
 use crate::data::file::Guard;
 use crate::session::{Change, Session};
@@ -19,6 +21,9 @@ use crate::{Error, File, Liveness, Result};
 
 /// How long a run may wait to grow. It leaves time to be on disk within a second.
 const RUN_AGE_MAX: Duration = Duration::from_millis(500);
+
+/// The most bytes of runs that share a record.
+const JOINED_MAX: u64 = 8 << 20;
 
 /// Why a run is sent now. The first reason goes first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -29,7 +34,7 @@ enum Reason {
 }
 
 enum Step {
-    Send { offset: u64, bytes: Bytes, user: u32, change: Change },
+    Send { offset: u64, runs: Vec<Bytes>, user: u32, change: Change },
     WaitUntil(Instant),
     End,
 }
@@ -46,7 +51,7 @@ impl Sender {
         loop {
             let exhausted = session.buffer_memory.exhausted.notified();
             match self.next_step() {
-                Step::Send { offset, bytes, user, change } => self.send(offset, bytes, user, change).await,
+                Step::Send { offset, runs, user, change } => self.send(offset, runs, user, change).await,
                 Step::WaitUntil(time) => tokio::select! {
                     biased;
                     () = buffer.work.notified() => {}
@@ -78,20 +83,19 @@ impl Sender {
             let due = state.runs.waiting.values().map(|run| run.stamp.time + RUN_AGE_MAX);
             return Step::WaitUntil(due.filter(|&due| due > now).min().unwrap_or(now + RUN_AGE_MAX));
         };
-        let Waiting { bytes, stamp, mut charge, change, .. } =
-            state.runs.waiting.remove(&offset).expect("it was just found");
-        charge.mark_sent();
-        let (bytes, user) = (Bytes::from(bytes), charge.user);
-        state.runs.in_flight.insert(offset, InFlight { bytes: bytes.clone(), number: stamp.number, charge });
+        let followers = state.followers(self.file.layout(), offset);
+        let first = state.runs.waiting.get_mut(&offset).expect("it was just found");
+        let (user, lease) = (first.charge.user, first.stamp.lease);
         let change =
-            change.unwrap_or_else(|| Change::under_lease(&self.session, self.file.id(), stamp.lease));
-        Step::Send { offset, bytes, user, change }
+            first.change.take().unwrap_or_else(|| Change::under_lease(&self.session, self.file.id(), lease));
+        let runs = [offset].into_iter().chain(followers).map(|start| state.runs.launch(start)).collect();
+        Step::Send { offset, runs, user, change }
     }
 
     /// Returns once the record has a task of its own, so that several are encoded at once.
-    async fn send(&self, offset: u64, bytes: Bytes, user: u32, change: Change) {
-        let code = self.file.layout().code_at(offset);
-        let admission = self.session.buffer_memory.admit_record(user, bytes.len() * code.n() / code.k());
+    async fn send(&self, offset: u64, runs: Vec<Bytes>, user: u32, change: Change) {
+        let (code, length) = (self.file.layout().code_at(offset), runs.iter().map(Bytes::len).sum::<usize>());
+        let admission = self.session.buffer_memory.admit_record(user, length * code.n() / code.k());
         // Without a deadline here, on a dead cluster a file would wait one for each batch of other files' records.
         let permits = timeout(self.session.deadline, admission).await;
         let file =
@@ -107,14 +111,20 @@ impl Sender {
         };
         self.session.host.detach(async move {
             let outcome = match permits {
-                Ok(_permits) => liveness.scope(file.write(offset, &bytes)).await,
+                Ok(_permits) => {
+                    let write = match &runs[..] {
+                        [only] => file.write(offset, only),
+                        several => file.write(offset, &several.concat()),
+                    };
+                    liveness.scope(write).await
+                }
                 Err(_) => Err(Error::Unavailable),
             };
             if let Err(error) = &outcome {
                 tracing::warn!(rare = "buffered write failed", %error, file = %file.id(), offset, "buffered writes were lost");
             }
             let mut state = outcome.is_err().then(|| session.state.lock());
-            buffer.state.lock().land(offset, outcome);
+            buffer.state.lock().land(offset..offset + length as u64, outcome);
             if let Some(mut state) = state.take() {
                 state.note_spoilt(file.id());
                 session.lease_news.notify_waiters();
@@ -150,12 +160,27 @@ impl State {
         due.min().map(|(.., offset)| offset)
     }
 
-    fn land(&mut self, offset: u64, outcome: Result<()>) {
-        let InFlight { bytes, charge, .. } =
-            self.runs.in_flight.remove(&offset).expect("a record lands once");
-        drop(charge);
+    /// The complete runs behind the one at `offset` that can share its record. Runs that make the file longer land in order,
+    /// so by itself each would wait for the disks in turn.
+    fn followers(&self, layout: &Layout, offset: u64) -> Vec<u64> {
+        let (first, limit) =
+            (&self.runs.waiting[&offset], layout.chunk_at(offset).end.min(offset + JOINED_MAX));
+        let (mut end, mut number) = (offset + first.bytes.len() as u64, first.stamp.number);
+        let is_in_order = number >= self.shared && end > self.size.at_least && first.change.is_none();
+        let follow = |(&start, run): (&u64, &Waiting)| {
+            let is_next = mem::replace(&mut end, start + run.bytes.len() as u64) == start
+                && mem::replace(&mut number, run.stamp.number) <= run.stamp.number;
+            let is_alike = (run.charge.user, run.stamp.lease) == (first.charge.user, first.stamp.lease)
+                && run.change.is_none();
+            let is_ready = run.is_complete && end <= limit && !self.runs.overlaps_flight(start..end);
+            (is_in_order && is_next && is_alike && is_ready).then_some(start)
+        };
+        self.runs.waiting.range(offset + 1..).map_while(follow).collect()
+    }
+
+    fn land(&mut self, range: Range<u64>, outcome: Result<()>) {
+        self.runs.in_flight.retain(|start, _| !range.contains(start));
         self.last_progress = Some(Instant::now());
-        let range = offset..offset + bytes.len() as u64;
         match outcome {
             Ok(()) => self.size.at_least = self.size.at_least.max(range.end),
             Err(error) => self.fail(error, Some(range)),
