@@ -5,7 +5,6 @@
 //! set-id bits and devices have no effect.
 
 use std::io;
-use std::num::NonZero;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -33,9 +32,6 @@ use crate::limits::dirty_limit;
 use crate::limits::page_limit::RaisedLimit;
 use crate::volume::Volume;
 use crate::{Error, Options, watchdog};
-
-/// Each reader encodes the writes that it takes, and keeps a buffer for the largest.
-const MAX_READERS: usize = 4;
 
 /// How long files that are still open are served after their mount is gone.
 const LINGER: Duration = Duration::from_secs(2);
@@ -66,12 +62,11 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
     let mount_point = directory.canonicalize().map_err(failed)?;
     let volume = Arc::new(Volume::new(client, mount_point.clone(), options));
     let raised = if options.keep_page_limit { None } else { RaisedLimit::try_raise() };
-    let (dispatcher, config) = (Dispatcher::new(volume.clone()), config());
+    let (dispatcher, config) = (Dispatcher::new(volume.clone()), config(volume.readers.count));
     let on_device =
         (config.acl == SessionACL::All && !options.no_block_device).then(|| block_device::mount(directory));
     let refused = |error: &_| tracing::warn!("the mount has no loop device: {error}");
     let (connection, loop_device) = on_device.and_then(|mounted| mounted.inspect_err(refused).ok()).unzip();
-    let readers = config.n_threads.unwrap_or(1);
     let is_on_device = connection.is_some();
     let session = match connection {
         Some(connection) => Session::from_fd(dispatcher, connection, config.acl, config)
@@ -108,8 +103,7 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
     });
     let (watched, source) = (Arc::downgrade(&volume), session.as_fd().as_raw_fd());
     volume.client.watch_releases(move || {
-        let releases =
-            OptionFuture::from(watched.upgrade().map(|volume| volume.await_releases(readers, source)));
+        let releases = OptionFuture::from(watched.upgrade().map(|volume| volume.await_releases(source)));
         releases.map(drop).boxed()
     });
 
@@ -210,11 +204,7 @@ fn is_mount(directory: &Path) -> io::Result<bool> {
     Ok(is_fuse && directory.metadata()?.dev() != directory.join("..").metadata()?.dev())
 }
 
-fn readers() -> usize {
-    std::thread::available_parallelism().map_or(1, NonZero::get).clamp(2, MAX_READERS)
-}
-
-fn config() -> Config {
+fn config(readers: usize) -> Config {
     let mut config = Config::default();
     config.mount_options = vec![
         MountOption::FSName("stripeline".into()),
@@ -225,6 +215,6 @@ fn config() -> Config {
         MountOption::NoAtime,
     ];
     config.acl = if rustix::process::geteuid().is_root() { SessionACL::All } else { SessionACL::Owner };
-    config.n_threads = Some(readers());
+    config.n_threads = Some(readers);
     config
 }

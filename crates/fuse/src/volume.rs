@@ -11,6 +11,7 @@ use rustix::fs::Dev;
 
 use crate::Options;
 use crate::caller::last_request::Trails;
+use crate::dispatch::readers::Readers;
 use crate::kernel::aliases::Aliases;
 use crate::kernel::append::pieces::Turns;
 use crate::kernel::append::placement::WHOLE_APPEND_MAX;
@@ -74,6 +75,7 @@ pub(crate) struct Volume {
     pub least_full_request: usize,
     /// The most bytes that this kernel puts in a request. Set before the first request.
     pub full_request: OnceLock<usize>,
+    pub readers: Readers,
     pub files: OpenFiles,
     pub gate: Gate,
     pub backlog: Backlog,
@@ -121,6 +123,7 @@ impl Volume {
             has_shared_maps: OnceLock::new(),
             least_full_request: least_full_request(),
             full_request: OnceLock::new(),
+            readers: Readers::default(),
             files: OpenFiles::default(),
             gate: Gate::default(),
             raises: Raises::default(),

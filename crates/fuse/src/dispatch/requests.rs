@@ -321,7 +321,9 @@ impl Filesystem for Dispatcher {
             let _entered = self.runtime.enter();
             if let Some(bytes) = self.volume.files.get(file).ok().and_then(|it| it.handle.read_at_once(offset, length)) {
                 self.volume.trails.caller(request);
-                return reply.data(&bytes);
+                reply.data(&bytes);
+                drop(bytes);
+                return self.volume.readers.rest(request.pid());
             }
             return self.answer_question(("read", node, request), reply, async move |volume, _| volume.read(file, offset, length).await);
         }
@@ -343,6 +345,7 @@ impl Filesystem for Dispatcher {
             Ok(file) => self.answer_write(("write", node, request), reply, write(file), bytes),
             Err(Failure(errno)) => reply.error(errno),
         }
+        self.volume.readers.rest(request.pid());
     }
 
     fn lseek(

@@ -46,6 +46,7 @@ impl Dispatcher {
         F: Future<Output = Result<T>> + Send + 'static,
     {
         self.volume.client.host().detach(self.answering(asked, reply, on_death(&Caller::of(asked.2)), work));
+        self.volume.readers.rest(asked.2.pid());
     }
 
     /// The same for work that is brief until it first waits, and often need not wait. It starts on this
@@ -58,7 +59,7 @@ impl Dispatcher {
     ) where
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        self.start_here(self.answering(asked, reply, on_death(&Caller::of(asked.2)), work));
+        self.start_here(asked.2, self.answering(asked, reply, on_death(&Caller::of(asked.2)), work));
     }
 
     /// The same for a request that changes nothing, in a call that has changed nothing yet. If the mount cannot see
@@ -75,7 +76,7 @@ impl Dispatcher {
             GiveUpOn::Nothing => GiveUpOn::SignalIfSlow(self.interrupts.listen(asked.2.request_id())),
             death => death,
         };
-        self.start_here(self.answering(asked, reply, give_up, work));
+        self.start_here(asked.2, self.answering(asked, reply, give_up, work));
     }
 
     /// Answers a `close`.
@@ -85,14 +86,15 @@ impl Dispatcher {
             (give_up, _) => give_up,
         };
         let flush = async move |volume: Arc<Volume>, caller| volume.flush(&caller, file, owner).await;
-        self.start_here(self.answering(asked, reply, give_up, flush));
+        self.start_here(asked.2, self.answering(asked, reply, give_up, flush));
     }
 
-    fn start_here(&self, mut answering: BoxFuture<'static, ()>) {
+    fn start_here(&self, request: &Request, mut answering: BoxFuture<'static, ()>) {
         let _entered = self.runtime.enter();
         if answering.as_mut().now_or_never().is_none() {
             self.volume.client.host().detach(answering);
         }
+        self.volume.readers.rest(request.pid());
     }
 
     fn answering<T, F>(
@@ -134,7 +136,7 @@ impl Dispatcher {
 
     /// Answers a write, whose bytes must leave their buffer before this thread takes another request.
     pub(crate) fn answer_write(&self, asked: Asked, reply: ReplyWrite, mut write: Write, bytes: &[u8]) {
-        let _entered = (self.runtime.enter(), span(asked).entered());
+        let _entered = self.runtime.enter();
         let (file, length) = (write.file.clone(), write.length as u32);
         let caller = self.volume.trails.caller(asked.2);
         self.volume.recent_users.note(file.user);
@@ -175,16 +177,21 @@ impl Dispatcher {
         };
         if let Some(pieces) = write.take_remainder() {
             let acknowledged = unless(GiveUpOn::Nothing, write.acknowledge(pieces));
-            self.volume.client.host().detach(async move { conclude(acknowledged.await) });
+            self.volume
+                .client
+                .host()
+                .detach(async move { conclude(acknowledged.await) }.instrument(span(asked)));
             return;
         }
         write.placement = placement;
         write.seen = (placement == Placement::Undecided).then(Arc::default);
-        match self.volume.try_buffer(&write, bytes) {
-            Ok(false) => {}
-            Ok(true) => return conclude(Ok(())),
-            Err(Failure(errno)) => return conclude(Err(errno)),
+        let buffered = self.volume.try_buffer(&write, bytes);
+        if !matches!(buffered, Ok(false)) {
+            return conclude(
+                buffered.map(drop).map_err(|error| span(asked).in_scope(|| Failure::from(error).0)),
+            );
         }
+        let _in_span = span(asked).entered();
         let (liveness, give_up) = match write.is_of_mapped_pages() {
             true => (Liveness::default(), GiveUpOn::Nothing),
             false => (caller.liveness(), on_death(&caller)),

@@ -89,9 +89,9 @@ impl Backlog {
 }
 
 impl Volume {
-    /// `readers` is how many threads read the kernel's requests.
     /// `device` is the descriptor from which they read.
-    pub(crate) async fn await_releases(self: Arc<Self>, readers: usize, device: RawFd) {
+    pub(crate) async fn await_releases(self: Arc<Self>, device: RawFd) {
+        let (readers, _all) = (self.readers.count, self.readers.keep_all());
         // The thread must not drop the last reference, because it has none of the mount's descriptors.
         let job = move || {
             let volume = self.clone();

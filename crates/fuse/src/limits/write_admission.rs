@@ -53,6 +53,7 @@ impl Volume {
     fn take_in_now(self: &Arc<Self>, write: Write, bytes: &[u8]) -> BoxFuture<'static, Result<()>> {
         let (runtime, user, cost) = (Handle::current(), write.file.user, write.cost());
         let at_once = self.writes.try_borrow(user, cost);
+        let _all = at_once.is_none().then(|| self.readers.keep_all());
         let after_waiting = || match self.recent_users.are_several(SHARED_FOR) {
             true => None,
             false => runtime.block_on(self.writes.borrow_unless_stuck(user, cost)),

@@ -61,7 +61,7 @@ impl Write {
 
 impl Volume {
     /// Puts a write in the file's buffer, if that needs no waiting. Returns whether it did.
-    pub(crate) fn try_buffer(&self, write: &Write, bytes: &[u8]) -> Result<bool> {
+    pub(crate) fn try_buffer(&self, write: &Write, bytes: &[u8]) -> client::Result<bool> {
         let must_take_turn = write.placement == Placement::AtEnd && self.turns.has(write.file.node());
         if write.placement == Placement::Undecided
             || must_take_turn
@@ -71,7 +71,7 @@ impl Volume {
             return Ok(false);
         }
         if write.placement == Placement::AtOffset {
-            return Ok(write.file.handle.try_buffer(Some(write.offset), bytes)?);
+            return write.file.handle.try_buffer(Some(write.offset), bytes);
         }
         let place = write.file.handle.try_buffer_append(bytes)?;
         Ok(place.inspect(|&place| write.file.drift.note(write.offset, place, bytes.len())).is_some())
