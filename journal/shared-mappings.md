@@ -45,6 +45,9 @@ That was found by reading, and a test then showed it in its second round.
 | Count a page as gone once an eviction sleeps on it, as the watchdog does | A store that waits for a write-back holds the page's lock, and maps the page before the eviction wakes. |
 | **Evict before the truncate, and hold faults until it ends** (`fuse/src/kernel/pages/truncates.rs`) | Kept. No page can be dirty, so no notice needs an exception. Dirty pages beyond the new end are now written before they are cut off. |
 
+Faults wait only 2 s for a truncate that the kernel has announced, because its caller may have been killed. If it comes later than that and a page has been dirtied again, the eviction sticks. The session then lapses after 20 s,
+and the watchdog evicts around that page, which stays locked. The kernel writes it back or cuts it off when the truncate ends. So by reading, that costs time and no store. It was not staged.
+
 ## What is left
 
 - A private mapping pays for twins too, if the file is open with `O_RDWR` on that node.

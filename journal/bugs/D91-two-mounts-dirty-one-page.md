@@ -1,20 +1,30 @@
 # D91. Two mounts that have dirtied one page wait for each other
 
-Status: open. It costs time, and the bytes came out right in every run
+Status: fixed
 
 ## How it showed
 
-Two mounts mapped one file, and each stored to a different byte of its first page. The first `msync` took 22.5 s.
+Two mounts mapped one file, and each stored to a different byte of its first page. The first `msync` took 22.5 s. The bytes came out right.
 
 ## Cause
 
-By reading: a page's write-back is answered only once the other mount has evicted that page. That eviction writes the other's page back, which waits for the first mount's eviction, and that for its own write-back.
-Only the limit on an eviction ends it.
+A page's write-back was answered only once the other mount had evicted that page. That eviction writes the other's page back, which waited for the first mount's eviction, and that for its own write-back.
+Only the limit on an eviction ended it.
 
 ## Fix
 
-None yet. A write-back could be answered before its watchers have evicted, if `fsync` and `close` then waited for them with no page locked.
+No eviction waits for another node's eviction. Members acknowledge a write-back without waiting for the watchers of mapped pages. The mount then waits for those in a second round (`TellWatchers`), which needs no disk.
+If an eviction of its own is under way, it answers the kernel first, and the next `msync`, `fsync` or `close` makes that round.
+
+So a bare `munmap` that meets an eviction can return a moment before other nodes' mappings show its stores. Plain reads do show them. That cannot be avoided: if two nodes unmap one dirty page at once, neither page
+can be evicted until its write-back has been answered, and the answer lets that `munmap` return.
+
+| also considered | why not |
+|---|---|
+| Answer the kernel before the bytes are stored | It needs no new message, but `munmap` could return before a plain read elsewhere saw the stores. |
+| Answer once a read shows the bytes | A page can have more runs than are sent at once, and the first ones wait for the watcher. |
+| Acknowledge a notice once the page is locked | A store that waits for the write-back holds that lock, and maps the old page again. |
 
 ## Test
 
-`known_bug_d91_…` in `cli/tests/cluster/mounted/mappings.rs`.
+`two_mounts_that_have_dirtied_one_page_…` in `cli/tests/cluster/mounted/mappings.rs`, and the simulator's `write_back_beside_a_slow_eviction`, with the sabotage `WriteBackUntold`.

@@ -115,6 +115,7 @@ impl Guest {
                 mode: WriteMode::Unconditional,
                 token: Some(Default::default()),
                 cut: None,
+                is_write_back: false,
                 usual_time: Default::default(),
             };
             let ack = self.call(group, Seat(seat as u8), Right::Write, write, fragments[seat].clone()).await;

@@ -48,6 +48,8 @@ rules! {
     WriteUnderBar,
     /// A member does not tell the watchers of mapped pages of a record.
     NeverTellWatchers,
+    /// A client that has written a mapping back does not wait for the other watchers.
+    WriteBackUntold,
     /// A member acknowledges a truncate under a read lease.
     TruncateUnderLease,
     /// A member goes on granting leases on bytes that it is recalling.

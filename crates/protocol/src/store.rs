@@ -19,7 +19,7 @@ use crate::serving::{PeerList, ProveLease, Vouch};
 use crate::size::{Outline, Reach};
 use crate::users::Limit;
 use crate::watch::HolderId;
-use crate::watch::{Notice, Renew, WatchedLookup, WatchedMeasure};
+use crate::watch::{Notice, Renew, TellWatchers, WatchedLookup, WatchedMeasure};
 use crate::{
     At, Epoch, FencingToken, FileEvent, FileId, Generation, Group, Header, Holding, Mark, Seats, ServerId,
     Sighting, Truncation, Unwritten, Version,
@@ -63,6 +63,7 @@ crate::calls! {
         ProveLease => (),
         AskRoom => Room,
         Screen => Vec<Option<Screened>>,
+        TellWatchers => Vec<Answer<MemberState>>,
     }
 }
 
@@ -232,6 +233,9 @@ pub struct Write {
     pub cut: Option<Truncation>,
     /// How long this group's members usually take to answer the writer. A busy one may gather writes for a part of that.
     pub usual_time: std::time::Duration,
+    /// Its bytes are a mapping's. The member tells the watchers of mapped pages, but does not wait for them, because the
+    /// writer will send [`TellWatchers`]. A guest cannot ask for that.
+    pub is_write_back: bool,
 }
 
 /// A record is on disk, or is wholly covered by complete ones; unless it is below the floor, or only an intent.

@@ -7,6 +7,9 @@
 //! A file's *end* is watched in the same way, from the step that answers a measure. The kernel ends a mapping at the size
 //! that it keeps, so a write that makes the file longer must wait until the mount has raised that.
 //!
+//! A mapping's dirty page must be written back before it can be dropped. If that write waited for other watchers, two mounts
+//! that had dirtied one page would wait for each other. So it is acknowledged at once, and [`TellWatchers`] does the waiting.
+//!
 //! Watches are in memory alone. So a server waits for [`SERVER_TERM`] after it starts, and so does a replacement after its
 //! fence lifts. A session is renewed only in the epochs of its lookups, so a member that answered has stopped renewing by
 //! then. `testing/model/leases.cc` checks the rules. Only the rates of clocks matter.
@@ -18,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::size::Reach;
 use crate::store::{Lookup, Measure};
-use crate::{FileId, Version, WriterId};
+use crate::{At, FileId, Version, WriterId};
 
 /// How long a member keeps a session after its last renewal or lookup. The excess over [`READER_TERM`] allows for clocks
 /// that run at different rates.
@@ -96,6 +99,29 @@ pub struct WatchedMeasure {
     pub watch: Wanted,
     /// The watcher knows that the file reaches this far, and need not be told of records that reach no further.
     pub known: Reach,
+}
+
+/// Has members tell the watchers of mapped pages of records that are already complete, and answer when they would have
+/// answered an ordinary write of those. A write quorum of answers therefore proves as much as it does for a write.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TellWatchers {
+    /// The records' groups, in the order of the answers.
+    pub groups: Vec<At>,
+    /// The records.
+    pub written: WrittenBack,
+}
+
+/// Sums up records that were acknowledged with no wait for watchers: see [`crate::store::Write::is_write_back`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WrittenBack {
+    /// Their file.
+    pub file: FileId,
+    /// These file offsets cover them all.
+    pub range: Range<u64>,
+    /// None reaches further.
+    pub reach: Reach,
+    /// Its own watches are not told.
+    pub writer: WriterId,
 }
 
 /// The watch that a request asks for.

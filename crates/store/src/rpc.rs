@@ -127,6 +127,7 @@ fn within_limits(request: Request) -> Answer<Request> {
         Request::Deliver(call) => call.facts.0.len(),
         Request::Screen(call) => call.chunks.len(),
         Request::FindCut(call) => call.groups.len(),
+        Request::TellWatchers(call) => call.groups.len(),
         Request::FindFrontier(call) => call.groups.len(),
         _ => 0,
     };
@@ -227,6 +228,7 @@ impl Server {
             Request::WatchedMeasure(WatchedMeasure { measure, watch, known }) => {
                 async move { reply(Ok(self.measure(&share, measure, Some((watch, known))).await)) }.boxed()
             }
+            Request::TellWatchers(call) => async move { reply(Ok(self.tell_watchers(call).await)) }.boxed(),
             Request::Renew(call) => async move { reply(self.renew(call).await) }.boxed(),
             // At once, so that a write behind it does not find the leases.
             Request::Release(Release(holder)) => {

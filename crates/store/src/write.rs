@@ -124,6 +124,9 @@ impl Server {
                 if !sabotaged(Sabotage::NeverTellWatchers) {
                     told = self.watches.lock().tell_of_record(header, Some(header.version));
                 }
+                if write.is_write_back && !is_guest {
+                    told = Told::default();
+                }
                 if is_guest {
                     ack.receipt =
                         self.receipt(at.group, header, member.shard_id.seat, ack.kept == Kept::Tentative);

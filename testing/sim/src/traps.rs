@@ -188,6 +188,10 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             use crate::scenarios::watches;
             stage(seed, Tracing::Off, watches::plan, watches::writer_dies_before_the_disks_answer)
         }
+        Sabotage::WriteBackUntold => {
+            use crate::scenarios::watches;
+            stage(seed, Tracing::Off, watches::plan, watches::write_back_beside_a_slow_eviction)
+        }
         Sabotage::TruncateUnderLease => stage(seed, Tracing::Off, read_leases::plan, read_leases::truncate),
         Sabotage::KeepOverOwnWrite => stage(seed, Tracing::Off, read_leases::plan, read_leases::own_write),
         Sabotage::ForgetLeasesAtStart => stage(seed, Tracing::Off, read_leases::plan, read_leases::restart),

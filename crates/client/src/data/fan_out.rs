@@ -20,6 +20,7 @@ use protocol::store::{
     Announce, Answer, Deliver, Extent, FileState, FindCut, FindFrontier, Frontier, MAX_ITEMS, Measure, Noted,
     Refusal, Request,
 };
+use protocol::watch::{TellWatchers, WrittenBack};
 use protocol::wire::Call;
 use protocol::{
     At, FencingToken, FileEvent, FileId, FormerMember, Generation, Group, GroupId, Seat, Truncation,
@@ -149,6 +150,22 @@ impl Question for HowLong<'_> {
             doubted.insert(group.id, Reach::from(header));
         }
         outline.map(|more| *known = more)
+    }
+}
+
+/// Has members tell watchers of records, and wait for them.
+struct Tell(WrittenBack);
+
+impl Question for Tell {
+    type Call = TellWatchers;
+    type Answer = MemberState;
+
+    fn call(&self, items: &[(usize, At)]) -> TellWatchers {
+        TellWatchers { groups: items.iter().map(|(_, at)| *at).collect(), written: self.0.clone() }
+    }
+
+    fn judge(&self, group: &Group, answers: &[(Seat, &MemberState)]) -> Result<(), Doubt> {
+        complete_a_write(group, answers.iter().map(|&(_, &standing)| standing))
     }
 }
 
@@ -327,6 +344,11 @@ impl Servers {
             self.in_time(self.canvass(&Remember(batch, &Mutex::default()), &groups)).await?;
         }
         Ok(())
+    }
+
+    /// Returns once no other client has pages from before these records.
+    pub(crate) async fn tell_watchers(&self, written: WrittenBack, groups: &[GroupId]) -> Result<(), Error> {
+        self.in_time(self.canvass(&Tell(written), groups)).await
     }
 
     /// Like [`Self::announce`], for the metadata leader's bars, cuts and lifts. Returns what the members knew of each file.

@@ -74,6 +74,8 @@ pub struct File {
     watch: Option<Arc<Watch>>,
     /// See [`Self::for_sole_writer`].
     sole: Option<Arc<OwnedRwLockWriteGuard<()>>>,
+    /// See [`protocol::store::Write::is_write_back`].
+    is_write_back: bool,
 }
 
 /// Decides whether one descriptor may still read and write.
@@ -162,7 +164,15 @@ impl File {
         if let Some((generation, stamp)) = servers.rewinds().stamp_of(id) {
             shared.writer.note_stamp(generation, stamp);
         }
-        Self { shared: Arc::new(shared), guard: None, reader: None, user: ROOT, watch: None, sole: None }
+        Self {
+            shared: Arc::new(shared),
+            guard: None,
+            reader: None,
+            user: ROOT,
+            watch: None,
+            sole: None,
+            is_write_back: false,
+        }
     }
 
     /// The same file, with its calls counted against this user's share of the servers.
@@ -180,6 +190,7 @@ impl File {
             user: self.user,
             watch: None,
             sole: None,
+            is_write_back: false,
         }
     }
 
@@ -192,12 +203,18 @@ impl File {
             user: self.user,
             watch: None,
             sole: None,
+            is_write_back: false,
         }
     }
 
     /// The same descriptor, with every read made at the servers and under this watch.
     pub fn watched(&self, watch: Arc<Watch>) -> Self {
         Self { reader: None, watch: Some(watch), ..self.clone() }
+    }
+
+    /// The same descriptor, with writes that do not wait for other nodes' mappings.
+    pub(crate) fn for_write_back(&self) -> Self {
+        Self { is_write_back: true, ..self.clone() }
     }
 
     /// The same descriptor, beside which this client makes no other write to the file. `None` if one is stuck, or a guest may
@@ -773,6 +790,7 @@ impl File {
             Box::pin(self.widen(end)).await?;
         }
         draft.held_back.lock().cut = self.announced_width().1;
+        draft.held_back.lock().is_write_back = self.is_write_back;
         if draft.pinned.is_some() && Box::pin(self.is_under_missed_cut(draft)).await? {
             draft.turn.pass_on();
             return Ok(());

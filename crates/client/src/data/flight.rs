@@ -61,6 +61,8 @@ pub(crate) struct HeldBack {
     pub(crate) token: Option<FencingToken>,
     /// They carry this too: see [`Write::cut`].
     pub(crate) cut: Option<Truncation>,
+    /// And this: see [`Write::is_write_back`].
+    pub(crate) is_write_back: bool,
 }
 
 /// The writer's hold on a flight. If it is dropped before [`Self::leave_stragglers`], nothing more is sent.
@@ -72,6 +74,7 @@ struct Flight {
     header: Header,
     token: Option<FencingToken>,
     cut: Option<Truncation>,
+    is_write_back: bool,
     held_back: Arc<Mutex<HeldBack>>,
     /// How long the group's members usually take.
     usual_time: Duration,
@@ -155,9 +158,19 @@ impl Sender {
             is_late: false,
             waker: None,
         };
-        let (HeldBack { token, cut, .. }, held_back) = (*held_back.lock(), held_back.clone());
+        let (HeldBack { token, cut, is_write_back, .. }, held_back) = (*held_back.lock(), held_back.clone());
         let (servers, roster, state) = (servers.clone(), roster.clone(), Mutex::new(state));
-        let flight = Arc::new(Flight { servers, roster, header, token, cut, held_back, usual_time, state });
+        let flight = Arc::new(Flight {
+            servers,
+            roster,
+            header,
+            token,
+            cut,
+            is_write_back,
+            held_back,
+            usual_time,
+            state,
+        });
         for (seat, target) in deferred {
             tracing::debug!(rare = "deferred a fragment", %seat);
             let waiting = flight.clone();
@@ -386,6 +399,7 @@ impl Flight {
             marks: peer.take_marks(),
             mode,
             cut: self.cut,
+            is_write_back: self.is_write_back,
             token: self.token,
             usual_time: self.usual_time,
         };

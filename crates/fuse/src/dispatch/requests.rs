@@ -395,7 +395,9 @@ impl Filesystem for Dispatcher {
     fn fsync(&self, request: &Request, node: INodeNo, file: FileHandle, _: bool, reply: ReplyEmpty) {
         self.answer(("fsync", node, request), reply, async move |volume, caller| {
             volume.note_fsync(&caller, node).await;
-            Ok(volume.files.get(file)?.handle.sync().await?)
+            let file = volume.files.get(file)?;
+            file.handle.sync().await?;
+            volume.finish_write_backs(&file).await
         });
     }
 

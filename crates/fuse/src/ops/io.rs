@@ -88,7 +88,7 @@ impl Volume {
         write: &Write,
         bytes: &[u8],
     ) -> BoxFuture<'static, Result<()>> {
-        if write.is_of_mapped_pages() && !self.options.shared_maps {
+        if write.is_of_mapped_pages() {
             let (volume, write, pages) = (self.clone(), write.clone(), Bytes::copy_from_slice(bytes));
             return Box::pin(async move { volume.write_back(&write.file, write.offset, pages).await });
         }

@@ -295,14 +295,15 @@ impl Volume {
     /// buffered writes. They still pass on only after the writes that were made under them.
     pub(crate) async fn flush(&self, caller: &Caller, file: FileHandle, owner: LockOwner) -> Result<()> {
         let unlocked = self.unlock_on_close(file, owner).await;
-        let handle = &self.files.get(file)?.handle;
+        let file = self.files.get(file)?;
+        let handle = &file.handle;
         announce_close(handle).await;
         let drained = tokio::select! {
             biased;
             drained = handle.drain() => drained.map_err(Failure::from),
             () = until_exit_is_stuck(caller, handle) => Err(Errno::EIO.into()),
         };
-        drained.and(unlocked)
+        drained.and(unlocked).and(self.finish_write_backs(&file).await)
     }
 }
 

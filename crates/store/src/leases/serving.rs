@@ -105,6 +105,7 @@ pub(crate) fn is_needed_for(request: &Request) -> bool {
             | WatchedLookup(_)
             | WatchedMeasure(_)
             | Renew(_)
+            | TellWatchers(_)
             | Measure(_)
             | FindFrontier(_)
             | Announce(_)

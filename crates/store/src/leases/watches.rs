@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use protocol::quorum::MemberState;
 use protocol::size::Reach;
 use protocol::store::{Answer, Lookup, Refusal};
 use protocol::watch::{Cause, Kind, Notice, OwnWrites, READER_TERM, Renew, Wanted, WatchId};
-use protocol::watch::{HolderId, SERVER_TERM};
+use protocol::watch::{HolderId, SERVER_TERM, TellWatchers, WrittenBack};
 use protocol::{At, FileEvent, FileId, Header, Sabotage, Version, sabotaged};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
@@ -271,6 +272,19 @@ impl Server {
         }
         let _ = timeout(kind.renewal_wait(), has_notice.notified()).await;
         self.watches.lock().take_notices(session)
+    }
+
+    pub(crate) async fn tell_watchers(&self, call: TellWatchers) -> Vec<Answer<MemberState>> {
+        let WrittenBack { file, range, reach, writer } = call.written;
+        let admit = |at| self.in_epoch(at, |member, _| Ok(member.admit_record().map(|()| member.word())));
+        let steps = Vec::from_iter(call.groups.into_iter().map(admit));
+        let own = Some(Version { writer, counter: u64::MAX, ..Version::default() });
+        let told =
+            self.watches
+                .lock()
+                .tell((file, Kind::ToldAfterwards), (range, Cause::Write), own, |end| reach > end);
+        self.await_watchers(told).await;
+        join_all(steps.into_iter().map(|step| self.answer(step))).await
     }
 
     /// The result must be finished before the step that stores the record. `written` is as for [`Watches::tell_of_record`].

@@ -285,6 +285,7 @@ async fn confirm_offers(context: &ShardContext, open: &mut Vec<Finding>) {
             mode,
             token: None,
             cut: None,
+            is_write_back: false,
             usual_time: Default::default(),
         };
         tracing::debug!(rare = "offer confirmed by a member", %seat, header = ?write.header);

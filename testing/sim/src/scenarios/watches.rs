@@ -118,6 +118,24 @@ pub(crate) async fn writer_dies_before_the_disks_answer(
     Ok(())
 }
 
+/// The reader's eviction takes long, as if it waited for a write-back of its own.
+pub(crate) async fn write_back_beside_a_slow_eviction(
+    cluster: &Cluster,
+    workload: &Workload,
+) -> Result<(), Failure> {
+    let scene = Scene::new(cluster, workload).await;
+    scene.touch().await;
+    *scene.page.1.lock() = SECOND * 10;
+    let write = timeout(SECOND * 5, scene.writer.write_back(0, &[1; SIZE], Some(&[0; SIZE])));
+    write.await.expect("a write-back waits for no eviction").expect("all is well");
+    scene.writer.await_mappings(0..SIZE as u64).await.expect("all is well");
+    if scene.is_stale(&[1; SIZE]) {
+        return Err(Failure::Error("a watched page is stale after another mapping was synced".into()));
+    }
+    scene.client.unlink(ROOT, b"mapped").await.expect("all is well");
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use futures::future::join;
@@ -164,6 +182,14 @@ mod tests {
     fn a_watched_page_is_evicted_by_a_write_whose_writer_dies_before_the_disks_answer() {
         for seed in 0..3 {
             let report = stage(seed, Tracing::Off, plan, writer_dies_before_the_disks_answer);
+            assert!(report.outcome.is_ok(), "{}", report.outcome.as_ref().err().unwrap());
+        }
+    }
+
+    #[test]
+    fn a_write_back_waits_for_no_eviction_but_its_sync_does() {
+        for seed in 0..3 {
+            let report = stage(seed, Tracing::Off, plan, write_back_beside_a_slow_eviction);
             assert!(report.outcome.is_ok(), "{}", report.outcome.as_ref().err().unwrap());
         }
     }

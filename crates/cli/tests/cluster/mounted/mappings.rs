@@ -562,22 +562,20 @@ for turn in range(60):
     assert!(run_on_both(script, on_both(&launch(&[]), "file")));
 }
 
+/// If they waited for each other, their sessions would lapse after 20 s, and `msync` would have failed at the deadline.
 #[test]
-#[should_panic(expected = "D91: two mounts waited for each other's page")]
-fn known_bug_d91_two_mounts_that_have_dirtied_one_page_do_not_wait_for_each_other() {
+fn two_mounts_that_have_dirtied_one_page_do_not_wait_for_each_other() {
     let script = "
-import mmap, os, sys, time
+import mmap, os, sys
 mappings = [mmap.mmap(os.open(path, os.O_RDWR), 2) for path in sys.argv[1:]]
-def seconds(byte):
+for byte in range(1, 21):
     mappings[0][0] = mappings[1][1] = byte
-    start = time.monotonic()
-    for mapping in mappings: mapping.flush()
-    return time.monotonic() - start
-sys.exit(any(seconds(byte) > 15 for byte in range(1, 11)))";
-    let cluster = launch(&[]);
+    for nth in 0, 1:
+        mappings[nth].flush()
+        assert mappings[1 - nth][nth] == byte";
+    let cluster = launch(&["--deadline", "18s"]);
     let paths = on_both(&cluster, "file");
     fs::write(&paths[0], [0, 0]).unwrap();
-    let is_prompt = run_on_both(script, paths.clone());
-    assert!(matches!(fs::read(&paths[0]).unwrap()[..], [first, second] if first == second && first > 0));
-    assert!(is_prompt, "D91: two mounts waited for each other's page");
+    assert!(run_on_both(script, paths.clone()));
+    assert_eq!(fs::read(&paths[0]).unwrap(), [20, 20]);
 }

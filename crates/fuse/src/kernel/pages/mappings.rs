@@ -35,7 +35,9 @@ use protocol::watch::WATCHER_TERM;
 use tokio::sync::{Notify, OnceCell, oneshot};
 use tokio::time::{sleep, timeout};
 
+use super::runs::Runs;
 use super::twins::{TwinFile, Twins};
+use super::write_backs::WriteBacks;
 use crate::caller::blocking_pool;
 use crate::caller::blocking_pool::JOB_TIMEOUT;
 use crate::caller::descriptors::DISPLACED;
@@ -53,9 +55,6 @@ const STAT_TIME: Duration = Duration::from_millis(800);
 
 /// How often the mount makes a `stat` of its own for one request, before it makes do with a size that is large enough.
 const TRIES: usize = 8;
-
-/// With more runs of served pages than this, a node remembers only the first page and the last.
-const RUNS_MAX: usize = 4096;
 
 /// The open nodes that have been read into the page cache.
 pub(crate) struct Mappings {
@@ -94,6 +93,7 @@ struct Pages {
     /// Set once the file's end is watched.
     follower: OnceLock<Weak<Volume>>,
     twins: Arc<tokio::sync::Mutex<Twins>>,
+    write_backs: Arc<WriteBacks>,
 }
 
 #[derive(Default)]
@@ -153,6 +153,7 @@ impl Mappings {
                 lowering,
                 follower: OnceLock::new(),
                 twins: Arc::default(),
+                write_backs: Arc::default(),
             });
             Mapped {
                 watch: Arc::new(self.watcher.watch(file_of(node), ToldAfterwards, pages.clone())),
@@ -205,6 +206,10 @@ impl Mappings {
 
     pub(super) fn twins(&self, node: INodeNo) -> Option<Arc<tokio::sync::Mutex<Twins>>> {
         Some(self.pages(node)?.twins.clone())
+    }
+
+    pub(super) fn write_backs(&self, node: INodeNo) -> Option<Arc<WriteBacks>> {
+        Some(self.pages(node)?.write_backs.clone())
     }
 
     fn pages(&self, node: INodeNo) -> Option<Arc<Pages>> {
@@ -469,12 +474,15 @@ impl Cache for Pages {
     fn evict(self: Arc<Self>, range: Range<u64>, cause: Cause) -> BoxFuture<'static, ()> {
         let follow = || Some(self.follower.get()?.upgrade()?.follow_end(self.node, 0));
         match cause {
-            Cause::Growth => return OptionFuture::from(follow()).map(drop).boxed(),
+            Cause::Growth => {
+                return self.write_backs.during(OptionFuture::from(follow()).map(drop)).map(drop).boxed();
+            }
             Cause::Lapse => drop(follow()),
             Cause::Write | Cause::Truncation => {}
         }
         let (page, date) = (rustix::param::page_size() as u64, self.state.lock().date);
         let range = range.start - range.start % page..range.end.min(MAX_FILE_SIZE).next_multiple_of(page);
+        let write_backs = self.write_backs.clone();
         let eviction = async move {
             if cause != Cause::Lapse {
                 let _ = timeout(PATIENCE, self.outlast_reads(date, &range)).await;
@@ -494,7 +502,7 @@ impl Cache for Pages {
             };
             self.invalidate(runs).await;
         };
-        tokio::spawn(eviction).map(drop).boxed()
+        write_backs.during(eviction).map(drop).boxed()
     }
 }
 
@@ -576,67 +584,5 @@ impl Pages {
             let _ = finish.send(());
         };
         std::thread::Builder::new().name("evict".into()).spawn(invalidate).ok().map(|_| finished)
-    }
-}
-
-/// A set of file offsets, as disjoint runs from start to end. It may come to hold more than was added.
-#[derive(Clone, Default)]
-pub(crate) struct Runs(BTreeMap<u64, u64>);
-
-impl Runs {
-    pub(super) fn iter(&self) -> impl Iterator<Item = Range<u64>> {
-        self.0.iter().map(|(&start, &end)| start..end)
-    }
-
-    pub(crate) fn overlaps(&self, range: &Range<u64>) -> bool {
-        self.0.range(..range.end).next_back().is_some_and(|(_, &end)| end > range.start)
-    }
-
-    pub(crate) fn add(&mut self, mut range: Range<u64>) {
-        let is_full = self.0.len() >= RUNS_MAX;
-        let reach = if is_full { 0..u64::MAX } else { range.clone() };
-        while let Some((&start, &end)) =
-            self.0.range(..=reach.end).next_back().filter(|it| *it.1 >= reach.start)
-        {
-            self.0.remove(&start);
-            range = range.start.min(start)..range.end.max(end);
-        }
-        self.0.insert(range.start, range.end);
-    }
-
-    /// Removes a range, and returns what it had of that.
-    pub(crate) fn take(&mut self, range: &Range<u64>) -> Self {
-        let mut taken = Self::default();
-        while !range.is_empty()
-            && let Some((&start, &end)) =
-                self.0.range(..range.end).next_back().filter(|it| *it.1 > range.start)
-        {
-            self.0.remove(&start);
-            let rests = [(start, range.start), (range.end, end)];
-            self.0.extend(rests.into_iter().filter(|(start, end)| start < end));
-            taken.0.insert(start.max(range.start), end.min(range.end));
-        }
-        taken
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn runs_join_when_they_touch_and_split_when_a_part_is_taken() {
-        let mut runs = Runs::default();
-        [0..10, 20..30, 10..15, 40..50].into_iter().for_each(|run| runs.add(run));
-        assert_eq!(Vec::from_iter(runs.take(&(5..25)).iter()), [5..15, 20..25]);
-        assert_eq!(Vec::from_iter(runs.iter()), [0..5, 25..30, 40..50]);
-        assert_eq!([5..25, 29..31].map(|range| runs.overlaps(&range)), [false, true]);
-    }
-
-    #[test]
-    fn too_many_runs_become_one_that_covers_them_all() {
-        let mut runs = Runs::default();
-        (0..=RUNS_MAX as u64).for_each(|nth| runs.add(2 * nth..2 * nth + 1));
-        assert_eq!(Vec::from_iter(runs.0), [(0, 2 * RUNS_MAX as u64 + 1)]);
     }
 }

@@ -4,6 +4,8 @@ pub(crate) mod exemptions;
 pub(crate) mod fanotify;
 pub(crate) mod mappings;
 pub(crate) mod read_gate;
+pub(crate) mod runs;
 pub(crate) mod splices;
 pub(crate) mod truncates;
 pub(crate) mod twins;
+mod write_backs;

@@ -18,7 +18,7 @@ use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
 use rustix::fs::FallocateFlags;
 
-use super::mappings::Runs;
+use super::runs::Runs;
 use crate::ops::open::OpenFile;
 use crate::volume::{Result, Volume};
 
@@ -68,10 +68,10 @@ impl Volume {
         self.with_twins(node, move |twins, home| twins.set(home, offset, &pages)).await
     }
 
-    pub(crate) async fn write_back(&self, file: &OpenFile, offset: u64, pages: Bytes) -> Result<()> {
+    pub(super) async fn write_differences(&self, file: &OpenFile, offset: u64, pages: Bytes) -> Result<()> {
         let asked = pages.clone();
         let twin = self.with_twins(file.node(), move |twins, _| twins.of(offset, &asked)).await?;
-        file.handle.write_back(offset, &pages, &twin).await?;
+        file.handle.write_back(offset, &pages, Some(&twin)).await?;
         self.with_twins(file.node(), move |twins, home| twins.set(home, offset, &pages)).await
     }
 

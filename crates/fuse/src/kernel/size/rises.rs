@@ -11,7 +11,7 @@ use fuser::INodeNo;
 use parking_lot::Mutex;
 
 use crate::caller::last_request::Thread;
-use crate::kernel::pages::mappings::Runs;
+use crate::kernel::pages::runs::Runs;
 
 /// With more threads than this, a node forgets what they were told.
 const THREADS_MAX: usize = 4096;

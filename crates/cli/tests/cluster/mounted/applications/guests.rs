@@ -137,6 +137,7 @@ impl Guest {
             mode,
             token: Some(Default::default()),
             cut: None,
+            is_write_back: false,
             usual_time: Default::default(),
         };
         self.call(seat, write, header.stripe.encode(&[0; 100]).swap_remove(seat.index())).await
@@ -312,6 +313,7 @@ async fn no_record_of_a_guest_stops_the_writes_of_the_preload_library() {
             mode,
             token: None,
             cut: None,
+            is_write_back: false,
             usual_time: Default::default(),
         };
         servers.ask(&guest.group, seat, write, fragment).await.unwrap();
@@ -381,6 +383,7 @@ async fn a_guest_cannot_disturb_a_group() {
                 mode: WriteMode::Unconditional,
                 token: Some(Default::default()),
                 cut: None,
+                is_write_back: false,
                 usual_time: Default::default(),
             })
             .await,

@@ -154,6 +154,7 @@ impl User {
             mode: WriteMode::Unconditional,
             token: Some(Default::default()),
             cut: None,
+            is_write_back: false,
             usual_time: Default::default(),
         };
         let fragment = header.stripe.encode(&vec![byte; header.range().len()]).swap_remove(seat.index());
