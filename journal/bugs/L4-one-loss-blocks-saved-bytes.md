@@ -56,7 +56,7 @@ To mend that, reading and reclaiming would both have to wait for a second kind o
 
 ## Test
 
-`sim/src/scenarios/overwrites.rs` has (1), beside a restart, a drain and a power cut, at 1+2 to 8+2, `a_record_that_a_fence_has_passed_by_is_dropped_beside_a_loss`, and `known_bug_l4_…` for what is left. In the model, `staged-*` and `cleared-*`.
+`sim/src/scenarios/overwrites.rs` has (1), beside a restart, a drain and a power cut, at 1+2 to 8+2, `a_record_that_a_fence_has_passed_by_is_dropped_beside_a_loss`, and `known_bug_l4_…` for what is left. That also checks that `status` names the lost server, and that its command ends the wait. In the model, `staged-*` and `cleared-*`.
 In `sim/src/scenarios/doubts.rs`: `a_fallocate_in_doubt_is_filled_in_with_no_operator`, `a_write_in_doubt_holds_up_no_other_file_of_its_dead_writer`,
 `a_member_that_no_spare_can_replace_is_awaited_and_its_removal_ends_the_doubt`.
 Each of the four parts was taken out by itself, and its tests then failed. So did a test when a fence freed no staged fragment, and when leftovers were freed early.

@@ -34,14 +34,14 @@ Passing over only formers that the group lists as forced would not end the wait 
 
 ## What is left
 
-A compactor can still miss its record, through a lost connection or a full disk, and a failed write that is filled in raises the floor too. `status` names neither the former nor the file.
+A compactor can still miss its record, through a lost connection or a full disk, and a failed write that is filled in raises the floor too. `status` names the former and the file's inode number. It advises rewriting or deleting the file, and not force, which does not help.
 
 To end the wait unaided, each successor would have to tell the settler that it has read its formers' books for good, and found no mark. That changes the record protocol. L54's first version, which went by whether a successor was waiting,
 failed in the model. A mistake there could lose data, while this wait loses none, so it was not tried again.
 
 ## Test
 
-In `sim/src/scenarios/compactions.rs`: `a_successor_compacts_only_once_it_takes_records` and `overwriting_the_bytes_ends_the_wait_…`. `known_bug_w2_…` shows what is left.
+In `sim/src/scenarios/compactions.rs`: `a_successor_compacts_only_once_it_takes_records` and `overwriting_the_bytes_ends_the_wait_…`. `status_names_the_file_whose_compaction_holds_a_former_…` checks the advice. `known_bug_w2_…` shows what is left.
 `a_removed_former_that_returns_with_the_mark_…` fails with the attempt that was undone.
 
 ## Cost

@@ -1,6 +1,6 @@
 # W3. `status` does not say that a fence waits for silent formers
 
-Status: open. No data is lost, and no answer of a file call is wrong.
+Status: fixed. No data is lost, and no answer of a file call is wrong.
 
 ## How it showed
 
@@ -14,10 +14,10 @@ In two of three seeds, `status` showed no server as awaited, and only said that 
 The service counts a forced seat toward the fence whether or not the formers of that seat are up. So it gives every lost seat a successor, though the fence cannot lift, and the group then has no silent member.
 `awaited` names the formers that a group needs for a witness set or to decide a record, but not those that it needs to lift a fence.
 
-## What is left
+## Fix
 
-`awaited_formers` could also name the silent formers of fenced members. That has not been tried. It needs care, because `status` then advises force, which can lose writes.
+`formers_behind_a_fence` in `meta/src/cluster/reconciler.rs` names the silent formers of fenced members. `status` then advises force, which can lose writes, so it does so only if the fence cannot lift without those seats, and can with them.
 
 ## Test
 
-`known_bug_w3_…` in `sim/src/scenarios/removals.rs`. Before it fails, it checks that writes wait, and that forcing the former out ends the wait.
+`status_says_that_a_fence_waits_for_silent_formers` in `sim/src/scenarios/removals.rs`. It also checks that writes wait, and that forcing the former out ends the wait.

@@ -39,7 +39,8 @@ crate::calls! {
         Decide => (),
         Follow => Page,
         Poll => Polled,
-        Rebuild => (),
+        RebuildRun => Vec<bool>,
+        FetchRun => Vec<bool>,
         Settle => (),
         Fill => (),
         Discard => (),
@@ -389,6 +390,13 @@ pub struct Fetch {
     pub priority: Priority,
 }
 
+impl Fetch {
+    /// The length of the blocks. The header must have been checked.
+    pub fn bytes(&self) -> usize {
+        self.header.stripe.sealed_range(self.seat, self.blocks.clone()).len()
+    }
+}
+
 /// Asks a server that has left a seat for its fragment of a record, which comes as the bulk. The answer is whether it
 /// has marked the record, so that no successor has the fragment and lacks the mark.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -728,8 +736,47 @@ pub enum Vote {
     },
 }
 
-/// Asks a healthy peer to decode a fragment, which comes as the bulk. The k sources then cross the peer's
-/// link, and only one fragment crosses the link of the member that is behind.
+/// The most items in a [`RebuildRun`] or a [`FetchRun`].
+pub const MAX_RUN: usize = 64;
+/// The most blocks that their fragments may have in all, unless there is only one.
+pub const MAX_RUN_BLOCKS: usize = 128;
+
+/// Several [`Fetch`]es of one group, seat and priority. The answer says which are sound, and those come as the bulk, in order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchRun(pub Vec<Fetch>);
+
+/// Asks a healthy peer to decode fragments that are [alike](Rebuild::is_like). The k sources then cross the peer's link, and only
+/// one fragment crosses the link of the member that is behind. The answer says which come as the bulk, in order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RebuildRun(pub Vec<Rebuild>);
+
+/// Takes a run's bulk apart, given the length that each item would have. The parts are not verified.
+pub fn split_run(
+    lengths: impl Iterator<Item = usize>,
+    (sent, mut bulk): (Vec<bool>, bytes::Bytes),
+) -> impl Iterator<Item = Option<bytes::Bytes>> {
+    lengths.zip(sent).map(move |(length, is_sent)| is_sent.then(|| bulk.split_to(length.min(bulk.len()))))
+}
+
+impl Rebuild {
+    /// Whether the same members can supply both.
+    pub fn is_like(&self, other: &Self) -> bool {
+        let kind = |it: &Self| (it.group, it.seat, it.passed_over, it.priority, it.header.stripe.code);
+        kind(self) == kind(other)
+    }
+
+    /// How many blocks the fragment has. Decoding it takes as many from each source.
+    pub fn blocks(&self) -> usize {
+        self.header.stripe.all_blocks(self.seat).len()
+    }
+
+    /// The fragment's length.
+    pub fn bytes(&self) -> usize {
+        self.header.stripe.sealed_len(self.seat)
+    }
+}
+
+/// A fragment to decode.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rebuild {
     /// The record's group.

@@ -8,9 +8,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use engine::Blob;
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use protocol::store::{Answer, Refusal};
-use protocol::{Header, Sabotage, Seat, Sighting, sabotaged};
+use protocol::{Header, Sabotage, Seat, sabotaged};
 
 use crate::qos::shares::Share;
 use crate::server::{Server, refusal};
@@ -33,9 +33,9 @@ struct Run {
     parts: Vec<(usize, usize)>,
 }
 
-fn runs_of(wanted: &[Blocks], records: &[Sighting], seat: Seat) -> Vec<Run> {
+fn runs_of(wanted: &[Blocks], headers: &[&Header], seat: Seat) -> Vec<Run> {
     let place =
-        |it: &Blocks| it.fragment.part(records[it.index].header.stripe.sealed_range(seat, it.blocks.clone()));
+        |it: &Blocks| it.fragment.part(headers[it.index].stripe.sealed_range(seat, it.blocks.clone()));
     let mut places = Vec::from_iter(wanted.iter().map(place).zip(0..));
     places.sort_unstable();
     let mut runs = Vec::<Run>::new();
@@ -64,28 +64,40 @@ enum ReadError {
 }
 
 impl Server {
-    /// Blocks of this server's fragment of a record, whether it is a member of the group or a former.
-    pub(crate) async fn read_fragment(
+    /// These blocks of records that this server holds. `None` where it lacks them, or they are not sound.
+    pub(crate) async fn read_held(
         &self,
         shard_id: ShardId,
-        header: &Header,
-        blocks: Range<u32>,
-    ) -> Option<Bytes> {
-        let fragment = shard::entry(&self.engine.lock(), shard_id, header).map_err(refusal).ok()??.fragment?;
-        self.read_blocks(shard_id, header, fragment, blocks).await
+        items: &[(&Header, Range<u32>)],
+    ) -> Answer<Vec<Option<Bytes>>> {
+        let mut wanted = Vec::new();
+        for (index, (header, blocks)) in items.iter().cloned().enumerate() {
+            if let Some(fragment) = shard::entry(&self.engine.lock(), shard_id, header)
+                .map_err(refusal)?
+                .and_then(|it| it.fragment)
+            {
+                let bytes = header.stripe.sealed_range(shard_id.seat, blocks.clone()).len();
+                wanted.push(Blocks { index, fragment, blocks, bytes });
+            }
+        }
+        let (headers, mut held) =
+            (Vec::from_iter(items.iter().map(|(header, _)| *header)), vec![None; items.len()]);
+        let sound = self.read_wanted(None, shard_id, &headers, &wanted).await;
+        wanted.iter().zip(sound).for_each(|(it, sealed)| held[it.index] = sealed);
+        Ok(held)
     }
 
     /// What a lookup sends, in the order of `wanted`, with as few disk reads as may be. `None` for blocks that are not sound.
     pub(crate) async fn read_wanted(
         &self,
-        share: &Share,
+        share: Option<&Share>,
         shard_id: ShardId,
-        records: &[Sighting],
+        headers: &[&Header],
         wanted: &[Blocks],
     ) -> Vec<Option<Bytes>> {
-        let header = |blocks: &Blocks| &records[blocks.index].header;
+        let header = |blocks: &Blocks| headers[blocks.index];
         let mut sound = vec![None; wanted.len()];
-        for runs in runs_of(wanted, records, shard_id.seat).chunks(READS_PER_LOOKUP) {
+        for runs in runs_of(wanted, headers, shard_id.seat).chunks(READS_PER_LOOKUP) {
             let reads = join_all(runs.iter().map(|run| self.read_run(share, run.span))).await;
             for (run, read) in runs.iter().zip(reads) {
                 let is_sparse = run.parts.iter().map(|&(nth, _)| wanted[nth].bytes).sum::<usize>()
@@ -115,8 +127,9 @@ impl Server {
     }
 
     /// After a failure each fragment is read by itself, which finds and reports the one at fault.
-    async fn read_run(&self, share: &Share, span: Blob) -> Option<Bytes> {
-        let _turns = (share.await_disk(span.len().max(READ_COST_MIN)).await, self.disk_reads.acquire().await);
+    async fn read_run(&self, share: Option<&Share>, span: Blob) -> Option<Bytes> {
+        let turn = OptionFuture::from(share.map(|share| share.await_disk(span.len().max(READ_COST_MIN))));
+        let _turns = (turn.await, self.disk_reads.acquire().await);
         let read = self.engine.read_blob(span, 0..span.len()).await;
         read.inspect_err(|error| tracing::debug!(%error, "cannot read a run of fragments")).ok()
     }

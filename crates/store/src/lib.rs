@@ -13,6 +13,7 @@
 mod appends;
 mod arrivals;
 mod commit_queue;
+mod decoding;
 mod fragments;
 mod guests;
 mod intents;

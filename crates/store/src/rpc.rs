@@ -273,7 +273,10 @@ impl Server {
             Request::CheckSettled(call) => async move { reply(Ok(self.check_settled(call).await)) }.boxed(),
             Request::ListMarks(call) => async move { reply(Ok(self.list_marks(call).await)) }.boxed(),
             Request::StoreMarks(call) => async move { reply(Ok(self.store_marks(call).await)) }.boxed(),
-            Request::Rebuild(call) => {
+            Request::FetchRun(call) => {
+                async move { reply_with_bulk(self.fetch_run(&caller, call).await) }.boxed()
+            }
+            Request::RebuildRun(call) => {
                 async move { reply_with_bulk(self.rebuild(&caller, call).await) }.boxed()
             }
             Request::Settle(call) => async move { reply(self.settle(call).await) }.boxed(),
@@ -363,7 +366,8 @@ impl Server {
             .await;
         let room = caller.reserve(bytes + wanted.len() * PART_OVERHEAD).await;
 
-        let sound = self.read_wanted(share, shard_id, &found.records, &wanted).await;
+        let headers = Vec::from_iter(found.records.iter().map(|it| &it.header));
+        let sound = self.read_wanted(Some(share), shard_id, &headers, &wanted).await;
         let parts = wanted
             .into_iter()
             .zip(sound)

@@ -7,6 +7,7 @@ use engine::{Engine, Lsn, Prefetch};
 use host::Host;
 use parking_lot::Mutex;
 use protocol::cluster::Traffic;
+use protocol::quorum::MemberState;
 use protocol::store::{Answer, Priority, Refusal};
 use protocol::{At, Boot, FileId, GroupId, Header, Sabotage, sabotaged};
 use tokio::sync::{Notify, Semaphore, watch};
@@ -195,6 +196,11 @@ impl Server {
             self.progress.lock().advance(&mut tables, self.engine.on_disk());
         }
         member.wake(&effects);
+        if let Some(user) =
+            effects.wanted.filter(|_| member.standing == MemberState::CaughtUp && !member.has_formers())
+        {
+            self.pace.note_skipped(user);
+        }
         if let Some(arrival) = effects.arrival {
             self.arrivals.lock().note(arrival, member.standing, tables.lsn(), self.engine.on_disk());
         }

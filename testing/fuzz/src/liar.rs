@@ -105,6 +105,7 @@ fn answer<C: Call<Reply: std::fmt::Debug>>(tape: &mut Tape, _: &C) -> Option<Mes
 fn as_store(tape: &mut Tape, request: store::Request) -> Option<Message> {
     use store::Request::*;
     let with_bulk = |bulk| Message { bulk, ..Message::new(wire::encode(&Answer::Ok(()))) };
+    let as_run = |bulk: Vec<_>| Message { head: wire::encode(&Answer::Ok(vec![true; bulk.len()])), bulk };
     match request {
         Write(call) => answer(tape, &call),
         Measure(call) => answer(tape, &call),
@@ -125,7 +126,12 @@ fn as_store(tape: &mut Tape, request: store::Request) -> Option<Message> {
             let bulk = vec![blocks(&call.header, call.seat, 0..u32::MAX)?];
             Some(Message { bulk, head: wire::encode(&Answer::Ok(tape.below(2) == 0)) })
         }
-        Rebuild(call) => Some(with_bulk(vec![blocks(&call.header, call.seat, 0..u32::MAX)?])),
+        RebuildRun(call) => {
+            Some(as_run(call.0.iter().filter_map(|it| blocks(&it.header, it.seat, 0..u32::MAX)).collect()))
+        }
+        FetchRun(call) => {
+            Some(as_run(call.0.into_iter().filter_map(|it| blocks(&it.header, it.seat, it.blocks)).collect()))
+        }
         Lookup(_) => {
             let (found, seat) = (tape.forge::<Found>().inspect(show)?, Seat(tape.below(4) as u8));
             let sent = found.sent.iter().cloned();

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use protocol::store::{Fetch, Priority, Rebuild};
+use protocol::store::{Fetch, FetchRun, Priority, Rebuild, split_run};
 use protocol::{GroupId, Header, Seat, Seats, overlap};
 use tokio::time::{Instant, timeout};
 
@@ -237,23 +237,92 @@ impl Servers {
         keepers.len() >= k
     }
 
-    /// The whole fragment of a member that lacks it: copied from a former member, or decoded. `own` is the
-    /// caller's own fragment, verified, if it has one. `None` if too few servers can supply theirs now.
-    pub async fn rebuild(&self, wanted: &Rebuild, own: Option<(Seat, Bytes)>) -> Option<Bytes> {
-        let Rebuild { group, ref header, seat, passed_over, priority } = *wanted;
-        let roster = self.roster(group).ok()?;
-        let own = own.map(|(seat, sealed)| Blocks { seat, blocks: header.stripe.all_blocks(seat), sealed });
-        let lacking = passed_over.iter().chain([seat]).collect();
-        let gathering = Gathering {
-            servers: self,
-            roster: &roster,
-            header,
-            at_hand: own.as_slice(),
-            heard: Seats::default(),
-            lacking,
-            patience: u32::MAX,
-            priority,
+    /// Whole fragments of a member that lacks them, which are [alike](Rebuild::is_like): decoded, or copied from a former member.
+    /// `own` has the caller's own fragment of each, verified, where it has one. `None` where too few servers can supply theirs now.
+    pub async fn rebuild(&self, run: &[Rebuild], own: Vec<Option<(Seat, Bytes)>>) -> Vec<Option<Bytes>> {
+        let Some(Ok(roster)) = run.first().map(|first| self.roster(first.group)) else {
+            return vec![None; run.len()];
         };
-        Some(gathering.blocks(seat, header.stripe.all_blocks(seat)).await?.sealed)
+        let whole = |(seat, sealed)| Blocks { seat, blocks: 0..u32::MAX, sealed };
+        let mut at_hand = Vec::from_iter(own.into_iter().map(|own| Vec::from_iter(own.map(whole))));
+        if run.len() > 1 {
+            self.fetch_sources(&roster, run, &mut at_hand).await;
+        }
+        let mut decodes = Vec::new();
+        for (wanted, at_hand) in run.iter().zip(&at_hand) {
+            let (gathering, blocks) =
+                (self.gathering(&roster, wanted, at_hand), wanted.header.stripe.all_blocks(wanted.seat));
+            decodes.push(async move { Some(gathering.blocks(wanted.seat, blocks).await?.sealed) });
+        }
+        join_all(decodes).await
+    }
+
+    /// Asks k members for all their blocks of a run, in one message each. What that leaves missing is fetched record by record.
+    async fn fetch_sources(&self, roster: &GroupConns, run: &[Rebuild], at_hand: &mut [Vec<Blocks>]) {
+        let (code, began) = (run[0].header.stripe.code, Instant::now());
+        let mut chosen: Seats = at_hand[0].iter().map(|own| own.seat).collect();
+        let mut calls = FuturesUnordered::new();
+        for (seat, peer) in self.gathering(roster, &run[0], &[]).sources(run[0].seat) {
+            if chosen.len() == code.k() || chosen.contains(seat) || seat == run[0].seat {
+                continue;
+            }
+            chosen.insert(seat);
+            let fetch = |it: &Rebuild| Fetch {
+                group: it.group,
+                header: it.header.clone(),
+                seat,
+                blocks: it.header.stripe.all_blocks(it.seat),
+                priority: it.priority,
+            };
+            let (places, fetches): (Vec<_>, Vec<_>) =
+                run.iter().map(fetch).enumerate().filter(|(_, it)| it.bytes() > 0).unzip();
+            let lengths = Vec::from_iter(fetches.iter().map(Fetch::bytes));
+            if !fetches.is_empty() {
+                calls.push(
+                    peer.gauged(FetchRun(fetches), Bytes::new())
+                        .map(move |reply| (seat, places, lengths, reply))
+                        .boxed(),
+                );
+            }
+        }
+        // Others can stand in for the last few.
+        let patience = |left| {
+            if left < code.m() { self.hedge().max(began.elapsed()) } else { self.hedge() * LAST_WAITS * 4 }
+        };
+        while let Ok(Some((seat, places, lengths, reply))) =
+            timeout(patience(calls.len()), calls.next()).await
+        {
+            for (nth, sealed) in
+                places.into_iter().zip(split_run(lengths.into_iter(), reply.unwrap_or_default()))
+            {
+                let (stripe, wanted) = (&run[nth].header.stripe, run[nth].seat);
+                let sound =
+                    sealed.filter(|sealed| stripe.verify(seat, stripe.all_blocks(wanted), sealed).is_ok());
+                at_hand[nth].extend(sound.map(|sealed| Blocks {
+                    seat,
+                    blocks: stripe.all_blocks(wanted),
+                    sealed,
+                }));
+            }
+        }
+        self.abandon(calls);
+    }
+
+    fn gathering<'a>(
+        &'a self,
+        roster: &'a GroupConns,
+        wanted: &'a Rebuild,
+        at_hand: &'a [Blocks],
+    ) -> Gathering<'a> {
+        Gathering {
+            servers: self,
+            roster,
+            header: &wanted.header,
+            at_hand,
+            heard: Seats::default(),
+            lacking: wanted.passed_over.iter().chain([wanted.seat]).collect(),
+            patience: u32::MAX,
+            priority: wanted.priority,
+        }
     }
 }

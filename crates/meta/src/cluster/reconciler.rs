@@ -395,6 +395,7 @@ fn unbar(survey: &ClusterSnapshot, group: &Group, lost: Seat) -> Option<GroupCha
 pub fn awaited(survey: &ClusterSnapshot) -> BTreeSet<ServerId> {
     let groups = &survey.roster.groups;
     let mut awaited: BTreeSet<_> = groups.iter().flat_map(|group| awaited_formers(survey, group)).collect();
+    awaited.extend(groups.iter().flat_map(|group| formers_behind_a_fence(survey, group)));
 
     for (index, seat) in Reconciler::default().replacements(survey).unfilled {
         let (group, member) = (&groups[index], groups[index].member(seat));
@@ -438,6 +439,25 @@ fn awaited_formers(survey: &ClusterSnapshot, group: &Group) -> Vec<ServerId> {
     });
     let formers = waiting.flat_map(|(seat, _)| &group.member(seat).formers);
     formers.filter(|former| !former.is_lost()).map(|former| former.server).collect()
+}
+
+/// The silent formers that could still serve an earlier epoch, if so many could that their successors stay fenced.
+fn formers_behind_a_fence(survey: &ClusterSnapshot, group: &Group) -> Vec<ServerId> {
+    let is_silent = |server| survey.is_overdue(server, Duration::ZERO);
+    let (mut have_left, mut blockers) = (group.forced_vacancies().len(), Vec::new());
+    for seat in
+        group.code.seats().filter(|&seat| !group.member(seat).forced && !is_silent(group.member(seat).server))
+    {
+        let is_fenced = survey.report(group, seat).is_some_and(|report| report.fenced);
+        let formers =
+            group.member(seat).formers.iter().filter(|it| is_fenced && !it.is_lost() && is_silent(it.server));
+        match Vec::from_iter(formers.map(|former| former.server)) {
+            formers if formers.is_empty() => have_left += 1,
+            formers => blockers.push(formers),
+        }
+    }
+    let are_needed = (have_left + 1..=have_left + blockers.len()).contains(&fence_quorum(group.code));
+    if are_needed { blockers.concat() } else { Vec::new() }
 }
 
 fn others_ready(survey: &ClusterSnapshot, group: &Group, seat: Seat) -> bool {

@@ -5,6 +5,7 @@
 //! never let up it gets a fair share, so that it finishes, or what they leave of their peak rate if that is
 //! more. Within that share, rescues go first.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -25,9 +26,14 @@ const REQUEST_BYTES_MIN: usize = 8 << 10;
 const ONSET: f64 = 2.0;
 /// A load that lasts longer than this is no burst.
 const BURST: Duration = Duration::from_secs(45);
+/// But it may be a checkpoint for this long, which is a quarter of the time from one to the next.
+const LONG_CHECKPOINT: Duration = Duration::from_secs(300);
+/// A server that has missed no write for this long is keeping up again.
+const SKIP_MEMORY: Duration = Duration::from_secs(10);
 /// A quiet spell shorter than this does not end a load. One that stutters would otherwise be a burst for ever.
 const LULL: Duration = Duration::from_secs(3);
 const IN_A_BURST: Allowance = Allowance { share: 1.0 / 48.0, floor: MIB / 2.0 };
+const IN_A_LONG_CHECKPOINT: Allowance = Allowance { floor: UNDER_STEADY_LOAD.floor, ..IN_A_BURST };
 const UNDER_STEADY_LOAD: Allowance = Allowance { share: 1.0 / 3.0, floor: 8.0 * MIB };
 /// Of the peak rate, clients keep this many times their present rate, and half of the rest is spare.
 const HEADROOM: f64 = 4.0;
@@ -76,6 +82,8 @@ struct Load {
     bytes: f64,
     /// The bytes that they may yet move before freeing goes ahead, once it has asked to wait.
     reprieve: Option<f64>,
+    /// When this server last missed a write of each user.
+    skipped: BTreeMap<u32, Instant>,
 }
 
 impl Pace {
@@ -120,6 +128,21 @@ impl Pace {
         self.meter.lock().reprieve(Instant::now(), held)
     }
 
+    /// Notes that this server has missed a fragment of a user's write, though it was up.
+    pub(crate) fn note_skipped(&self, user: u32) {
+        if let Some(load) = &mut self.meter.lock().load {
+            load.skipped.insert(user, Instant::now());
+        }
+    }
+
+    /// Whether a user's writes are going around this server, in a load that may yet be a checkpoint.
+    pub(crate) fn is_skipped_by(&self, user: u32) -> bool {
+        let mut meter = self.meter.lock();
+        meter.note(Instant::now(), 0.0);
+        let load = meter.load.as_ref().filter(|load| load.began.elapsed() < LONG_CHECKPOINT);
+        load.and_then(|load| load.skipped.get(&user)).is_some_and(|at| at.elapsed() < SKIP_MEMORY)
+    }
+
     /// Yields to clients, but stands in neither line.
     pub(crate) async fn await_allowance(&self, bytes: usize) {
         loop {
@@ -143,7 +166,12 @@ impl Meter {
         }
         self.rate += bytes / MEMORY;
         if self.rate >= ONSET * self.quiet_rate() {
-            self.load.get_or_insert(Load { began: now, bytes: 0.0, reprieve: None });
+            self.load.get_or_insert(Load {
+                began: now,
+                bytes: 0.0,
+                reprieve: None,
+                skipped: BTreeMap::new(),
+            });
         }
         if let Some(load) = &mut self.load {
             load.bytes += bytes;
@@ -187,9 +215,11 @@ impl Meter {
         if self.paid > now + LEAD {
             return Some(self.paid - now);
         }
+        let is_endless = self.load.as_ref().is_none_or(|load| now - load.began >= LONG_CHECKPOINT);
+        let steady = if is_endless { UNDER_STEADY_LOAD } else { IN_A_LONG_CHECKPOINT };
         let allowed = match self.rest_of_burst(now) {
             Some(_) => IN_A_BURST.beside(self.rate),
-            None => UNDER_STEADY_LOAD.beside(self.rate).max((self.peak - HEADROOM * self.rate) / 2.0),
+            None => steady.beside(self.rate).max((self.peak - HEADROOM * self.rate) / 2.0),
         };
         self.paid = self.paid.max(now) + Duration::from_secs_f64(bytes / allowed);
         None
@@ -229,7 +259,25 @@ mod tests {
     fn background_traffic_yields_to_a_burst_but_not_for_ever() {
         assert_eq!(admitted(|_| 0.1, 5), 1250.0, "all that was offered");
         assert!((19.0..22.0).contains(&admitted(|_| 96.0, 5)));
-        assert!((310.0..330.0).contains(&admitted(|_| 96.0, 100)));
+        assert!((78.0..82.0).contains(&admitted(|_| 96.0, 100)));
+        assert!((310.0..330.0).contains(&admitted(|_| 96.0, 310)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_counts_as_skipped_only_by_that_user_and_for_the_length_of_a_checkpoint() {
+        let pace = Pace::new();
+        let is_skipped_after = async |seconds: u32, misses: bool| {
+            for _ in 0..seconds {
+                pace.count_client(50 << 20);
+                misses.then(|| pace.note_skipped(7));
+                sleep(Duration::from_secs(1)).await;
+            }
+            pace.is_skipped_by(7)
+        };
+        assert!(is_skipped_after(100, true).await && !pace.is_skipped_by(8));
+        assert!(!is_skipped_after(11, false).await, "it keeps up again");
+        assert!(is_skipped_after(180, true).await);
+        assert!(!is_skipped_after(20, true).await, "the load is no checkpoint");
     }
 
     #[test]

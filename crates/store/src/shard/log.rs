@@ -4,7 +4,7 @@
 //! longer than the shard, and whoever reads it to the end knows all that the shard does.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Bound, RangeBounds, RangeInclusive};
 
 use engine::Tables;
 use layout::MAX_SEATS;
@@ -176,11 +176,22 @@ impl Shard<'_, '_> {
         count(self.tables, RecordKey::of_files(self.shard_id, 0..=u64::MAX), usize::MAX)
     }
 
-    /// A page of one queue's marked records whose fragments are missing, after one of them.
-    pub(crate) fn wanted(&self, queue: HealQueue, after: Option<&Header>) -> Result<Vec<Entry>> {
-        let ((start, end), in_queue) = (self.keys_after(after), |key| (self.shard_id, queue, key));
-        let rows = self.tables.range(WANTED, (start.map(in_queue), end.map(in_queue)));
-        self.page_of(rows.map(|row| row.map(|((.., key), ())| key)))
+    /// Some of a queue's marked records in these files whose fragments are missing, after one of them.
+    pub(crate) fn wanted(
+        &self,
+        queue: HealQueue,
+        files: RangeInclusive<u64>,
+        after: Option<&Header>,
+        most: usize,
+    ) -> Result<Vec<Header>> {
+        let (all, in_queue) = (RecordKey::of_files(self.shard_id, files), |key| (self.shard_id, queue, key));
+        let start =
+            after.map_or(Bound::Included(all.start), |it| Bound::Excluded(RecordKey::of(self.shard_id, it)));
+        let rows =
+            self.tables.range(WANTED, (start.map(in_queue), Bound::Excluded(in_queue(all.end)))).take(most);
+        let entries =
+            rows.filter_map(|row| row.and_then(|((.., key), ())| self.tables.get(RECORDS, &key)).transpose());
+        entries.map(|entry| Ok(entry?.header)).collect()
     }
 
     /// The queues that are not empty.

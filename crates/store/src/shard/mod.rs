@@ -79,7 +79,8 @@ pub(crate) struct Shard<'a, 'v> {
 /// The work that a step has made for others.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Effects {
-    pub(crate) wanted: bool,
+    /// The user of the last record whose fragment has come to be wanted.
+    pub(crate) wanted: Option<u32>,
     pub(crate) unmarked: bool,
     pub(crate) staged: bool,
     pub(crate) untidy: bool,

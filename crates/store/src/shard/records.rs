@@ -561,7 +561,7 @@ impl Shard<'_, '_> {
         self.tables.put(LEDGERS, &self.shard_id, &ledger);
         if wanted {
             self.tables.put(WANTED, &(self.shard_id, queue, key), &());
-            self.effects.wanted = true;
+            self.effects.wanted = Some(header.user);
         } else {
             self.tables.delete(WANTED, &(self.shard_id, queue, key));
         }

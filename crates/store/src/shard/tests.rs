@@ -64,6 +64,27 @@ fn a_mark_that_outlives_its_file_brings_back_no_record() {
 }
 
 #[test]
+fn the_newest_files_are_healed_first_however_many_there_are() {
+    // More files than are sorted at once, in an order of age that is not that of their ids.
+    const FILES: u64 = 40_009;
+    with_shard(|shard| {
+        let mut wanted = Vec::new();
+        for (file, records) in (0..FILES).map(|file| (file, if file == 1 { 1500 } else { 1 })) {
+            let (file, time) = (FileId(file), protocol::Timestamp(file * 7919 % FILES));
+            wanted.extend((0..records).map(|nth| Header { file, time, ..header(0, nth..nth + 1) }));
+        }
+        wanted.iter().for_each(|header| shard.mark(header, Seats::default()).unwrap());
+        let (mut turns, mut order) = (super::HealTurns::default(), Vec::new());
+        while let Some(page) = turns.next_page(shard, true, |_| false).unwrap() {
+            order.extend(page);
+        }
+        wanted.sort_by_key(|header| std::cmp::Reverse(header.time));
+        assert!(order == wanted);
+        assert_eq!(super::HealTurns::default().next_page(shard, true, |user| user == 0).unwrap(), None);
+    });
+}
+
+#[test]
 fn a_fill_under_a_floor_turns_away_the_compaction() {
     with_shard(|shard| {
         let (failed, compaction) = rivals();
@@ -394,8 +415,8 @@ fn one_users_backlog_of_missing_fragments_does_not_come_before_all_of_anothers()
             shard.mark(&header, Seats::default()).unwrap();
         }
         let mut turns = super::HealTurns::default();
-        let served =
-            std::iter::from_fn(|| turns.next_page(shard).unwrap()).map(|page| (page[0].user, page.len()));
+        let served = std::iter::from_fn(|| turns.next_page(shard, true, |_| false).unwrap())
+            .map(|page| (page[0].user, page.len()));
         assert_eq!(Vec::from_iter(served), [(2, 1024), (1, 1024)].repeat(pages as usize));
     });
 }

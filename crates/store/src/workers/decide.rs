@@ -106,6 +106,13 @@ impl Finding {
             && !may_hide_a_write(&self.header, self.floor)
     }
 
+    /// Whether it is a compaction that would be dropped if no seat had a former.
+    fn waits_for_formers_to_go(&self, heard: Seats) -> bool {
+        self.verdict == Some(Verdict::Undecided)
+            && may_hide_a_write(&self.header, self.floor)
+            && heard.len() == self.header.stripe.code.n()
+    }
+
     /// Whether every member has answered, and only a former's word could decide the record.
     fn needs_a_former(&self, heard: Seats) -> bool {
         let code = self.header.stripe.code;
@@ -201,9 +208,11 @@ pub(super) async fn run(context: ShardContext) {
         let old = || open.iter().filter(|finding| finding.header.epoch < context.group.epoch);
         let needs_a_member = heard.len() < context.group.code.n() && old().any(|it| it.is_in_doubt(heard));
         let awaits_room = old().any(Finding::awaits_room);
+        let stuck_compaction = old().find(|it| it.waits_for_formers_to_go(heard)).map(|it| it.header.file);
         context.update(|member| {
             member.needs_a_member = needs_a_member || member.needs_a_member && !is_first;
             member.awaits_room = awaits_room || member.awaits_room && !is_first;
+            member.stuck_compaction = stuck_compaction.or(member.stuck_compaction.filter(|_| !is_first));
             member.undecided = if is_first { undecided } else { undecided.max(member.undecided) };
             member.stranded = stranded || member.stranded && !is_first;
             member.needs_a_former = needs_a_former || member.needs_a_former && !is_first;

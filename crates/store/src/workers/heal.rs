@@ -5,33 +5,39 @@
 //!
 //! What is least protected goes first. The records that one more loss would destroy have passes of their own.
 //! Those are *rescues*, and every server that they touch holds all other healing back for them.
-//! Within a pass, users take turns.
+//! Within a pass, users take turns, and each one's newest files go first.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::future::ready;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use client::RpcError;
+use futures::future::join_all;
 use futures::{StreamExt, stream};
-use protocol::store::{Answer, Fetch, Learn, Priority, Rebuild, Refusal, Vote};
+use parking_lot::Mutex;
+use protocol::quorum::MemberState;
+use protocol::store::{
+    Fetch, Learn, MAX_RUN, MAX_RUN_BLOCKS, Priority, Rebuild, RebuildRun, Vote, split_run,
+};
 use protocol::{Header, Seat};
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
-use transport::Caller;
 
 use super::decide::poll;
 use super::{ShardContext, is_sound};
-use crate::server::{DECODING, Server};
+use crate::membership::Member;
 use crate::shard;
 use crate::shard::HealTurns;
 
-/// The most fragments, and bytes of them, that one seat asks for at a time.
-const FRAGMENTS: usize = 64;
-const BYTES: usize = 3 << 20;
+/// The most runs of fragments, and bytes of them, that one seat asks for at a time.
+const RUNS: usize = 8;
+const BYTES: usize = 4 << 20;
+/// Beside busy clients a run has only this many blocks, because their requests wait behind its sources on the decoder's link.
+const RUN_BLOCKS_UNDER_LOAD: usize = 32;
 /// Requests get a turn after this many fragments have moved from an earlier shard.
 const KEPT_PER_STEP: usize = 64;
 /// The bytes that it is paced as, to have the peers look up one record.
@@ -40,6 +46,8 @@ const COST_OF_COUNTING: usize = 1024;
 const RETRY: Duration = Duration::from_millis(500);
 /// After a pass that found nothing of its priority, it rests for this many times as long as the pass took.
 const REST_FACTOR: u32 = 4;
+/// The search for rescues rests this many times longer still, while nothing suggests that there are any.
+const CALM_RESTS: usize = 20;
 /// Long enough for a peer that serves clients first.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -47,50 +55,88 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const FORMER_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What the tries of one pass share.
-struct Pass {
+struct Pass<'a> {
+    priority: Priority,
     room: Semaphore,
     former_answers: AtomicBool,
+    /// How many runs each peer is decoding.
+    decoding: Mutex<BTreeMap<Seat, usize>>,
+    /// Set when either of the seat's passes comes across a rescue.
+    has_met_a_rescue: &'a AtomicBool,
 }
 
 pub(super) async fn run(context: ShardContext) {
+    let has_met_a_rescue = AtomicBool::new(false);
     loop {
         tokio::select! { biased;
-            () = heal_all(&context, Priority::Rescue) => {}
-            () = heal_all(&context, Priority::Background) => {}
+            () = heal_all(&context, Priority::Rescue, &has_met_a_rescue) => {}
+            () = heal_all(&context, Priority::Background, &has_met_a_rescue) => {}
         }
         context.wakers.wanted.notified().await;
     }
 }
 
 /// Goes over the records of one priority again and again, until no record of either is wanted.
-async fn heal_all(context: &ShardContext, priority: Priority) {
-    let mut turn = context.server.host.random() as u32 as usize;
+async fn heal_all(context: &ShardContext, priority: Priority, has_met_a_rescue: &AtomicBool) {
     while context
         .step(|member, shard| shard::ledger(shard.tables, member.shard_id))
         .is_ok_and(|it| it.wanted > 0)
     {
-        let pass = Pass { room: Semaphore::new(BYTES), former_answers: AtomicBool::new(false) };
-        let tries = wanted(context, &pass).filter(|it| ready(it.priority == priority)).map(|rebuild| {
-            turn += 1;
-            heal(context, rebuild, turn, &pass)
-        });
-        let began = Instant::now();
+        let (former_answers, decoding) = Default::default();
+        let pass = Pass { priority, room: Semaphore::new(BYTES), former_answers, decoding, has_met_a_rescue };
+        let (tries, began) = (wanted(context, &pass).map(|run| heal(context, run, &pass)), Instant::now());
         let tried = tokio::select! { biased;
-            tried = tries.buffer_unordered(FRAGMENTS).count() => tried,
+            tried = tries.buffer_unordered(RUNS).count() => tried,
             never = hail_former(context, &pass) => match never {},
         };
-        sleep(if tried == 0 { RETRY.max(began.elapsed() * REST_FACTOR) } else { RETRY }).await;
+        let rest = if tried == 0 { RETRY.max(began.elapsed() * REST_FACTOR) } else { RETRY };
+        for _ in 0..if priority == Priority::Rescue { CALM_RESTS } else { 1 } {
+            sleep(rest).await;
+            // A write has more than k holders, so one that is newly missed needs no rescue unless a holder has failed.
+            let is_calm = context.step(|member, _| Ok(is_caught_up(member) && member.term.silent.is_empty()));
+            if is_calm != Ok(true) || priority == Priority::Rescue && has_met_a_rescue.swap(false, Relaxed) {
+                break;
+            }
+        }
     }
 }
 
+fn is_caught_up(member: &Member) -> bool {
+    member.standing == MemberState::CaughtUp
+}
+
 /// One pass over the records whose fragments are missing.
-fn wanted(context: &ShardContext, pass: &Pass) -> impl futures::Stream<Item = Rebuild> {
+fn wanted(context: &ShardContext, pass: &Pass<'_>) -> impl futures::Stream<Item = Vec<Rebuild>> {
     let pages = stream::unfold(HealTurns::default(), async |mut turns| {
-        let headers = context.step(|_, shard| turns.next_page(shard)).ok()??;
-        let headers = take_from_earlier(context, headers).await?;
-        Some((stream::iter(triage(context, headers, pass).await), turns))
+        yield_now().await;
+        let page = context.step(|member, shard| {
+            // Writers that go around a member do so because it has no time to spare. To heal those fragments takes k times more.
+            let is_held = |user| {
+                pass.priority == Priority::Background
+                    && !member.has_formers()
+                    && context.server.pace.is_skipped_by(user)
+            };
+            turns.next_page(shard, is_caught_up(member), is_held)
+        });
+        let mut rebuilds = triage(context, take_from_earlier(context, page.ok()??).await?, pass).await;
+        pass.has_met_a_rescue.fetch_or(rebuilds.iter().any(|it| it.priority == Priority::Rescue), Relaxed);
+        rebuilds.retain(|it| it.priority == pass.priority);
+        Some((stream::iter(runs_of(context, rebuilds)), turns))
     });
     pages.flatten()
+}
+
+/// Each run is cut only when its turn comes, to the size that suits the clients then.
+fn runs_of(context: &ShardContext, mut page: Vec<Rebuild>) -> impl Iterator<Item = Vec<Rebuild>> {
+    std::iter::from_fn(move || {
+        let most = if context.server.pace.is_busy() { RUN_BLOCKS_UNDER_LOAD } else { MAX_RUN_BLOCKS };
+        let (first, mut blocks) = (page.first()?.clone(), 0);
+        let fits = |it: &mut Rebuild| {
+            blocks += if it.is_like(&first) { it.blocks() } else { return false };
+            blocks <= most || it.header == first.header
+        };
+        Some(page.extract_if(.., fits).take(MAX_RUN).collect())
+    })
 }
 
 /// Leaves out the fragments that this server still has from an earlier time in the seat.
@@ -109,7 +155,7 @@ async fn take_from_earlier(context: &ShardContext, headers: Vec<Header>) -> Opti
 
 /// Finds out who holds each record. With fewer than k fragments in sight, haste would be of no use, and
 /// nobody can be passed over.
-async fn triage(context: &ShardContext, headers: Vec<Header>, pass: &Pass) -> Vec<Rebuild> {
+async fn triage(context: &ShardContext, headers: Vec<Header>, pass: &Pass<'_>) -> Vec<Rebuild> {
     if headers.is_empty() {
         return Vec::new();
     }
@@ -139,27 +185,36 @@ async fn triage(context: &ShardContext, headers: Vec<Header>, pass: &Pass) -> Ve
     headers.into_iter().enumerate().map(order).collect()
 }
 
-async fn heal(context: &ShardContext, rebuild: Rebuild, turn: usize, pass: &Pass) -> Option<()> {
-    let header = &rebuild.header;
-    let (server, stripe) = (&context.server, &header.stripe);
-    let bytes = stripe.sealed_len(context.seat);
+async fn heal(context: &ShardContext, mut run: Vec<Rebuild>, pass: &Pass<'_>) -> Option<()> {
+    let (server, bytes) = (&context.server, run.iter().map(Rebuild::bytes).sum::<usize>());
     let _room = pass.room.acquire_many(bytes.min(BYTES) as u32).await.ok()?;
-    check_room(context, rebuild.priority, bytes as u64)?;
-    while rebuild.priority == Priority::Background && server.paused_rebuilds.lock().contains(&rebuild.group) {
+    check_room(context, pass.priority, run.iter().map(Rebuild::bytes).min()? as u64)?;
+    while pass.priority == Priority::Background && server.paused_rebuilds.lock().contains(&context.group.id) {
         sleep(RETRY).await;
     }
-    server.pace.admit(rebuild.priority, bytes).await;
-    let peer = context.step(|member, shard| {
-        let still_wanted = shard.entry(header)?.is_some_and(|entry| entry.fragment.is_none());
-        let is_useless = |seat| rebuild.passed_over.contains(seat) || member.term.silent.contains(seat);
-        let peers: Vec<Seat> = context.others().filter(|&seat| !is_useless(seat)).collect();
-        Ok(turn.checked_rem(peers.len()).filter(|_| still_wanted).map(|nth| peers[nth]))
+    server.pace.admit(pass.priority, bytes).await;
+    run.retain(|it| {
+        let entry = context.step(|_, shard| shard.entry(&it.header));
+        entry.is_ok_and(|entry| entry.is_some_and(|it| it.fragment.is_none()))
     });
-    let peer = peer.ok()??;
-    let fragment = match copy(context, &rebuild, pass).await {
-        Some(copied) => copied,
-        None => have_decoded(context, &rebuild, peer).await?,
-    };
+    let (copies, mut left) =
+        (join_all(run.iter().map(|rebuild| copy(context, rebuild, pass))).await, Vec::new());
+    for (rebuild, copied) in run.into_iter().zip(copies) {
+        match copied {
+            Some(fragment) => _ = store(context, &rebuild, fragment).await,
+            None => left.push(rebuild),
+        }
+    }
+    for (rebuild, fragment) in left.iter().zip(have_decoded(context, &left, pass).await?) {
+        if let Some(fragment) = fragment.filter(|fragment| is_sound(context, &rebuild.header, fragment)) {
+            store(context, rebuild, fragment).await;
+        }
+    }
+    Some(())
+}
+
+async fn store(context: &ShardContext, rebuild: &Rebuild, fragment: Bytes) -> Option<()> {
+    let (server, header, bytes) = (&context.server, &rebuild.header, fragment.len());
     server.engine.room().await;
     // Many others were on their way meanwhile.
     check_room(context, rebuild.priority, bytes as u64)?;
@@ -193,16 +248,32 @@ fn check_room(context: &ShardContext, priority: Priority, bytes: u64) -> Option<
     has_room.then_some(())
 }
 
-async fn have_decoded(context: &ShardContext, rebuild: &Rebuild, peer: Seat) -> Option<Bytes> {
-    let Ok(answer) = timeout(PATIENCE, context.ask(peer, rebuild.clone(), Bytes::new())).await else {
+/// Asks the peer that has the fewest runs, so that a slow one holds up only its share of them.
+async fn have_decoded(
+    context: &ShardContext,
+    run: &[Rebuild],
+    pass: &Pass<'_>,
+) -> Option<Vec<Option<Bytes>>> {
+    let (first, silent) = (run.first()?, context.step(|member, _| Ok(member.term.silent)).ok()?);
+    let useless = first.passed_over | silent;
+    let peers =
+        first.header.stripe.code.seats().filter(|&seat| seat != context.seat && !useless.contains(seat));
+    let load =
+        |peer: &Seat| (pass.decoding.lock().get(peer).copied().unwrap_or(0), context.server.host.random());
+    let peer = peers.min_by_key(load)?;
+    *pass.decoding.lock().entry(peer).or_default() += 1;
+    let Ok(answer) = timeout(PATIENCE, context.ask(peer, RebuildRun(run.to_vec()), Bytes::new())).await
+    else {
+        // The peer still has the run in its queue, so that goes on counting against it.
         tracing::warn!(group = %context.group.id, %peer, "a peer has not decoded a fragment in {PATIENCE:?}");
         return None;
     };
-    answer.map(|((), fragment)| fragment).filter(|fragment| is_sound(context, &rebuild.header, fragment))
+    *pass.decoding.lock().entry(peer).or_default() -= 1;
+    Some(split_run(run.iter().map(Rebuild::bytes), answer?).collect())
 }
 
 /// Runs beside a pass, so that a rebuild never waits to find out that the former is dead.
-async fn hail_former(context: &ShardContext, pass: &Pass) -> Infallible {
+async fn hail_former(context: &ShardContext, pass: &Pass<'_>) -> Infallible {
     if let Some(former) = context.group.member(context.seat).formers.last() {
         let learn = Learn((*context.group).clone());
         let answer = context.server.peers.ask_at(&context.group, &former.address, learn, Bytes::new()).await;
@@ -212,7 +283,7 @@ async fn hail_former(context: &ShardContext, pass: &Pass) -> Infallible {
 }
 
 /// The fragment from the seat's last former. It then crosses one link, where a decoded one costs k + 1.
-async fn copy(context: &ShardContext, rebuild: &Rebuild, pass: &Pass) -> Option<Bytes> {
+async fn copy(context: &ShardContext, rebuild: &Rebuild, pass: &Pass<'_>) -> Option<Bytes> {
     let former =
         context.group.member(context.seat).formers.last().filter(|_| pass.former_answers.load(Relaxed))?;
     let Rebuild { group, header, seat, priority, .. } = rebuild.clone();
@@ -232,32 +303,4 @@ async fn copy(context: &ShardContext, rebuild: &Rebuild, pass: &Pass) -> Option<
         }
     }
     None
-}
-
-impl Server {
-    /// The other side: decodes a peer's fragment for it.
-    pub(crate) async fn rebuild(&self, caller: &Caller, rebuild: Rebuild) -> Answer<((), Vec<Bytes>)> {
-        let fragment = self.decode(&rebuild).await?;
-        Ok(((), vec![caller.reserve(fragment.len()).await.attach(fragment)]))
-    }
-
-    pub(super) async fn decode(&self, rebuild: &Rebuild) -> Answer<Bytes> {
-        let Rebuild { group, header, seat, priority, .. } = rebuild;
-        let stripe = &header.stripe;
-        let shard_id = self
-            .seats
-            .lock()
-            .member(*group)
-            .ok_or(Refusal::NotReady)
-            .and_then(|member| member.check(header).map(|()| member.shard_id))?;
-        if seat.index() >= stripe.code.n() {
-            return Err(Refusal::Invalid("no such seat".into()));
-        }
-        let bytes = stripe.sealed_len(*seat) * stripe.code.k();
-        let room = if *priority == Priority::Rescue { &self.rescuing } else { &self.decoding };
-        let _room = room.acquire_many(bytes.min(DECODING) as u32).await;
-        self.pace.admit(*priority, bytes).await;
-        let own = self.read_fragment(shard_id, header, stripe.all_blocks(shard_id.seat)).await;
-        self.peers.rebuild(rebuild, own.map(|own| (shard_id.seat, own))).await.ok_or(Refusal::Missing)
-    }
 }

@@ -284,6 +284,22 @@ fn overwriting_the_bytes_ends_the_wait_of_a_compaction_beneath_a_raised_floor() 
     assert!(staged.get() > 0, "no seed stranded the compaction");
 }
 
+#[test]
+fn status_names_the_file_whose_compaction_holds_a_former_and_deleting_it_ends_the_wait() {
+    let staged = Cell::new(0);
+    passes(5, slow_to_settle, async |cluster, workload| {
+        let mut worker = strand_a_compaction(cluster, workload).await;
+        let status = inspection::status(cluster).await.expect("the service is up");
+        let command = format!("`find MOUNT -inum {}`", worker.open.take().expect("it is open").id());
+        let is_named = status.findings.iter().any(|finding| finding.contains(&command));
+        assert_eq!(is_named, status.health != Health::Ok, "{:?}", status.findings);
+        staged.update(|count| count + u32::from(is_named));
+        worker.unlink("a").await.expect("all is well");
+        inspection::await_health(cluster).await
+    });
+    assert!(staged.get() > 0, "no seed stranded the compaction");
+}
+
 /// The compactor stores its record on every member and marks it, but goes down before the others hear of that.
 async fn leave_a_mark_on_the_compactor(cluster: &Cluster, worker: &Worker, others: &[Node]) {
     for offset in 0..40 {

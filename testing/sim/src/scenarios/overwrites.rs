@@ -13,6 +13,7 @@ use simhost::{Dice, Node};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Daemon};
+use crate::scenarios::props;
 use crate::scenarios::regressions::passes;
 use crate::traps::{SECOND, after_intent, members_then_spares, set_paths};
 use crate::workload::{Worker, Workload};
@@ -355,6 +356,12 @@ fn known_bug_l4_a_record_is_decided_beside_a_loss_that_interrupts_its_fence() {
         scene.destroy(1);
         sleep(SECOND * 240).await;
         let read = worker.read(0, 500).await;
+        if read.is_none() {
+            let lost = props::row(cluster, &scene.all[1]).await;
+            assert!(lost.awaited, "status does not name the server");
+            assert_eq!(props::retire(cluster, lost.id, Retirement::Force).await, Ok(()));
+            worker.read(0, 500).await.expect("the command that status gives ends the wait");
+        }
         assert!(read.is_some(), "L4: saved bytes wait for an operator after an interrupted fence");
         Ok(())
     });

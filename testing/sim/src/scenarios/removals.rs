@@ -1023,8 +1023,7 @@ fn a_forced_out_member_is_replaced_beside_a_successor_that_is_fenced_until_then(
 
 /// The same, but one of the two formers stays silent. With the two silent members it could serve reads, so writes must wait.
 #[test]
-#[should_panic(expected = "W3: status does not say that writes wait for silent servers")]
-fn known_bug_w3_status_says_that_a_fence_waits_for_silent_formers() {
+fn status_says_that_a_fence_waits_for_silent_formers() {
     passes(3, plan("4+2", 16), async |cluster, workload| {
         let (worker, all) = write_a_file(cluster, workload).await;
         let id = worker.open.as_ref().expect("it is open").file().layout().first_group();
@@ -1057,11 +1056,9 @@ fn known_bug_w3_status_says_that_a_fence_waits_for_silent_formers() {
                     assert_eq!(retire(cluster, former, FORCE).await, Ok(()));
                     sleep(SECOND * 40).await;
                     worker.write(0, cluster.plan.span).await.expect("force ends the wait");
-                    assert!(
-                        servers.iter().any(|it| it.awaited)
-                            || findings.iter().any(|it| it.contains("--force")),
-                        "W3: status does not say that writes wait for silent servers"
-                    );
+                    assert!(servers.iter().any(|it| it.id == former && it.awaited), "{findings:?}");
+                    let command = format!("`stripeline server remove {former} --force");
+                    assert!(findings.iter().any(|it| it.contains(&command)), "{findings:?}");
                 };
                 join(force_out(&successors[1]), recovery).await;
             };

@@ -398,13 +398,13 @@ async fn a_guest_cannot_disturb_a_group() {
         guest.refusal(Follow { at, seat: Seat(1), from: Start::Log(Cursor::default()) }).await,
         guest.refusal(Poll { at, headers: headers(), first: 0, adopts: false }).await,
         guest
-            .refusal(Rebuild {
+            .refusal(protocol::store::RebuildRun(vec![Rebuild {
                 group,
                 header: header.clone(),
                 seat: Seat(1),
                 passed_over: Default::default(),
                 priority: Priority::Client,
-            })
+            }]))
             .await,
         guest.refusal(Settle { at, headers: headers() }).await,
         guest

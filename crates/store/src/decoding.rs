@@ -1,0 +1,75 @@
+//! Decodes fragments for a peer that [heals](crate::workers), and supplies such a decoder with its sources.
+//!
+//! Both go in *runs* of many fragments, because at 16+4 a message for each source of each would cost more than its bytes.
+
+use bytes::Bytes;
+use protocol::store::{
+    Answer, Fetch, FetchRun, MAX_RUN, MAX_RUN_BLOCKS, Priority, Rebuild, RebuildRun, Refusal,
+};
+use transport::{Caller, Reservation};
+
+use crate::server::{DECODING, Server};
+
+/// Which items of a run are sent, and their bytes.
+type RunReply = (Vec<bool>, Vec<Bytes>);
+
+impl Server {
+    pub(crate) async fn rebuild(&self, caller: &Caller, RebuildRun(run): RebuildRun) -> Answer<RunReply> {
+        let fragments = self.decode_run(&run).await?;
+        let room = caller.reserve(fragments.iter().flatten().map(Bytes::len).sum()).await;
+        Ok(pack_run(fragments, room))
+    }
+
+    pub(crate) async fn fetch_run(&self, caller: &Caller, FetchRun(run): FetchRun) -> Answer<RunReply> {
+        let &Fetch { group, seat, priority, .. } = run.first().ok_or(Refusal::Missing)?;
+        let shard_id =
+            self.seats.lock().shard_id(group).filter(|it| it.seat == seat).ok_or(Refusal::Missing)?;
+        let is_sane = |it: &Fetch| it.seat == seat && seat.index() < it.header.stripe.code.n();
+        let bytes = (run.len() <= MAX_RUN && run.iter().all(is_sane))
+            .then(|| run.iter().map(Fetch::bytes).sum::<usize>());
+        let bytes =
+            bytes.filter(|&bytes| bytes <= MAX_RUN_BLOCKS * layout::SEALED_BLOCK).ok_or_else(no_run)?;
+        self.pace.admit(priority, bytes).await;
+        let room = caller.reserve(bytes).await;
+        let items = Vec::from_iter(run.iter().map(|it| (&it.header, it.blocks.clone())));
+        Ok(pack_run(self.read_held(shard_id, &items).await?, room))
+    }
+
+    pub(crate) async fn decode(&self, rebuild: &Rebuild) -> Answer<Bytes> {
+        self.decode_run(std::slice::from_ref(rebuild)).await?.pop().flatten().ok_or(Refusal::Missing)
+    }
+
+    async fn decode_run(&self, run: &[Rebuild]) -> Answer<Vec<Option<Bytes>>> {
+        let is_run = |first: &&Rebuild| run.len() <= MAX_RUN && run.iter().all(|it| it.is_like(first));
+        let Rebuild { group, header, seat, priority, .. } = run.first().filter(is_run).ok_or_else(no_run)?;
+        let shard_id = self.seats.lock().member(*group).ok_or(Refusal::NotReady).and_then(|member| {
+            run.iter().try_for_each(|it| member.check(&it.header)).map(|()| member.shard_id)
+        })?;
+        if seat.index() >= header.stripe.code.n() {
+            return Err(Refusal::Invalid("no such seat".into()));
+        }
+        if run.len() > 1 && run.iter().map(Rebuild::blocks).sum::<usize>() > MAX_RUN_BLOCKS {
+            return Err(no_run());
+        }
+        let bytes = run.iter().map(Rebuild::bytes).sum::<usize>() * header.stripe.code.k();
+        let room = if *priority == Priority::Rescue { &self.rescuing } else { &self.decoding };
+        let _room = room.acquire_many(bytes.min(DECODING) as u32).await;
+        self.pace.admit(*priority, bytes).await;
+        let items =
+            Vec::from_iter(run.iter().map(|it| (&it.header, it.header.stripe.all_blocks(shard_id.seat))));
+        let own = self.read_held(shard_id, &items).await?.into_iter().map(|own| Some((shard_id.seat, own?)));
+        Ok(self.peers.rebuild(run, own.collect()).await)
+    }
+}
+
+fn no_run() -> Refusal {
+    Refusal::Invalid("the fragments are too many, too long or not alike".into())
+}
+
+fn pack_run(parts: Vec<Option<Bytes>>, room: Reservation) -> RunReply {
+    let sent = parts.iter().map(Option::is_some).collect();
+    let mut bulk = Vec::from_iter(parts.into_iter().flatten().filter(|part| !part.is_empty()));
+    let last = bulk.pop().map(|last| room.attach(last));
+    bulk.extend(last);
+    (sent, bulk)
+}
