@@ -174,7 +174,7 @@ async fn locate(
         columns: Seats::default(),
         floor: None,
     };
-    for member in &group.members {
+    for (seat, member) in group.code.seats().zip(&group.members) {
         let Some((found, _)) = members.ask(&group, &member.address, lookup.clone()).await else { continue };
         match found
             .records
@@ -183,7 +183,7 @@ async fn locate(
             .max_by_key(|record| record.marked)
         {
             Some(record) => return Some(Some((id, record.header.stripe.chunk))),
-            None => lacking.add(found.standing),
+            None => lacking.add(seat, found.standing),
         }
     }
     lacking.has_witness_set(group.code).then_some(None)
@@ -196,8 +196,11 @@ async fn is_in_one_group(members: &Members, file: FileId, chunks: &[(GroupId, u6
     let measure = Measure { file, groups: vec![group.at()] };
     let answers =
         join_all(group.members.iter().map(|it| members.ask(&group, &it.address, measure.clone()))).await;
-    let extents: Vec<_> = answers.into_iter().flatten().flat_map(|(extents, _)| extents).flatten().collect();
-    let tally: Tally = extents.iter().map(|extent| extent.standing).collect();
+    let extent =
+        |(seat, answer): (_, Option<(Vec<_>, _)>)| Some((seat, answer?.0.into_iter().flatten().next()?));
+    let (seats, extents): (Vec<_>, Vec<protocol::store::Extent>) =
+        group.code.seats().zip(answers).filter_map(extent).unzip();
+    let tally: Tally = seats.into_iter().zip(extents.iter().map(|extent| extent.standing)).collect();
     tally.has_witness_set(group.code) && extents.iter().all(|extent| extent.outline.width == Width::First)
 }
 

@@ -178,7 +178,10 @@ async fn look_up_in(members: &Members, group: Group, object: &Object, range: Ran
             Err(Doubt::Undecided(header)) => header,
         };
         let holders = count(&answers, &header, Holding::is_held);
-        if is_stranded(code, answers.len(), holders) {
+        let code = header.stripe.code;
+        let heard: protocol::Seats =
+            answers.iter().map(|&(seat, _)| seat).filter(|&seat| code.has_seat(seat)).collect();
+        if is_stranded(code, heard, holders) {
             let range = chunk + u64::from(header.range().start)..header.end();
             let path = object.path();
             problems.push(
@@ -190,7 +193,7 @@ async fn look_up_in(members: &Members, group: Group, object: &Object, range: Ran
                 },
             );
         } else {
-            passed_over.push((header.clone(), holders >= code.k() && answers.len() > code.k()));
+            passed_over.push((header.clone(), holders >= code.k() && heard.len() > code.k()));
         }
         answers.iter_mut().for_each(|(_, found)| found.records.retain(|record| record.header != header));
     };
@@ -257,7 +260,7 @@ async fn condition_if_live(members: &Members, object: &Object, source: &Source) 
 
 async fn condition(members: &Members, group: &Group, source: &Source) -> Condition {
     let stripe = &source.header.stripe;
-    let fetches = group.code.seats().map(|seat| copies(members, group, &source.header, seat));
+    let fetches = stripe.code.seats().map(|seat| copies(members, group, &source.header, seat));
     let (copies, silent): (Vec<_>, Vec<bool>) = join_all(fetches).await.into_iter().unzip();
     let may_exist =
         copies.iter().zip(&silent).filter(|(copies, silent)| **silent || !copies.is_empty()).count();
@@ -266,8 +269,8 @@ async fn condition(members: &Members, group: &Group, source: &Source) -> Conditi
         copies.iter().filter(|(seat, sealed)| stripe.verify(*seat, stripe.all_blocks(*seat), sealed).is_ok());
     let can_salvage = |seat| stripe.salvage(seat, stripe.all_blocks(seat), &copies).is_some();
     match judge(stripe, sound.cloned().collect()) {
-        Condition::Lost if group.code.seats().all(can_salvage) => Condition::Weakened,
-        Condition::Lost if silent.contains(&true) && may_exist >= group.code.k() => Condition::Unreachable,
+        Condition::Lost if stripe.code.seats().all(can_salvage) => Condition::Weakened,
+        Condition::Lost if silent.contains(&true) && may_exist >= stripe.code.k() => Condition::Unreachable,
         condition => condition,
     }
 }

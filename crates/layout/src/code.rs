@@ -82,6 +82,28 @@ impl Code {
         (self.n() > FIRST_CHUNK_SEATS_MAX && narrow.n() < self.n()).then_some(narrow)
     }
 
+    /// The code of a group's *core*, which is its first 2m + 1 seats: 5+4 in 16+4. A code that would gain little is its own core.
+    ///
+    /// A small write may be a *narrow* record, which has this code and of which the other seats never hear. It has the same parity,
+    /// so it survives the same losses. In return, whoever must learn of every record asks members of the core.
+    pub fn core(self) -> Code {
+        let k = self.m + 1;
+        if self.m > 1 && self.k >= 2 * k { Code { k, ..self } } else { self }
+    }
+
+    /// Every seat, those of the core first. Each part begins where `turn` says, so that different turns spread the load.
+    pub fn core_first(self, turn: usize) -> impl Iterator<Item = Seat> {
+        let rotated = move |first: usize, len: usize| {
+            (0..len).map(move |nth| Seat((first + (turn % len + nth) % len) as u8))
+        };
+        rotated(0, self.core().n()).chain(rotated(self.core().n(), self.n() - self.core().n()))
+    }
+
+    /// Whether a record with this code has a fragment for that seat.
+    pub fn has_seat(self, seat: Seat) -> bool {
+        seat.index() < self.n()
+    }
+
     /// The number of data fragments.
     pub fn k(self) -> usize {
         self.k.into()

@@ -34,7 +34,7 @@ impl Stripe {
             add_parity(&coder, block, data, parity);
             drafts.iter_mut().for_each(|draft| draft.seal(block));
         }
-        drafts.rotate_right(self.chunk.rotation.into());
+        drafts.rotate_right(self.seat(0).index());
         drafts.into_iter().map(|draft| draft.sealed.freeze()).collect()
     }
 

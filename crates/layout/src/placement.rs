@@ -49,7 +49,7 @@ impl Placement {
     /// Whether the layout puts a record of this geometry in this group, and within this width. The rotation is part of the geometry,
     /// so this also fixes which seat holds which bytes.
     pub fn admits(&self, group: GroupId, stripe: &Stripe, width: Width) -> bool {
-        stripe.code == self.first_code.filter(|_| stripe.chunk.start == 0).unwrap_or(self.code)
+        stripe.fits(self.first_code.filter(|_| stripe.chunk.start == 0).unwrap_or(self.code))
             && self.chunk_at(stripe.chunk.start + u64::from(stripe.range.end.saturating_sub(1)), width)
                 == Some((group, stripe.chunk))
     }

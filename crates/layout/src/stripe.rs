@@ -10,12 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::chunks::row_len;
 use crate::seal::{self, BLOCK, SEALED_BLOCK};
-use crate::{Chunk, Code, Error, MAX_CHUNK, MAX_FILE_SIZE, Seat};
+use crate::{Chunk, Code, Error, MAX_CHUNK, MAX_FILE_SIZE, MAX_SEATS, Seat};
 
 /// The geometry of one record: enough to encode, verify, read and rebuild its fragments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stripe {
-    /// The group's code.
+    /// The group's code, or that of its [core](Code::core).
     pub code: Code,
     /// The chunk that the record lies in.
     pub chunk: Chunk,
@@ -32,8 +32,16 @@ impl Stripe {
         let fits = self.range.start <= self.range.end
             && self.range.end <= MAX_CHUNK
             && self.chunk.start <= MAX_FILE_SIZE - u64::from(self.range.end)
-            && usize::from(self.chunk.rotation) < self.code.n();
+            && usize::from(self.chunk.rotation) < MAX_SEATS;
         if fits { Ok(()) } else { Err(Error::Stripe) }
+    }
+
+    /// Whether it could be a record of a group with this code.
+    pub fn fits(&self, code: Code) -> bool {
+        (self.code == code || self.code == code.core())
+            && usize::from(self.chunk.rotation) < code.n()
+            && row_len(code, self.chunk.unit).is_ok()
+            && self.check().is_ok()
     }
 
     /// The data seats that hold any of the record's bytes in `wanted`, a range of the chunk.
@@ -64,18 +72,25 @@ impl Stripe {
         seal::sealed_len(self.fragment_len(self.column(seat)))
     }
 
+    /// A seat that the record does not have gets a column beyond the last, whose fragment is empty.
     pub(crate) fn column(&self, seat: Seat) -> usize {
-        (seat.index() + self.code.n() - usize::from(self.chunk.rotation)) % self.code.n()
+        let n = self.code.n();
+        if self.code.has_seat(seat) {
+            (seat.index() + n - usize::from(self.chunk.rotation) % n) % n
+        } else {
+            n
+        }
     }
 
-    pub(crate) fn seat(&self, column: usize) -> Seat {
+    /// The seat that has a column.
+    pub fn seat(&self, column: usize) -> Seat {
         Seat(((column + usize::from(self.chunk.rotation)) % self.code.n()) as u8)
     }
 
     /// The length of a column's fragment, without checksums.
     pub(crate) fn fragment_len(&self, column: usize) -> usize {
         let data_len = |column| self.span(column, &self.range).len();
-        if column < self.code.k() {
+        if !(self.code.k()..self.code.n()).contains(&column) {
             data_len(column)
         } else {
             // No column has more than both the first, which the record may enter twice, and the next.

@@ -30,37 +30,60 @@ impl MemberState {
     }
 }
 
-/// Counts members by their standing.
+/// Members by their standing.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tally {
-    waiting: usize,
-    blank: usize,
-    joining: usize,
-    caught_up: usize,
+    waiting: Seats,
+    blank: Seats,
+    joining: Seats,
+    caught_up: Seats,
 }
 
 impl Tally {
-    /// Counts one more.
-    pub fn add(&mut self, standing: MemberState) {
+    /// Counts one more, unless its seat has been counted.
+    pub fn add(&mut self, seat: Seat, standing: MemberState) {
         match standing {
-            MemberState::Waiting => self.waiting += 1,
-            MemberState::Blank => self.blank += 1,
-            MemberState::Joining => self.joining += 1,
-            MemberState::CaughtUp => self.caught_up += 1,
+            _ if self.seats().contains(seat) => {}
+            MemberState::Waiting => self.waiting.insert(seat),
+            MemberState::Blank => self.blank.insert(seat),
+            MemberState::Joining => self.joining.insert(seat),
+            MemberState::CaughtUp => self.caught_up.insert(seat),
         }
+    }
+
+    /// The same, with a blank member in each of these seats that has none.
+    pub fn with_blanks(mut self, seats: Seats) -> Self {
+        seats.iter().for_each(|seat| self.add(seat, MemberState::Blank));
+        self
+    }
+
+    /// Those of them that have a fragment of a record with this code.
+    fn within(self, code: Code) -> Self {
+        let [waiting, blank, joining, caught_up] =
+            [self.waiting, self.blank, self.joining, self.caught_up].map(|seats| seats & Seats::all(code));
+        Self { waiting, blank, joining, caught_up }
+    }
+
+    /// Those of them that hear of every record.
+    fn in_core(self, code: Code) -> Self {
+        self.within(if sabotaged(Sabotage::WitnessOutsideCore) { code } else { code.core() })
+    }
+
+    fn seats(&self) -> Seats {
+        self.waiting | self.blank | self.joining | self.caught_up
     }
 
     /// How many were counted.
     pub fn size(&self) -> usize {
-        self.waiting + self.blank + self.joining + self.caught_up
+        self.seats().len()
     }
 
     /// Whether they include a witness set. Every complete record is known to a member of every witness set.
     ///
-    /// Any m + 1 members include two of its holders, and one loss spares one of those. A blank member knows nothing:
+    /// Any m + 1 members of the [core](Code::core) include two of its holders, and one loss spares one of those. A blank member knows nothing:
     /// it counts only because it is that one loss, so that no other disk is old.
     pub fn has_witness_set(&self, code: Code) -> bool {
-        self.has_witnesses(code.m())
+        self.in_core(code).has_witnesses(code.m())
     }
 
     /// Whether these members are enough to catch up from, unless [`awaits_acceptance`]. None may be in a vacant seat.
@@ -69,21 +92,22 @@ impl Tally {
     /// any more, and then it is enough to have heard all that is left. Somebody must be left, though: with only blank
     /// members, every file would read as a hole.
     pub fn lets_catch_up(mut self, group: &Group) -> bool {
-        self.blank += group.vacant_seats().len();
-        let is_all_that_is_left =
-            self.size() >= group.code.n() && self.waiting == 0 && self.joining + self.caught_up > 0;
+        self = self.with_blanks(group.vacant_seats());
+        let is_all_that_is_left = self.size() >= group.code.n()
+            && self.waiting.is_empty()
+            && !(self.joining | self.caught_up).is_empty();
         self.has_witness_set(group.code) || group.has_forced_removal() && is_all_that_is_left
     }
 
     /// Whether they are every member that the group has left, and none has a former still to hear from. Once an operator has
     /// accepted the group's old disks, that is enough to catch up from: nobody else could know more.
     pub fn is_whole_group(&self, group: &Group) -> bool {
-        self.size() + group.vacant_seats().len() >= group.code.n() && self.waiting == 0
+        self.size() + group.vacant_seats().len() >= group.code.n() && self.waiting.is_empty()
     }
 
     /// Whether one of them must know of a record that all but `m` - 1 members have held.
     fn has_witnesses(&self, m: usize) -> bool {
-        self.caught_up >= m || self.caught_up + self.joining + self.blank.min(1) > m
+        self.caught_up.len() >= m || (self.caught_up | self.joining).len() + self.blank.len().min(1) > m
     }
 
     /// Whether their acknowledgements let a write return.
@@ -93,14 +117,14 @@ impl Tally {
 
     /// Whether their answers are enough for a read.
     pub fn serves_read(&self, code: Code) -> bool {
-        self.size() >= read_quorum(code) && self.has_witness_set(code)
+        self.in_core(code).size() >= read_quorum(code) && self.has_witness_set(code)
     }
 }
 
-impl FromIterator<MemberState> for Tally {
-    fn from_iter<I: IntoIterator<Item = MemberState>>(standings: I) -> Self {
+impl FromIterator<(Seat, MemberState)> for Tally {
+    fn from_iter<I: IntoIterator<Item = (Seat, MemberState)>>(standings: I) -> Self {
         let mut tally = Self::default();
-        standings.into_iter().for_each(|standing| tally.add(standing));
+        standings.into_iter().for_each(|(seat, standing)| tally.add(seat, standing));
         tally
     }
 }
@@ -108,7 +132,7 @@ impl FromIterator<MemberState> for Tally {
 /// Whether these members, though they are all that is left, may have lost a write that no forced removal accounts for.
 /// Nobody may then catch up from them until an operator has accepted their disks.
 ///
-/// A write has k + 1 holders, so it takes that many blank or vacant seats to hide one. A removal accounts for the seat that it
+/// A write has k + 1 holders in the core, by the core's k, so it takes that many blank or vacant seats to hide one. A removal accounts for the seat that it
 /// empties, until its successor restarts. A suspicion accounts for every disk that had registered by then.
 pub fn awaits_acceptance(group: &Group, standings: &[(Seat, MemberState)]) -> bool {
     let is_accounted_for = |seat| {
@@ -116,10 +140,9 @@ pub fn awaits_acceptance(group: &Group, standings: &[(Seat, MemberState)]) -> bo
         member.formers.last().is_some_and(FormerMember::is_lost) && member.joined == member.since
             || group.suspicion.as_ref().is_some_and(|suspicion| member.joined <= suspicion.since)
     };
-    let mut tally: Tally = standings.iter().map(|&(_, standing)| standing).collect();
-    tally.blank += group.vacant_seats().len();
+    let tally = Tally::from_iter(standings.iter().copied()).with_blanks(group.vacant_seats());
     !tally.has_witness_set(group.code)
-        && tally.blank > group.code.k()
+        && tally.in_core(group.code).blank.len() > group.code.core().k()
         && standings.iter().any(|&(seat, standing)| standing == MemberState::Blank && !is_accounted_for(seat))
 }
 
@@ -148,6 +171,14 @@ pub fn is_complete(code: Code, holders: usize) -> bool {
 }
 
 impl Header {
+    /// Whether this record's mark lets a member forget those bytes of a lower record.
+    ///
+    /// A narrow record covers no wide one, which is left to compaction. Otherwise a seat outside the core could catch up from
+    /// members that have reclaimed the wide one, and then say that it lacks that, with no mark to show for it.
+    pub fn may_cover(&self, lower: &Header) -> bool {
+        self.stripe.code.n() >= lower.stripe.code.n()
+    }
+
     /// Whether the record may be marked once these members hold it, some of them only tentatively.
     pub fn is_complete_on(&self, holders: Seats, tentative: Seats) -> bool {
         let code = self.stripe.code;
@@ -167,12 +198,12 @@ impl Mark {
     }
 }
 
-/// Whether an undecided record can be neither decoded nor ruled out, when so many members have answered.
+/// Whether an undecided record can be neither decoded nor ruled out, when these members have answered.
 ///
 /// It takes two losses, or a silent former beside members that have restarted. The write may have returned, so its
 /// bytes are unreadable until a former supplies them or is known to be lost, or they are overwritten.
-pub fn is_stranded(code: Code, heard: usize, holders: usize) -> bool {
-    heard == code.n() && holders < code.k()
+pub fn is_stranded(code: Code, heard: Seats, holders: usize) -> bool {
+    (Seats::all(code) - heard).is_empty() && holders < code.k()
 }
 
 /// Whether compactions are staged. With one parity, a lost server could otherwise leave one on k - 1 members, with too
@@ -208,10 +239,10 @@ pub fn needs_spare_reader(code: Code) -> bool {
     code.k() <= read_quorum(code) && copy_can_desert_a_read_quorum(code)
 }
 
-/// Whether these answers, each with its member's standing and whether that is unsure, are enough for a read.
-pub fn serve_read(code: Code, answers: impl Iterator<Item = (MemberState, bool)> + Clone) -> bool {
-    let tally: Tally = answers.clone().map(|(standing, _)| standing).collect();
-    let is_any_unsure = answers.into_iter().any(|(_, is_unsure)| is_unsure);
+/// Whether these answers, each with its member's seat and standing and whether that is unsure, are enough for a read.
+pub fn serve_read(code: Code, answers: impl Iterator<Item = (Seat, MemberState, bool)> + Clone) -> bool {
+    let tally: Tally = answers.clone().map(|(seat, standing, _)| (seat, standing)).collect();
+    let is_any_unsure = answers.into_iter().any(|(.., is_unsure)| is_unsure);
     tally.serves_read(code) && (!is_any_unsure || tally.size() >= unsure_read_quorum(code))
 }
 
@@ -225,13 +256,15 @@ pub fn fence_quorum(code: Code) -> usize {
 /// writes of those epochs, and have marked every such record that they know.
 ///
 /// Absent is not enough: a settler that misses one lacker's answer fills in a record that k members hold, though
-/// readers have passed over it. But a record that m + 1 members lack has fewer than k fragments, and cannot be
+/// readers have passed over it. But a record that m + 1 members of the core lack has fewer than k fragments, and cannot be
 /// decoded once they have freed what they staged. A seat with a former does not count, since the former may have a fragment. That does not matter if every
 /// member has caught up and none knows the record, because then nobody can ask for it to be settled.
 ///
 /// An old disk can bring a dropped fragment back. [`crate::FileEvent::Settled`] keeps that record from being filled in.
 pub fn are_settled(group: &Group, settled: &[(Seat, MemberState)]) -> bool {
-    let without_formers = settled.iter().filter(|(seat, _)| group.member(*seat).formers.is_empty());
+    let without_formers = settled
+        .iter()
+        .filter(|&&(seat, _)| group.code.core().has_seat(seat) && group.member(seat).formers.is_empty());
     let caught_up = settled.iter().filter(|(_, standing)| *standing == MemberState::CaughtUp);
     without_formers.count() > group.code.m() || caught_up.count() == group.code.n()
 }
@@ -337,16 +370,15 @@ impl Evidence {
         {
             return Verdict::Complete;
         }
-        let mut lacking: Tally =
-            heard.iter().filter_map(|&(seat, standing)| self.lacks(seat, standing)).collect();
+        let mut lacking: Tally = self.lackers(code, heard);
         let is_absent = if !header.compacted {
-            lacking.has_witness_set(code)
-        } else if heard.len() == code.n() && lacking.waiting == 0 {
+            lacking.has_witnesses(code.m())
+        } else if heard.len() == code.n() && lacking.waiting.is_empty() {
             // Had all n ever held it, k would hold it still.
             holders < code.k() || lacking.has_witnesses(1)
         } else {
             // A successor that has copied it counts as blank with no loss, so no seat that may have a mark is left unheard.
-            lacking.blank = 0;
+            lacking.blank = Seats::default();
             lacking.has_witnesses(1)
         };
         if is_absent { Verdict::Absent } else { Verdict::Undecided }
@@ -357,8 +389,7 @@ impl Evidence {
     /// Any m + 1 members include two of k + 1 firm holders, and one loss spares one of those. They include three of k + 2
     /// holders, so only one tentative holder may count. A member that is blank may have lost the second round, and is that loss.
     pub fn is_outvoted(&self, code: Code, heard: &[(Seat, MemberState)]) -> bool {
-        let mut against: Tally =
-            heard.iter().filter_map(|&(seat, standing)| self.lacks(seat, standing)).collect();
+        let mut against: Tally = self.lackers(code, heard);
         let is_sound = |standing| standing > MemberState::Blank || sabotaged(Sabotage::OutvoteOnceBlank);
         let never_firm =
             heard.iter().filter(|&&(seat, standing)| self.never_firm.contains(seat) && is_sound(standing));
@@ -367,8 +398,8 @@ impl Evidence {
         } else {
             usize::from(!sabotaged(Sabotage::NeverOutvote))
         };
-        never_firm.take(counted).for_each(|_| against.add(MemberState::Joining));
-        !self.marked && against.has_witness_set(code)
+        never_firm.take(counted).for_each(|&(seat, _)| against.joining.insert(seat));
+        !self.marked && against.has_witnesses(code.m())
     }
 
     /// Whether an unmarked record to which a [`crate::FileEvent::Settled`] applies was never complete.
@@ -376,9 +407,9 @@ impl Evidence {
     /// The m + 1 members that were found settled included two holders of every complete record, and both had marked it.
     /// One loss spares one of those marks, but it may be on any member, so all must have answered.
     pub fn was_never_marked(&self, code: Code, heard: &[(Seat, MemberState)]) -> bool {
-        let word = |&(seat, standing): &_| self.lacks(seat, standing).unwrap_or(MemberState::Joining);
-        let unmarked: Tally = heard.iter().map(word).collect();
-        !self.marked && heard.len() == code.n() && unmarked.has_witnesses(code.n() - 1)
+        let word = |&(seat, standing): &_| (seat, self.lacks(seat, standing).unwrap_or(MemberState::Joining));
+        let unmarked = Tally::from_iter(heard.iter().map(word)).within(code);
+        !self.marked && unmarked.size() == code.n() && unmarked.has_witnesses(code.n() - 1)
     }
 
     /// The evidence for [`Self::was_never_marked`], given the members that are entrusted with the record.
@@ -387,6 +418,12 @@ impl Evidence {
     pub fn of_marks(mut self, entrusted: Seats) -> Self {
         entrusted.iter().for_each(|seat| self.holders.insert(seat));
         self
+    }
+
+    /// Those that lack a record with this code. A seat that it does not have is no evidence.
+    fn lackers(&self, code: Code, heard: &[(Seat, MemberState)]) -> Tally {
+        let lackers = heard.iter().filter_map(|&(seat, standing)| Some((seat, self.lacks(seat, standing)?)));
+        Tally::from_iter(lackers).within(code)
     }
 
     /// What a member counts as, if it lacks the record. One that inherited it counts as what it was then.
@@ -497,12 +534,29 @@ mod tests {
 
     #[test]
     fn a_witness_set_is_m_caught_up_or_one_more_with_one_blank_at_most() {
-        let witness = |members: &[MemberState]| Tally::from_iter(members.to_vec()).has_witness_set(code());
+        let witness = |members: &[MemberState]| {
+            Tally::from_iter(code().seats().zip(members.to_vec())).has_witness_set(code())
+        };
         assert!(witness(&[CaughtUp, CaughtUp]));
         assert!(witness(&[Joining, Joining, Blank]));
         assert!(!witness(&[CaughtUp, Joining]));
         assert!(!witness(&[CaughtUp, Joining, Waiting]));
         assert!(!witness(&[CaughtUp, Blank, Blank, Blank]));
+    }
+
+    #[test]
+    fn only_the_core_witnesses_every_record_and_only_its_word_rules_out_a_narrow_one() {
+        let code: Code = "16+4".parse().unwrap();
+        let heard = |seats: std::ops::Range<u8>| Vec::from_iter(seats.map(|seat| (Seat(seat), CaughtUp)));
+        assert!(Tally::from_iter(heard(4..9)).serves_read(code));
+        assert!(!Tally::from_iter(heard(5..20)).serves_read(code));
+        assert!(!Tally::from_iter(heard(6..20)).has_witness_set(code));
+        let verdict = |code, lackers| {
+            let stripe = layout::Stripe { code, ..header(false).stripe };
+            Evidence::default().verdict(&Header { stripe, ..header(false) }, &heard(lackers))
+        };
+        assert_eq!([verdict(code, 16..20), verdict(code.core(), 5..9)], [Verdict::Absent; 2]);
+        assert_eq!(verdict(code.core(), 6..20), Verdict::Undecided);
     }
 
     #[test]

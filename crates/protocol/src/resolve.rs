@@ -1,14 +1,14 @@
 //! The read rule: which record each byte comes from.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use layout::{Code, Seat};
 
 use crate::quorum::{Doubt, Verdict, serve_read, weigh};
 use crate::store::Found;
-use crate::{Generation, Header, Ranges, Seats};
+use crate::{Generation, Header, Ranges, Seats, Sighting};
 
 /// Where the bytes of a range are.
 #[derive(Clone, Debug)]
@@ -37,7 +37,7 @@ pub struct Source {
 /// Takes for each byte of `range`, in the chunk at file offset `chunk`, the highest record that is not absent.
 pub fn resolve(code: Code, chunk: u64, range: Range<u32>, answers: &[(Seat, &Found)]) -> Result<Plan, Doubt> {
     let heard: Vec<_> = answers.iter().map(|(seat, found)| (*seat, found.standing)).collect();
-    if !serve_read(code, answers.iter().map(|(_, found)| (found.standing, found.is_unsure))) {
+    if !serve_read(code, answers.iter().map(|&(seat, found)| (seat, found.standing, found.is_unsure))) {
         return Err(Doubt::TooFew);
     }
     let end = answers.iter().map(|(_, found)| found.end).fold(range.end, u32::min);
@@ -89,15 +89,20 @@ fn unwritten(
     spans
 }
 
-/// How far the answers reach into `range`, if up to there they all have the same records and have marked them.
+/// How far the answers reach into `range`, if up to there each has marked every record of its seat that any of them knows.
+/// They are in the order of the seats.
 pub fn marked_by_all(range: Range<u32>, answers: &[Found]) -> Option<u32> {
     let end = answers.iter().map(|found| found.end).fold(range.end, u32::min);
-    let marks = |found: &Found| -> Option<BTreeSet<_>> {
-        let within = found.records.iter().filter(|record| record.header.range().start < end);
-        within.map(|record| record.marked.then_some(record.header.version)).collect()
-    };
-    let first = marks(answers.first()?)?;
-    (end > range.start && answers.iter().all(|found| marks(found).as_ref() == Some(&first))).then_some(end)
+    let mut lacking = BTreeMap::new();
+    for (seat, found) in (0..).map(Seat).zip(answers) {
+        for Sighting { header, marked, .. } in found.records.iter().filter(|it| it.header.range().start < end)
+        {
+            let seats = lacking.entry(header.version).or_insert(Seats::all(header.stripe.code));
+            marked.then(|| seats.remove(seat))?;
+        }
+    }
+    (end > range.start && !answers.is_empty() && lacking.values().all(|seats| seats.is_empty()))
+        .then_some(end)
 }
 
 #[cfg(test)]

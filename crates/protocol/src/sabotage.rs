@@ -84,6 +84,8 @@ rules! {
     AcceptOldEpoch,
     /// A reader takes m + 1 members that may be frozen for enough, though a copy of one may have gone on with the group.
     OverlookFrozenOriginal,
+    /// Members outside a group's core count as witnesses, though they never hear of narrow records.
+    WitnessOutsideCore,
     /// A server answers clients though its serving lease has ended.
     ServeWithoutLease,
     /// A forced removal does not wait for the leaver's serving lease to end.

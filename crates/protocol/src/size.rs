@@ -109,7 +109,7 @@ pub fn outline(
     doubted: Option<Reach>,
 ) -> Result<Outline, Doubt> {
     let heard: Vec<_> = answers.iter().map(|(seat, extent)| (*seat, extent.standing)).collect();
-    if !serve_read(code, answers.iter().map(|(_, extent)| (extent.standing, extent.is_unsure))) {
+    if !serve_read(code, answers.iter().map(|&(seat, extent)| (seat, extent.standing, extent.is_unsure))) {
         return Err(Doubt::TooFew);
     }
     let mut outline = answers.iter().map(|(_, extent)| extent.outline).fold(known, Outline::merge);

@@ -257,6 +257,10 @@ pub struct Ack {
     pub cursor: Option<ArrivalCursor>,
     /// It knows another record or intent that overlaps this one. It looks only for [`WriteMode::Stage`].
     pub overwrites: bool,
+    /// Its narrow records take so much of its free room that it wants no more of those that waste any.
+    pub prefers_wide: bool,
+    /// This narrow record lies over a wide one that may be in doubt or lost, and that only a wide record can replace.
+    pub needs_wide: bool,
     /// Its wall clock as it answers. See [`crate::file_time`].
     pub clock: crate::Timestamp,
     /// In a first round, the file's highest stamp in the record's generation.
@@ -278,6 +282,16 @@ pub enum Kept {
     Nothing,
 }
 
+impl LogEntry {
+    /// Whether this seat keeps it. Those outside the [core](Code::core) keep nothing of a narrow record.
+    pub fn concerns(&self, seat: Seat) -> bool {
+        match self {
+            Self::Marked(header) | Self::Unmarked(header, _) => header.stripe.code.has_seat(seat),
+            Self::FileEvent(..) => true,
+        }
+    }
+}
+
 impl Ack {
     /// With the highest version and the floor, and no other news.
     pub fn new(kept: Kept, standing: MemberState, (highest, floor): (Version, Version)) -> Self {
@@ -290,6 +304,8 @@ impl Ack {
             kept,
             cursor: None,
             overwrites: false,
+            prefers_wide: false,
+            needs_wide: false,
             clock,
             written,
             reach,
@@ -370,7 +386,7 @@ pub struct Found {
 impl Found {
     /// Whether it could answer a lookup from this byte of a chunk, in a group with this code.
     pub fn fits(&self, code: Code, start: u32) -> bool {
-        self.end > start && self.records.iter().all(|record| record.header.stripe.code == code)
+        self.end > start && self.records.iter().all(|record| record.header.stripe.fits(code))
     }
 }
 
@@ -674,9 +690,7 @@ impl Page {
     /// Whether it could come from a group with this code.
     pub fn fits(&self, code: Code) -> bool {
         self.news.iter().all(|news| match news {
-            LogEntry::Marked(header) | LogEntry::Unmarked(header, _) => {
-                header.stripe.code == code && header.stripe.check().is_ok()
-            }
+            LogEntry::Marked(header) | LogEntry::Unmarked(header, _) => header.stripe.fits(code),
             LogEntry::FileEvent(..) => true,
         })
     }

@@ -20,6 +20,7 @@ mod intents;
 mod leases;
 mod mark_queue;
 mod membership;
+mod narrow_room;
 mod position;
 mod qos;
 mod recent;

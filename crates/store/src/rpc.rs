@@ -635,7 +635,7 @@ impl Server {
             .seats
             .lock()
             .member_at(at)
-            .and_then(|member| member.check(header).map(|()| member.shard_id.seat))?;
+            .and_then(|member| member.check_own(header).map(|()| member.shard_id.seat))?;
         header.stripe.verify(seat, header.stripe.all_blocks(seat), fragment).map_err(|error| {
             tracing::warn!(group = %at.group, file = %header.file, %error, "refused a fragment that arrived damaged");
             Refusal::Damaged
@@ -644,9 +644,18 @@ impl Server {
 }
 
 impl Member {
+    /// Like [`Self::check`], for a record of which this member must have a fragment.
+    pub(crate) fn check_own(&self, header: &Header) -> Answer<()> {
+        if !header.stripe.code.has_seat(self.shard_id.seat) {
+            return Err(Refusal::Invalid("the record has no fragment for this seat".into()));
+        }
+        self.check(header)
+    }
+
     /// Refuses a header that no writer in this group could have made.
     pub(crate) fn check(&self, header: &Header) -> Answer<()> {
-        let fits = header.stripe.code == self.group.code && header.stripe.check().is_ok();
+        let fits = header.stripe.fits(self.group.code)
+            && (!header.compacted || header.stripe.code == self.group.code);
         if fits { Ok(()) } else { Err(Refusal::Invalid("the record does not fit its group".into())) }
     }
 }

@@ -81,6 +81,7 @@ pub(crate) struct Server {
     /// Locked last.
     /// Held by each stamp that waits because the disk is full.
     pub(crate) stamp_turn: tokio::sync::Mutex<()>,
+    pub(crate) narrow_room: crate::narrow_room::NarrowRoom,
     pub(crate) serving: Mutex<ServingLease>,
     /// Sent when the serving lease may have been renewed.
     pub(crate) lease_renewed: watch::Sender<()>,
@@ -129,6 +130,7 @@ impl Server {
             appends: Mutex::default(),
             unreclaimed: Notify::new(),
             stamp_turn: Default::default(),
+            narrow_room: Default::default(),
             serving: Mutex::default(),
             lease_renewed: watch::Sender::new(()),
             lease_wanted: Notify::new(),
@@ -188,6 +190,7 @@ impl Server {
         let mut shard = Shard::new(&mut tables, member.shard_id, member.group.epoch, &self.config.tuning);
         shard.awaits_formers = member.awaits_formers();
         shard.live_files = member.live_files;
+        shard.code = Some(member.group.code);
         shard.recent = Some(&mut recent);
         let value = act(member, &mut shard);
         member.live_files = shard.live_files;
@@ -201,6 +204,7 @@ impl Server {
         {
             self.pace.note_skipped(user);
         }
+        self.narrow_room.count(effects.narrow_bytes);
         if let Some(arrival) = effects.arrival {
             self.arrivals.lock().note(arrival, member.standing, tables.lsn(), self.engine.on_disk());
         }

@@ -118,6 +118,10 @@ impl Server {
                     return Ok(Err(Refusal::OverLimit(limit)));
                 }
             };
+            ack.prefers_wide = self.narrow_room.is_spent();
+            ack.needs_wide = header.stripe.code != member.group.code
+                && (member.undecided > 0 || member.has_formers())
+                && shard.hides_unhealed_wide_record(header)?;
             let mut told = Told::default();
             if ack.holds(header) {
                 member.term.intents.forget_implied(header);
@@ -204,7 +208,7 @@ impl Server {
         shard: &Shard,
         Write { header, token: carried, .. }: &Write,
     ) -> Result<FencingToken, Rejection> {
-        member.check(header)?;
+        member.check_own(header)?;
         member.admit_record()?;
         let token = shard.token(header.file)?;
         if carried.is_some_and(|carried| carried < token) {

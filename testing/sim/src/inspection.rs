@@ -104,8 +104,11 @@ pub(crate) async fn inspect_file(
             let members =
                 group.code.seats().map(|seat| Member::new(cluster, group, seat).inspect(file, &pieces));
             let held = try_join_all(members).await?;
-            if let Some([one, other]) = held.array_windows().find(|[one, other]| one != other) {
-                return Err(format!("the members of group {} differ:\n  {one:?}\n  {other:?}", group.id));
+            for (seat, other) in group.code.seats().zip(&held) {
+                let one = Vec::from_iter(held[0].iter().filter(|it| it.stripe.code.has_seat(seat)).cloned());
+                if one != *other {
+                    return Err(format!("the members of group {} differ:\n  {one:?}\n  {other:?}", group.id));
+                }
             }
         }
         Ok(())
@@ -124,6 +127,18 @@ pub(crate) async fn first_fragment(
     let member = Member::new(cluster, group, seat);
     let held = member.inspect_piece(file, piece).await.expect("the member is healed");
     member.verify(&held[0]).await.expect("the fragment is sound")
+}
+
+/// The records that each member has in a piece of a file.
+#[cfg(test)]
+pub(crate) async fn records(
+    cluster: &Cluster,
+    group: &Group,
+    file: FileId,
+    piece: &Piece,
+) -> Vec<Vec<Header>> {
+    let held = async |seat| Member::new(cluster, group, seat).inspect_piece(file, piece).await;
+    try_join_all(group.code.seats().map(held)).await.expect("the members are healed")
 }
 
 /// The same from a member that may only have staged it, so that the header must come from the seat `holder`.
@@ -242,7 +257,7 @@ fn check_none_covered(piece: &Piece, found: &Found) -> Result<(), String> {
         let higher = found
             .records
             .iter()
-            .filter(|other| other.header.version > version)
+            .filter(|other| other.header.version > version && other.header.may_cover(&record.header))
             .map(|other| other.header.range());
         let cuts = found
             .cuts

@@ -97,6 +97,12 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         Sabotage::OverlookFrozenOriginal => {
             stage(seed, Tracing::Off, serving::plan("3+2", 9, false), serving::freeze_an_original)
         }
+        Sabotage::WitnessOutsideCore => stage(
+            seed,
+            Tracing::Off,
+            serving::plan("8+2", 10, true),
+            crate::scenarios::narrow::read_without_the_core,
+        ),
         Sabotage::TrustFrozenClock => {
             let trouble = async |cluster: &_, workload: &_| {
                 serving::force_out_an_island(cluster, workload, 3, Castaways::AreFrozen).await

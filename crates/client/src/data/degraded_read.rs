@@ -188,10 +188,12 @@ impl Gathering<'_> {
         // Each record starts elsewhere, so that a rebuild's reads spread over all the members.
         let turn = self.header.stripe.salt as usize % sources.len().max(1);
         sources.rotate_left(turn);
-        sources.extend(self.roster.formers.iter().map(|(other, peer)| {
-            let reading = peer.reading(now);
-            (*other != seat || reading.is_outlier(f64::INFINITY, Threshold::TO_LEAVE), *other, peer)
-        }));
+        sources.extend(self.roster.formers.iter().filter(|(other, _)| code.has_seat(*other)).map(
+            |(other, peer)| {
+                let reading = peer.reading(now);
+                (*other != seat || reading.is_outlier(f64::INFINITY, Threshold::TO_LEAVE), *other, peer)
+            },
+        ));
         sources.sort_by_key(|&(doubtful, other, _)| (doubtful, other != seat));
         let last_resorts = code.seats().filter(|&other| self.lacking.contains(other));
         let sources = sources.into_iter().map(|(_, other, peer)| (other, peer));
@@ -217,7 +219,11 @@ impl Servers {
     pub async fn is_kept_by_k_seats(&self, group: GroupId, header: &Header) -> bool {
         let Ok(roster) = self.roster(group) else { return false };
         let members = header.stripe.code.seats().map(|seat| (seat, roster.peer(seat)));
-        let formers = roster.formers.iter().map(|(seat, peer)| (*seat, peer));
+        let formers = roster
+            .formers
+            .iter()
+            .filter(|(seat, _)| header.stripe.code.has_seat(*seat))
+            .map(|(seat, peer)| (*seat, peer));
         let ask = |(seat, peer): (Seat, &Arc<Peer>)| {
             let fetch =
                 Fetch { group, header: header.clone(), seat, blocks: 0..0, priority: Priority::Rescue };

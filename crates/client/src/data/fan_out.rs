@@ -100,7 +100,7 @@ impl<'a> HowLong<'a> {
     async fn sample(&self, servers: &Servers, roster: &GroupConns) -> bool {
         let (code, call) = (roster.group.code, self.call(&[(0, roster.group.at())]));
         let ask = |seat| self.send(servers, roster.peer(seat), call.clone()).map(move |reply| (seat, reply));
-        let seats = code.seats().chain(code.seats()).skip(self.file.0 as usize % code.n());
+        let seats = code.core_first(self.file.0 as usize);
         let mut calls: FuturesUnordered<_> =
             seats.take(code.n().min(servers.read_width(code) + 1)).map(ask).collect();
         let mut answers = BTreeMap::new();
@@ -165,7 +165,7 @@ impl Question for Tell {
     }
 
     fn judge(&self, group: &Group, answers: &[(Seat, &MemberState)]) -> Result<(), Doubt> {
-        complete_a_write(group, answers.iter().map(|&(_, &standing)| standing))
+        complete_a_write(group, answers.iter().map(|&(seat, &standing)| (seat, standing)))
     }
 }
 
@@ -183,7 +183,7 @@ impl Question for Remember<'_> {
     }
 
     fn judge(&self, group: &Group, answers: &[(Seat, &Noted)]) -> Result<(), Doubt> {
-        complete_a_write(group, answers.iter().map(|(_, noted)| noted.standing))?;
+        complete_a_write(group, answers.iter().map(|&(seat, noted)| (seat, noted.standing)))?;
         let mut states = self.1.lock();
         for (_, noted) in answers {
             let known = states.entry(noted.file).or_default();
@@ -196,7 +196,7 @@ impl Question for Remember<'_> {
 /// Whether something that these members have stored is as safe as a write that has returned.
 pub(super) fn complete_a_write(
     group: &Group,
-    members: impl Iterator<Item = MemberState>,
+    members: impl Iterator<Item = (Seat, MemberState)>,
 ) -> Result<(), Doubt> {
     if members.collect::<Tally>().completes_write(group.code) { Ok(()) } else { Err(Doubt::TooFew) }
 }
@@ -264,10 +264,11 @@ impl Question for PastBars {
     }
 
     fn judge(&self, group: &Group, answers: &[(Seat, &Extent)]) -> Result<(), Doubt> {
-        let unbarred = || answers.iter().map(|(_, extent)| extent).filter(|extent| !extent.is_barred);
+        let unbarred = || answers.iter().filter(|(_, extent)| !extent.is_barred);
         let mut newest = self.1.lock();
-        *newest = unbarred().map(|extent| extent.outline.generation).fold(*newest, Generation::max);
-        if serve_read(group.code, unbarred().map(|extent| (extent.standing, extent.is_unsure))) {
+        *newest = unbarred().map(|(_, extent)| extent.outline.generation).fold(*newest, Generation::max);
+        if serve_read(group.code, unbarred().map(|&(seat, extent)| (seat, extent.standing, extent.is_unsure)))
+        {
             Ok(())
         } else {
             Err(Doubt::TooFew)
@@ -305,7 +306,10 @@ impl Question for HowFar {
     }
 
     fn judge(&self, group: &Group, answers: &[(Seat, &Frontier)]) -> Result<(), Doubt> {
-        if !serve_read(group.code, answers.iter().map(|(_, answer)| (answer.standing, answer.is_unsure))) {
+        if !serve_read(
+            group.code,
+            answers.iter().map(|&(seat, answer)| (seat, answer.standing, answer.is_unsure)),
+        ) {
             return Err(Doubt::TooFew);
         }
         let mut width = self.width.lock();
@@ -331,7 +335,7 @@ impl Question for WhichToken {
     fn judge(&self, group: &Group, answers: &[(Seat, &Frontier)]) -> Result<(), Doubt> {
         let mut highest = self.1.lock();
         *highest = answers.iter().map(|(_, answer)| answer.token).fold(*highest, FencingToken::max);
-        let tally: Tally = answers.iter().map(|(_, answer)| answer.standing).collect();
+        let tally: Tally = answers.iter().map(|&(seat, answer)| (seat, answer.standing)).collect();
         if tally.serves_read(group.code) { Ok(()) } else { Err(Doubt::TooFew) }
     }
 }

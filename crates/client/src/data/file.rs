@@ -103,6 +103,7 @@ struct Shared {
     width: KnownWidth,
     /// See [`ReadOptions::expects_small_records`].
     has_small_records: AtomicBool,
+    habits: super::narrow::Habits,
     /// The latest size seen. Within its generation the file never gets shorter.
     reach: Mutex<Reach>,
     /// The reach of the last write that was waited for in vain. Its staged fragments can stay for long.
@@ -150,6 +151,7 @@ impl File {
             unfinished: AtomicU64::default(),
             width: KnownWidth::default(),
             has_small_records: AtomicBool::new(false),
+            habits: Default::default(),
             reach: Mutex::default(),
             unreached: Mutex::default(),
             settled_before: Mutex::default(),
@@ -687,7 +689,7 @@ impl File {
 
     fn draft(&self, piece: &Piece, bytes: &[u8], allocate: Allocate, turn: Turn) -> Draft {
         let salt = self.shared.servers.host().random() as u32;
-        let code = self.shared.layout.code_at(piece.chunk.start);
+        let code = self.shared.habits.code_for(&self.shared.servers, &self.shared.layout, piece);
         let stripe = Stripe { code, chunk: piece.chunk, range: piece.range.clone(), salt };
         let fragments = stripe.encode_in(bytes, allocate);
         Draft {
@@ -697,6 +699,7 @@ impl File {
             stripe,
             held_back: Default::default(),
             pinned: None,
+            needs_wide: false.into(),
             turn,
         }
     }
@@ -835,7 +838,7 @@ impl File {
         let Shared { servers, id, layout, has_small_records, .. } = &*self.shared;
         let expects_small_records = has_small_records.load(SeqCst);
         let watch = self.watch.as_ref().map(|watch| watch.for_read(self));
-        let options = ReadOptions { watch, expects_small_records, lists_origins: false };
+        let options = ReadOptions { watch, expects_small_records, expects: *self.shared.habits.last_read.lock(), lists_origins: false };
         let rows = (range.end - range.start) as usize / (layout.code.k() * layout.unit as usize);
         let (mut reads, pipeline) = (Vec::with_capacity(pieces.len()), self.pipeline(range.end));
         for (piece, out) in pieces {
@@ -850,6 +853,7 @@ impl File {
         }
         // Any read may straddle two records, however large they are.
         has_small_records.store(all.records > rows + 2, SeqCst);
+        *self.shared.habits.last_read.lock() = all.kinds;
         self.check_layout().await?;
         if let Some(guard) = &self.guard {
             guard.admit_read().await?;

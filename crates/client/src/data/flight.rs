@@ -137,7 +137,8 @@ impl Sender {
         held_back: &Arc<Mutex<HeldBack>>,
         phase: Phase,
     ) -> Self {
-        let Choice { deferred, outliers, usual_time } = stragglers::choose(roster, phase == Phase::Offer);
+        let Choice { deferred, outliers, usual_time } =
+            stragglers::choose(roster, header.stripe.code, phase == Phase::Offer);
         let slot = |(seat, fragment): (Seat, &Bytes)| Slot {
             fragment: fragment.clone(),
             cursor: roster.peer(seat).cursor().map(|(cursor, _)| cursor),
@@ -469,7 +470,7 @@ impl Flight {
 
     fn shorten_tail(&self, state: &mut State) {
         let stragglers = state.sending.stragglers();
-        for seat in (Seats::all(self.roster.group.code) - stragglers).iter() {
+        for seat in (Seats::all(self.header.stripe.code) - stragglers).iter() {
             let slot = &mut state.slots[seat.index()];
             (slot.fragment, slot.deferral, slot.trailing) = Default::default();
         }
@@ -479,7 +480,7 @@ impl Flight {
         }
         self.post_marks(state);
         state.stage = Stage::Over;
-        let skipped = self.roster.group.code.n() - state.sending.holders().len();
+        let skipped = self.header.stripe.code.n() - state.sending.holders().len();
         if skipped > 0 {
             tracing::debug!(rare = "skipped a member", header = ?self.header, holders = ?state.sending.holders());
             self.servers.note_skipped(skipped);

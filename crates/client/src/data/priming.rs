@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use layout::Code;
 use protocol::store::{Prime, Primed};
 use protocol::{Sabotage, Seat, Seats, sabotaged};
 use tokio::time::Instant;
@@ -28,23 +29,28 @@ use crate::rpc::servers::GroupConns;
 const FRESH_FOR: Duration = Duration::from_secs(10);
 
 impl Servers {
-    /// Whether records may be offered to a group now. It asks the members if it must, but does not wait long for them.
-    pub(crate) async fn prime(&self, roster: &Arc<GroupConns>) -> Result<bool, Stop> {
+    /// Whether records with this code may be offered to a group now. It asks the members if it must, but does not wait long for them.
+    pub(crate) async fn prime(&self, roster: &Arc<GroupConns>, code: Code) -> Result<bool, Stop> {
         let (now, host) = (Instant::now(), self.host());
         let is_fresh = |&seat: &Seat| roster.peer(seat).cursor().is_some_and(|(_, at)| now < at + FRESH_FOR);
         let primed = match self.clock().has_jumped(host.wall_nanos(), host.uptime()) {
             true => Seats::default(),
-            false => roster.entered().iter().filter(is_fresh).collect(),
+            false => (roster.entered() & Seats::all(code)).iter().filter(is_fresh).collect(),
         };
-        if primed.len() > roster.group.code.k() || sabotaged(Sabotage::OfferUnprimed) {
+        if primed.len() > code.k() || sabotaged(Sabotage::OfferUnprimed) {
             return Ok(true);
         }
-        Box::pin(self.prime_others(roster, primed)).await
+        Box::pin(self.prime_others(roster, code, primed)).await
     }
 
-    async fn prime_others(&self, roster: &Arc<GroupConns>, mut primed: Seats) -> Result<bool, Stop> {
+    async fn prime_others(
+        &self,
+        roster: &Arc<GroupConns>,
+        code: Code,
+        mut primed: Seats,
+    ) -> Result<bool, Stop> {
         tracing::debug!(rare = "primed a group", group = %roster.group.id);
-        let (code, began, given) = (roster.group.code, Instant::now(), self.now());
+        let (began, given) = (Instant::now(), self.now());
         let (mut round, mut clocks) = (Round::<Prime>::new(self, roster, RETRY), Vec::new());
         (Seats::all(code) - primed).iter().for_each(|seat| round.expect(seat, self.prime_one(roster, seat)));
         while primed.len() <= code.k() && (primed | round.waiting()).len() > code.k() {

@@ -16,6 +16,7 @@ use protocol::{FileId, Generation, Ranges, Seat, Seats, Timestamp, Version};
 use tokio::time::Instant;
 
 use crate::data::degraded_read::{Blocks, Gathering};
+use crate::data::narrow::Kinds;
 use crate::data::spares::Spares;
 use crate::data::watches::Watching;
 use crate::rpc::health::Threshold;
@@ -55,6 +56,7 @@ pub(crate) struct Coverage {
     pub(crate) written: Timestamp,
     /// How many records supplied bytes.
     pub(crate) records: usize,
+    pub(crate) kinds: Kinds,
     /// If [`ReadOptions::lists_origins`], the file offsets that came from writes, each with its write's version. A
     /// compaction's bytes are left out, because its version says nothing of when they were written.
     pub(crate) origins: Vec<(Range<u64>, Version)>,
@@ -67,6 +69,8 @@ pub(crate) struct ReadOptions<'a> {
     pub(crate) watch: Option<Watching<'a>>,
     /// Whether the file's last read met records that were shorter than a row of units, on average.
     pub(crate) expects_small_records: bool,
+    /// What the file's last read met.
+    pub(crate) expects: Kinds,
     /// See [`Coverage::origins`].
     pub(crate) lists_origins: bool,
 }
@@ -75,6 +79,7 @@ impl Coverage {
     /// Takes in another piece's records, holes and generations.
     pub(crate) fn include(&mut self, other: Self) {
         self.records += other.records;
+        self.kinds.include(other.kinds);
         self.cut_off_in = self.cut_off_in.max(other.cut_off_in);
         other.holes.into_iter().for_each(|holes| self.note_holes(holes));
         other.unwritten.into_iter().for_each(|span| self.note_unwritten(span));
@@ -302,12 +307,35 @@ impl Reading<'_> {
         Ok((plan, answers))
     }
 
-    /// Whom to ask first, and for which columns.
+    /// Whom to ask first, and for which columns: those that have the bytes, and as many more as a read must hear.
+    fn first_wave(&self, range: Range<u32>, avoided: Seats) -> BTreeMap<Seat, Seats> {
+        let (code, mut wave) = (self.roster.group.code, BTreeMap::<Seat, Seats>::new());
+        for (seat, columns) in
+            self.options.expects.codes(code).flat_map(|it| self.senders(it, range.clone(), avoided))
+        {
+            wave.entry(seat).and_modify(|asked| *asked = *asked | columns).or_insert(columns);
+        }
+        let mut others = Vec::from_iter(code.core_first(self.piece.chunk.rotation.into()));
+        others.retain(|seat| !wave.contains_key(seat));
+        others.sort_by_key(|&seat| avoided.contains(seat));
+        let is_in_core = |seat: &&Seat| code.core().has_seat(**seat);
+        let lacking =
+            protocol::quorum::read_quorum(code).saturating_sub(wave.keys().filter(is_in_core).count());
+        wave.extend(others.iter().filter(is_in_core).take(lacking).map(|&seat| (seat, Seats::default())));
+        for seat in others {
+            if wave.len() < self.servers.read_width(code) {
+                wave.entry(seat).or_default();
+            }
+        }
+        wave
+    }
+
+    /// Whom to ask for which columns of the records that have this code.
     ///
     /// Any k fragments will do. So a read that needs most of them anyway goes around the members whose
     /// answers it expects last, which evens out the load. A narrow read does that only for an outlier.
-    fn first_wave(&self, range: Range<u32>, avoided: Seats) -> BTreeMap<Seat, Seats> {
-        let (code, now) = (self.roster.group.code, Instant::now());
+    fn senders(&self, code: layout::Code, range: Range<u32>, avoided: Seats) -> Vec<(Seat, Seats)> {
+        let now = Instant::now();
         let stripe = Stripe { code, chunk: self.piece.chunk, range: range.clone(), salt: 0 };
         let owners: Seats = stripe.seats_for(range.clone()).into_iter().collect();
         let may_detour = owners.len() == code.k() && range.len() >= DETOUR_BYTES;
@@ -320,22 +348,14 @@ impl Reading<'_> {
             (false, false) => DETOUR_TIME,
         };
         let mut seats: Vec<_> = code.seats().collect();
-        seats.rotate_left(self.piece.chunk.rotation.into());
+        seats.rotate_left(stripe.seat(0).index());
         seats.sort_by_cached_key(|&seat| (avoided.contains(seat), wait(seat)));
 
         let decoded: Seats =
             seats[code.k()..].iter().copied().filter(|&seat| owners.contains(seat)).collect();
         let senders = if decoded.is_empty() { owners.len() } else { code.k() };
-        let columns = |nth, seat| -> Seats {
-            let own = owners.contains(seat).then_some(seat);
-            if nth < senders || own.is_some() {
-                decoded.iter().chain(own).collect()
-            } else {
-                Seats::default()
-            }
-        };
-        let asked = seats.into_iter().take(senders.max(self.servers.read_width(code)));
-        asked.enumerate().map(|(nth, seat)| (seat, columns(nth, seat))).collect()
+        let columns = |seat| decoded.iter().chain(owners.contains(seat).then_some(seat)).collect();
+        seats.into_iter().take(senders).map(|seat| (seat, columns(seat))).collect()
     }
 
     /// Copies each source's live bytes to `out`, whose first byte is byte `start` of the chunk.
@@ -387,6 +407,8 @@ impl Reading<'_> {
         let in_file = |offset| self.piece.chunk.start + u64::from(offset);
         for source in &plan.sources {
             source.spans.iter().for_each(|span| drop(holes.take(span)));
+            let (own, code) = (source.header.stripe.code, self.roster.group.code);
+            coverage.kinds.include(Kinds { narrow: own != code, wide: own != code.core() });
             let live = coverage.live.get_or_insert(hull(source));
             *live = live.start.min(hull(source).start)..live.end.max(hull(source).end);
             if self.floor.is_some_and(|floor| floor.generation == source.header.version.generation) {

@@ -48,6 +48,9 @@ pub(crate) struct Heard {
     /// The file's highest stamp, and how far it is known to reach.
     pub(crate) written: Timestamp,
     pub(crate) reach: Reach,
+    /// See [`Ack::prefers_wide`] and [`Ack::needs_wide`].
+    pub(crate) prefers_wide: bool,
+    pub(crate) needs_wide: bool,
 }
 
 pub(crate) struct Sending {
@@ -221,7 +224,7 @@ impl Sending {
     pub(crate) fn store(&mut self) {
         (self.phase, self.asked, self.answered, self.full) =
             (Phase::Store, Seats::default(), Seats::default(), Seats::default());
-        self.heard = Heard { written: self.heard.written, reach: self.heard.reach, ..Heard::default() };
+        self.heard = self.heard.without_rivals();
     }
 
     fn confirm_unless_more_may_come(&mut self) {
@@ -240,7 +243,8 @@ impl Sending {
     }
 
     pub(crate) fn outcome(&self) -> Option<Outcome> {
-        let tally = || Tally::from_iter(self.answered.iter().map(|seat| self.slots[seat.index()].standing));
+        let tally =
+            || Tally::from_iter(self.answered.iter().map(|seat| (seat, self.slots[seat.index()].standing)));
         match self.phase {
             _ if self.is_complete_at_once() => Some(Outcome::Quorum),
             Phase::Stage | Phase::Store if tally().completes_write(self.code) => Some(Outcome::Quorum),
@@ -255,7 +259,7 @@ impl Sending {
     pub(crate) fn heard(&self) -> Heard {
         match self.is_complete_at_once() {
             // Its holders knew nothing higher, and had no floor.
-            true => Heard { written: self.heard.written, reach: self.heard.reach, ..Heard::default() },
+            true => self.heard.without_rivals(),
             false => self.heard,
         }
     }
@@ -309,11 +313,18 @@ impl Sending {
 }
 
 impl Heard {
+    fn without_rivals(self) -> Self {
+        let (highest, floor, highest_counter, overwrites) = Default::default();
+        Self { highest, floor, highest_counter, overwrites, ..self }
+    }
+
     fn add(&mut self, ack: &Ack) {
         self.highest = self.highest.max(ack.highest);
         self.floor = self.floor.max(ack.floor);
         self.highest_counter = self.highest_counter.max(ack.highest.counter);
         self.overwrites |= ack.overwrites;
+        self.prefers_wide |= ack.prefers_wide;
+        self.needs_wide |= ack.needs_wide;
         self.written = self.written.max(ack.written);
         self.reach = self.reach.max(ack.reach);
     }

@@ -61,7 +61,10 @@ impl Question for KnowSettled<'_> {
 
     fn judge(&self, group: &Group, answers: &[(Seat, &Settlement)]) -> Result<(), Doubt> {
         self.0.judge(group, answers)?;
-        complete_a_write(group, answers.iter().filter(|(_, it)| it.has_fact).map(|(_, it)| it.standing))?;
+        complete_a_write(
+            group,
+            answers.iter().filter(|(_, it)| it.has_fact).map(|&(seat, it)| (seat, it.standing)),
+        )?;
         let mut positions = self.1.lock();
         for (member, answer) in answers.iter().map(|(seat, answer)| (group.member(*seat), answer)) {
             let known = positions.entry((member.server, member.boot)).or_default();
@@ -121,7 +124,7 @@ impl Question for KeepMarks {
     }
 
     fn judge(&self, group: &Group, answers: &[(Seat, &MemberState)]) -> Result<(), Doubt> {
-        complete_a_write(group, answers.iter().map(|(_, standing)| **standing))
+        complete_a_write(group, answers.iter().map(|&(seat, &standing)| (seat, standing)))
     }
 }
 

@@ -20,7 +20,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqC
 use std::time::Duration;
 
 use bytes::Bytes;
-use layout::Stripe;
+use layout::{Code, Stripe};
 use parking_lot::Mutex;
 use protocol::namespace::BAR_USE_TIMEOUT;
 use protocol::quorum::{stages_compactions, takes_offers};
@@ -37,7 +37,7 @@ use crate::data::flight::{HeldBack, Sender};
 use crate::data::sending::{Heard, Outcome, Phase};
 use crate::rpc::round::{Attempts, Stop};
 use crate::rpc::servers::GroupConns;
-use crate::{Error, Liveness, Result, Servers, Turn};
+use crate::{Error, Liveness, Result, Servers, Turn, WriteOrder};
 
 /// After offers have failed again and again, at most this many records are staged before the next is tried.
 const STAGED_RUN_MAX: u32 = 64;
@@ -116,6 +116,8 @@ pub(crate) struct Draft {
     pub(crate) held_back: Arc<Mutex<HeldBack>>,
     pub(crate) pinned: Option<Arc<Pinned>>,
     pub(crate) turn: Turn,
+    /// See [`protocol::store::Ack::needs_wide`].
+    pub(crate) needs_wide: AtomicBool,
 }
 
 /// What the records of one append share.
@@ -127,6 +129,36 @@ pub(crate) struct Pinned {
 }
 
 impl Draft {
+    /// The same bytes as a record with another code.
+    fn recoded(&self, code: Code) -> Self {
+        let (narrow, mut bytes) = (&self.stripe, vec![0; self.stripe.range.len()]);
+        for (seat, sealed) in narrow.code.seats().zip(&self.fragments) {
+            narrow.scatter(
+                seat,
+                narrow.blocks(seat, narrow.range.clone()),
+                sealed,
+                narrow.range.clone(),
+                &mut bytes,
+            );
+        }
+        let stripe = Stripe { code, salt: narrow.salt.wrapping_add(1), ..narrow.clone() };
+        Self {
+            fragments: stripe.encode(&bytes),
+            stripe,
+            held_back: self.held_back.clone(),
+            pinned: self.pinned.clone(),
+            turn: WriteOrder::default().next(0..0),
+            needs_wide: false.into(),
+            ..*self
+        }
+    }
+
+    /// Notes which code the members want.
+    fn note_wishes(&self, roster: &GroupConns, heard: &Heard) {
+        roster.prefers_wide.store(heard.prefers_wide, Relaxed);
+        self.needs_wide.store(heard.needs_wide, Relaxed);
+    }
+
     /// Whether a version comes after a truncate that this record must come before.
     fn precedes(&self, version: Version) -> bool {
         self.pinned.as_ref().is_some_and(|pinned| pinned.generation < version.generation)
@@ -250,7 +282,7 @@ impl Writer {
         let (mut attempts, unfinished) = (Attempts::default(), Unfinished(self));
         loop {
             let roster = servers.roster(draft.group)?;
-            if roster.group.code != draft.stripe.code {
+            if !draft.stripe.fits(roster.group.code) {
                 return Err(Error::UnknownGroup(draft.group));
             }
             admit(roster.group.epoch).await?;
@@ -258,6 +290,13 @@ impl Writer {
                 Ok(Offered::Complete(header)) => Ok(header),
                 Ok(Offered::Beneath(above)) => Box::pin(self.stage(servers, &roster, draft, above)).await,
                 Err(stop) => Err(stop),
+            };
+            let written = match written {
+                Ok(narrow) if draft.needs_wide.load(Relaxed) && Liveness::current().is_alive() => {
+                    let wide = draft.recoded(roster.group.code);
+                    Box::pin(self.stage(servers, &roster, &wide, narrow.version)).await
+                }
+                written => written,
             };
             match written {
                 Ok(header) => {
@@ -290,7 +329,7 @@ impl Writer {
             && draft.pinned.is_none()
             && !draft.stripe.range.is_empty()
             && self.offer_backoff.lock().admit();
-        if !may_offer || !servers.prime(roster).await? {
+        if !may_offer || !servers.prime(roster, draft.stripe.code).await? {
             return Ok(Offered::Beneath(Version::default()));
         }
         let (drawn, header) = (Instant::now(), self.header(servers, roster, draft, Version::default()));
@@ -322,6 +361,7 @@ impl Writer {
         }
         self.offer_backoff.lock().note_success();
         self.note_others_reach(&header, &heard);
+        draft.note_wishes(roster, &heard);
         let is_misdated = self.is_misdated(servers, &header, drawn.elapsed(), &sender, &heard);
         sender.leave_stragglers().await;
         if is_misdated && caller.is_alive() {
@@ -380,6 +420,7 @@ impl Writer {
                 tracing::debug!(rare = "fragments sent to be staged", ?header);
                 let (_, heard) = sender.send().await?;
                 self.note_others_reach(&header, &heard);
+                draft.note_wishes(roster, &heard);
                 // A write that must go higher gets a new stamp anyway.
                 if mem::take(&mut may_redate)
                     && self.is_misdated(servers, &header, drawn.elapsed(), &sender, &heard)

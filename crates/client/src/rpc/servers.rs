@@ -133,6 +133,8 @@ pub(crate) struct GroupConns {
     pub(crate) group: Group,
     members: Vec<Arc<Peer>>,
     pub(crate) formers: Vec<(Seat, Arc<Peer>)>,
+    /// What the last write heard: see [`protocol::store::Ack::prefers_wide`].
+    pub(crate) prefers_wide: AtomicBool,
     /// The members that have said that they are in this epoch, and not fenced.
     entered: Mutex<Seats>,
 }
@@ -252,7 +254,16 @@ impl Servers {
         let formers = formers.collect();
         self.0.epochs_learnt.fetch_add(1, Relaxed);
         self.0.has_met_suspicion.fetch_or(group.suspicion.is_some(), Relaxed);
-        rosters.insert(group.id, Arc::new(GroupConns { group, members, formers, entered: Mutex::default() }));
+        rosters.insert(
+            group.id,
+            Arc::new(GroupConns {
+                prefers_wide: false.into(),
+                group,
+                members,
+                formers,
+                entered: Mutex::default(),
+            }),
+        );
     }
 
     /// Whether one of these groups may have lost a write that changed the size of a file in this generation.

@@ -47,8 +47,9 @@ pub(crate) struct Choice {
 }
 
 /// An offer needs k + 2 members to spare itself a second round, so it defers one fewer.
-pub(crate) fn choose(roster: &GroupConns, is_offer: bool) -> Choice {
-    let (code, readings) = (roster.group.code, roster.readings());
+pub(crate) fn choose(roster: &GroupConns, code: layout::Code, is_offer: bool) -> Choice {
+    let now = tokio::time::Instant::now();
+    let readings = Vec::from_iter(code.seats().map(|seat| roster.peer(seat).reading(now)));
     let (usual_time, usual_rate) = (median_write_time(&readings), Reading::median(&readings));
     let outliers: Seats = code
         .seats()

@@ -105,7 +105,8 @@ fn missing_groups(
     for &code in codes.iter().filter(|&&code| shortfall(survey, code) > 0) {
         layouts::check_code(charter, code).map_err(|error| CodeError::Impossible(error.to_string()))?;
         let lists = placement::grow(&sites, &survey.seatings(code), shortfall(survey, code), code.n());
-        let lists = lists.ok_or(CodeError::TooFewDomains { code, domains })?;
+        let mut lists = lists.ok_or(CodeError::TooFewDomains { code, domains })?;
+        placement::spread_cores(&mut lists, code.core().n());
         groups.extend(lists.into_iter().map(|members| (code, members)));
     }
     Ok(groups)

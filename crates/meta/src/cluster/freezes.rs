@@ -1,15 +1,17 @@
 //! Refuses a forced removal that frozen servers could outlive.
 //!
 //! A server that is frozen with its clocks wakes with its serving lease intact. So its readers hear
-//! k members at least, and its writers k + 1. An ordinary fence leaves fewer than that in an old epoch, but
+//! [`unsure_read_quorum`] members, and its writers k + 1. An ordinary fence leaves fewer than that in an old epoch, but
 //! each forced removal leaves one more. For example, at 2+2 three members are frozen and forced out, and wake behind a
 //! partition with a client. Nothing could tell them that the group has gone on, so the first of those removals is refused.
+//! A member that has restarted may be a copy, whose frozen original counts too.
 
 use std::collections::BTreeSet;
 
 use engine::{Error, Table, Tables};
+use layout::Code;
 use protocol::cluster::DrainError;
-use protocol::quorum::read_quorum;
+use protocol::quorum::unsure_read_quorum;
 use protocol::status::force_flags;
 use protocol::{At, Epoch, Group, Seat, ServerId};
 
@@ -99,7 +101,14 @@ fn check(
         |id: ServerId| !outsiders.contains(&id) && !survey.roster.trusted_clocks.contains(&id);
     let may_serve = |&seat: &Seat| holders_left_behind(survey, group, seat, ended).any(may_be_frozen);
     let members = group.code.seats().filter(may_serve).count();
-    if members >= read_quorum(group.code).clamp(group.code.k(), group.code.k() + 1) {
+    let may_be_a_copy = |seat: Seat| {
+        let member = group.member(seat);
+        member.joined > member.since && may_be_frozen(member.server) && !may_serve(&seat)
+    };
+    let with_an_original =
+        |code: Code| code.seats().filter(may_serve).count() + usize::from(code.seats().any(may_be_a_copy));
+    let (code, core) = (group.code, group.code.core());
+    if with_an_original(code) >= unsure_read_quorum(code) || with_an_original(core) > core.k() {
         return Err(DrainError::MayBeFrozen { group: group.id, members });
     }
     Ok(())

@@ -20,7 +20,7 @@ use crate::NotLeader;
 fn old_members(survey: &ClusterSnapshot, group: &Group) -> BTreeSet<ServerId> {
     let standing = |seat| Some((seat, survey.report(group, seat)?.standing));
     let standings = Vec::from_iter(group.code.seats().filter_map(standing));
-    let tally: Tally = standings.iter().map(|&(_, standing)| standing).collect();
+    let tally: Tally = standings.iter().copied().collect();
     let is_stuck =
         tally.is_whole_group(group) && (!tally.lets_catch_up(group) || awaits_acceptance(group, &standings));
     let blank = standings.into_iter().filter(|&(_, standing)| is_stuck && standing == MemberState::Blank);

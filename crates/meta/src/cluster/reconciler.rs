@@ -229,11 +229,11 @@ pub fn is_replaceable(survey: &ClusterSnapshot, server: ServerId) -> bool {
 /// Whether the members that have been up for this long could take in a replacement.
 fn can_replace(survey: &ClusterSnapshot, group: &Group, span: Duration) -> bool {
     let steady = group.code.seats().filter(|&seat| survey.is_steady(group.member(seat).server, span));
-    let tally: Tally = steady.filter_map(|seat| survey.standing(group, seat)).collect();
+    let tally: Tally = steady.filter_map(|seat| Some((seat, survey.standing(group, seat)?))).collect();
     // A member that was removed never acts again, so waiting for it cannot help. If a former of its seat lives, the seat
     // is not vacant, and only a successor can speak for it.
-    let is_heirless = |member: &&Member| (member.forced || member.address.is_empty()) && !member.is_vacant();
-    let heirless = group.members.iter().filter(is_heirless).count();
+    let is_heirless = |member: &Member| (member.forced || member.address.is_empty()) && !member.is_vacant();
+    let heirless: Seats = group.code.seats().filter(|&seat| is_heirless(group.member(seat))).collect();
     // One that is already seated speaks for its seat too, and may stay fenced until those seats have theirs.
     let is_fenced_heir = |&seat: &Seat| {
         let Member { server, formers, .. } = group.member(seat);
@@ -241,19 +241,17 @@ fn can_replace(survey: &ClusterSnapshot, group: &Group, span: Duration) -> bool 
             && survey.report(group, seat).is_some_and(|report| report.fenced)
             && formers.iter().all(|former| former.forced || survey.is_up(former.server))
     };
-    let seated = group.code.seats().filter(is_fenced_heir).count();
-    let heirs = if heirless > 0 { heirless + seated } else { 0 };
-    let unfences = tally.size() + group.forced_vacancies().len() + heirs >= fence_quorum(group.code);
-    let mut with_heirs = tally;
-    (0..heirs).for_each(|_| with_heirs.add(MemberState::Blank));
-    let mut with_successor = tally;
-    with_successor.add(MemberState::Blank);
+    let seated: Seats = group.code.seats().filter(is_fenced_heir).collect();
+    let heirs = if heirless.is_empty() { heirless } else { heirless | seated };
+    let unfences = tally.size() + group.forced_vacancies().len() + heirs.len() >= fence_quorum(group.code);
+    // A witness set counts one blank member at most, so it does not matter which seat the successor takes.
+    let (with_heirs, with_successor) = (tally.with_blanks(heirs), tally.with_blanks(Seats::all(group.code)));
     unfences && (with_successor.has_witness_set(group.code) || with_heirs.lets_catch_up(group))
 }
 
 /// Whether the members that are up can catch up with no word from any other server.
 fn has_witnesses(survey: &ClusterSnapshot, group: &Group) -> bool {
-    let standings = group.code.seats().filter_map(|seat| Some(survey.report(group, seat)?.standing));
+    let standings = group.code.seats().filter_map(|seat| Some((seat, survey.report(group, seat)?.standing)));
     standings.collect::<Tally>().lets_catch_up(group)
 }
 
@@ -430,7 +428,8 @@ fn awaited_formers(survey: &ClusterSnapshot, group: &Group) -> Vec<ServerId> {
     let reports = || group.code.seats().filter_map(|seat| Some((seat, survey.report(group, seat)?)));
     // With every seat heard, nothing else can end the wait, even if it takes more than one forced removal.
     let is_all_heard = reports().count() + group.vacant_seats().len() == group.code.n();
-    let with_blanks: Tally = reports().map(|(_, it)| it.standing.max(MemberState::Blank)).collect();
+    let with_blanks: Tally =
+        reports().map(|(seat, it)| (seat, it.standing.max(MemberState::Blank))).collect();
     let lacks_witnesses = !has_witnesses(survey, group) && (is_all_heard || with_blanks.lets_catch_up(group));
     let has_record_in_doubt = reports().any(|(_, report)| report.needs_a_former);
     let waiting = reports().filter(|(_, report)| match report.standing {

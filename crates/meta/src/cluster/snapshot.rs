@@ -174,7 +174,13 @@ impl ClusterSnapshot {
             && !self.lacks_cut(group)
         {
             Health::Ok
-        } else if group.code.seats().filter_map(standing).collect::<Tally>().completes_write(group.code) {
+        } else if group
+            .code
+            .seats()
+            .filter_map(|seat| Some((seat, standing(seat)?)))
+            .collect::<Tally>()
+            .completes_write(group.code)
+        {
             Health::Degraded
         } else {
             Health::Unavailable

@@ -24,7 +24,7 @@ const FIRST_GENERATION: Table<(), Generation> = Table::new(81);
 /// witness set: one of them then knows of each acknowledged write, and a reader fails on one that cannot be decoded.
 pub fn may_hide_a_loss(survey: &ClusterSnapshot, group: &Group, leaver: ServerId) -> bool {
     let others = group.code.seats().filter(|&seat| group.member(seat).server != leaver);
-    let tally: Tally = others.filter_map(|seat| survey.standing(group, seat)).collect();
+    let tally: Tally = others.filter_map(|seat| Some((seat, survey.standing(group, seat)?))).collect();
     // After a restore, fewer than a read quorum might all have been replaced.
     let is_vouched_for = match restore::is_confirmed(group, survey.roster.era) {
         true => tally.has_witness_set(group.code),

@@ -96,10 +96,14 @@ impl Shard<'_, '_> {
             let holders =
                 if holder.is_some() && next.epoch == self.epoch { holders } else { Seats::default() };
             if !holder.is_some_and(|seat| holders.contains(seat)) {
-                if matches!(news, News::Mark(_)) {
+                let news = self.expand(news, next)?;
+                if holder.is_some_and(|seat| !news.concerns(seat)) {
+                    continue;
+                }
+                if matches!(news, LogEntry::Marked(_)) {
                     common = Some(common.unwrap_or(holders) & holders);
                 }
-                page.push(self.expand(news, next)?);
+                page.push(news);
             }
         }
         let last = rows.next().is_none();
@@ -250,13 +254,15 @@ impl Shard<'_, '_> {
         self.count(&mut ledger.head.count, true, 1)?;
         self.tables.put(LEDGERS, &self.shard_id, &ledger);
         let is_record = !matches!(news, LogEntry::FileEvent(..));
-        self.tables.put(LOG, &log_key(self.shard_id, ledger.head), &Logged { news: news.into(), holders });
-        for seat in (0..MAX_SEATS as u8).map(Seat).filter(|&seat| !holders.contains(seat)) {
+        for seat in
+            (0..MAX_SEATS as u8).map(Seat).filter(|&seat| !holders.contains(seat) && news.concerns(seat))
+        {
             self.effects.news_for.insert(seat);
             if is_record {
                 self.effects.records_for.insert(seat);
             }
         }
+        self.tables.put(LOG, &log_key(self.shard_id, ledger.head), &Logged { news: news.into(), holders });
         self.effects.head = ledger.head;
         Ok(ledger.head)
     }

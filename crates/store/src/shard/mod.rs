@@ -24,6 +24,7 @@ mod staged;
 #[cfg(test)]
 mod tests;
 mod tokens;
+mod uncovered;
 mod unwritten;
 mod view;
 mod votes;
@@ -66,6 +67,8 @@ pub(crate) struct Shard<'a, 'v> {
     tuning: &'a Tuning,
     /// Whether what the member inherited while it was blank may yet turn up on a former.
     pub(crate) awaits_formers: bool,
+    /// The group's code, in the steps of a member.
+    pub(crate) code: Option<layout::Code>,
     /// Carried from one step to the next.
     pub(crate) live_files: Option<LiveFiles>,
     pub(crate) effects: Effects,
@@ -92,6 +95,8 @@ pub(crate) struct Effects {
     /// Those of them that may lack a record, and so have something to heal.
     pub(crate) records_for: Seats,
     pub(crate) arrival: Option<Arrival>,
+    /// By how much the fragments of marked narrow records have grown.
+    pub(crate) narrow_bytes: i64,
 }
 
 /// How a step has made the member a holder of an unmarked record.
@@ -116,6 +121,7 @@ impl<'a, 'v> Shard<'a, 'v> {
             epoch,
             tuning,
             awaits_formers: false,
+            code: None,
             live_files: None,
             effects: Effects::default(),
             recent: None,

@@ -10,10 +10,11 @@ use std::collections::BinaryHeap;
 use std::ops::Bound;
 
 use engine::Tables;
-use layout::MAX_CHUNK;
-use protocol::{Epoch, FileId, Ranges, Version};
+use layout::{Code, MAX_CHUNK};
+use protocol::{Epoch, FileId, Version};
 
 use super::schema::{ChunkKey, RECORDS, RecordKey, UNRECLAIMED};
+use super::uncovered::Uncovered;
 use super::{Result, Shard};
 use crate::Tuning;
 
@@ -33,7 +34,7 @@ pub(crate) struct Reclamation {
     /// 48 bytes for each record. Admission bounds their number.
     layers: BinaryHeap<Layer>,
     /// The bytes that no higher mark or cut has taken.
-    uncovered: Ranges,
+    uncovered: Uncovered,
 }
 
 /// A record or a cut.
@@ -42,15 +43,15 @@ struct Layer {
     version: Version,
     start: u32,
     end: u32,
-    /// The record's size class, or `None` for a cut.
-    class: Option<u8>,
+    /// The record's size class and code, or `None` for a cut.
+    class: Option<(u8, Code)>,
     covers: bool,
 }
 
 impl Reclamation {
     pub(crate) fn begin(tables: &mut Tables, chunk: ChunkKey) -> Self {
         tables.put(UNRECLAIMED, &chunk, &true);
-        let (unread, uncovered) = (Some(RecordKey::first(chunk)), Ranges::new(0..MAX_CHUNK));
+        let (unread, uncovered) = (Some(RecordKey::first(chunk)), Uncovered::new(0..MAX_CHUNK));
         Self { chunk, unread, cuts_read_until: 0, layers: BinaryHeap::new(), uncovered }
     }
 
@@ -80,7 +81,13 @@ impl Reclamation {
             let (version, end, covers) = (entry.header.version, entry.header.range().end, entry.is_marked());
             // Only a cut ends a record with no bytes, and trimming sees to that.
             if key.start < end {
-                self.layers.push(Layer { version, start: key.start, end, class: Some(key.class), covers });
+                self.layers.push(Layer {
+                    version,
+                    start: key.start,
+                    end,
+                    class: Some((key.class, entry.header.stripe.code)),
+                    covers,
+                });
             }
         }
         self.unread = rows.next().transpose()?.map(|(key, _)| key);
@@ -107,13 +114,13 @@ impl Reclamation {
     fn drop_covered(&mut self, shard: &mut Shard) -> Result<()> {
         for _ in 0..shard.tuning.scan_limit {
             let Some(Layer { version, start, end, class, covers }) = self.layers.pop() else { break };
-            if let Some(class) = class.filter(|_| !self.uncovered.meets(&(start..end))) {
+            if let Some((class, _)) = class.filter(|&(_, code)| !self.uncovered.meets(&(start..end), code)) {
                 let entry =
                     shard.tables.get(RECORDS, &RecordKey { chunk: self.chunk, class, start, version })?;
                 tracing::debug!(rare = "reclaimed in the background", ?version);
                 shard.replace(entry.as_ref(), None)?;
             } else if covers {
-                self.uncovered.take(&(start..end));
+                self.uncovered.take(&(start..end), class.map(|(_, code)| code));
             }
         }
         Ok(())

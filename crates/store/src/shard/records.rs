@@ -122,6 +122,16 @@ impl Shard<'_, '_> {
         Ok(scan.is_partial || versions.any(|version| version != header.version && version > uncut_from))
     }
 
+    /// Whether this record overlaps one that it cannot cover, and that is left from an earlier epoch unmarked or with no fragment here.
+    pub(crate) fn hides_unhealed_wide_record(&self, header: &Header) -> Result<bool> {
+        let (summary, mut budget) = (self.summary_for(header)?, self.tuning.scan_limit);
+        let chunk = RecordKey::of(self.shard_id, header).chunk;
+        let is_unhealed =
+            |it: &Entry| it.header.epoch < self.epoch && !(it.is_marked() && it.fragment.is_some());
+        let scan = self.overlapping(chunk, &summary, header.range(), usize::MAX, &mut budget)?;
+        Ok(scan.entries.iter().any(|it| !header.may_cover(&it.header) && is_unhealed(it)))
+    }
+
     #[cfg(test)]
     pub(crate) fn write(&mut self, header: &Header, fragment: Bytes) -> Result<(Version, Version)> {
         Ok(self.write_if_room(header, Supply::Sent(fragment))?.expect("the chunk has room"))
@@ -275,7 +285,11 @@ impl Shard<'_, '_> {
         let is_news = known
             .as_ref()
             .is_none_or(|it| blank && it.lack == MissingReason::Inherited && it.fragment.is_none());
-        if is_news && (blank || !self.is_cleared(header)?) && !self.is_moot(header)? {
+        if is_news
+            && header.stripe.code.has_seat(self.shard_id.seat)
+            && (blank || !self.is_cleared(header)?)
+            && !self.is_moot(header)?
+        {
             tracing::debug!(rare = "inherited a header", ?header, blank);
             self.replace(
                 known.as_ref(),
@@ -295,7 +309,10 @@ impl Shard<'_, '_> {
     pub(crate) fn mark(&mut self, header: &Header, holders: Seats) -> Result<()> {
         let known = self.entry(header)?;
         // A mark can outlive its file, whose records are freed only once.
-        if known.as_ref().is_some_and(Entry::is_marked) || self.is_buried(header.file)? {
+        if known.as_ref().is_some_and(Entry::is_marked)
+            || !header.stripe.code.has_seat(self.shard_id.seat)
+            || self.is_buried(header.file)?
+        {
             return Ok(());
         }
         let mut budget = self.tuning.scan_limit;
@@ -325,7 +342,11 @@ impl Shard<'_, '_> {
         self.replace(known.as_ref(), Some(&entry))?;
         self.inherit_damage(taken)?;
         let mut is_unsure = around.is_partial;
-        for lower in around.overlapping.iter().filter(|other| other.header.version < header.version) {
+        for lower in around
+            .overlapping
+            .iter()
+            .filter(|other| other.header.version < header.version && header.may_cover(&other.header))
+        {
             let is_inside = overlap(&header.range(), &lower.header.range()) == Some(lower.header.range());
             let covered = if is_inside { Some(true) } else { self.is_covered(&lower.header, &mut budget)? };
             is_unsure |= covered.is_none();
@@ -439,7 +460,8 @@ impl Shard<'_, '_> {
         let marks = overlapping
             .iter()
             .filter(|entry| entry.is_marked() || sabotaged(Sabotage::ReclaimEarly))
-            .map(|entry| &entry.header);
+            .map(|entry| &entry.header)
+            .filter(|mark| mark.may_cover(header));
         let covers = marks.map(|mark| (mark.version, mark.range()));
         let covers = covers.chain(cuts.iter().map(|cut| (cut.version(), cut.range_in(header.chunk()))));
         let mut left = Ranges::new(part.clone());

@@ -11,11 +11,12 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use protocol::Header;
 use protocol::store::Vote;
-use protocol::{Header, Ranges};
 
 use super::records::{SCAN_OVERHEAD, Scan};
 use super::schema::{ChunkKey, RecordKey};
+use super::uncovered::Uncovered;
 use super::{Entry, Result, Shard, is_buried};
 
 /// A poll begins no further chunk once it has read this many times `scan_limit` records.
@@ -59,7 +60,9 @@ impl Shard<'_, '_> {
             let from = prefixes.0.get(&key).copied().unwrap_or(key.start);
             votes[nth] = if is_buried(self.tables, header.file)? {
                 Vote::Covered
-            } else if entry.as_ref().is_some_and(Entry::is_marked) {
+            } else if entry.as_ref().is_some_and(Entry::is_marked)
+                || !header.stripe.code.has_seat(self.shard_id.seat)
+            {
                 vote
             } else if header.range().is_empty() {
                 // It only sets the size, and the next cut sets that anew.
@@ -114,19 +117,22 @@ impl Shard<'_, '_> {
         }
         let page = range.start..end;
         let cuts = self.cuts(first.file, first.chunk(), &page)?;
-        let marks =
-            entries.iter().filter(|it| it.is_marked()).map(|it| (it.header.version, it.header.range()));
-        let mut covers =
-            Vec::from_iter(marks.chain(cuts.iter().map(|cut| (cut.version(), cut.range_in(first.chunk())))));
-        covers.sort_by_key(|(version, _)| *version);
+        let marks = entries
+            .iter()
+            .filter(|it| it.is_marked())
+            .map(|it| (it.header.version, it.header.range(), Some(it.header.stripe.code)));
+        let mut covers = Vec::from_iter(
+            marks.chain(cuts.iter().map(|cut| (cut.version(), cut.range_in(first.chunk()), None))),
+        );
+        covers.sort_by_key(|(version, ..)| *version);
         queries.sort_by_key(|query| Reverse(query.header.version));
 
-        let mut uncovered = Ranges::new(page.clone());
+        let mut uncovered = Uncovered::new(page.clone());
         for Query { header, nth, from, vote } in queries {
-            while let Some((_, range)) = covers.pop_if(|(version, _)| *version > header.version) {
-                uncovered.take(&range);
+            while let Some((_, range, code)) = covers.pop_if(|(version, ..)| *version > header.version) {
+                uncovered.take(&range, code);
             }
-            if uncovered.meets(&header.range()) {
+            if uncovered.meets(&header.range(), header.stripe.code) {
                 votes[nth] = vote;
             } else if page.contains(&from) && header.range().end <= page.end {
                 votes[nth] = Vote::Covered;

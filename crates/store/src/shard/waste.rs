@@ -1,6 +1,7 @@
 //! Which chunks are worth compacting: those whose records take much more room than one record would.
 //!
-//! Every member keeps the accounts. The one that has the chunk's first column acts on them.
+//! Every member keeps the accounts. The one that has the first column of the chunk's narrow records acts on them, because it
+//! hears of every record.
 
 use std::ops::Bound;
 
@@ -113,7 +114,7 @@ impl Shard<'_, '_> {
     ) -> Result<()> {
         let (stripe, room) = (&header.stripe, room_for(&header.stripe));
         let fresh = Cost {
-            code: stripe.code,
+            code: self.code.unwrap_or(stripe.code),
             chunk: stripe.chunk,
             hull: 0..0,
             bytes: 0,
@@ -122,6 +123,10 @@ impl Shard<'_, '_> {
         };
         let cost = summary.tally.get_or_insert(fresh);
         self.count(&mut cost.bytes, marked, room)?;
+        if stripe.code != cost.code {
+            let bytes = stripe.sealed_len(self.shard_id.seat) as i64;
+            self.effects.narrow_bytes += if marked { bytes } else { -bytes };
+        }
         if marked && room > 0 {
             let hull = if cost.hull.is_empty() { &stripe.range } else { &cost.hull };
             cost.hull = hull.start.min(stripe.range.start)..hull.end.max(stripe.range.end);
@@ -147,7 +152,9 @@ impl Shard<'_, '_> {
     }
 
     fn flag_if_wasteful(&mut self, key: ChunkKey, cost: &Cost) {
-        if cost.chunk.rotation == self.shard_id.seat.0 && self.is_wasteful(cost) {
+        if usize::from(cost.chunk.rotation) % cost.code.core().n() == self.shard_id.seat.index()
+            && self.is_wasteful(cost)
+        {
             self.tables.put(UNTIDY, &key, &false);
             self.effects.untidy = true;
         }

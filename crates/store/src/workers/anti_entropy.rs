@@ -218,7 +218,7 @@ impl Member {
     fn try_catch_up(&mut self, shard: &mut Shard) -> Result<()> {
         let peers = self.term.witnesses.iter().map(|(&seat, &standing)| (seat, standing));
         let standings = Vec::from_iter(peers.chain([(self.shard_id.seat, self.word())]));
-        let witnesses: Tally = standings.iter().map(|&(_, standing)| standing).collect();
+        let witnesses: Tally = standings.iter().copied().collect();
         let has_heard_enough = witnesses.lets_catch_up(&self.group)
             && !awaits_acceptance(&self.group, &standings)
             || self.has_accepted_old_disks() && witnesses.is_whole_group(&self.group);

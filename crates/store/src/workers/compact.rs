@@ -32,7 +32,10 @@ pub(super) async fn run(server: Arc<Server>) {
             server.appends.lock().end_pass();
         }
         match passed {
-            Ok(0) => server.untidy.notified().await,
+            Ok(0) => {
+                server.narrow_room.note_tidy();
+                server.untidy.notified().await
+            }
             Ok(_) => {}
             Err(error) => return super::log_end("compact", &error),
         }

@@ -79,13 +79,14 @@ pub(super) struct Finding {
 impl Finding {
     fn is_stranded(&self, heard: Seats) -> bool {
         let holders = self.evidence.holders.len();
-        self.verdict == Some(Verdict::Undecided) && is_stranded(self.header.stripe.code, heard.len(), holders)
+        self.verdict == Some(Verdict::Undecided) && is_stranded(self.header.stripe.code, heard, holders)
     }
 
     /// Whether it is a write that may have returned, and that no settler can fill in for want of fragments.
     fn is_in_doubt(&self, heard: Seats) -> bool {
         let k = self.header.stripe.code.k();
-        let is_undecodable = self.evidence.holders.len() < k && heard.len() > k;
+        let is_undecodable =
+            self.evidence.holders.len() < k && (heard & Seats::all(self.header.stripe.code)).len() > k;
         self.is_undecided_write() && self.is_from_caught_up && is_undecodable
     }
 
@@ -281,7 +282,7 @@ async fn confirm_offers(context: &ShardContext, open: &mut Vec<Finding>) {
     let is_due = |it: &mut Finding| {
         it.header.epoch == group.epoch
             && it.is_undecided_write()
-            && may_confirm(group.code, it.evidence.holders.len())
+            && may_confirm(it.header.stripe.code, it.evidence.holders.len())
     };
     let offers = Vec::from_iter(open.extract_if(.., is_due));
     let confirm = |header: &Header, seat| {
@@ -505,11 +506,13 @@ pub(super) fn judge(
         Verdict::Undecided if is_settled && marks.was_never_marked(code, &counted) => Verdict::Absent,
         verdict => verdict,
     };
-    let witnesses: Tally = answers.values().map(|polled| polled.standing).collect();
+    let witnesses: Tally = heard.iter().copied().collect();
     let may_fill = !is_settled && witnesses.has_witness_set(code);
     let is_from_caught_up = heard.iter().all(|&(_, standing)| standing == MemberState::CaughtUp);
     let is_full = |(&seat, polled): (&Seat, &Polled)| {
-        !evidence.holders.contains(seat) && polled.room < header.stripe.sealed_len(seat).max(1) as u64
+        code.has_seat(seat)
+            && !evidence.holders.contains(seat)
+            && polled.room < header.stripe.sealed_len(seat).max(1) as u64
     };
     let meets_full_disk = answers.iter().any(is_full);
     let stagers = answers.iter().filter(|(_, polled)| polled.staged.contains(&header.version));

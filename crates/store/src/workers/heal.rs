@@ -160,9 +160,10 @@ async fn triage(context: &ShardContext, headers: Vec<Header>, pass: &Pass<'_>) -
         return Vec::new();
     }
     context.server.pace.await_allowance(headers.len() * COST_OF_COUNTING).await;
-    let (answers, code) = (poll(context, &headers).await, context.group.code);
+    let answers = poll(context, &headers).await;
     let silent = context.step(|member, _| Ok(member.term.silent)).unwrap_or_default();
-    let order = |(nth, header)| {
+    let order = |(nth, header): (usize, Header)| {
+        let code = header.stripe.code;
         let holds = |seat| match answers.get(&seat) {
             Some(polled) => match polled.votes[nth] {
                 Vote::Knows { holding, .. } => holding.is_held(),

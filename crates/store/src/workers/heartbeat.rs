@@ -235,6 +235,7 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
     // Before the space is measured, so that none comes back unnoticed in between.
     let is_reclaiming = server.engine.is_reclaiming();
     let (space, traffic) = (server.space(), *server.traffic.lock());
+    server.narrow_room.note_space(space);
     let seats = server.seats.lock();
     let tables = server.engine.lock();
     let heartbeat = Heartbeat {

@@ -87,7 +87,7 @@ impl Server {
         stream::iter(&to_fill).for_each_concurrent(FILLS, |finding| fill_in(&context, finding, heard)).await;
         let (_, unfilled) =
             count_holders(&context, to_fill.into_iter().map(|finding| finding.header).collect()).await;
-        if unfilled.iter().any(|finding| is_beyond_filling(&context, finding)) {
+        if unfilled.iter().any(is_beyond_filling) {
             tracing::debug!(rare = "new epoch to decide afresh", group = %at.group);
             ask_for_epoch(&context, Seats::default(), false).await;
         }
@@ -151,8 +151,9 @@ fn decide(context: &ShardContext, finding: &Finding) -> Answer<Option<Decision>>
         None => return Ok(None),
         Some(Verdict::Absent) => Some(Decision::Drop),
         Some(_) if header.compacted && !finding.may_fill_compaction() => None,
-        Some(_) => (*may_fill && (sources >= context.group.code.k() || is_staged_compaction(finding)))
-            .then_some(Decision::Fill(finding.floor)),
+        Some(_) => (*may_fill
+            && (sources >= finding.header.stripe.code.k() || is_staged_compaction(finding)))
+        .then_some(Decision::Fill(finding.floor)),
     };
     context.step(|member, _| {
         let decisions = &mut member.term.decisions.0;
@@ -174,7 +175,7 @@ fn count_sources(context: &ShardContext, finding: &Finding, test: impl Fn(Seat) 
             || !context.group.member(seat).formers.is_empty()
             || finding.stagers.contains(seat) && !finding.header.compacted && test(seat)
     };
-    context.group.code.seats().filter(is_source).count()
+    finding.header.stripe.code.seats().filter(is_source).count()
 }
 
 /// Whether it is a compaction that some members have staged, and of which k have a fragment of their own.
@@ -202,19 +203,20 @@ fn awaits_stagers(context: &ShardContext, finding: &Finding) -> bool {
         && !finding.header.compacted
         && finding.may_fill
         && !finding.stagers.is_empty()
-        && count_sources(context, finding, |_| true) >= context.group.code.k()
+        && count_sources(context, finding, |_| true) >= finding.header.stripe.code.k()
 }
 
 /// A former that was counted on did not have its fragment, a holder has lost its own, or members refuse the fill since
 /// its epoch is settled. The record should be dropped, but only the settler of a later epoch may decide that.
-fn is_beyond_filling(context: &ShardContext, finding: &Finding) -> bool {
-    let is_undecodable = finding.evidence.holders.len() < context.group.code.k();
+fn is_beyond_filling(finding: &Finding) -> bool {
+    let is_undecodable = finding.evidence.holders.len() < finding.header.stripe.code.k();
     finding.verdict == Some(Verdict::Absent) && (is_undecodable || finding.is_settled)
 }
 
 /// A lock passes on once fewer than k seats keep a fragment. So k must, even of a short record that fewer could decode.
 async fn fill_in(context: &ShardContext, finding: &Finding, heard: Seats) {
     let (header, code) = (&finding.header, finding.header.stripe.code);
+    let heard = heard & Seats::all(code);
     if count_keepers(finding) < code.k()
         && code.seats().any(|seat| header.stripe.sealed_len(seat) == 0)
         && !context.server.peers.is_kept_by_k_seats(context.group.id, header).await

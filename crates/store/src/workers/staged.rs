@@ -112,8 +112,8 @@ async fn free_unknown(context: &ShardContext, headers: &[Header], piles: &Piles)
     let has_spoken = |seat| answers.get(&seat).is_some_and(|polled| polled.standing == MemberState::CaughtUp);
     let is_unanimous =
         !has_formers && context.group.code.seats().all(|seat| has_spoken(seat) || vacant.contains(seat));
-    let is_witnessed =
-        Tally::from_iter(answers.values().map(|it| it.standing)).has_witness_set(context.group.code);
+    let is_witnessed = Tally::from_iter(answers.iter().map(|(&seat, it)| (seat, it.standing)))
+        .has_witness_set(context.group.code);
     context.step(|_, shard| {
         for (nth, header) in headers.iter().enumerate() {
             if (is_unanimous || is_witnessed && is_piled(header))

@@ -24,6 +24,7 @@ pub(crate) mod leaders;
 mod maintenance;
 pub(crate) mod moves;
 pub(crate) mod name_caches;
+pub(crate) mod narrow;
 pub(crate) mod offers;
 pub(crate) mod old_disks;
 #[cfg(test)]

@@ -51,7 +51,7 @@ impl Timekeeper {
     /// Picks members of a group at random, but no slow ones.
     pub(super) fn choose(servers: &Servers, group: GroupId) -> Option<Self> {
         let roster = servers.roster(group).ok()?;
-        let (code, outliers) = (roster.group.code, servers.outliers(group));
+        let (code, outliers) = (roster.group.code.core(), servers.outliers(group));
         let mut seats = Vec::from_iter(code.seats().filter(|&seat| !outliers.contains(seat)));
         let first = (servers.host().random() as usize).checked_rem(seats.len())?;
         seats.rotate_left(first);

@@ -85,6 +85,16 @@ pub fn grow(sites: &[Site], groups: &[Seating], count: usize, width: usize) -> O
     Some(born.map(|group| draft.members(group)).collect())
 }
 
+/// Orders the members of new groups so that each server has its share of their first `core` seats, which take the small writes.
+pub fn spread_cores(groups: &mut [Vec<ServerId>], core: usize) {
+    let mut credits = BTreeMap::<ServerId, isize>::new();
+    for members in groups.iter_mut().filter(|members| members.len() > core) {
+        members.iter().for_each(|&id| *credits.entry(id).or_default() += core as isize);
+        members.sort_by_key(|id| Reverse(credits[id]));
+        members[..core].iter().for_each(|&id| *credits.entry(id).or_default() -= members.len() as isize);
+    }
+}
+
 /// How many members the loss of one domain can take from a group whose members are in these domains.
 pub fn most_in_one_domain<D: Ord>(domains: impl IntoIterator<Item = D>) -> usize {
     let mut counts = BTreeMap::new();

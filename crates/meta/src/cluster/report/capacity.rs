@@ -94,7 +94,7 @@ impl Service {
     ) -> Option<u64> {
         self.servers.learn(group.clone());
         let mut sum = 0;
-        for seat in group.code.seats().filter(|&seat| survey.is_up(group.member(seat).server)) {
+        for seat in group.code.core().seats().filter(|&seat| survey.is_up(group.member(seat).server)) {
             loop {
                 let call = CountStored { group: group.id, file, range: range.clone() };
                 let asking = self.servers.ask(group, seat, call, Bytes::new());

@@ -1,0 +1,57 @@
+//! Which of a file's writes are narrow records, and which kinds its reads expect. See [`Code::core`].
+//!
+//! Both are guesses. A wrong one costs room or a round trip, and never a wrong answer.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use layout::{Code, Layout, Piece};
+use parking_lot::Mutex;
+
+use crate::Servers;
+
+/// The kinds of records that a read has met. With neither, the next read asks for both.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Kinds {
+    pub(crate) narrow: bool,
+    pub(crate) wide: bool,
+}
+
+impl Kinds {
+    pub(crate) fn include(&mut self, other: Self) {
+        (self.narrow, self.wide) = (self.narrow || other.narrow, self.wide || other.wide);
+    }
+
+    /// The codes to ask for, in a group with this one.
+    pub(crate) fn codes(self, code: Code) -> impl Iterator<Item = Code> {
+        let narrow = code.core() != code && (self.narrow || !self.wide);
+        let wide = !narrow || self.wide || !self.narrow;
+        wide.then_some(code).into_iter().chain(narrow.then_some(code.core()))
+    }
+}
+
+/// What one open file has lately written and read.
+#[derive(Default)]
+pub(crate) struct Habits {
+    writes_large: AtomicBool,
+    pub(crate) last_read: Mutex<Kinds>,
+}
+
+impl Habits {
+    /// The code of a new record.
+    ///
+    /// Up to a row of the core's units, a narrow record takes no more room than a wide one. Up to a row of the group's, it is
+    /// narrow unless the members are short of room. The end of a large call that spills into another chunk stays wide, so that
+    /// the file's readers need not ask for both kinds.
+    pub(crate) fn code_for(&self, servers: &Servers, layout: &Layout, piece: &Piece) -> Code {
+        let code = layout.code_at(piece.chunk.start);
+        let fits_a_row = |code: Code| piece.range.len() <= code.k() * layout.unit as usize;
+        let is_at_an_edge =
+            piece.range.start == 0 || piece.in_file().end == layout.chunk_at(piece.chunk.start).end;
+        if !is_at_an_edge || !fits_a_row(code) {
+            self.writes_large.store(!fits_a_row(code), Relaxed);
+        }
+        let has_room = || servers.roster(piece.group).is_ok_and(|it| !it.prefers_wide.load(Relaxed));
+        let is_narrow = !self.writes_large.load(Relaxed) && (fits_a_row(code.core()) || has_room());
+        if is_narrow { code.core() } else { code }
+    }
+}
