@@ -10,7 +10,7 @@ The first round did two jobs. Staging kept a record decodable after a loss ([A10
 ## The design
 
 A quorum of k + 2 replaces the staging, and a condition that each member tests replaces the intent. [ARCHITECTURE.md](../ARCHITECTURE.md#records) has the rules.
-Each weaker rule fails in the model, and most have a switch and a scene in `testing/sim/src/scenarios/offers.rs`.
+Each weaker rule fails in the model, and has a switch and a scene in `testing/sim/src/scenarios/offers.rs`.
 
 | weaker rule | what goes wrong | model | switch |
 |---|---|---|---|
@@ -21,9 +21,11 @@ Each weaker rule fails in the model, and most have a switch and a scene in `test
 | A successor forgets that its former was tentative | Saved bytes wait | `without-handing-tentative` | `HandOverAsFirm` |
 | Take an offer beneath a higher record | A stale read | `without-highest` | `OfferBeneathHigher` |
 | No cursor; a late one; one that the table has outrun | A dead writer lands late | `without-calm`, `-cursor-first`, `offers-without-eviction` | `OfferOverArrivals`, `OfferWithLateCursor`, `TrustEvictedCursor` |
-| "Nothing above version X" in place of a cursor | The same | `nothing-above-x` | |
-| Intents are no arrivals; a member stages what it declines | The same | `without-disturbing-intents`, `-discarding` | |
-| Offer at k = m, or in an epoch not yet entered | It lands over a failed write that was read | `without-k-above-m`, `-proven-epoch` | |
+| "Nothing above version X" in place of a cursor | The same | `nothing-above-x` | `OfferOverLowIntents` |
+| Intents are no arrivals; a member stages what it declines | The same | `without-disturbing-intents`, `-discarding` | `OfferOverIntents`, `StageDeclinedOffer` |
+| Offer at k = m, or in an epoch not yet entered | It lands over a failed write that was read | `without-k-above-m`, `-proven-epoch` | `OfferAtAnyCode`, `OfferInUnprovenEpoch` |
+
+The scenes of the last three switches stop once k members keep the dead writer's fragments. Only the model goes on to the settler that fills them in.
 
 ## What the first rules missed
 
@@ -65,5 +67,4 @@ Acknowledgements also say how far the file is known to reach. So in a shared fil
 ## Not done
 
 - **Marks by range.** Each mark still carries its header, and takes a step of its own on each member. A throwaway that sent none saved a tenth of the servers' CPU, which bounds the gain.
-- **Scenes** for the rules above that have no switch. `OfferUnprimed` is caught by its stamp, and not by its epoch.
 - **What each change gains by itself.** The offers and the new sending came in one commit, and were not timed apart.

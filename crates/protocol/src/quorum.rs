@@ -149,7 +149,7 @@ pub fn awaits_acceptance(group: &Group, standings: &[(Seat, MemberState)]) -> bo
 /// Whether a code's writes may be [offered](crate::store::WriteMode::Offer). An offer that k members have taken may take
 /// effect, and so may a later writer's. Only if k > m must one member have seen both.
 pub fn takes_offers(code: Code) -> bool {
-    code.k() > code.m() && code.m() > 1
+    (code.k() > code.m() || sabotaged(Sabotage::OfferAtAnyCode)) && code.m() > 1
 }
 
 /// Whether an offer that this many members hold, even tentatively, is complete.

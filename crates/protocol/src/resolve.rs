@@ -206,7 +206,8 @@ mod tests {
     #[test]
     fn a_range_is_marked_by_all_only_if_nobody_lacks_a_record_or_its_mark() {
         let (near, far) = (header(0, 1, 0..50), header(0, 2, 60..100));
-        let with = |other| marked_by_all(0..100, &[found(&[marked(&near), marked(&far)]), other]);
+        let rest = vec![found(&[marked(&near), marked(&far)]); code().n() - 1];
+        let with = |last| marked_by_all(0..100, &[&rest[..], &[last]].concat());
         assert_eq!(with(found(&[marked(&near), marked(&far)])), Some(100));
         assert_eq!(with(found(&[marked(&near), held(&far)])), None);
         assert_eq!(with(found(&[marked(&near)])), None);

@@ -159,6 +159,9 @@ impl Server {
                 let may_take =
                     ack.standing == MemberState::CaughtUp && is_highest && ack.floor <= header.version;
                 if !may_take || !shard.is_undisturbed(header, cursor)? {
+                    if sabotaged(Sabotage::StageDeclinedOffer) {
+                        shard.stage(header, fragment)?;
+                    }
                     return Ok(Ack { kept: Kept::Nothing, ..ack });
                 }
                 self.accept_write(member, shard, write, token, false)?;

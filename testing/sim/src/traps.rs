@@ -236,7 +236,9 @@ pub(crate) fn members_then_spares(cluster: &Cluster, worker: &Worker) -> Vec<Nod
         .find_map(|piece| worker.client.servers().group(piece.group))
         .expect("it came with the open");
     let mut servers = servers(cluster);
-    servers.sort_by_key(|server| group.server_at(&format!("{}:1", server.name())).is_none());
+    let seat = |server: &Node| group.seat_of(group.server_at(&format!("{}:1", server.name()))?);
+    // Seats differ only in a group that has a core.
+    servers.sort_by_key(|it| (seat(it).is_none(), seat(it).filter(|_| group.code != group.code.core())));
     servers
 }
 

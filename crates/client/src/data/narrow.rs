@@ -52,6 +52,10 @@ impl Habits {
         }
         let has_room = || servers.roster(piece.group).is_ok_and(|it| !it.prefers_wide.load(Relaxed));
         let is_narrow = !self.writes_large.load(Relaxed) && (fits_a_row(code.core()) || has_room());
-        if is_narrow { code.core() } else { code }
+        if is_narrow && code != code.core() {
+            tracing::debug!(rare = "narrow record", %code);
+            return code.core();
+        }
+        code
     }
 }

@@ -35,6 +35,7 @@ impl Servers {
         let is_fresh = |&seat: &Seat| roster.peer(seat).cursor().is_some_and(|(_, at)| now < at + FRESH_FOR);
         let primed = match self.clock().has_jumped(host.wall_nanos(), host.uptime()) {
             true => Seats::default(),
+            false if sabotaged(Sabotage::OfferInUnprovenEpoch) => Seats::all(code),
             false => (roster.entered() & Seats::all(code)).iter().filter(is_fresh).collect(),
         };
         if primed.len() > code.k() || sabotaged(Sabotage::OfferUnprimed) {

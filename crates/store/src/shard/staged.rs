@@ -14,7 +14,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use engine::{Blob, Tables};
 use layout::MAX_CHUNK;
-use protocol::{Epoch, FileId, Header, overlap};
+use protocol::{Epoch, FileId, Header, Sabotage, overlap, sabotaged};
 
 use super::schema::{COMPACTIONS, RecordKey, STAGED, Staged};
 use super::{Result, Shard, ShardId};
@@ -40,7 +40,7 @@ impl Shard<'_, '_> {
         let rows = self.tables.range(STAGED, RecordKey::of_chunk(RecordKey::of(self.shard_id, header).chunk));
         for (nth, row) in rows.enumerate() {
             if nth == self.tuning.scan_limit || overlap(&row?.1.header.range(), &header.range()).is_some() {
-                return Ok(true);
+                return Ok(!sabotaged(Sabotage::OfferOverIntents));
             }
         }
         Ok(false)
@@ -62,7 +62,11 @@ impl Shard<'_, '_> {
         }
         self.tables.put(STAGED, &key, &Staged { header: header.clone(), fragment, is_damaged: false });
         self.effects.staged = true;
-        self.note_arrival(header);
+        let is_overlooked = sabotaged(Sabotage::OfferOverIntents)
+            || sabotaged(Sabotage::OfferOverLowIntents) && header.version < self.summary(key.chunk)?.highest;
+        if !is_overlooked {
+            self.note_arrival(header);
+        }
         Ok(())
     }
 

@@ -37,9 +37,11 @@ pub(crate) async fn read_without_the_core(cluster: &Cluster, workload: &Workload
 
 #[cfg(test)]
 mod tests {
+    use client::namespace::{Place, ROOT, Recode};
     use protocol::Header;
-    use protocol::cluster::Retirement;
-    use simhost::Dice;
+    use protocol::cluster::{AddCode, Retirement};
+    use simhost::{Dice, Latency, Node};
+    use tokio::time::{Instant, timeout};
 
     use super::*;
     use crate::scenarios::props::{daemon, retire, row};
@@ -118,6 +120,127 @@ mod tests {
             sleep(SECOND * 60).await;
             overwrite_in_small_calls(cluster, &worker).await;
             inspection::await_health(cluster).await
+        });
+    }
+
+    /// Whichever of the two is read first must stay.
+    #[test]
+    fn a_wide_and_a_narrow_offer_that_meet_in_one_seat_are_decided_when_its_disk_is_lost() {
+        passes(2, plan("8+2", 11, true), async |cluster, workload| {
+            let (reader, all) = write_a_file(cluster, workload).await;
+            for (name, length, unreached) in [("wide", 256, &all[3..5]), ("narrow", SMALL, &all[..2])] {
+                let machine = [cluster.world.node(name)];
+                let mut writer = workload.worker_on(cluster, &machine[0]).await;
+                writer.create("a", false).await.expect("all is well");
+                writer.write(256 - length, length).await.expect("all is well");
+                set_paths(cluster, false, &machine, unreached);
+                assert!(timeout(SECOND / 2, writer.write(0, length)).await.is_err(), "k are too few");
+                machine[0].power_off();
+                machine[0].reset_connections(1.0);
+            }
+            cluster.scrap(&daemon(cluster, &all[2]));
+            for _ in 0..2 {
+                sleep(SECOND * 60).await;
+                reader.read(0, 256).await.expect("one loss leaves nothing in doubt");
+                all.iter().for_each(Node::power_off);
+            }
+            Ok(())
+        });
+    }
+
+    /// A write needs six of the nine, and so one of the slow ones, twice. It must not queue behind their backlogs.
+    #[test]
+    fn three_slow_members_and_a_dead_one_in_one_core_cost_a_write_two_slow_rounds() {
+        passes(1, plan("16+4", 20, true), async |cluster, workload| {
+            let (worker, all) = write_a_file(cluster, workload).await;
+            let piece = worker.open.as_ref().expect("it is open").layout().piece_at(256);
+            let group = worker.client.servers().group(piece.group).expect("it came with the open");
+            let is_bad = |node: &&Node| {
+                group.members[..4].iter().any(|it| it.address == daemon(cluster, node).address())
+            };
+            let bad = Vec::from_iter(all.iter().filter(is_bad));
+            bad.iter().for_each(|node| node.set_link_latency(Some(Latency { usual: 100, ..Latency::QUICK })));
+            bad[0].pause();
+            for nth in 0..60 {
+                let began = Instant::now();
+                worker.write(256 + nth % 8, SMALL).await.expect("eight members are up");
+                assert!(nth < 10 || began.elapsed() < SECOND, "a write took {:?}", began.elapsed());
+            }
+            worker.read(256, 2 * SMALL).await.expect("eight members are up");
+            bad[0].resume();
+            bad.iter().for_each(|node| node.set_link_latency(None));
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn a_file_of_both_kinds_is_checked_read_without_m_members_and_migrated() {
+        let plan = |dice: &Dice| Plan { compact_after: SECOND * 3600, ..plan("8+2", 10, true)(dice) };
+        passes(1, plan, async |cluster, workload| {
+            let (client, code) =
+                (workload.worker(cluster).await.client, "4+2".parse().expect("it is a code"));
+            let file = client.create_path("f", Default::default()).await.expect("all is well");
+            let mut bytes = vec![255; 3000];
+            file.write_all(0, &bytes).await.expect("all is well");
+            for at in (7..2900).step_by(61) {
+                bytes[at..at + 40].fill(at as u8);
+                file.write(at as u64, &bytes[at..at + 40]).await.expect("all is well");
+            }
+            assert!(cluster.world.count_rare("narrow record") > 40);
+            sleep(SECOND * 5).await;
+            assert_eq!(fsck::check(&client, "/", |_| {}).await.expect("the service is up").problems, []);
+            for pair in crate::traps::servers(cluster).chunks(2) {
+                set_paths(cluster, false, pair, &[cluster.world.node("admin")]);
+                assert!(file.read(0, 3000).await.expect("k members answer") == bytes);
+                set_paths(cluster, true, pair, &[cluster.world.node("admin")]);
+            }
+            let order = Recode { id: file.id(), names: vec![Place::new(ROOT, b"f")], code };
+            drop(file);
+            cluster.service().call(AddCode(code)).await.expect("the service is up").expect("the code fits");
+            sleep(SECOND * 30).await;
+            assert!(client.recode(order, |_| {}).await.expect("all is well"));
+            let copy = client.open_path("f").await.expect("it exists");
+            assert!(copy.read(0, 3001).await.expect("all is well") == bytes);
+            client.remove_path("f").await.expect("it exists");
+            Ok(())
+        });
+    }
+
+    /// With no compaction, narrow records alone would fit a quarter less.
+    #[test]
+    fn calls_of_one_row_fill_the_disks_nearly_as_far_as_large_ones_do() {
+        let plan = |dice: &Dice| Plan {
+            unit: 4096,
+            chunk: 1 << 18,
+            shrunken: false,
+            compact_after: SECOND * 3600,
+            ..plan("8+2", 10, true)(dice)
+        };
+        passes(1, plan, async |cluster, workload| {
+            let (client, servers) = (workload.worker(cluster).await.client, crate::traps::servers(cluster));
+            servers.iter().for_each(|node| node.set_capacity(16 << 20));
+            let mut fitted = Vec::new();
+            for call in [vec![1; 32 << 10], vec![2; 256 << 10]] {
+                sleep(SECOND * 60).await;
+                let free = client.statfs().await.expect("the service is up").free;
+                let (file, mut end) =
+                    (client.create_path("f", Default::default()).await.expect("it fits"), 0);
+                while file
+                    .write(end, &call)
+                    .await
+                    .inspect_err(|it| assert!(matches!(it, client::Error::Full)))
+                    .is_ok()
+                {
+                    end += call.len() as u64;
+                }
+                fitted.push(end as f64 / free as f64);
+                client.remove_path("f").await.expect("deleting has room");
+            }
+            assert!(cluster.world.count_rare("narrow record") > 0);
+            println!("{fitted:?} {}", cluster.world.count_rare("narrow record"));
+            assert!(fitted[0] > fitted[1] * 0.9, "{fitted:?} of the free room");
+            servers.iter().for_each(|node| node.set_capacity(Node::DEFAULT_CAPACITY));
+            Ok(())
         });
     }
 }

@@ -45,6 +45,15 @@ pub(crate) fn spring(rule: Sabotage, seed: u64) -> Option<Report> {
         Sabotage::OfferBeneathHigher => at!("3+2", overwrite_with_a_slower_clock),
         Sabotage::OfferOverArrivals => at!("3+2", async |scene| offer_arrives_late(scene, 0).await),
         Sabotage::TrustEvictedCursor => at!("3+2", async |scene| offer_arrives_late(scene, 20).await),
+        Sabotage::OfferOverIntents => {
+            at!("3+2", async |scene| offer_arrives_between_rounds(scene, SIZE).await)
+        }
+        Sabotage::OfferOverLowIntents => {
+            at!("3+2", async |scene| offer_arrives_between_rounds(scene, 0).await)
+        }
+        Sabotage::StageDeclinedOffer => at!("3+2", only_the_member_that_missed_a_write_takes_a_late_offer),
+        Sabotage::OfferAtAnyCode => at!("2+2", two_writers_reach_half_of_the_members_each),
+        Sabotage::OfferInUnprovenEpoch => at!("3+2", writer_reaches_k_members_of_a_new_epoch),
         Sabotage::OfferWithLateCursor => at!("3+2", offer_is_sent_again_for_a_dead_caller),
         Sabotage::OfferBeyondFrontier => at!("3+2", offer_arrives_after_the_frontier_was_found),
         Sabotage::OfferUnprimed => at!("3+2", clock_jumps_before_a_last_write),
@@ -134,6 +143,24 @@ impl<'a> Scene<'a> {
         self.cluster.scrap(&daemon(self.cluster, &self.members[0]));
         sleep(SECOND * 90).await;
         demand(self.other.read(0, SIZE).await.is_some(), "saved bytes wait for a server that is lost")
+    }
+
+    /// Whether k members keep fragments of an unmarked record that the first has. A settler could then fill it in.
+    async fn has_decodable_leftover(&self) -> bool {
+        let (group, servers) = (self.group().await, self.other.client.servers());
+        let addresses = Vec::from_iter(self.members.iter().map(|it| daemon(self.cluster, it).address()));
+        let (file, columns) = (self.other.open.as_ref().expect("it is open").id(), Seats::default());
+        let lookup = Lookup { at: group.at(), file, chunk: 0, range: 0..1, columns, floor: None };
+        let (found, _) = servers.ask_at(&group, &addresses[0], lookup, Bytes::new()).await.expect("it is up");
+        let Some(record) = found.records.iter().find(|record| !record.marked) else { return false };
+        let mut keepers = 0;
+        for address in &addresses[..group.code.k()] {
+            let poll = Poll { at: group.at(), headers: vec![record.header.clone()], first: 0, adopts: false };
+            let (polled, _) = servers.ask_at(&group, address, poll, Bytes::new()).await.expect("it is up");
+            let holds = matches!(polled.votes[0], Vote::Knows { holding, .. } if holding.is_held());
+            keepers += usize::from(holds || polled.staged.contains(&record.header.version));
+        }
+        keepers == group.code.k()
     }
 
     async fn group(&self) -> Group {
@@ -235,6 +262,63 @@ async fn offer_arrives_late(scene: Scene<'_>, beside: u64) -> Outcome {
     sleep(SECOND * 60).await;
     scene.other.read(SIZE, SIZE).await.expect("the servers are up");
     Ok(())
+}
+
+/// A dead writer's offer arrives after the first round of a later write, whose other rounds take it for a concurrent one.
+async fn offer_arrives_between_rounds(scene: Scene<'_>, offset: u64) -> Outcome {
+    let (world, later_writer) = (&scene.cluster.world, scene.cluster.world.node("admin"));
+    scene.other.write(2 * SIZE, 1).await.expect("all is well");
+    scene.hold_up(&scene.members);
+    assert!(timeout(INSTANT, scene.writer.write(offset, SIZE)).await.is_err(), "it is held up");
+    scene.members.iter().for_each(|member| world.cut(member, &later_writer));
+    let between_rounds = async {
+        sleep(INSTANT / 2).await;
+        scene.let_go(&scene.members);
+        sleep(SECOND).await;
+        scene.members.iter().for_each(|member| world.mend(member, &later_writer));
+    };
+    let (written, ()) =
+        join(client::without_offers(scene.other.write(offset + 10, 100)), between_rounds).await;
+    written.expect("the servers are up");
+    sleep(SECOND * 60).await;
+    scene.other.read(offset, SIZE).await.expect("the servers are up");
+    Ok(())
+}
+
+async fn only_the_member_that_missed_a_write_takes_a_late_offer(scene: Scene<'_>) -> Outcome {
+    offer_arrives_after_a_write_that_misses(scene, 1).await
+}
+
+/// The later write fails, but could be filled in and read.
+async fn two_writers_reach_half_of_the_members_each(scene: Scene<'_>) -> Outcome {
+    offer_arrives_after_a_write_that_misses(scene, 2).await
+}
+
+async fn offer_arrives_after_a_write_that_misses(scene: Scene<'_>, count: usize) -> Outcome {
+    let (missed, reached) = scene.members.split_at(count);
+    let informers = [reached, &[scene.cluster.world.node("admin")]].concat();
+    scene.other.write(2 * SIZE, 1).await.expect("all is well");
+    scene.hold_up(&scene.members);
+    assert!(timeout(INSTANT, scene.writer.write(0, SIZE)).await.is_err(), "it is held up");
+    set_paths(scene.cluster, false, missed, &informers);
+    let _may_have_returned = timeout(SECOND, scene.other.write(10, 100)).await;
+    scene.let_go(&scene.members);
+    sleep(SECOND).await;
+    set_paths(scene.cluster, true, missed, &informers);
+    demand(!scene.has_decodable_leftover().await, "a dead writer's offer can be filled in over a later write")
+}
+
+/// The other members and a former could be k, and take a later write in the earlier epoch, and so beneath this one.
+async fn writer_reaches_k_members_of_a_new_epoch(scene: Scene<'_>) -> Outcome {
+    scene.hold_up(&scene.members[3..]);
+    scene.members[4].kill();
+    sleep(SECOND * 12).await;
+    scene.writer.client.servers().learn(scene.group().await);
+    scene.write_and_die(3).await;
+    demand(
+        !scene.has_decodable_leftover().await,
+        "a record was offered before the earlier epoch was known to be over",
+    )
 }
 
 /// The offer's connections fail, and another process of its mount fetches new cursors before it is sent again.

@@ -243,6 +243,22 @@ mod tests {
         }
     }
 
+    /// The original and the two others would be enough for a read or a write.
+    #[test]
+    fn force_counts_the_frozen_original_of_a_member_that_may_be_a_copy() {
+        passes(1, plan("2+2", 9, false), async |cluster, workload| {
+            let (_worker, all) = write_a_file(cluster, workload).await;
+            let leaver = row(cluster, &all[0]).await.id;
+            let island = Island::cut_off(cluster, workload, &all[..2]).await;
+            all[2].power_off();
+            sleep(SECOND * 60).await;
+            let answer = retire(cluster, leaver, Retirement::Force).await;
+            assert!(matches!(answer, Err(DrainError::MayBeFrozen { .. })), "{answer:?}");
+            island.read_and_rejoin().await;
+            Ok(())
+        });
+    }
+
     #[test]
     fn unsure_members_serve_reads_and_sizes_with_m_others_down() {
         for (code, servers) in [("5+4", 9), ("3+2", 5)] {

@@ -292,3 +292,22 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn servers_share_the_seats_of_the_cores_even_after_losses() {
+    for servers in [20, 21, 24, 32, 64, 128] {
+        let mut cluster = Cluster::of(servers, 20);
+        let most = |cluster: &Cluster| {
+            let seats =
+                |site: &Site| cluster.groups.iter().filter(|it| it.members[..9].contains(&site.id)).count();
+            cluster.sites.iter().map(seats).max().unwrap()
+        };
+        println!("{servers}: unspread {}", most(&cluster));
+        let mut lists = Vec::from_iter(cluster.groups.iter().map(|group| group.members.clone()));
+        spread_cores(&mut lists, 9);
+        cluster.groups.iter_mut().zip(lists).for_each(|(group, list)| group.members = list);
+        println!("spread {}", most(&cluster));
+        (0..(servers - 20).min(4)).for_each(|site| drop(cluster.lose(site)));
+        println!("lost {}", most(&cluster));
+    }
+}
