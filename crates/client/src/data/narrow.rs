@@ -9,6 +9,9 @@ use parking_lot::Mutex;
 
 use crate::Servers;
 
+/// Beyond this, a write's bytes cost more than its messages, however large the file's units are.
+const NARROW_BYTES_MAX: usize = 64 << 10;
+
 /// The kinds of records that a read has met. With neither, the next read asks for both.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Kinds {
@@ -44,7 +47,8 @@ impl Habits {
     /// the file's readers need not ask for both kinds.
     pub(crate) fn code_for(&self, servers: &Servers, layout: &Layout, piece: &Piece) -> Code {
         let code = layout.code_at(piece.chunk.start);
-        let fits_a_row = |code: Code| piece.range.len() <= code.k() * layout.unit as usize;
+        let fits_a_row =
+            |code: Code| piece.range.len() <= NARROW_BYTES_MAX.min(code.k() * layout.unit as usize);
         let is_at_an_edge =
             piece.range.start == 0 || piece.in_file().end == layout.chunk_at(piece.chunk.start).end;
         if !is_at_an_edge || !fits_a_row(code) {

@@ -694,7 +694,7 @@ fn a_restored_service_serves_names_once_most_servers_have_registered_or_been_rem
         );
         site.start(lost[1]).await;
         assert!(timeout(seconds(30), count(&link)).await.is_err(), "one old disk would be too many");
-        link.call(force).await.unwrap().unwrap();
+        link.call(Retire { how: Retirement::ForceTrustingClocks, ..force }).await.unwrap().unwrap();
         assert_eq!(timeout(seconds(10), count(&link)).await, Ok(1));
     });
 }

@@ -14,7 +14,7 @@ use crate::{Failure, Plan, inspection};
 
 /// A file of one chunk at 8+2, whose fragments have eight blocks each.
 pub(crate) fn one_large_record(dice: &Dice) -> Plan {
-    Plan { unit: 16 << 10, chunk: 256 << 10, span: 256 << 10, ..Plan::quiet(dice, "8+2", 10) }
+    Plan { unit: 32 << 10, chunk: 256 << 10, span: 256 << 10, ..Plan::quiet(dice, "8+2", 10) }
 }
 
 /// Gives four members of a group one bad sector each, in different blocks of the same record. That is two more
