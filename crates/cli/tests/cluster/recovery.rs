@@ -490,7 +490,7 @@ fn a_recovery_with_four_servers_of_six_waits_until_the_others_are_removed_as_sta
         "{finding}"
     );
     for address in lost {
-        succeed(&mut command(&cluster, &format!("server remove --force {address}")));
+        succeed(&mut command(&cluster, &format!("server remove --force --trust-clocks {address}")));
     }
     succeed(&mut command(&cluster, "accept-losses"));
     assert_holds(&cluster, "old", &bytes(1, MIB));

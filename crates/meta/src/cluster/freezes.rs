@@ -99,17 +99,20 @@ fn check(
 ) -> Result<(), DrainError> {
     let may_be_frozen =
         |id: ServerId| !outsiders.contains(&id) && !survey.roster.trusted_clocks.contains(&id);
-    let may_serve = |&seat: &Seat| holders_left_behind(survey, group, seat, ended).any(may_be_frozen);
-    let members = group.code.seats().filter(may_serve).count();
+    let may_serve = |&seat: &Seat, trusts_fence| {
+        holders_left_behind(survey, group, seat, ended, trusts_fence).any(may_be_frozen)
+    };
     let may_be_a_copy = |seat: Seat| {
         let member = group.member(seat);
-        member.joined > member.since && may_be_frozen(member.server) && !may_serve(&seat)
+        member.joined > member.since && may_be_frozen(member.server) && !may_serve(&seat, true)
     };
-    let with_an_original =
-        |code: Code| code.seats().filter(may_serve).count() + usize::from(code.seats().any(may_be_a_copy));
     let (code, core) = (group.code, group.code.core());
+    // A copy may have lifted a fence, and left m + 1 behind. If k > m, those are too few.
+    let trusts_fence = code.k() > code.m() || !code.seats().any(may_be_a_copy);
+    let count = |code: Code| code.seats().filter(|seat| may_serve(seat, trusts_fence)).count();
+    let with_an_original = |code: Code| count(code) + usize::from(code.seats().any(may_be_a_copy));
     if with_an_original(code) >= unsure_read_quorum(code) || with_an_original(core) > core.k() {
-        return Err(DrainError::MayBeFrozen { group: group.id, members });
+        return Err(DrainError::MayBeFrozen { group: group.id, members: count(code) });
     }
     Ok(())
 }
@@ -120,11 +123,13 @@ fn holders_left_behind(
     group: &Group,
     seat: Seat,
     ended: Epoch,
+    trusts_fence: bool,
 ) -> impl Iterator<Item = ServerId> {
     let member = group.member(seat);
     let report = survey.report(group, seat).filter(|report| report.at.epoch > ended);
     // Once a successor's fence has lifted, the epochs of its formers can serve nothing.
-    let formers = member.formers.iter().filter(move |_| report.is_none_or(|report| report.fenced));
+    let formers =
+        member.formers.iter().filter(move |_| !trusts_fence || report.is_none_or(|report| report.fenced));
     let silent_formers = formers.map(|former| former.server).filter(|&id| !survey.is_up(id));
     silent_formers.chain(report.is_none().then_some(member.server))
 }

@@ -42,7 +42,11 @@ fn random_faults_lose_no_name_and_repeat_no_request() {
         let status = admin.call(GetStatus).await.unwrap();
         let displaced = status.servers.iter().filter(|server| server.displaced_from.is_some());
         for server in displaced.skip(1) {
-            admin.call(Retire { server: server.id, how: Retirement::Force }).await.unwrap().unwrap();
+            admin
+                .call(Retire { server: server.id, how: Retirement::ForceTrustingClocks })
+                .await
+                .unwrap()
+                .unwrap();
         }
         if servers > 4 {
             timeout(seconds(60), await_leader(&admin, "m0")).await.expect("the metadata node leads again");

@@ -204,7 +204,10 @@ fn a_voter_whose_copy_still_exists_is_not_given_up_without_force() {
                 sleep(seconds(30)).await;
                 for server in link.call(GetStatus).await.unwrap().servers.iter().filter(|it| it.awaited) {
                     assert_eq!(server.address, missing[0]);
-                    link.call(Retire { server: server.id, how: Retirement::Force }).await.unwrap().unwrap();
+                    link.call(Retire { server: server.id, how: Retirement::ForceTrustingClocks })
+                        .await
+                        .unwrap()
+                        .unwrap();
                 }
                 assert_eq!(timeout(seconds(30), count(&link)).await, Ok(10));
                 return;

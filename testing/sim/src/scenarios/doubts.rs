@@ -131,7 +131,7 @@ fn a_write_in_doubt_holds_up_only_its_bytes_and_its_lock_and_is_dropped_once_its
             let server = status.servers.iter().find(|server| server.awaited).expect("it is awaited").id;
             let retire = async |how| cluster.service().call(Retire { server, how }).await;
             assert!(matches!(retire(Retirement::Remove).await, Ok(Err(DrainError::MayHoldLastCopy { .. }))));
-            assert_eq!(retire(Retirement::Force).await, Ok(Ok(())));
+            assert_eq!(retire(Retirement::ForceTrustingClocks).await, Ok(Ok(())));
             inspection::await_health(cluster).await?;
             assert_eq!(worker.stat().await, Some(SIZE + IN_DOUBT), "a size does not shrink");
             assert_eq!(unwritten(&worker).await, Some(SIZE..SIZE + IN_DOUBT), "the write is ruled out");
@@ -380,7 +380,10 @@ async fn remove_awaited(cluster: &Cluster) {
         "{:?}",
         status.findings
     );
-    assert_eq!(cluster.service().call(Retire { server, how: Retirement::Force }).await, Ok(Ok(())));
+    assert_eq!(
+        cluster.service().call(Retire { server, how: Retirement::ForceTrustingClocks }).await,
+        Ok(Ok(()))
+    );
 }
 
 #[test]

@@ -220,7 +220,7 @@ fn a_server_that_is_lost_amid_writes_is_rebuilt_unaided_if_nothing_else_fails() 
                 // A newcomer waits until three servers have stored its name, or all that are not removed.
                 if count == 3 {
                     let server = props::row(cluster, &lost.node).await.id;
-                    assert_eq!(props::retire(cluster, server, Retirement::Force).await, Ok(()));
+                    assert_eq!(props::retire(cluster, server, Retirement::ForceTrustingClocks).await, Ok(()));
                 }
                 cluster.add(Role::Store);
             }

@@ -119,7 +119,9 @@ pub(crate) async fn fill_after_unlock(cluster: &Cluster, workload: &Workload) ->
 /// A cluster in which the metadata node leads, and no seat changes hands.
 pub(crate) fn plan_with_code(dice: &Dice, code: &str) -> Plan {
     let servers = code.parse::<layout::Code>().expect("a valid code").n().max(5);
-    Plan::quiet(dice, code, servers)
+    let plan = Plan::quiet(dice, code, servers);
+    // The scenes' writes must be wide.
+    Plan { unit: if plan.code == plan.code.core() { plan.unit } else { 8 }, ..plan }
 }
 
 /// The killed holder's record is on k members. One of them drops it while the others are cut off, so the lock passes

@@ -206,9 +206,8 @@ mod tests {
         });
     }
 
-    /// With no compaction, narrow records alone would fit a quarter less.
     #[test]
-    fn calls_of_one_row_fill_the_disks_nearly_as_far_as_large_ones_do() {
+    fn writes_turn_wide_before_narrow_records_have_taken_much_of_the_free_room() {
         let plan = |dice: &Dice| Plan {
             unit: 4096,
             chunk: 1 << 18,
@@ -219,26 +218,15 @@ mod tests {
         passes(1, plan, async |cluster, workload| {
             let (client, servers) = (workload.worker(cluster).await.client, crate::traps::servers(cluster));
             servers.iter().for_each(|node| node.set_capacity(16 << 20));
-            let mut fitted = Vec::new();
-            for call in [vec![1; 32 << 10], vec![2; 256 << 10]] {
-                sleep(SECOND * 60).await;
-                let free = client.statfs().await.expect("the service is up").free;
-                let (file, mut end) =
-                    (client.create_path("f", Default::default()).await.expect("it fits"), 0);
-                while file
-                    .write(end, &call)
-                    .await
-                    .inspect_err(|it| assert!(matches!(it, client::Error::Full)))
-                    .is_ok()
-                {
-                    end += call.len() as u64;
-                }
-                fitted.push(end as f64 / free as f64);
-                client.remove_path("f").await.expect("deleting has room");
+            sleep(SECOND * 5).await;
+            let (free, row) = (client.statfs().await.expect("the service is up").free, vec![1; 32 << 10]);
+            let file = client.create_path("f", Default::default()).await.expect("it fits");
+            for offset in (0..free / 6).step_by(row.len()) {
+                file.write(offset, &row).await.expect("it fits");
             }
-            assert!(cluster.world.count_rare("narrow record") > 0);
-            println!("{fitted:?} {}", cluster.world.count_rare("narrow record"));
-            assert!(fitted[0] > fitted[1] * 0.9, "{fitted:?} of the free room");
+            let narrow = cluster.world.count_rare("narrow record") * row.len() as u64;
+            assert!((free / 100..free / 16).contains(&narrow), "{narrow} of {free} bytes");
+            client.remove_path("f").await.expect("it exists");
             servers.iter().for_each(|node| node.set_capacity(Node::DEFAULT_CAPACITY));
             Ok(())
         });

@@ -176,7 +176,7 @@ mod tests {
             set_paths(cluster, false, &all[1..], &all[1..]);
             writer.write(0, cluster.plan.span).await.expect("one server is lost");
             sleep(SECOND * 10).await;
-            assert_eq!(retire(cluster, lost, Retirement::Force).await, Ok(()));
+            assert_eq!(retire(cluster, lost, Retirement::ForceTrustingClocks).await, Ok(()));
             set_paths(cluster, true, &all[1..], &all[1..]);
             accept_losses(cluster).await;
             sleep(SECOND * 60).await;

@@ -52,6 +52,8 @@ impl<'a> Scene<'a> {
 
     /// The writer dies in a write whose record has reached only the first `reached` servers.
     async fn die_in_write(&self, range: Range<u64>, reached: usize) {
+        // A narrow record has connected it to the core alone.
+        self.writer.read(0, self.cluster.plan.chunk.into()).await.expect("all is well");
         let cut =
             || self.all[reached..].iter().for_each(|server| self.cluster.world.cut(&self.machine, server));
         let write = self.writer.write(range.start, range.end - range.start);

@@ -68,7 +68,7 @@ fn fsck_counts_every_byte_and_names_each_range_that_is_out_of_reach_or_lost() {
     let expected =
         json!([problem("lost", "/run/dense", 0, 20 << 20), problem("lost", "/run/far", FAR, FAR + 100_000)]);
     harness::wait_until("fsck to call the ranges lost", || {
-        cluster.remove_displaced(&["--force"])?;
+        cluster.remove_displaced(&["--force", "--trust-clocks"])?;
         let ended = Running::start(&mut command(&cluster, "fsck --json")).finish();
         Ok(serde_json::from_str::<Value>(&ended.stdout).is_ok_and(|report| report["problems"] == expected))
     })

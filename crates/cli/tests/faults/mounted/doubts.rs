@@ -261,7 +261,7 @@ fn redo(trial: &mut Trial, problems: &[Value], kinds: &[&str]) -> Result<()> {
 }
 
 fn remove(mut trial: Trial, absent: Node) -> Result<()> {
-    trial.cluster.run(&["server", "remove", &trial.cluster.address(absent), "--force"])?;
+    trial.cluster.run(&["server", "remove", &trial.cluster.address(absent), "--force", "--trust-clocks"])?;
     // If the service has recognised the old disk, then it and the removed server may both have acknowledged a write. Such
     // a write is stranded, and not dropped.
     let mut left = Vec::new();
