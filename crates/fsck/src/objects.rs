@@ -192,7 +192,12 @@ impl Pass<'_> {
     /// is every complete record's chunk listed.
     async fn page(&self, group: &Group, from: Key) -> Option<(Vec<Key>, Option<Key>)> {
         let pages = join_all(group.members.iter().map(|member| self.page_of(group, member, from))).await;
-        let tally: Tally = group.code.seats().zip(&pages).filter_map(|(seat, page)| Some((seat, page.as_ref()?.standing))).collect();
+        let tally: Tally = group
+            .code
+            .seats()
+            .zip(&pages)
+            .filter_map(|(seat, page)| Some((seat, page.as_ref()?.standing)))
+            .collect();
         let next = pages.iter().flatten().filter_map(|page| page.next).min();
         let chunks = pages.into_iter().flatten().flat_map(|page| page.chunks);
         let chunks = chunks.filter(|&key| self.wants(key.0) && next.is_none_or(|next| key < next));

@@ -838,7 +838,12 @@ impl File {
         let Shared { servers, id, layout, has_small_records, .. } = &*self.shared;
         let expects_small_records = has_small_records.load(SeqCst);
         let watch = self.watch.as_ref().map(|watch| watch.for_read(self));
-        let options = ReadOptions { watch, expects_small_records, expects: *self.shared.habits.last_read.lock(), lists_origins: false };
+        let options = ReadOptions {
+            watch,
+            expects_small_records,
+            expects: *self.shared.habits.last_read.lock(),
+            lists_origins: false,
+        };
         let rows = (range.end - range.start) as usize / (layout.code.k() * layout.unit as usize);
         let (mut reads, pipeline) = (Vec::with_capacity(pieces.len()), self.pipeline(range.end));
         for (piece, out) in pieces {

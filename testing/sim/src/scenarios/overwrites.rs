@@ -42,6 +42,9 @@ impl<'a> Scene<'a> {
         let mut writer = workload.worker_on(cluster, &machine).await;
         writer.create("a", false).await.expect("all is well");
         writer.write(0, saved).await.expect("all is well");
+        // This connects it to every member, which a narrow record does not.
+        let file = writer.open.as_ref().expect("it is open");
+        writer.client.servers().width(file.id(), file.layout().first_group()).await.expect("all is well");
         // By then the metadata node leads.
         sleep(SECOND * 30).await;
         let lock = writer.new_lock(LockFamily::Whole, LockMode::Exclusive, Lock::EVERYTHING);
@@ -52,8 +55,6 @@ impl<'a> Scene<'a> {
 
     /// The writer dies in a write whose record has reached only the first `reached` servers.
     async fn die_in_write(&self, range: Range<u64>, reached: usize) {
-        // A narrow record has connected it to the core alone.
-        self.writer.read(0, self.cluster.plan.chunk.into()).await.expect("all is well");
         let cut =
             || self.all[reached..].iter().for_each(|server| self.cluster.world.cut(&self.machine, server));
         let write = self.writer.write(range.start, range.end - range.start);
