@@ -142,7 +142,10 @@ fn a_stripe_outside_its_chunk_is_refused() {
     assert_eq!(sound.check(), Ok(()));
     assert_eq!(eight_plus_two(0..MAX_CHUNK + 1).check(), Err(Error::Stripe));
     let with = |chunk| Stripe { chunk, ..sound.clone() }.check();
-    assert_eq!(with(Chunk { rotation: layout::MAX_SEATS as u8, ..sound.chunk }), Err(Error::Stripe));
+    assert_eq!(
+        with(Chunk { rotation: stripeline_layout::MAX_SEATS as u8, ..sound.chunk }),
+        Err(Error::Stripe)
+    );
     for code in [sound.code, sound.code.core()] {
         let fits = |rotation| {
             Stripe { code, chunk: Chunk { rotation, ..sound.chunk }, ..sound.clone() }.fits(sound.code)

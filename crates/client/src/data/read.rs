@@ -242,7 +242,8 @@ impl Reading<'_> {
         // The code cannot do without more than m, and asking them twice would only lengthen their queues.
         let mut late = if avoided.len() > code.m() { Seats::default() } else { avoided };
         let mut answers = Answers::new();
-        let mut spares = Spares::beside(code, &asked, avoided, self.servers.hedge());
+        let expected = self.options.expects.codes(code).next().unwrap_or(code);
+        let mut spares = Spares::beside(expected, &asked, avoided, self.servers.hedge());
         let outcome = loop {
             let event = round.next().await?;
             let impatient = matches!(event, Event::Tick) && round.is_overdue();

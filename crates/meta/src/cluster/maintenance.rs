@@ -82,7 +82,13 @@ pub fn check(
     let is_only_extended = added.peek().is_none();
     for group in added.flat_map(|&server| survey.roster.groups_of(server)) {
         let standing = |seat| survey.standing(group, seat).filter(|_| stays(group.member(seat).server));
-        if !group.code.seats().filter_map(standing).collect::<Tally>().completes_write(group.code) {
+        if !group
+            .code
+            .seats()
+            .filter_map(|seat| Some((seat, standing(seat)?)))
+            .collect::<Tally>()
+            .completes_write(group.code)
+        {
             let missing = group.code.seats().filter(|&seat| standing(seat).is_none());
             let missing = missing.map(|seat| group.member(seat).address.clone()).collect();
             return Err(MaintenanceError::WouldStopWrites { group: group.id, missing });

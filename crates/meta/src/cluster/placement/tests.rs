@@ -302,12 +302,15 @@ fn servers_share_the_seats_of_the_cores_even_after_losses() {
                 |site: &Site| cluster.groups.iter().filter(|it| it.members[..9].contains(&site.id)).count();
             cluster.sites.iter().map(seats).max().unwrap()
         };
-        println!("{servers}: unspread {}", most(&cluster));
+        println!(
+            "with {servers} servers in the order of disk format 9, the busiest has {} seats",
+            most(&cluster)
+        );
         let mut lists = Vec::from_iter(cluster.groups.iter().map(|group| group.members.clone()));
         spread_cores(&mut lists, 9);
         cluster.groups.iter_mut().zip(lists).for_each(|(group, list)| group.members = list);
-        println!("spread {}", most(&cluster));
+        assert!(most(&cluster) <= 10, "{} seats of {servers} groups", most(&cluster));
         (0..(servers - 20).min(4)).for_each(|site| drop(cluster.lose(site)));
-        println!("lost {}", most(&cluster));
+        assert!(most(&cluster) <= 13, "{} seats of {servers} groups", most(&cluster));
     }
 }
