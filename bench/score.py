@@ -22,12 +22,14 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+from checkpoint import MPIRUN
 from cluster import BUILT, HERE, MIB, Cluster, Failed, finish
 
 FILE_BYTES_MAX = 8 << 30
 # Added to every slab, so that none starts or ends on a block.
 MISALIGNMENT = 4099
 SMALL_FILE_BYTES = 3901
+SLOW_MBIT = 20
 
 
 @dataclass(frozen=True)
@@ -58,6 +60,8 @@ DATA = {
     "disjoint-8KiB": Shape(8192, setstripe="--disjoint"),
 }
 ROWS = [*DATA, "names", "names-alone"]
+# These need MPI and PnetCDF, so they run only if they are named.
+VARIABLES = {"variables": [], "variables-one-by-one": ["--one-by-one"]}
 
 
 def timed_phase(cluster: Cluster, phase: str, job: list[object]) -> dict[str, float]:
@@ -100,6 +104,14 @@ def data_row(cluster: Cluster, options: argparse.Namespace, shape: Shape) -> dic
     cluster.empty_caches()
     figures |= timed_phase(cluster, "read", measured)
     return {key: figures[key] for key in ("write", "read", "write_cpu", "read_cpu")}
+
+
+def variables_row(cluster: Cluster, options: argparse.Namespace, flags: list[str]) -> dict[str, float]:
+    subprocess.run(["mpicc", "-O2", "-o", BUILT / "variables", HERE / "variables.c", "-lpnetcdf", "-lm"], check=True)
+    command = [*MPIRUN.split(), "-n", options.mounts, BUILT / "variables", "--mounts", ",".join(cluster.mounts)]
+    command += ["--mib", int(options.seconds * options.mounts * 12), *flags]
+    report = json.loads(subprocess.check_output(list(map(str, command)), stdin=subprocess.DEVNULL))
+    return {"write": report["write_mib_s"], "read": report["read_mib_s"]}
 
 
 def contents(path: Path) -> bytes:
@@ -161,6 +173,12 @@ def names_row(mounts: list[str], ranks: int, seconds: float) -> dict[str, float]
 def measure(row: str, options: argparse.Namespace) -> dict[str, float]:
     """Each row has its own cluster, so that none pays for freeing another's files."""
     with Cluster(options, options.system, options.servers, options.mounts, mbit=options.mbit) as cluster:
+        if options.faults:
+            cluster.rig("kill", options.servers - 1)
+            for server in range(options.servers - 4, options.servers - 1):
+                cluster.rig("call", "cap_server", SLOW_MBIT, server)
+        if row in VARIABLES:
+            return variables_row(cluster, options, VARIABLES[row])
         if row in DATA:
             return data_row(cluster, options, DATA[row])
         return names_row(cluster.mounts, 1 if row == "names-alone" else options.mounts, options.seconds)
@@ -169,18 +187,19 @@ def measure(row: str, options: argparse.Namespace) -> dict[str, float]:
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("system", choices=sorted(path.stem for path in HERE.glob("systems/*.sh")))
-    parser.add_argument("rows", nargs="*", metavar="ROW", help=f"any of {', '.join(ROWS)} [all]")
+    parser.add_argument("rows", nargs="*", metavar="ROW", help=f"any of {', '.join([*ROWS, *VARIABLES])} [all]")
     parser.add_argument("--servers", type=int, default=64, help="[64]")
     parser.add_argument("--mounts", type=int, default=64, help="[64]")
     parser.add_argument("--seconds", type=float, default=4, help="of each timed write [4]")
     parser.add_argument("--mbit", type=int, help="cap each server's link [no cap]")
+    parser.add_argument("--faults", action="store_true", help=f"kill a server, and cap three at {SLOW_MBIT} Mbit/s")
     parser.add_argument("--code", default="", help="such as 12+4 [the default code]")
     parser.add_argument("--binary", type=Path, default=HERE.parent / "target/release/stripeline", help="[%(default)s]")
     parser.add_argument("--dir", default="/var/tmp", help="where the servers keep their data [/var/tmp]")
     parser.add_argument("--json", type=Path, help="also write the figures to this file")
     parser.set_defaults(shrink=1)
     options = parser.parse_intermixed_args()
-    if unknown := set(options.rows) - set(ROWS):
+    if unknown := set(options.rows) - {*ROWS, *VARIABLES}:
         parser.error(f"no such row: {', '.join(sorted(unknown))}")
     return options
 

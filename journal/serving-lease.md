@@ -77,6 +77,7 @@ At k ≤ m the copy and the k - 1 others are no witness set, so that side cannot
 | Have readers hear m + 2, or else m + 1 that each renew their lease after the read began | Chosen. It costs one more header on virtual machines, and a call to the other servers only while m members are down or late. |
 
 A reader that counts its own leases by the servers' clocks had the same gap at every code, and now asks m + 2 too. That was not staged.
+Force had it too: at 2+2 it let two frozen members go, though a third was a copy whose original made them a quorum. It now counts one original if any member has restarted.
 
 ## A blank disk beside the old voters
 
