@@ -58,7 +58,7 @@ impl Server {
         let items =
             Vec::from_iter(run.iter().map(|it| (&it.header, it.header.stripe.all_blocks(shard_id.seat))));
         let own = self.read_held(shard_id, &items).await?.into_iter().map(|own| Some((shard_id.seat, own?)));
-        Ok(self.peers.rebuild(run, own.collect()).await)
+        Ok(self.pace.transfer(*priority, bytes, self.peers.rebuild(run, own.collect())).await)
     }
 }
 

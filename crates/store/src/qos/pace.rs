@@ -17,6 +17,10 @@ const MIB: f64 = (1 << 20) as f64;
 const MEMORY: f64 = 0.5;
 /// Below this many bytes a second, clients are quiet.
 const QUIET: f64 = MIB;
+/// But on a link that background traffic has filled, they may be held to as little as this.
+const PRESENT: f64 = MIB / 8.0;
+/// The longest rest after a slow transfer, which may have waited for a silent peer and not for the link.
+const LINK_REST_MAX: Duration = Duration::from_secs(5);
 /// They are also quiet below this share of their peak rate, which fades over about so many seconds.
 const TRICKLE: f64 = 1.0 / 32.0;
 const PEAK_MEMORY: f64 = 86_400.0;
@@ -74,6 +78,8 @@ struct Meter {
     load: Option<Load>,
     /// When the background bytes that were admitted have been paid for.
     paid: Instant,
+    /// See [`Pace::transfer`].
+    rested: Instant,
 }
 
 /// The clients' work from one lull to the next.
@@ -128,6 +134,35 @@ impl Pace {
         self.meter.lock().reprieve(Instant::now(), held)
     }
 
+    /// Whether clients are moving enough to fill a very slow link.
+    pub(crate) fn has_clients(&self) -> bool {
+        let mut meter = self.meter.lock();
+        meter.note(Instant::now(), 0.0);
+        meter.rate >= PRESENT
+    }
+
+    /// Runs a transfer of so many bytes to this server. If it is slower than the allowance's floor, that floor would
+    /// fill the link. The next background transfer then waits, so that clients keep three quarters of the link's time.
+    pub(crate) async fn transfer<T>(
+        &self,
+        priority: Priority,
+        bytes: usize,
+        transfer: impl Future<Output = T>,
+    ) -> T {
+        while priority == Priority::Background
+            && self.has_clients()
+            && Instant::now() < self.meter.lock().rested
+        {
+            sleep(RECHECK).await;
+        }
+        let began = Instant::now();
+        let outcome = transfer.await;
+        if began.elapsed() > Duration::from_secs_f64(bytes as f64 / UNDER_STEADY_LOAD.floor).max(RECHECK) {
+            self.meter.lock().rested = Instant::now() + (began.elapsed() * 3).min(LINK_REST_MAX);
+        }
+        outcome
+    }
+
     /// Notes that this server has missed a fragment of a user's write, though it was up.
     pub(crate) fn note_skipped(&self, user: u32) {
         if let Some(load) = &mut self.meter.lock().load {
@@ -154,7 +189,7 @@ impl Pace {
 
 impl Meter {
     fn new(now: Instant) -> Self {
-        Self { rate: 0.0, peak: 0.0, updated: now, last_busy: now, load: None, paid: now }
+        Self { rate: 0.0, peak: 0.0, updated: now, last_busy: now, load: None, paid: now, rested: now }
     }
 
     fn note(&mut self, now: Instant, bytes: f64) {

@@ -25,7 +25,6 @@ pub(crate) struct HealTurns {
     walks: BTreeMap<HealQueue, Walk>,
     /// When each queue was last read to its end.
     finished: BTreeMap<HealQueue, Instant>,
-    was_caught_up: bool,
 }
 
 /// A file, by the time of its first missing record. File ids say nothing of age.
@@ -49,13 +48,8 @@ impl HealTurns {
     pub(crate) fn next_page(
         &mut self,
         shard: &Shard,
-        is_caught_up: bool,
         is_held: impl Fn(u32) -> bool,
     ) -> Result<Option<Vec<Header>>> {
-        // A member that joins hears of the newest files last.
-        if is_caught_up && !self.was_caught_up {
-            *self = Self { was_caught_up: true, ..Self::default() };
-        }
         loop {
             let Some(queue) = self.round.pop() else {
                 self.round = shard.heal_queues()?;

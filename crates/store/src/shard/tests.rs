@@ -75,12 +75,12 @@ fn the_newest_files_are_healed_first_however_many_there_are() {
         }
         wanted.iter().for_each(|header| shard.mark(header, Seats::default()).unwrap());
         let (mut turns, mut order) = (super::HealTurns::default(), Vec::new());
-        while let Some(page) = turns.next_page(shard, true, |_| false).unwrap() {
+        while let Some(page) = turns.next_page(shard, |_| false).unwrap() {
             order.extend(page);
         }
         wanted.sort_by_key(|header| std::cmp::Reverse(header.time));
         assert!(order == wanted);
-        assert_eq!(super::HealTurns::default().next_page(shard, true, |user| user == 0).unwrap(), None);
+        assert_eq!(super::HealTurns::default().next_page(shard, |user| user == 0).unwrap(), None);
     });
 }
 
@@ -415,7 +415,7 @@ fn one_users_backlog_of_missing_fragments_does_not_come_before_all_of_anothers()
             shard.mark(&header, Seats::default()).unwrap();
         }
         let mut turns = super::HealTurns::default();
-        let served = std::iter::from_fn(|| turns.next_page(shard, true, |_| false).unwrap())
+        let served = std::iter::from_fn(|| turns.next_page(shard, |_| false).unwrap())
             .map(|page| (page[0].user, page.len()));
         assert_eq!(Vec::from_iter(served), [(2, 1024), (1, 1024)].repeat(pages as usize));
     });

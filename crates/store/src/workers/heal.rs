@@ -36,7 +36,7 @@ use crate::shard::HealTurns;
 /// The most runs of fragments, and bytes of them, that one seat asks for at a time.
 const RUNS: usize = 8;
 const BYTES: usize = 4 << 20;
-/// Beside busy clients a run has only this many blocks, because their requests wait behind its sources on the decoder's link.
+/// Beside clients a run has only this many blocks, because their requests wait behind its sources on the decoder's link.
 const RUN_BLOCKS_UNDER_LOAD: usize = 32;
 /// Requests get a turn after this many fragments have moved from an earlier shard.
 const KEPT_PER_STEP: usize = 64;
@@ -105,9 +105,11 @@ fn is_caught_up(member: &Member) -> bool {
     member.standing == MemberState::CaughtUp
 }
 
-/// One pass over the records whose fragments are missing.
+/// One pass over the records whose fragments are missing. It ends when the member catches up, because a member that joins
+/// hears of the newest files last.
 fn wanted(context: &ShardContext, pass: &Pass<'_>) -> impl futures::Stream<Item = Vec<Rebuild>> {
-    let pages = stream::unfold(HealTurns::default(), async |mut turns| {
+    let was_caught_up = context.step(|member, _| Ok(is_caught_up(member))).unwrap_or_default();
+    let pages = stream::unfold(HealTurns::default(), move |mut turns| async move {
         yield_now().await;
         let page = context.step(|member, shard| {
             // Writers that go around a member do so because it has no time to spare. To heal those fragments takes k times more.
@@ -116,7 +118,7 @@ fn wanted(context: &ShardContext, pass: &Pass<'_>) -> impl futures::Stream<Item 
                     && !member.has_formers()
                     && context.server.pace.is_skipped_by(user)
             };
-            turns.next_page(shard, is_caught_up(member), is_held)
+            if is_caught_up(member) == was_caught_up { turns.next_page(shard, is_held) } else { Ok(None) }
         });
         let mut rebuilds = triage(context, take_from_earlier(context, page.ok()??).await?, pass).await;
         pass.has_met_a_rescue.fetch_or(rebuilds.iter().any(|it| it.priority == Priority::Rescue), Relaxed);
@@ -129,7 +131,7 @@ fn wanted(context: &ShardContext, pass: &Pass<'_>) -> impl futures::Stream<Item 
 /// Each run is cut only when its turn comes, to the size that suits the clients then.
 fn runs_of(context: &ShardContext, mut page: Vec<Rebuild>) -> impl Iterator<Item = Vec<Rebuild>> {
     std::iter::from_fn(move || {
-        let most = if context.server.pace.is_busy() { RUN_BLOCKS_UNDER_LOAD } else { MAX_RUN_BLOCKS };
+        let most = if context.server.pace.has_clients() { RUN_BLOCKS_UNDER_LOAD } else { MAX_RUN_BLOCKS };
         let (first, mut blocks) = (page.first()?.clone(), 0);
         let fits = |it: &mut Rebuild| {
             blocks += if it.is_like(&first) { it.blocks() } else { return false };
@@ -198,8 +200,8 @@ async fn heal(context: &ShardContext, mut run: Vec<Rebuild>, pass: &Pass<'_>) ->
         let entry = context.step(|_, shard| shard.entry(&it.header));
         entry.is_ok_and(|entry| entry.is_some_and(|it| it.fragment.is_none()))
     });
-    let (copies, mut left) =
-        (join_all(run.iter().map(|rebuild| copy(context, rebuild, pass))).await, Vec::new());
+    let copies = join_all(run.iter().map(|rebuild| copy(context, rebuild, pass)));
+    let (copies, mut left) = (server.pace.transfer(pass.priority, bytes, copies).await, Vec::new());
     for (rebuild, copied) in run.into_iter().zip(copies) {
         match copied {
             Some(fragment) => _ = store(context, &rebuild, fragment).await,
