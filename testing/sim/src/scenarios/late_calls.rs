@@ -128,7 +128,11 @@ pub(crate) fn plan_with_code(dice: &Dice, code: &str) -> Plan {
 /// on. Then that one's disk goes back in time while a member that lacks the record is silent.
 pub(crate) async fn revive_after_unlock(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     let mut scene = Scene::set(cluster, workload, LockFamily::Range).await;
-    let (all, code) = (members_then_spares(cluster, &scene.holder), cluster.plan.code);
+    let (mut all, code) = (members_then_spares(cluster, &scene.holder), cluster.plan.code);
+    if code != code.core() {
+        // The m + 1 members that let the lock pass on must be of the core.
+        all[..code.n()].rotate_left(code.m());
+    }
     let (dropper, other_holders, lackers) = (&all[..1], &all[1..code.k()], &all[code.k()..code.n()]);
     let (silent, heard) = lackers.split_at(1);
     scene.kill_in_overwrite(lackers).await;
