@@ -47,6 +47,11 @@ pub fn declare_disjoint(fd: BorrowedFd) {
     }
 }
 
+/// Whether a descriptor is on a mount that would read far ahead of it.
+pub fn mount_reads_ahead(fd: BorrowedFd) -> bool {
+    Descriptor::recognize(fd).is_some_and(|descriptor| descriptor.ask(&Question::ReadsAhead).is_some())
+}
+
 /// Waits for all buffered writes of the mount that a file or directory is on, if it is on one.
 pub fn sync_mount(fd: BorrowedFd) -> io::Result<()> {
     let descriptor = Descriptor::recognize(fd).or_else(|| Descriptor::of_kind(fd, FileType::Directory));

@@ -26,7 +26,9 @@ use std::os::fd::BorrowedFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use descriptor::{Descriptor, Pass};
-pub use descriptor::{declare_disjoint, follow_moves, layout_of, seek_past_append, sync_file, sync_mount};
+pub use descriptor::{
+    declare_disjoint, follow_moves, layout_of, mount_reads_ahead, seek_past_append, sync_file, sync_mount,
+};
 use mount_liveness::Tether;
 use mount_session::Visit;
 use process::Process;

@@ -17,8 +17,8 @@ use crate::mount_liveness::Tether;
 use crate::mount_session::Visit;
 use crate::runtime::Errand;
 
-/// About the most bytes in a batch.
-const BATCH: u64 = 2 << 20;
+/// About the most bytes in a batch. Each costs a message to every member of its group.
+const BATCH: u64 = 4 << 20;
 /// The least that a batch counts for, which bounds their number.
 const LEAST_BATCH: usize = 128 << 10;
 

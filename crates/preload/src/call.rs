@@ -107,6 +107,9 @@ unsafe fn take_shortcut(
 ) -> Outcome {
     // SAFETY: it is not -1, and any other number that is not open gives errors.
     let file = unsafe { BorrowedFd::borrow_raw(fd) };
+    if right == Right::Read && crate::sequential::is_left_to_mount(file, at, len as u64) {
+        return None;
+    }
     let shortcut = match at {
         At::Position => Shortcut::at_position(file, right, signals)?,
         At::Offset(_) => Shortcut::new(file, right, signals)?,

@@ -10,6 +10,7 @@ mod call;
 mod copies;
 mod opens;
 mod position;
+mod sequential;
 mod sizes;
 mod streams;
 mod unasked;

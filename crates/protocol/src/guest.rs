@@ -195,6 +195,8 @@ pub enum Question {
     Hello,
     /// Every buffered write of the mount is to be on disk, as for `syncfs`. Likewise.
     SyncAll,
+    /// Would the mount read far ahead of this descriptor? It gives an error if not.
+    ReadsAhead,
 }
 
 /// A move of the file position that happens in one step, or not at all.

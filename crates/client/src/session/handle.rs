@@ -139,6 +139,14 @@ impl Handle {
         Some(Pass { credential, capability, after, era: file.era()?, deadline })
     }
 
+    /// Whether sequential reads would be fetched ahead in large blocks, even if all the file's descriptors made some.
+    pub fn reads_far_ahead(&self) -> bool {
+        let descriptors =
+            self.0.watch.session.state.lock().files.get(&self.id()).map(|open| open.descriptors.len());
+        self.servers().options().read_ahead_after.is_some()
+            && descriptors.is_some_and(crate::data::read_ahead::ReadAhead::has_room_for)
+    }
+
     /// Whether this client has lost, or never had, the lease on [`protocol::namespace::Subject::Unwritten`].
     pub fn is_written_elsewhere(&self) -> bool {
         self.0.watch.session.state.lock().files.get(&self.id()).is_some_and(|open| open.is_written_elsewhere)

@@ -115,6 +115,8 @@ impl Volume {
                 Told::Noted
             }
             Question::Hello | Question::SyncAll => Told::Noted,
+            Question::ReadsAhead if file.handle.reads_far_ahead() => Told::Noted,
+            Question::ReadsAhead => return Err(Errno::EOPNOTSUPP.into()),
             Question::Propose(shift) => {
                 self.trails.leave(caller, Step::Proposed(shift));
                 Told::Noted

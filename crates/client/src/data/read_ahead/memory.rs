@@ -9,7 +9,7 @@ use super::buffers::{Buffer, Buffers};
 
 /// The most bytes that a client holds ahead of its readers. A block is in its fragments while it is on its way, and in
 /// its buffer afterwards.
-const BYTES_MAX: usize = 64 << 20;
+pub(super) const BYTES_MAX: usize = 64 << 20;
 
 #[derive(Default)]
 pub(crate) struct Memory(Mutex<BTreeMap<u32, Account>>);
@@ -38,6 +38,12 @@ impl Memory {
     /// How many bytes a file may keep that have been read already. It falls to none as half of the memory fills.
     pub(super) fn spare(&self) -> u64 {
         (BYTES_MAX / 2).saturating_sub(self.0.lock().values().map(|account| account.usage.bytes).sum()) as u64
+    }
+
+    /// About how many bytes one more window could hold ahead of its reader.
+    pub(super) fn room_for_new_window(&self) -> u64 {
+        let windows = self.0.lock().values().map(|account| account.usage.windows).sum::<usize>();
+        (BYTES_MAX / 2 / (windows + 1)) as u64
     }
 
     pub(super) fn add_window(self: &Arc<Self>, user: u32) -> Charge {

@@ -32,7 +32,7 @@ pub(crate) use self::memory::Memory;
 use self::runs::{Run, Runs};
 use crate::{Cache, Cause, File};
 
-/// A larger call is spread over enough servers as it is.
+/// A larger call is spread over many servers as it is, and is read ahead for only if its window has room for a whole one.
 const CALL_MAX: u64 = 4 << 20;
 /// A reader of small calls moves its window on at least once in this many bytes.
 const FETCH_STEP: u64 = 256 << 10;
@@ -76,6 +76,11 @@ impl Cache for Recalls {
 }
 
 impl ReadAhead {
+    /// Whether each of so many descriptors would have room for large blocks.
+    pub(crate) fn has_room_for(descriptors: usize) -> bool {
+        descriptors as u64 * 2 * CALL_MAX <= memory::BYTES_MAX as u64
+    }
+
     pub(crate) fn new_reader(self: &Arc<Self>) -> Reader {
         let mut state = self.0.lock();
         state.counter += 1;
@@ -157,7 +162,7 @@ impl Reader {
     fn advance(&self, file: &File, read: &Range<u64>) -> Option<Vec<Part>> {
         let (threshold, memory) =
             (file.servers().options().read_ahead_after?, file.servers().read_ahead_memory());
-        if !(1..=CALL_MAX).contains(&(read.end - read.start)) {
+        if read.is_empty() {
             return None;
         }
         let (size, state) = (file.known_size(), &mut *self.read_ahead.0.lock());
@@ -173,7 +178,8 @@ impl Reader {
             state.blocks.tidy(now, if is_shared { memory.spare() } else { 0 });
         }
         let run = state.runs.entry(self.id).or_default().advance(read, now);
-        if run.window.is_none() && (is_repeated || run.is_established(threshold)) {
+        let has_room = || read.end - read.start <= CALL_MAX.max(memory.room_for_new_window());
+        if run.window.is_none() && (is_repeated || run.is_established(threshold)) && has_room() {
             run.window = Some(memory.add_window(file.user()));
             let needs_size = read.end.saturating_add(runs::AHEAD_MAX) > size;
             state.tidying.get_or_insert_with(|| self.read_ahead.start_tidying(file, needs_size));
@@ -205,7 +211,7 @@ impl Reader {
         let (room, call) = (window.window_share() as u64 / 2, read.end - read.start);
         let ahead = sizes.ahead.min(room);
         // A power of two divides the usual chunk, which then leaves no short block at its end.
-        let length = (1 << sizes.block.min(room).max(1).ilog2()).max(call);
+        let length = (1 << sizes.block.min(room).max(1).ilog2()).max(call.min(runs::BLOCK_MAX));
         let (stride, is_strided) = (call.saturating_add(run.gap), run.gap > 0);
         // Half a block lies beyond the limit, on average.
         let lead = sizes

@@ -24,7 +24,7 @@ const AHEAD_TIME: Duration = Duration::from_millis(250);
 const LOOKUP_COST: u64 = 1 << 20;
 /// The same for small records, whose bytes are dearer because each record takes its own disk reads.
 const LOOKUP_COST_FOR_SMALL_RECORDS: u64 = 32 << 10;
-const BLOCK_MAX: u64 = 8 << 20;
+pub(super) const BLOCK_MAX: u64 = 8 << 20;
 /// A run gets a window with this call at the earliest. Two adjacent reads are often a header and its body.
 const CALLS_MIN: u32 = 3;
 /// The most calls that are fetched ahead of a run that leaves gaps.
