@@ -16,9 +16,9 @@ use protocol::history::Stamp;
 use protocol::quorum::{MemberState, takes_offers};
 use protocol::size::Reach;
 use protocol::store::{
-    Announce, Answer, Chunks, Clock, Deliver, Envelope, Extent, Fetch, FindCut, FindFrontier, Found,
+    Announce, Answer, Chunks, Clock, Deliver, Envelope, Extent, Fetch, FindCut, FindFrontier, Follow, Found,
     Frontier, HandOver, Learn, ListChunks, Lookup, MAX_ITEMS, Marks, Measure, Noted, Poll, Polled, Priority,
-    Refusal, Release, Request,
+    Refusal, Release, Request, Start,
 };
 use protocol::users::Limit;
 use protocol::watch::{Wanted, WatchedLookup, WatchedMeasure};
@@ -192,6 +192,7 @@ impl Server {
             return self.gate(share, write, bulk, responder);
         }
         self.apply_queued_marks();
+        let is_long_poll = matches!(request, Request::Follow(Follow { from: Start::LogEntry(_), .. }));
         let needs_lease = serving::is_needed_for(&request);
         let mut serve = self.clone().route(responder.caller().clone(), share.clone(), request, bulk);
         if needs_lease {
@@ -199,6 +200,7 @@ impl Server {
         }
         match (&mut serve).now_or_never() {
             Some(reply) => responder.send(reply),
+            None if is_long_poll => responder.answer(ready(Progress::LongPoll(serve)).boxed()),
             None if is_charged => {
                 responder.answer(async move { Progress::Replied(share.run_charged(serve).await) }.boxed())
             }

@@ -34,8 +34,12 @@ pub(crate) enum Protection {
 pub(crate) struct CallId(pub(crate) u64);
 
 impl CallId {
-    /// The id of no call: a busy server's sign of life.
+    /// The id of no call: a busy server's sign of life. If it begins a rest, its head is the id of the last request.
     pub(crate) const ALIVE: Self = Self(0);
+
+    pub(crate) fn to_bytes(self) -> [u8; 8] {
+        self.0.to_le_bytes()
+    }
 
     pub(crate) fn next(self) -> Self {
         Self(self.0 + 1)

@@ -3,6 +3,10 @@
 //! A server that is busy with a connection, and has sent nothing on it for a tick, sends a sign of life.
 //! A ping from the caller would not do: it would wait behind the caller's own queue. Silence is counted in
 //! ticks, not read off the clock, so that a process which was itself paused blames nobody.
+//!
+//! Every pair of servers that share a group keeps long polls open. So where nothing else is owed, a sign of life also
+//! begins a *rest*, in which neither end ticks. The next request ends it. The sign names the last request that the server
+//! has seen, because one may be crossing it.
 
 use std::io;
 use std::pin::Pin;
@@ -17,6 +21,8 @@ pub(crate) const TICK: Duration = Duration::from_secs(1);
 pub(crate) const PATIENCE: u32 = 10;
 /// After this many, a caller looks for another route. Signs of life come two ticks apart, and the two ends' ticks differ.
 pub(crate) const STALL: u32 = 4;
+/// How much later the tick after a rest comes. The death of a peer that owes only long polls is noticed that much later.
+const REST: Duration = Duration::from_secs(8);
 /// Less than one packet of a usual network, so that any link that delivers packets makes progress.
 const LEAST_PROGRESS: usize = 1024;
 
@@ -28,11 +34,23 @@ pub(crate) fn no_answer() -> io::Error {
 pub(crate) struct Ticker {
     host: Host,
     timer: Option<Pin<Box<Sleep>>>,
+    is_resting: bool,
 }
 
 impl Ticker {
     pub(crate) fn new(host: &Host) -> Self {
-        Self { host: host.clone(), timer: None }
+        Self { host: host.clone(), timer: None, is_resting: false }
+    }
+
+    pub(crate) fn begin_rest(&mut self) {
+        self.timer = Some(Box::pin(sleep(REST + until_tick(self.host.wall_nanos()))));
+        self.is_resting = true;
+    }
+
+    pub(crate) fn end_rest(&mut self) {
+        if std::mem::take(&mut self.is_resting) {
+            self.timer = None;
+        }
     }
 
     pub(crate) fn poll(&mut self, context: &mut Context<'_>, busy: bool) -> Poll<()> {
@@ -41,7 +59,7 @@ impl Ticker {
         }
         let Some(timer) = &mut self.timer else { return Poll::Pending };
         ready!(timer.as_mut().poll(context));
-        self.timer = None;
+        (self.timer, self.is_resting) = (None, false);
         Poll::Ready(())
     }
 }

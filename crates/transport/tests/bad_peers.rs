@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, try_join_all};
 use host::{Host, Stream, Task};
 use simhost::{Dice, Latency, Tracing, World};
-use stripeline_transport::{Caller, ClusterKey, Error, Handler, Link, Message, Service, serve};
+use stripeline_transport::{Caller, ClusterKey, Error, Handler, Link, Message, Progress, Service, serve};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep};
 
@@ -48,6 +48,15 @@ impl Drop for Held {
 }
 
 impl Handler for Meter {
+    fn start(self: Arc<Self>, caller: &Arc<Caller>, request: Message) -> BoxFuture<'static, Progress> {
+        match &request.head[..] {
+            b"poll" => {
+                std::future::ready(Progress::LongPoll(self.handle(caller, Message::new("wait")))).boxed()
+            }
+            _ => self.handle(caller, request).map(Progress::Replied).boxed(),
+        }
+    }
+
     fn handle(self: Arc<Self>, caller: &Arc<Caller>, request: Message) -> BoxFuture<'static, Message> {
         self.requests.fetch_add(1, Relaxed);
         let caller = caller.clone();
@@ -213,6 +222,38 @@ fn a_slow_handler_or_link_is_not_taken_for_a_dead_server() {
         world.set_latency(Latency::QUICK);
         let trickle = relayed(&world, |_, _| SECOND).await;
         trickle.call(write(MIB)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_long_poll_wakes_both_ends_less_often_than_another_call_that_waits() {
+    simulate(async |world, _| {
+        let wakes = || ["client", "server"].map(|name| world.count_wakes(&world.node(name)));
+        let link = link(&world, "client");
+        link.call(Message::new("poll")).await.unwrap();
+        let polling = wakes();
+        link.call(Message::new("wait")).await.unwrap();
+        for (polling, both) in polling.into_iter().zip(wakes()) {
+            assert!(3 * polling < both - polling, "{polling} of {both}");
+        }
+    });
+}
+
+#[test]
+fn a_frozen_server_fails_a_long_poll_and_is_noticed_no_later_by_a_call_beside_one() {
+    simulate(async |world, _| {
+        let (link, server) = (link(&world, "client"), world.node("server"));
+        world.set_latency(Latency { usual: 200, ..Latency::QUICK });
+        for (tenths, has_call) in (10..140).flat_map(|tenths| [(tenths, false), (tenths, true)]) {
+            link.call(Message::default()).await.unwrap();
+            let poll = link.call(Message::new("poll"));
+            sleep(SECOND * tenths / 10).await;
+            server.pause();
+            let (began, _call) = (Instant::now(), has_call.then(|| link.call(Message::default())));
+            assert!(matches!(poll.await, Err(Error::Lost { .. })));
+            assert!(began.elapsed() < SECOND * if has_call { 13 } else { 21 }, "{:?}", began.elapsed());
+            server.resume();
+        }
     });
 }
 

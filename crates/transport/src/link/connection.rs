@@ -25,6 +25,7 @@ pub(super) struct Connection<'a> {
     outbox: Outbox,
     /// Calls stay here until they are answered even if nobody waits, so that silence is still noticed.
     sent: BTreeMap<CallId, Answer>,
+    last_sent: CallId,
     ticker: Ticker,
     unheard: Silence,
 }
@@ -36,6 +37,7 @@ impl<'a> Connection<'a> {
             inbox: Inbox::new(stream.reader, ciphers.receiving),
             outbox: Outbox::new(stream.writer, ciphers.sending),
             sent: BTreeMap::new(),
+            last_sent: CallId::default(),
             ticker: Ticker::new(host),
             unheard: Silence::default(),
         }
@@ -81,6 +83,8 @@ impl<'a> Connection<'a> {
             let Some((call, (request, answer))) = self.queue.lock().poll_next(context) else { return };
             self.outbox.push(call, request);
             self.sent.insert(call, answer);
+            self.last_sent = call;
+            self.ticker.end_rest();
         }
     }
 
@@ -92,6 +96,8 @@ impl<'a> Connection<'a> {
             let Some((call, reply)) = self.inbox.take()? else { return Ok(()) };
             if let Some(answer) = self.sent.remove(&call) {
                 answer.give(Ok(reply));
+            } else if call == CallId::ALIVE && *reply.head == self.last_sent.to_bytes() {
+                self.ticker.begin_rest();
             }
         }
     }

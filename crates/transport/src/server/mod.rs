@@ -81,6 +81,8 @@ pub enum Progress {
     /// It holds only a little memory now, and may wait for a later request. If it kept its room, enough waiters
     /// for a lock would keep the unlock from being read.
     Parked(BoxFuture<'static, Message>),
+    /// Likewise, and its caller is in no hurry to notice that this server has died. Signs of life then come less often.
+    LongPoll(BoxFuture<'static, Message>),
 }
 
 impl Progress {
@@ -88,7 +90,7 @@ impl Progress {
     pub async fn reply(self) -> Message {
         match self {
             Self::Replied(reply) => reply,
-            Self::Parked(reply) => reply.await,
+            Self::Parked(reply) | Self::LongPoll(reply) => reply.await,
         }
     }
 }

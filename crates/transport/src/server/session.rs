@@ -35,6 +35,8 @@ const MAX_PARKED: usize = 65_536;
 /// The kind of error with which a session ends if its caller is too slow. No socket fails with it.
 pub(super) const TOO_SLOW: io::ErrorKind = io::ErrorKind::QuotaExceeded;
 
+type Parked = FuturesUnordered<Join<BoxFuture<'static, Message>, Ready<CallId>>>;
+
 pub(crate) struct Session {
     handler: Arc<dyn Endpoint>,
     caller: Arc<Caller>,
@@ -45,7 +47,9 @@ pub(crate) struct Session {
     /// For the request whose body is arriving.
     admitted: Option<Admission>,
     running: FuturesUnordered<Join<BoxFuture<'static, Progress>, Ready<Admission>>>,
-    parked: FuturesUnordered<Join<BoxFuture<'static, Message>, Ready<CallId>>>,
+    parked: Parked,
+    long_polls: Parked,
+    last_request: CallId,
     waiting: FuturesUnordered<BoxFuture<'static, ()>>,
     /// Empty between rounds.
     events: Vec<Event>,
@@ -72,7 +76,9 @@ impl Session {
             outbox: Outbox::new(stream.writer, ciphers.sending),
             admitted: None,
             running: FuturesUnordered::new(),
-            parked: FuturesUnordered::new(),
+            parked: Parked::new(),
+            long_polls: Parked::new(),
+            last_request: CallId::default(),
             waiting: FuturesUnordered::new(),
             events: Vec::new(),
             ticker: Ticker::new(host),
@@ -108,6 +114,8 @@ impl Session {
     fn start_requests(&mut self, context: &mut Context<'_>) -> io::Result<()> {
         loop {
             if let Some(prefix) = self.inbox.offered()? {
+                self.last_request = prefix.call;
+                self.ticker.end_rest();
                 // A place in the budget's line is never left unattended, for others stand behind it.
                 if self.outbox.len() > MAX_UNSENT && !self.ledger.is_waiting() {
                     return Ok(());
@@ -131,8 +139,13 @@ impl Session {
         {
             match progress {
                 Progress::Replied(reply) => self.send(admission.call, reply)?,
-                Progress::Parked(_) if self.parked.len() >= MAX_PARKED => {
+                Progress::Parked(_) | Progress::LongPoll(_)
+                    if self.parked.len() + self.long_polls.len() >= MAX_PARKED =>
+                {
                     return Err(io::Error::new(TOO_SLOW, "the caller has too many requests that wait"));
+                }
+                Progress::LongPoll(reply) => {
+                    self.long_polls.push(future::join(reply, future::ready(admission.call)))
                 }
                 Progress::Parked(reply) => {
                     self.parked.push(future::join(reply, future::ready(admission.call)))
@@ -141,8 +154,8 @@ impl Session {
             self.ledger.release(admission);
             any = true;
         }
-        while !self.parked.is_empty()
-            && let Poll::Ready(Some((reply, call))) = self.parked.poll_next_unpin(context)
+        while let Some((reply, call)) =
+            next_reply(&mut self.parked, context).or_else(|| next_reply(&mut self.long_polls, context))
         {
             self.send(call, reply)?;
             any = true;
@@ -186,6 +199,10 @@ impl Session {
     }
 
     fn owes_replies(&self) -> bool {
+        self.owes_prompt_replies() || !self.long_polls.is_empty()
+    }
+
+    fn owes_prompt_replies(&self) -> bool {
         self.ledger.has_requests() || !self.parked.is_empty()
     }
 
@@ -225,9 +242,21 @@ impl Session {
         }
         let caller_waits = self.owes_replies() || self.is_receiving();
         if self.unspoken.tick(caller_waits && self.outbox.is_empty()) > 1 {
-            self.outbox.push(CallId::ALIVE, Message::default());
+            let mut sign = Message::default();
+            if !self.owes_prompt_replies() && !self.is_receiving() {
+                sign = Message::new(self.last_request.to_bytes().to_vec());
+                self.ticker.begin_rest();
+            }
+            self.outbox.push(CallId::ALIVE, sign);
         }
         Ok(())
+    }
+}
+
+fn next_reply(parked: &mut Parked, context: &mut Context<'_>) -> Option<(Message, CallId)> {
+    match (!parked.is_empty()).then(|| parked.poll_next_unpin(context))? {
+        Poll::Ready(reply) => reply,
+        Poll::Pending => None,
     }
 }
 

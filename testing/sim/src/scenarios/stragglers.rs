@@ -351,3 +351,30 @@ fn a_read_that_waited_out_an_outage_returns_as_soon_after_it_as_a_write() {
         Ok(())
     });
 }
+
+/// Marks are often late under load. If every member counted, each would examine the record once for each of its peers.
+#[test]
+fn in_a_busy_group_one_member_counts_the_holders_of_a_record_whose_mark_is_late() {
+    const ROW: u64 = 5 * 64;
+    passes(2, super::props::plan("5+4", 9), async |cluster, workload| {
+        let machine = cluster.world.node("dying");
+        let (mut busy, mut dying) = (workload.worker(cluster).await, workload.worker_on(cluster, &machine).await);
+        busy.create("a", false).await.expect("all is well");
+        dying.create("b", false).await.expect("all is well");
+        let load = async {
+            for round in 0..300 {
+                let writes = (0..16).map(|nth| busy.write((round * 16 + nth) * ROW, ROW));
+                join(futures::future::join_all(writes), sleep(SECOND / 25)).await;
+            }
+        };
+        let death = async {
+            sleep(SECOND).await;
+            dying.write(0, ROW).await.expect("all is well");
+            sleep(SECOND / 50).await;
+            machine.kill();
+        };
+        join(load, death).await;
+        assert_eq!(cluster.world.count_rare("marked by counting"), 1);
+        Ok(())
+    });
+}
