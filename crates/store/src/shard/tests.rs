@@ -196,6 +196,26 @@ fn a_late_mark_for_a_record_that_a_crowd_covers_is_not_passed_on_to_peers() {
     });
 }
 
+#[test]
+fn a_mark_from_a_peers_log_is_passed_on_only_to_those_who_may_lack_its_record() {
+    let marks = [(0..4, [Seat(0), Seat(2)]), (4..8, [Seat(2); 2])];
+    let mut page = None;
+    with_shard(|source| {
+        for (range, holders) in marks {
+            source
+                .mark(&Header { epoch: Epoch::FIRST, ..header(1, range) }, Seats::from_iter(holders))
+                .unwrap();
+        }
+        page = Some(source.excerpt(Default::default(), Some(Seat(1))).unwrap());
+    });
+    let (news, _, _, holders) = page.unwrap();
+    with_shard(|follower| {
+        news.iter().for_each(|news| follower.hear(news, holders, false).unwrap());
+        let told = |seat| follower.excerpt(Default::default(), Some(Seat(seat))).unwrap().0.len();
+        assert_eq!([0, 2].map(told), [2, 0]);
+    });
+}
+
 /// Polls until the member is sure of the record at `nth`, and checks that it said nothing else before.
 fn final_vote(shard: &Shard, headers: &[Header], nth: usize) -> Vote {
     let prefixes = &mut CoveredPrefixes::default();

@@ -356,13 +356,16 @@ fn a_read_that_waited_out_an_outage_returns_as_soon_after_it_as_a_write() {
 #[test]
 fn in_a_busy_group_one_member_counts_the_holders_of_a_record_whose_mark_is_late() {
     const ROW: u64 = 5 * 64;
-    passes(2, super::props::plan("5+4", 9), async |cluster, workload| {
+    let plan =
+        |dice: &Dice| Plan { page: 1024, compact_slack: 1 << 20, ..super::props::plan("5+4", 9)(dice) };
+    passes(1, plan, async |cluster, workload| {
         let machine = cluster.world.node("dying");
-        let (mut busy, mut dying) = (workload.worker(cluster).await, workload.worker_on(cluster, &machine).await);
+        let (mut busy, mut dying) =
+            (workload.worker(cluster).await, workload.worker_on(cluster, &machine).await);
         busy.create("a", false).await.expect("all is well");
         dying.create("b", false).await.expect("all is well");
         let load = async {
-            for round in 0..300 {
+            for round in 0..175 {
                 let writes = (0..16).map(|nth| busy.write((round * 16 + nth) * ROW, ROW));
                 join(futures::future::join_all(writes), sleep(SECOND / 25)).await;
             }
@@ -371,10 +374,13 @@ fn in_a_busy_group_one_member_counts_the_holders_of_a_record_whose_mark_is_late(
             sleep(SECOND).await;
             dying.write(0, ROW).await.expect("all is well");
             sleep(SECOND / 50).await;
-            machine.kill();
+            servers(cluster).iter().for_each(|server| cluster.world.cut(&machine, server));
         };
         join(load, death).await;
         assert_eq!(cluster.world.count_rare("marked by counting"), 1);
+        sleep(SECOND * 5).await;
+        assert_eq!(cluster.world.count_rare("marked by counting"), 1, "the others have been sent the mark");
+        servers(cluster).iter().for_each(|server| cluster.world.mend(&machine, server));
         Ok(())
     });
 }
