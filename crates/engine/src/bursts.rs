@@ -75,6 +75,6 @@ impl BurstMeter {
 
 fn has_ample_room(shared: &Shared, state: &State) -> bool {
     let usage = shared.usage(state);
-    let is_awaited = state.awaited_in_index > state.swept_through;
+    let is_awaited = state.awaited_in_index.max(state.hurried_through) > state.swept_through;
     usage.free > ROOM_MIN.max(usage.total / 8) && !is_awaited
 }

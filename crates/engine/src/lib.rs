@@ -183,6 +183,12 @@ impl Engine {
         *least = Some(least.map_or(latency, |least| least.min(latency)));
     }
 
+    /// Has the space of all that is freed so far come back within seconds, even during a burst of writes.
+    pub fn hurry_sweep(&self) {
+        let mut state = self.shared.state.lock();
+        state.hurried_through = state.last_freed;
+    }
+
     /// How far the changes are on disk.
     pub fn on_disk(&self) -> Lsn {
         self.shared.committed().lsn

@@ -61,6 +61,8 @@ pub(crate) struct State {
     pub last_freed: Lsn,
     /// A checkpoint is urgent until the index has come this far.
     pub awaited_in_index: Lsn,
+    /// What was freed up to here waits for no burst of writes.
+    pub hurried_through: Lsn,
     /// How far the index was when there was last nothing to sweep.
     pub swept_through: Lsn,
     pub closing: bool,
@@ -84,6 +86,7 @@ impl State {
             index,
             last_freed: head.lsn,
             awaited_in_index: Lsn(0),
+            hurried_through: Lsn(0),
             swept_through: Lsn(0),
             closing: false,
             is_starved: false,

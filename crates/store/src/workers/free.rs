@@ -27,6 +27,8 @@ pub(super) async fn run(server: Arc<Server>) {
         let freed = shard::free_some(&mut server.engine.lock(), &server.config.tuning);
         match freed {
             Ok(true) => {
+                // These records have had their wait, and a deleted file's space must be back within a minute.
+                server.engine.hurry_sweep();
                 // Trimming after a truncate may have left a crowded chunk to the worker that reclaims.
                 server.unreclaimed.notify_one();
                 sleep(PAUSE).await;

@@ -356,8 +356,12 @@ fn a_read_that_waited_out_an_outage_returns_as_soon_after_it_as_a_write() {
 #[test]
 fn in_a_busy_group_one_member_counts_the_holders_of_a_record_whose_mark_is_late() {
     const ROW: u64 = 5 * 64;
-    let plan =
-        |dice: &Dice| Plan { page: 1024, compact_slack: 1 << 20, ..super::props::plan("5+4", 9)(dice) };
+    let plan = |dice: &Dice| Plan {
+        names: 2,
+        page: 1024,
+        compact_slack: 1 << 20,
+        ..super::props::plan("5+4", 9)(dice)
+    };
     passes(1, plan, async |cluster, workload| {
         let machine = cluster.world.node("dying");
         let (mut busy, mut dying) =
