@@ -2,7 +2,8 @@
 
 use std::path::Path;
 
-use crate::volume::{self, Volume};
+use crate::failure;
+use crate::volume::Volume;
 use crate::{Error, striping};
 
 pub(crate) const HEALTH: &str = "stripeline.health";
@@ -13,7 +14,7 @@ pub fn ask(path: &Path) -> Result<Option<String>, Error> {
 }
 
 impl Volume {
-    pub(crate) async fn describe_health(&self) -> volume::Result<Vec<u8>> {
+    pub(crate) async fn describe_health(&self) -> failure::Result<Vec<u8>> {
         Ok(striping::encode(&self.client.obstacle_to_writes().await?))
     }
 }

@@ -1,7 +1,7 @@
 //! The FUSE mount: the kernel's door into [`client::Client`].
 //!
-//! The kernel is allowed to cache nothing. Names and attributes expire at once and file data bypasses the
-//! page cache, so a call on one mount sees every call that has returned on another.
+//! The kernel caches only mapped pages and directories' attributes, each under a lease. Reads and writes bypass the
+//! page cache. So a call on one mount sees every call that has returned on another.
 //!
 //! | folder | job |
 //! |---|---|
@@ -16,6 +16,7 @@
 
 mod caller;
 mod dispatch;
+mod failure;
 pub mod health;
 mod kernel;
 mod limits;

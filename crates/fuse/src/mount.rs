@@ -21,7 +21,8 @@ use rustix::io::Errno;
 use rustix::mount::UnmountFlags;
 use tokio::sync::watch;
 
-use crate::caller::descriptors::{Kept, run_apart};
+use crate::caller::apart::run_apart;
+use crate::caller::descriptors::Kept;
 use crate::caller::liveness::is_connected;
 use crate::dispatch::tasks::Dispatcher;
 use crate::kernel::block_device::{self, LoopDevice};

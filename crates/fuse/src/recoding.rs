@@ -21,9 +21,9 @@ use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use crate::Error;
+use crate::failure;
 use crate::kernel::inodes::file_of;
 use crate::striping::{self, Order};
-use crate::volume;
 
 /// With a job's number after it, this attribute holds its [`Progress`].
 pub(crate) const PROGRESS: &str = "stripeline.migration.";
@@ -114,7 +114,7 @@ impl Jobs {
     }
 
     /// The value of the attribute [`PROGRESS`] with this ending.
-    pub(crate) async fn report(&self, uid: u32, number: &[u8]) -> volume::Result<Vec<u8>> {
+    pub(crate) async fn report(&self, uid: u32, number: &[u8]) -> failure::Result<Vec<u8>> {
         let number = str::from_utf8(number).ok().and_then(|text| text.parse().ok());
         let job = number.and_then(|number| self.running.lock().get(&(uid, number)).cloned());
         let job = job.ok_or(fuser::Errno::ENODATA)?;

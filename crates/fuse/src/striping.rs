@@ -19,7 +19,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::caller::last_request::Caller;
-use crate::volume::{self, Failure, Volume};
+use crate::failure;
+use crate::failure::Failure;
+use crate::volume::Volume;
 
 pub(crate) const LAYOUT: &str = "stripeline.layout";
 
@@ -137,7 +139,7 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 impl Volume {
-    pub(crate) async fn describe_stripes(&self, client: &Client, file: FileId) -> volume::Result<Vec<u8>> {
+    pub(crate) async fn describe_stripes(&self, client: &Client, file: FileId) -> failure::Result<Vec<u8>> {
         let stripes = match client.get_stripes(file).await.map_err(Failure::of_inode)? {
             client::Stripes::Directory(striping) => Stripes::Directory(striping),
             client::Stripes::File { layout, groups, buffered, disjoint } => {
@@ -170,7 +172,7 @@ impl Volume {
         caller: &Caller,
         directory: FileId,
         order: &[u8],
-    ) -> volume::Result<()> {
+    ) -> failure::Result<()> {
         let client = self.client_for(caller);
         match postcard::from_bytes(order).map_err(|_| fuser::Errno::EINVAL)? {
             Order::Default(striping) => Ok(client.set_default_striping(directory, striping).await?),

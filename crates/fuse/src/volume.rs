@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use client::{Client, PerUser};
-use fuser::{Errno, Notifier};
+use fuser::Notifier;
 use rustix::fs::Dev;
 
 use crate::Options;
@@ -17,7 +17,6 @@ use crate::kernel::append::pieces::Turns;
 use crate::kernel::append::placement::WHOLE_APPEND_MAX;
 use crate::kernel::dentry::directories::Directories;
 use crate::kernel::dentry::lifetimes::Lifetimes;
-use crate::kernel::dentry::modes::Rights;
 use crate::kernel::dentry::moves::Sightings;
 use crate::kernel::dentry::rename_flush::Publications;
 use crate::kernel::early_answers::HeldCalls;
@@ -27,8 +26,7 @@ use crate::kernel::pages::read_gate::Gate;
 use crate::kernel::pages::splices::HeldSplices;
 use crate::kernel::release_barrier::Backlog;
 use crate::kernel::root::Root;
-use crate::kernel::size::refresh::{Padding, Raises};
-use crate::kernel::size::rollbacks::Announcements;
+use crate::kernel::size::refresh::Raises;
 use crate::limits::budget::Budget;
 use crate::limits::kernel_queues::KernelQueues;
 use crate::limits::lookup_timeout::Patience;
@@ -83,15 +81,12 @@ pub(crate) struct Volume {
     pub held_calls: HeldCalls,
     pub raises: Raises,
     pub aliases: Aliases,
-    pub rights: Rights,
     pub turns: Turns,
     pub directories: Directories,
     pub sightings: Sightings,
     pub open_directories: OpenDirectories,
-    pub padding: Padding,
     pub held_splices: HeldSplices,
     pub mappings: Mappings,
-    pub announcements: Announcements,
     pub patience: Patience,
     pub kernel_queues: KernelQueues,
     pub publications: Publications,
@@ -131,14 +126,11 @@ impl Volume {
             inodes: Inodes::default(),
             held_calls: HeldCalls::default(),
             aliases: Aliases::default(),
-            rights: Rights::default(),
             turns: Turns::default(),
             directories: Directories::default(),
             sightings: Sightings::default(),
             open_directories: OpenDirectories::default(),
-            padding: Padding::default(),
             held_splices: HeldSplices::default(),
-            announcements: Announcements::default(),
             parking: Parking::outside(&mount_point),
             whole_appends: Budget::new(WHOLE_APPEND_MAX, FULL_SHARES),
             patience: Patience::default(),
@@ -153,38 +145,5 @@ impl Volume {
             writebacks: PerUser::new(WRITEBACKS),
             parked: Budget::new(PARKED_BUDGET, 2),
         }
-    }
-}
-
-/// Why a request failed. An application sees only the number, so the cause is logged on the way.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Failure(pub Errno);
-
-pub(crate) type Result<T> = std::result::Result<T, Failure>;
-
-impl Failure {
-    /// For a request that names an inode. If that has gone, its name may lead to another by now, and `ESTALE`
-    /// makes the kernel look again.
-    pub(crate) fn of_inode(error: client::Error) -> Self {
-        match error.into() {
-            Self(Errno::ENOENT) => Self(Errno::ESTALE),
-            failure => failure,
-        }
-    }
-}
-
-impl From<Errno> for Failure {
-    fn from(errno: Errno) -> Self {
-        Self(errno)
-    }
-}
-
-impl From<client::Error> for Failure {
-    fn from(error: client::Error) -> Self {
-        let errno = Errno::from_i32(error.errno());
-        if [Errno::EIO, Errno::ENOSPC, Errno::EINVAL].contains(&errno) {
-            tracing::warn!("a call failed: {error}");
-        }
-        Self(errno)
     }
 }

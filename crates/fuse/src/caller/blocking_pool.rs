@@ -17,7 +17,7 @@ use tokio::runtime::{Builder, Runtime};
 
 use tokio::time::timeout;
 
-use crate::volume::Result;
+use crate::failure::Result;
 
 /// How long a request waits for a job that only makes it faster.
 pub(crate) const OPTIONAL_JOB_TIMEOUT: Duration = Duration::from_millis(250);

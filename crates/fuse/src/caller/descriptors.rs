@@ -1,13 +1,11 @@
 //! Acts on a caller's descriptor or path, where FUSE has no message for what the kernel must do.
 //!
-//! The mount is then a caller of its own. So each act runs on a thread that has none of the mount's descriptors:
-//! if the mount were killed meanwhile, a thread that held `/dev/fuse` open would wait for its answer for ever.
+//! The mount is then a caller of its own, so each act runs [`apart`].
 
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::path::{Path, PathBuf};
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use fuser::{Errno, INodeNo};
@@ -15,14 +13,15 @@ use protocol::FileId;
 use rustix::fs::{AtFlags, CWD, Dev, Mode, OFlags, ResolveFlags, StatxFlags};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags};
 
-use crate::caller::blocking_pool;
-use crate::caller::blocking_pool::JOB_TIMEOUT;
+use crate::caller::apart::{apart, finish, run_apart};
+use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::last_request::{Caller, Thread};
 use crate::caller::syscall::Call;
+use crate::failure::{Failure, Result};
 use crate::kernel::aliases::Alias;
 use crate::kernel::inodes::file_of;
 use crate::kernel::root::Root;
-use crate::volume::{Failure, Result, Volume};
+use crate::volume::Volume;
 
 /// How often the kernel's size is looked at during a `stat`.
 const GLANCE: Duration = Duration::from_micros(100);
@@ -292,13 +291,6 @@ pub(crate) fn path_of(file: &OwnedFd) -> PathBuf {
     format!("/proc/thread-self/fd/{}", file.as_raw_fd()).into()
 }
 
-/// Runs work that may wait for this very mount. It must use no descriptor but those that it opens, and wake no task.
-pub(crate) fn run_apart<T: Send + 'static>(
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    finish(apart(work)?)
-}
-
 /// A copy of a thread's descriptor. Closing it waits for this very mount: see [`run_apart`].
 pub(crate) fn borrow_descriptor(thread: Thread, number: RawFd) -> io::Result<OwnedFd> {
     let status = thread.status()?;
@@ -319,49 +311,4 @@ fn borrow_from(process: Pid, number: RawFd) -> io::Result<OwnedFd> {
 
 fn link(thread: Thread, number: RawFd) -> PathBuf {
     format!("/proc/{}/fd/{number}", thread.0).into()
-}
-
-/// `work` must use no descriptor but those that it opens, so it must wake no task.
-pub(crate) fn apart<T: Send + 'static>(
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<JoinHandle<io::Result<T>>> {
-    apart_with(libc::STDERR_FILENO, work)
-}
-
-/// The same, but `work` may use its thread's copy of one descriptor.
-pub(crate) fn apart_with<T: Send + 'static>(
-    kept: RawFd,
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<JoinHandle<io::Result<T>>> {
-    std::thread::Builder::new().spawn(move || leave_descriptors(kept).and_then(|()| work()))
-}
-
-pub(crate) fn finish<T>(thread: JoinHandle<io::Result<T>>) -> io::Result<T> {
-    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-}
-
-/// For this thread, and those that it starts.
-#[allow(unsafe_code, reason = "no library of ours wraps this call")]
-pub(crate) fn block_signals() {
-    // SAFETY: a set of signals is plain integers.
-    unsafe {
-        let mut all = std::mem::zeroed();
-        libc::sigfillset(&raw mut all);
-        libc::pthread_sigmask(libc::SIG_BLOCK, &raw const all, std::ptr::null_mut());
-    }
-}
-
-#[allow(unsafe_code, reason = "no library of ours wraps this call")]
-fn leave_descriptors(kept: RawFd) -> io::Result<()> {
-    // A signal's handler writes to a descriptor, so the signal would be lost on this thread.
-    block_signals();
-    for (first, last) in
-        [(kept + 1, RawFd::MAX), (3, kept - 1)].into_iter().filter(|(first, last)| first <= last)
-    {
-        // SAFETY: they are closed for this thread alone, which is new and uses none but those that it opens.
-        if unsafe { libc::syscall(libc::SYS_close_range, first, last, libc::CLOSE_RANGE_UNSHARE) } != 0 {
-            return Err(io::Error::last_os_error());
-        }
-    }
-    Ok(())
 }

@@ -9,8 +9,9 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::mpsc;
 
+use crate::caller::apart::apart;
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
-use crate::caller::descriptors::{Kept, apart, borrow_descriptor};
+use crate::caller::descriptors::{Kept, borrow_descriptor};
 use crate::caller::last_request::{Caller, Thread};
 use crate::caller::syscall::Call;
 use crate::ops::open::OpenFile;

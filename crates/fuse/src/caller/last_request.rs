@@ -90,6 +90,11 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
+    /// For work that the mount does on a user's account, with no request.
+    pub(crate) fn on_account_of(uid: u32) -> Self {
+        Self { thread: None, uid, gid: u32::MAX, previous: None }
+    }
+
     /// The caller of a request that does not depend on the one before.
     pub(crate) fn of(request: &Request) -> Self {
         Self {

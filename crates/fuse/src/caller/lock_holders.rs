@@ -9,8 +9,9 @@ use client::LockHolder;
 use rustix::fs::Dev;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
+use crate::caller::apart::run_apart;
 use crate::caller::blocking_pool;
-use crate::caller::descriptors::{Kept, borrow_descriptor, run_apart};
+use crate::caller::descriptors::{Kept, borrow_descriptor};
 use crate::caller::last_request::Thread;
 use crate::caller::syscall::is_our_proc;
 use crate::volume::Volume;

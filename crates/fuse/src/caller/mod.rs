@@ -1,5 +1,6 @@
 //! What the mount finds out about the calling process.
 
+pub(crate) mod apart;
 pub(crate) mod blocking_pool;
 pub(crate) mod credentials;
 pub(crate) mod descriptors;

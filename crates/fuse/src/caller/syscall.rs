@@ -16,11 +16,10 @@ use std::time::Duration;
 use fuser::Errno;
 use rustix::thread::CapabilitySet;
 
-use crate::caller::blocking_pool;
-use crate::caller::blocking_pool::JOB_TIMEOUT;
-use crate::caller::descriptors::run_apart;
+use crate::caller::apart::run_apart;
+use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::last_request::{Caller, Thread};
-use crate::volume::Result;
+use crate::failure::Result;
 
 /// A caller may not have gone to sleep yet. It is looked at this often, and this many times.
 const GLANCE: Duration = Duration::from_millis(1);
@@ -179,7 +178,7 @@ impl Call {
 
     /// `is_32_bit` is given the address that follows the call's instruction.
     fn parse(line: &str, is_32_bit: impl FnOnce(u64) -> Option<bool>) -> Option<Self> {
-        let mut words = line.split_whitespace();
+        let mut words = line.split_ascii_whitespace();
         let mut call = Self { number: words.next()?.parse().ok()?, arguments: [0; 6], word: 8 };
         let mut next = || u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok();
         for argument in &mut call.arguments {

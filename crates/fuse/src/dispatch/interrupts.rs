@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::caller::last_request::{Caller, Thread};
+use crate::failure::Result;
 use crate::ops::open::EXIT_STALL_MAX;
-use crate::volume::Result;
 
 /// How often a slow request's caller is looked at.
 const PATIENCE: Duration = Duration::from_millis(250);

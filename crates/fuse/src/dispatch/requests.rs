@@ -16,6 +16,7 @@ use crate::caller::last_request::Caller;
 use crate::caller::syscall::can_trace_everyone;
 use crate::dispatch::replies::{Reply, Xattr};
 use crate::dispatch::tasks::Dispatcher;
+use crate::failure::Failure;
 use crate::kernel::aliases::{HIDDEN_DIRECTORY, hidden_attributes};
 use crate::kernel::append::placement::Placement;
 use crate::kernel::file_leases::is_mirror;
@@ -28,7 +29,7 @@ use crate::ops::io::Write;
 use crate::ops::ioctl::Ioctl;
 use crate::ops::locks::LockRequest;
 use crate::ops::lookup::{Found, kind, permissions, rename_mode};
-use crate::volume::{Failure, Volume};
+use crate::volume::Volume;
 
 /// Without the first two, the kernel would grant locks by itself, and they would hold on this node alone.
 /// Without the last, it would send modes of its own to clear set-id bits, which could be out of date.
@@ -115,10 +116,7 @@ impl Filesystem for Dispatcher {
 
     fn forget(&self, _: &Request, node: INodeNo, lookups: u64) {
         self.volume.directories.forget(self.volume.client.inode_leases(), file_of(node), lookups);
-        if !self.volume.inodes.is_open(node) {
-            self.volume.inodes.forget(node);
-            self.volume.rights.forget(node);
-        }
+        self.volume.inodes.forget(node);
     }
 
     fn opendir(&self, request: &Request, node: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
@@ -190,7 +188,7 @@ impl Filesystem for Dispatcher {
             let linked = client.link_prepared(file, place).await;
             if linked.as_ref().is_err_and(|error| error.errno() == libc::ENOENT) {
                 // If it is the inode that has gone, as in a `migrate`, its name may lead to another by now.
-                client.describe(file).await.map_err(crate::volume::Failure::of_inode)?;
+                client.describe(file).await.map_err(crate::failure::Failure::of_inode)?;
             }
             Ok(volume.introduce(volume.found(linked?), came))
         });
@@ -422,10 +420,7 @@ impl Filesystem for Dispatcher {
         if is_closed() {
             self.volume.gate.exemptions.end(node);
         }
-        self.volume.padding.forget_if(node, is_closed);
-        self.volume.gate.rises.forget_if(node, is_closed);
         self.volume.mappings.forget_if(node, is_closed);
-        self.volume.announcements.forget_if(node, is_closed);
         self.volume.turns.end_if(node, is_closed);
         reply.ok();
     }

@@ -15,12 +15,13 @@ use tracing::{Instrument, Span};
 use crate::caller::last_request::Caller;
 use crate::dispatch::interrupts::{GiveUpOn, Interrupts};
 use crate::dispatch::replies::Reply;
+use crate::failure::{Failure, Result};
 use crate::kernel::append::placement::Placement;
 use crate::kernel::inodes::file_of;
 use crate::kernel::size::state::Offset;
 use crate::ops::io::Write;
 use crate::ops::locks::LockRequest;
-use crate::volume::{Failure, Result, Volume};
+use crate::volume::Volume;
 
 /// A request, with the name of its operation and the file or directory that it is about.
 pub(crate) type Asked<'a> = (&'static str, INodeNo, &'a Request);
@@ -161,13 +162,13 @@ impl Dispatcher {
             let answer = move || reply.send(outcome.map(|()| length));
             let eviction = changed.and_then(|range| volume.mappings.evict_written(file_of(node), range));
             // The mount's own `stat` may be waiting for a write of mapped pages.
-            if !has_drifted && eviction.is_none() && end.and_then(|_| volume.rights.lull(node)).is_none() {
+            if !has_drifted && eviction.is_none() && end.and_then(|_| volume.inodes.lull(node)).is_none() {
                 drop(appended);
                 return answer();
             }
             tokio::spawn(async move {
                 OptionFuture::from(eviction).await;
-                OptionFuture::from(volume.rights.lull(node)).await;
+                OptionFuture::from(volume.inodes.lull(node)).await;
                 if has_drifted {
                     volume.correct_position(&caller, &appended).await;
                 }

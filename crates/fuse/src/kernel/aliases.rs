@@ -16,13 +16,15 @@ use fuser::{Errno, INodeNo};
 use protocol::FileId;
 use rustix::fs::{Mode, OFlags};
 
+use crate::caller::apart::run_apart;
 use crate::caller::blocking_pool;
-use crate::caller::descriptors::{path_of, run_apart, uncovered, unreached};
+use crate::caller::descriptors::{path_of, uncovered, unreached};
 use crate::caller::last_request::Caller;
+use crate::failure::Result;
 use crate::kernel::inodes::file_of;
 use crate::kernel::root::Root;
 use crate::ops::lookup::Found;
-use crate::volume::{Result, Volume};
+use crate::volume::Volume;
 
 /// It stands for the root, under another node id.
 pub(crate) const HIDDEN_DIRECTORY: INodeNo = INodeNo(1 << FileId::BITS | ROOT.0);

@@ -116,7 +116,7 @@ impl Volume {
         is_in_the_way
             && !write.is_of_mapped_pages()
             && !write.may_buffer()
-            && !self.padding.may_have_pages(node)
+            && !self.inodes.may_have_pages(node)
             && is_plain.await
     }
 

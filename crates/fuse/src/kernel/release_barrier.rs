@@ -24,8 +24,9 @@ use parking_lot::{Condvar, Mutex};
 use protocol::users::ROOT;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use crate::caller::apart::run_apart;
 use crate::caller::blocking_pool;
-use crate::caller::descriptors::{path_of, run_apart};
+use crate::caller::descriptors::path_of;
 use crate::volume::Volume;
 
 /// `_IO('S', 0x53)`, which does nothing.

@@ -41,7 +41,7 @@ impl Root {
         self.0.get_or_init(|| place);
     }
 
-    /// Opens the root with `O_PATH`, on a thread that is [apart](crate::caller::descriptors::apart).
+    /// Opens the root with `O_PATH`, on a thread that is [apart](crate::caller::apart::apart).
     ///
     /// It fails with [`io::ErrorKind::NotConnected`] if the mount point leads elsewhere and the daemon may not mount,
     /// as on a user's own mount. Whatever needed the root must then be refused.

@@ -11,15 +11,17 @@ use bytes::Bytes;
 use host::Charge;
 use rustix::param::page_size;
 
+use crate::caller::apart::run_apart;
 use crate::caller::blocking_pool::{self, OPTIONAL_JOB_TIMEOUT};
-use crate::caller::descriptors::{Kept, run_apart};
+use crate::caller::descriptors::Kept;
 use crate::caller::last_request::Thread;
 use crate::caller::syscall::Call;
+use crate::failure::Result;
 use crate::kernel::append::placement::size_limit;
 use crate::limits::page_limit::max_request;
 use crate::ops::io::Write;
 use crate::ops::seeks::position;
-use crate::volume::{Result, Volume};
+use crate::volume::Volume;
 
 impl Volume {
     /// The length of a full request, if this write is one, and a longer call than it should be joined.

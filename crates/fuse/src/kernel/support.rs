@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use crate::Error;
-use crate::caller::descriptors::{borrow_own_descriptor, path_of, run_apart};
+use crate::caller::apart::run_apart;
+use crate::caller::descriptors::{borrow_own_descriptor, path_of};
 use crate::volume::Volume;
 
 /// Opening the root fails while the cluster is down.

@@ -26,8 +26,9 @@ use futures::future::{BoxFuture, ready};
 use rustix::fs::{Mode, OFlags};
 use tokio::runtime::Handle;
 
+use crate::failure::Result;
 use crate::ops::io::Write;
-use crate::volume::{Result, Volume};
+use crate::volume::Volume;
 
 /// A parked write counts for at least this much, because it also takes one of the mount's descriptors.
 const LEAST_PARKED: usize = 1 << 20;

@@ -9,10 +9,11 @@ use fuser::{FileHandle, INodeNo, SetAttr, TimeOrNow};
 use protocol::guest::Right;
 
 use crate::caller::last_request::{Caller, Step};
+use crate::failure::{Failure, Result};
 use crate::kernel::inodes::file_of;
 use crate::kernel::size::rollbacks::Origin;
 use crate::kernel::size::state::Holder;
-use crate::volume::{Failure, Result, Volume};
+use crate::volume::Volume;
 
 /// A request that comes later than this after a create may be from another system call.
 const SAME_CALL: Duration = Duration::from_secs(1);
@@ -59,7 +60,7 @@ impl Volume {
             && !self.inodes.is_shared(node)
             && let Some(Some(made)) = self.inodes.if_open(node, |inode| inode.as_created.take())
         {
-            return Ok(*made);
+            return Ok(made);
         }
         self.reader_for(caller).stat(file_of(node)).await
     }
@@ -87,7 +88,7 @@ impl Volume {
         let _truncate = self.continue_truncate(node).filter(|_| wanted.size.is_some());
         let truncated = wanted.size.and(handle).map(|handle| self.files.get(handle)).transpose()?;
         self.turns.end(node);
-        let announced = self.announcements.withdraw(node);
+        let announced = self.inodes.withdraw_announcement(node);
         let origin = match wanted.size.filter(|_| truncated.is_some()) {
             Some(size) => self.origin_of_truncate(caller, node, size, announced).await?,
             None => Origin::Program,
@@ -111,8 +112,8 @@ impl Volume {
         };
         let mut attributes = changed.map_err(Failure::of_inode)?;
         self.observe(&attributes);
-        self.rights.note_set(node, &attributes);
-        self.gate.rises.note_fall(node, attributes.size);
+        self.inodes.note_rights_set(node, &attributes);
+        self.inodes.if_open(node, |it| it.rises.note_fall(attributes.size));
         let far = self.inodes.size(node, |size| size.note_changed(attributes.size, wanted.size.is_some()));
         attributes.size = far.flatten().unwrap_or(attributes.size);
         self.settle_if_blind(caller, node);

@@ -24,9 +24,10 @@ use tokio::time::{sleep, timeout};
 use crate::caller::blocking_pool;
 use crate::caller::descriptors::unreached;
 use crate::caller::last_request::{Caller, Thread};
+use crate::failure::{Failure, Result};
 use crate::kernel::dentry::flock_guards::{GuardThread, Way};
 use crate::kernel::release_barrier::OpenDirectory;
-use crate::volume::{Failure, Result, Volume};
+use crate::volume::Volume;
 
 /// How often `/proc/locks` is read, while a directory has been open for that long.
 const WAITER_POLL: Duration = Duration::from_millis(200);

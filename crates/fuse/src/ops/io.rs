@@ -13,6 +13,7 @@ use tokio::sync::OnceCell;
 
 use crate::caller::last_request::{Caller, Step};
 use crate::caller::syscall::Call;
+use crate::failure::Result;
 use crate::kernel::append::placement::{Intent, Placement};
 use crate::kernel::pages::mappings::Fault;
 use crate::kernel::size::far::file_size_limit;
@@ -20,7 +21,7 @@ use crate::kernel::size::state::Offset;
 use crate::limits::budget::Budget;
 use crate::limits::page_limit::max_request;
 use crate::ops::open::{OpenFile, has};
-use crate::volume::{Result, Volume};
+use crate::volume::Volume;
 
 /// A write, without its bytes.
 #[derive(Clone)]
@@ -170,7 +171,7 @@ impl Volume {
         length: u64,
     ) -> Result<u64> {
         let (source, target) = (self.files.get(from.0)?, self.files.get(to.0)?);
-        self.announcements.withdraw(target.node());
+        self.inodes.withdraw_announcement(target.node());
         self.turns.end(target.node());
         let read = self.read(from.0, from.1, length.min(max_request() as u64) as usize).await?;
         if read.len() > 0 {
@@ -185,7 +186,7 @@ impl Volume {
         }
         if length > max_request() as u64 {
             // The kernel's size covers the whole range, of which the last byte may not be the file's.
-            self.gate.rises.note_told(source.node(), caller.thread, from.1 + length - 1);
+            self.inodes.if_open(source.node(), |it| it.rises.note_told(caller.thread, from.1 + length - 1));
         } else if read.len() > 0 {
             // The kernel may have cut this range off at its own size. It would give the next one no bytes.
             self.make_way_for_copy(caller, &source).await?;
@@ -204,7 +205,7 @@ impl Volume {
     ) -> Result<()> {
         let file = self.files.get(file)?;
         let handle = &file.handle;
-        self.announcements.withdraw(file.node());
+        self.inodes.withdraw_announcement(file.node());
         // The kernel ignores a failure of the preparation, and an old one does not ask for it.
         if self.inodes.size(file.node(), |size| size.must_fall() && size.is_resizing()) == Some(true) {
             return Err(Errno::EIO.into());

@@ -12,9 +12,10 @@ use transport::Credential;
 use crate::caller::last_request::{Caller, Step};
 use crate::caller::lock_holders::ASK_LOST_LOCK;
 use crate::dispatch::interrupts::unless_guest_may_end;
+use crate::failure::Result;
 use crate::ops::open::OpenFile;
 use crate::ops::seeks::can_see_positions;
-use crate::volume::{Result, Volume};
+use crate::volume::Volume;
 
 /// The most groups in a page of a layout. An id takes at most five bytes.
 const LAYOUT_PAGE: usize = LARGE_BUFFER / 8;
@@ -76,7 +77,7 @@ impl Volume {
             }
             Question::Pass(right) | Question::PassAtPosition(right) => {
                 self.check_right(caller, &file, right)?;
-                if right == Right::Write && self.padding.may_have_pages(file.node()) {
+                if right == Right::Write && self.inodes.may_have_pages(file.node()) {
                     // Only a write of the kernel's own drops the cached pages that it makes stale.
                     return Err(Errno::EOPNOTSUPP.into());
                 }
@@ -97,7 +98,7 @@ impl Volume {
                 self.check_right(caller, &file, Right::Write)?;
                 self.raise_size(caller, file.node(), last.min(MAX_FILE_SIZE - 1) + 1).await?;
                 // As after a write through the kernel, any thread may copy these bytes.
-                self.gate.rises.forget_if(file.node(), || true);
+                self.inodes.if_open(file.node(), |open| open.rises = Default::default());
                 Told::Noted
             }
             Question::Widen(end) => {

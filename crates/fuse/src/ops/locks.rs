@@ -7,7 +7,8 @@ use client::Handle;
 use client::namespace::{Lock, LockFamily, LockMode, LockOwner};
 use fuser::{Errno, FileHandle, LockType};
 
-use crate::volume::{Result, Volume};
+use crate::failure::Result;
+use crate::volume::Volume;
 
 /// How long a `close` waits for its locks to pass on. The kernel sends no signal to a process that is already exiting,
 /// so nothing else could end that wait. The locks then pass on in the background.

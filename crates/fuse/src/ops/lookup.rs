@@ -6,8 +6,9 @@ use client::namespace::{Attributes, Inode, Kind, Permissions, Place, RenameMode,
 use fuser::{Errno, FileType, INodeNo, Mode, Owner, RenameFlags};
 
 use crate::caller::last_request::Caller;
+use crate::failure::Result;
 use crate::kernel::inodes::{file_of, node_of};
-use crate::volume::{Result, Volume};
+use crate::volume::Volume;
 
 /// A user whom the servers have held back may have stuck writes for this long.
 pub(crate) const AT_LIMIT_FOR: Duration = Duration::from_secs(60);

@@ -13,11 +13,11 @@ use futures::future::OptionFuture;
 use parking_lot::RwLock;
 use protocol::guest::Right;
 
-use crate::caller::blocking_pool;
-use crate::caller::blocking_pool::JOB_TIMEOUT;
+use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::descriptors::unreached;
 use crate::caller::last_request::{Caller, Step};
 use crate::caller::syscall::can_trace_everyone;
+use crate::failure::{Failure, Result};
 use crate::kernel::append::placement::Remainder;
 use crate::kernel::early_answers::SharedPosition;
 use crate::kernel::inodes::{Opened, file_of, node_of};
@@ -25,7 +25,7 @@ use crate::kernel::size::state::KernelSize;
 use crate::ops::locks::announce_close;
 use crate::ops::lookup::Found;
 use crate::ops::seeks::Drift;
-use crate::volume::{Failure, Result, Volume};
+use crate::volume::Volume;
 use crate::watchdog::ledger::{self, LEDGER, Row};
 
 /// Each open file takes memory here and a row at the metadata service. A mapping keeps one open with no descriptor,
@@ -268,9 +268,9 @@ impl Volume {
         }
         self.observe(&attributes);
         let node = node_of(attributes.id);
-        self.inodes.with(node, |inode| inode.as_created = Some(attributes.into()));
         self.trails.leave(caller, Step::Created(node));
         let inode = self.inodes.open(node, flags.acc_mode() != OpenAccMode::O_RDONLY);
+        self.inodes.if_open(node, |open| open.as_created = Some(attributes));
         let file = OpenFile::new(slot, created.handle, (inode, None), flags);
         // The kernel takes this reply's size, and does not truncate.
         let file = self.admit(caller, file, OpenFlags(flags.0 & !libc::O_TRUNC)).await?;

@@ -11,13 +11,13 @@ use parking_lot::Mutex;
 use protocol::guest::{AfterAppend, Shift};
 use rustix::fs::SeekFrom;
 
-use crate::caller::blocking_pool;
-use crate::caller::blocking_pool::{JOB_TIMEOUT, OPTIONAL_JOB_TIMEOUT};
+use crate::caller::blocking_pool::{self, JOB_TIMEOUT, OPTIONAL_JOB_TIMEOUT};
 use crate::caller::hold::Stopped;
 use crate::caller::last_request::{Caller, Step, Thread};
 use crate::caller::syscall::Call;
+use crate::failure::Result;
 use crate::ops::open::OpenFile;
-use crate::volume::{Result, Volume};
+use crate::volume::Volume;
 
 /// Where the kernel thinks that an open file's last append ended, and where it did end. None if the two agree.
 #[derive(Default)]

@@ -7,11 +7,12 @@ use client::namespace::XattrMode;
 use fuser::{Errno, INodeNo, XattrFlags};
 
 use crate::caller::last_request::{Caller, Step};
+use crate::failure::{Failure, Result};
 use crate::kernel::inodes::file_of;
 use crate::kernel::size::far::LOCK_PROBE;
 use crate::kernel::size::rollbacks::CAPABILITIES;
 use crate::striping;
-use crate::volume::{Failure, Result, Volume};
+use crate::volume::Volume;
 
 impl Volume {
     pub(crate) async fn get_xattr(

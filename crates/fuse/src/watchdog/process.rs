@@ -16,7 +16,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use super::READY;
 use super::eviction::{evict_around_locks, evict_whole};
 use super::ledger::{Shared, Use, uptime};
-use crate::caller::descriptors::block_signals;
+use crate::caller::apart::block_signals;
 use crate::caller::liveness::is_connected;
 use crate::kernel::pages::fanotify;
 use crate::kernel::size::refresh::grow;

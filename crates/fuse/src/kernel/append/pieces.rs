@@ -23,10 +23,11 @@ use protocol::size::Reach;
 use tokio::sync::watch;
 
 use crate::caller::descriptors::Kept;
+use crate::failure::Result;
 use crate::kernel::append::placement::Append;
 use crate::kernel::size::refresh::Raises;
 use crate::ops::io::Write;
-use crate::volume::{Result, Volume};
+use crate::volume::Volume;
 
 #[derive(Default)]
 pub(crate) struct Turns {

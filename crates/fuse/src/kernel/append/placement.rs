@@ -24,15 +24,16 @@ use fuser::Errno;
 use host::Charge;
 use parking_lot::Mutex;
 
-use crate::caller::blocking_pool;
-use crate::caller::blocking_pool::JOB_TIMEOUT;
-use crate::caller::descriptors::{Kept, run_apart};
+use crate::caller::apart::run_apart;
+use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
+use crate::caller::descriptors::Kept;
 use crate::caller::last_request::Thread;
 use crate::caller::syscall::Call;
+use crate::failure::Result;
 use crate::kernel::size::state::Offset;
 use crate::ops::io::Write;
 use crate::ops::open::has;
-use crate::volume::{Result, Volume};
+use crate::volume::Volume;
 
 /// The largest call that is appended in one step.
 pub(crate) const WHOLE_APPEND_MAX: usize = 32 << 20;

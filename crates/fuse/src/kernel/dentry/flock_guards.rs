@@ -19,8 +19,9 @@ use parking_lot::Mutex;
 use protocol::{FileId, users};
 use rustix::fs::{FlockOperation, flock};
 
+use crate::caller::apart::apart;
 use crate::caller::blocking_pool;
-use crate::caller::descriptors::{apart, descend, open_by_handle, path_of, uncovered};
+use crate::caller::descriptors::{descend, open_by_handle, path_of, uncovered};
 use crate::caller::last_request::{Caller, Thread};
 use crate::kernel::root::Root;
 

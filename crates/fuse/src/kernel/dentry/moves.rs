@@ -20,11 +20,12 @@ use parking_lot::Mutex;
 use protocol::{FileId, users};
 use rustix::fs::AtFlags;
 
-use crate::caller::blocking_pool;
-use crate::caller::blocking_pool::JOB_TIMEOUT;
-use crate::caller::descriptors::{descend, run_apart, uncovered};
+use crate::caller::apart::run_apart;
+use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
+use crate::caller::descriptors::{descend, uncovered};
 use crate::caller::last_request::{Caller, Thread};
-use crate::volume::{Result, Volume};
+use crate::failure::Result;
+use crate::volume::Volume;
 
 /// The directory may be moved again while the mount walks.
 const ATTEMPTS: usize = 5;

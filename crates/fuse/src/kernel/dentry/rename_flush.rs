@@ -31,8 +31,9 @@ use protocol::FileId;
 use tokio::time::{Instant, sleep};
 
 use crate::caller::last_request::{Caller, Thread};
+use crate::failure::{Failure, Result};
 use crate::limits::write_admission::SHARED_FOR;
-use crate::volume::{Failure, Result, Volume};
+use crate::volume::Volume;
 
 /// A thread that has not come back after this long never will.
 const ABANDONED: Duration = Duration::from_secs(3600);

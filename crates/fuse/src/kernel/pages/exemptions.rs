@@ -21,11 +21,12 @@ use protocol::watch::Kind;
 use tokio::sync::watch;
 
 use super::fanotify;
+use crate::caller::apart::{apart_with, finish};
 use crate::caller::blocking_pool;
-use crate::caller::descriptors::{apart_with, finish};
 use crate::caller::last_request::Caller;
+use crate::failure::Result;
 use crate::kernel::inodes::file_of;
-use crate::volume::{Result, Volume};
+use crate::volume::Volume;
 
 /// To hold this many reads costs about as much as to measure a wide file.
 const READS_PER_TRY: u32 = 256;
@@ -82,7 +83,7 @@ impl Volume {
         let (&group, mut nodes) = (self.gate.exemptions.group.get()?, self.gate.exemptions.nodes.lock());
         let candidate = nodes.entry(node).or_default();
         candidate.held_reads = candidate.held_reads.saturating_add((!candidate.is_exempt).into());
-        if candidate.held_reads < READS_PER_TRY || self.padding.may_have_pages(node) {
+        if candidate.held_reads < READS_PER_TRY || self.inodes.may_have_pages(node) {
             return None;
         }
         *candidate = Candidate { held_reads: 0, is_exempt: true };
@@ -106,7 +107,7 @@ impl Volume {
         mut endings: watch::Receiver<u64>,
     ) -> Result<()> {
         let (open, raising) = (self.files.any_of(node, None)?, self.raises.begin(node));
-        let caller = &Caller { thread: None, uid: open.user, gid: u32::MAX, previous: None };
+        let caller = &Caller::on_account_of(open.user);
         let size = open.handle.size_under(watch).await?;
         // A reply that is on its way may have been measured before the watch began.
         self.void_replies(node)?;

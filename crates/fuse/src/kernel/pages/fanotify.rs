@@ -1,7 +1,7 @@
 //! Has the kernel hold each read of the mount's files until it is allowed: `fanotify`'s permission events.
 //!
 //! The kernel opens the file for the thread that takes an event, so that thread is a caller of the mount. Like all such
-//! (see [`crate::caller::descriptors`]), the *listeners* have none of the mount's descriptors. They share a table of their own,
+//! (see [`crate::caller::apart`]), the *listeners* have none of the mount's descriptors. They share a table of their own,
 //! because a verdict names its event by descriptor number. They wake no task, and talk to the rest through channels.
 
 #![allow(unsafe_code, reason = "no library of ours wraps these calls")]
@@ -20,7 +20,7 @@ use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, FileType, StatxFlags};
 
-use crate::caller::descriptors::{apart_with, finish};
+use crate::caller::apart::{apart_with, finish};
 use crate::caller::last_request::Thread;
 use crate::caller::syscall::Call;
 use crate::watchdog::ledger::{LEDGER, Row, Use};
@@ -55,7 +55,7 @@ impl Drop for HeldRead {
     }
 }
 
-/// Each listener, with the node that the kernel last opened for it. An event does not tell a file's lanes apart.
+/// Each listener, with the node that the kernel last opened for it.
 #[derive(Clone, Default)]
 pub(crate) struct Listeners(Arc<Mutex<HashMap<Thread, INodeNo>>>);
 

@@ -3,17 +3,11 @@
 //! The kernel does not report a mapping, but it must ask for each page. Those reads are made under a [`Watch`], so the
 //! servers tell of other nodes' writes and of all truncates. The mount sees to its own writes by itself.
 //!
-//! A fault beyond the kernel's size gives `SIGBUS` with no request. So from a mapping's first fault the file's end is
-//! watched too, and the size is raised before a write that passes it returns.
-//!
 //! If the daemon cannot evict in time, its [watchdog](crate::watchdog) does.
 //!
 //! An eviction waits for each page's lock, which the kernel holds while it asks for that page. It could then keep later
 //! pages for as long as the cluster is away. So only pages that have been served are evicted. A read that is under way
 //! gets a moment to end, and is otherwise made again.
-//!
-//! An eviction also makes the kernel drop every mode and size that is on its way to that node, and go by the old ones. So
-//! when those have changed, the mount first has the kernel take them by a `stat` of its own. See also [`crate::kernel::dentry::modes`].
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -22,45 +16,41 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::namespace::{Attributes, Kind};
 use client::{Cache, Cause, Watch, Watcher};
 use fuser::{INodeNo, Notifier};
 use futures::FutureExt;
-use futures::future::{BoxFuture, OptionFuture, join_all};
+use futures::future::{BoxFuture, OptionFuture};
 use layout::MAX_FILE_SIZE;
 use parking_lot::Mutex;
 use protocol::FileId;
 use protocol::watch::Kind::ToldAfterwards;
-use protocol::watch::WATCHER_TERM;
 use tokio::sync::{Notify, OnceCell, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::runs::Runs;
 use super::twins::{TwinFile, Twins};
 use super::write_backs::WriteBacks;
-use crate::caller::blocking_pool;
-use crate::caller::blocking_pool::JOB_TIMEOUT;
 use crate::caller::descriptors::DISPLACED;
-use crate::caller::last_request::{Caller, Thread};
-use crate::kernel::inodes::file_of;
+use crate::failure::Result;
+use crate::kernel::inodes::{file_of, node_of};
 use crate::ops::open::OpenFile;
-use crate::volume::{Result, Volume};
+use crate::volume::Volume;
 use crate::watchdog::ledger::{LEDGER, Row, Use};
 
 /// How long an eviction waits for a read. If it did not, a busy writer could keep a page from ever being served.
-const PATIENCE: Duration = Duration::from_millis(100);
+pub(super) const PATIENCE: Duration = Duration::from_millis(100);
 
 /// How long an eviction waits for the mount's own `stat`, unless a session has lapsed. A session has time for both waits.
 const STAT_TIME: Duration = Duration::from_millis(800);
 
 /// How often the mount makes a `stat` of its own for one request, before it makes do with a size that is large enough.
-const TRIES: usize = 8;
+pub(super) const TRIES: usize = 8;
 
 /// The open nodes that have been read into the page cache.
 pub(crate) struct Mappings {
     watcher: Watcher,
     pub(super) twin_file: OnceCell<Arc<TwinFile>>,
-    nodes: Mutex<BTreeMap<(FileId, INodeNo), Mapped>>,
+    nodes: Mutex<BTreeMap<INodeNo, Mapped>>,
 }
 
 impl Mappings {
@@ -71,33 +61,33 @@ impl Mappings {
 }
 
 #[derive(Clone)]
-struct Mapped {
-    watch: Arc<Watch>,
-    pages: Arc<Pages>,
+pub(super) struct Mapped {
+    pub(super) watch: Arc<Watch>,
+    pub(super) pages: Arc<Pages>,
 }
 
 /// One node's page cache.
-struct Pages {
-    node: INodeNo,
+pub(super) struct Pages {
+    pub(super) node: INodeNo,
     _row: Row,
     kernel: Option<Notifier>,
-    state: Mutex<State>,
+    pub(super) state: Mutex<State>,
     read_ended: Notify,
     lapsed: Notify,
     /// Held through an eviction, so that another does not take its pages for gone.
-    turn: tokio::sync::Mutex<()>,
+    pub(super) turn: tokio::sync::Mutex<()>,
     /// Held by [`Volume::settle_attributes`], so that an eviction waits for only one.
-    settling: tokio::sync::Mutex<()>,
+    pub(super) settling: tokio::sync::Mutex<()>,
     /// Held by [`Volume::size_after_stat`]. A second `stat` could raise the size over the zeros of the first read.
-    lowering: tokio::sync::Mutex<()>,
+    pub(super) lowering: tokio::sync::Mutex<()>,
     /// Set once the file's end is watched.
-    follower: OnceLock<Weak<Volume>>,
+    pub(super) follower: OnceLock<Weak<Volume>>,
     twins: Arc<tokio::sync::Mutex<Twins>>,
     write_backs: Arc<WriteBacks>,
 }
 
 #[derive(Default)]
-struct State {
+pub(super) struct State {
     /// The kernel may have dropped some by itself.
     served: Runs,
     /// Those that were evicted only because a server was out of reach, and have not been served since.
@@ -108,9 +98,9 @@ struct State {
     reads: BTreeMap<u64, Read>,
     date: u64,
     /// Counts the replies in which the size had changed.
-    changes: u64,
+    pub(super) changes: u64,
     /// How many of them the kernel has surely taken.
-    changes_taken: u64,
+    pub(super) changes_taken: u64,
 }
 
 struct Read {
@@ -128,7 +118,7 @@ pub(crate) struct Fault {
 impl Mappings {
     /// Whether the node has been read under a watch since it was opened.
     pub(crate) fn has(&self, node: INodeNo) -> bool {
-        self.nodes.lock().contains_key(&(file_of(node), node))
+        self.nodes.lock().contains_key(&node)
     }
 
     /// See [`Volume::begin_following`].
@@ -139,7 +129,7 @@ impl Mappings {
     /// Call it as soon as the kernel asks for pages.
     pub(crate) fn begin_fault(&self, kernel: Option<&Notifier>, node: INodeNo, range: Range<u64>) -> Fault {
         let mut nodes = self.nodes.lock();
-        let mapped = nodes.entry((file_of(node), node)).or_insert_with(|| {
+        let mapped = nodes.entry(node).or_insert_with(|| {
             let (state, read_ended, lapsed, turn, settling, lowering) = Default::default();
             let pages = Arc::new(Pages {
                 node,
@@ -171,11 +161,7 @@ impl Mappings {
 
     /// For a write of this mount's, once it has ended or been buffered. None if the file has no pages.
     pub(crate) fn evict_written(&self, file: FileId, range: Range<u64>) -> Option<BoxFuture<'static, ()>> {
-        let nodes = self.nodes.lock();
-        let lanes = nodes.range((file, INodeNo(0))..=(file, INodeNo(u64::MAX)));
-        let evictions =
-            Vec::from_iter(lanes.map(|(_, it)| it.pages.clone().evict(range.clone(), Cause::Write)));
-        (!evictions.is_empty()).then(|| join_all(evictions).map(drop).boxed())
+        Some(self.pages(node_of(file))?.evict(range, Cause::Write))
     }
 
     /// Leaves nothing for the notices of earlier changes to evict.
@@ -212,177 +198,20 @@ impl Mappings {
         Some(self.pages(node)?.write_backs.clone())
     }
 
-    fn pages(&self, node: INodeNo) -> Option<Arc<Pages>> {
+    pub(super) fn pages(&self, node: INodeNo) -> Option<Arc<Pages>> {
         Some(self.get(node)?.pages)
     }
 
-    fn get(&self, node: INodeNo) -> Option<Mapped> {
-        self.nodes.lock().get(&(file_of(node), node)).cloned()
+    pub(super) fn get(&self, node: INodeNo) -> Option<Mapped> {
+        self.nodes.lock().get(&node).cloned()
     }
 
     /// The next open empties the page cache, so a node needs its watch only until its last close.
     pub(crate) fn forget_if(&self, node: INodeNo, is_closed: impl FnOnce() -> bool) {
         let mut nodes = self.nodes.lock();
         if is_closed() {
-            nodes.remove(&(file_of(node), node));
+            nodes.remove(&node);
         }
-    }
-}
-
-impl Volume {
-    /// Has the kernel take attributes that are no older than these, since it may drop the reply. It would then go by the old
-    /// mode, and a mapping would give `SIGBUS` below the size that a `stat` has just reported.
-    pub(crate) async fn settle_attributes(
-        &self,
-        caller: &Caller,
-        node: INodeNo,
-        attributes: &Attributes,
-    ) -> Result<()> {
-        if attributes.kind != Kind::File {
-            return Ok(());
-        }
-        self.mappings.note_size(
-            node,
-            attributes.size,
-            self.inodes.size(node, |size| size.likely()).flatten(),
-        );
-        self.note_rights(node, attributes);
-        let pages = self.mappings.pages(node);
-        let size_changes = || pages.as_ref().map_or(0, |pages| pages.state.lock().changes);
-        let (size_due, rights_due) = (size_changes(), self.rights.changes(node));
-        let has_size = || pages.as_ref().is_none_or(|pages| pages.state.lock().changes_taken >= size_due);
-        let has_rights = || self.rights.are_taken(node, rights_due);
-        if has_size() && has_rights() || caller.thread.is_some_and(Thread::is_ours) {
-            return Ok(());
-        }
-        let settle = async {
-            let (mut tries, mut settling, mut lull) = (0, None, None);
-            loop {
-                if settling.is_none() {
-                    settling = OptionFuture::from(pages.as_ref().map(|pages| pages.settling.lock())).await;
-                }
-                if has_size() && has_rights() {
-                    break;
-                }
-                let lead = match self.try_lead_by_node(caller.uid, node).await {
-                    Ok(Some(lead)) => lead,
-                    // The node has been closed, and only an open node's replies are dropped.
-                    Ok(None) => {
-                        self.rights.note_taken(node, rights_due);
-                        break;
-                    }
-                    Err(DISPLACED) => return Err(DISPLACED),
-                    // A user can block all of their own jobs, so others get their turn after each failure.
-                    Err(_) => {
-                        (settling, lull) = (None, None);
-                        sleep(PATIENCE).await;
-                        continue;
-                    }
-                };
-                // Beside other calls the size may never stand still, but a mapping needs only that it is large enough.
-                if tries >= TRIES && has_rights() && lead.kept.size >= attributes.size {
-                    break;
-                }
-                if tries > 0 && lull.is_none() && (tries >= TRIES || !has_rights()) {
-                    lull = self.rights.begin_lull(node).await;
-                    if has_size() && has_rights() {
-                        break;
-                    }
-                }
-                let (sizes, rights) = (size_changes(), self.rights.changes(node));
-                let stat = blocking_pool::run(caller.uid, JOB_TIMEOUT, move || lead.takes_stat());
-                let taken = match &pages {
-                    Some(pages) => pages.without_evictions(stat).await,
-                    None => stat.await,
-                };
-                tries += 1;
-                let taken = match taken {
-                    Some(Ok(taken)) => taken,
-                    // The file has been deleted since it was measured, so no later `stat` would succeed.
-                    Some(Err(error)) if error.raw_os_error() == Some(libc::ESTALE) => {
-                        self.publications.note_retry_spent(caller);
-                        return Err(fuser::Errno::ESTALE.into());
-                    }
-                    _ => {
-                        (tries, settling, lull) = (TRIES, None, None);
-                        sleep(PATIENCE).await;
-                        continue;
-                    }
-                };
-                if taken.rights {
-                    self.rights.note_taken(node, rights);
-                }
-                if let Some(pages) = pages.as_ref().filter(|_| taken.size) {
-                    pages.state.lock().changes_taken = sizes;
-                }
-            }
-            Ok(())
-        };
-        self.client.servers().in_time(settle.map(Ok).boxed()).await?
-    }
-
-    /// For a fault that ends at `end`. If it is the node's first, this has the kernel's size follow the file's from now on.
-    pub(crate) async fn begin_following(self: &Arc<Self>, node: INodeNo, end: u64) {
-        if self.mappings.pages(node).is_some_and(|pages| pages.follower.set(Arc::downgrade(self)).is_ok()) {
-            self.clone().follow_end(node, end).await;
-        }
-    }
-
-    /// Raises the kernel's size to the file's, and goes on trying until the node is closed. Nobody waits longer than a lapse
-    /// would take, nor for a raise that needs a page below `locked_below`.
-    fn follow_end(self: Arc<Self>, node: INodeNo, locked_below: u64) -> BoxFuture<'static, ()> {
-        let (waiter, waited) = oneshot::channel::<()>();
-        tokio::spawn(async move {
-            let mut waiter = Some(waiter);
-            while let (Some(Mapped { watch, pages }), Ok(open)) =
-                (self.mappings.get(node), self.files.any_of(node, None))
-            {
-                let caller = Caller { thread: None, uid: open.user, gid: u32::MAX, previous: None };
-                let (volume, waiter, _raising) = (&self, &mut waiter, self.raises.begin(node));
-                let raise = |size| async move {
-                    waiter.take_if(|_| size <= locked_below);
-                    // A reply that is on its way may have been measured before the growth.
-                    let turn = pages.turn.lock().await;
-                    volume.void_replies(node)?;
-                    drop(turn);
-                    match volume.inodes.size(node, |kept| kept.may_be_below(size)) {
-                        Some(true) => volume.raise_size(&caller, node, size).await,
-                        _ => Ok(()),
-                    }
-                };
-                if watch.follow_end(open.handle.file(), raise).await.is_ok() || !open.is_only_stalled().await
-                {
-                    return;
-                }
-                sleep(PATIENCE).await;
-            }
-        });
-        timeout(WATCHER_TERM, waited).map(drop).boxed()
-    }
-
-    /// The kernel lowers its size at a short read, but not if an eviction has come between. A splice would then give zeros up
-    /// to the old size. So the mount lowers it first. None if the node has been closed.
-    async fn size_after_stat(&self, user: u32, pages: &Pages, end: u64) -> Result<Option<u64>> {
-        let try_once = async || {
-            let _lowering = pages.lowering.lock().await;
-            match self.try_lead_by_node(user, pages.node).await? {
-                Some(lead) if lead.kept.size > end => {
-                    let kept =
-                        blocking_pool::run(user, 2 * JOB_TIMEOUT, move || lead.size_after_stat()).await;
-                    kept.and_then(|kept| kept.ok()).map(Some).ok_or(fuser::Errno::EIO.into())
-                }
-                lead => Ok(lead.map(|lead| lead.kept.size)),
-            }
-        };
-        let lower = async {
-            loop {
-                match try_once().await {
-                    outcome @ (Ok(_) | Err(DISPLACED)) => return outcome,
-                    Err(_) => sleep(PATIENCE).await,
-                }
-            }
-        };
-        self.client.servers().in_time(lower.map(Ok).boxed()).await?
     }
 }
 
@@ -523,7 +352,7 @@ impl Pages {
     }
 
     /// Holds evictions back for as long as a session can spare.
-    async fn without_evictions<T>(&self, stat: impl Future<Output = T>) -> T {
+    pub(super) async fn without_evictions<T>(&self, stat: impl Future<Output = T>) -> T {
         let lapsed = self.lapsed.notified();
         let (turn, mut stat) = (self.turn.lock().await, pin!(stat));
         tokio::select! {

@@ -1,5 +1,6 @@
 //! The kernel's page cache.
 
+mod attributes;
 pub(crate) mod exemptions;
 pub(crate) mod fanotify;
 pub(crate) mod mappings;

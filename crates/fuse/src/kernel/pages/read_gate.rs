@@ -23,16 +23,15 @@ use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-use crate::caller::blocking_pool;
-use crate::caller::blocking_pool::JOB_TIMEOUT;
-use crate::caller::descriptors::{apart_with, finish};
+use crate::caller::apart::{apart_with, finish};
+use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::last_request::{Caller, Step, Thread};
 use crate::caller::syscall::Call;
+use crate::failure::{Failure, Result};
 use crate::kernel::pages::exemptions::Exemptions;
 use crate::kernel::pages::fanotify::{Group, HeldRead, Listeners};
-use crate::kernel::size::rises::Rises;
 use crate::ops::seeks::position;
-use crate::volume::{Failure, Result, Volume};
+use crate::volume::Volume;
 
 /// What the kernel is given for the file that it opens with each event.
 pub(crate) const EVENT_FILE: FileHandle = FileHandle(u64::MAX);
@@ -53,7 +52,6 @@ static HELD: LazyLock<PerUser> = LazyLock::new(|| {
 #[derive(Default)]
 pub(crate) struct Gate {
     pub listeners: Listeners,
-    pub rises: Rises,
     pub exemptions: Arc<Exemptions>,
     /// Whether reads are held. None until that is known.
     is_on: watch::Sender<Option<bool>>,
@@ -147,14 +145,15 @@ impl Volume {
                     blocking_pool::require(caller.uid, JOB_TIMEOUT, move || start_of_copy(thread, call))
                         .await?;
                 let start = start.ok_or(Errno::EIO)?;
-                let may_be_cut_off =
-                    start >= kept || self.gate.rises.may_have_missed(read.node, thread, start);
+                let may_be_cut_off = start >= kept
+                    || self.inodes.if_open(read.node, |it| it.rises.may_have_missed(thread, start))
+                        == Some(true);
                 if may_be_cut_off
                     && call.argument(4) > 0
                     && let size = self.catch_up_size(caller, &file).await?
                     && start < size
                 {
-                    self.gate.rises.note_told(read.node, caller.thread, size);
+                    self.inodes.if_open(read.node, |it| it.rises.note_told(caller.thread, size));
                     // Of the errors that the kernel passes on, these make the most programs go on by plain reads.
                     let is_copying = matches!(self.trails.last(thread), Some(Step::Copied));
                     return Err(if is_copying { Errno::ETXTBSY } else { Errno::EPERM }.into());

@@ -14,14 +14,14 @@ use std::sync::Arc;
 use fuser::{Errno, FileHandle, INodeNo};
 use parking_lot::Mutex;
 
-use crate::caller::blocking_pool;
-use crate::caller::blocking_pool::JOB_TIMEOUT;
+use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::hold::Stopped;
 use crate::caller::last_request::{Caller, Thread};
 use crate::caller::syscall::Call;
+use crate::failure::Result;
 use crate::kernel::size::refresh::untold;
 use crate::ops::io::Loaned;
-use crate::volume::{Result, Volume};
+use crate::volume::Volume;
 
 impl Volume {
     /// A read for the page cache. The kernel keeps the pages locked until it is answered.
@@ -55,7 +55,7 @@ impl Volume {
                     .await?
             }
         };
-        self.padding.note(node, None);
+        self.inodes.note_pages(node, None);
         self.gate.exemptions.end(node);
         self.keep_near(caller.uid, node).await?;
         let fault = fault.unwrap_or_else(begin_fault);
@@ -64,7 +64,7 @@ impl Volume {
         }
         let read = self.read_for_fault(file, fault, (wanted.end - wanted.start) as usize).await?;
         let short_end = Some(wanted.start + read.len() as u64).filter(|&end| end < wanted.end);
-        self.padding.note(node, short_end);
+        self.inodes.note_pages(node, short_end);
         short_end.inspect(|&end| self.note_lowered_size(node, end));
         Ok(read)
     }

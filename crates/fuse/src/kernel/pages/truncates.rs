@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 use fuser::INodeNo;
 use futures::FutureExt;
 
-use crate::volume::{Result, Volume};
+use crate::failure::Result;
+use crate::volume::Volume;
 
 /// How long faults wait for a truncate that the kernel has announced. None comes if its caller is killed first.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -31,23 +32,21 @@ pub(crate) type Truncate = Arc<()>;
 
 impl Volume {
     /// For an `O_TRUNC` open.
-    pub(crate) async fn begin_truncate(&self, node: INodeNo) -> Result<Truncate> {
-        let truncate = self.inodes.with(node, |inode| inode.truncates.running.clone());
+    pub(crate) async fn begin_truncate(&self, node: INodeNo) -> Result<Option<Truncate>> {
+        let truncate = self.inodes.if_open(node, |inode| inode.truncates.running.clone());
         if self.may_be_stored_to(node)
             && let Some(eviction) = self.mappings.evict_all(node)
         {
             self.client.servers().in_time(eviction.map(Ok)).await?;
-            self.padding.note_evicted(node);
+            self.inodes.if_open(node, |open| open.padding.iter_mut().for_each(|it| it.zeros = None));
         }
         Ok(truncate)
     }
 
     /// For the last request before a change of attributes, when the kernel still writes pages back.
     pub(crate) async fn announce_truncate(&self, node: INodeNo) -> Result<()> {
-        if self.inodes.is_open(node) {
-            let _truncate = self.begin_truncate(node).await?;
-            self.inodes.with(node, |inode| inode.truncates.announced = Some(Instant::now()));
-        }
+        let _truncate = self.begin_truncate(node).await?;
+        self.inodes.if_open(node, |inode| inode.truncates.announced = Some(Instant::now()));
         Ok(())
     }
 

@@ -19,8 +19,9 @@ use parking_lot::Mutex;
 use rustix::fs::FallocateFlags;
 
 use super::runs::Runs;
+use crate::failure::Result;
 use crate::ops::open::OpenFile;
-use crate::volume::{Result, Volume};
+use crate::volume::Volume;
 
 const SLOT: u64 = 1 << 20;
 /// A file should have no more slots than this.

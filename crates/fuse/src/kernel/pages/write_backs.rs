@@ -10,8 +10,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::runs::Runs;
+use crate::failure::Result;
 use crate::ops::open::OpenFile;
-use crate::volume::{Result, Volume};
+use crate::volume::Volume;
 
 /// One node's.
 #[derive(Default)]

@@ -12,15 +12,16 @@ use futures::FutureExt;
 
 use super::refresh::{grow, untold};
 use super::state::{FAR, KernelSize, Offset};
+use crate::caller::apart::{apart, run_apart};
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
-use crate::caller::descriptors::{apart, run_apart};
 use crate::caller::last_request::{Caller, Thread};
 use crate::caller::syscall::{Call, can_probably_trace};
+use crate::failure::Result;
 use crate::kernel::inodes::file_of;
 use crate::ops::io::Write;
 use crate::ops::lookup::Found;
 use crate::ops::open::{OpenFile, has};
-use crate::volume::{Result, Volume};
+use crate::volume::Volume;
 
 /// The mount removes this attribute to get a request that holds an inode's lock. The kernel checks no permission for
 /// names in `system`.
@@ -44,7 +45,7 @@ impl Volume {
             Told::Far(_) | Told::Nothing => self.void_replies(node)?,
             Told::Truth => {}
         }
-        self.gate.rises.note_told(node, caller.thread, attributes.size);
+        self.inodes.if_open(node, |it| it.rises.note_told(caller.thread, attributes.size));
         Ok(attributes)
     }
 
@@ -66,7 +67,7 @@ impl Volume {
         is_own: impl Fn() -> bool,
     ) -> Told {
         let &Attributes { kind: Kind::File, size, .. } = attributes else { return Told::Truth };
-        self.note_rights(node, attributes);
+        self.inodes.note_rights(node, attributes);
         // The kernel's size is what tells the next piece of an append from a new call.
         if self.turns.has(node) && !is_own() {
             return Told::Nothing;
@@ -76,7 +77,7 @@ impl Volume {
             if size >= FAR || inode.size.far().is_none() {
                 inode.size.note_told(size, came);
             }
-            if inode.opens == 0 {
+            if inode.open.is_none() {
                 inode.size.note_told_while_closed();
             }
             (inode.size.far(), before)
@@ -84,10 +85,10 @@ impl Volume {
         if let Some(far) = far {
             return Told::Far(far);
         }
-        self.announcements.note_measured(node, size, came);
+        self.inodes.note_measured(node, size, came);
         self.mappings.note_size(node, size, before);
         self.note_rise(node, before, size);
-        self.gate.rises.note_fall(node, size);
+        self.inodes.if_open(node, |it| it.rises.note_fall(size));
         Told::Truth
     }
 
@@ -121,7 +122,7 @@ impl Volume {
     /// For a write that is not of mapped pages, and so holds the inode's lock.
     pub(crate) fn note_write(&self, write: &Write) -> Offset {
         let Write { caller, file, offset, .. } = write;
-        self.announcements.withdraw(file.node());
+        self.inodes.withdraw_announcement(file.node());
         self.inodes.with(file.node(), |inode| {
             let size = &mut inode.size;
             file.note_use(size, write.open_flags);
@@ -226,8 +227,7 @@ impl Volume {
         if self.inodes.size(node, is_due) != Some(true) {
             return;
         }
-        let (volume, caller) =
-            (self.clone(), Caller { thread: None, uid: user, gid: u32::MAX, previous: None });
+        let (volume, caller) = (self.clone(), Caller::on_account_of(user));
         tokio::spawn(async move {
             if volume.queue_for_lock(&caller, node).await.is_err() {
                 volume.inodes.size(node, |size| size.is_lock_awaited = false);
@@ -254,7 +254,7 @@ impl Volume {
     /// No seek, resize or append is under way on this node until this returns.
     pub(crate) async fn note_lock_probe(&self, caller: &Caller, node: INodeNo) -> Result<()> {
         self.turns.end(node);
-        self.announcements.withdraw(node);
+        self.inodes.withdraw_announcement(node);
         let must_fall = self.inodes.size(node, |size| {
             size.is_lock_awaited = false;
             size.note_lock(None);
@@ -284,7 +284,7 @@ impl Volume {
     pub(crate) async fn fall(&self, user: u32, node: INodeNo) -> Result<()> {
         let fall = async {
             // The end of each write would make the kernel drop the reply.
-            let _lull = self.rights.begin_lull(node).await;
+            let _lull = self.inodes.begin_lull(node).await;
             // A store could be waiting for the very page that the caller is to fill.
             let stored = async {
                 while self.inodes.size(node, |size| size.stores > 0 && size.far().is_none()) == Some(true) {

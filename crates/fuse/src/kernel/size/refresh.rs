@@ -3,7 +3,6 @@
 //! Seeks to the end, copies and asynchronous reads go by that size. A store to the page cache raises it and,
 //! unlike a reply with attributes, is never dropped. The mount's stores carry no bytes: see [`grow`].
 
-use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -17,14 +16,17 @@ use parking_lot::Mutex;
 use protocol::guest::Right;
 use tokio::sync::watch;
 
+use crate::caller::apart::{apart, finish};
 use crate::caller::blocking_pool;
-use crate::caller::descriptors::{Kept, Lead, apart, finish};
+use crate::caller::descriptors::{Kept, Lead};
 use crate::caller::last_request::Caller;
 use crate::caller::syscall::Call;
+use crate::failure::{Failure, Result};
 use crate::kernel::aliases::SPECIMEN;
+use crate::kernel::inodes::Inodes;
 use crate::kernel::size::state::{FAR, KernelSize};
 use crate::ops::open::OpenFile;
-use crate::volume::{Failure, Result, Volume};
+use crate::volume::Volume;
 
 /// How long a poll waits before it tries again to tell the kernel a size.
 const REMEASURE_DELAY: Duration = Duration::from_millis(100);
@@ -73,7 +75,7 @@ impl Volume {
     pub(crate) async fn catch_up_size(&self, caller: &Caller, file: &OpenFile) -> Result<u64> {
         let (_raising, began) = (self.raises.begin(file.node()), Instant::now());
         let size = file.handle.measure().await?.size;
-        self.announcements.note_measured(file.node(), size, began);
+        self.inodes.note_measured(file.node(), size, began);
         self.raise_size(caller, file.node(), size).await.map(|()| size)
     }
 
@@ -88,8 +90,8 @@ impl Volume {
         self.note_rise(node, near, FAR);
         self.want_far_source(caller, node).await;
         let size = self.catch_up_size(caller, file).await?;
-        self.gate.rises.limit(node, size);
-        self.gate.rises.note_told(node, caller.thread, size);
+        self.inodes.if_open(node, |it| it.rises.limit(size));
+        self.inodes.if_open(node, |it| it.rises.note_told(caller.thread, size));
         Ok(())
     }
 
@@ -158,9 +160,9 @@ impl Volume {
         };
         let Some(before) = self.inodes.size(node, note).flatten() else { return Ok(()) };
         self.note_rise(node, before, size);
-        let pages = self.padding.of(node);
+        let pages = self.inodes.padding(node);
         let exposed = pages.zeros.filter(|&start| start < size);
-        let raising = self.announcements.note_raise(node, size);
+        let raising = self.inodes.note_raise(node, size);
         let raise = move || {
             let _held = (raising, admission);
             exposed.map_or(Ok(()), |start| kernel.inval_inode(node, start as i64, TO_THE_END))?;
@@ -168,21 +170,25 @@ impl Volume {
         };
         // Both steps wait for pages, which may be waiting for a read of ours.
         blocking_pool::notify(caller.uid, raise).await.ok_or(Errno::EIO)?.map_err(untold("a file's size"))?;
-        self.gate.rises.note_told(node, caller.thread, size);
-        self.padding.update(node, pages, Pages { zeros: pages.zeros.filter(|_| exposed.is_none()), ..pages });
+        self.inodes.if_open(node, |it| it.rises.note_told(caller.thread, size));
+        self.inodes.update_padding(
+            node,
+            pages,
+            Padding { zeros: pages.zeros.filter(|_| exposed.is_none()), ..pages },
+        );
         Ok(())
     }
 
     pub(super) fn note_rise(&self, node: INodeNo, before: Option<u64>, size: u64) {
-        if let Some(before) = before.filter(|&before| before < size && self.inodes.is_open(node)) {
-            self.gate.rises.note(node, before..size);
+        if let Some(before) = before.filter(|&before| before < size) {
+            self.inodes.if_open(node, |it| it.rises.note(before..size));
         }
     }
 
     /// For a short read into the page cache, which makes the kernel's size at most this.
     pub(crate) fn note_lowered_size(&self, node: INodeNo, size: u64) {
-        self.announcements.note_other(node, size);
-        self.gate.rises.note_fall(node, size);
+        self.inodes.announcement(node, |announced| announced.others.insert(size));
+        self.inodes.if_open(node, |it| it.rises.note_fall(size));
         self.inodes.size(node, |kept| kept.note_lowered(size));
     }
 
@@ -216,12 +222,12 @@ impl Volume {
     pub(crate) async fn evict_pages(&self, caller: &Caller, node: INodeNo) -> Result<()> {
         // An eviction that came during the caller's read could leave the kernel with too large a size.
         OptionFuture::from(self.mappings.evict_all(node)).await;
-        let pages = self.padding.of(node);
+        let pages = self.inodes.padding(node);
         let Some(kernel) = self.kernel.get().cloned().filter(|_| pages.are_cached) else { return Ok(()) };
         let evicted =
             blocking_pool::notify(caller.uid, move || kernel.inval_inode(node, 0, TO_THE_END)).await;
         evicted.ok_or(Errno::EIO)?.map_err(untold("to drop old pages"))?;
-        self.padding.update(node, pages, Pages { are_cached: false, zeros: None, ..pages });
+        self.inodes.update_padding(node, pages, Padding { are_cached: false, zeros: None, ..pages });
         Ok(())
     }
 }
@@ -301,58 +307,37 @@ pub(crate) fn untold(what: &str) -> impl FnOnce(io::Error) -> Failure {
     }
 }
 
-/// Where the page cache of each open node holds zeros, because the file ended there when it was read. They
-/// must be evicted before the size rises past them, or `sendfile` and mappings would take them for data.
-/// Every node that has been read into the page cache has an entry, if only an empty one.
-#[derive(Default)]
-pub(crate) struct Padding(Mutex<HashMap<INodeNo, Pages>>);
-
+/// Where a node's page cache holds zeros, because the file ended there when it was read. They must be evicted before the
+/// size rises past them, or `sendfile` and mappings would take them for data.
 #[derive(Clone, Copy, Default, PartialEq)]
-struct Pages {
+pub(crate) struct Padding {
     are_cached: bool,
     /// Where the zeros start.
-    zeros: Option<u64>,
+    pub zeros: Option<u64>,
     /// Counts the notes, because an eviction covers only the reads that came before it.
     notes: u64,
 }
 
-impl Padding {
+impl Inodes {
     /// Takes note of a read for the page cache, and of where it ended if it was short.
-    pub(crate) fn note(&self, node: INodeNo, end: Option<u64>) {
-        let mut nodes = self.0.lock();
-        let pages = nodes.entry(node).or_default();
-        *pages = Pages {
-            are_cached: true,
-            zeros: pages.zeros.into_iter().chain(end).min(),
-            notes: pages.notes + 1,
-        };
-    }
-
-    /// For when the node has no page, and can get none.
-    pub(crate) fn note_evicted(&self, node: INodeNo) {
-        self.0.lock().entry(node).and_modify(|pages| pages.zeros = None);
+    pub(crate) fn note_pages(&self, node: INodeNo, end: Option<u64>) {
+        self.if_open(node, |open| {
+            let Padding { zeros, notes, .. } = open.padding.unwrap_or_default();
+            let zeros = zeros.into_iter().chain(end).min();
+            open.padding = Some(Padding { are_cached: true, zeros, notes: notes + 1 });
+        });
     }
 
     pub(crate) fn may_have_pages(&self, node: INodeNo) -> bool {
-        self.0.lock().contains_key(&node)
+        self.if_open(node, |open| open.padding.is_some()) == Some(true)
     }
 
-    /// The next open empties the page cache, so a node's padding matters only until its last close.
-    pub(crate) fn forget_if(&self, node: INodeNo, is_closed: impl FnOnce() -> bool) {
-        let mut nodes = self.0.lock();
-        if is_closed() {
-            nodes.remove(&node);
-        }
-    }
-
-    fn of(&self, node: INodeNo) -> Pages {
-        self.0.lock().get(&node).copied().unwrap_or_default()
+    fn padding(&self, node: INodeNo) -> Padding {
+        self.if_open(node, |open| open.padding).flatten().unwrap_or_default()
     }
 
     /// Does nothing if a read has been noted meanwhile.
-    fn update(&self, node: INodeNo, from: Pages, to: Pages) {
-        if let Some(pages) = self.0.lock().get_mut(&node).filter(|pages| **pages == from) {
-            *pages = to;
-        }
+    fn update_padding(&self, node: INodeNo, from: Padding, to: Padding) {
+        self.if_open(node, |open| open.padding = open.padding.map(|now| if now == from { to } else { now }));
     }
 }

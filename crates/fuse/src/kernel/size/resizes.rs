@@ -13,13 +13,13 @@ use futures::FutureExt;
 
 use super::refresh::untold;
 use super::state::{Holder, KernelSize};
-use crate::caller::blocking_pool;
-use crate::caller::blocking_pool::JOB_TIMEOUT;
+use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::descriptors::Lead;
 use crate::caller::last_request::{Caller, Thread};
 use crate::caller::syscall::Call;
+use crate::failure::{Failure, Result};
 use crate::kernel::inodes::file_of;
-use crate::volume::{Failure, Result, Volume};
+use crate::volume::Volume;
 
 /// How long a `stat` waits after a look or a refresh that has failed.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);

@@ -7,64 +7,45 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use fuser::INodeNo;
-use parking_lot::Mutex;
-
 use crate::caller::last_request::Thread;
 use crate::kernel::pages::runs::Runs;
 
 /// With more threads than this, a node forgets what they were told.
 const THREADS_MAX: usize = 4096;
 
-/// The open nodes that have grown, other than by their own writes.
+/// Where an open node has grown, other than by its own writes.
 #[derive(Default)]
-pub(crate) struct Rises(Mutex<HashMap<INodeNo, Risen>>);
-
-#[derive(Default)]
-struct Risen {
-    rises: Runs,
-    /// The last size that each thread was given.
+pub(crate) struct Rises {
+    rises: Option<Runs>,
+    /// The last size that each thread was given, since the first rise.
     told: HashMap<Thread, u64>,
 }
 
 impl Rises {
-    pub(crate) fn note(&self, node: INodeNo, rise: Range<u64>) {
-        self.0.lock().entry(node).or_default().rises.add(rise);
+    pub(crate) fn note(&mut self, rise: Range<u64>) {
+        self.rises.get_or_insert_default().add(rise);
     }
 
-    pub(crate) fn note_told(&self, node: INodeNo, thread: Option<Thread>, size: u64) {
-        if let (Some(Risen { told, .. }), Some(thread)) = (self.0.lock().get_mut(&node), thread) {
-            if told.len() >= THREADS_MAX {
-                told.clear();
-            }
-            told.insert(thread, size);
+    pub(crate) fn note_told(&mut self, thread: Option<Thread>, size: u64) {
+        if self.told.len() >= THREADS_MAX {
+            self.told.clear();
         }
+        self.told.extend(thread.filter(|_| self.rises.is_some()).map(|thread| (thread, size)));
     }
 
     /// The kernel may now keep less than a thread was told.
-    pub(crate) fn note_fall(&self, node: INodeNo, size: u64) {
-        for told in self.0.lock().get_mut(&node).into_iter().flat_map(|risen| risen.told.values_mut()) {
-            *told = size.min(*told);
-        }
+    pub(crate) fn note_fall(&mut self, size: u64) {
+        self.told.values_mut().for_each(|told| *told = size.min(*told));
     }
 
     /// The file was no longer than this when the size had risen.
-    pub(crate) fn limit(&self, node: INodeNo, size: u64) {
-        self.0.lock().get_mut(&node).map(|risen| risen.rises.take(&(size..u64::MAX)));
-    }
-
-    pub(crate) fn forget_if(&self, node: INodeNo, condition: impl FnOnce() -> bool) {
-        let mut nodes = self.0.lock();
-        if condition() {
-            nodes.remove(&node);
-        }
+    pub(crate) fn limit(&mut self, size: u64) {
+        self.rises.as_mut().map(|rises| rises.take(&(size..u64::MAX)));
     }
 
     /// Whether the kernel's size may not yet have covered `start` when this thread began its call.
-    pub(crate) fn may_have_missed(&self, node: INodeNo, thread: Thread, start: u64) -> bool {
-        self.0.lock().get(&node).is_some_and(|Risen { rises, told }| {
-            rises.overlaps(&(start..start.saturating_add(1)))
-                && told.get(&thread).is_none_or(|&size| size <= start)
-        })
+    pub(crate) fn may_have_missed(&self, thread: Thread, start: u64) -> bool {
+        self.rises.as_ref().is_some_and(|rises| rises.overlaps(&(start..start.saturating_add(1))))
+            && self.told.get(&thread).is_none_or(|&size| size <= start)
     }
 }

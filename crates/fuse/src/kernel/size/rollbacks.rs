@@ -17,41 +17,26 @@
 //! therefore waits for the changes that are under way before it measures. A mount that cannot trace everyone has the kernel
 //! send an `O_TRUNC` open's truncate apart, for otherwise the kernel would set its size unasked.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use client::Movers;
 use fuser::{Errno, INodeNo};
-use parking_lot::Mutex;
 
-use crate::caller::blocking_pool;
-use crate::caller::blocking_pool::JOB_TIMEOUT;
+use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::descriptors::Kept;
 use crate::caller::last_request::{Caller, Step};
 use crate::caller::syscall::{Call, can_trace_everyone, is_our_proc};
-use crate::kernel::inodes::file_of;
-use crate::volume::{Result, Volume};
+use crate::failure::Result;
+use crate::kernel::inodes::{Inodes, file_of};
+use crate::volume::Volume;
 
 pub(crate) const CAPABILITIES: &[u8] = b"security.capability";
 
 /// An announcement that has outlasted this many sizes is withdrawn. A program's change follows at once.
 const SIZES_MAX: usize = 1024;
-
-/// The announcement of each open node, on a mount that cannot trace everyone.
-#[derive(Default)]
-pub(crate) struct Announcements {
-    nodes: Mutex<HashMap<INodeNo, Announced>>,
-    /// These may reach the kernel after an announcement that has yet to begin.
-    raises: Mutex<Vec<Weak<Raise>>>,
-}
-
-/// A message that raises the kernel's size, while it is on its way.
-pub(crate) struct Raise {
-    node: INodeNo,
-    size: u64,
-}
 
 pub(crate) struct Announced {
     began: Instant,
@@ -61,7 +46,7 @@ pub(crate) struct Announced {
     /// The sizes that the file has had since.
     measured: HashSet<u64>,
     /// Those that the kernel has been given too, but that may be older.
-    others: HashSet<u64>,
+    pub others: HashSet<u64>,
 }
 
 /// Who has asked for a truncate.
@@ -82,59 +67,54 @@ impl Announced {
     }
 }
 
-impl Announcements {
-    pub(crate) fn forget_if(&self, node: INodeNo, is_closed: impl FnOnce() -> bool) {
-        let mut nodes = self.nodes.lock();
-        if nodes.contains_key(&node) && is_closed() {
-            nodes.remove(&node);
-        }
-    }
-
+impl Inodes {
     /// For a request that holds the inode's lock. Either it is the change that was announced, or that will never come.
-    pub(crate) fn withdraw(&self, node: INodeNo) -> Option<Announced> {
-        self.nodes.lock().remove(&node)
+    pub(crate) fn withdraw_announcement(&self, node: INodeNo) -> Option<Announced> {
+        self.if_open(node, |open| open.announced.take())?
     }
 
     /// The kernel drops the reply to a request that came before the announcement: see [`Volume::through_alias`].
     pub(crate) fn note_measured(&self, node: INodeNo, size: u64, came: Instant) {
-        self.change(node, |announced| announced.measured.extend((came >= announced.began).then_some(size)));
+        self.announcement(node, |it| it.measured.extend((came >= it.began).then_some(size)));
     }
 
-    pub(crate) fn note_other(&self, node: INodeNo, size: u64) {
-        self.change(node, |announced| announced.others.insert(size));
-    }
-
-    pub(crate) fn note_raise(&self, node: INodeNo, size: u64) -> Arc<Raise> {
-        let (raise, mut raises) = (Arc::new(Raise { node, size }), self.raises.lock());
-        raises.retain(|raise| raise.strong_count() > 0);
-        raises.push(Arc::downgrade(&raise));
-        self.note_other(node, size);
+    /// For a message that is on its way until the result is dropped. It may arrive after an announcement has begun.
+    pub(crate) fn note_raise(&self, node: INodeNo, size: u64) -> Arc<u64> {
+        let raise = Arc::new(size);
+        self.if_known(node, |inode| {
+            inode.raises.retain(|raise| raise.strong_count() > 0);
+            inode.raises.push(Arc::downgrade(&raise));
+        });
+        self.announcement(node, |announced| announced.others.insert(size));
         raise
     }
 
-    fn begin(&self, node: INodeNo, movers: Movers) {
+    fn begin_announcement(&self, node: INodeNo, movers: Movers) {
         let (measured, others) = Default::default();
-        self.nodes
-            .lock()
-            .insert(node, Announced { began: Instant::now(), movers, is_ready: false, measured, others });
+        let announced = Announced { began: Instant::now(), movers, is_ready: false, measured, others };
+        self.if_open(node, |open| open.announced = Some(announced));
     }
 
     /// For just before the kernel takes a fresh size. Only the raises that are still on their way can outlast that.
     fn review_raises(&self, node: INodeNo) {
-        let raises = self.raises.lock();
-        let own = raises.iter().filter_map(Weak::upgrade).filter(|raise| raise.node == node);
-        self.change(node, |announced| announced.others = own.map(|raise| raise.size).collect());
+        self.if_known(node, |inode| {
+            if let Some(announced) = inode.open.as_mut().and_then(|open| open.announced.as_mut()) {
+                announced.others = inode.raises.iter().filter_map(Weak::upgrade).map(|size| *size).collect();
+            }
+        });
     }
 
     /// None if the node has no announcement.
-    fn change<T>(&self, node: INodeNo, change: impl FnOnce(&mut Announced) -> T) -> Option<T> {
-        let mut nodes = self.nodes.lock();
-        let announced = nodes.get_mut(&node)?;
-        let outcome = change(announced);
-        if announced.measured.len() + announced.others.len() > SIZES_MAX {
-            nodes.remove(&node);
-        }
-        Some(outcome)
+    pub(super) fn announcement<T>(
+        &self,
+        node: INodeNo,
+        change: impl FnOnce(&mut Announced) -> T,
+    ) -> Option<T> {
+        self.if_open(node, |open| {
+            let outcome = open.announced.as_mut().map(change);
+            open.announced.take_if(|it| it.measured.len() + it.others.len() > SIZES_MAX);
+            outcome
+        })?
     }
 }
 
@@ -172,7 +152,7 @@ impl Volume {
 
     /// If this fails, so does the change that follows.
     pub(crate) async fn note_removal_of_capabilities(&self, caller: &Caller, node: INodeNo) -> Result<()> {
-        self.announcements.withdraw(node);
+        self.inodes.withdraw_announcement(node);
         self.prepare_resize(caller, node).await?;
         if matches!(caller.previous, Some((Step::Probed(probed), _)) if probed == node)
             && is_removal_by_kernel(caller).await
@@ -187,10 +167,10 @@ impl Volume {
     async fn announce_by_size(&self, caller: &Caller, node: INodeNo) -> Result<()> {
         // A change that is over must not be taken for one that came after the truncate.
         let movers = self.client.outlast_changes(file_of(node)).await?;
-        self.announcements.begin(node, movers);
+        self.inodes.begin_announcement(node, movers);
         let refresh = async {
             self.raises.outlast(node).await;
-            self.announcements.review_raises(node);
+            self.inodes.review_raises(node);
             loop {
                 let stat = |path: &Path| path.metadata().and_then(|_| Kept::at(path));
                 let kept = self.through_alias(caller, node, stat).await?.size;
@@ -198,7 +178,7 @@ impl Volume {
                     announced.is_ready = announced.measured.contains(&kept);
                     announced.is_ready
                 };
-                if self.announcements.change(node, check) != Some(false) {
+                if self.inodes.announcement(node, check) != Some(false) {
                     return Ok(());
                 }
             }

@@ -1,0 +1,36 @@
+//! The outcome of a request.
+
+use fuser::Errno;
+
+/// Why a request failed. An application sees only the number, so the cause is logged on the way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Failure(pub Errno);
+
+pub(crate) type Result<T> = std::result::Result<T, Failure>;
+
+impl Failure {
+    /// For a request that names an inode. If that has gone, its name may lead to another by now, and `ESTALE`
+    /// makes the kernel look again.
+    pub(crate) fn of_inode(error: client::Error) -> Self {
+        match error.into() {
+            Self(Errno::ENOENT) => Self(Errno::ESTALE),
+            failure => failure,
+        }
+    }
+}
+
+impl From<Errno> for Failure {
+    fn from(errno: Errno) -> Self {
+        Self(errno)
+    }
+}
+
+impl From<client::Error> for Failure {
+    fn from(error: client::Error) -> Self {
+        let errno = Errno::from_i32(error.errno());
+        if [Errno::EIO, Errno::ENOSPC, Errno::EINVAL].contains(&errno) {
+            tracing::warn!("a call failed: {error}");
+        }
+        Self(errno)
+    }
+}
