@@ -9,9 +9,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use engine::Engine;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt};
 use host::Host;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::RPCOption;
+use openraft::network::{RPCOption, stream_append_sequential};
 use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, StreamAppendResult,
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -38,6 +41,8 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
 /// How long it has to install a snapshot, and how much longer for each page.
 const INSTALL_PATIENCE: Duration = Duration::from_secs(600);
 const INSTALL_TIME_PER_PAGE: Duration = Duration::from_millis(250);
+/// How long the news of a commit waits for an entry to travel with.
+const COMMIT_NEWS_WAIT: Duration = Duration::from_millis(20);
 /// When links to more addresses than this have been kept, most are to former voters.
 const MAX_LINKS: usize = 32;
 
@@ -346,6 +351,25 @@ fn unreachable(silence: Silence) -> RPCError<Types> {
     Unreachable::new(&silence).into()
 }
 
+/// Drops each request that only tells of a commit, if another soon follows and tells of it too.
+///
+/// No caller waits for a follower to apply an entry. But that request doubles the messages of a lone caller's change, and the
+/// next change would queue behind it. A heartbeat is a stream of its own, which ends at once, so it does not wait.
+fn without_bare_commits(
+    requests: impl Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+) -> BoxStream<'static, AppendEntriesRequest<Types>> {
+    let merged = futures::stream::unfold(requests.fuse(), |mut requests| async move {
+        let mut request = requests.next().await?;
+        if request.entries.is_empty()
+            && let Ok(Some(next)) = timeout(COMMIT_NEWS_WAIT, requests.next()).await
+        {
+            request = next;
+        }
+        Some((request, requests))
+    });
+    merged.boxed()
+}
+
 impl RaftNetworkV2<Types> for Peer {
     type SnapshotData = Image;
 
@@ -360,6 +384,17 @@ impl RaftNetworkV2<Types> for Peer {
             *higher = self.disown(*higher, sent);
         }
         Ok(result.map_err(Into::into))
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        option: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        stream_append_sequential(self, without_bare_commits(requests), option)
     }
 
     async fn pre_vote(
