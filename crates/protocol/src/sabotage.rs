@@ -142,6 +142,8 @@ rules! {
     KeepUnreportedSize,
     /// A leader shows the sizes of closed files although a restore may have made it forget a writer.
     ShowSizesInDoubt,
+    /// Only its file's groups get a stamp that reveals a truncate by name.
+    TruncateUnrevealed,
     /// A writer that widens a file ignores the cut that its first group names.
     WidenPastCut,
     /// A barred member lets a writer widen the file.

@@ -80,6 +80,10 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             use crate::scenarios::closed_files;
             stage(seed, Tracing::Off, closed_files::large_plan, closed_files::a_restore_forgets_a_writer)
         }
+        Sabotage::TruncateUnrevealed => {
+            use crate::scenarios::closed_files;
+            stage(seed, Tracing::Off, closed_files::large_plan, closed_files::a_restore_forgets_a_truncate)
+        }
         Sabotage::WidenPastCut | Sabotage::WidenUnderBar | Sabotage::IgnoreWidth => {
             use crate::scenarios::widths;
             stage(seed, Tracing::Off, widths::plan("2+2"), widths::widen_around_truncates)

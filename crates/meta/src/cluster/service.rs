@@ -53,8 +53,7 @@ pub struct Service {
     pub(super) summons: watch::Sender<()>,
     /// Sent after each heartbeat arrives.
     pub(super) reports: watch::Sender<()>,
-    /// Sent after bars, cuts and lifts become complete.
-    pub(super) deliveries: watch::Sender<()>,
+    pub(super) deliveries: Arc<crate::cluster::truncate::agenda::Agenda>,
     pub(super) bars: Mutex<crate::cluster::truncate::bars::Bars>,
     pub(super) server_lists: Mutex<crate::cluster::rollback::server_lists::ServerLists>,
     pub(super) stamp_keepers: super::Panel<client::Contact>,
@@ -75,7 +74,6 @@ pub struct Service {
     pub(super) round_bell: Notify,
     pub(super) list_bell: Notify,
     pub(super) reconciler_bell: Notify,
-    pub(super) delivery_bell: Arc<Notify>,
 }
 
 impl Service {
@@ -96,7 +94,7 @@ impl Service {
             chronicle: Mutex::default(),
             summons: watch::Sender::new(()),
             reports: watch::Sender::new(()),
-            deliveries: watch::Sender::new(()),
+            deliveries: Arc::default(),
             bars: Mutex::default(),
             server_lists: Mutex::default(),
             stamp_keepers: Default::default(),
@@ -111,7 +109,6 @@ impl Service {
             round_bell: Notify::new(),
             list_bell: Notify::new(),
             reconciler_bell: Notify::new(),
-            delivery_bell: Arc::default(),
         }))
     }
 

@@ -151,11 +151,16 @@ enum Change {
 
 impl Change {
     fn truncates(&self) -> bool {
+        self.truncated_file().is_some()
+    }
+
+    fn truncated_file(&self) -> Option<FileId> {
         match self {
-            Self::SetAttributes(call) => call.changes.size.is_some(),
-            Self::SetUnderLock(call) => call.change.changes.size.is_some(),
-            Self::Open(call) => call.truncate,
-            _ => false,
+            Self::SetAttributes(call) | Self::SetUnderLock(SetUnderLock { change: call, .. }) => {
+                call.changes.size.map(|_| call.id)
+            }
+            Self::Open(call) => call.truncate.then_some(call.id),
+            _ => None,
         }
     }
 }

@@ -384,11 +384,10 @@ impl Service {
                 Box::new(move || _ = recalls.start(files))
             }
             // Otherwise the file's writes would wait longer, and readers would see it change long after the caller died.
-            _ if change.truncates() => {
-                let cluster = self.cluster.clone();
-                Box::new(move || cluster.hasten_cuts())
+            _ => {
+                let (cluster, file) = (self.cluster.clone(), change.truncated_file());
+                Box::new(move || file.into_iter().for_each(|file| cluster.hasten_cut(file)))
             }
-            _ => Box::new(|| ()),
         }
     }
 

@@ -89,6 +89,16 @@ pub(crate) async fn a_restore_forgets_a_writer(
     .await
 }
 
+pub(crate) async fn a_restore_forgets_a_truncate(
+    cluster: &Cluster,
+    workload: &Workload,
+) -> Result<(), Failure> {
+    a_restore_forgets(cluster, workload, async |client, id| {
+        client.truncate(id, NEW_SIZE).await.expect("all is well")
+    })
+    .await
+}
+
 /// Every voter is put back to before `resize`, while its client and each server whose stamp could show that are silent.
 async fn a_restore_forgets(
     cluster: &Cluster,
@@ -168,12 +178,7 @@ mod tests {
 
     #[test]
     fn an_unnoticed_restore_shows_no_size_from_before_a_truncate_by_name() {
-        passes(2, large_plan, async |cluster, workload| {
-            a_restore_forgets(cluster, workload, async |client, id| {
-                client.truncate(id, NEW_SIZE).await.unwrap()
-            })
-            .await
-        });
+        passes(2, large_plan, a_restore_forgets_a_truncate);
     }
 
     #[test]

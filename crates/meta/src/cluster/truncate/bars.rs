@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use layout::GroupId;
 use protocol::namespace::{BAR_REQUEST_HOLD, BAR_USE_TIMEOUT, RaiseBar, WriteBarrier};
-use protocol::{FileId, Generation};
+use protocol::{FileId, Generation, Sabotage, sabotaged};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::cuts::Pending;
@@ -41,7 +41,8 @@ struct Room {
 #[derive(Default)]
 pub struct Bars {
     /// The bars that it has made complete, and when it will lift each.
-    pub complete: BTreeMap<FileId, (Generation, Instant)>,
+    complete: BTreeSet<(FileId, Generation)>,
+    expiries: BTreeSet<(Instant, FileId, Generation)>,
     /// The groups that have taken its stamp.
     pub stamped: BTreeSet<GroupId>,
     /// The files on which servers report a bar of an earlier era. They refuse a new one until that has ended.
@@ -52,14 +53,31 @@ pub struct Bars {
 
 impl Bars {
     pub fn is_complete(&self, file: FileId, bar: Generation) -> bool {
-        self.complete.get(&file).is_some_and(|&(generation, _)| generation == bar)
+        self.complete.contains(&(file, bar))
+    }
+
+    pub fn note_complete(&mut self, file: FileId, bar: Generation, expiry: Instant) {
+        self.complete.insert((file, bar));
+        self.expiries.insert((expiry, file, bar));
+    }
+
+    pub fn next_expiry(&self) -> Option<Instant> {
+        self.expiries.first().map(|&(expiry, ..)| expiry)
     }
 
     /// Takes out the bars whose time is up. Most of them have been used by then.
-    pub fn take_expired(&mut self, now: Instant) -> Vec<(FileId, Generation)> {
+    pub fn take_expired(&mut self, now: Instant) -> BTreeSet<(FileId, Generation)> {
+        let mut expired = BTreeSet::new();
+        while self.next_expiry().is_some_and(|expiry| expiry <= now)
+            && let Some((_, file, bar)) = self.expiries.pop_first()
+        {
+            expired.extend(self.complete.take(&(file, bar)));
+        }
+        expired
+    }
+
+    pub fn forget_empty_queues(&mut self) {
         self.queues.retain(|_, queue| queue.strong_count() > 0);
-        let expired = self.complete.extract_if(.., |_, (_, expiry)| *expiry <= now);
-        expired.map(|(file, (generation, _))| (file, generation)).collect()
     }
 
     fn queue(&mut self, file: FileId) -> Arc<tokio::sync::Mutex<()>> {
@@ -82,7 +100,13 @@ impl Service {
         let raised = async {
             let bar = self.await_turn(call, groups).await?;
             // Tables from before the bar would show the old size, and no open for writing reveals that they are old.
-            let reveal = async { if call.open_for_writing { Ok(()) } else { self.reveal_opens().await } };
+            let reveal = async {
+                if call.open_for_writing || sabotaged(Sabotage::TruncateUnrevealed) {
+                    Ok(())
+                } else {
+                    self.reveal_opens().await
+                }
+            };
             futures::try_join!(self.await_bar(bar), reveal).map(|(bar, ())| bar)
         };
         timeout(BAR_REQUEST_HOLD, raised).await.unwrap_or(Ok(None))
@@ -135,20 +159,21 @@ impl Service {
             (call.id, call.size, BAR_USE_TIMEOUT * (1 << call.missed.min(DOUBLINGS_MAX)));
         let queue = self.bars.lock().queue(file);
         let _turn = queue.lock().await;
-        let (mut deliveries, mut has_proposed) = (self.deliveries.subscribe(), false);
+        let mut has_proposed = false;
         loop {
+            let attempt = self.deliveries.next_attempt(file);
             match self.pending(file)? {
                 Some(pending) if pending.size == size && pending.bar(file).is_some() => {
                     return Ok(pending.bar(file));
                 }
-                Some(_) => deliveries.changed().await.map_err(|_| NotLeader)?,
+                Some(_) => attempt.await,
                 // The file has been buried, which the next request will find.
                 None if has_proposed => return Ok(None),
                 None => {
                     let _permit = self.raising.acquire(call.caller.uid).await;
                     let raise = Command::RaiseBar { file, groups: groups.to_vec(), size, patience };
-                    let bell = self.delivery_bell.clone();
-                    self.leader.propose_then(None, raise, move |_| bell.notify_one()).await?;
+                    let deliveries = self.deliveries.clone();
+                    self.leader.propose_then(None, raise, move |_| deliveries.add(file)).await?;
                     has_proposed = true;
                 }
             }
@@ -157,12 +182,14 @@ impl Service {
 
     /// Gives the bar back once it is complete, unless it is lifted first.
     async fn await_bar(&self, bar: Option<WriteBarrier>) -> Result<Option<WriteBarrier>, NotLeader> {
-        let (Some(bar), mut deliveries) = (bar, self.deliveries.subscribe()) else { return Ok(None) };
-        while !self.bars.lock().is_complete(bar.file, bar.generation) {
+        let Some(bar) = bar else { return Ok(None) };
+        while let attempt = self.deliveries.next_attempt(bar.file)
+            && !self.bars.lock().is_complete(bar.file, bar.generation)
+        {
             if self.pending(bar.file)?.and_then(|pending| pending.bar(bar.file)) != Some(bar) {
                 return Ok(None);
             }
-            deliveries.changed().await.map_err(|_| NotLeader)?;
+            attempt.await;
         }
         Ok(Some(bar))
     }

@@ -32,7 +32,7 @@ use crate::cluster::{Command, Service};
 use crate::rollback::history;
 use crate::{NotLeader, namespace};
 
-/// The most files with the same groups whose cuts are in flight. A limit on all files together could be used up
+/// The most files with the same first group whose steps are in flight. A limit on all files together could be used up
 /// by those of a group that is down.
 const MOST_FILES: usize = 4096;
 /// The most facts in one announcement, unless one file has more groups than that.
@@ -53,21 +53,34 @@ struct Parcel {
     steps: Vec<(FileId, Pending)>,
 }
 
-/// The pending steps of such files.
+/// The files whose steps are being delivered or lifted.
 #[derive(Default)]
-struct Line {
-    in_flight: usize,
-    waiting: Vec<(FileId, Pending)>,
+struct InFlight {
+    anchors: BTreeMap<FileId, Option<GroupId>>,
+    counts: BTreeMap<Option<GroupId>, usize>,
+}
+
+impl InFlight {
+    fn insert(&mut self, file: FileId, anchor: Option<GroupId>) {
+        self.anchors.insert(file, anchor);
+        *self.counts.entry(anchor).or_default() += 1;
+    }
+
+    fn remove(&mut self, file: FileId) {
+        let anchor = self.anchors.remove(&file).expect("an attempt ends once, after it has begun");
+        *self.counts.entry(anchor).or_default() -= 1;
+    }
 }
 
 impl Service {
     /// Returns once the cut that [`truncate`](crate::cluster::truncate) named is complete, or its file is buried. It is refused
     /// if the service has been restored, and does not know that.
     pub async fn await_cut(&self, file: FileId, generation: Generation) -> Result<Answer<()>, NotLeader> {
-        let mut deliveries = self.deliveries.subscribe();
-        self.hasten_cuts();
-        while self.leader.peek(|tables| cuts::pending(tables, file))? == Some(generation) {
-            _ = tokio::time::timeout(LOOK_AGAIN, deliveries.changed()).await;
+        self.hasten_cut(file);
+        while let attempt = self.deliveries.next_attempt(file)
+            && self.leader.peek(|tables| cuts::pending(tables, file))? == Some(generation)
+        {
+            _ = tokio::time::timeout(LOOK_AGAIN, attempt).await;
         }
         // Another leader may have replaced this one, and committed the cut.
         let is_complete = |tables: &Tables| cuts::is_complete(tables, file, generation);
@@ -85,45 +98,56 @@ impl Service {
 
     /// The same, but if a bar stands, it also waits until that has been lifted or its cut is complete.
     pub async fn await_truncate(&self, file: FileId) -> Result<(), NotLeader> {
-        let mut deliveries = self.deliveries.subscribe();
         let under_way = || self.leader.peek(|tables| cuts::under_way(tables, file));
         let Some(awaited) = under_way()? else { return Ok(()) };
-        while under_way()? == Some(awaited) {
-            _ = tokio::time::timeout(LOOK_AGAIN, deliveries.changed()).await;
+        while let attempt = self.deliveries.next_attempt(file)
+            && under_way()? == Some(awaited)
+        {
+            _ = tokio::time::timeout(LOOK_AGAIN, attempt).await;
         }
         Ok(())
     }
 
-    /// Has the cuts that are committed sent now.
-    pub fn hasten_cuts(&self) {
-        self.delivery_bell.notify_one();
+    /// Has the file's cut sent now, if one is committed.
+    pub fn hasten_cut(&self, file: FileId) {
+        self.deliveries.add(file);
     }
 
     pub(in crate::cluster) async fn deliver_cuts(&self) -> Result<(), NotLeader> {
-        let mut in_flight = BTreeSet::new();
-        let mut parcels = FuturesUnordered::new();
+        let (mut in_flight, mut parcels) = (InFlight::default(), FuturesUnordered::new());
+        let mut next_look = Instant::now();
         loop {
-            let expired = self.bars.lock().take_expired(Instant::now());
+            let (now, mut due) = (Instant::now(), self.deliveries.take());
+            if next_look <= now {
+                next_look = now + LOOK_AGAIN;
+                self.deliveries.forget_unawaited();
+                self.bars.lock().forget_empty_queues();
+                self.leader.peek(|tables| {
+                    tables
+                        .range(CUTS, ..)
+                        .try_for_each(|row| row.map(|(file, _)| _ = due.insert(FileId(file))))
+                })?;
+            }
+            let expired = self.bars.lock().take_expired(now);
+            due.extend(expired.iter().map(|&(file, _)| file));
+            due.retain(|file| !in_flight.anchors.contains_key(file));
             let (unused, ready) =
-                self.leader.peek(|tables| pack(tables, &in_flight, &expired, &self.bars.lock()))?;
+                self.leader.peek(|tables| pack(tables, due, &mut in_flight, &expired, &self.bars.lock()))?;
             if !unused.is_empty() {
-                in_flight.extend(unused.iter().map(|&(file, _)| file));
                 parcels.push(self.lift(unused).left_future());
             }
-            for parcel in ready {
-                in_flight.extend(parcel.steps.iter().map(|&(file, _)| file));
-                parcels.push(self.deliver(parcel).right_future());
-            }
-            let next_look = Instant::now() + LOOK_AGAIN;
-            let next_look = self.bars.lock().complete.values().map(|it| it.1).fold(next_look, Instant::min);
+            parcels.extend(ready.into_iter().map(|parcel| self.deliver(parcel).right_future()));
+            let wake_at = self.bars.lock().next_expiry().map_or(next_look, |expiry| expiry.min(next_look));
             let mut finished = tokio::select! { biased;
                 Some(files) = parcels.next() => Some(files),
-                () = self.delivery_bell.notified() => None,
-                () = sleep_until(next_look) => None,
+                () = self.deliveries.until_added() => None,
+                () = sleep_until(wake_at) => None,
             };
             while let Some(files) = finished {
-                files?.iter().for_each(|file| _ = in_flight.remove(file));
-                self.deliveries.send_replace(());
+                for file in files? {
+                    in_flight.remove(file);
+                    self.deliveries.note_attempt(file);
+                }
                 finished = parcels.next().now_or_never().flatten();
             }
         }
@@ -170,7 +194,7 @@ impl Service {
                         continue;
                     }
                     tracing::debug!(rare = "bar complete", %file, %generation);
-                    self.bars.lock().complete.insert(file, (generation, Instant::now() + patience));
+                    self.bars.lock().note_complete(file, generation, Instant::now() + patience);
                 }
                 if !wider.is_empty() {
                     tracing::debug!(rare = "bar widened", files = wider.len());
@@ -251,34 +275,31 @@ impl Service {
 /// The bars to lift, and the parcels to send. An earlier leader's bar is lifted, because it can no longer be used.
 fn pack(
     tables: &Tables,
-    in_flight: &BTreeSet<FileId>,
-    expired: &[BarId],
+    files: BTreeSet<FileId>,
+    in_flight: &mut InFlight,
+    expired: &BTreeSet<BarId>,
     bars: &Bars,
 ) -> Result<(Vec<BarId>, Vec<Parcel>), Error> {
     let (stamp, mut unused) = (history::stamp(tables)?, Vec::new());
     // Cuts go apart, because they wait for the anchor and for readers' leases, and a bar that waits is lifted.
     // So do the bars that members will refuse.
-    let mut lines: BTreeMap<(Vec<GroupId>, bool, bool), Line> = BTreeMap::new();
-    for row in tables.range(CUTS, ..) {
-        let (file, mut pending) = row.map(|(file, pending)| (FileId(file), pending))?;
-        let key = (
-            std::mem::take(&mut pending.groups),
-            pending.step == Step::Truncation,
-            bars.forgotten.contains(&file),
-        );
-        let (line, id) = (lines.entry(key).or_default(), (file, pending.generation));
+    let mut lines: BTreeMap<(Vec<GroupId>, bool, bool), Vec<_>> = BTreeMap::new();
+    for file in files {
+        let Some(mut pending) = tables.get(CUTS, &file.0)? else { continue };
+        let (anchor, id) = (pending.groups.first().copied(), (file, pending.generation));
         match pending.bar(file) {
-            _ if in_flight.contains(&file) => line.in_flight += 1,
-            Some(bar) if bar.leadership != stamp.leadership || expired.binary_search(&id).is_ok() => {
-                unused.push(id)
+            Some(bar) if bar.leadership != stamp.leadership || expired.contains(&id) => unused.push(id),
+            Some(bar) if bars.is_complete(file, bar.generation) => continue,
+            _ if in_flight.counts.get(&anchor) >= Some(&MOST_FILES) => continue,
+            _ => {
+                let groups = std::mem::take(&mut pending.groups);
+                let key = (groups, pending.step == Step::Truncation, bars.forgotten.contains(&file));
+                lines.entry(key).or_default().push((file, pending));
             }
-            Some(bar) if bars.is_complete(file, bar.generation) => {}
-            _ if line.waiting.len() < MOST_FILES => line.waiting.push((file, pending)),
-            _ => {}
         }
+        in_flight.insert(file, anchor);
     }
-    let parcels = lines.iter().flat_map(|((groups, ..), Line { in_flight, waiting })| {
-        let steps = &waiting[..waiting.len().min(MOST_FILES.saturating_sub(*in_flight))];
+    let parcels = lines.iter().flat_map(|((groups, ..), steps)| {
         let files = (MOST_FACTS / groups.len().max(1)).max(1);
         steps.chunks(files).map(|steps| Parcel { stamp, groups: groups.clone(), steps: steps.to_vec() })
     });

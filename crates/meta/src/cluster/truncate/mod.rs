@@ -1,5 +1,6 @@
 //! Truncate, in two phases.
 
+pub(crate) mod agenda;
 pub(crate) mod bars;
 pub(crate) mod cuts;
 pub(crate) mod delivery;
