@@ -3,7 +3,7 @@
 
 Each mount has one rank. In `packed`, a quarter of the mounts have 16 neighbouring ranks each. A row is first run small,
 and then at a size that lasts about --seconds. Three quarters as many ranks read the file back, through fresh mounts and
-with the page cache dropped. MOUNT_FLAGS and STORE_FLAGS hold flags for every mount and server, such as --trust-clocks.
+with the page cache dropped. MOUNT_FLAGS and STORE_FLAGS hold flags for every mount and daemon, such as --trust-clocks.
 
 A row of data prints MiB/s written and read, and then the daemons' CPU seconds for each GiB of those. All servers share
 one disk, which caps the fastest rows, so judge those by their CPU. A row of names prints files a second: made, listed

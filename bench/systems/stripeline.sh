@@ -1,5 +1,5 @@
 # Stripeline, with default settings. STRIPELINE names the binary; CODE may name a code (16+2).
-# With RACKS=R, server I is in failure domain I mod R. MOUNT_FLAGS and STORE_FLAGS go to every mount and server.
+# With RACKS=R, server I is in failure domain I mod R. MOUNT_FLAGS and STORE_FLAGS go to every mount and daemon.
 # After `rig kill I`, `rig call start_server I` brings a server back; `rig call start_meta` likewise.
 stripeline=$(readlink -m "${STRIPELINE:-target/release/stripeline}")
 export STRIPELINE_KEY=$DIR/key
@@ -7,7 +7,9 @@ export STRIPELINE_ANCHOR_DIR=$DIR/anchors
 export STRIPELINE_META=$(meta_addr 0):7400,$(server_addr 0):7400,$(server_addr 1):7400
 
 daemon() { "$@" </dev/null >>"$DIR/log" 2>&1 3>&- & }
-start_meta() { daemon in_meta 0 "$stripeline" meta --dir "$(meta_dir 0)" --listen "$(meta_addr 0):7400"; }
+start_meta() {
+    daemon in_meta 0 "$stripeline" meta --dir "$(meta_dir 0)" --listen "$(meta_addr 0):7400" ${STORE_FLAGS:-}
+}
 start_server() {
     daemon in_server "$1" "$stripeline" store --dir "$(server_dir "$1")" --listen "$(server_addr "$1"):7400" \
         ${RACKS:+--domain "rack$(($1 % RACKS))"} ${STORE_FLAGS:-}

@@ -7,6 +7,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::network::{Attested, Body, RaftMessage, Reply};
+use crate::read_index::Allegiance;
 use crate::summary::Summary;
 use crate::types::{Types, Vote, VoterId};
 
@@ -22,7 +23,7 @@ pub fn forge_reply<'de, D: Deserializer<'de>>(letter: &[u8], source: D) -> Resul
         Body::Append(_) => StreamAppendResult::<Types>::deserialize(source).map(attested),
         Body::PreVote(_) | Body::Vote(_) => VoteResponse::<Types>::deserialize(source).map(attested),
         Body::TakeOver(_) => TransferLeaderResponse::<Types>::deserialize(source).map(reply),
-        Body::Muster => Option::<Vote>::deserialize(source).map(reply),
+        Body::Muster => Allegiance::deserialize(source).map(reply),
         Body::Headroom => <[(u64, u64); 2]>::deserialize(source).map(reply),
         Body::Poll => Attested::<Option<Vote>>::deserialize(source).map(reply),
         Body::Page(_) | Body::Clear(_) => Ok(reply(())),

@@ -20,12 +20,13 @@ use crate::log::Log;
 use crate::machine::Machine;
 use crate::network::{Attested, Body, Network, RaftMessage, Reply, Silence};
 use crate::proof::Proof;
+use crate::read_index::Allegiance;
 use crate::snapshot::{self, Image, Snapshot, Stage};
 use crate::summary::Summary;
 use crate::tables::{ID, VOTE};
 use crate::types::{Raft, Types, Vote, VoterId};
 use crate::validate::{check_own, is_credible};
-use crate::{Config, ancestry, transfer};
+use crate::{Config, LastStamp, ancestry, transfer};
 
 /// A follower stands for election once it has heard nothing for the greater of these, and then for a random
 /// time between them: about two seconds, or six heartbeats.
@@ -54,6 +55,7 @@ pub(crate) struct Seat {
     /// When a leader last called, or this run began.
     contact: Mutex<Instant>,
     stage: Stage,
+    last_stamp: LastStamp,
 }
 
 impl Seat {
@@ -107,6 +109,7 @@ impl Seat {
             voting: tokio::sync::Mutex::default(),
             contact: Mutex::new(Instant::now()),
             stage: Stage::new(engine.clone()),
+            last_stamp: config.last_stamp.clone(),
         })
     }
 
@@ -159,7 +162,8 @@ impl Seat {
                 reply(self.summary())
             }
             Body::Muster => {
-                Ok(wire::encode(&self.stored_vote()?.filter(|vote| self.proof().may_follow(*vote))))
+                let vote = self.stored_vote()?.filter(|vote| self.proof().may_follow(*vote));
+                Ok(wire::encode(&Allegiance { vote, stamp: (self.last_stamp)() }))
             }
             Body::Poll => self.attest(async { self.stored_vote() }).await,
             Body::Clear(clearance) => {
@@ -257,6 +261,7 @@ mod tests {
                 server: None,
                 key: ClusterKey::from_bytes([1; 32]),
                 apply: |_, _| Ok(bytes::Bytes::new()),
+                last_stamp: Arc::new(|| None),
                 tuning: Tuning::default(),
             };
             let grants = host.clone().spawn(async move {

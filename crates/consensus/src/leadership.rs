@@ -3,22 +3,26 @@
 //! A tenure begins with an entry of its own, so by then the tables hold all that was ever committed, and no
 //! command of an earlier tenure can take effect any more. It ends when another node leads or a majority falls
 //! silent. Until then nothing fails: an operation that Raft turns away is tried again.
+//!
+//! A leader that has shown that no other was elected at some instant has a **read lease** from then, because a new leader
+//! waits that out before it begins. `testing/model/leaders.cc` checks the rule.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use engine::{Engine, Tables};
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, ReadPolicy, ServerState};
+use parking_lot::Mutex;
 use protocol::meta::RequestId;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::instance::Failure;
 use crate::network::Network;
-use crate::read_index::Muster;
+use crate::read_index::{Muster, Witnesses};
 use crate::tables::{INSTALLING, TENURE};
 use crate::types::{Raft, Step, Vote};
 
@@ -28,6 +32,10 @@ const SILENCE: Duration = Duration::from_millis(2200);
 const WATCH: Duration = Duration::from_millis(500);
 /// The pause before an operation is tried again.
 const RETRY: Duration = Duration::from_millis(25);
+
+/// How long a read lease lasts, and how long a new leader waits for that. The clocks may differ in rate.
+const READ_LEASE: Duration = Duration::from_millis(50);
+const READ_LEASE_WAIT: Duration = Duration::from_millis(65);
 
 /// This node no longer leads. A command that was under way may yet take effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,6 +50,9 @@ struct Spell {
     raft: Raft,
     engine: Engine,
     muster: Muster,
+    witnessed_muster: Muster,
+    /// When the read lease ends, by the clock that counts suspends.
+    lease_end: Mutex<Duration>,
     number: u64,
     over: watch::Sender<bool>,
 }
@@ -81,11 +92,24 @@ impl Leadership {
     /// Returns once a majority has shown, after the call began, that this node leads. No clock is trusted.
     /// The tables then hold every command that has been answered, for a command is applied before that.
     pub async fn confirm(&self) -> Result<(), NotLeader> {
-        if !self.0.muster.proves_lead().await {
+        let asked = self.network().host.uptime();
+        if !self.0.muster.proves_lead(&Witnesses::NONE).await {
             self.persist(|| self.0.raft.ensure_linearizable(ReadPolicy::ReadIndex)).await?;
         }
+        *self.0.lease_end.lock() = asked + READ_LEASE;
         // Raft may have lost the lead and won it back, unnoticed as yet.
         self.is_current().then_some(()).ok_or(NotLeader)
+    }
+
+    /// Like [`Self::confirm`], but sends nothing under a read lease. So it is only for a node whose clock cannot be frozen.
+    pub async fn confirm_by_clock(&self) -> Result<(), NotLeader> {
+        let has_lease = self.network().host.uptime() < *self.0.lease_end.lock();
+        if has_lease && self.is_current() { Ok(()) } else { self.confirm().await }
+    }
+
+    /// Whether one round has shown both that this node leads, and that the witnesses agree. False shows nothing.
+    pub async fn is_confirmed_by(&self, witnesses: &Witnesses<'_>) -> bool {
+        self.0.witnessed_muster.proves_lead(witnesses).await && self.is_current()
     }
 
     /// Reads the tables as they are here. They hold only what is committed, but perhaps not all of it.
@@ -178,8 +202,7 @@ pub(crate) async fn lead(
         if won.is_some() {
             network.proof.prove();
         }
-        let muster = won.map(|vote| Muster::new(network.clone(), engine.clone(), vote));
-        let held: OptionFuture<_> = muster.map(|muster| hold(raft, engine, muster, published)).into();
+        let held: OptionFuture<_> = won.map(|vote| hold(raft, network, engine, vote, published)).into();
         tokio::select! {
             biased;
             change = next_change(raft, won) => match change {
@@ -208,10 +231,24 @@ async fn next_change(raft: &Raft, won: Option<Vote>) -> Result<Option<Vote>, Fai
     }
 }
 
-async fn hold(raft: &Raft, engine: &Engine, muster: Muster, published: &watch::Sender<Option<Leadership>>) {
-    let number = begin(raft, muster.network.host.random()).await;
-    let spell =
-        Spell { raft: raft.clone(), engine: engine.clone(), muster, number, over: watch::Sender::new(false) };
+async fn hold(
+    raft: &Raft,
+    network: &Network,
+    engine: &Engine,
+    vote: Vote,
+    published: &watch::Sender<Option<Leadership>>,
+) {
+    let (number, ()) = join(begin(raft, network.host.random()), sleep(READ_LEASE_WAIT)).await;
+    let muster = || Muster::new(network.clone(), engine.clone(), vote);
+    let spell = Spell {
+        raft: raft.clone(),
+        engine: engine.clone(),
+        muster: muster(),
+        witnessed_muster: muster(),
+        lease_end: Mutex::default(),
+        number,
+        over: watch::Sender::new(false),
+    };
     let holder = Holder { tenure: Leadership(Arc::new(spell)), published };
     tracing::info!(tenure = number, "leads the metadata service");
     published.send_replace(Some(holder.tenure.clone()));

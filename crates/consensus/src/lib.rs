@@ -60,12 +60,16 @@ use transport::ClusterKey;
 pub use forgery::{forge_letter, forge_reply};
 pub use leadership::{Leadership, NotLeader};
 pub use membership::{Member, may_be_seated};
+pub use read_index::Witnesses;
 pub use replica::Replica;
 pub use tables::FIRST_FREE_TABLE;
 pub use types::VoterId;
 
 /// Carries out one command, and gives its answer. It must depend on nothing but its arguments.
 pub type Apply = fn(&mut engine::Tables<'_>, &[u8]) -> Result<Bytes, engine::Error>;
+
+/// Gives the last stamp of the service's history that this node's storage server has, if it is one.
+pub type LastStamp = std::sync::Arc<dyn Fn() -> Option<protocol::history::Stamp> + Send + Sync>;
 
 /// What a replica needs.
 #[derive(Clone)]
@@ -80,6 +84,8 @@ pub struct Config {
     pub key: ClusterKey,
     /// The state machine.
     pub apply: Apply,
+    /// What it shows a leader that polls it.
+    pub last_stamp: LastStamp,
     /// Sizes.
     pub tuning: Tuning,
 }

@@ -3,6 +3,8 @@
 //! A voter stores a vote before it acts on it. So if a majority still hold this leader's, no other had been
 //! elected when they were asked. Raft's read-index shows the same, but disturbs every voter, and passes through
 //! the core task of each. It remains the judge whenever a muster falls short.
+//!
+//! Most voters are storage servers too. So the same messages can show that some [`Witnesses`] follow this history.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -11,6 +13,8 @@ use std::time::Duration;
 use engine::Engine;
 use futures::TryFutureExt;
 use futures::future::join_all;
+use protocol::history::Stamp;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
@@ -22,6 +26,27 @@ use crate::types::{Vote, VoterId};
 const PATIENCE: Duration = Duration::from_millis(20);
 /// After a muster has fallen short none is tried for this long, so a slow network is not waited for twice.
 const REST: Duration = Duration::from_secs(1);
+
+/// A voter's reply.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Allegiance {
+    pub vote: Option<Vote>,
+    pub stamp: Option<Stamp>,
+}
+
+/// The storage servers that a muster must also hear. It then asks only voters that are among them.
+pub struct Witnesses<'a> {
+    /// How many must agree.
+    pub needed: usize,
+    /// Whether the node at an address is one.
+    pub includes: &'a (dyn Fn(&str) -> bool + Sync),
+    /// Whether one that has this stamp agrees.
+    pub agrees: &'a (dyn Fn(Option<Stamp>) -> bool + Sync),
+}
+
+impl Witnesses<'_> {
+    pub(crate) const NONE: Self = Self { needed: 0, includes: &|_| true, agrees: &|_| true };
+}
 
 pub(crate) struct Muster {
     pub network: Network,
@@ -56,8 +81,8 @@ impl Muster {
 
     /// Whether this node led when the call began. False only means that it has not been shown.
     ///
-    /// Callers share a muster, but only one that began after they asked.
-    pub async fn proves_lead(&self) -> bool {
+    /// Callers share a muster, but only one that began after they asked. So all must need the same witnesses.
+    pub async fn proves_lead(&self, witnesses: &Witnesses<'_>) -> bool {
         let too_early = self.begun.load(SeqCst);
         let mut proved = self.proved.subscribe();
         let mut history = tokio::select! {
@@ -67,7 +92,7 @@ impl Muster {
         };
         if history.resting_until <= Instant::now() {
             let number = self.begun.fetch_add(1, SeqCst) + 1;
-            if self.call_majority(&mut history.delays).await {
+            if self.call_majority(witnesses, &mut history.delays).await {
                 self.proved.send_replace(number);
             } else {
                 history.resting_until = Instant::now() + REST;
@@ -76,7 +101,11 @@ impl Muster {
         *self.proved.borrow() > too_early
     }
 
-    async fn call_majority(&self, delays: &mut BTreeMap<VoterId, Duration>) -> bool {
+    async fn call_majority(
+        &self,
+        witnesses: &Witnesses<'_>,
+        delays: &mut BTreeMap<VoterId, Duration>,
+    ) -> bool {
         let Ok(own) = Summary::of(&self.engine.lock()) else { return false };
         let (leader, members) = (self.vote.leader_id.node_id, &own.membership);
         let [voters] = members.get_joint_config().as_slice() else { return false };
@@ -85,17 +114,29 @@ impl Muster {
         }
         let mut others: Vec<_> =
             members.nodes().filter(|(id, _)| **id != leader && voters.contains(id)).collect();
+        others.retain(|&(&id, node)| (witnesses.includes)(&self.network.locate(id, &node.address)));
+        let needed = witnesses.needed.max(voters.len() / 2);
+        if others.len() < needed {
+            return false;
+        }
         others.sort_by_key(|(id, _)| delays.get(id).copied());
-        let calls = others.into_iter().take(voters.len() / 2).map(|(&id, node)| self.call(id, &node.address));
+        let calls =
+            others.into_iter().take(needed).map(|(&id, node)| self.call(id, &node.address, witnesses));
         let answers = join_all(calls).await;
         delays.extend(answers.iter().map(|&(id, delay)| (id, delay.unwrap_or(PATIENCE))));
-        answers.iter().filter(|(_, delay)| delay.is_some()).count() == voters.len() / 2
+        answers.iter().all(|(_, delay)| delay.is_some())
     }
 
     /// How long a voter took to show that it holds this leader's vote, if it did.
-    async fn call(&self, id: VoterId, address: &str) -> (VoterId, Option<Duration>) {
+    async fn call(
+        &self,
+        id: VoterId,
+        address: &str,
+        witnesses: &Witnesses<'_>,
+    ) -> (VoterId, Option<Duration>) {
         let (peer, began) = (self.network.peer(id, address), Instant::now());
-        let answer = peer.ask(Body::Muster, PATIENCE, |vote: &Option<Vote>| self.is_loyal(*vote)).await;
+        let agrees = |it: &Allegiance| self.is_loyal(it.vote) && (witnesses.agrees)(it.stamp);
+        let answer = peer.ask(Body::Muster, PATIENCE, agrees).await;
         (id, answer.ok().map(|_| began.elapsed()))
     }
 

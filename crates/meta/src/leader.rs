@@ -24,6 +24,7 @@ pub struct Leader {
     cluster: ClusterId,
     /// As of the start of the tenure.
     present: Present,
+    trusts_clock: bool,
     /// The build that each metadata node has reported in this tenure, by address.
     metadata_builds: Arc<Mutex<BTreeMap<String, String>>>,
 }
@@ -34,8 +35,9 @@ impl Leader {
         context: Arc<Context>,
         cluster: ClusterId,
         present: Present,
+        trusts_clock: bool,
     ) -> Self {
-        Self { tenure, context, cluster, present, metadata_builds: Arc::default() }
+        Self { tenure, context, cluster, present, trusts_clock, metadata_builds: Arc::default() }
     }
 
     pub(crate) fn note_metadata_build(&self, Volunteer { address, build }: &Volunteer) {
@@ -80,7 +82,7 @@ impl Leader {
 
     /// Returns once it is known that this node led at some moment during the call.
     pub async fn confirm(&self) -> Result<(), NotLeader> {
-        self.tenure.confirm().await
+        if self.trusts_clock { self.tenure.confirm_by_clock().await } else { self.tenure.confirm().await }
     }
 
     /// Reads the tables at once. They hold all that this leader has committed, but it may have been replaced.

@@ -7,9 +7,11 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{join_all, try_join};
 use protocol::history::Stamp;
 use protocol::meta::{Format, Request, RequestId, ServiceRequest};
+use protocol::namespace::{CacheErrand, Cached};
 use protocol::status::Status;
 use protocol::wire;
 use tokio::sync::{SetOnce, watch};
@@ -155,8 +157,13 @@ impl LeaderServices {
                     return namespace.handle(id, caller, request).await;
                 }
                 let began = Instant::now();
-                let (reply, ()) =
-                    try_join(namespace.handle(id, caller, request), self.witnesses.confirm()).await?;
+                let confirmation = match &request {
+                    protocol::namespace::Request::Cached(Cached { errand: CacheErrand::Confirm, .. }) => {
+                        self.witnesses.confirm_with_voters().left_future()
+                    }
+                    _ => self.witnesses.confirm().right_future(),
+                };
+                let (reply, ()) = try_join(namespace.handle(id, caller, request), confirmation).await?;
                 self.witnesses.outgrow().await?;
                 // A lock may be granted long after it was asked for.
                 if began.elapsed() > LONG_WAIT {

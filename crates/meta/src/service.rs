@@ -72,13 +72,14 @@ impl MetaService {
     /// Starts it. It answers nobody until its handlers are served.
     pub fn start(host: &Host, config: Config) -> Self {
         let Config { dir, backups, node, domain, process, build, seeds, key, link, voter, cluster } = config;
-        let address = node.address.clone();
+        let (address, stamped) = (node.address.clone(), link.clone());
         let replica = consensus::Config {
             dir,
             address,
             server: node.server,
             key: key.clone(),
             apply: command::apply,
+            last_stamp: Arc::new(move || stamped.stamp()),
             tuning: voter,
         };
         let front = Arc::new(RpcHandler {
@@ -211,7 +212,13 @@ async fn hold_office(
         }
     };
     let present = history::take_over(&front.context, tenure).await?;
-    let leader = Leader::new(tenure.clone(), front.context.clone(), charter.format.cluster, present);
+    let leader = Leader::new(
+        tenure.clone(),
+        front.context.clone(),
+        charter.format.cluster,
+        present,
+        tuning.trusts_clock,
+    );
     front.context.link.adopt(leader.directory());
     let office = Arc::new(LeaderServices::open(leader, front.context.clone(), tuning.clone(), &charter)?);
     *front.office.lock() = Some(office.clone());

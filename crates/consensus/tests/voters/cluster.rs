@@ -57,6 +57,7 @@ pub async fn boot(machine: &Node) -> Process {
         key: key.clone(),
         server: None,
         apply,
+        last_stamp: Arc::new(|| None),
         tuning,
     };
     let replica = Arc::new(Replica::start(&host, config));

@@ -6,10 +6,11 @@ mod old_disks;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::FutureExt;
 use protocol::meta::RequestId;
 use protocol::wire;
 use simhost::{Latency, Spoil, Stop, World};
-use stripeline_consensus::NotLeader;
+use stripeline_consensus::{NotLeader, Witnesses};
 use tokio::time::{Instant, sleep, timeout};
 
 use cluster::{append, list, scenario};
@@ -78,6 +79,31 @@ fn a_leader_that_is_cut_off_answers_nothing() {
         cluster.partition(&[0, 1], World::mend);
         cluster.crown(0).await;
         assert_eq!(cluster.list().await, numbers(3));
+    });
+}
+
+#[test]
+fn a_leader_that_is_cut_off_as_it_hands_over_has_no_read_lease_once_its_successor_has_answered() {
+    scenario(6, async |cluster| {
+        let ((_, old), successor) = (cluster.leader().await, cluster.processes[1].replica.enlist().await);
+        old.confirm().await.unwrap();
+        cluster.machines[1..].iter().for_each(|other| cluster.world.cut(other, &cluster.machines[0]));
+        assert_eq!(old.confirm_by_clock().now_or_never(), Some(Ok(())));
+        old.hand_over(successor).await;
+        append(&cluster.processes[1].replica.next_tenure().await, 0).await.unwrap();
+        assert_eq!(old.confirm_by_clock().await, Err(NotLeader));
+    });
+}
+
+#[test]
+fn a_muster_counts_only_voters_that_are_witnesses_and_agree() {
+    scenario(6, async |cluster| {
+        let (_, tenure) = cluster.leader().await;
+        for (needed, agrees, passes) in [(4, true, true), (5, true, false), (4, false, false)] {
+            let witnesses = Witnesses { needed, includes: &|address| address != "v1:1", agrees: &|_| agrees };
+            sleep(seconds(2)).await;
+            assert_eq!(tenure.is_confirmed_by(&witnesses).await, passes);
+        }
     });
 }
 

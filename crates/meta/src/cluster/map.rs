@@ -1,6 +1,7 @@
 //! The servers and groups at one revision, decoded and indexed, so that a heartbeat reads no table.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use engine::{Error, Tables};
 use layout::{Code, GroupId};
@@ -29,6 +30,8 @@ pub struct ClusterMap {
     pub groups: Vec<Group>,
     /// The indexes in `groups` of those that have each code.
     pub by_code: BTreeMap<Code, Vec<usize>>,
+    /// Where the servers are that have a say in which history serves.
+    pub witness_addresses: Arc<BTreeSet<String>>,
     seats: BTreeMap<ServerId, Vec<usize>>,
     former_seats: BTreeMap<ServerId, Vec<usize>>,
 }
@@ -58,6 +61,7 @@ impl ClusterMap {
                 }
             }
         }
+        roster.witness_addresses = Arc::new(roster.witnesses().into_keys().cloned().collect());
         Ok(roster)
     }
 

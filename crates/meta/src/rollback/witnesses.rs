@@ -100,6 +100,26 @@ impl Witnesses {
         }
     }
 
+    /// The same, and that this node led then. Where a few witnesses must be polled, one message to each voter shows both.
+    pub async fn confirm_with_voters(&self) -> Result<(), NotLeader> {
+        if !self.cluster.trusts_clock() && self.cluster.has_own_lease() {
+            let all = self.cluster.shared_witnesses()?;
+            let few = consensus::Witnesses {
+                needed: cluster::few_of(all.len()),
+                includes: &|address| all.contains(address),
+                agrees: &|stamp| stamp.is_some_and(|stamp| self.is_followed_by(stamp)),
+            };
+            if self.leader.tenure.is_confirmed_by(&few).await {
+                return Ok(());
+            }
+        }
+        futures::try_join!(self.leader.confirm(), self.confirm()).map(drop)
+    }
+
+    fn is_followed_by(&self, stamp: Stamp) -> bool {
+        stamp.era < self.leader.era() || self.leader.peek(|tables| history::covers(tables, stamp)) == Ok(true)
+    }
+
     async fn poll(&self) -> Result<bool, NotLeader> {
         let asked = self.context.host.uptime();
         let polled = self.panel.poll(&self.cluster, self).await?;
@@ -183,6 +203,6 @@ impl Motion for Witnesses {
         // It is sent only if it is later than this node's. One from a later recovery stops this node's voter.
         answer.directory.into_iter().for_each(|directory| self.context.link.hear_of(directory));
         let Ok(Some(stamp)) = wire::decode::<Option<Stamp>>(&answer.reply) else { return false };
-        stamp.era < self.leader.era() || self.leader.peek(|tables| history::covers(tables, stamp)) == Ok(true)
+        self.is_followed_by(stamp)
     }
 }

@@ -3,6 +3,7 @@
 //! They are counted by address, so a displaced server is spoken for by the one that runs in its place.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use protocol::quorum::read_quorum;
 use protocol::{Group, ServerId};
@@ -55,7 +56,7 @@ impl Turnout {
 
 impl ClusterMap {
     /// The witnesses' addresses, each with the server that runs there.
-    pub(super) fn witnesses(&self) -> BTreeMap<&String, ServerId> {
+    pub(in crate::cluster) fn witnesses(&self) -> BTreeMap<&String, ServerId> {
         let named = self.servers.values().filter(|it| self.needs(it.id));
         let mut witnesses = BTreeMap::from_iter(named.filter_map(|it| Some((place(it)?, it.id))));
         for server in self.servers.values().filter(|it| it.duty != AdminState::Gone) {
@@ -68,7 +69,12 @@ impl ClusterMap {
 impl Service {
     /// The addresses of the servers that some group names, unless they have been removed.
     pub fn witnesses(&self) -> Result<BTreeSet<String>, NotLeader> {
-        Ok(self.roster()?.witnesses().into_keys().cloned().collect())
+        self.shared_witnesses().map(Arc::unwrap_or_clone)
+    }
+
+    /// The same, at a cost that does not grow with the cluster.
+    pub fn shared_witnesses(&self) -> Result<Arc<BTreeSet<String>>, NotLeader> {
+        Ok(self.roster()?.witness_addresses.clone())
     }
 
     /// Counts the servers for and against a restored service.

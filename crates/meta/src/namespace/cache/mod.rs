@@ -64,6 +64,7 @@ impl Caches {
     }
 
     /// `inner` serves the request of a [`CacheErrand::Serve`]. It reads or commits, and so shows that this node still leads.
+    /// For a [`CacheErrand::Confirm`] the caller must show that, because it can do so while it polls the witnesses.
     pub async fn serve(
         &self,
         id: RequestId,
@@ -92,6 +93,7 @@ impl Caches {
                 let _serving = Serving(self, id);
                 inner.await?
             }
+            None if matches!(errand, CacheErrand::Confirm) => Bytes::new(),
             None => self.leader.confirm().await.map(|()| Bytes::new())?,
         };
         if let Err(error) = standing {
