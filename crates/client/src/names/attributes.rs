@@ -266,23 +266,31 @@ impl Client {
         outcome
     }
 
-    /// Fetches an inode and measures it: both at once, if it is open here for writing.
+    /// Fetches an inode and measures it: both at once, if it is open here for writing and the servers must be asked.
     async fn inspect(&self, id: FileId) -> Result<(Inode, Option<Measure>)> {
-        if let Some(file) = self.session().written_file(id) {
+        let known = self.session().size_as_only_writer(id);
+        if let Some(file) = self.session().written_file(id).filter(|_| known.is_none()) {
             return futures::try_join!(self.ask(Describe(id)), async {
                 Box::pin(self.session().measure(&file)).await.map(Some)
             });
         }
         let inode = self.ask(Describe(id)).await?;
-        let measure = self.measure(&inode).await?;
+        let measure = match known.filter(|_| self.session().size_as_only_writer(id) == known) {
+            Some(written) => Some(self.note_written(id, written)),
+            None => self.measure(&inode).await?,
+        };
         Ok((inode, measure))
+    }
+
+    fn note_written(&self, id: FileId, Written { reach, stamp }: Written) -> Measure {
+        self.servers().rewinds().note(id, reach.generation, stamp, self.servers().now());
+        Measure { size: reach.end, written: stamp }
     }
 
     async fn measure(&self, inode: &Inode) -> Result<Option<Measure>> {
         let Body::File(contents) = &inode.body else { return Ok(None) };
-        if let Some(Written { reach, stamp }) = contents.closed {
-            self.servers().rewinds().note(inode.attributes.id, reach.generation, stamp, self.servers().now());
-            return Ok(Some(Measure { size: reach.end, written: stamp }));
+        if let Some(written) = contents.closed {
+            return Ok(Some(self.note_written(inode.attributes.id, written)));
         }
         Box::pin(self.session().measure(&self.file(inode.attributes.id, contents).await?)).await.map(Some)
     }

@@ -140,6 +140,7 @@ impl Session {
         id: HoldId,
         written: Option<Written>,
     ) {
+        self.name_cache.end_writer(file, id, written);
         if id != own {
             self.close_later(state, id, written);
         } else if state.files.contains_key(&file) {

@@ -12,7 +12,7 @@ use engine::Tables;
 use parking_lot::Mutex;
 use protocol::namespace::{
     Answer, AwaitAcknowledgements, AwaitTurn, FindLeased, Holder, Inode, Kind, LeaseId, LeaseReport, Place,
-    Rank, Recall, RecallId, Subject, Term,
+    Rank, Recall, RecallId, Subject, Term, UNWRITTEN_TIMEOUT,
 };
 use protocol::{FileId, Sabotage, sabotaged};
 use tokio::sync::{Notify, OwnedMutexGuard};
@@ -27,8 +27,6 @@ use crate::{Leader, NotLeader};
 const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a turn stands unused. Its caller may have been killed.
 const TURN_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a new writer waits for another mount. It is as long as a silent reader's mappings can hold up a write.
-const UNWRITTEN_TIMEOUT: Duration = Duration::from_millis(2200);
 
 pub struct InodeLeases {
     leader: Leader,

@@ -12,6 +12,7 @@
 
 use engine::{Error, Table, Tables};
 use layout::{Layout, Width};
+use protocol::namespace::Hold;
 use protocol::size::{Reach, Written};
 use protocol::{FileId, Generation, Sabotage, sabotaged};
 
@@ -28,6 +29,12 @@ pub fn of_closed(tables: &Tables, file: FileId, knows_all_opens: bool) -> Result
     let Some(written) = reported(tables, file)?.filter(|_| is_current) else { return Ok(None) };
     let may_change = writers::has_any(tables, file)? || cluster::truncate_under_way(tables, file)?.is_some();
     Ok((!may_change).then_some(written))
+}
+
+/// A file's only writer and what all others have left. A truncate may be under way.
+pub fn before_only_writer(tables: &Tables, file: FileId) -> Result<Option<(Hold, Written)>, Error> {
+    let Some(writer) = writers::only(tables, file)? else { return Ok(None) };
+    Ok(reported(tables, file)?.map(|written| (writer, written)))
 }
 
 /// The width with which a bar or a fencing token sets out. The file's first group may name a greater one.

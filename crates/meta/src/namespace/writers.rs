@@ -197,6 +197,14 @@ pub fn has_any(tables: &Tables, file: FileId) -> Result<bool, Error> {
     Ok(rows.next().transpose()?.is_some() || pending_token(tables, file)?.is_some())
 }
 
+/// The file's writer, if it has just one, and none that has lapsed and is not yet shut out.
+pub fn only(tables: &Tables, file: FileId) -> Result<Option<Hold>, Error> {
+    let live = writers(tables, file, false).take(2).collect::<Result<Vec<_>, _>>()?;
+    let [writer] = live[..] else { return Ok(None) };
+    let has_lapsed = writers(tables, file, true).next().transpose()?.is_some();
+    Ok((!has_lapsed && pending_token(tables, file)?.is_none()).then_some(writer))
+}
+
 pub fn has_live_writer(tables: &Tables, file: FileId) -> Result<bool, Error> {
     Ok(writers(tables, file, false).next().transpose()?.is_some())
 }

@@ -130,6 +130,8 @@ pub struct LeasedInode {
     pub target: Option<Vec<u8>>,
     /// Whether it has extended attributes. Only their absence is cached.
     pub has_xattrs: bool,
+    /// If the file's only writer is a hold of this client's: that hold, and what all earlier writers and truncates have left.
+    pub only_writer: Option<(super::HoldId, crate::size::Written)>,
 }
 
 /// Consecutive entries of a directory.

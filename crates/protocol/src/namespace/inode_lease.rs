@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::{LeaseId, Make, Place, Rename, Term};
 use crate::FileId;
 
+/// How long a new writer waits for another mount. It is as long as a silent reader's mappings can hold up a write.
+pub const UNWRITTEN_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(2200);
+
 /// What a lease is on: one aspect of one inode. A change recalls only the aspects that it touches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Subject {

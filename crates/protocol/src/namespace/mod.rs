@@ -23,7 +23,7 @@ pub use cache::{
 pub use inode::{Attributes, Body, Contents, Inode, Kind, Permissions, Striping, Time};
 pub use inode_lease::{
     AwaitAcknowledgements, AwaitTurn, FindLeased, Holder, LeaseReport, MakeLeased, Move, Moved, Rank, Recall,
-    RecallId, Serial, Subject,
+    RecallId, Serial, Subject, UNWRITTEN_TIMEOUT,
 };
 pub use lease::{
     BeginLease, Close, ConfirmLease, EndLease, Hold, HoldId, LEASE_TIME, LeaseError, LeaseId, Open,

@@ -98,11 +98,14 @@ pub(crate) async fn changes_beside_a_silent_holder(
 
 #[cfg(test)]
 mod tests {
-    use client::namespace::{Access, Cookie, Kind, LEASE_TIME, MAX_PAGE, OpenOptions, RenameMode, XattrMode};
+    use client::namespace::{
+        Access, Cookie, Kind, LEASE_TIME, MAX_PAGE, OpenOptions, RenameMode, Striping, XattrMode,
+    };
     use protocol::meta::Counters;
 
     use super::*;
     use crate::scenarios::regressions::passes;
+    use crate::traps::{servers, set_paths};
 
     const NAMES: [&[u8]; 4] = [b"a", b"b", b"c", b"d"];
 
@@ -239,6 +242,45 @@ mod tests {
                 set_cut(cluster, &machine, false);
                 assert_eq!(last.read(0, 9).await.unwrap(), "x");
                 maker.rmdir(ROOT, b"d").await.unwrap();
+                Ok(())
+            });
+        }
+    }
+
+    #[test]
+    fn writers_that_come_and_go_see_the_true_size_and_one_that_is_alone_needs_no_server() {
+        for plan in [plan, distrusting] {
+            passes(3, plan, async |cluster, workload| {
+                let ((mounts, _), dice) = (mounts(cluster, workload).await, cluster.world.dice());
+                let (uncached, (machine, maker)) = (workload.worker(cluster).await.client, &mounts[0]);
+                let striping = Striping { buffered: Some(false), ..Striping::default() };
+                let file = maker
+                    .create_path("d/f", OpenOptions { striping, ..OpenOptions::default() })
+                    .await
+                    .unwrap();
+                file.write(0, b"alone").await.unwrap();
+                set_paths(cluster, false, &servers(cluster), std::slice::from_ref(machine));
+                assert_eq!(timeout(SECOND, maker.stat(file.id())).await.unwrap().unwrap().size, 5);
+                set_paths(cluster, true, &servers(cluster), std::slice::from_ref(machine));
+
+                let (id, mut files) = (file.id(), [Some(file), None]);
+                for _ in 0..200 {
+                    let (nth, offset) = (usize::from(dice.chance(0.2)), dice.range(0..3000));
+                    match (dice.range(0..6), &files[nth]) {
+                        (0, _) => mounts[dice.range(0..3)].1.truncate(id, offset).await.unwrap(),
+                        (1, _) => files[dice.range(0..2)] = None,
+                        (2, _) => sleep(SECOND * 2).await,
+                        (_, None) => files[nth] = Some(mounts[nth].1.open(id).await.unwrap()),
+                        (_, Some(file)) => file.write(offset, b"more").await.unwrap(),
+                    }
+                    files[1].take_if(|_| dice.chance(0.5));
+                    let truth = uncached.stat(id).await.unwrap();
+                    for (_, client) in &mounts {
+                        assert_eq!(client.stat(id).await.unwrap(), truth);
+                    }
+                }
+                uncached.remove_path("d/f").await.unwrap();
+                uncached.rmdir(ROOT, b"d").await.unwrap();
                 Ok(())
             });
         }

@@ -5,9 +5,10 @@ use std::ops::Bound::{Excluded, Included};
 
 use bytes::Bytes;
 use protocol::namespace::{
-    Access, Answer, Body, CacheUpdate, Cookie, Credentials, Entry, Inode, Kind, LeasedInode, List,
+    Access, Answer, Body, CacheUpdate, Cookie, Credentials, Entry, HoldId, Inode, Kind, LeasedInode, List,
     ListingPage, MAX_NAME, MAX_PAGE, Place, Refusal, Request, Want,
 };
+use protocol::size::Written;
 use protocol::{FileId, wire};
 
 /// A directory forgets its missing names at this many. The leader bounds all else, by the number of leases.
@@ -90,6 +91,22 @@ impl Entries {
 
     pub fn inode(&self, id: FileId) -> Option<&Inode> {
         Some(&self.inodes.get(&id)?.inode)
+    }
+
+    /// See [`LeasedInode::only_writer`].
+    pub fn only_writer(&self, id: FileId) -> Option<(HoldId, Written)> {
+        self.inodes.get(&id)?.only_writer
+    }
+
+    /// Does what the service will do with this report.
+    pub fn end_writer(&mut self, id: FileId, writer: HoldId, report: Option<Written>) {
+        let Some(leased) = self.inodes.get_mut(&id) else { return };
+        match (leased.only_writer.take(), report, &mut leased.inode.body) {
+            (Some((only, earlier)), Some(report), Body::File(contents)) if only == writer => {
+                contents.closed = Some(earlier.merge(report));
+            }
+            _ => self.remove(id),
+        }
     }
 
     pub fn closed_files_after(&self, id: FileId) -> impl Iterator<Item = FileId> {

@@ -7,6 +7,7 @@
 //! never comes, they are dropped.
 
 mod entries;
+mod own_writes;
 mod requests;
 
 use std::collections::{BTreeMap, BTreeSet};

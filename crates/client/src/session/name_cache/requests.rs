@@ -8,7 +8,7 @@ use futures::FutureExt;
 use protocol::FileId;
 use protocol::namespace::{
     Answer, CACHE_TERM_AT_LEADER, CacheErrand, Cached, CachedReply, Credentials, Find, Inode, LeaseError,
-    Place, Refusal, Request, Serial,
+    Place, Refusal, Request, Serial, UNWRITTEN_TIMEOUT,
 };
 use protocol::wire::{self, Call};
 use serde::de::DeserializeOwned;
@@ -24,7 +24,9 @@ use crate::{Liveness, MetaError, MetaLink, Result};
 /// A client that has had no call for this long gives its term up, so that it sends nothing and holds nobody up.
 const IDLE_AFTER: Duration = Duration::from_secs(5);
 
-const CHANGE_DEADLINE_MIN: Duration = CACHE_TERM_AT_LEADER.saturating_add(Duration::from_secs(2));
+/// A dead mount that both caches a file and has it open is waited for twice.
+const CHANGE_DEADLINE_MIN: Duration =
+    CACHE_TERM_AT_LEADER.saturating_add(UNWRITTEN_TIMEOUT).saturating_add(Duration::from_secs(2));
 
 /// Lists a question as on its way, until it is dropped.
 pub(crate) struct Asking<'a> {

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use super::table::CacheTable;
 use crate::cluster;
 use crate::namespace::schema::{Child, Detail, Node};
-use crate::namespace::{Stop, answer, entries, find, writers, xattr};
+use crate::namespace::{Stop, answer, entries, find, sizes, writers, xattr};
 
 pub struct Fill<'a, 'engine> {
     pub tables: &'a Tables<'engine>,
@@ -63,20 +63,27 @@ impl Fill<'_, '_> {
 
     /// Returns whether the inode is in the update.
     fn lease(&mut self, id: FileId) -> Result<bool, Stop> {
-        if self.granted.contains(&id) || !self.table.may_grant(id, self.now) {
+        if self.granted.contains(&id) || !self.table.may_grant(self.holder.lease, id, self.now) {
             return Ok(self.granted.contains(&id));
         }
         let (tables, node) = (self.tables, Node::load(self.tables, id)?);
-        let mut target = None;
+        let (mut target, mut only_writer) = (None, None);
         match &node.detail {
             _ if node.attributes.links == 0 => return Ok(false),
-            // A close, a complete cut or a server's report gives such a file its size, and recalls nothing.
+            // A complete cut or a server's report gives such a file its size, and recalls nothing.
             Detail::File { .. }
-                if !self.knows_all_opens
-                    || writers::has_live_writer(tables, id)?
-                    || cluster::truncate_under_way(tables, id)?.is_some() =>
+                if !self.knows_all_opens || cluster::truncate_under_way(tables, id)?.is_some() =>
             {
                 return Ok(false);
+            }
+            // So does a close. But a client knows of its own.
+            Detail::File { .. } if writers::has_live_writer(tables, id)? => {
+                match sizes::before_only_writer(tables, id)? {
+                    Some((writer, written)) if writer.lease == self.holder.lease => {
+                        only_writer = Some((writer.id, written));
+                    }
+                    _ => return Ok(false),
+                }
             }
             // So a client that makes a directory need look up none of the names that it makes there.
             Detail::Directory(directory) if directory.last_cookie == Cookie::DOT_DOT => {
@@ -89,6 +96,7 @@ impl Fill<'_, '_> {
         let leased = LeasedInode {
             inode: node.report(tables, self.knows_all_opens)?,
             target,
+            only_writer,
             has_xattrs: xattr::has_any(tables, id)?,
         };
         self.table.grant(self.holder, id);

@@ -8,7 +8,7 @@ use crate::namespace::{Change, answer, entries, salvage};
 
 /// The inodes whose leases must be recalled before a change is applied to these tables.
 ///
-/// Closes, lapses and burials need none, because a file has no lease while it has a live writer, or no name.
+/// Closes, lapses and burials need none, because a file has no lease while another client writes it, or it has no name.
 pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> {
     let child =
         |place: &Place| Ok::<_, Error>(answer(entries::child(tables, place))?.ok().flatten().map(|it| it.id));

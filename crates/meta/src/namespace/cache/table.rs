@@ -93,10 +93,12 @@ impl CacheTable {
         (client.version, client.recalls.range(first..).copied().collect())
     }
 
-    pub fn may_grant(&self, inode: FileId, now: Instant) -> bool {
+    /// A client that still has the lease, as after its own change, keeps it while the inode cools.
+    pub fn may_grant(&self, lease: LeaseId, inode: FileId, now: Instant) -> bool {
         sabotaged(Sabotage::CacheDuringChange)
             || !self.changing.contains_key(&inode)
-                && self.cooling.get(&inode).is_none_or(|&(since, time)| since + time <= now)
+                && (self.holders.contains(&(inode, lease))
+                    || self.cooling.get(&inode).is_none_or(|&(since, time)| since + time <= now))
     }
 
     pub fn grant(&mut self, Holder { lease, serial }: Holder, inode: FileId) {
