@@ -36,7 +36,7 @@ const STRAGGLING_TIME: Duration = Duration::from_millis(500);
 pub enum Doubt {
     /// A permit or a block of ids. Opens and creates wait meanwhile.
     Grants,
-    /// An open with no permit, or a truncate by name. No permit is given meanwhile, and every file's size is measured.
+    /// An open with no permit, or a truncate. No permit is given meanwhile, and every file's size is measured.
     Opens,
 }
 

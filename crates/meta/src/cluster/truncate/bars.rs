@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use layout::GroupId;
 use protocol::namespace::{BAR_REQUEST_HOLD, BAR_USE_TIMEOUT, RaiseBar, WriteBarrier};
-use protocol::{FileId, Generation, Sabotage, sabotaged};
+use protocol::{FileId, Generation};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::cuts::Pending;
@@ -97,18 +97,7 @@ impl Service {
         call: &RaiseBar,
         groups: &[GroupId],
     ) -> Result<Option<WriteBarrier>, NotLeader> {
-        let raised = async {
-            let bar = self.await_turn(call, groups).await?;
-            // Tables from before the bar would show the old size, and no open for writing reveals that they are old.
-            let reveal = async {
-                if call.open_for_writing || sabotaged(Sabotage::TruncateUnrevealed) {
-                    Ok(())
-                } else {
-                    self.reveal_opens().await
-                }
-            };
-            futures::try_join!(self.await_bar(bar), reveal).map(|(bar, ())| bar)
-        };
+        let raised = async { self.await_bar(self.await_turn(call, groups).await?).await };
         timeout(BAR_REQUEST_HOLD, raised).await.unwrap_or(Ok(None))
     }
 

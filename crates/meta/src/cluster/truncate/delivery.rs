@@ -22,7 +22,7 @@ use protocol::history::Stamp;
 use protocol::namespace::{Answer, Refusal};
 use protocol::store::FileState;
 use protocol::{FencingToken, FileEvent, FileId, Generation, Sabotage, sabotaged};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::bars::Bars;
 use super::cuts;
@@ -80,7 +80,7 @@ impl Service {
         while let attempt = self.deliveries.next_attempt(file)
             && self.leader.peek(|tables| cuts::pending(tables, file))? == Some(generation)
         {
-            _ = tokio::time::timeout(LOOK_AGAIN, attempt).await;
+            _ = timeout(LOOK_AGAIN, attempt).await;
         }
         // Another leader may have replaced this one, and committed the cut.
         let is_complete = |tables: &Tables| cuts::is_complete(tables, file, generation);
@@ -103,7 +103,7 @@ impl Service {
         while let attempt = self.deliveries.next_attempt(file)
             && under_way()? == Some(awaited)
         {
-            _ = tokio::time::timeout(LOOK_AGAIN, attempt).await;
+            _ = timeout(LOOK_AGAIN, attempt).await;
         }
         Ok(())
     }
@@ -181,8 +181,16 @@ impl Service {
                 Step::Truncation | Step::Lift(_) => ends.push((file, generation)),
             }
         }
-        match self.send(&parcel, widenings).await {
-            Ok(states) => {
+        // Tables from before a bar would show the old size, and no open need reveal that they are old.
+        let must_reveal = !bars.is_empty() && !sabotaged(Sabotage::TruncateUnrevealed);
+        let reveal = async {
+            match !must_reveal || timeout(ATTEMPT, self.reveal_opens()).await == Ok(Ok(())) {
+                true => Ok(()),
+                false => Err(client::Error::Unavailable),
+            }
+        };
+        match futures::try_join!(self.send(&parcel, widenings), reveal) {
+            Ok((states, ())) => {
                 let mut wider = Vec::new();
                 for (file, generation, patience, layout) in bars {
                     let reached =
