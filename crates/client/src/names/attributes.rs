@@ -119,10 +119,11 @@ impl Client {
         // A chosen mtime must outrank every write so far, whatever the writers' clocks said.
         let is_chosen = matches!((changes.mtime, changes.size), (Some(SetTime::At(_)), _) | (Some(_), None));
         let open = self.session().file(id);
+        let known = self.session().size_as_only_writer(id);
         let before = match &open {
             _ if !is_chosen => None,
-            Some(file) => Some(file.measure_by_proxy().await?),
-            None => self.inspect(id).await?.1,
+            Some(file) if known.is_none() => Some(file.measure_by_proxy().await?),
+            _ => self.inspect(id).await?.1,
         };
         // A truncate ends the stamps of all earlier writes.
         let written = before.filter(|_| changes.size.is_none()).map_or(Timestamp::default(), |it| it.written);
@@ -130,7 +131,7 @@ impl Client {
         let change =
             SetAttributes { id, changes, written, open_for_writing, lease: None, bar: None, token: None };
         let change = self.send_change(under_lock, change, through);
-        if let Some(file) = open.filter(|_| before.is_none() && changes.size.is_none()) {
+        if let Some(file) = open.filter(|_| known.is_none() && before.is_none() && changes.size.is_none()) {
             let ((inode, _), measure) = futures::try_join!(change, self.session().measure(&file))?;
             return Ok(combine(&inode, Some(measure)));
         }
@@ -139,7 +140,7 @@ impl Client {
             self.await_cut(&inode).await?;
         }
         let Some(size) = changes.size.or(before.map(|measure| measure.size)) else {
-            return self.measured(inode).await;
+            return Ok(combine(&inode, self.measure_unless_known(&inode, known).await?));
         };
         if let (Some(file), Body::File(contents)) = (self.session().file(id), &inode.body) {
             file.learn(contents.generation, contents.mtime_order);
@@ -275,11 +276,17 @@ impl Client {
             });
         }
         let inode = self.ask(Describe(id)).await?;
-        let measure = match known.filter(|_| self.session().size_as_only_writer(id) == known) {
-            Some(written) => Some(self.note_written(id, written)),
-            None => self.measure(&inode).await?,
-        };
+        let measure = self.measure_unless_known(&inode, known).await?;
         Ok((inode, measure))
+    }
+
+    /// `known` is what this client knew as the file's only writer, before it fetched the inode.
+    async fn measure_unless_known(&self, inode: &Inode, known: Option<Written>) -> Result<Option<Measure>> {
+        let id = inode.attributes.id;
+        match known.filter(|_| self.session().size_as_only_writer(id) == known) {
+            Some(written) => Ok(Some(self.note_written(id, written))),
+            None => self.measure(inode).await,
+        }
     }
 
     fn note_written(&self, id: FileId, Written { reach, stamp }: Written) -> Measure {

@@ -133,13 +133,13 @@ impl Filesystem for Dispatcher {
 
     fn readdir(&self, request: &Request, node: INodeNo, _: FileHandle, after: u64, reply: ReplyDirectory) {
         let limit = (reply.remaining_capacity() / SHORT_ENTRY).max(1) as u32;
-        self.answer(("readdir", node, request), reply, async move |volume, caller| {
+        self.answer_here(("readdir", node, request), reply, async move |volume, caller| {
             Ok(volume.reader_for(&caller).readdir(file_of(node), Cookie(after), limit).await?)
         });
     }
 
     fn readlink(&self, request: &Request, node: INodeNo, reply: ReplyData) {
-        self.answer(("readlink", node, request), reply, async move |volume, caller| {
+        self.answer_here(("readlink", node, request), reply, async move |volume, caller| {
             volume.reader_for(&caller).readlink(file_of(node)).await.map_err(Failure::of_inode)
         });
     }
@@ -266,7 +266,7 @@ impl Filesystem for Dispatcher {
     }
 
     fn listxattr(&self, request: &Request, node: INodeNo, room: u32, reply: ReplyXattr) {
-        self.answer(("listxattr", node, request), reply, async move |volume, caller| {
+        self.answer_here(("listxattr", node, request), reply, async move |volume, caller| {
             Ok(Xattr(volume.list_xattrs(&caller, node).await?, room))
         });
     }
@@ -294,7 +294,7 @@ impl Filesystem for Dispatcher {
             self.volume.count_held_read(node).into_iter().for_each(|work| drop(self.runtime.spawn(work)));
             return reply.opened(EVENT_FILE, quietly);
         }
-        self.answer(("open", node, request), reply, async move |volume, caller| volume.open(&caller, node, flags).await);
+        self.answer_here(("open", node, request), reply, async move |volume, caller| volume.open(&caller, node, flags).await);
     }
 
     fn create(

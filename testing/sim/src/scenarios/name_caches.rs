@@ -217,7 +217,9 @@ mod tests {
             passes(1, plan, async |cluster, workload| {
                 let ([(_, maker), (machine, reader), _], directory) = mounts(cluster, workload).await;
                 let paths = Vec::from_iter((0..60).map(|number| format!("d/{number}")));
-                for path in &paths {
+                for (number, path) in paths.iter().enumerate() {
+                    // Files of another directory get the ids in between.
+                    reader.create_path(&format!("own{number}"), OpenOptions::default()).await.unwrap();
                     maker
                         .create_path(path, OpenOptions::default())
                         .await
@@ -242,6 +244,10 @@ mod tests {
                 set_cut(cluster, &machine, false);
                 assert_eq!(last.read(0, 9).await.unwrap(), "x");
                 maker.rmdir(ROOT, b"d").await.unwrap();
+                join_all(
+                    (0..60).map(async |number| maker.remove_path(&format!("own{number}")).await.unwrap()),
+                )
+                .await;
                 Ok(())
             });
         }

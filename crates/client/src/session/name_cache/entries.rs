@@ -1,7 +1,7 @@
 //! What a client has cached, and which requests that can answer. When it may be used is decided in [`super`].
 
 use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Included};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use bytes::Bytes;
 use protocol::namespace::{
@@ -26,6 +26,8 @@ pub(super) struct Entries {
     inodes: BTreeMap<FileId, LeasedInode>,
     /// Only directories that are in `inodes` have one.
     directories: BTreeMap<FileId, Directory>,
+    /// The directory and cookie under which each of `inodes` was last seen. It is only a hint.
+    places: BTreeMap<FileId, (FileId, Cookie)>,
     /// How many entries have been added since they were last counted.
     added: usize,
 }
@@ -87,6 +89,7 @@ impl Entries {
     pub fn remove(&mut self, id: FileId) {
         self.inodes.remove(&id);
         self.directories.remove(&id);
+        self.places.remove(&id);
     }
 
     pub fn inode(&self, id: FileId) -> Option<&Inode> {
@@ -110,9 +113,11 @@ impl Entries {
     }
 
     pub fn closed_files_after(&self, id: FileId) -> impl Iterator<Item = FileId> {
-        let next =
-            self.inodes.range(id..).take(LISTING_PAGE as usize).filter(move |(other, _)| **other != id);
-        next.filter(|(_, leased)| is_closed_file(&leased.inode)).map(|(&id, _)| id)
+        let rest = self.places.get(&id).and_then(|(parent, cookie)| {
+            Some(self.directories.get(parent)?.entries.range((Excluded(cookie), Unbounded)))
+        });
+        let next = rest.into_iter().flatten().take(LISTING_PAGE as usize).map(|(_, entry)| entry.id);
+        next.filter(|&id| self.inode(id).is_some_and(is_closed_file))
     }
 
     pub fn fill(&mut self, CacheUpdate { inodes, names, pages, .. }: CacheUpdate) {
@@ -120,6 +125,10 @@ impl Entries {
             self.make_room();
         }
         self.inodes.extend(inodes.into_iter().map(|leased| (leased.inode.attributes.id, leased)));
+        let named = names.iter().filter_map(|(place, entry)| Some((place.parent, entry.as_ref()?)));
+        let listed = pages.iter().flat_map(|page| page.entries.iter().map(|entry| (page.directory, entry)));
+        let cached = named.chain(listed).filter(|(_, entry)| self.inodes.contains_key(&entry.id));
+        self.places.extend(cached.map(|(parent, entry)| (entry.id, (parent, entry.cookie))));
         for (Place { parent, name }, entry) in names {
             self.added += 1;
             self.directories.entry(parent).or_default().set(name, entry);

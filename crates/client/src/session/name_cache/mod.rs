@@ -121,7 +121,7 @@ impl NameCache {
         self.state.lock().entries.inode(id).is_some_and(entries::is_closed_file)
     }
 
-    /// The next such files, by id.
+    /// The next such files in a file's directory.
     pub(super) fn closed_files_after(&self, id: FileId, count: usize) -> Vec<FileId> {
         self.state.lock().entries.closed_files_after(id).take(count).collect()
     }

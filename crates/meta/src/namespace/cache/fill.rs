@@ -100,6 +100,7 @@ impl Fill<'_, '_> {
             has_xattrs: xattr::has_any(tables, id)?,
         };
         self.table.grant(self.holder, id);
+        only_writer.inspect(|_| self.table.note_written(self.holder.lease, id));
         self.update.inodes.push(leased);
         Ok(self.granted.insert(id))
     }

@@ -36,6 +36,8 @@ pub struct CacheTable {
 struct Client {
     /// Each with the highest serial that it was granted to.
     held: BTreeMap<FileId, Serial>,
+    /// Those of them that it got as their only writer.
+    written: BTreeSet<FileId>,
     version: CacheVersion,
     /// Those that it has not acknowledged, in order.
     recalls: VecDeque<(CacheVersion, FileId)>,
@@ -107,7 +109,15 @@ impl CacheTable {
         self.holders.insert((inode, lease));
     }
 
+    /// For a file that has just been granted to its only writer.
+    pub fn note_written(&mut self, lease: LeaseId, file: FileId) {
+        self.clients.entry(lease).or_default().written.insert(file);
+    }
+
     /// Recalls the inode from its holders. The changer keeps a lease that it had when it suspended the inode.
+    ///
+    /// A client that changes one of the files that another has written, as `rm` does, will probably go on to the rest. So they
+    /// are recalled together.
     pub fn begin_change(&mut self, inode: FileId, changer: Option<&CacheReport>, now: Instant) {
         *self.changing.entry(inode).or_default() += 1;
         let spared = changer.filter(|it| it.suspended.contains(&inode)).map(|it| it.holder);
@@ -120,7 +130,13 @@ impl CacheTable {
             let last = self.cooling.get(&inode).map_or(Duration::ZERO, |&(_, time)| time);
             self.cooling.insert(inode, (now, (last * 2).clamp(COOLING_MIN, COOLING_MAX)));
         }
-        holders.into_iter().for_each(|lease| self.recall(lease, inode));
+        for lease in holders {
+            let written = &self.clients[&lease].written;
+            let is_taken_over =
+                written.contains(&inode) && changer.is_some_and(|it| it.holder.lease != lease);
+            let recalled = if is_taken_over { Vec::from_iter(written.iter().copied()) } else { vec![inode] };
+            recalled.into_iter().for_each(|inode| self.recall(lease, inode));
+        }
     }
 
     pub fn end_change(&mut self, inode: FileId) {
@@ -153,6 +169,7 @@ impl CacheTable {
     fn recall(&mut self, lease: LeaseId, inode: FileId) {
         let client = self.clients.get_mut(&lease).expect("a holder is a client");
         client.held.remove(&inode);
+        client.written.remove(&inode);
         self.holders.remove(&(inode, lease));
         client.version.0 += 1;
         client.recalls.push_back((client.version, inode));
@@ -193,6 +210,17 @@ mod tests {
         table.begin_change(X, None, now);
         table.note_report(&report(3, true), now + COOLING_MAX);
         assert_eq!(table.in_use_until(X), Some(now + CACHE_TERM_AT_LEADER));
+    }
+
+    #[test]
+    fn a_change_of_one_file_that_another_client_wrote_recalls_all_those_and_no_others() {
+        let (mut table, writer) = (CacheTable::default(), report(1, true));
+        [X, FileId(8), FileId(9)].into_iter().for_each(|file| table.grant(writer.holder, file));
+        [X, FileId(8)].into_iter().for_each(|file| table.note_written(writer.holder.lease, file));
+        let other =
+            CacheReport { holder: Holder { lease: LeaseId(2), serial: Serial(1) }, ..report(1, true) };
+        table.begin_change(X, Some(&other), Instant::now());
+        assert_eq!(Vec::from_iter(table.news_for(&writer).1.iter().map(|recall| recall.1)), [X, FileId(8)]);
     }
 
     #[test]
