@@ -116,7 +116,8 @@ async fn a_restore_forgets(
         drop(open(&writer).await);
         voter.node.resume();
     }
-    sleep(SECOND * 10).await;
+    // In some seeds a round of heartbeats falls into the change, and tells every server of it.
+    sleep(SECOND * 10 + SECOND * cluster.world.dice().range(0..100) / 100).await;
     let copies = Vec::from_iter(cluster.daemons().iter().map(|daemon| daemon.node.snapshot()));
     let before = stamps(cluster).await;
     resize(&writer, id).await;
