@@ -134,6 +134,8 @@ async fn a_restore_forgets(
         .for_each(|(node, copy)| node.restore_directory(copy, &format!("{DIR}/voter")));
     everyone.push(cluster.world.node("observer"));
     set_paths(cluster, false, &silent, &everyone);
+    // By then the new leader has heard all the others.
+    sleep(SECOND * 30).await;
 
     let shown =
         timeout(SECOND * 60, async { client(cluster, workload, "observer").await.stat(id).await }).await;
