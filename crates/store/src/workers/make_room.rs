@@ -28,6 +28,8 @@ pub(crate) struct RoomMaker {
 
 impl Server {
     pub(crate) fn room_for(&self, AskRoom { bytes, waited }: AskRoom) -> Room {
+        // No fragment is longer. A guest could otherwise keep a server that has room making passes.
+        let bytes = bytes.min(2 * u64::from(layout::MAX_CHUNK));
         let has_freed_all = self.room_maker.freed_as_of.lock().is_some_and(|began| began.elapsed() <= waited);
         if self.engine.space().free >= bytes && self.engine.lock().has_room(Growth::Refusable) {
             Room::Enough
