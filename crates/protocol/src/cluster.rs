@@ -467,8 +467,8 @@ pub struct HeartbeatReply {
     pub accepted: Vec<At>,
     /// How many inodes there are. It holds room for a cut of each.
     pub inodes: u64,
-    /// The groups in which it should rebuild only what is urgent, because the seat's former is back with the fragments.
-    pub paused_rebuilds: Vec<GroupId>,
+    /// The seats for which only rescues should be decoded, because their formers are back with the fragments.
+    pub paused_rebuilds: std::collections::BTreeSet<(GroupId, layout::Seat)>,
 }
 
 /// The tombstones of a run of file ids.

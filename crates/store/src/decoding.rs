@@ -35,6 +35,12 @@ impl Server {
         Ok(pack_run(self.read_held(shard_id, &items).await?, room))
     }
 
+    /// See [`protocol::cluster::HeartbeatReply::paused_rebuilds`].
+    pub(crate) fn is_paused(&self, rebuild: &Rebuild) -> bool {
+        rebuild.priority == Priority::Background
+            && self.paused_rebuilds.lock().contains(&(rebuild.group, rebuild.seat))
+    }
+
     pub(crate) async fn decode(&self, rebuild: &Rebuild) -> Answer<Bytes> {
         self.decode_run(std::slice::from_ref(rebuild)).await?.pop().flatten().ok_or(Refusal::Missing)
     }
@@ -54,6 +60,9 @@ impl Server {
         let bytes = run.iter().map(Rebuild::bytes).sum::<usize>() * header.stripe.code.k();
         let room = if *priority == Priority::Rescue { &self.rescuing } else { &self.decoding };
         let _room = room.acquire_many(bytes.min(DECODING) as u32).await;
+        if self.is_paused(&run[0]) {
+            return Err(Refusal::NotReady);
+        }
         self.pace.admit(*priority, bytes).await;
         let items =
             Vec::from_iter(run.iter().map(|it| (&it.header, it.header.stripe.all_blocks(shard_id.seat))));

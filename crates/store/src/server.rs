@@ -56,7 +56,7 @@ pub(crate) struct Server {
     pub(crate) proxy: Proxy,
     pub(crate) pace: Pace,
     /// See [`protocol::cluster::HeartbeatReply::paused_rebuilds`].
-    pub(crate) paused_rebuilds: Mutex<Vec<GroupId>>,
+    pub(crate) paused_rebuilds: Mutex<std::collections::BTreeSet<(GroupId, protocol::Seat)>>,
     pub(crate) tunnels: Tunnels,
     pub(crate) traffic: Mutex<Traffic>,
     pub(crate) clients: Mutex<Clients>,

@@ -14,8 +14,8 @@ use transport::{Caller, TunnelPermit};
 
 use crate::server::Server;
 
-/// A caller closes its tunnel within a second if it finds that the direct way works after all.
-const REPORTED_AFTER: Duration = Duration::from_millis(1500);
+/// A caller closes its tunnel within about 2 s if it finds that the direct way works after all.
+const REPORTED_AFTER: Duration = Duration::from_secs(3);
 /// The most routes in one heartbeat.
 const REPORTED_MAX: usize = 64;
 

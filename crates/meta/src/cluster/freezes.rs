@@ -56,13 +56,27 @@ impl ClusterSnapshot {
     }
 }
 
-impl Service {
+impl ClusterSnapshot {
     /// How a finding ends that names silent servers.
+    pub fn force_advice(&self) -> String {
+        match self.refuses_force {
+            true => "see `stripeline salvage --help` if they are gone for good".to_owned(),
+            false => {
+                format!("`stripeline server remove {}` those that are gone for good", self.force_flags())
+            }
+        }
+    }
+}
+
+impl Service {
+    /// See [`ClusterSnapshot::force_advice`].
     pub fn force_advice(&self) -> Result<String, NotLeader> {
-        Ok(format!(
-            "`stripeline server remove {}` those that are gone for good",
-            self.survey()?.force_flags()
-        ))
+        Ok(self.for_advice(self.survey()?)?.force_advice())
+    }
+
+    /// Fills in [`ClusterSnapshot::refuses_force`].
+    pub(super) fn for_advice(&self, survey: ClusterSnapshot) -> Result<ClusterSnapshot, NotLeader> {
+        Ok(ClusterSnapshot { refuses_force: self.minority_finding(&survey)?.is_some(), ..survey })
     }
 
     /// Checks each group against the last epoch that the leaver may be in.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use protocol::cluster::{Heartbeat, HeartbeatReply, Register, Registered, SeatReport};
 use protocol::meta::{AddressError, Process, RequestId};
 use protocol::quorum::MemberState;
-use protocol::{At, Group, GroupId, Seats, ServerId};
+use protocol::{At, Group, Seats, ServerId};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::tables::AdminState;
@@ -205,9 +205,7 @@ impl Service {
             );
             if let Some(roll_call) = reply {
                 let free = self.reconciler.lock().dispensable(report.server, &report.former_seats);
-                let own = (report.server, GroupId(0))..=(report.server, GroupId(u32::MAX));
-                let paused_rebuilds =
-                    self.reconciler.lock().paused_rebuilds.range(own).map(|it| it.1).collect();
+                let paused_rebuilds = self.reconciler.lock().paused_rebuilds.clone();
                 return Ok(Some(HeartbeatReply {
                     groups,
                     free,

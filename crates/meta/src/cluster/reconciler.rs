@@ -35,7 +35,7 @@ pub struct Reconciler {
     /// The seats that were to be given back then. The plan begins with those.
     planned_returns: Vec<Move>,
     /// See [`returns::needless_rebuilds`].
-    pub paused_rebuilds: BTreeSet<(ServerId, GroupId)>,
+    pub paused_rebuilds: BTreeSet<(GroupId, Seat)>,
     /// When a reader last said that it was blocked in each group.
     blocked: BTreeMap<GroupId, Instant>,
     /// The groups that can do without the shards of servers that they no longer name.

@@ -83,9 +83,9 @@ pub fn give_back(survey: &ClusterSnapshot, Move { group, seat, to }: Move) -> Op
     })
 }
 
-/// The members, with their groups, whose rebuilds would be wasted because the seat's owner is on its way back.
-pub fn needless_rebuilds(survey: &ClusterSnapshot, pending: &[Move]) -> BTreeSet<(ServerId, GroupId)> {
-    let member = |(&(id, owner), &seat): (&(GroupId, ServerId), &Seat)| {
+/// The seats whose rebuilds would be wasted because their owners are on the way back.
+pub fn needless_rebuilds(survey: &ClusterSnapshot, pending: &[Move]) -> BTreeSet<(GroupId, Seat)> {
+    let needless = |(&(id, owner), &seat): (&(GroupId, ServerId), &Seat)| {
         let group = survey.roster.group(id)?;
         // If the seat has not been given back within a grace, something is stuck, and the rebuild may be what ends that.
         let is_back = || {
@@ -95,7 +95,7 @@ pub fn needless_rebuilds(survey: &ClusterSnapshot, pending: &[Move]) -> BTreeSet
         let is_needless = group.has_former(owner)
             && (survey.is_starting(owner) || is_back())
             && group.members.iter().all(|member| survey.is_up(member.server));
-        is_needless.then_some((group.member(seat).server, id))
+        is_needless.then_some((id, seat))
     };
-    survey.roster.lost_seats.iter().filter_map(member).collect()
+    survey.roster.lost_seats.iter().filter_map(needless).collect()
 }

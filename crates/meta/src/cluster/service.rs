@@ -251,7 +251,18 @@ impl Service {
         let hung = self.attendance.lock().hung.clone();
         let (starts, time) = (self.attendance.lock().starts.clone(), self.leader.now());
         let (tuning, started, now) = (self.tuning.clone(), self.started, Instant::now());
-        Ok(ClusterSnapshot { roster, pulses, absent: Vec::new(), hung, starts, tuning, started, now, time })
+        Ok(ClusterSnapshot {
+            roster,
+            pulses,
+            absent: Vec::new(),
+            hung,
+            starts,
+            refuses_force: false,
+            tuning,
+            started,
+            now,
+            time,
+        })
     }
 
     /// The first survey that will do.

@@ -27,6 +27,8 @@ pub struct ClusterSnapshot {
     /// When each server last said that its disk hangs.
     pub hung: BTreeMap<ServerId, Instant>,
     pub starts: BTreeMap<ServerId, super::maintenance::Start>,
+    /// Whether too few servers are up for a forced removal. It is worked out only for `status`.
+    pub refuses_force: bool,
     pub tuning: Tuning,
     /// When this leader began to listen.
     pub started: Instant,

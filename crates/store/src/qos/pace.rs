@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use protocol::store::Priority;
 use tokio::time::{Instant, sleep};
@@ -20,7 +21,7 @@ const QUIET: f64 = MIB;
 /// But on a link that background traffic has filled, they may be held to as little as this.
 const PRESENT: f64 = MIB / 8.0;
 /// The longest rest after a slow transfer, which may have waited for a silent peer and not for the link.
-const LINK_REST_MAX: Duration = Duration::from_secs(5);
+const LINK_REST_MAX: Duration = Duration::from_secs(8);
 /// They are also quiet below this share of their peak rate, which fades over about so many seconds.
 const TRICKLE: f64 = 1.0 / 32.0;
 const PEAK_MEMORY: f64 = 86_400.0;
@@ -67,6 +68,8 @@ pub(crate) struct Pace {
     /// Rescues have a line of their own.
     rescue_turn: tokio::sync::Mutex<()>,
     last_rescue: Mutex<Option<Instant>>,
+    /// Held by each transfer that has had to wait, or they would all begin when the rest ends.
+    slow_link_turn: tokio::sync::Mutex<()>,
 }
 
 struct Meter {
@@ -94,8 +97,8 @@ struct Load {
 
 impl Pace {
     pub(crate) fn new() -> Self {
-        let (turn, rescue_turn, last_rescue) = Default::default();
-        Self { meter: Mutex::new(Meter::new(Instant::now())), turn, rescue_turn, last_rescue }
+        let (turn, rescue_turn, last_rescue, slow_link_turn) = Default::default();
+        Self { meter: Mutex::new(Meter::new(Instant::now())), turn, rescue_turn, last_rescue, slow_link_turn }
     }
 
     /// Waits until this many bytes may be moved. A client's are only counted.
@@ -142,23 +145,26 @@ impl Pace {
     }
 
     /// Runs a transfer of so many bytes to this server. If it is slower than the allowance's floor, that floor would
-    /// fill the link. The next background transfer then waits, so that clients keep three quarters of the link's time.
+    /// fill the link. The next background transfer then waits, so that clients keep seven eighths of the link's time.
     pub(crate) async fn transfer<T>(
         &self,
         priority: Priority,
         bytes: usize,
         transfer: impl Future<Output = T>,
     ) -> T {
-        while priority == Priority::Background
-            && self.has_clients()
-            && Instant::now() < self.meter.lock().rested
-        {
+        let must_rest = || {
+            priority == Priority::Background
+                && self.has_clients()
+                && Instant::now() < self.meter.lock().rested
+        };
+        let _turn = OptionFuture::from(must_rest().then(|| self.slow_link_turn.lock())).await;
+        while must_rest() {
             sleep(RECHECK).await;
         }
         let began = Instant::now();
         let outcome = transfer.await;
         if began.elapsed() > Duration::from_secs_f64(bytes as f64 / UNDER_STEADY_LOAD.floor).max(RECHECK) {
-            self.meter.lock().rested = Instant::now() + (began.elapsed() * 3).min(LINK_REST_MAX);
+            self.meter.lock().rested = Instant::now() + (began.elapsed() * 7).min(LINK_REST_MAX);
         }
         outcome
     }
@@ -313,6 +319,31 @@ mod tests {
         assert!(!is_skipped_after(11, false).await, "it keeps up again");
         assert!(is_skipped_after(180, true).await);
         assert!(!is_skipped_after(20, true).await, "the load is no checkpoint");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn transfers_leave_most_of_a_slow_link_to_clients() {
+        let transfers_in_a_minute = async |client_rate: f64, link_rate: f64| {
+            let (pace, mut count) = (Pace::new(), 0);
+            let clients = async {
+                for _ in 0..600 {
+                    pace.meter.lock().note(Instant::now(), client_rate * MIB / 10.0);
+                    sleep(Duration::from_millis(100)).await;
+                }
+            };
+            let healing = async {
+                loop {
+                    let one_mib = async { sleep(Duration::from_secs_f64(1.0 / link_rate)).await };
+                    pace.transfer(Priority::Background, 1 << 20, one_mib).await;
+                    count += 1;
+                }
+            };
+            tokio::select! { biased; () = clients => {}, () = healing => {} }
+            count
+        };
+        assert!((13..=16).contains(&transfers_in_a_minute(0.5, 2.0).await));
+        assert!(transfers_in_a_minute(0.0, 2.0).await > 115, "nobody else needs the link");
+        assert!(transfers_in_a_minute(0.5, 10.0).await > 580, "the allowance is what limits these");
     }
 
     #[test]

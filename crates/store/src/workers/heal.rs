@@ -192,7 +192,7 @@ async fn heal(context: &ShardContext, mut run: Vec<Rebuild>, pass: &Pass<'_>) ->
     let (server, bytes) = (&context.server, run.iter().map(Rebuild::bytes).sum::<usize>());
     let _room = pass.room.acquire_many(bytes.min(BYTES) as u32).await.ok()?;
     check_room(context, pass.priority, run.iter().map(Rebuild::bytes).min()? as u64)?;
-    while pass.priority == Priority::Background && server.paused_rebuilds.lock().contains(&context.group.id) {
+    while server.is_paused(&run[0]) {
         sleep(RETRY).await;
     }
     server.pace.admit(pass.priority, bytes).await;
@@ -201,7 +201,11 @@ async fn heal(context: &ShardContext, mut run: Vec<Rebuild>, pass: &Pass<'_>) ->
         entry.is_ok_and(|entry| entry.is_some_and(|it| it.fragment.is_none()))
     });
     let copies = join_all(run.iter().map(|rebuild| copy(context, rebuild, pass)));
-    let (copies, mut left) = (server.pace.transfer(pass.priority, bytes, copies).await, Vec::new());
+    let copies = match pass.former_answers.load(Relaxed) {
+        true => server.pace.transfer(pass.priority, bytes, copies).await,
+        false => copies.await,
+    };
+    let mut left = Vec::new();
     for (rebuild, copied) in run.into_iter().zip(copies) {
         match copied {
             Some(fragment) => _ = store(context, &rebuild, fragment).await,

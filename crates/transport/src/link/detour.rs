@@ -7,18 +7,15 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::dialer::{Channel, Dialer};
 use crate::relay;
 use crate::silence::TICK;
 
-/// A search has this many rounds, each of which tries a few relays for a while. They may be out of reach too.
-const ROUNDS: usize = 5;
+/// One round of a search tries a few relays, which may be out of reach too. A round that finds no way takes its whole time.
 const RELAYS_PER_ROUND: usize = 3;
 const ROUND: Duration = TICK.saturating_mul(2);
-/// How long the direct way gets to connect before a tunnel is preferred to it.
-const DIRECT_HEAD_START: Duration = TICK;
 
 /// A connection that is ready for calls.
 pub(super) enum Route {
@@ -30,20 +27,18 @@ impl Dialer {
     /// A new connection, if some relay shows that the target is alive. It is a direct one if that works and is trusted,
     /// as when the target has just restarted.
     pub(super) async fn find_detour(&self, trusts_direct: bool) -> Option<Route> {
-        for _ in 0..ROUNDS {
-            let relays = self.choose_relays()?;
-            let Ok(tunnel) = timeout(ROUND, self.first_tunnel(&relays)).await else { continue };
-            if trusts_direct && let Ok(Ok(direct)) = timeout(DIRECT_HEAD_START, self.dial()).await {
-                return Some(Route::Direct(direct));
-            }
-            tracing::warn!(
-                rare = "relayed",
-                address = self.address,
-                "no route to a node; going through a storage server"
-            );
-            return Some(Route::Relayed(tunnel));
+        let began = Instant::now();
+        let tunnel = timeout(ROUND, self.first_tunnel(&self.choose_relays())).await.ok()?;
+        // On a congested link every handshake is slow, and the quickest of several tunnels would often win a fair race.
+        if trusts_direct && let Ok(Ok(direct)) = timeout(ROUND + began.elapsed() * 3, self.dial()).await {
+            return Some(Route::Direct(direct));
         }
-        None
+        tracing::warn!(
+            rare = "relayed",
+            address = self.address,
+            "no route to a node; going through a storage server"
+        );
+        Some(Route::Relayed(tunnel))
     }
 
     /// Tries the direct way until it connects.
@@ -58,12 +53,11 @@ impl Dialer {
     }
 
     /// At random, so that a thousand callers spread their traffic over all the servers.
-    fn choose_relays(&self) -> Option<Vec<String>> {
-        let mut known = self.relays.as_ref()?();
+    fn choose_relays(&self) -> Vec<String> {
+        let mut known = self.relays.as_ref().map(|list| list()).unwrap_or_default();
         known.retain(|relay| *relay != self.address);
         let draw = || Some(known.swap_remove((self.host.random() as usize).checked_rem(known.len())?));
-        Some(Vec::from_iter(std::iter::from_fn(draw).take(RELAYS_PER_ROUND)))
-            .filter(|chosen| !chosen.is_empty())
+        std::iter::from_fn(draw).take(RELAYS_PER_ROUND).collect()
     }
 
     /// Never returns if all fail.

@@ -22,6 +22,8 @@ use crate::{Credential, Error, Service};
 
 const LEAST_BACK_OFF: Duration = Duration::from_millis(20);
 const MOST_BACK_OFF: Duration = Duration::from_millis(500);
+/// Most nodes that cannot be reached are dead, and every rank of a job would go on asking relays for them.
+const MOST_DETOUR_PAUSE: Duration = Duration::from_secs(12);
 /// A route that drops only large packets passes every handshake, and stalls at the first fragment. So once two direct
 /// connections have stalled within this time, the link stays on its relay for as long.
 const RELAPSE: Duration = Duration::from_secs(60);
@@ -78,9 +80,16 @@ impl Dialer {
     ) -> io::Result<Route> {
         loop {
             connection.run_until(Connection::is_stalled).await?;
+            let detour = async {
+                loop {
+                    if let Some(route) = self.find_detour(!is_recent(last_stall)).await {
+                        return route;
+                    }
+                }
+            };
             tokio::select! { biased;
                 heard = connection.run_until(|it| !it.is_stalled()) => heard?,
-                Some(route) = Box::pin(self.find_detour(!is_recent(last_stall))) => return Ok(route),
+                route = Box::pin(detour) => return Ok(route),
             }
         }
     }
@@ -101,9 +110,11 @@ impl Dialer {
     async fn find_route(&self, queue: &Mutex<Queue>) -> Route {
         let is_wanted = Notify::new();
         let detour = async {
+            let mut pause = TICK;
             loop {
                 is_wanted.notified().await;
-                sleep(TICK).await;
+                sleep(pause).await;
+                pause = MOST_DETOUR_PAUSE.min(pause * 3 / 2);
                 if let Some(route) = self.find_detour(true).await {
                     return route;
                 }

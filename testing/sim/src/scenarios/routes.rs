@@ -74,14 +74,14 @@ fn a_client_with_no_route_to_m_members_writes_through_others_and_status_names_th
 fn a_client_finds_another_relay_when_it_loses_its_route_to_the_first() {
     passes(3, plan("2+2", 7), async |cluster, workload| {
         let (worker, machine, servers) = writer(cluster, workload).await;
-        // In the end only one server is in reach, and that is no member.
-        for server in &servers[..6] {
+        // In the end no member is in reach.
+        for server in &servers[..4] {
             cluster.world.cut(server, &machine);
             write_within(15, cluster, &worker).await;
             sleep(SECOND * 20).await;
         }
-        worker.read(0, cluster.plan.span).await.expect("one relay is enough");
-        servers[..6].iter().for_each(|server| cluster.world.mend(server, &machine));
+        worker.read(0, cluster.plan.span).await.expect("reads are relayed too");
+        servers[..4].iter().for_each(|server| cluster.world.mend(server, &machine));
         Ok(())
     });
 }

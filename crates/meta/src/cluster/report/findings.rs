@@ -118,8 +118,8 @@ pub fn of(status: &Status, survey: &ClusterSnapshot, laggards: &Laggards) -> Vec
     if status.unavailable_groups > 0 {
         let (count, groups) = (status.unavailable_groups, status.groups);
         findings.push(format!(
-            "{count} of {groups} groups have too few members up: calls wait until servers return; \
-             if they are gone for good, `stripeline server remove {flags}` them and add others"
+            "{count} of {groups} groups have too few members up: calls wait until servers return; start them, or {}, and add others",
+            survey.force_advice()
         ));
     }
     findings.extend(stranded(survey));

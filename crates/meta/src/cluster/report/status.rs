@@ -67,11 +67,11 @@ impl Chronicle {
 impl Service {
     pub async fn status(&self) -> Result<Status, NotLeader> {
         self.leader.confirm().await?;
-        let status = self.describe(&self.call_the_roll().await?)?;
+        let status = self.describe(&self.for_advice(self.call_the_roll().await?)?)?;
         if status.health != Health::Ok {
             return Ok(status);
         }
-        self.describe(&self.call_the_roll().await?)
+        self.describe(&self.for_advice(self.call_the_roll().await?)?)
     }
 
     fn describe(&self, survey: &ClusterSnapshot) -> Result<Status, NotLeader> {

@@ -310,7 +310,7 @@ pub fn addresses(tables: &Tables) -> Result<Vec<String>, Error> {
 /// What `status` says while the service is still learning.
 pub fn findings(survey: &ClusterSnapshot) -> Vec<String> {
     let describe = |group: &Group| {
-        let (silent, flags) = (awaited_by(survey, group), survey.force_flags());
+        let (silent, advice) = (awaited_by(survey, group), survey.force_advice());
         let outlook = match group.members.iter().filter(|member| survey.is_up(member.server)).count() {
             left if left < group.code.k() => "the group's data is out of reach without them",
             _ => "writes that only they had are then lost",
@@ -318,8 +318,7 @@ pub fn findings(survey: &ClusterSnapshot) -> Vec<String> {
         let silent: Vec<_> = silent.iter().map(|it| format!("{} at {}", it.id, it.address)).collect();
         format!(
             "group {} serves nothing and is not rebuilt, because the metadata was restored and only {} may know \
-             its latest members; start them, or `stripeline server remove {flags}` those that are gone for good: \
-             {outlook}",
+             its latest members; start them, or {advice}: {outlook}",
             group.id,
             silent.join(", ")
         )

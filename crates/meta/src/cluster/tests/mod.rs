@@ -180,6 +180,7 @@ impl Cluster {
             pulses,
             absent: Vec::new(),
             hung: self.attendance.hung.clone(),
+            refuses_force: false,
             starts: self.attendance.starts.clone(),
             time: protocol::Timestamp((self.now - self.founded).as_nanos() as u64),
             tuning: Tuning::default(),
