@@ -12,11 +12,11 @@ The advice was given when fewer than a read quorum had spoken, and the removal n
 
 ## Fix
 
-That finding, and the one for an awaited server, advise `--force`, which is accepted for any server that is down. It says if the data is out of reach. Other findings ask the removal's own check which form to advise.
+That finding, and the one for an awaited server, advise `--force`, or `salvage` if so few servers are up that force would be refused. It says if the data is out of reach. Other findings ask the removal's own check which form to advise.
 
 ## Test
 
-`after_a_restore_the_removal_that_status_advises_is_accepted` in `crates/meta/src/cluster/tests/groups.rs`.
+`after_a_restore_the_removal_that_status_advises_is_accepted` in `crates/meta/src/cluster/tests/groups.rs`. The node's tests of restores check the advice to salvage.
 
 ## Cost
 

@@ -193,7 +193,7 @@ impl MetaLink {
     /// Names a way to list the storage servers, which are asked for the leader when no other known node answers.
     /// They also relay to a voter that this node has no route to.
     pub(crate) fn fall_back_on(&self, servers: Relays) {
-        self.shared.map.lock().servers = servers;
+        *self.shared.map.lock().servers.lock() = servers;
     }
 
     /// The servers that this node's storage server has shared a group with. They lead `stripeline recover` to the rest.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use protocol::meta::{ClusterId, Directory, Question, Verdict};
 use tokio::time::{Instant, sleep, timeout};
 use transport::{Link, Relays, Service};
@@ -36,8 +37,8 @@ pub(super) struct Map {
     seeds: Vec<String>,
     /// The best directory heard of while the link has none of its own.
     rumour: Option<Directory>,
-    /// Lists the storage servers that the link's owner knows.
-    pub servers: Relays,
+    /// Lists the storage servers that the link's owner knows. The first links are made before that is set.
+    pub servers: Arc<Mutex<Relays>>,
     pub leader: Option<Leader>,
     /// Why there is none, for messages.
     pub trouble: String,
@@ -46,7 +47,7 @@ pub(super) struct Map {
 impl Map {
     pub fn new(seeds: Vec<String>) -> Self {
         let trouble = format!("no answer from {}", seeds.join(", "));
-        Self { seeds, rumour: None, servers: Arc::new(Vec::new), leader: None, trouble }
+        Self { seeds, rumour: None, servers: Arc::new(Mutex::new(Arc::new(Vec::new))), leader: None, trouble }
     }
 
     pub fn hear_of(&mut self, directory: Directory) {
@@ -158,7 +159,8 @@ impl Shared {
     }
 
     pub(super) fn link(&self, address: &str) -> Link {
-        let relays = self.map.lock().servers.clone();
+        let servers = self.map.lock().servers.clone();
+        let relays: Relays = Arc::new(move || servers.lock()());
         Link::with_relays(&self.host, address, Service::Meta, self.credential.clone(), Some(relays))
     }
 
@@ -177,7 +179,7 @@ impl Shared {
             matches!(findings.get(place), Some(Err(_) | Ok(Verdict::Blank { .. } | Verdict::Foreign(_))))
         };
         let servers = self.map.lock().servers.clone();
-        if self.places().iter().all(is_dead_end) { servers() } else { Vec::new() }
+        if self.places().iter().all(is_dead_end) { servers.lock()() } else { Vec::new() }
     }
 
     pub(super) fn cluster_heard_of(&self) -> Option<ClusterId> {

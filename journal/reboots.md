@@ -1,0 +1,30 @@
+# A server that returns keeps its data
+
+**The problem.** A server that came back just after the grace cost twice as much as one that never did. Its seats were rebuilt elsewhere, it freed its shards, and then other seats moved to it.
+
+| Option | Why not, or why |
+|---|---|
+| Undo the replacement | The successor has acknowledged writes. Each of the two would be the other's former, which no rule for fences or witnesses allows for. |
+| Let the rebuild finish, and then move the seat back with its shard | Simple, but the data still moves once. |
+| Let placement prefer servers that hold a shard | After a move the old holder has one too, so a seat could pass to and fro. And nothing moves while any other server is down. |
+| **Seat it as any replacement, and use its earlier shard only for fragments** | Chosen. No quorum rule changes. A replicated row says who lost which seat while it was down, and is used up by the return. |
+
+The only new rule is to let a former go before the rebuild ends. The model loses a write if the earlier shard is freed (`without-return-keeps`), and is stuck if the member has not caught up (`without-return-waits`).
+Random walks found neither, so those two and their sound twins are exhaustive, at 1+2 only.
+
+**A hole that was there already.** A former answered from whatever shard it had for the seat. If it had the seat twice, and never heard of the second time, it passed for an unfenced member that had only restarted.
+That needed an old disk before, and would now be common. Each former's entry says when it took the seat (`a_server_that_never_heard_that_it_had_its_seat_back_vouches_for_nothing`).
+
+**A wrong guess.** The earlier shard first supplied only records that one of the two shards had marked. But a server that is replaced again before it catches up may then hold a last fragment and refuse it.
+
+**Measured**, once, on 24 servers at 16+4 with 80 MiB each. A return after the whole rebuild healed nothing, and 0.3 bytes were sent for each that the server held, against 15.6 for a loss.
+The disks still took 1.5 MiB a server, for the new epochs. So bytes to disk are a poor measure at this size.
+
+**What is left.** The returning server reads its peers' header logs, and rewrites a row for each record. That is no data, but it grows with the server and not with what it missed.
+Its fragments are not verified as they move, any more than after a restart.
+
+## Starting, and maintenance
+
+A start is waited for during ten graces, and only that of the first process since the last heartbeat, so a crash loop gets the usual grace. Where writes wait, it is not waited for at all, since a return is now cheap.
+
+A planned stop ends by the wall clock, because it must outlast a stop of every node. It does not keep a voter: that would leave the metadata less safe to save a small copy.
