@@ -7,7 +7,7 @@ ROLES = ('slab over relay blind cut heir heir heir grow grow-b grow-c watch watc
          'shrink shrink shrink shrink counter append names').split()
 OF_SERVERS = 'restart pause cutoff leader wipe old-disk old-voter drain grow stall outage loss+restart loss+drain blackout'.split()
 OF_MOUNTS = 'client-kill mount-kill mount-pause mount-freeze mount-cutoff hold hold-long hold-step'.split()
-DISASTERS = 'recover by-hand misplaced late-mount unmounted two-old-disks old-disks fill migrate'.split()  # these, and the next two, only if asked for
+DISASTERS = 'recover by-hand misplaced late-mount unmounted two-old-disks old-disks fill migrate maintenance shutdown reboot route'.split()  # these, and the next two, only if asked for
 OF_DATA = 'hold-data mount-kill-held mount-lapse'.split()
 OF_DISKS = 'blackout-step rot'.split()
 p = argparse.ArgumentParser(description=__doc__)
@@ -299,6 +299,33 @@ def migrate(kind, r):
             sleep(.1)
 
 
+def maintain(kind: str, r: random.Random) -> None:
+    """A planned stop of one server, or of the whole cluster. One server stays away for twice the grace, and must keep its seats."""
+    if not healthy(kind): return
+    x = r.choice(c.stores)
+    target, nodes = (c.addr[x], [x]) if kind == 'maintenance' else ('--all', list(c.addr))
+    def seats() -> int: return sum(e['seats'] for e in c.status(15).get('servers', []) if e['address'] == c.addr[x])
+    if not operate(f'maintenance start {target} --for 10m'): return
+    before = seats()
+    with fault(kind, *nodes):
+        c.kill(*nodes), revive(y for y in nodes if y != x), sleep(25)
+        note(op='maintained', node=x, before=before, after=seats()), revive([x])
+    sleep(5), operate(f'maintenance end {target}')
+
+
+def reboot(kind: str, r: random.Random) -> None:
+    """A server returns with its disk while it is being replaced, or just after."""
+    if not healthy(kind): return
+    with dead(kind, r.choice(c.stores)): sleep(r.uniform(12, 25))
+
+
+def break_route(kind: str, r: random.Random) -> None:
+    """One node cannot reach one daemon, for longer than a lease and a deadline. All others can."""
+    y = r.choice([r.choice(c.stores), c.name(c.status(15).get('leader') or c.addr['m'])])
+    x = r.choice([f'f{r.randrange(A.mounts)}'] * 2 + [r.choice([s for s in c.stores if s != y])])
+    with fault(kind, y) as more, dark(x, [y]): more.update(source=x), sleep(A.deadline + 5)
+
+
 @contextlib.contextmanager
 def next_round_misses(x, some, r):
     """Lets a mount's calls gather at the end of a round, the first or the second, and keeps their next round from some servers."""
@@ -330,7 +357,7 @@ def hit_servers(kind, r):
             if not healthy(kind): return
             last_loss = kind
         stage = {'recover': restore, 'by-hand': restore, 'misplaced': misplace, 'two-old-disks': two_old_disks, 'fill': fill,
-                 'old-disks': old_disks, 'migrate': migrate}
+                 'old-disks': old_disks, 'migrate': migrate, 'maintenance': maintain, 'shutdown': maintain, 'reboot': reboot, 'route': break_route}
         return stage.get(kind, without_disks)(kind, r)
     x, y, z = r.sample(c.stores, 3)
     status = c.status(15)

@@ -7,8 +7,8 @@ from data import ZERO, cuts, line, pattern, tag, unpack
 
 RULES = ('saved disjoint fresh size garbage outage woken old-disk late buffered readable zeros agree locks append names '
          'no-error deadline killable alive heals write-only restored misplaced full advice async flags caches unsynced ranges rot '
-         'fenced mapped migrated position mtime shared gathered wide cached').split()
-NUMBERS = [*range(1, 23), 34, 46, 33, 47, 48, 49, 40, 39, 66, 31, 70, 71, 72, 73, 74, 64, 84, 85, 86]
+         'fenced mapped migrated position mtime shared gathered wide cached planned').split()
+NUMBERS = [*range(1, 23), 34, 46, 33, 47, 48, 49, 40, 39, 66, 31, 70, 71, 72, 73, 74, 64, 84, 85, 86, 87]
 OF_ANSWERS = 'saved disjoint fresh size garbage outage woken old-disk zeros agree append unsynced'.split()
 OF_SUFFIXES = 'async flags ranges fenced mapped migrated shared gathered wide'.split()
 OF_FAULTS = {'wipe': 'old-disk', 'old-disk': 'old-disk', 'old-voter': 'old-disk', 'loss': 'old-disk', 'two-old-disks': 'old-disk',
@@ -361,6 +361,8 @@ class Judge:
         for e in s.events['exit']: s.check('alive', e, False, lambda: f'{e["node"]} ended with {e["code"]}: {e["log"]}')
         has_lost_writes = any(f['kind'] == 'old-disks' for f in s.events['fault'])
         for e in s.events['heal'] * (not has_lost_writes): s.check('heals', e, e['ok'], lambda: f'{e["what"]}: {e["says"]}')
+        for e in s.events['maintained']:
+            s.check('planned', e, e['after'] == e['before'], lambda: f'{e["node"]} had {e["before"]} seats, and {e["after"]} in its maintenance')
         for e in s.events['filled']: s.check('full', e, e['error'] == 'ENOSPC', lambda: f'filling the disks ended with {e["error"]}')
         for e in s.events['operator']:
             if e['owed']: s.check('advice', e, e['ok'], lambda: f'`{e["command"]}` failed: {e["says"]}')
