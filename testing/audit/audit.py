@@ -317,6 +317,7 @@ def reboot(kind: str, r: random.Random) -> None:
     """A server returns with its disk while it is being replaced, or just after."""
     if not healthy(kind): return
     with dead(kind, r.choice(c.stores)): sleep(r.uniform(12, 25))
+    sleep(15)  # until it has asked for its seats, health is ok without it
 
 
 def break_route(kind: str, r: random.Random) -> None:

@@ -27,11 +27,10 @@ fn maintenance_takes_an_id_an_address_a_host_a_domain_or_all() {
     json(&cluster, "maintenance start --all --for 24h");
     json(&cluster, &format!("maintenance end {}", field(rack[1], "domain")));
     assert_eq!(in_maintenance(&cluster), others);
-    let address = cluster.address(Node::Store(others[0]));
-    let host = address.rsplit_once(':').unwrap().0;
-    json(
-        &cluster,
-        &format!("maintenance end {host} {} {}", field(others[1], "id"), field(others[2], "address")),
-    );
-    assert_eq!(in_maintenance(&cluster), others[3..]);
+    json(&cluster, &format!("maintenance end {} {}", field(others[0], "id"), field(others[1], "address")));
+    assert_eq!(in_maintenance(&cluster), others[2..]);
+    // They are all on one host.
+    let address = cluster.address(Node::Store(0));
+    json(&cluster, &format!("maintenance end {}", address.rsplit_once(':').unwrap().0));
+    assert!(in_maintenance(&cluster).is_empty());
 }
