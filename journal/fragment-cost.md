@@ -41,7 +41,7 @@ The rate of 1 MiB calls stayed near 1,000 MiB/s. That of 64 KiB calls rose from 
 | **The log is written ahead of larger batches** (`wal/prealloc.rs`) | With a limit of 256 KiB, calls of 64 KiB took 52, 49 and 40 against 75, 52 and 46, with half the disk's writes and 60% more bytes. Calls of 1 MiB got dearer, so the limit is lower. |
 | **The code lies in huge pages** (`cli/src/huge_pages.rs`) | 1 to 11% in six phases, on a third of one cluster's servers; about 7% on the whole. A daemon shows about 10 MiB more resident memory, which all daemons share. |
 | **Marks are applied in batches** (`store/src/mark_queue.rs`), **sweeps and checkpoints wait** during a burst (`engine/src/bursts.rs`), a step decodes a row once, and a batch is laid out in one pass | Not measured singly. With the first two changes they saved 8% of 1 MiB writes and overwrites side by side, and nothing at 16 MiB. |
-| **Commits are spaced** by the writers' latency (`wal/spacing.rs`) | Not measured. It is for separate machines, where a call took 90 ms and its commit 5. A server alone cannot tell that from a few writers who wait only for it, so each write names its latency. |
+| **Commits are spaced** by the writers' latency (`wal/spacing.rs`) | Not measured singly. It is for separate machines, where a call took 90 ms and its commit 5. There a first version, which went by the least latency and took a slow commit for a lull, often fell from 10 ms back to 2. A server alone cannot tell that from a few writers who wait only for it, so each write names its latency. |
 | **Profile-guided optimisation** (`packaging/build-profiled`) | The last column. Mounts gain about 7% at 1 MiB. It is not the default build, because it needs FUSE and `llvm-profdata`. |
 
 ## Traffic between servers
@@ -54,11 +54,12 @@ With 24 servers, of which one was capped at 8 Mbit/s, 1.7 GiB cost a server 637 
 The slow member still gets each missing header from every peer.
 
 Each pair of idle servers also ticked every second at both ends, and sent a sign of life every other. A connection with only long polls now rests for 8 s after each sign.
-So a peer that dies silently is noticed within 21 s instead of 13, unless it is asked something. Idle traffic still grows with a server's peers, of which there are 380 at most.
+So a peer that dies silently is noticed within 21 s instead of 13, unless it is asked something. 128 idle servers took 0.41 cores and sent 7,700 segments a second, against 0.67 and 19,600 (one run each, on a busy machine). Idle traffic still grows with a server's peers, of which there are 380 at most.
 
 ## What failed
 
 - **Huge pages for the heap** gained about 2% beyond those for the code, for 20 MiB more.
 - **Always committing on another thread** cost a tenth more or worse.
 - **No receipts,** which is unsafe, would save about 7% of the CPU and gain up to a fifth in rate. XFS and journaled ext4 need none. Recycled segments do not help a cluster that is still filling.
+- **Index pages are still written wherever one is free.** With 512 ranks a checkpoint rewrites most leaves of the file's records, which probably explains why the disk's requests rose by a quarter during a full-size run.
 - **We first let every sweep wait.** A deleted file's records wait for a burst too, and the two waits together broke the promise that space is back within a minute.

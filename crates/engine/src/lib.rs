@@ -179,8 +179,9 @@ impl Engine {
 
     /// Says how long a writer's calls usually take in all. A busy log may keep its commits a part of that apart.
     pub fn note_latency(&self, latency: std::time::Duration) {
-        let mut least = self.shared.least_latency.lock();
-        *least = Some(least.map_or(latency, |least| least.min(latency)));
+        let (sum, count) = &mut *self.shared.latencies.lock();
+        *sum += latency.min(wal::spacing::LATENCY_MAX);
+        *count = count.saturating_add(1);
     }
 
     /// Has the space of all that is freed so far come back within seconds, even during a burst of writes.

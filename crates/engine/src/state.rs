@@ -140,8 +140,8 @@ pub(crate) struct Shared {
     wanted: AtomicU64,
     /// How many callers have asked for a commit since the last one began.
     waiters: AtomicU64,
-    /// The least latency that a writer has named since the last commit began.
-    pub least_latency: Mutex<Option<std::time::Duration>>,
+    /// The sum and the number of the latencies that writers have named since the last commit began.
+    pub latencies: Mutex<(std::time::Duration, u32)>,
     /// Wake-ups are not coalesced before the batch with this number is committed.
     responsive_until: AtomicU64,
     /// Raised after each commit and checkpoint.
@@ -174,7 +174,7 @@ impl Shared {
             provision: Provision::default(),
             wanted: AtomicU64::default(),
             waiters: AtomicU64::default(),
-            least_latency: Mutex::default(),
+            latencies: Mutex::default(),
             responsive_until: AtomicU64::default(),
             progress: Signal::default(),
             commit_due: Signal::default(),

@@ -68,6 +68,7 @@ async fn keep_committing(shared: &Arc<Shared>) -> Result<Infallible> {
                 sleep_until(start).await;
             }
             writer = commit_patiently(shared, writer).await?;
+            writer.spacing.is_backlogged = urgency() == Urgency::Now;
             let next = timeout(
                 shared.options.end_marker_delay,
                 shared.commit_due.until(|| urgency() == Urgency::Now),
@@ -170,7 +171,8 @@ impl Writer {
         let in_place = self.commits_in_place(shared);
         for round in 0..BATCHES_PER_JOB {
             let Some((batch, indexed)) = next_batch(shared, round == 0) else { break };
-            self.spacing.note_start(Instant::now(), shared.least_latency.lock().take());
+            let (sum, count) = std::mem::take(&mut *shared.latencies.lock());
+            self.spacing.note_start(Instant::now(), sum.checked_div(count));
             self.coalescing.note_batch(shared.take_waiters(), batch.outline.length());
             if let Err(error) = self.append(shared, &batch, indexed) {
                 shared.state.lock().sealed.push_front(batch);

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// Commits begin this part of the writers' latency apart, up to a limit. That adds an eighth to the latency on average.
+/// Commits begin this part of the writers' latency apart. That adds an eighth to the latency on average.
 const LATENCY_SHARE: u32 = 4;
-const SPACING_MAX: Duration = Duration::from_millis(10);
+/// No writer's latency counts as more than this.
+pub(crate) const LATENCY_MAX: Duration = Duration::from_millis(80);
 /// The log is busy after this many commits that were due too early. A late one cancels several, so the few records of a lone
 /// writer's large call never wait.
 const BUSY_AFTER: u32 = 16;
@@ -22,12 +23,14 @@ const TIMER_TICK: Duration = Duration::from_millis(1);
 pub(crate) struct Spacing {
     next_start: Option<Instant>,
     early_commits: u32,
+    /// Whether writes were waiting when the last commit ended. If the next is late, the disk was slow and the log not idle.
+    pub is_backlogged: bool,
 }
 
 impl Spacing {
-    /// `latency` is the least that the batch's writers have named.
+    /// `latency` is the mean of those that the batch's writers have named.
     pub(crate) fn note_start(&mut self, now: Instant, latency: Option<Duration>) {
-        self.next_start = latency.map(|latency| now + (latency / LATENCY_SHARE).min(SPACING_MAX));
+        self.next_start = latency.map(|latency| now + latency / LATENCY_SHARE);
     }
 
     /// Whether [`Self::admit`] might make a commit wait.
@@ -38,7 +41,8 @@ impl Spacing {
     /// For a commit that is due now: until when it must wait, if at all.
     pub(crate) fn admit(&mut self, now: Instant) -> Option<Instant> {
         if !self.is_early(now) {
-            self.early_commits = self.early_commits.saturating_sub(CANCELLED_BY_LATE);
+            let cancelled = if self.is_backlogged { 0 } else { CANCELLED_BY_LATE };
+            self.early_commits = self.early_commits.saturating_sub(cancelled);
             return None;
         }
         self.early_commits = (self.early_commits + 1).min(4 * BUSY_AFTER);
@@ -51,8 +55,8 @@ mod tests {
     use super::*;
 
     /// How many of 100 commits wait, if they fall due so many ms after the one before began.
-    fn waits(latency_ms: u64, gaps_ms: &[u64]) -> usize {
-        let (mut spacing, mut now) = (Spacing::default(), Instant::now());
+    fn waits(latency_ms: u64, gaps_ms: &[u64], is_backlogged: bool) -> usize {
+        let (mut spacing, mut now) = (Spacing { is_backlogged, ..Spacing::default() }, Instant::now());
         let waits = |gap: &&u64| {
             now += Duration::from_millis(**gap);
             let wait = spacing.admit(now);
@@ -65,8 +69,9 @@ mod tests {
 
     #[test]
     fn only_a_steady_stream_from_writers_who_wait_for_something_else_is_spaced() {
-        assert!(waits(40, &[2]) > 80);
-        assert_eq!(waits(6, &[2]), 0);
-        assert_eq!(waits(40, &[2, 2, 2, 2, 30]), 0);
+        assert!(waits(40, &[2], false) > 80);
+        assert_eq!(waits(6, &[2], true), 0);
+        assert_eq!(waits(40, &[2, 2, 2, 2, 30], false), 0);
+        assert!(waits(40, &[2, 2, 2, 2, 30], true) > 60, "an occasional slow commit is no lull");
     }
 }
