@@ -32,6 +32,10 @@ impl NarrowRoom {
         self.taken.store(0, Relaxed);
     }
 
+    pub(crate) fn is_partly_taken(&self) -> bool {
+        self.taken.load(Relaxed) > 0 && !self.is_spent()
+    }
+
     pub(crate) fn is_spent(&self) -> bool {
         self.taken.load(Relaxed) > self.free.load(Relaxed) / SHARE_OF_FREE_ROOM
     }

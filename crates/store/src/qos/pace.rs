@@ -37,6 +37,8 @@ const LONG_CHECKPOINT: Duration = Duration::from_secs(300);
 const SKIP_MEMORY: Duration = Duration::from_secs(10);
 /// A quiet spell shorter than this does not end a load. One that stutters would otherwise be a burst for ever.
 const LULL: Duration = Duration::from_secs(3);
+/// A restart often follows its checkpoint within this time.
+const INTERMISSION: Duration = Duration::from_secs(15);
 const IN_A_BURST: Allowance = Allowance { share: 1.0 / 48.0, floor: MIB / 2.0 };
 const IN_A_LONG_CHECKPOINT: Allowance = Allowance { floor: UNDER_STEADY_LOAD.floor, ..IN_A_BURST };
 const UNDER_STEADY_LOAD: Allowance = Allowance { share: 1.0 / 3.0, floor: 8.0 * MIB };
@@ -78,6 +80,8 @@ struct Meter {
     peak: f64,
     updated: Instant,
     last_busy: Instant,
+    /// Since then the clients have not been quiet for a whole [`INTERMISSION`], up to `last_busy`.
+    busy_since: Option<Instant>,
     load: Option<Load>,
     /// When the background bytes that were admitted have been paid for.
     paid: Instant,
@@ -129,6 +133,11 @@ impl Pace {
         let mut meter = self.meter.lock();
         meter.note(Instant::now(), 0.0);
         meter.rate >= ONSET * meter.quiet_rate()
+    }
+
+    /// Whether a checkpoint or a restart is under way or has just ended. Interleaved ranks pass over each server only now and then.
+    pub(crate) fn is_amid_a_job(&self) -> bool {
+        self.meter.lock().is_amid_a_job(Instant::now())
     }
 
     /// If freeing may wait for a burst, how many more bytes the clients can move meanwhile. In all they get
@@ -195,7 +204,16 @@ impl Pace {
 
 impl Meter {
     fn new(now: Instant) -> Self {
-        Self { rate: 0.0, peak: 0.0, updated: now, last_busy: now, load: None, paid: now, rested: now }
+        Self {
+            rate: 0.0,
+            peak: 0.0,
+            updated: now,
+            last_busy: now,
+            busy_since: None,
+            load: None,
+            paid: now,
+            rested: now,
+        }
     }
 
     fn note(&mut self, now: Instant, bytes: f64) {
@@ -203,6 +221,7 @@ impl Meter {
         if self.rate < self.quiet_rate() {
             self.paid = now;
         } else {
+            self.busy_since = self.busy_since.filter(|_| now < self.last_busy + INTERMISSION).or(Some(now));
             self.last_busy = now;
         }
         self.rate += bytes / MEMORY;
@@ -228,6 +247,11 @@ impl Meter {
         self.peak = self.rate.max(self.peak) * (-passed / PEAK_MEMORY).exp();
         self.rate *= (-passed / MEMORY).exp();
         self.updated = now;
+    }
+
+    fn is_amid_a_job(&self, now: Instant) -> bool {
+        self.busy_since
+            .is_some_and(|since| now < (self.last_busy + INTERMISSION).min(since + LONG_CHECKPOINT))
     }
 
     fn quiet_rate(&self) -> f64 {
@@ -428,5 +452,17 @@ mod tests {
         assert!(meter.rest_of_burst(began).is_some());
         (1..=50).for_each(|tenth| meter.note(began + Duration::from_millis(100 * tenth), 0.14 * MIB));
         assert!(meter.rate > QUIET && meter.rest_of_burst(began + Duration::from_secs(5)).is_none());
+    }
+
+    #[test]
+    fn a_job_outlasts_pauses_of_seconds_but_not_the_longest_checkpoint() {
+        let (start, seconds) = (Instant::now(), Duration::from_secs);
+        let mut meter = Meter::new(start);
+        assert!(!meter.is_amid_a_job(start));
+        for at in (0..400).step_by(10).chain([500]) {
+            (0..2).for_each(|_| meter.note(start + seconds(at), MIB));
+            assert_eq!(meter.is_amid_a_job(start + seconds(at + 9)), !(300..400).contains(&at));
+            assert!(!meter.is_amid_a_job(start + seconds(at) + INTERMISSION));
+        }
     }
 }

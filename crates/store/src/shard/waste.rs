@@ -48,22 +48,24 @@ pub(crate) fn last_writer(tables: &Tables, chunk: ChunkKey) -> Result<u32> {
 }
 
 impl Shard<'_, '_> {
-    /// Looks at an untidy chunk. Returns what to compact and at which floor, if it is time.
+    /// Looks at an untidy chunk. Returns what to compact and at which floor, if it is time. If it `should_wait`, only urgency counts.
     pub(crate) fn plan_compaction(
         &mut self,
         key: ChunkKey,
         writer: WriterId,
+        should_wait: bool,
     ) -> Result<Option<(Piece, Version)>> {
         let summary = self.summary(key)?;
         let Some(cost) = summary.tally.filter(|cost| self.is_wasteful(cost)) else {
             self.tables.delete(UNTIDY, &key);
             return Ok(None);
         };
-        if self.tables.get(UNTIDY, &key)? != Some(true) && cost.bytes < cost.needed() * URGENT_FACTOR {
+        let is_urgent = cost.bytes >= cost.needed() * URGENT_FACTOR;
+        if self.tables.get(UNTIDY, &key)? != Some(true) && !is_urgent {
             self.tables.put(UNTIDY, &key, &true);
             return Ok(None);
         }
-        if self.is_being_compacted(key)? {
+        if should_wait && !is_urgent || self.is_being_compacted(key)? {
             return Ok(None);
         }
         let generation = self.object(FileId(key.0.1))?.outline.generation;

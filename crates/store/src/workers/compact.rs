@@ -67,12 +67,14 @@ async fn pass(server: &Server, resumptions: &mut Resumptions) -> Result<usize> {
 async fn compact(server: &Server, chunk: ChunkKey) -> Option<()> {
     let ((shard_id, file), _) = chunk;
     let writer = WriterId(server.host.random().into());
+    // Every chunk of a file in small calls is untidy, so compacting them would cost its job more than its own bytes do.
+    let should_wait = server.narrow_room.is_partly_taken() && server.pace.is_amid_a_job();
     let planned = server.in_group(shard_id.group, |member, shard| {
         // The record would count for nothing until every member had it. And a compactor that lacked its own record would
         // raise the floor above it, which keeps it from being filled in.
         let is_whole =
             member.shard_id == shard_id && member.term.silent.is_empty() && member.admit_record().is_ok();
-        let plan = if is_whole { shard.plan_compaction(chunk, writer)? } else { None };
+        let plan = if is_whole { shard.plan_compaction(chunk, writer, should_wait)? } else { None };
         let Some((_, floor)) = &plan else { return Ok(None) };
         let have_ended = |past| server.appends.lock().have_ended(FileId(file), past, floor.generation);
         let may_begin = shard.last_generation_to_await(chunk)?.is_none_or(have_ended);

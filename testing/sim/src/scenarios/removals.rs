@@ -660,6 +660,10 @@ fn fewer_than_k_servers_that_are_forced_out_serve_no_old_bytes_behind_a_partitio
             // Some of these units are on the island.
             join_all((0..8).map(|unit| reader.read(unit * 16, 16))).await;
             set_paths(cluster, true, &island, &mainland);
+            if cut_off == 4 {
+                // One member of the core is no witness set.
+                super::props::accept_losses(cluster).await;
+            }
             Ok(())
         });
     }

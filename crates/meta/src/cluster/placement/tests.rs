@@ -302,10 +302,6 @@ fn servers_share_the_seats_of_the_cores_even_after_losses() {
                 |site: &Site| cluster.groups.iter().filter(|it| it.members[..9].contains(&site.id)).count();
             cluster.sites.iter().map(seats).max().unwrap()
         };
-        println!(
-            "with {servers} servers in the order of disk format 9, the busiest has {} seats",
-            most(&cluster)
-        );
         let mut lists = Vec::from_iter(cluster.groups.iter().map(|group| group.members.clone()));
         spread_cores(&mut lists, 9);
         cluster.groups.iter_mut().zip(lists).for_each(|(group, list)| group.members = list);
