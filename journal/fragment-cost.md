@@ -41,7 +41,7 @@ The rate of 1 MiB calls stayed near 1,000 MiB/s. That of 64 KiB calls rose from 
 | **The log is written ahead of larger batches** (`wal/prealloc.rs`) | With a limit of 256 KiB, calls of 64 KiB took 52, 49 and 40 against 75, 52 and 46, with half the disk's writes and 60% more bytes. Calls of 1 MiB got dearer, so the limit is lower. |
 | **The code lies in huge pages** (`cli/src/huge_pages.rs`) | 1 to 11% in six phases, on a third of one cluster's servers; about 7% on the whole. A daemon shows about 10 MiB more resident memory, which all daemons share. |
 | **Marks are applied in batches** (`store/src/mark_queue.rs`), **sweeps and checkpoints wait** during a burst (`engine/src/bursts.rs`), a step decodes a row once, and a batch is laid out in one pass | Not measured singly. With the first two changes they saved 8% of 1 MiB writes and overwrites side by side, and nothing at 16 MiB. |
-| **Commits are spaced** by the writers' latency (`wal/spacing.rs`) | Not measured singly. It is for separate machines, where a call took 90 ms and its commit 5. There a first version, which went by the least latency and took a slow commit for a lull, often fell from 10 ms back to 2. A server alone cannot tell that from a few writers who wait only for it, so each write names its latency. |
+| **Commits are spaced** by the writers' latency (`wal/spacing.rs`) | Not measured singly. It is for separate machines, where a call took 90 ms and its commit 5. There a first version, which went by the least latency, took a slow commit for a lull, and stopped for 32 commits after any read, often fell from 10 ms back to 2. A server alone cannot tell that from a few writers who wait only for it, so each write names its latency. |
 | **Profile-guided optimisation** (`packaging/build-profiled`) | The last column. Mounts gain about 7% at 1 MiB. It is not the default build, because it needs FUSE and `llvm-profdata`. |
 
 ## Traffic between servers

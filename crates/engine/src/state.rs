@@ -228,6 +228,11 @@ impl Shared {
         self.committed().lsn.0 >= self.responsive_until.load(Ordering::Relaxed)
     }
 
+    /// Whether [`Self::stay_responsive`] has been called since about when the last commit began.
+    pub(crate) fn has_recent_reader(&self) -> bool {
+        self.committed().lsn.0 + RESPONSIVE_BATCHES <= self.responsive_until.load(Ordering::Relaxed) + 1
+    }
+
     pub(crate) fn commit_urgency(&self, state: &State) -> Urgency {
         let is_wanted = Lsn(self.wanted.load(Ordering::SeqCst)) > state.filling.outline.start.lsn;
         if !state.sealed.is_empty() {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use host::{BLOCK, DiskFile};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::disk::aligned::AlignedBuffer;
 use crate::disk::blocks::{BLOCK_BYTES, block_floor, read_or_zeros};
@@ -65,7 +65,7 @@ async fn keep_committing(shared: &Arc<Shared>) -> Result<Infallible> {
                 shared.host.pause_thread(writer.coalescing.pause()).await;
             }
             if let Some(start) = writer.spacing.admit(Instant::now()).filter(|_| may_wait(shared)) {
-                sleep_until(start).await;
+                _ = timeout_at(start, shared.commit_due.until(|| !may_wait(shared))).await;
             }
             writer = commit_patiently(shared, writer).await?;
             writer.spacing.is_backlogged = urgency() == Urgency::Now;
@@ -222,7 +222,7 @@ impl Writer {
 
 /// Whether no reader needs the next commit soon, and its batch has room for more.
 fn may_wait(shared: &Shared) -> bool {
-    shared.may_coalesce() && shared.state.lock().sealed.is_empty()
+    !shared.has_recent_reader() && shared.state.lock().sealed.is_empty()
 }
 
 /// Also says where the last checkpoint is.
