@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use client::MetaLink;
 use protocol::backup::{BackupKept, LogPage, LogPlace, ReadLog, RenewBackup};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::shelf::{DRAFT, Tip};
 use super::{BackupError, Download, LATEST, Shelf};
@@ -21,18 +21,21 @@ const RENEWAL_BYTES_PER_SECOND: u64 = 256 << 10;
 /// How often the log is read while the tables are being copied. The leader keeps only its last seconds, if it is busy.
 const FOLLOW_PERIOD: Duration = Duration::from_millis(500);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(10);
+/// The least time between two copies. Changes that keep outrunning the log would otherwise have one follow another.
+const RENEWAL_PAUSE: Duration = Duration::from_secs(10);
 
 struct Keeper<'a> {
     shelf: &'a Shelf,
     link: &'a MetaLink,
     /// When it last copied the tables, or else started.
     renewed: Instant,
+    next_renewal: Instant,
 }
 
 impl Shelf {
     /// Brings the backup up to date whenever it is asked to, and tells the leader.
     pub async fn run(&self, link: &MetaLink, address: &str) -> Infallible {
-        let mut keeper = Keeper { shelf: self, link, renewed: Instant::now() };
+        let mut keeper = Keeper { shelf: self, link, renewed: Instant::now(), next_renewal: Instant::now() };
         loop {
             self.asked().await;
             let outcome = keeper.update().await;
@@ -53,10 +56,11 @@ impl Keeper<'_> {
     async fn update(&mut self) -> Result<u64, BackupError> {
         let followed = self.follow_latest().await?;
         if let Some((position, tip)) = &followed
-            && !self.is_worn(tip)
+            && (!self.is_worn(tip) || Instant::now() < self.next_renewal)
         {
             return Ok(*position);
         }
+        sleep_until(self.next_renewal).await;
         match (self.renew().await?, followed) {
             (Some(position), _) | (None, Some((position, _))) => Ok(position),
             (None, None) => Err(BackupError::LeaderFull),
@@ -119,7 +123,7 @@ impl Keeper<'_> {
         let mut tip = Tip { length, table_bytes: length, framer: download.framer, end, info: view.info };
         let position = self.follow(DRAFT, &mut tip).await?;
         self.shelf.publish_draft(&tip).await?;
-        self.renewed = Instant::now();
+        (self.renewed, self.next_renewal) = (Instant::now(), Instant::now() + RENEWAL_PAUSE);
         Ok(Some(position))
     }
 }
