@@ -17,6 +17,9 @@ That needed an old disk before, and would now be common. Each former's entry say
 
 **A wrong guess.** The earlier shard first supplied only records that one of the two shards had marked. But a server that is replaced again before it catches up may then hold a last fragment and refuse it.
 
+**A stall.** The rebuild of a seat pauses while its owner is on the way back. It also paused where the seat had a second former, and so could not go back before it was rebuilt. With a grace of an hour, a fault test
+never became healthy. The pause now needs what the return does, and ends 15 s after the owner has registered.
+
 **Measured**, once, on 24 servers at 16+4 with 80 MiB each. A return after the whole rebuild healed nothing, and 0.3 bytes were sent for each that the server held, against 15.6 for a loss.
 The disks still took 1.5 MiB a server, for the new epochs. So bytes to disk are a poor measure at this size.
 

@@ -7,6 +7,7 @@
 //! lacks only fragments, the former is let go and seated in one step, and those fragments never leave the seat.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use engine::{Error, Table, Tables};
 use layout::{GroupId, Seat};
@@ -19,6 +20,9 @@ use super::tables::AdminState;
 
 /// By group and server: the seat that the server lost while it was down.
 const LOST_SEATS: Table<(u32, u64), Seat> = Table::new(36);
+
+/// If a seat has not gone back this long after its owner has registered, something is stuck, and the rebuild goes on.
+const LONGEST_PAUSE: Duration = Duration::from_secs(15);
 
 pub type LostSeats = BTreeMap<(GroupId, ServerId), Seat>;
 
@@ -75,24 +79,26 @@ pub fn give_back(survey: &ClusterSnapshot, Move { group, seat, to }: Move) -> Op
     let is_ready =
         |seat| survey.report(group, seat).is_some_and(|it| it.at == group.at() && it.lacks_only_fragments());
     let has_left = survey.live(to)?.report.former_seats.contains(&group.at());
-    // Any other former may have fragments that neither the member nor the owner has.
-    let needs_no_other = group.member(seat).formers.iter().all(|former| former.server == to);
-    (has_left && needs_no_other && group.code.seats().all(is_ready)).then(|| GroupChange {
-        released: [seat].into_iter().collect(),
-        ..survey.amendment(group, vec![(seat, to)])
+    (has_left && has_no_other_former(group, seat, to) && group.code.seats().all(is_ready)).then(|| {
+        GroupChange { released: [seat].into_iter().collect(), ..survey.amendment(group, vec![(seat, to)]) }
     })
+}
+
+/// Another former may have fragments that neither the member nor the owner has. The seat then goes back only once it is rebuilt.
+fn has_no_other_former(group: &Group, seat: Seat, owner: ServerId) -> bool {
+    group.member(seat).formers.iter().all(|former| former.server == owner)
 }
 
 /// The seats whose rebuilds would be wasted because their owners are on the way back.
 pub fn needless_rebuilds(survey: &ClusterSnapshot, pending: &[Move]) -> BTreeSet<(GroupId, Seat)> {
     let needless = |(&(id, owner), &seat): (&(GroupId, ServerId), &Seat)| {
         let group = survey.roster.group(id)?;
-        // If the seat has not been given back within a grace, something is stuck, and the rebuild may be what ends that.
         let is_back = || {
-            !survey.is_steady(owner, survey.tuning.grace)
+            !survey.is_steady(owner, LONGEST_PAUSE)
                 && pending.iter().any(|it| it.to == owner && survey.roster.groups[it.group].id == id)
         };
         let is_needless = group.has_former(owner)
+            && has_no_other_former(group, seat, owner)
             && (survey.is_starting(owner) || is_back())
             && group.members.iter().all(|member| survey.is_up(member.server));
         is_needless.then_some((id, seat))

@@ -146,11 +146,11 @@ impl Pace {
         self.meter.lock().reprieve(Instant::now(), held)
     }
 
-    /// Whether clients are moving enough to fill a very slow link.
+    /// Whether clients are moving enough to fill a very slow link, and more than a trickle beside their peak.
     pub(crate) fn has_clients(&self) -> bool {
         let mut meter = self.meter.lock();
         meter.note(Instant::now(), 0.0);
-        meter.rate >= PRESENT
+        meter.rate >= PRESENT.max(meter.peak * TRICKLE)
     }
 
     /// Runs a transfer of so many bytes to this server. If it is slower than the allowance's floor, that floor would
@@ -368,6 +368,18 @@ mod tests {
         assert!((13..=16).contains(&transfers_in_a_minute(0.5, 2.0).await));
         assert!(transfers_in_a_minute(0.0, 2.0).await > 115, "nobody else needs the link");
         assert!(transfers_in_a_minute(0.5, 10.0).await > 580, "the allowance is what limits these");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_trickle_after_a_checkpoint_shortens_no_run() {
+        let pace = Pace::new();
+        for (mib, has_clients) in [(1, true), (100, true), (1, false)] {
+            for _ in 0..100 {
+                pace.meter.lock().note(Instant::now(), f64::from(mib) * MIB / 10.0);
+                sleep(Duration::from_millis(100)).await;
+            }
+            assert_eq!(pace.has_clients(), has_clients);
+        }
     }
 
     #[test]

@@ -52,3 +52,20 @@ async fn a_planned_stop_must_leave_a_majority_of_the_voters() {
     let refusal = check(&cluster.survey(), &[0, 1].map(ServerId).into(), &voters);
     assert_eq!(refusal, Err(MaintenanceError::WouldStopVoters { left: 2, all: 4 }));
 }
+
+#[tokio::test]
+async fn a_rebuild_pauses_only_for_an_owner_that_can_have_its_seat_back_at_once() {
+    let mut cluster = Cluster::formatted(14).await;
+    cluster.lagging.extend(0..14);
+    cluster.stop([0]);
+    cluster.pass(65);
+    let group = cluster.roster().former_groups_of(ServerId(0)).next().unwrap().clone();
+    let seat = group.code.seats().find(|&seat| !group.member(seat).formers.is_empty()).unwrap();
+    cluster.keep_starting(1, |_| 1);
+    assert!(cluster.reconciler.paused_rebuilds.contains(&(group.id, seat)));
+
+    cluster.stop([group.member(seat).server.0]);
+    cluster.keep_starting(70, |_| 1);
+    assert_eq!(cluster.roster().group(group.id).unwrap().member(seat).formers.len(), 2);
+    assert!(!cluster.reconciler.paused_rebuilds.contains(&(group.id, seat)), "each would wait for the other");
+}
