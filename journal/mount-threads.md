@@ -39,6 +39,32 @@ A write is still handed over once, from the thread that reads and encodes it. `f
 A write's caller cannot leave until it is answered, so the lock that `/proc/TID/syscall` needs is not held by an `execve` of its process. The reading thread now looks itself, through a descriptor that it keeps.
 That argument has no test of its own. What remains of a small buffered write is flat: the two wake-ups of FUSE are the largest part. `--disjoint` reaches about half the rate of 1 MiB calls, where the aim was 0.8.
 
+## One warm reader for a lone caller
+
+The kernel wakes the four readers in turn, so each request of a lone caller met a sleeping core and cold caches. The profile of our own code was flat.
+These ran on a quiet virtual machine of 32 cores, with 64 servers and trusted clocks. Rates are MiB/s in calls of 8 KiB, and each figure is one run. [mount-threads.patch](mount-threads.patch) has the switches.
+
+| | one rank: buffered write | read | `stat`, µs | 64 mounts, `--disjoint`: write | read |
+|---|---|---|---|---|---|
+| readers take turns | 63; 69 | 77; 88 | 248; 217 | 558 | 587 |
+| **the spare ones park** (kept) | 93; 118; 110; 115 | 142; 170; 185; 218 | 121; 127; 122; 112 | 767; 670 | 657; 603 |
+| and the last polls for 100 µs | 104; 110; 109; 117 | 156; 159; 144; 149 | 127; 116; 132; 115 | 906; 722 | 737; 545 |
+| or is pinned to the caller's core | 100; 112 | 156; 170 | 124; 119 | 799 | 636 |
+| or moves there, and answers at `SCHED_IDLE` | 103; 109 | 157; 163 | 154; 152 | 695 | 529 |
+
+Calls of 1 MiB did not change beyond the noise: 168 and 184 MiB/s against 138 to 199.
+
+**A wrong guess:** that what was left is the waking of the caller's core. In the last row the caller's next request was already queued after nine answers in ten, so no core slept. A call still took about 48 µs.
+The context switches themselves are probably that costly on this machine, which was not checked.
+
+The same change stopped formatting a tracing span for each buffered write, which had been 2.5% of the mount's samples. The look at the caller is about 7%. A far size would not save that, because it costs a store for each write that extends the file.
+
+## Buffered runs that share a record
+
+A buffer's runs land in order if they make the file longer. So a lone sequential writer waited for the disks once for each MiB, and could never beat unbuffered calls of 1 MiB.
+The complete runs that have queued up in one chunk now go as one record (`client/src/session/buffer/sender.rs`). Every row above includes that, and it was not measured by itself.
+`--disjoint`, which keeps no order, is now no faster for one rank: 99 to 121 MiB/s.
+
 ## Larger and smaller requests
 
 Requests grew from 4 to 8 MiB. That was not measured by itself.

@@ -40,6 +40,15 @@ For 25 s, one node emptied a file and rewrote it in order. On another, five proc
 | Wait until nobody holds the page, by `POSIX_FADV_DONTNEED` | A mapping or a pipe holds it for ever, and a direct write removes it unasked. |
 | At a recall, set `O_DIRECT` on each descriptor, and restart by `ptrace` any read that asks for the last page | It may work where the mount can trace. But ordinary reads would be stopped, a read under way could end short in the middle of a file, and a cached open makes that node's writers take turns. |
 
+A second design was worked out, and not built. Files are opened for the page cache, and the read gate sets `O_DIRECT` on a descriptor whenever its file is not exempt. That leaves the readers who have passed the gate before a recall.
+Any of them may be descheduled between taking the last page and reading the size, so the mount must know them all before the size rises.
+
+- Without `FUSE_AUTO_INVAL_DATA`, exactly the reads that cross the kernel's size send a `GETATTR`, so it would know them. But the kernel then checks no time-out for any other read.
+  If the daemon and its watchdog were frozen or killed together, plain reads would give old bytes, which today they never do.
+- With that flag, which holds for the whole mount, every read checks the time-out, and none shows itself.
+
+Without the page cache, a lone reader's limit is two context switches for each call: see [mount-threads.md](mount-threads.md#one-warm-reader-for-a-lone-caller).
+
 ## Exempting a file from the gate
 
 The gate is needed only while the kernel's size may be too small. So after 256 held reads the mount watches the file's end, makes the size true, and adds an ignore mark (`fuse/src/kernel/pages/exemptions.rs`).
