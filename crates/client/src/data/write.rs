@@ -46,6 +46,9 @@ const STAGED_RUN_MAX: u32 = 64;
 /// then wait for a reader's lease.
 pub(crate) const BAR_GRACE: Duration = BAR_USE_TIMEOUT.saturating_add(SERVER_TERM);
 
+/// A member outwaits a silent reader's lease without telling the writer, and that must not fail the write.
+const RECORD_DEADLINE_MIN: Duration = SERVER_TERM.saturating_add(Duration::from_millis(300));
+
 tokio::task_local! {
     static NO_OFFERS: ();
 }
@@ -181,7 +184,8 @@ impl Draft {
         write: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         let mut write = pin!(write);
-        let mut outcome = crate::rpc::deadline::timeout_awake(servers.options().deadline, &mut write).await;
+        let deadline = servers.options().deadline.max(RECORD_DEADLINE_MIN);
+        let mut outcome = crate::rpc::deadline::timeout_awake(deadline, &mut write).await;
         if outcome.is_err() && self.held_back.lock().by_read_lease {
             outcome = timeout(SERVER_TERM, &mut write).await;
         }

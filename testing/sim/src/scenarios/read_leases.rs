@@ -241,6 +241,20 @@ mod tests {
         passes(RECALLED, truncate);
     }
 
+    /// Seed 95001795.
+    #[test]
+    fn a_write_outwaits_a_silent_reader_though_its_deadline_is_shorter_than_the_lease() {
+        let plan = |dice: &Dice| Plan { deadline: SECOND * 2, buffered: false, ..plan(dice) };
+        let report = stage(0, Tracing::Off, plan, async |cluster: &Cluster, workload: &Workload| {
+            sleep(SECOND * 30).await;
+            let writer = writer_of_a_new_file(cluster, workload).await;
+            beside_a_paused_reader(&mut Reader::new(cluster, workload, 0).await, writer.write(0, SIZE)).await;
+            Ok(())
+        });
+        assert!(report.outcome.is_ok(), "{}", report.outcome.as_ref().err().unwrap());
+        assert!(report.rare.contains_key(RECALLED));
+    }
+
     #[test]
     fn a_reader_that_was_frozen_with_its_clocks_sees_a_write_and_a_truncate() {
         for seed in 0..3 {

@@ -205,3 +205,25 @@ impl Guard for Begun {
         Box::pin(ready(Ok(())))
     }
 }
+
+#[test]
+fn complete_runs_share_a_record_up_to_the_end_of_their_chunk_and_land_together() {
+    use super::runs::{Origin, Stamp, window};
+    const MIB: u64 = 1 << 20;
+    let (code, groups) = (layout::Code::new(8, 2).unwrap(), vec![layout::GroupId(0)]);
+    let layout =
+        Layout { code, first_code: None, unit: 4096, chunk: 4 << 20, large_chunk: None, groups, seed: 0 };
+    let (mut state, memory) = (State::default(), Arc::default());
+    for (number, user) in (0..).zip([0, 0, 0, 0, 0, 1, 1]) {
+        let stamp = Stamp { number, time: Instant::now(), lease: protocol::namespace::LeaseId(1) };
+        let (offset, bytes) = (number * MIB, vec![1; if number < 6 { MIB as usize } else { 1 }]);
+        let origin = Origin { stamp, user, memory: &memory };
+        state.runs.insert(&window(&layout, offset), (offset, &bytes), false, &origin, &mut Vec::new());
+    }
+    assert_eq!(state.followers(&layout, MIB), [2 * MIB, 3 * MIB]);
+    // The next is another user's, and the last is still growing.
+    assert!(state.followers(&layout, 4 * MIB).is_empty() && state.followers(&layout, 5 * MIB).is_empty());
+    (0..5).for_each(|nth| drop(state.runs.launch(nth * MIB)));
+    state.land(0..4 * MIB, Ok(()));
+    assert_eq!((state.runs.in_flight.len(), state.size.at_least), (1, 4 * MIB));
+}
