@@ -336,6 +336,32 @@ mod tests {
         });
     }
 
+    /// Every fourth call spans two blocks.
+    #[test]
+    fn an_unaligned_reader_of_large_calls_fetches_each_byte_once() {
+        const MIB: usize = 1 << 20;
+        let scene = async |cluster: &Cluster, workload: &Workload| {
+            let Worker { client, .. } = Reader::new(cluster, workload, 0).await.worker;
+            let opened =
+                client.create(client::namespace::ROOT, b"large", Default::default(), Default::default());
+            let file = opened.await.expect("all is well").handle;
+            let bytes = Vec::from_iter((0..16 * MIB).map(|at| (at % 251) as u8));
+            file.write_all(0, &bytes).await.expect("all is well");
+            sleep(SECOND).await;
+            let from_disks = || servers(cluster).iter().map(Node::bytes_read).sum::<u64>() as usize;
+            let before = from_disks();
+            for offset in (4099..bytes.len()).step_by(MIB) {
+                let read = file.read(offset as u64, MIB).await.expect("all is well");
+                assert!(read == bytes[offset..bytes.len().min(offset + MIB)]);
+            }
+            assert_eq!((from_disks() - before) / MIB, 16);
+            Ok(())
+        };
+        let report = stage(0, Tracing::Off, |dice| Plan { unit: 4096, chunk: 4 << 20, ..plan(dice) }, scene);
+        assert!(report.outcome.is_ok(), "{}", report.outcome.as_ref().err().unwrap());
+        assert!(report.rare["read from read-ahead"] >= 12);
+    }
+
     /// The last descriptor reads while its node is cut off.
     #[test]
     fn descriptors_of_one_node_share_the_bytes_that_two_of_them_have_read() {
