@@ -280,7 +280,22 @@ impl Reading<'_> {
             self.servers.note_unsure(found.iter().any(|(_, found)| found.is_unsure));
             let all_asked = asked.len() == code.n();
             match resolve(code, self.piece.chunk.start, range.clone(), &found) {
-                Ok(plan) => break Ok(plan),
+                Ok(plan) => {
+                    let is_unasked =
+                        |seat: &Seat| asked.get(seat).is_none_or(|columns| !columns.contains(*seat));
+                    let unasked: Seats = (self.unexpected_owners(&plan) - avoided - waiting)
+                        .iter()
+                        .filter(is_unasked)
+                        .collect();
+                    if unasked.is_empty() {
+                        break Ok(plan);
+                    }
+                    for seat in unasked.iter() {
+                        asked.entry(seat).or_default().insert(seat);
+                        ask(&mut round, seat, asked[&seat]);
+                    }
+                    continue;
+                }
                 Err(Doubt::Undecided(header))
                     if all_asked && (impatient || self.patience == 0 || waiting.is_empty()) =>
                 {
@@ -306,6 +321,14 @@ impl Reading<'_> {
         // One that came to nothing lasted as long as the hedge, which would so feed on itself.
         self.servers.note_read(began.elapsed());
         Ok((plan, answers))
+    }
+
+    /// The seats with bytes of records whose code the first wave did not allow for. One more lookup at each is far cheaper
+    /// than to decode or fetch those fragments one by one.
+    fn unexpected_owners(&self, plan: &Plan) -> Seats {
+        let is_expected = |code| self.options.expects.codes(self.roster.group.code).any(|it| it == code);
+        let unexpected = plan.sources.iter().filter(|source| !is_expected(source.header.stripe.code));
+        unexpected.flat_map(|source| source.header.stripe.seats_for(hull(source))).collect()
     }
 
     /// Whom to ask first, and for which columns: those that have the bytes, and as many more as a read must hear.
