@@ -351,8 +351,8 @@ mod tests {
             let from_disks = || servers(cluster).iter().map(Node::bytes_read).sum::<u64>() as usize;
             let before = from_disks();
             for offset in (4099..bytes.len()).step_by(MIB) {
-                let read = file.read(offset as u64, MIB).await.expect("all is well");
-                assert!(read == bytes[offset..bytes.len().min(offset + MIB)]);
+                let wanted = &bytes[offset..bytes.len().min(offset + MIB)];
+                assert!(file.read(offset as u64, wanted.len()).await.expect("all is well") == wanted);
             }
             assert_eq!((from_disks() - before) / MIB, 16);
             Ok(())
