@@ -53,7 +53,7 @@ buffer: what its path holds at its recent rate, and 24 KiB or three packets more
 | A window from the start | 11.45, 11.61 s | 0.59, 0.60 s |
 | After a loss, and each write to the socket cut to half the window | 11.68, 11.52 s | 0.74, 0.69 s |
 
-Waiting for a loss costs nothing that could be measured, and a network that loses nothing is never touched.
+Waiting for a loss costs nothing that could be measured. We believed that a network that loses nothing was never touched, which was [wrong](restart-reads.md#two-that-also-slowed-writes).
 
 The window alone made a server at a tenth of its speed dearer: 11.9 to 12.5 s, from 11.7 to 11.8. It was seldom 16 times slower than the median,
 so writes kept waiting their 600 ms for it. That factor was there for stalled connections, and could now go.
