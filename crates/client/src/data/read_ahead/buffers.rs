@@ -104,7 +104,9 @@ mod tests {
         pool.take(length).as_mut().fill(7);
         let (mut reused, mut fresh) = (pool.take(length - 1), pool.take(length));
         assert!(reused.as_mut() == vec![7; length - 1] && fresh.as_mut() == vec![0; length]);
-        drop(Vec::from_iter((0..2 * SPARES_MAX).map(|_| pool.take(length))));
+        let mut many = Vec::from_iter((0..2 * SPARES_MAX).map(|_| pool.take(length)));
+        many.iter_mut().for_each(|buffer| buffer.as_mut()[0] = 1);
+        drop(many);
         assert_eq!(pool.0.lock().len(), SPARES_MAX);
     }
 }
