@@ -21,7 +21,7 @@ Unless a line says otherwise, the figures are single runs with 24 servers and 8 
 | A block was charged twice while on its way, so six ranks on a node could not keep one in flight each. | It takes its buffer when its bytes have come. | Not measured alone. |
 | Calls of over 4 MiB had no read-ahead. | They have it while there is room for a whole call. | Within the noise in CPU. Its gain in time was not measured. |
 | A preloaded program has no read-ahead. In 1 MiB calls it read 352 MiB/s where the mount read 741, and alone 158 against 477. | After 8 MiB in sequence the library leaves such reads to the mount, unless the node has the file open more than eight times. | 10.9 to 6.3 CPU-s/GiB for one reader, with its own. |
-| While narrow records were being compacted, a read often expected the wrong code, and decoded each fragment whose owner it had not asked. | It asks those owners in the same round. | STRIDED |
+| While narrow records were being compacted, a read often expected the wrong code, and decoded each fragment whose owner it had not asked. | It asks those owners in the same round. | Before, a strided read fetched 2.2 times its bytes. Compaction now waits for readers too, so this was not measured alone. |
 
 ## Two that also slowed writes
 

@@ -355,6 +355,7 @@ mod tests {
                 assert!(file.read(offset as u64, wanted.len()).await.expect("all is well") == wanted);
             }
             assert_eq!((from_disks() - before) / MIB, 16);
+            client.unlink(client::namespace::ROOT, b"large").await.expect("all is well");
             Ok(())
         };
         let report = stage(0, Tracing::Off, |dice| Plan { unit: 4096, chunk: 4 << 20, ..plan(dice) }, scene);
