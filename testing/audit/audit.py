@@ -1,7 +1,7 @@
 """Records what clients send and get back while nodes fail, and then judges the record against docs/PROMISES.md."""
 import argparse, contextlib, glob, itertools, json, os, random, re, shutil, subprocess as sp, sys, threading, time, traceback
 from cluster import BIN, SCRATCH, Cluster, group, must, say, sh
-import judge
+import judge, ways
 
 ROLES = ('slab over relay blind cut heir heir heir grow grow-b grow-c watch watch seek calm ahead own intrude sweep '
          'shrink shrink shrink shrink counter append names').split()
@@ -52,8 +52,9 @@ def kill_clients(slots):
         t0 = now()
         process.kill()
         note(op='kill', client=n, mount=m, t0=t0)
+        place = ways.place_of_slow_death(process.pid)
         process.wait()
-        note(op='reaped', client=n, t1=now())
+        note(op='reaped', client=n, t1=now(), place=place)
     for m, i in slots:
         if not ROLES[i].startswith(('heir', 'shrink', 'fumble', 'requeue', 'stamp')):  # these use two mounts, and go on
             threading.Thread(target=reap, args=(*clients.pop((m, i)), m), daemon=True).start()

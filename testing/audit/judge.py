@@ -350,9 +350,10 @@ class Judge:
 
     def processes(s):
         reaped = {e['client']: e['t1'] for e in s.events['reaped']}
+        places = {e['client']: e.get('place') for e in s.events['reaped']}
         for e in s.events['kill']:
             e['t1'] = reaped.get(e['client'], NEVER)
-            s.check('killable', e, e['t1'] - e['t0'] - s.frozen(e) < 10, lambda: f'took {e["t1"] - e["t0"]:.1f} s to die, after ' + next(
+            s.check('killable', e, e['t1'] - e['t0'] - s.frozen(e) < 10, lambda: f'took {e["t1"] - e["t0"]:.1f} s to die in {places.get(e["client"])}, after ' + next(
                 (s.say(x) for x in reversed(s.calls) if x['client'] == e['client']), 'no call'))
         for e in (e for e in s.events['reaped'] if e.get('unasked')):
             writes = [x for x in s.calls if x['client'] == e['client'] and x['op'] == 'write' and x.get('error') == 'killed']

@@ -1,5 +1,5 @@
 """Reads and writes that are not `pread` and `pwrite`: Linux AIO as libaio makes it, io_uring and `sendfile`."""
-import ctypes, errno, functools, mmap, os, platform, struct
+import contextlib, ctypes, errno, functools, mmap, os, platform, select, struct
 
 libc = ctypes.CDLL(None, use_errno=True)
 IO_SETUP, IO_SUBMIT, IO_GETEVENTS = {'x86_64': (206, 209, 208), 'aarch64': (0, 2, 4)}[platform.machine()]
@@ -70,6 +70,13 @@ def write(way, fd, data, at):
 def sync(only_its_range, fd):
     wait_write_wait = 7
     if libc.sync_file_range(fd, ctypes.c_long(0), ctypes.c_long(0), wait_write_wait) if only_its_range else libc.syncfs(fd): result(-ctypes.get_errno())
+
+
+def place_of_slow_death(pid: int) -> str | None:
+    """Where in the kernel a killed child is waiting, if it is still there after 5 s."""
+    with contextlib.suppress(OSError), open(os.pidfd_open(pid), 'rb') as process:
+        if not select.select([process], [], [], 5)[0]: return open(f'/proc/{pid}/wchan').read()
+    return None
 
 
 def read_mapped(pages, n, at):
