@@ -32,5 +32,6 @@ To make the row again, somebody must prove that no failed write can still land. 
 The first version showed a row from any leader. If every voter was put back by hand, and the few servers that knew of a later open were silent, `stat` gave the old size. Waiting out the opener's lease, as locks do,
 is no fix, because its bytes stay. So a leader now shows no row until it has heard all but six servers, as for permits, and files are measured meanwhile.
 
-Reading for that fix found a second way. A truncate by name has no open, and its stamp went only to the file's first group, which can be fewer than seven servers. Its bar is now revealed like an open, while it is being delivered.
+Reading for that fix found a second way. A truncate by name has no open, and its stamp went only to the file's first group, which can be fewer than seven servers. Every bar is now revealed like an open, while it is being delivered, and is complete only then.
+A first version revealed it beside the delivery, so a bar could be complete, and its 2 s running, before its caller heard.
 `closed_files.rs` in the simulator stages both.

@@ -20,7 +20,7 @@ A first draft of the model failed. It let a reply from the old leader fill the c
 
 The kernel gets no lifetime for names. `FUSE_NOTIFY_INVAL_ENTRY` takes the directory's lock, so two nodes that change one directory would wait for each other. Waiting a short lifetime out is not exact either: `fuse_dentry_revalidate`
 starts it when the caller next runs, which on a busy node can be after the wait. Attributes have neither fault, because their notification takes no lock and voids a reply on its way.
-So `READDIRPLUS` would save nothing, and the mount's own listings bring the inodes instead.
+So `READDIRPLUS` would save nothing, and the mount's own listings bring the inodes instead. [A second look](cost-of-names.md#lifetimes-in-the-kernel) came to the same end.
 
 ## One confirmation for each call
 

@@ -50,7 +50,4 @@ TCP segments for one call through a mount, net of the idle rate, on 64 servers a
 
 ¹ That build also kept a closed file's size in its inode. The first two columns are from a busy machine, where the idle rate is a large part of what was counted.
 
-The aim of 50 for a create is missed. With trusted clocks what is left is Raft: a create and its close are two commits, and each costs four messages for each of nine followers, because an empty append follows to tell of the commit.
-
-[names-without-polls.patch](names-without-polls.patch) lets that news wait 20 ms for the next entry, which should spare 18 messages a commit. It applies to `8cafd8bb`, and 172 simulator seeds passed with it.
-It is not merged, because the tests of `consensus` and `node` have not run with it and its gain has not been measured.
+With trusted clocks what was left was Raft: each commit cost four messages for each of nine followers, because an empty append followed to tell of it. [cost-of-names.md](cost-of-names.md) goes on from there.

@@ -293,6 +293,30 @@ mod tests {
     }
 
     #[test]
+    fn an_open_with_a_short_deadline_outlasts_a_dead_mount_that_has_the_file_cached_and_open() {
+        passes(
+            2,
+            |dice| Plan { deadline: SECOND, ..plan(dice) },
+            async |cluster, workload| {
+                let ([(_, writer), (machine, reader), _], directory) = mounts(cluster, workload).await;
+                reader.watch_recalls(|_| Box::pin(async {}));
+                let id =
+                    writer.mknod(directory, b"f", Kind::File, Permissions::default(), 0).await.unwrap().id;
+                let _open = reader.open_for(id, Access::READ).await.unwrap();
+                sleep(LEASE_TIME).await;
+                reader.describe(id).await.unwrap();
+                machine.kill();
+                let began = cluster.world.elapsed();
+                drop(writer.open(id).await.unwrap());
+                assert!(cluster.world.elapsed() - began > SECOND * 58 / 10, "both waits are staged");
+                writer.unlink(directory, b"f").await.unwrap();
+                writer.rmdir(ROOT, b"d").await.unwrap();
+                Ok(())
+            },
+        );
+    }
+
+    #[test]
     fn a_silent_holder_delays_a_change_by_one_term_even_across_an_election() {
         passes(4, plan, changes_beside_a_silent_holder);
     }
