@@ -378,7 +378,7 @@ impl Servers {
         let mut attempts = Attempts::default();
         loop {
             match self.canvass(&Remember(&facts, &states), &[first]).await {
-                Err(Error::Full) => self.await_room(first, |_| 0).await?,
+                Err(Error::Full) => self.await_room(first, self.roster(first)?.group.code, |_| 0).await?,
                 outcome => break outcome?,
             }
             attempts.pause(self).await;

@@ -14,14 +14,16 @@ use crate::{Error, Result, Servers};
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 
 impl Servers {
-    /// Returns when it is worth sending fragments of so many bytes to a group again, or fails if it stays full.
+    /// Returns when it is worth sending fragments of so many bytes to a group again, or fails if it stays full. The `code` is
+    /// the record's, so only the core counts for a narrow one.
     pub(crate) async fn await_room(
         &self,
         group: protocol::GroupId,
+        code: layout::Code,
         bytes: impl Fn(Seat) -> usize,
     ) -> Result<()> {
         let (roster, began) = (self.roster(group)?, Instant::now());
-        let (code, mut round) = (roster.group.code, Round::<AskRoom>::new(self, &roster, FIRST_PAUSE));
+        let mut round = Round::<AskRoom>::new(self, &roster, FIRST_PAUSE);
         let (mut roomy, mut full, mut due) = (Seats::default(), Seats::default(), Seats::all(code));
         while roomy.len() <= code.k() {
             for seat in std::mem::take(&mut due).iter() {

@@ -312,8 +312,8 @@ impl Writer {
                 }
                 Err(Stop::Failed(Error::Full)) => {
                     draft.held_back.lock().awaits_room = true;
-                    Box::pin(servers.await_room(draft.group, |seat| draft.fragments[seat.index()].len()))
-                        .await?;
+                    let bytes = |seat: protocol::Seat| draft.fragments[seat.index()].len();
+                    Box::pin(servers.await_room(draft.group, draft.stripe.code, bytes)).await?;
                     attempts.pause(servers).await;
                     draft.held_back.lock().awaits_room = false;
                 }

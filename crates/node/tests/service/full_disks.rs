@@ -136,6 +136,30 @@ fn an_allocation_waits_for_the_room_of_a_file_that_has_been_deleted() {
     });
 }
 
+/// Such a write has fragments for only five of the eight seats.
+#[test]
+fn a_narrow_write_fails_on_full_servers_and_waits_for_the_room_of_a_deleted_file() {
+    const EIGHT: &str = "s0 s1 s2 s3 s4 s5 s6 s7";
+    scenario(async |site| {
+        site.start("m0").await;
+        site.start(EIGHT).await;
+        site.link("m0").format(8, "6+2".parse().ok(), |_| {}).await.unwrap();
+        let client = site.client("a").await;
+        let (new, mut offset) = (create(&client, "new").await, 0);
+        fill(site, &client, EIGHT, DISK_BYTES, u64::MAX).await;
+        let refusal = loop {
+            match new.write_all(offset, &[1; 8192]).await {
+                Ok(()) => offset += 8192,
+                Err(error) => break error,
+            }
+        };
+        assert!(matches!(refusal, Error::Full), "{refusal}");
+        assert!(site.world.count_rare("narrow record") > 0);
+        client.unlink(ROOT, b"big").await.unwrap();
+        new.write_all(offset, &[1; 8192]).await.unwrap();
+    });
+}
+
 #[test]
 fn endless_deletes_of_empty_files_do_not_keep_a_write_from_failing() {
     scenario(async |site| {
