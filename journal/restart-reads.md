@@ -49,3 +49,30 @@ Unless a line says otherwise, the figures are single runs with 24 servers and 8 
 |---|--:|--:|--:|--:|--:|
 | `60e3e56` | 154; 0.5 s | 144; 0.8 s | 184; 0.6 s | 169; 0.7 s | 184; 1.0 s |
 | now | 159; 0.6 s | 149; 1.2 s | 198; 0.8 s | 186; 1.3 s | 189; 1.1 s |
+
+## The result
+
+A quiet virtual machine with 32 EPYC cores ran 64 servers and 64 mounts on one disk, without link-time optimisation. 64 ranks wrote 2.9 GiB, and 48 read it through fresh mounts.
+The two builds ran in turn. "Now" also has the same day's work on servers, mounts and narrow records. Its third run had only some rows, and ran `perf` beside the two of 1 MiB.
+
+| | `60e3e56`: MiB/s | now | `60e3e56`: CPU-s/GiB | now |
+|---|---|---|---|---|
+| write, 1 MiB | 836; 798; 824 | 1,272; 1,310; 1,295 | 21.8; 21.0; 19.9 | 9.8; 8.9; 8.4 |
+| write, 16 MiB | 379; 1,149; 1,182 | 409; 534 | 15.7; 13.2; 12.7 | 12.8; 7.8 |
+| write, one rank | 121; 134; 136 | 240; 227; 220 | 31.7; 28.7; 28.1 | 13.8; 14.1; 11.5 |
+| read, 1 MiB | 1,681; 1,669; 1,634 | 1,898; 1,746; 2,106 | 9.2; 9.0; 9.0 | 8.0; 7.4; 6.5 |
+| the same, untrusted clocks | 527; 1,491; 1,622 | 1,825; 1,925 | 16.7; 12.0; 11.2 | 8.9; 8.3 |
+| the same, all ranks on one node | 1,243; 1,286; 1,412 | 1,354; 1,541 | 11.0; 11.3; 10.2 | 10.1; 8.9 |
+| read, 16 MiB | 2,171; 2,193; 2,330 | 2,423; 2,555 | 7.4; 7.2; 6.5 | 6.6; 6.1 |
+| read, one rank | 944; 873; 885 | 832; 852; 961 | 4.9; 4.8; 4.9 | 8.0; 7.6; 4.7 |
+| the same, untrusted clocks | 506; 573; 632 | 517; 514 | 10.8; 6.2; 5.7 | 7.5; 7.6 |
+| read, strided | 192; 218; 226 | 302; 391 | 112; 103; 102 | 46; 41 |
+| read, 8 KiB | 82; 68; 79 | 109; 104 | 139; 153; 160 | 107; 92 |
+
+**Every aim was missed.** What is known of the reasons:
+
+- That disk slows to a third after about 7 GB in a burst, which probably explains the low rates at 16 MiB. But the mounts also took 200 page faults a MiB there, against 34, which was not traced.
+- 20 threads that each append 76 KiB and sync take 1.9 ms on that disk, or 1.2 ms if they overwrite. A lone writer's aim allows 2.5 ms for the whole call.
+- A lone reader's calls run one after another: about 0.5 ms in the benchmark's own check, and 0.3 ms in the kernel's copy, on another machine. Read-ahead cannot shorten either.
+- In its first two runs the lone reader followed the small reads at once, so it probably paid for the end of their sessions.
+- In a restart, waking threads takes a fifth of the CPU, and the cipher and checksums a sixth. A reply of 256 KiB wakes its mount several times. `SO_RCVLOWAT` was not tried.
