@@ -105,7 +105,19 @@ fn status_shows_a_migration_for_as_long_as_it_lasts() {
             }
         };
         let watch = timeout(Duration::from_secs(120), watch);
-        tokio::join!(biased; old.start(std::slice::from_ref(late)), watch).1.expect("it is shown");
+        // The migration is one job of the disk, whose drawn latency may be less than the time between two looks.
+        let let_one_job_pass_at_a_time = async {
+            for (is_hung, millis) in [(true, 3000), (false, 1)].into_iter().cycle() {
+                node.set_disk_hung(is_hung);
+                sleep(Duration::from_millis(millis)).await;
+            }
+        };
+        let start = futures::future::join(old.start(std::slice::from_ref(late)), watch);
+        tokio::select! { biased;
+            () = let_one_job_pass_at_a_time => unreachable!("it is a cycle"),
+            ((), shown) = start => shown.expect("it is shown"),
+        }
+        node.set_disk_hung(false);
         node.set_disk_latency(Latency::QUICK);
         await_health(&client).await;
         assert!(!is_shown().await);
