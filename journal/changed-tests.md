@@ -41,6 +41,8 @@ These are in `testing/sim`, `testing/simhost`, `crates/node/tests` and `meta/src
 | `permissions.rs` and the old kernel's `modes_hold` set a set-id bit from the writer's mount, or after its close | They follow the new refusal, and demand it. |
 | Three tests of the far size open a second writer first | Sound: a lone writer's size is no longer far. |
 | The promise check's `lapses` trusts its clocks, and `lapses-virtual` excuses overwrites made while the mount was away | The first is as strict. The second is weaker, by the case that F1 proves undecidable, and 5 s more. |
+| The node's tests and the simulator's staged scenarios run with relays off, since they stage faults by cutting single paths | Their cuts hold as before, but that is not the shipped setting. `scenarios/routes.rs`, half of the drawn seeds and all tests of real processes have relays on. No second reading. |
+| The test of `status` during a migration lets one job of the disk pass at a time | The migration had lasted 64 ms by chance. What it demands is unchanged. No second reading. |
 | E4's expected failure shortens files in place of emptying them | The old scene now passes, with four times the room. The new one is harsher. |
 
 The changes to the engine's tests of damage, tears and space, which follow the new index and the one sync, have had no second reading. Their author calls one weaker: a last batch whose second copy and parity have both rotted now leaves its server blank.

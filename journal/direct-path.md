@@ -40,4 +40,4 @@ The build before the gate could not share that cluster. By itself, on 8 cores an
 One peer decodes many fragments at a time, with one message to each source. With 22 servers at 16+4 and a file of 3 GiB, a rebuild took
 72 CPU-s/GiB and 5.3 s, against 95 and 7.2 s (one run each). [healing.md](healing.md) goes on from there.
 
-The aim of 35 is far off. Each byte that is rebuilt moves 16, and their ciphers, checksums, copies and decoding already take about 20.
+Each byte that is rebuilt moves 16, and their ciphers, checksums, copies and decoding already take about 20.

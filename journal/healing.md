@@ -2,3 +2,47 @@
 
 **The problem.** In the reference checkpoint at `26d8db26`, three slow servers missed fragments. After 45 s a load no longer counted as a burst, so healing got a third of the clients' rate on all 64 servers,
 and the checkpoint fell from 108 to 60 MiB/s a server. 3,291 decodes timed out in the queues of paced peers, and were done twice.
+
+| Option | Why not, or why |
+|---|---|
+| A burst lasts 5 minutes | Its floor is 0.5 MiB/s, so any light, endless load would all but stop a rebuild for that long. |
+| **From 45 s to 5 minutes, a 48th or 8 MiB/s** | Chosen. Light loads see no change. |
+| **A member that is being skipped leaves that user's fragments** | Chosen too. It goes by user, or a guest who withholds fragments could stop everyone's healing. Rescues and rebuilds are exempt. |
+| No time-out on a decode | A peer whose disk hangs would hold a pass for good. A peer that has timed out now gets fewer runs instead. |
+
+The two were not measured apart.
+
+## The cost of a rebuild
+
+24 servers at 16+4 held 104 MiB each, on one busy machine with uncapped links. The builds ran in turn, twice each. CPU is that of all servers, idle work included.
+
+| | CPU-s/GiB | busiest server over the mean: CPU; bytes on its link |
+|---|--:|--:|
+| `60e3e56` | 73, 65 | 1.09, 1.14; 1.08, 1.07 |
+| `620a1dea` | 41, 40 | 1.27, 1.18; 1.31, 1.24 |
+
+That is 0.6 of the cost, and the aim was a third. It includes every other change between the two. Runs are dealt to the peer that has fewest, and are less even at this size because each server decodes only about nine.
+The shares were not measured on a cluster much wider than its groups.
+
+The profile is flat: the kernel takes 32%, ciphers 7, checksums 6, copies 4 and decoding 2. A third would take a code that reads fewer than k sources. A replacement also reads the header logs of all its peers, and polls them twice for each record.
+
+**A wrong step.** A member that caught up began its order afresh, within the same pass. It then asked again for all that was on its way, and 24.6 bytes were sent for each in place of 15. The pass now ends first.
+
+## Newest files first
+
+File ids come from blocks at random places, so reading the queue backwards does not do. A new key would need a migration that reads other rows. So each pass lists the files and sorts them in memory, 32,768 at a time.
+A fragment that is missed during a long pass waits for the next.
+
+## Links slower than the floor
+
+At 16 Mbit/s a checkpoint moves under 2 MiB/s a server, which looks like a trickle on a fast link, and the floor of 8 MiB/s filled the link. To scale the floor by a measured rate could trap it, since paced sources make every
+measurement slow. Instead, a transfer that was slower than the floor is followed by a rest, while clients are present. These are checkpoint times over the healthy one, on 20 servers at 8+2, one run each:
+
+| rest | a server restarted | a server flaps (worst checkpoint) |
+|---|--:|--:|
+| none (`26d8db26`) | 1.38 | 1.85 |
+| 3 times the transfer | 1.12 | 1.55 |
+| **7 times, one at a time** | 1.40 | 1.27 |
+
+So the second case gains, and the first shows nothing beyond the noise. Its cause was not traced. At full size, a client that read 1 MiB/s from each server counted as present, and a rebuild ran at 84 MiB/s in all.
+Clients now count only above a 32nd of their peak. That has not been run at full size.

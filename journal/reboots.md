@@ -22,6 +22,7 @@ never became healthy. The pause now needs what the return does, and ends 15 s af
 
 **Measured**, once, on 24 servers at 16+4 with 80 MiB each. A return after the whole rebuild healed nothing, and 0.3 bytes were sent for each that the server held, against 15.6 for a loss.
 The disks still took 1.5 MiB a server, for the new epochs. So bytes to disk are a poor measure at this size.
+On 12 servers at 8+2 with 208 MiB each, and links of 100 Mbit/s, a return just after the grace healed 3% of its share, and wrote 0.14 bytes to disk for each.
 
 **What is left.** The returning server reads its peers' header logs, and rewrites a row for each record. That is no data, but it grows with the server and not with what it missed.
 Its fragments are not verified as they move, any more than after a restart.

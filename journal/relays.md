@@ -10,7 +10,7 @@
 
 The relay reports its tunnels in its heartbeats, which is how `status` names the pair. Health stays ok: one compute node's cable should not stop a rolling restart, and no user should be able to change it.
 
-**Measured**, with that cut on real processes, once: a checkpoint of 1.3 s took 6.1 s, and its longest call 5.0 s. The head start below has since added a second. In the simulator both the write and the finding come within 9 s.
+**Measured**, with that cut on real processes, once: a checkpoint of 1.4 s took 6.2 s, and its longest call 5.4 s. In the simulator both the write and the finding come within 9 s.
 
 **What went wrong.**
 
