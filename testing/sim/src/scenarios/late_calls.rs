@@ -129,6 +129,8 @@ pub(crate) fn plan_with_code(dice: &Dice, code: &str) -> Plan {
 pub(crate) async fn revive_after_unlock(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     let mut scene = Scene::set(cluster, workload, LockFamily::Range).await;
     let (mut all, code) = (members_then_spares(cluster, &scene.holder), cluster.plan.code);
+    let is_narrow = SIZE <= code.k() as u64 * u64::from(cluster.plan.unit);
+    let code = if is_narrow { code.core() } else { code };
     if code != code.core() {
         // The m + 1 members that let the lock pass on must be of the core.
         all[..code.n()].rotate_left(code.m());
@@ -373,6 +375,13 @@ mod tests {
         for code in ["1+2", "2+2", "4+2", "8+2", "2+3"] {
             passes(3, |dice| plan_with_code(dice, code), revive_after_unlock);
         }
+    }
+
+    #[test]
+    fn a_killed_holders_narrow_record_does_not_land_under_the_next_holder() {
+        let plan = |dice: &Dice| Plan::quiet(dice, "6+2", 8);
+        passes(1, plan, write_after_unlock);
+        passes(2, plan, revive_after_unlock);
     }
 
     #[test]
