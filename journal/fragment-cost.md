@@ -33,6 +33,9 @@ A write and its mark take 33 µs in a loop ([the index](index.md)). The rest is 
 
 The rate of 1 MiB calls stayed near 1,000 MiB/s. That of 64 KiB calls rose from 214 to 284. Only the overwritten file was read back.
 
+**A lone writer of 1 MiB calls got slower:** 97, 166 and 156 MiB/s, against 193, 185 and 192. In these runs the log was written ahead of batches of up to 128 KiB, which doubles that writer's bytes. The overwrite's
+deferred sweep may also have run beside it. The limit is now 64 KiB, which leaves that writer out. That was not measured again, and calls of 64 KiB may have lost some of their gain.
+
 ## Each change
 
 | change | by itself |
@@ -54,7 +57,7 @@ With 24 servers, of which one was capped at 8 Mbit/s, 1.7 GiB cost a server 637 
 The slow member still gets each missing header from every peer.
 
 Each pair of idle servers also ticked every second at both ends, and sent a sign of life every other. A connection with only long polls now rests for 8 s after each sign.
-So a peer that dies silently is noticed within 21 s instead of 13, unless it is asked something. 128 idle servers took 0.41 cores and sent 7,700 segments a second, against 0.67 and 19,600 (one run each, on a busy machine). Idle traffic still grows with a server's peers, of which there are 380 at most.
+So a peer that dies silently is noticed within 21 s instead of 13, unless it is asked something. 128 idle servers took 0.41 cores and sent 7,700 segments a second, against 0.67 and 19,600 (one run each, on a busy machine). A run with 256 servers did not finish within 200 s on a machine at a load of 370, which was not traced. Idle traffic still grows with a server's peers, of which there are 380 at most.
 
 ## What failed
 

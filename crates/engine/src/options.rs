@@ -51,7 +51,7 @@ impl Default for Options {
             anchors: None,
             segment_bytes: 64 * MIB,
             batch_bytes: 16 * MIB,
-            prealloc_bytes: 4 * MIB,
+            prealloc_bytes: 2 * MIB,
             memtable_bytes: 8 * MIB,
             replay_bytes: 1024 * MIB,
             cache_bytes: 128 * MIB,
