@@ -70,3 +70,14 @@ So the rows and the empty shards stay, and the groups only leave every list.
 The [new index](index.md) and [one sync](one-sync.md) changed the files themselves. So rows are no longer rewritten where they lie, behind a cursor. `engine/src/upgrade/format9` reads the old tables and the old log, and the migration writes a new index beside them and renames it.
 A crash starts it again, which is simpler than a cursor, and leaves the directory to the old build until the very end. On a server, the new files take about a sixth of the room of the old ones.
 The old index is read five times in all, so this one start of a full server is slow. That was not timed.
+
+## With narrow records, returning servers and incremental backups
+
+Real clusters of 4, 12 and 32 servers were made by `60e3e56`, and then started with `90ca4dbd`. One run of each case.
+
+| case | result at all three sizes |
+|---|---|
+| The old cluster stops cleanly, or is killed during a write. After the upgrade it restarts, and loses a server. | Every name, attribute and byte is there. |
+| 300 writes of 1 to 70,000 bytes into migrated files, and `fsck` | The bytes are right, and nothing is lost. |
+| Then every voter is wiped, and `recover` uses a backup that `60e3e56` wrote | Those writes stand, and a newer file is whole in `lost+found`. |
+| Then 300 more such writes, a restart, and the loss of 1, 2 and 4 servers | The bytes are right. |

@@ -36,3 +36,7 @@ Most of the wait is limbo. `fallocate` is judged by the service from heartbeats,
 The leader refused a small truncate if any one member had only the room for deletes. Refusing only at m, and nothing more, would have let the truncates stop that member. Having it always refuse them would stall every truncate once another member is down.
 So the first delivery is optional, and an exhausted member refuses it, as a silent one would miss it. A group that this leaves open is asked again, and the member must then take it. It also puts off hearing of such cuts from its peers, unless they free something.
 While one member is exhausted and m - 1 are down, enough truncates can therefore still stop it, at 25 a second.
+
+## Narrow records
+
+The wait asked every seat of the group, with the length of its fragment. A [narrow record](narrow-records.md) has fragments only for the core, so a small write on full servers killed the mount. No test had seen it, because those of full disks used codes with no core. It was found by reading.
