@@ -61,3 +61,7 @@ Listings and a job's start need the kernel to answer by itself. These were worke
 | Lifetimes for names, behind their directory's attributes | The most promising. The kernel checks a directory's mode before each step, so a recall need only expire that, and the mount can hold the next `GETATTR` until the names are right. But that `GETATTR` may come from a caller that has the directory's lock, which correcting a name needs. Waiting the lifetime out instead is exact only once each reply is known to have been taken in. A thread's next request shows that, but there may be none. |
 
 Without trusted clocks a path still costs one confirmation for each inode, of about 0.8 ms. Seven servers are the fewest that exclude a restore, so only fewer confirmations would help.
+
+## Not settled
+
+On a heavily loaded machine, formatting 256 servers took 96 s, and the leader lost office five times. The cause was not traced, and no name operation was counted at that size.
