@@ -42,7 +42,7 @@ That argument has no test of its own. What remains of a small buffered write is 
 ## One warm reader for a lone caller
 
 The kernel wakes the four readers in turn, so each request of a lone caller met a sleeping core and cold caches. The profile of our own code was flat.
-These ran on a quiet virtual machine of 32 cores, with 64 servers and trusted clocks. Rates are MiB/s in calls of 8 KiB, and each figure is one run. [mount-threads.patch](mount-threads.patch) has the switches.
+These ran on a quiet virtual machine of 32 cores, with 64 servers and trusted clocks. Rates are MiB/s in calls of 8 KiB, and each figure is one run. [mount-threads.patch](mount-threads.patch) has the switches, for the code shortly before `26ea5445`.
 
 | | one rank: buffered write | read | `stat`, µs | 64 mounts, `--disjoint`: write | read |
 |---|---|---|---|---|---|
