@@ -28,6 +28,8 @@ The set-up is that of [mount-threads.md](mount-threads.md), with 4 mounts of 16 
 
 That is 0.33 to 0.42 of the rate of 1 MiB calls, and the aim was 0.5. Each rank makes only 56 calls here, of which the first two or three go singly. With 32 ranks a mount and records of 5,000 bytes, CPU fell from 418 to 133 (one run).
 
+On 64 servers, one run of 10 s later gave 0.46 ([narrow-records.md](narrow-records.md#what-was-measured)).
+
 Under `stripeline run` the same job went around the mount, and cost the daemons 160 CPU-s/GiB against 29. A lone writer of such records gained nothing from that path. So writes under 64 KiB now stay with the mount.
 
 ## Not done

@@ -1,7 +1,5 @@
 # Narrow records
 
-**Built, and not merged.** [narrow-records.patch](narrow-records.patch) applies to `8cafd8bb`. It changes what a witness set is, has not been checked enough for that, and its gain in rate is not shown.
-
 ## The problem
 
 At 16+4 a write of 8 KiB costs a message and an index entry on twenty servers, of which seven get a byte. [small-records.md](small-records.md) found that the cost goes by messages.
@@ -22,47 +20,58 @@ At 16+4 a write of 8 KiB costs a message and an index entry on twenty servers, o
 3. A record is absent only by the word of its own seats.
 4. A narrow mark covers no wide record. Readers prefer the narrow one, and compaction frees both.
 5. A member of the core runs compaction. Suspicion, `server accept` and the check for frozen servers count in the core too.
+6. A narrow offer needs only k + 1 seats of the core to have entered its epoch.
 
 Rule 4 was not the first guess. If the core reclaims a wide record beneath narrow ones, an outer seat can catch up from the core, and then says that it lacks that record with no mark to show for it.
 A slow reader then takes a returned write for absent. 60,000 random walks missed this, and the exhaustive search finds it in 11 steps (`long-without-keeping-wide`).
 
 Under rule 4, small writes could never replace a wide record that is lost or in doubt. So a member reports such an overlap, and the writer writes again, wide.
-A server also asks for wide records while its narrow ones take more than a quarter of its free room. New groups order their members so that each server has its share of core seats.
+A server also asks for wide records while its narrow ones take more than a sixteenth of its free room. New groups order their members so that each server has its share of core seats.
 
 ## What was measured
 
-Both runs had `--trust-clocks` on every node. Each cell is written, then read.
+`bench/score.py` with 64 servers, 64 mounts and `--trust-clocks`, on a quiet virtual machine of 32 cores and one disk, without link-time optimisation. Each cell is written, then read.
+The first two columns are one run each, just before and after the merge. The last two are later, and are the range of three runs in turn. `--faults` kills one server and caps three at 20 Mbit/s.
 
-On 8 cores of a busy machine, with 24 servers and 16 ranks, one run each of one binary, from before the new index:
-
-| | wide: MiB/s | narrow | wide: CPU-s/GiB | narrow |
+| MiB/s (CPU-s/GiB) | wide | narrow | narrow, later | with `--faults` |
 |---|---|---|---|---|
-| 64 KiB | 94; 329 | 73; 338 | 76; 21 | 52; 13 |
-| 47,008 bytes, interleaved | 75; 114 | 78; 130 | 97; 66 | 66; 37 |
-| 8 KiB | 18; 107 | 14; 109 | 403; 68 | 353; 60 |
+| 64 KiB | 310 (58); 205 (35) | 317 (46); 494 (19) | 295 to 316; 479 to 492 | 276 to 295; 453 to 512 |
+| 47,008 bytes, interleaved | 215 (102); 184 (78) | 253 (66); 389 (37) | 209 to 250; 362 to 376 | 226 to 235; 345 to 372 |
+| 8 KiB | 46 (464); 98 (118) | 63 (278); 121 (101) | 52 to 59; 99 to 116 | 48 to 50; 83 to 96 |
 
-On a virtual machine of 32 cores, with 64 servers and 64 ranks, in turn. The narrow build also had [names-without-polls.patch](names-without-polls.patch). **The host was short of cores in all but the last run**, so these compare nothing:
+So a write saves a fifth to two fifths of its CPU, and a restart in the larger calls is twice as fast. **These figures leave out the later compaction,** which wide records of 64 KiB do not need. Such a call also sends 128 KiB in place of 80, which was not tried on capped links.
+A file of 458 MiB took 1,184 MiB on 21 servers just after its restart, and 719 some minutes later, with all that the servers keep besides.
 
-| MiB/s | seconds waited for a core | 1 MiB | 64 KiB | 47,008 bytes | 8 KiB |
-|---|--:|---|---|---|---|
-| wide | 198 | 644; 692 | 108; 111 | 92; 108 | 32; 30 |
-| narrow | 387 | 592; 661 | 86; 186 | 94; 202 | 15; 41 |
-| wide | 297 | 528; 627 | 104; 119 | 55; 75 | 10; 33 |
-| narrow | 286 | 554; 466 | 122; 229 | 83; 139 | 17; 38 |
-| wide | 115 | 618; 580 | 135; 138 | 106; 186 | 33; 97 |
-| narrow | 2 | 1,173; 1,853 | 229; 548 | 225; 404 | 45; 103 |
+In single runs, 16 neighbouring ranks on each node wrote 518 MiB/s, and PnetCDF 777, or 579 with a call for each variable. Calls of 1 MiB wrote about 1,120. A run of `packed` must last 10 s, because its opens take much of a shorter one.
 
-Nine messages in place of twenty saved an eighth to a third of a write's CPU, and not half. A guess is that each server still commits about as often, with fewer records each time. No profile was taken.
+## What stands in the way
+
+The aims were 490, 410 and 88 MiB/s. During these rows the cores are about half busy, and wait for the disk for a quarter of the time. The profile is flat: no function of ours has 1%.
+
+The disk took 1.2 GB/s for 253 MiB/s of interleaved calls, and we guessed that writing the log ahead used up its bandwidth. That was wrong. Two runs each, in MiB/s:
+
+| the log is written ahead of batches up to | interleaved | 8 KiB | 64 KiB |
+|---|---|---|---|
+| 128 KiB, as it was then | 240; 224 | 53; 54 | 324; 287 |
+| 16 KiB | 210; 180 | 43; 39 | 277; 260 |
+| never | 201; 206 | 38; 41 | 248; 234 |
+
+So the limit seems to be the syncs of 64 servers on one disk. Separate disks were not measured. At 66 CPU-s/GiB, 32 cores would cap interleaved calls near 500 MiB/s.
+
+## What went wrong
+
+- **A settler outside the core refused to decode a narrow record**, so its readers waited for ever. 172 seeds had missed that. Seed 5029 at 6+2 found it, and so did a test of restores.
+- **"Up to one row" made a write of 1 MiB narrow** in a file with large units. There is now a limit of 64 KiB too.
+- **Compaction ran during the restart** on 24 busy servers, which then sent 3.5 times the bytes. It now waits for 15 quiet seconds, unless a chunk is urgent or room is short. The short runs above show no gain from that, and a long one was not repeated.
 
 ## What was checked
 
 The model has the rules as `core-*`, at m = 2. Four configurations pass exhaustively and seven in random walks, and four that each remove a rule fail. The exhaustive search with a slow reader and rule 4 did not finish in 26 million states.
-Before the patch was moved onto the new index, leases and widths, 100 simulator seeds passed at 8+2, 60 at 6+2 and 12 at 16+4.
+The scenes are in `testing/sim/src/scenarios/narrow.rs`. About one drawn seed in nine has a code with a core.
 
 ## What is left
 
-- A comparison on a quiet machine. It must count the compaction, which wide records of 64 KiB do not need, and capped links: such a call sends 128 KiB in place of 80. The limit may belong at 20 KiB, below which a narrow record takes no more room.
-- The patch's four scenes, its sabotage and its unit test compile, and have never run. Nor have the existing tests, of which some count fragments at wide codes.
-- The request for wide records on a filling disk, and the order of members, have no test. Older groups keep their order, and a replacement takes no account of cores.
-- A server that does not trust its clock still has readers ask k members.
-- ARCHITECTURE.md and SEMANTICS.md do not describe it.
+- **Groups from disk format 9 keep their order.** At 16+4 their busiest server has 12 to 17 seats in cores, or 20 in a cluster of 20, where new groups give it 10 at most. Replacements take no account of cores either: after four, it has 13 at most.
+- Beyond the code's tolerance, fewer losses need an operator. Six old or lost disks in one core of 16+4 leave no witness set, where it took seventeen.
+- A server that does not trust its clock still has readers ask k members of the wide code.
+- Three slow servers and a dead one in the same core make each write there wait twice for a slow one, as they do in a wide group.
