@@ -75,3 +75,12 @@ The scenes are in `testing/sim/src/scenarios/narrow.rs`. About one drawn seed in
 - Beyond the code's tolerance, fewer losses need an operator. Six old or lost disks in one core of 16+4 leave no witness set, where it took seventeen.
 - A server that does not trust its clock still has readers ask k members of the wide code.
 - Three slow servers and a dead one in the same core make each write there wait twice for a slow one, as they do in a wide group.
+
+## Beside the other features
+
+Real clusters at 6+2 and 16+4 ran `b75c4572`, with two mounts and writes of 1 to 200,000 bytes. One run of each, compared with a copy in memory.
+
+- Every byte was right, and `fsck` found nothing lost, after appends, locks, buffered writes, shared mappings, `stripeline run`, truncates and `fallocate`; and with m servers down, a server's return, a drain, rot, `migrate` and a forced removal.
+- After m + 1 servers were removed by force, 38 and 30 of 249 reads gave `EIO`, none gave wrong bytes, and `fsck` named each of those files. Writes of 8 KiB over those ranges made them readable again.
+
+`salvage` and the scrubber were not tried.
