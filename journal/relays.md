@@ -16,6 +16,8 @@ The relay reports its tunnels in its heartbeats, which is how `status` names the
 
 - The direct route first got 1 s to connect once a tunnel stood. On full 16 Mbit/s links, where a handshake takes that long, 4 links took a relay for nothing. It now gets 2 s, and three times what the tunnel took.
 - Every link to a dead server asked three relays every 2 s. That now backs off to one round in 14 s.
+- When 256 servers connected at once, every dial took over a second, and each began a search of seven handshakes. On eight busy cores, a `format` had not ended after 130 s. A process now begins 12 searches at once, and then one a second,
+  and it took 18 s (one run each). So a node that is cut off from dozens of servers at once needs longer than 15 s.
 - A link to the leader is made before any server is known, and kept that empty list. Its test passed all the same, by the 10 s time-out.
 
 **What is left.** Each link finds out by itself, so a new process waits 3 s for its first call to such a server. A node that has never reached the leader knows no relay. A route that loses only large packets is

@@ -114,6 +114,7 @@ struct Shared {
     /// Each write that has returned, but is not yet marked, holds a receiver.
     unfinished: watch::Sender<()>,
     tails: Tails,
+    relay_budget: Arc<super::relay_budget::RelayBudget>,
     lull: Lull,
 }
 
@@ -196,6 +197,7 @@ impl Servers {
             watcher: Watcher::default(),
             unfinished: watch::Sender::new(()),
             tails: Tails::default(),
+            relay_budget: Arc::default(),
             lull: Lull::new(),
         }))
     }
@@ -525,13 +527,18 @@ impl Servers {
         })
     }
 
+    /// The same list for a link's search for a detour, or an empty one if too many links are searching.
+    fn relays(&self) -> Relays {
+        let (addresses, budget) = (self.addresses(), self.0.relay_budget.clone());
+        Arc::new(move || if budget.admit(Instant::now()) { addresses() } else { Vec::new() })
+    }
+
     fn peer(&self, server: ServerId, address: &str) -> Arc<Peer> {
         let (mut peers, name) = (self.0.peers.lock(), (server, address.to_owned()));
         peers.get(&name).and_then(Weak::upgrade).unwrap_or_else(|| {
             let Shared { host, credential, .. } = &*self.0;
-            let link = || {
-                Link::with_relays(host, address, Service::Store, credential.clone(), Some(self.addresses()))
-            };
+            let link =
+                || Link::with_relays(host, address, Service::Store, credential.clone(), Some(self.relays()));
             let peer = Arc::new(Peer::new(server, link, self.0.cap_cache.clone()));
             peers.retain(|_, peer| peer.strong_count() > 0);
             peers.insert(name, Arc::downgrade(&peer));
