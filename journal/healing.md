@@ -46,3 +46,8 @@ measurement slow. Instead, a transfer that was slower than the floor is followed
 
 So the second case gains, and the first shows nothing beyond the noise. Its cause was not traced. At full size, a client that read 1 MiB/s from each server counted as present, and a rebuild ran at 84 MiB/s in all.
 Clients now count only above a 32nd of their peak. That has not been run at full size.
+
+## The rests trapped themselves too
+
+Sources pace what they send, so a backlog makes every transfer slow, and each earned a rest. On a busy machine a server healed at 2 MiB/s, and a fault test ran out of time.
+A link that has carried 8 MiB/s in the last five minutes now never rests. The links of 16 Mbit/s were not measured again.

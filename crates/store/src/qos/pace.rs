@@ -22,6 +22,10 @@ const QUIET: f64 = MIB;
 const PRESENT: f64 = MIB / 8.0;
 /// The longest rest after a slow transfer, which may have waited for a silent peer and not for the link.
 const LINK_REST_MAX: Duration = Duration::from_secs(8);
+/// A link counts as fast for this long after it has carried the allowance's floor.
+const FAST_LINK_MEMORY: Duration = Duration::from_secs(300);
+/// Fewer bytes than this can pass even a slow link in one burst.
+const FAST_TRANSFER_MIN: usize = 256 << 10;
 /// They are also quiet below this share of their peak rate, which fades over about so many seconds.
 const TRICKLE: f64 = 1.0 / 32.0;
 const PEAK_MEMORY: f64 = 86_400.0;
@@ -87,6 +91,7 @@ struct Meter {
     paid: Instant,
     /// See [`Pace::transfer`].
     rested: Instant,
+    known_fast_until: Instant,
 }
 
 /// The clients' work from one lull to the next.
@@ -172,9 +177,7 @@ impl Pace {
         }
         let began = Instant::now();
         let outcome = transfer.await;
-        if began.elapsed() > Duration::from_secs_f64(bytes as f64 / UNDER_STEADY_LOAD.floor).max(RECHECK) {
-            self.meter.lock().rested = Instant::now() + (began.elapsed() * 7).min(LINK_REST_MAX);
-        }
+        self.meter.lock().note_transfer(Instant::now(), bytes, began.elapsed());
         outcome
     }
 
@@ -213,6 +216,7 @@ impl Meter {
             load: None,
             paid: now,
             rested: now,
+            known_fast_until: now,
         }
     }
 
@@ -225,6 +229,9 @@ impl Meter {
             self.last_busy = now;
         }
         self.rate += bytes / MEMORY;
+        if self.rate >= UNDER_STEADY_LOAD.floor {
+            self.known_fast_until = now + FAST_LINK_MEMORY;
+        }
         if self.rate >= ONSET * self.quiet_rate() {
             self.load.get_or_insert(Load {
                 began: now,
@@ -236,6 +243,16 @@ impl Meter {
         if let Some(load) = &mut self.load {
             load.bytes += bytes;
             load.reprieve = load.reprieve.map(|left| left - bytes);
+        }
+    }
+
+    /// A transfer is also slow when its sources pace it, so one on a link that has lately been fast calls for no rest.
+    fn note_transfer(&mut self, now: Instant, bytes: usize, time: Duration) {
+        let is_slow = time.as_secs_f64() > bytes as f64 / UNDER_STEADY_LOAD.floor;
+        if !is_slow && bytes >= FAST_TRANSFER_MIN {
+            self.known_fast_until = now + FAST_LINK_MEMORY;
+        } else if is_slow && time > RECHECK && now >= self.known_fast_until {
+            self.rested = now + (time * 7).min(LINK_REST_MAX);
         }
     }
 
@@ -367,6 +384,7 @@ mod tests {
         };
         assert!((13..=16).contains(&transfers_in_a_minute(0.5, 2.0).await));
         assert!(transfers_in_a_minute(0.0, 2.0).await > 115, "nobody else needs the link");
+        assert!(transfers_in_a_minute(20.0, 2.0).await > 115, "the sources are slow, and not the link");
         assert!(transfers_in_a_minute(0.5, 10.0).await > 580, "the allowance is what limits these");
     }
 
