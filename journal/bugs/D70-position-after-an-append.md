@@ -41,3 +41,7 @@ To refuse those appends would fail a shell's `>>` from two nodes, and `lseek(fd,
 
 Under `stripeline run`, each `write` that goes to the kernel takes one more `fcntl`, on any descriptor. An append to a mount takes one more request to it, and two if the position was wrong.
 On any mount, an append that follows another node's takes one notification, a thread and a stop. The mount answers one new `ioctl`.
+
+## A mount that dies while it holds the caller
+
+The promise check met this in 1 of 1,477 appends: the mount was killed 3 ms before the call returned, and the caller went on with the uncorrected position. It is now killed with its mount, as a held writer is. No test stages that instant.

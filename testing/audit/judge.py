@@ -356,7 +356,7 @@ class Judge:
             s.check('killable', e, e['t1'] - e['t0'] - s.frozen(e) < 10, lambda: f'took {e["t1"] - e["t0"]:.1f} s to die in {places.get(e["client"])}, after ' + next(
                 (s.say(x) for x in reversed(s.calls) if x['client'] == e['client']), 'no call'))
         for e in (e for e in s.events['reaped'] if e.get('unasked')):
-            writes = [x for x in s.calls if x['client'] == e['client'] and x['op'] == 'write' and x.get('error') == 'killed']
+            writes = [x for x in s.calls if x['client'] == e['client'] and x['op'] in ('write', 'append') and x.get('error') == 'killed']
             s.check('alive', e, any(map(s.mount_died, writes)), lambda: f'client {e["client"]} was killed, though no write of its own met the death of a mount')
         for e in s.events['end']: s.judged['alive'].update(range(e['nodes'] - len(s.events['exit'])))
         for e in s.events['exit']: s.check('alive', e, False, lambda: f'{e["node"]} ended with {e["code"]}: {e["log"]}')

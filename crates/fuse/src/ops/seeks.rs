@@ -47,13 +47,14 @@ impl Volume {
     /// Call it before answering an append that has drifted. The kernel sets the position from its own offset, and no reply
     /// can change that. So the mount holds the caller, and makes the seek that the preload library would.
     pub(crate) async fn correct_position(&self, caller: &Caller, file: &OpenFile) {
-        let seek = |stopped: &Stopped| {
-            Ok(rustix::fs::seek(stopped.file()?, SeekFrom::Data(AfterAppend::CUE)).map(drop)?)
+        let seek = |stopped: Option<&Stopped>| {
+            // It fails if another thread has closed the file or moved its position, and then nothing is left to correct.
+            if let Some(Ok(file)) = stopped.map(Stopped::file) {
+                let _ = rustix::fs::seek(file, SeekFrom::Data(AfterAppend::CUE));
+            }
+            Ok(())
         };
-        self.hold((caller, file), Call::writes_at_position, false, move |stopped| {
-            stopped.map_or(Ok(()), seek)
-        })
-        .await;
+        self.hold((caller, file), Call::writes_at_position, true, seek).await;
     }
 
     /// Returns the new position. Every file counts as dense.
