@@ -44,6 +44,59 @@ Ten runs had the seed 116696, on a development build from just after those were 
 | `losses`, `overwrites`, `writes`, `ways`, `requeued`, `mapped`, `posix`, `lapses`, `restores` | Every promise held. |
 | `all` | P19 broke in 1 of 600 kills: a process took 12.3 s to die in an `open`. That looks like D17, but was not traced. All else held. |
 
-The check has not been extended to shared mappings, gathered writes, widths or cached names under a term.
+The check had not yet been extended to shared mappings, gathered writes, widths or cached names under a term.
 
 After the last fixes, `ways`, `requeued`, `mapped`, `posix`, `lapses` and `late` ran on another new seed, 225048. Every promise held.
+
+## With narrow records, relays and maintenance
+
+The check gained rules for shared mappings, gathered writes, wide files, cached names and maintenance (P64 and P84 to P87), and ten runs. It still has none for quotas.
+Narrow records occur in the runs at 8+2 and 16+4, but no fault is aimed at their seats. All runs were made at a load average of 100 to 500, and the last ones at over 800.
+
+| seed | commit | runs | held | broke |
+|---|---|--:|--:|---|
+| 950101 | `26d8db26` to `33b50ffe` | 34 | 29 | P19 in `all` and `buffered`; P66 in `syncs`; P18 in `trusted`; P87 in `maintenance` |
+| 951202 | `90ca4dbd` | 19 | 13 | P19 in `all`, `buffered`, `narrow`, `late`, `trusted` and `wide-code` |
+| 951202 | `e17f0420` | 20 | 17 | P19 in `late`; P73 in `wide-code`; P17 in `full` |
+| 952303 | `66461c33` | 20 | 15 | P19 in `buffered`, `late` and `writes`; P66 in `syncs`; P1 in `buffered` and `late`; P18 in `failed` |
+
+The last set was stopped to free the machine. So these have no verdict on that seed: `all`, `trusted`, `wide-code`, both `lapses`, `maintenance`, `routes`, and the eight from `rot` to `full`.
+
+No read gave a wrong byte, size or name, except under P66. What broke:
+
+| | cause |
+|---|---|
+| P19 | A killed `open` with `O_CREAT` took 10 to 46 s to die. The check now records where: those looked at were in `lookup_open`, waiting for the directory's lock. That is D17. |
+| P66 | `sync_file_range` saves nothing without `stripeline run`, as the documents say. With it, in `syncs-preload`, the promise held. |
+| P73 | One append of 1,477 landed whole, but left a wrong position. Its mount was killed between the answer and the correction, which let the caller go on. |
+| P17 | A write now waits for space that is being freed. Beside a job that keeps truncating, each waited 7 to 20 s for its `ENOSPC`. Appenders do so in turn, so two got `EIO` at the deadline of 20 s instead. |
+| P18 in `failed` | Nine opens with `O_CREAT` failed after 24 to 26 s, at a deadline of 3 s. They may have queued for their directory. That was not traced. |
+| P1 in `late` | One open in the last reading gave `EIO`. With no fault but the machine's load, the metadata service had no leader for 22 s. Why the election took so long was not traced. |
+| P1 in `buffered` | The second reading was not over within the check's 250 s, and the check killed the cluster under it. Every error came after that. |
+| P18 in `trusted` | A fault of the check. Two writers died with their mount, as held ones do, and it took them for unanswered. It now notes such deaths, and objects to any other. |
+| P87 | A fault of the scene. A server in maintenance gave a borrowed seat back to one that had just returned, and nothing was rebuilt. The scene now lets that happen first. |
+
+### The scripts of earlier bugs
+
+At `ddc1b150`, 125 of 133 cases passed. At `66461c33` the run was stopped after 114, of which 108 passed, and no failure was new.
+
+| cases | why they fail |
+|---|---|
+| D10, D17 | They are known. |
+| Two of M4 | Anchors now expose old voters, so the service waits for `recover`. Both pass once the anchors are removed too. |
+| E2, L5, O6 | They format at 1+2, which is refused. They pass at 2+2, which for L5 and O6 is a different scene. |
+| O9 | With two of four servers lost after a restore, `status` advises `server remove --force`, which is refused and points to `salvage`. One such finding was corrected. That of an awaited server still did so at `66461c33`. |
+
+The scripts for unsafe defaults, stale mappings, skewed clocks and slips passed at `26d8db26` or `ddc1b150`. The first had to be corrected in three places: it died of the `SIGIO` and the `ETXTBSY` that two fixes give,
+and its program ended within the 2 s for which an open waits.
+
+### The simulator
+
+3,554 new seeds from 95,000,000 ran, where 10,000 were planned: 690 with restores, 216 bent, 480 buffered, 400 with requeues, and 568 more at 6+2, 8+3 or 16+4.
+
+| commit | seeds | failed |
+|---|--:|---|
+| `26d8db26` | 1,910 | 95001795: a write waited 2.2 s for a dead reader's lease, at a deadline of 2 s. `592e298a` gives it longer. |
+| `90ca4dbd`, `b75c4572` | 516 | none |
+| `e17f0420` | 852 | 95003202, with requeues at 6+2: the client panicked when a narrow write met full disks. `56c86b40` fixes it. |
+| `66461c33` | 276 | none |

@@ -69,3 +69,15 @@ The buffered one had failed at a load average of 700, before any fault had been 
 The storm's failure came once more, at `97c647c`, in a run of `./test` on a machine that had other work, a load average of 400 and a saturated disk. It was again the stream's author, whose step is the longest.
 The whole load made 93 reads a second, the first blow came after 72 s, and other tests took up to four times as long as usual. Replayed at a load average of 120, the same seed had its first blow after 19 s, and its slowest act took 7 s.
 That points to many slow calls, but does not rule out one stuck call. The test is unchanged, and can still fail on such a machine.
+
+## Failures that came from the tests' surroundings
+
+| Test | What happened | What changed |
+|---|---|---|
+| `a_watchdog_outlasts_signals_…` | rustix's `getsid` panics on session 0, which a child has until its `setsid` if the tests' session began outside their pid namespace. | It reads `/proc`. |
+| The same, in one run of three | A mount namespace that another process makes has a copy of the test's mount, so the daemon outlives the unmount. An `unshare -m` beside the test reproduces it. | `Cluster::detach` also removes the mount point, which detaches the copies. `as_root_a_detached_mount_…` had the same race. |
+| `…take_turns_wait_for_the_servers_together` | By its log and by reading: a write whose caller was still running at the mount's first glance stayed undecided, and such a write was never held. | The mount now holds those too. |
+| Two tests of a held write that fails | They had 2 s in which to see the writer held. Neither was seen to fail. | Their deadline is 15 s. |
+| `a_tree_moves_to_another_code_…` | It needs `getfattr`, which `./test` did not install. | It does now. |
+
+`…disjoint_buffer_that_has_lost_its_connection_…` had failed once, and no log of that was found. It passed 33 times at a load average of 100 to 260, and `a_short_storm_…` four times, so both are still untraced.
