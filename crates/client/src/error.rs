@@ -13,6 +13,11 @@ pub enum Error {
     /// Or a truncate that was to keep the file's size has found another.
     #[error("the file's size was changed during the call")]
     Overtaken,
+    /// The deadline passed while an append waited for its turn. It has written nothing.
+    #[error(
+        "an append did not get its turn before the deadline: other appends to the file, or the metadata service, took too long; see `stripeline status`"
+    )]
+    NoAppendTurn,
     /// The file has a tombstone.
     #[error("the file was deleted")]
     Stale,
@@ -62,6 +67,7 @@ impl Error {
         match self {
             Self::Unavailable
             | Self::Overtaken
+            | Self::NoAppendTurn
             | Self::UnknownGroup(_)
             | Self::Meta(_)
             | Self::CallerGone => libc::EIO,

@@ -14,7 +14,8 @@ use crate::cluster::TombstoneCursor;
 pub struct AskRoom {
     /// The length of the fragment.
     pub bytes: u64,
-    /// How long ago the write was refused. Later deletes are not waited for, because there may be no end to them.
+    /// How long ago the write was first refused, or the append began. Later deletes are not waited for, because there may
+    /// be no end to them.
     pub waited: Duration,
 }
 

@@ -112,8 +112,8 @@ impl Excuses {
                 call.needs_space && met(&Target::Space)
             }
             Error::Unavailable | Error::Meta(_) => was_delayed() || awaited_a_peer(),
-            // It is also the error of a call under a lock that waited in vain for a renewal.
-            Error::Refused(Refusal::Lapsed) => may_have_lapsed() || was_delayed(),
+            // The first is also the error of a call under a lock that waited in vain for a renewal.
+            Error::Refused(Refusal::Lapsed) | Error::NoAppendTurn => may_have_lapsed() || was_delayed(),
             // An open file is deleted only if it has no name, and its client's lease has lapsed.
             Error::Stale | Error::Refused(Refusal::NotFound) => {
                 may_have_lapsed() && history.events().iter().any(may_remove_a_name)

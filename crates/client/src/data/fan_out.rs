@@ -375,10 +375,13 @@ impl Servers {
     /// Makes a file's width complete in its first group, after any truncate that is under way: see [`FileEvent::Widened`].
     pub(crate) async fn widen(&self, file: FileId, first: GroupId, width: Width) -> Result<FileState, Error> {
         let (facts, states) = ([(first, file, FileEvent::Widened(width))], Mutex::default());
-        let mut attempts = Attempts::default();
+        let (mut attempts, mut first_refused) = (Attempts::default(), None);
         loop {
             match self.canvass(&Remember(&facts, &states), &[first]).await {
-                Err(Error::Full) => self.await_room(first, self.roster(first)?.group.code, |_| 0).await?,
+                Err(Error::Full) => {
+                    let as_of = *first_refused.get_or_insert_with(Instant::now);
+                    self.await_room(first, self.roster(first)?.group.code, as_of, |_| 0).await?;
+                }
                 outcome => break outcome?,
             }
             attempts.pause(self).await;

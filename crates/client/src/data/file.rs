@@ -368,7 +368,12 @@ impl File {
     ///
     /// `None` if nothing was written, because the end is not where [`Sequel::IfAtEnd`] has it, or because another's bytes are
     /// where [`Sequel::Surely`] would put these.
-    pub(crate) async fn write_at_end(&self, bytes: &[u8], sequel: Sequel) -> Result<Option<Reach>> {
+    pub(crate) async fn write_at_end(
+        &self,
+        bytes: &[u8],
+        sequel: Sequel,
+        began: Instant,
+    ) -> Result<Option<Reach>> {
         loop {
             let now = self.reach_past_bars().await?;
             let start @ Reach { generation, end } = match sequel {
@@ -386,7 +391,7 @@ impl File {
                 Sequel::IfAtEnd(_) | Sequel::Surely(_) | Sequel::IfVacant(_) => return Ok(None),
             };
             let has_sent_record = AtomicBool::new(matches!(sequel, Sequel::Surely(_)));
-            let pinned = Arc::new(Pinned { generation, has_sent_record });
+            let pinned = Arc::new(Pinned { generation, has_sent_record, began });
             match self.write_pinned(end, bytes, Some(&pinned)).await {
                 Err(Error::Overtaken) if Box::pin(self.cut_off_in(end)).await? > generation => {
                     return Ok(Some(start));

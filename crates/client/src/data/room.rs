@@ -16,18 +16,21 @@ const FIRST_PAUSE: Duration = Duration::from_millis(5);
 impl Servers {
     /// Returns when it is worth sending fragments of so many bytes to a group again, or fails if it stays full. The `code` is
     /// the record's, so only the core counts for a narrow one.
+    ///
+    /// It waits for what was deleted before `as_of`. A write keeps that instant through all its attempts.
     pub(crate) async fn await_room(
         &self,
         group: protocol::GroupId,
         code: layout::Code,
+        as_of: Instant,
         bytes: impl Fn(Seat) -> usize,
     ) -> Result<()> {
-        let (roster, began) = (self.roster(group)?, Instant::now());
+        let roster = self.roster(group)?;
         let mut round = Round::<AskRoom>::new(self, &roster, FIRST_PAUSE);
         let (mut roomy, mut full, mut due) = (Seats::default(), Seats::default(), Seats::all(code));
         while roomy.len() <= code.k() {
             for seat in std::mem::take(&mut due).iter() {
-                let call = AskRoom { bytes: bytes(seat) as u64, waited: began.elapsed() };
+                let call = AskRoom { bytes: bytes(seat) as u64, waited: as_of.elapsed() };
                 round.expect(seat, roster.peer(seat).call(call, Bytes::new()));
             }
             match round.next().await {

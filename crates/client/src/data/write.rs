@@ -129,6 +129,9 @@ pub(crate) struct Pinned {
     pub(crate) generation: Generation,
     /// Whether any has gone beyond being staged, and so may take effect.
     pub(crate) has_sent_record: AtomicBool,
+    /// When the append began, before any wait for its turn. On full servers it waits only for earlier deletes, so the
+    /// appends in a queue wait side by side.
+    pub(crate) began: Instant,
 }
 
 impl Draft {
@@ -284,6 +287,7 @@ impl Writer {
         admit: impl Fn(Epoch) -> Admission,
     ) -> Result<()> {
         let (mut attempts, unfinished) = (Attempts::default(), Unfinished(self));
+        let mut room_as_of = draft.pinned.as_ref().map(|pinned| pinned.began);
         loop {
             let roster = servers.roster(draft.group)?;
             if !draft.stripe.fits(roster.group.code) {
@@ -313,7 +317,8 @@ impl Writer {
                 Err(Stop::Failed(Error::Full)) => {
                     draft.held_back.lock().awaits_room = true;
                     let bytes = |seat: protocol::Seat| draft.fragments[seat.index()].len();
-                    Box::pin(servers.await_room(draft.group, draft.stripe.code, bytes)).await?;
+                    let as_of = *room_as_of.get_or_insert_with(Instant::now);
+                    Box::pin(servers.await_room(draft.group, draft.stripe.code, as_of, bytes)).await?;
                     attempts.pause(servers).await;
                     draft.held_back.lock().awaits_room = false;
                 }

@@ -4,14 +4,19 @@ use std::sync::Arc;
 
 use protocol::namespace::{Access, LeaseId, Lock, LockFamily, LockMode, LockOwner, Refusal};
 use protocol::size::Reach;
+use tokio::time::Instant;
 
 use super::buffer::WHOLE_FILE;
 use super::{Change, Handle};
 use crate::data::file::Guard;
-use crate::{Liveness, Result};
+use crate::{Error, Liveness, Result};
 
 /// The right to append to a file, which no other append has until this is dropped.
-pub struct AppendTurn(Handle);
+pub struct AppendTurn {
+    handle: Handle,
+    /// When it was asked for, until its first piece is written.
+    asked: Option<Instant>,
+}
 
 /// Whether a piece goes on with an append whose earlier pieces, in the same turn, have reached so far.
 #[derive(Clone, Copy, Debug)]
@@ -51,8 +56,9 @@ impl Handle {
             pid: 0,
             uid: 0,
         };
-        self.0.watch.session.in_time(turn.lock(lock)).await??;
-        Ok(AppendTurn(turn))
+        let asked = Some(Instant::now());
+        self.0.watch.session.in_time(turn.lock(lock)).await.map_err(|_| Error::NoAppendTurn)??;
+        Ok(AppendTurn { handle: turn, asked })
     }
 
     /// Appends one piece, and returns where it went, unless its [`Sequel`] has kept it from being written.
@@ -60,7 +66,7 @@ impl Handle {
     /// A piece that fails or is given up may still be under way. So only success gives the turn back.
     pub async fn append_in_turn(
         &self,
-        turn: AppendTurn,
+        mut turn: AppendTurn,
         bytes: &[u8],
         sequel: Sequel,
     ) -> Result<(Option<Reach>, AppendTurn)> {
@@ -81,16 +87,17 @@ impl Handle {
         self,
         bytes: &[u8],
         sequel: Sequel,
+        began: Instant,
         _change: Option<Change>,
     ) -> Result<Option<Reach>> {
         self.0.watch.buffer.losses(|losses| losses.note_own_writer(self.file().writer()));
-        self.around_buffer(WHOLE_FILE, self.file().write_at_end(bytes, sequel)).await
+        self.around_buffer(WHOLE_FILE, self.file().write_at_end(bytes, sequel, began)).await
     }
 }
 
 impl AppendTurn {
-    async fn write(&self, lease: Option<LeaseId>, bytes: &[u8], sequel: Sequel) -> Result<Option<Reach>> {
-        let turn = self.0.clone();
+    async fn write(&mut self, lease: Option<LeaseId>, bytes: &[u8], sequel: Sequel) -> Result<Option<Reach>> {
+        let (turn, began) = (self.handle.clone(), self.asked.take().unwrap_or_else(Instant::now));
         let change = turn.0.watch.begin_change()?;
         if lease.is_some_and(|lease| change.as_ref().is_none_or(|change| change.lease() != lease)) {
             return Err(Refusal::Lapsed.into());
@@ -102,8 +109,8 @@ impl AppendTurn {
         let waiting = Arc::new(());
         let waiter = Arc::downgrade(&waiting);
         let liveness = Liveness::current().and(move || waiter.strong_count() > 0);
-        self.0.0.client.host().detach(async move {
-            let end = liveness.scope(turn.write_at_end(&bytes, sequel, change)).await;
+        self.handle.0.client.host().detach(async move {
+            let end = liveness.scope(turn.write_at_end(&bytes, sequel, began, change)).await;
             let _caller_is_gone = done.send(end);
         });
         result.await.unwrap_or(Err(Refusal::Lapsed.into()))
