@@ -194,7 +194,7 @@ back to asking group by group after one hedge. With both mended, and other chang
 
 ## A trickle held back a rebuild
 
-In the reference checkpoint at `b0181fe` ([figures](../docs/PERFORMANCE.md#the-reference-checkpoint-at-82)), a destroyed server was rebuilt at 7 MiB/s
+In the reference checkpoint at `b0181fe` ([figures](reference-checkpoint.md#the-reference-checkpoint-at-82)), a destroyed server was rebuilt at 7 MiB/s
 while one starved client read at 59 MiB/s. That is 0.9 MiB/s from each of 63 servers, and `pace.rs` calls clients quiet below 1 MiB/s. A load that hovers
 there may keep starting new bursts, in which healing gets 0.5 MiB/s on a server; 11 servers were healing. A unit test with such a load gave just that rate.
 Clients now also count as quiet below a 32nd of their own peak in the last 20 minutes or so. Unlike the first design's peak, this one

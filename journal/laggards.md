@@ -59,7 +59,7 @@ The same runs showed a cost: the saturated, healthy cluster skipped 0, **32** an
 that stalls for two seconds would do it. So time counts toward the proof only while the server is answering. A silent one has its 4 MiB, as before.
 
 With that, at `81128e7`, three saturated runs skipped nothing. Three slow servers took 13.0 to 13.6 s, which is worse, and probably the later proof; with a fourth stopped, 13.6 to 14.6 s.
-The table of options above predates this change. [The reference checkpoint](../docs/PERFORMANCE.md#the-reference-checkpoint-at-82) followed it: 42.9 s with two slow servers, and 40.4 s with none.
+The table of options above predates this change. [The reference checkpoint](reference-checkpoint.md#the-reference-checkpoint-at-82) followed it: 42.9 s with two slow servers, and 40.4 s with none.
 
 ## What failed
 

@@ -43,3 +43,79 @@ Peers now trade news every 2 s while busy, marks wait for a write, commits are s
 - Disk writes rose to 2,600 a second as the rate fell, so commits were often not spaced. One read hastened the next 32, and the least latency of any writer counted. Both were changed.
 
 The third run asks what those changes gain, and how much of the gap a bare probe has too once it writes to the disk. The power cuts are repeated, since records can now be narrow.
+
+## The third, at 1b88fd9
+
+[The results](../docs/PERFORMANCE.md#the-reference-checkpoint) are in the manual. These machines had AVX-512, and lost more time to their hosts than the second set.
+
+- **Wrong guess:** that disk and network share a thread of the host, so that no program could do much better. `bench/rounds.c` moved 80 GiB in 9.3 s at the median client with the disk, and in 9.8 s without. That would be about 60 s at full size, where we took 105.
+- **The change to spacing did nothing.** A server still made about 2,000 disk writes a second, and 2,400 as the load ebbed. Not traced. A guess: writers report the time of a usual member, which is far less than a write's 78 ms.
+- Writers skipped 5% of their fragments. The starved servers probably set the pace, and each fragment costs a usual server about 300 µs, so that cost is the thing to cut.
+- The last clients of each restart had lost two of their three cores.
+- Requests to decode timed out 1,455 times in the two runs together, nearly all in the one with faults. Not traced.
+- 60e3e56 ran with a spare machine in the destroyed server's place. Its rate fell from 51 to 30 MiB/s a client as it went on.
+
+## Older designs
+
+### The reference checkpoint on 256 mounts
+
+512 ranks on 256 FUSE mounts each write 1 GiB + 13 bytes of one file. 384 ranks read it back in calls of the same size, and check every byte. The bar is 60 s for each.
+The 64 servers and 64 clients are virtual machines of 3 cores. Their network is a tunnel that uses those same cores, and the servers were about three quarters busy.
+Several machines lost 10 to 40% of their time to their hosts, so `status` named one or two slow servers even with no fault.
+
+*With faults*, three servers' links are capped at 500 Mbit/s, about a quarter of their share. A fourth server is lost 20 to 28 s into the checkpoint: it is cut off from all
+others, or in the last row destroyed. These are all the full-size runs, on the same machines. **There is one run of each, not three.** Every byte was right in each.
+
+| commit | code | calls | faults | checkpoint | longest write | restart |
+|---|---|---|---|--:|--:|--:|
+| `bee9bf8` | 8+2 | 1 MiB | no | 44.9 s | 0.8 s | 43.4 s |
+| `bee9bf8` | 8+2 | 1 MiB | yes | **69.8 s** | 13.6 s | 54.1 s |
+| `64e6edb` | 16+4, the default | 1 MiB | no | **64.7 s** | 0.9 s | 41.4 s |
+| `64e6edb` | 16+4 | 1 MiB | yes | **70.6 s** | 1.0 s | 45.2 s |
+| `64e6edb` | 12+3 | 1 MiB | yes | 58.3 s | 2.2 s | 41.2 s |
+| `64e6edb` | 16+4 | 8 KiB, buffered | no | 41.6 s | 0.7 s | 56.3 s |
+| `cc87a32`, without link-time optimisation | 16+4 | 8 KiB, buffered | yes | 53.7 s | 3.0 s | 48.7 s |
+
+- **At the default code, unbuffered 1 MiB calls miss the bar on these machines, even with no fault, and are slower than at `bee9bf8`.** The limit is the CPU that each message
+  costs, and 16+4 sends twice as many as 8+2. Bad servers now add 9%, where they added 55%. 12+3 met the bar, and so did buffered writes ([why 16+4 is still the default](wide-codes.md#on-machines-that-are-short-of-cpu)).
+- **A mount's peak memory** was 307 to 321 MiB at `64e6edb`, over the limit of 256, because a deferred fragment kept its whole record. With that fixed it was 118 MiB. One client was sampled.
+- One open took 4.2 s in the last row. That was not traced. Healing was not timed at this size, and `bee9bf8` was not run in 8 KiB calls.
+
+### The reference checkpoint at 8+2
+
+512 ranks each write 1 GiB + 13 bytes of one file, in 1 MiB calls **through FUSE**, at the default settings (8+2). 384
+ranks read it back and check every byte. The bar is 60 s for each. The 64 storage servers are virtual machines of 3 cores and 12 GiB, the 32 clients have 6 cores and 24 GiB,
+and the metadata node has 2 cores. Their network is a tunnel that uses those same cores, and its speed varies between machines and days.
+The servers' page caches held under 140 MiB; what their hosts cache is unknown.
+
+These are all the runs at `81128e7`, in order, one of each. Every byte was right in each.
+
+| run | checkpoint | longest write | fragments skipped | restart |
+|---|---|---|---|---|
+| healthy | 40.4 s | 0.6 s | 9,805 | 56.2 s |
+| a server stopped after 18 s, for 45 s | 37.8 s | 0.7 s | 56,516 | 56.5 s |
+| one disk capped at 80 MiB/s, and another server's link at 800 Mbit/s | 42.9 s | 2.2 s | 145,495 | 59.2 s |
+| a server destroyed after 21 s | 36.5 s | 0.8 s | 34,865 | 56.7 s |
+
+- **The rebuild was over 94 s after the loss,** of which 60 s is the grace time.
+- **The restart has little to spare, and is bound by the clients' network.** It moves 277 to 292 MiB/s into each client, where plain TCP moved 250 to 421.
+- **Writes wait for the slowest servers.** The median call took 18 to 22 ms, and the 99th percentile 200 to 260. Even the healthy run skipped 0.2% of its
+  fragments, in the ten groups of one server.
+- **Peak memory** (limit: 256 MiB) was 206 MiB in a server and 145 in a mount.
+
+The ceilings were measured on all the machines at once, before the runs. Plain TCP from every client to every server put 345 to 604 MiB/s
+into a server (median 476), where the bar needs 171. The other way, clients took in 250 to 421 (median 309), where the bar needs 273. Direct writes of 1 GiB to disk ran at
+1,700 to 4,600 MiB/s (median 3,000).
+
+**Earlier sets,** each on other machines, had 64 clients of 3 cores. One of them missed the bar in every run.
+
+| commit | healthy | a server stopped | one destroyed | restart |
+|---|---|---|---|---|
+| `81bfbfc` | 38.6, 39.2 s | 39.8 s | 39.4 s | 28 to 31 s |
+| `db9c2d9` | 50.4 s | | 47.0 s | 33, 35 s |
+| `b0181fe` | **80.7, 62.8 s** | **about 105 s** | **about 150 s** | **121.6, 63.7 s,** and two cut off |
+| `db9c2d9`, on those same machines | **70.5 s** | | | **62.7 s** |
+
+The last machines were poorer: a median of 308 MiB/s into a server, and disks of 1,130. One or two clients lost half their processor time to their hosts, which
+nothing here can mend. But a dead server beside a slow one also slowed every client, and that [was ours](laggards.md). The machines differ too much
+for these sets to show what the mend gained; the journal has old and new on the same ones.

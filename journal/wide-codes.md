@@ -40,7 +40,7 @@ Larger chunks split fewer calls into two records. At 16+4, in a build without li
 
 So 16 MiB may win back half of the loss. It was left, because each doubling costs about a point of the rate on capped links, where 16+4 has none to spare, and it would quadruple the narrow first chunk.
 
-At [full size](../docs/PERFORMANCE.md#the-reference-checkpoint-on-256-mounts), with three servers slow and one lost, 16+4 took 70.6 s and 12+3 took 58.3 s, in one run each. On the rig the order is the
+At [full size](reference-checkpoint.md#the-reference-checkpoint-on-256-mounts), with three servers slow and one lost, 16+4 took 70.6 s and 12+3 took 58.3 s, in one run each. On the rig the order is the
 reverse: 16+4 is 4% faster when healthy and 12% faster beside six slow servers. It also had the shorter longest call in both places, and survives one more loss. Buffered writes met the bar with it.
 **16+4 stays the default, but the choice is close, and rests on few runs.** A site whose servers are short of CPU should use 12+3, and `code set` changes it at any time.
 
