@@ -5,6 +5,14 @@
 1. Does every acknowledged write survive when all servers lose power at once, under load, on a real kernel's file system? It takes 21 servers of one core at 16+4, and two clients.
 2. How long do 512 GiB take on 64 servers of 3 cores, beside plain TCP, healthy and with faults, and what limits them? One machine holds a tenth of that, so the new index has never carried 10 GiB a server under load.
 
+## Power cuts
+
+Sixteen writers overwrote their own parts of one file in calls of 100 bytes to 1 MiB, or made small files, and noted each call that returned on another disk. Then every server and client lost power at once, which dropped the unsynced writes of a journaled ext4.
+That cut keeps direct writes, and tears no block. So in two cuts of three, a `seccomp` filter refused the servers `O_DIRECT`, and they wrote through the page cache.
+
+At 1b88fd9, three cuts lost none of 20,223 acknowledged calls, the cluster came back unaided, and `fsck` found nothing.
+As a control, at 26d8db2, the filter also made syncs do nothing. Servers then lost thousands of commits, said so, and the file system could not be mounted.
+
 ## The first run at full size, at 26d8db2
 
 64 servers and 64 clients, all virtual machines of 3 cores, with 256 mounts at the default settings. The network is a tunnel that uses those cores. The median machine lost a quarter of a core to its host, and two servers and four clients lost more than one.
