@@ -87,3 +87,7 @@ Once there are more than about 5,000 inodes for a server with one seat, or 500 f
 At first that limit was a 64th of the disk for every vault, also where they shared one: 20,000 empty files took 2 GiB under `local up --servers 12`, and 64 servers could have taken nearly all of their disk.
 Beyond 32 MiB, a provision now grows only by a 64th of what its vault stores, and by the size of its tables. So a server that stores little, and whose disk another program fills, has room for fewer cuts.
 It also holds room for a copy of its tables, which mostly replaces room that it already kept free. On full voters an `open` can fail with `ENOSPC`, and on full servers a dead client's locks can wait.
+
+## Queued appends
+
+A long queue of appends to full servers fails slowly: see [waiting for room](../waiting-for-room.md#queued-appends). Its test is `known_bug_e4_ten_queued_appends_all_hear_soon_that_the_servers_are_full`.

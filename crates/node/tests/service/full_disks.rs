@@ -187,6 +187,39 @@ fn endless_deletes_of_empty_files_do_not_keep_a_write_from_failing() {
     });
 }
 
+#[test]
+#[should_panic(expected = "E4: queued appends fail one after another")]
+fn known_bug_e4_ten_queued_appends_all_hear_soon_that_the_servers_are_full() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let client = site.client("a").await;
+        let (log, names) =
+            (create(&client, "log").await, Vec::from_iter((0..60).map(|it: u32| it.to_string())));
+        join_all(names.iter().map(|name| create(&client, name))).await;
+        fill(site, &client, SERVERS, DISK_BYTES, u64::MAX).await;
+        for name in SERVERS.split_whitespace() {
+            site.world.node(name).set_foreign_bytes(engine::Options::tiny().reserve_bytes / 4);
+        }
+        let bytes = [1; 16 << 10];
+        while log.append_through(&bytes).await.is_ok() {}
+        let deletes = async {
+            for name in &names {
+                client.unlink(ROOT, name.as_bytes()).await.unwrap();
+                sleep(seconds(1) / 2).await;
+            }
+        };
+        let appends = async {
+            sleep(seconds(1)).await;
+            join_all((0..10).map(|_| log.append_through(&bytes))).await
+        };
+        tokio::select! {
+            biased;
+            () = deletes => panic!("E4: queued appends fail one after another"),
+            all = appends => assert!(all.iter().all(|it| matches!(it, Err(Error::Full))), "{all:?}"),
+        }
+    });
+}
+
 /// A cut of an empty file frees nothing, so these use up all that the full server holds for cuts.
 #[test]
 fn truncates_go_around_one_exhausted_server_unless_another_is_down() {
