@@ -82,8 +82,8 @@ That points to many slow calls, but does not rule out one stuck call. The test i
 
 `…disjoint_buffer_that_has_lost_its_connection_…` had failed once, and no log of that was found. It passed 33 times at a load average of 100 to 260, and `a_short_storm_…` four times, so both are still untraced.
 
-## Two failures at a load average of over 400
+## Two more failures by chance
 
-- `as_root_an_unseen_callers_append_is_cut_short_by_a_truncate_and_a_page_fault` saw the whole append ordered before the truncate, which is a right answer too. `append_around` takes two equal sizes to mean that the append is held up, so a stalled disk probably let the test act too early.
-  Waiting for the thread's `wchan` was tried, and cannot work: it is `request_wait_answer` for the page as for a write.
-- `sendfile_to_a_mount_goes_around_the_kernel_with_the_same_results` counted 1.5 MB through the mounts, where 0.11 is usual and 1 is allowed. Probably one call fell back on the kernel. Not traced.
+- `as_root_an_unseen_callers_append_is_cut_short_by_a_truncate_and_a_page_fault` failed 3 times in 10. It saw the whole append ordered before the truncate, which is a right answer too. `append_around` takes two equal sizes to mean that the append is held up, so the test could act while an earlier piece was under way.
+  It now waits until the appender's kernel stack shows the page fault, and passed 18 times in 18. The thread's `wchan` does not tell: it is `request_wait_answer` for the page as for a write.
+- `sendfile_to_a_mount_goes_around_the_kernel_with_the_same_results` once, on an overloaded machine, counted 1.5 MB through the mounts, where 0.11 is usual and 1 is allowed. Probably one call fell back on the kernel. Not traced.

@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::process::Command;
-use std::sync::{LazyLock, mpsc};
+use std::sync::{LazyLock, OnceLock, mpsc};
 use std::time::Duration;
 use std::{mem, thread};
 
@@ -646,14 +646,21 @@ fn as_root_an_unseen_callers_append_is_not_split_by_a_read_and_a_truncate() {
 fn as_root_an_unseen_callers_append_is_cut_short_by_a_truncate_and_a_page_fault() {
     let cluster = crate::fixture::launch(Plan::servers(5).mounts(3));
     let (mount, [_, there]) = (OddMount::blind(&cluster), on_both(&cluster, "log"));
+    static APPENDER: OnceLock<u32> = OnceLock::new();
     let cut_and_touch = |_: &File, other: &File| {
+        // An earlier piece that is still under way would see the lowered size, and the call could then go on.
+        let stack = format!("/proc/{}/stack", APPENDER.wait());
+        let is_faulting = || Ok(fs::read_to_string(&stack).unwrap().contains("handle_mm_fault"));
+        wait_until("the last piece to wait for its page", is_faulting).unwrap();
         other.set_len(1).unwrap();
         let touch = |page: &mut [u8]| assert_eq!(page[0], b'a');
         syscalls::with_map(&open(&mount.join("log")), 4096, libc::MAP_PRIVATE, touch).unwrap();
     };
     // The first write gives the kernel a size that covers the page.
-    let append =
-        |mut file: &File, buffers: &[IoSlice]| file.write_all(b"aa").map(|()| writev(file, buffers)).unwrap();
+    let append = |mut file: &File, buffers: &[IoSlice]| {
+        APPENDER.get_or_init(syscalls::this_thread);
+        file.write_all(b"aa").map(|()| writev(file, buffers)).unwrap()
+    };
     let (written, log) = append_around(&cluster, [&mount.join("log"), &there], append, cut_and_touch);
     assert!(written < HELD_APPEND.len() && log == b"a", "{written} written, {} left", log.len());
 }
