@@ -51,3 +51,4 @@ Clients now count only above a 32nd of their peak. That has not been run at full
 
 Sources pace what they send, so a backlog makes every transfer slow, and each earned a rest. On a busy machine a server healed at 2 MiB/s, and a fault test ran out of time.
 A link that has carried 8 MiB/s in the last five minutes now never rests. The links of 16 Mbit/s were not measured again.
+Requests count as at least 8 KiB there, so very many small ones, or one of 4 MiB, can make a slow link pass for fast. Healing then takes its floor without rests.
