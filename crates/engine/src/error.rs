@@ -12,7 +12,7 @@ pub enum Error {
     InUse(PathBuf),
     /// The directory has another version of the format, and is left untouched.
     #[error(
-        "the data is in format {found}, and this build reads only formats {} and {}; nothing was changed, so run \
+        "the data is in format {found}, and this build reads only formats {} to {}; nothing was changed, so run \
          the build that wrote it",
         crate::PREVIOUS_DISK_VERSION,
         crate::DISK_VERSION

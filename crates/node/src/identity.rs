@@ -208,7 +208,7 @@ fn decode(bytes: &[u8]) -> Option<Copy> {
     let (body, _) = bytes.split_last_chunk().filter(|(body, sum)| checksum(body) == **sum)?;
     let (format, identity) = body.strip_prefix(MAGIC)?.split_first_chunk()?;
     match u32::from_le_bytes(*format) {
-        engine::PREVIOUS_DISK_VERSION | DISK_VERSION => wire::decode(identity).ok().map(Copy::Intact),
+        engine::PREVIOUS_DISK_VERSION..=DISK_VERSION => wire::decode(identity).ok().map(Copy::Intact),
         other => Some(Copy::OtherFormat(other)),
     }
 }

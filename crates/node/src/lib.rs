@@ -86,7 +86,7 @@ pub enum Error {
     },
     /// The directory has another version of the format, and is left untouched.
     #[error(
-        "{} is in format {found}, and this build reads only formats {} and {}; nothing was changed, so run the \
+        "{} is in format {found}, and this build reads only formats {} to {}; nothing was changed, so run the \
          build that wrote it",
         dir.display(),
         engine::PREVIOUS_DISK_VERSION,

@@ -25,8 +25,9 @@ const VOID: &str = "void";
 const MAGIC: u64 = u64::from_be_bytes(*b"SLVAULT\n");
 /// The version of everything in a node's directory: these files, and all that is stored in their tables. A test
 /// fails if any of that changes and this does not.
-pub const DISK_VERSION: u32 = 10;
-/// The last release's version, from which [`crate::upgrade`] migrates.
+pub const DISK_VERSION: u32 = 11;
+/// The oldest version that this build opens. [`crate::upgrade`] rewrites it. Each later one has only added tables and
+/// variants to the one before, and so needs no more than the new number.
 pub const PREVIOUS_DISK_VERSION: u32 = 9;
 
 /// How far an engine's migration has come.
@@ -37,6 +38,8 @@ pub(crate) enum Stage {
     /// It has this version, which shuts that build out, but its index may have the previous one. That is noted after the identity.
     Rewriting,
     Current,
+    /// It is current but for its number, which [`mend`] raises before anything new is stored. A directory counts as `Current` then.
+    Unnumbered,
 }
 
 /// Checks the engine's format, beginning an empty engine first if there is none.
@@ -165,6 +168,10 @@ fn is_ours(name: &str) -> bool {
 pub(crate) fn mend(directory: &Directory, identity: Identity) -> Result<()> {
     for name in [FORMAT, SPARE] {
         let problem = match directory.has(name)?.then(|| read(directory, name)) {
+            Some(Ok((_, Stage::Unnumbered))) => {
+                write(directory, name, identity)?;
+                continue;
+            }
             Some(Ok(_)) => continue,
             Some(Err(error @ (Error::Corrupt(_) | Error::Io(_)))) => error.to_string(),
             // A link to nowhere, or a file that is another user's.
@@ -185,7 +192,7 @@ fn write(directory: &Directory, name: &str, identity: Identity) -> Result<()> {
     match *directory.stage.lock() {
         Stage::Previous => (MAGIC, PREVIOUS_DISK_VERSION, identity.0).encode(&mut bytes),
         Stage::Rewriting => (MAGIC, DISK_VERSION, identity.0, PREVIOUS_DISK_VERSION).encode(&mut bytes),
-        Stage::Current => (MAGIC, DISK_VERSION, identity.0).encode(&mut bytes),
+        Stage::Current | Stage::Unnumbered => (MAGIC, DISK_VERSION, identity.0).encode(&mut bytes),
     }
     checksum(&bytes).encode(&mut bytes);
     directory.remove(DRAFT)?;
@@ -208,8 +215,9 @@ fn read(directory: &Directory, name: &str) -> Result<(Identity, Stage)> {
     let identity = u64::decode(&mut body).map(Identity);
     let stage = match (version, u32::decode(&mut body)) {
         (PREVIOUS_DISK_VERSION, None) => Stage::Previous,
-        (DISK_VERSION, Some(PREVIOUS_DISK_VERSION)) => Stage::Rewriting,
         (DISK_VERSION, None) => Stage::Current,
+        (PREVIOUS_DISK_VERSION..DISK_VERSION, None) => Stage::Unnumbered,
+        (PREVIOUS_DISK_VERSION..=DISK_VERSION, Some(PREVIOUS_DISK_VERSION)) => Stage::Rewriting,
         (found, _) => return Err(Error::OtherFormat { found }),
     };
     Ok((identity.ok_or_else(damaged)?, stage))

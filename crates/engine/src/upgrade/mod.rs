@@ -1,13 +1,13 @@
-//! Migrates an engine from the last release's format, in place, as it opens.
+//! Migrates an engine from format 9, in place, as it opens.
 //!
 //! | step | the `format` files then say | after a crash |
 //! |---|---|---|
 //! | 1. Read the old tables and log under the old format's rules (`format9`). | 9 | Either build can open it. |
 //! | 2. Convert every row without storing it, and add up the room. Any refusal comes here. | 9 | The same. |
 //! | 3. Write the rows to a new index, under the names of the old format's drafts. | 9 | The same. Either deletes the drafts. |
-//! | 4. Shut old builds out. | 10, with an index of 9 | It starts again at step 1. |
+//! | 4. Shut old builds out. | today's, with an index of 9 | It starts again at step 1. |
 //! | 5. Rename the new index's files over the old ones. | the same | One renamed file is enough to go on. |
-//! | 6. Say that it is done. | 10 | It is done. |
+//! | 6. Say that it is done. | today's | It is done. |
 //!
 //! Blobs are never touched, and the log goes on in a new segment. The engine does not know what its rows mean, so its owner
 //! supplies a [`Step`].

@@ -161,5 +161,7 @@ pub(crate) fn hidden_attributes() -> Attributes {
         atime: never,
         mtime: never,
         ctime: never,
+        flags: Default::default(),
+        allocated: None,
     }
 }

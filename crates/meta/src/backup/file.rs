@@ -42,7 +42,7 @@ pub enum BackupError {
     NotABackup,
     /// Another release wrote the file.
     #[error(
-        "it is in format {0}, and this release reads formats {PREVIOUS} and {FORMAT}; use the release that made it"
+        "it is in format {0}, and this release reads formats {PREVIOUS} to {FORMAT}; use the release that made it"
     )]
     OtherFormat(u32),
     /// The last release wrote the file, and a row cannot be converted.
@@ -131,9 +131,9 @@ impl<R: Read> Reader<R> {
         Self::begin(source)
     }
 
-    /// The value in a file of this release that has only one frame.
+    /// The value in a file that has only one frame, and needs no conversion.
     pub(super) fn only_frame<T: DeserializeOwned>(source: R) -> Option<T> {
-        Self::begin(source).ok().filter(|(reader, _)| reader.format == FORMAT).map(|(_, value)| value)
+        Self::begin(source).ok().filter(|(reader, _)| reader.format > PREVIOUS).map(|(_, value)| value)
     }
 
     fn begin<T: DeserializeOwned>(source: R) -> Result<(Self, T), BackupError> {
@@ -145,7 +145,7 @@ impl<R: Read> Reader<R> {
         }
         reader.format = u32::from_le_bytes(reader.array()?);
         match reader.format {
-            PREVIOUS | FORMAT => reader.frame().map(|info| (reader, info)),
+            PREVIOUS..=FORMAT => reader.frame().map(|info| (reader, info)),
             other => Err(BackupError::OtherFormat(other)),
         }
     }
@@ -153,7 +153,7 @@ impl<R: Read> Reader<R> {
     /// The next page of rows, or `None` at the end.
     pub fn page(&mut self) -> Result<Option<Vec<Row>>, BackupError> {
         let rows = self.unconverted_page()?;
-        if self.format == FORMAT {
+        if self.format > PREVIOUS {
             return Ok(rows);
         }
         let converted = rows.map(|rows| consensus::upgrade::rows(rows, crate::upgrade::STEP));

@@ -194,8 +194,21 @@ pub fn put_inode(
         Detail::File { .. } | Detail::Special => (mode & MODE_BITS, 1, 0),
     };
     let now = edit.now.into();
-    let attributes =
-        Attributes { id, kind, mode, links, uid, gid, device, size, atime: now, mtime: now, ctime: now };
+    let attributes = Attributes {
+        id,
+        kind,
+        mode,
+        links,
+        uid,
+        gid,
+        device,
+        size,
+        atime: now,
+        mtime: now,
+        ctime: now,
+        flags: Default::default(),
+        allocated: None,
+    };
     let node = Node { attributes, detail };
     node.save(edit.tables);
     Ok(node)

@@ -32,6 +32,7 @@ mod salvage;
 mod schema;
 mod service;
 mod sizes;
+mod stored_attributes;
 #[cfg(test)]
 mod tests;
 mod unwritten;

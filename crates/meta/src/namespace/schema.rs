@@ -9,6 +9,7 @@ use protocol::namespace::{
 use protocol::{FileId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::stored_attributes;
 use super::{Edit, Stop};
 use crate::cluster;
 
@@ -69,6 +70,7 @@ pub fn count(tables: &mut Tables, change: impl FnOnce(&mut Counts)) -> Result<Co
 /// An inode as it is stored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Node {
+    #[serde(with = "stored_attributes")]
     pub attributes: Attributes,
     pub detail: Detail,
 }

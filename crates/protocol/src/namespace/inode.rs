@@ -100,6 +100,25 @@ pub struct Attributes {
     pub mtime: Time,
     /// The time of the last change of any sort.
     pub ctime: Time,
+    /// What else decides how it may be used.
+    pub flags: InodeFlags,
+    /// For a regular file, at least the bytes that are not in holes. `None` if no more is known than its length.
+    pub allocated: Option<u64>,
+}
+
+/// Properties of an inode beyond its mode. The bits are stored, so each keeps its meaning.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InodeFlags(u16);
+
+bitflags::bitflags! {
+    impl InodeFlags: u16 {
+        /// `chattr +i`: nobody may change it or its names.
+        const IMMUTABLE = 1;
+        /// It has an access ACL, and so its mode's group bits are that ACL's mask.
+        const ACCESS_ACL = 1 << 1;
+        /// It is a directory with a default ACL.
+        const DEFAULT_ACL = 1 << 2;
+    }
 }
 
 /// The owner and mode of a new inode.

@@ -20,7 +20,7 @@ pub use cache::{
     CACHE_POLL, CACHE_TERM, CACHE_TERM_AT_LEADER, CacheErrand, CacheReport, CacheUpdate, CacheVersion,
     Cached, CachedReply, LeasedInode, ListingPage, Want,
 };
-pub use inode::{Attributes, Body, Contents, Inode, Kind, Permissions, Striping, Time};
+pub use inode::{Attributes, Body, Contents, Inode, InodeFlags, Kind, Permissions, Striping, Time};
 pub use inode_lease::{
     AwaitAcknowledgements, AwaitTurn, FindLeased, Holder, LeaseReport, MakeLeased, Move, Moved, Rank, Recall,
     RecallId, Serial, Subject, UNWRITTEN_TIMEOUT,

@@ -259,6 +259,8 @@ mod tests {
             atime,
             mtime,
             ctime,
+            flags: Default::default(),
+            allocated: None,
         }
     }
 

@@ -91,8 +91,8 @@ fn a_cluster_runs_on_the_disks_that_the_first_build_of_this_version_wrote() {
 }
 
 #[test]
-fn a_cluster_migrates_the_disks_of_the_previous_version() {
-    run_on_disks_of(engine::PREVIOUS_DISK_VERSION);
+fn a_cluster_migrates_the_disks_of_each_earlier_version() {
+    (engine::PREVIOUS_DISK_VERSION..engine::DISK_VERSION).for_each(run_on_disks_of);
 }
 
 fn run_on_disks_of(version: u32) {
@@ -105,6 +105,11 @@ fn run_on_disks_of(version: u32) {
         }
         let client = connect(&world.node("client").boot()).await.expect("the service is back");
         recall(&client).await.expect("all is there");
+        for file in saved.iter().filter(|file| file.name.starts_with("format")) {
+            let now = world.node(&file.node).contents(&format!("{}/{}", file.directory, file.name));
+            let is_closed_to_old_builds = |bytes: Vec<u8>| bytes[8..12] == engine::DISK_VERSION.to_be_bytes();
+            assert!(now.is_some_and(is_closed_to_old_builds), "{}", file.directory);
+        }
         for damage in ["index rebuilt", "log salvaged", "records refused"] {
             assert_eq!(world.count_rare(damage), 0, "{damage}");
         }
