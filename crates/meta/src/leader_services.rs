@@ -153,7 +153,7 @@ impl LeaderServices {
                 self.await_fellow_voters().await;
                 let namespace = self.namespace.wait().await;
                 // Its answer tells the client nothing, so it does not matter which history gives it.
-                if matches!(request, protocol::namespace::Request::Close(_)) {
+                if matches!(request, protocol::namespace::Request::CloseAndReport(_)) {
                     return namespace.handle(id, caller, request).await;
                 }
                 let began = Instant::now();

@@ -3,6 +3,7 @@
 //! Each rule of the design is written once, in [`quorum`], [`resolve`] or [`size`], as a function over
 //! plain values. Writers, readers, joiners and settlers all call the same ones.
 
+pub mod allocation;
 pub mod backup;
 pub mod cluster;
 pub mod file_time;

@@ -12,6 +12,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use layout::{Layout, MAX_FILE_SIZE, Piece, Stripe, Width};
 use parking_lot::Mutex;
+use protocol::allocation::WriterReport;
 use protocol::history::Era;
 use protocol::size::{Outline, Reach, Written};
 use protocol::users::ROOT;
@@ -773,9 +774,15 @@ impl File {
     }
 
     /// Covers all that this client has written. `None` if a write has failed or is under way, and so may still land.
-    pub(crate) fn all_written(&self) -> Option<Written> {
+    pub(crate) fn all_written(&self) -> Option<WriterReport> {
         let is_at_rest = self.shared.unfinished.load(SeqCst) == 0;
-        is_at_rest.then(|| Written { reach: self.known_reach(), stamp: self.learnt().1 })
+        is_at_rest.then(|| {
+            let written = Written { reach: self.known_reach(), stamp: self.learnt().1 };
+            WriterReport {
+                written,
+                footprint: self.shared.writer.runs.lock().footprint(written.reach.generation),
+            }
+        })
     }
 
     /// Takes note of a size and a stamp that the file has had.

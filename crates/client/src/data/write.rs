@@ -66,6 +66,7 @@ pub(crate) struct Writer {
     after: Mutex<(Generation, Timestamp)>,
     /// The file reaches at least this far, by the sizes that were seen and the records that were written.
     reach: Mutex<Reach>,
+    pub(super) runs: Mutex<super::footprint::WrittenRuns>,
     /// See [`OwnWrites::abandoned`].
     abandoned: AtomicU64,
     offer_backoff: Mutex<OfferBackoff>,
@@ -209,6 +210,7 @@ impl Writer {
             last: Mutex::new(Version { generation, writer: id, ..Version::default() }),
             after: Mutex::new((generation, after)),
             reach: Mutex::default(),
+            runs: Mutex::default(),
             abandoned: AtomicU64::new(0),
             offer_backoff: Mutex::default(),
         }
@@ -309,6 +311,10 @@ impl Writer {
             match written {
                 Ok(header) => {
                     self.note_reach(Reach::from(&header));
+                    self.runs.lock().note(
+                        header.version.generation,
+                        header.end() - header.range().len() as u64..header.end(),
+                    );
                     self.note_stamp(header.version.generation, header.time);
                     draft.turn.pass_on();
                     mem::forget(unfinished);

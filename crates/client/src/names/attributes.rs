@@ -4,6 +4,7 @@
 
 use futures::TryFutureExt;
 use layout::Layout;
+use protocol::allocation::WriterReport;
 use protocol::cluster::FetchGroups;
 use protocol::namespace::{
     Access, Attributes, Body, Capacity, Changes, Contents, Describe, ExcludeWriters, GetXattr, Inode,
@@ -281,10 +282,14 @@ impl Client {
     }
 
     /// `known` is what this client knew as the file's only writer, before it fetched the inode.
-    async fn measure_unless_known(&self, inode: &Inode, known: Option<Written>) -> Result<Option<Measure>> {
+    async fn measure_unless_known(
+        &self,
+        inode: &Inode,
+        known: Option<WriterReport>,
+    ) -> Result<Option<Measure>> {
         let id = inode.attributes.id;
-        match known.filter(|_| self.session().size_as_only_writer(id) == known) {
-            Some(written) => Ok(Some(self.note_written(id, written))),
+        match known.filter(|known| self.session().size_as_only_writer(id).as_ref() == Some(known)) {
+            Some(own) => Ok(Some(self.note_written(id, own.written))),
             None => self.measure(inode).await,
         }
     }

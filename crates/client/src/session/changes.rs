@@ -20,7 +20,7 @@ use std::mem;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use protocol::namespace::{Close, Fence, Hold, HoldId, LeaseId, Refusal};
+use protocol::namespace::{CloseAndReport, Fence, Hold, HoldId, LeaseId, Refusal};
 use protocol::{FileId, GroupId, Sabotage, sabotaged};
 use tokio::time::sleep;
 
@@ -228,7 +228,7 @@ impl Session {
     async fn make_harmless(&self, lease: LeaseId, file: FileId, failed: &InDoubt) -> Result<()> {
         for holds in failed.requests.chunks(MAX_HOLDS).filter(|_| !sabotaged(Sabotage::CancelNoTruncate)) {
             tracing::debug!(rare = "truncate cancelled for an unlock", %file);
-            self.patient.call(Close { lease, holds: holds.to_vec(), written: Default::default() }).await??;
+            self.patient.call(CloseAndReport::new(lease, holds.iter().map(|&hold| (hold, None)))).await??;
         }
         if !failed.groups.is_empty() {
             tracing::debug!(rare = "write fenced for an unlock", %file);

@@ -7,9 +7,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use protocol::FileId;
 use protocol::namespace::{
-    BeginLease, Close, Declare, EndLease, HoldId, LeaseError, LeaseId, RenewLease, Retake, Term,
+    BeginLease, CloseAndReport, Declare, EndLease, LeaseError, LeaseId, RenewLease, Retake, Term,
 };
-use protocol::size::Written;
 use tokio::time::{sleep, timeout};
 
 use super::{Moment, Session, State};
@@ -66,7 +65,7 @@ impl Session {
         // The end of the lease would close them too, but their sizes would be lost.
         let closed = mem::take(&mut self.state.lock().closed);
         for holds in closed.chunks(MAX_HOLDS) {
-            link.call(close(lease, holds)).await??;
+            link.call(CloseAndReport::new(lease, holds.iter().cloned())).await??;
         }
         Ok(link.call(EndLease(lease)).await??)
     }
@@ -167,7 +166,8 @@ impl Session {
                 self.until(|state| Some((state.lease?, mem::take(&mut state.closed)))).await;
             for holds in closed.chunks(MAX_HOLDS) {
                 // A lease that has lapsed has no holds left to close.
-                if let Err(error) = self.patient.call(close(lease, holds)).await {
+                if let Err(error) = self.patient.call(CloseAndReport::new(lease, holds.iter().cloned())).await
+                {
                     tracing::warn!(%error, "cannot close files; they stay open until the lease ends");
                 }
             }
@@ -223,11 +223,6 @@ impl Session {
         };
         link.in_time(declare).await?
     }
-}
-
-fn close(lease: LeaseId, holds: &[(HoldId, Option<Written>)]) -> Close {
-    let written = holds.iter().filter_map(|&(hold, written)| Some((hold, written?))).collect();
-    Close { lease, holds: holds.iter().map(|&(hold, _)| hold).collect(), written }
 }
 
 impl State {

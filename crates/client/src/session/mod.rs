@@ -31,8 +31,8 @@ use std::time::Duration;
 
 use host::Host;
 use parking_lot::Mutex;
+use protocol::allocation::WriterReport;
 use protocol::namespace::{Claim, Hold, HoldId, LeaseId, Refusal, Term};
-use protocol::size::Written;
 use protocol::{FencingToken, FileId, GroupId};
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -103,7 +103,7 @@ struct State {
     counter: u64,
     files: BTreeMap<FileId, OpenFile>,
     /// Holds that the service has yet to be told are closed, each with what was written under it.
-    closed: Vec<(HoldId, Option<Written>)>,
+    closed: Vec<(HoldId, Option<WriterReport>)>,
     /// Files whose claim has shrunk, with nobody waiting to tell the service.
     undeclared: BTreeSet<FileId>,
     /// The buffers of the files that have lost writes, open or closed. Some may have been written again since.
@@ -269,7 +269,7 @@ impl Session {
             .map_err(|_| Refusal::Lapsed)?)
     }
 
-    fn close_later(&self, state: &mut State, hold: HoldId, written: Option<Written>) {
+    fn close_later(&self, state: &mut State, hold: HoldId, written: Option<WriterReport>) {
         state.closed.push((hold, written));
         self.closes_due.notify_one();
     }
@@ -318,7 +318,11 @@ impl Reservation<'_> {
 impl Drop for Reservation<'_> {
     fn drop(&mut self) {
         if self.in_doubt {
-            self.session.close_later(&mut self.session.state.lock(), self.hold.id, Some(Written::default()));
+            self.session.close_later(
+                &mut self.session.state.lock(),
+                self.hold.id,
+                Some(WriterReport::default()),
+            );
         }
     }
 }

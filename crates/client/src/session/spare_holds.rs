@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use protocol::FileId;
+use protocol::allocation::WriterReport;
 use protocol::namespace::{Hold, HoldId, Retake};
-use protocol::size::Written;
 use tokio::time::{Instant, sleep};
 
 use super::{Reservation, Session, State};
@@ -39,7 +39,7 @@ impl Session {
             spares.insert(file, (hold, Instant::now()));
             self.spares_due.notify_one();
         } else {
-            self.close_later(state, hold.id, Some(Written::default()));
+            self.close_later(state, hold.id, Some(WriterReport::default()));
         }
     }
 
@@ -59,7 +59,7 @@ impl Session {
         for file in files {
             let state = &mut *self.state.lock();
             if let Some((hold, _)) = state.spares.holds.remove(file) {
-                self.close_later(state, hold.id, Some(Written::default()));
+                self.close_later(state, hold.id, Some(WriterReport::default()));
             }
         }
     }
@@ -71,7 +71,8 @@ impl Session {
         let lifetime = if is_busy && !all { LIFETIME_MAX } else { Duration::ZERO };
         let old =
             Vec::from_iter(state.spares.holds.extract_if(.., |_, (_, since)| since.elapsed() >= lifetime));
-        old.into_iter().for_each(|(_, (hold, _))| self.close_later(state, hold.id, Some(Written::default())));
+        old.into_iter()
+            .for_each(|(_, (hold, _))| self.close_later(state, hold.id, Some(WriterReport::default())));
         !state.spares.holds.is_empty()
     }
 

@@ -10,11 +10,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::Mutex;
+use protocol::allocation::WriterReport;
 use protocol::history::Era;
 use protocol::namespace::{
-    Attributes, BeginWriting, Credentials, EndWriting, Hold, HoldId, LeaseId, Refusal, ResumeWriting,
+    Attributes, BeginWriting, Credentials, EndAndReport, EndWriting, Hold, HoldId, LeaseId, Refusal,
+    ResumeWriting,
 };
-use protocol::size::Written;
 use protocol::{FencingToken, FileId};
 
 use super::keepalive::MAX_HOLDS;
@@ -128,7 +129,9 @@ impl Session {
         writer.iter().for_each(Writer::end);
         let written = open.buffer.is_empty().then(|| open.file.all_written()).flatten();
         self.close_if_unused(state, file);
-        writer.into_iter().for_each(|writer| self.end_writer(state, file, own, writer.hold.id, written));
+        if let Some(writer) = writer {
+            self.end_writer(state, file, own, writer.hold.id, written);
+        }
     }
 
     /// A writer that is the file's `own` hold needs a request only if the file stays open.
@@ -138,16 +141,17 @@ impl Session {
         file: FileId,
         own: HoldId,
         id: HoldId,
-        written: Option<Written>,
+        written: Option<WriterReport>,
     ) {
-        self.name_cache.end_writer(file, id, written);
+        self.name_cache.end_writer(file, id, written.as_ref());
         if id != own {
             self.close_later(state, id, written);
         } else if state.files.contains_key(&file) {
             let session = self.clone();
             self.host.detach(async move {
                 let lease = session.until(|state| state.lease).await;
-                let end = EndWriting { file, writer: Hold { lease, id }, written };
+                let (written, footprint) = written.map(|report| (report.written, report.footprint)).unzip();
+let end = EndAndReport(EndWriting { file, writer: Hold { lease, id }, written }, footprint);
                 if let Err(error) = session.patient.call(end).await {
                     tracing::warn!(%error, %file, "this node counts as a writer of the file until it is closed here");
                 }

@@ -101,7 +101,9 @@ fn truncate(edit: &mut Edit, file: &Node, call: &SetAttributes, size: u64) -> Re
     }
     permits::check_truncate(edit.tables, call.id, call.lease)?;
     let generation = cluster::truncate(edit.tables, call.id, call.bar, size)??;
-    if edit.keeps_sizes && !writers::may_be_forgotten(edit.tables, file)? {
+    let knows_writers = !writers::may_be_forgotten(edit.tables, file)?;
+    super::allocation::note_cut(edit.tables, call.id, size, knows_writers)?;
+    if edit.keeps_sizes && knows_writers {
         sizes::begin(edit.tables, call.id, Reach { generation, end: size })?;
     }
     Ok(generation)

@@ -3,10 +3,11 @@
 //! A hold always belongs to a lease that exists, and names a file that has not been buried. It is in both
 //! `HOLDS` and `HOLDERS`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use engine::Tables;
+use protocol::allocation::Footprint;
 use protocol::namespace::{
     Access, BeginLease, Body, Changes, Close, Hold, HoldId, LeaseId, Open, Opened, Refusal, Retake,
     SetAttributes,
@@ -157,13 +158,14 @@ pub fn open(edit: &mut Edit, call: Open) -> Result<Opened, Stop> {
     Ok(Opened { inode, existed: true, grant, token, is_written_elsewhere })
 }
 
-pub fn close(edit: &mut Edit, call: Close) -> Result<(), Stop> {
+pub fn close(edit: &mut Edit, call: Close, mut footprints: BTreeMap<HoldId, Footprint>) -> Result<(), Stop> {
     let lease = call.lease;
     require(exists(edit.tables, lease)?, Refusal::Lapsed)?;
     for id in call.holds {
         match edit.tables.get(HOLDS, &(lease.0, id.0))? {
             Some(Some(file)) => {
-                writers::take(edit.tables, file, Hold { lease, id }, call.written.get(&id).copied())?;
+                let report = call.written.get(&id).map(|&written| (written, footprints.remove(&id)));
+                writers::take(edit.tables, file, Hold { lease, id }, report)?;
                 release(edit.tables, Hold { lease, id }, Some(file))?
             }
             // The client gave up on an open that may yet arrive. This row refuses it.

@@ -173,6 +173,7 @@ pub fn add_inode(
     let id = super::ids::take_file(edit.tables)?;
     if kind == Kind::File && edit.keeps_sizes {
         super::sizes::begin(edit.tables, id, Default::default())?;
+        super::allocation::begin(edit.tables, id)?;
     }
     Ok(put_inode(edit, id, kind, device, permissions, detail)?)
 }

@@ -5,6 +5,7 @@
 //!
 //! An inode lives while it has a name, a hold or a place in `limbo`. The command that takes the last buries it.
 
+mod allocation;
 mod attributes;
 mod cache;
 mod entries;
@@ -102,6 +103,7 @@ enum Change {
     SetXattr(SetXattr),
     RemoveXattr(RemoveXattr),
     Open(Open),
+    /// Only in logs of disk formats 9 and 10, as is `EndWriting`.
     Close(Close),
     BeginLease(BeginLease),
     EndLease(EndLease),
@@ -148,6 +150,8 @@ enum Change {
     RevisePromises(Vec<(FileId, promises::Promise, promises::Promise)>),
     Revoke(protocol::revocation::Revoke),
     Run(protocol::namespace::Run),
+    CloseAndReport(protocol::namespace::CloseAndReport),
+    EndAndReport(protocol::namespace::EndAndReport),
 }
 
 impl Change {
@@ -326,7 +330,8 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::SetXattr(call) => encode(xattr::set(edit, call)),
         Change::RemoveXattr(call) => encode(xattr::remove(edit, call)),
         Change::Open(call) => encode(holds::open(edit, call)),
-        Change::Close(call) => encode(holds::close(edit, call)),
+        Change::Close(call) => encode(holds::close(edit, call, Default::default())),
+        Change::CloseAndReport(call) => encode(holds::close(edit, call.0, call.1)),
         Change::Exchange(call) => encode(permits::exchange(edit, call)),
         Change::BeginLease(call) => encode(holds::begin_lease(edit, call)),
         Change::Retake(call) => encode(holds::retake(edit, call)),
@@ -339,7 +344,8 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::ReserveIds(draw) => encode(ids::reserve(edit.tables, draw)),
         Change::UseIds(first) => encode(ids::use_block(edit.tables, first)),
         Change::BeginWriting(call) => encode(writers::begin(edit.tables, call)),
-        Change::EndWriting(call) => encode(writers::end(edit.tables, call)),
+        Change::EndWriting(call) => encode(writers::end(edit.tables, call, None)),
+        Change::EndAndReport(call) => encode(writers::end(edit.tables, call.0, call.1)),
         Change::ResumeWriting(call) => encode(writers::resume(edit.tables, call)),
         Change::Revoke(call) => encode(revocations::revoke(edit, call)),
         Change::FenceWriters(file) => encode(writers::fence(edit.tables, file)),

@@ -54,6 +54,7 @@ pub fn bury_if_dead(tables: &mut Tables, id: FileId) -> Result<(), Stop> {
 
 /// Drops the rows of an inode that has no name and no hold. Without a tombstone, its bytes stay on the servers.
 pub fn erase(tables: &mut Tables, id: FileId) -> Result<(), engine::Error> {
+    super::allocation::forget(tables, id)?;
     xattr::remove_all(tables, id)?;
     super::recode::forget(tables, id)?;
     super::promises::cut(tables, id, 0)?;

@@ -42,6 +42,7 @@ pub fn link(edit: &mut Edit, LinkOrphan { id, layout }: LinkOrphan) -> Result<St
         made_in: Default::default(),
     };
     make::put_inode(edit, id, Kind::File, 0, FILE, detail)?;
+    super::allocation::adopt(edit.tables, id)?;
     edit.tables.put(schema::SALVAGED, &id.0, &());
     edit.attach(&place, id, Kind::File, None)?;
     Ok(format!("/{path}/{id}"))

@@ -150,7 +150,8 @@ impl Node {
             Detail::File { layout, mtime_order, buffered, disjoint, has_changed_owner, .. } => {
                 let only_owner = (!has_changed_owner).then_some(self.attributes.uid);
                 let generation = cluster::generation(tables, self.attributes.id)?;
-                let closed = super::sizes::of_closed(tables, self.attributes.id, knows_all_opens)?;
+                let is_at_rest = super::sizes::is_at_rest(tables, self.attributes.id, knows_all_opens)?;
+                let closed = super::sizes::reported(tables, self.attributes.id)?.filter(|_| is_at_rest);
                 Body::File(Contents {
                     layout,
                     generation,
@@ -159,6 +160,8 @@ impl Node {
                     disjoint,
                     only_owner,
                     closed,
+                    allocation: super::allocation::bounds(tables, self.attributes.id)?,
+                    is_at_rest,
                 })
             }
             Detail::Directory(directory) => Body::Directory(directory.striping),

@@ -209,7 +209,7 @@ impl Service {
                 self.inode_leases.recall_unwritten(file, writer, false)?;
                 return self.inode_leases.await_unwritten(file, writer).await.map(|()| outcome);
             }
-            Request::EndWriting(call) => Change::EndWriting(call),
+            Request::EndAndReport(call) => Change::EndAndReport(call),
             Request::Revoke(call) => Change::Revoke(call),
             Request::FenceWriters(call) => return fencing.fence_writers(id, call.0).await,
             Request::ResumeWriting(call) => {
@@ -244,7 +244,7 @@ impl Service {
             Request::SetXattr(call) => Change::SetXattr(call),
             Request::RemoveXattr(call) => Change::RemoveXattr(call),
             Request::Open(call) => Change::Open(call),
-            Request::Close(call) => Change::Close(call),
+            Request::CloseAndReport(call) => Change::CloseAndReport(call),
             Request::BeginLease(call) => Change::BeginLease(call),
             Request::Retake(call) => {
                 // The client cannot renew the lease before its last page.
@@ -376,7 +376,7 @@ impl Service {
                     _ = files.iter().try_for_each(|&file| leases.recall_unwritten(file, Some(lease), false));
                 })
             }
-            Change::Close(_) | Change::Exchange(_) => Box::new(move || recalls.wake_waiters()),
+            Change::CloseAndReport(_) | Change::Exchange(_) => Box::new(move || recalls.wake_waiters()),
             // A client whose lease had lapsed takes its holds again. Permits may have been granted in its absence.
             Change::BeginLease(BeginLease { holds, .. }) | Change::Retake(Retake { holds, .. }) => {
                 let files = Vec::from_iter(holds.iter().map(|&(_, file)| file));

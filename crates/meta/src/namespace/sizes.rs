@@ -23,12 +23,10 @@ use crate::cluster;
 /// have forgotten a writer, and with a suspicion, which may have lost a write.
 const SIZES: Table<u64, (Written, Generation)> = Table::new(120);
 
-/// A file's size and last stamp, if they are known and nothing can change them without the service.
-pub fn of_closed(tables: &Tables, file: FileId, knows_all_opens: bool) -> Result<Option<Written>, Error> {
+/// Whether nothing can change a file's bytes without the service.
+pub fn is_at_rest(tables: &Tables, file: FileId, knows_all_opens: bool) -> Result<bool, Error> {
     let is_current = knows_all_opens || sabotaged(Sabotage::ShowSizesInDoubt);
-    let Some(written) = reported(tables, file)?.filter(|_| is_current) else { return Ok(None) };
-    let may_change = writers::has_any(tables, file)? || cluster::truncate_under_way(tables, file)?.is_some();
-    Ok((!may_change).then_some(written))
+    Ok(is_current && !writers::has_any(tables, file)? && cluster::truncate_under_way(tables, file)?.is_none())
 }
 
 /// A file's only writer and what all others have left. A truncate may be under way.
@@ -49,7 +47,7 @@ pub fn least_width(tables: &Tables, file: FileId, layout: &Layout) -> Result<Wid
 }
 
 /// What the file's last cut and its ended writers have left.
-fn reported(tables: &Tables, file: FileId) -> Result<Option<Written>, Error> {
+pub fn reported(tables: &Tables, file: FileId) -> Result<Option<Written>, Error> {
     let Some((written, since)) = tables.get(SIZES, &file.0)? else { return Ok(None) };
     Ok((since == cluster::least_generation(tables)?).then_some(written))
 }

@@ -3,6 +3,7 @@
 //! A live writer is one of its lease's holds, and ends with that hold. A lapsed one stays until it is resumed or fenced.
 
 use engine::{Error, Table, Tables};
+use protocol::allocation::{Footprint, WriterReport};
 use protocol::history::Era;
 use protocol::namespace::{
     Attributes, BeginWriting, EndWriting, ExcludeWriters, FencedWriters, Hold, HoldId, Intent, LeaseId,
@@ -13,7 +14,7 @@ use protocol::{FencingToken, FileId, Sabotage, sabotaged};
 use serde::{Deserialize, Serialize};
 
 use super::schema::{Detail, INODES, Node};
-use super::{Stop, holds, require, sizes};
+use super::{Stop, allocation, holds, require, sizes};
 use crate::rollback::history;
 
 /// By file, whether it has lapsed, lease and hold.
@@ -84,8 +85,12 @@ pub fn check_excluded(tables: &Tables, file: FileId, named: Option<FencingToken>
     Ok(require(token.value == named && token.is_exclusive && !token.is_pending, Refusal::TextBusy)?)
 }
 
-pub fn end(tables: &mut Tables, EndWriting { file, writer, written }: EndWriting) -> Result<(), Stop> {
-    take(tables, file, writer, written)?;
+pub fn end(
+    tables: &mut Tables,
+    EndWriting { file, writer, written }: EndWriting,
+    footprint: Option<Footprint>,
+) -> Result<(), Stop> {
+    take(tables, file, writer, written.map(|written| (written, footprint)))?;
     Ok(())
 }
 
@@ -106,6 +111,7 @@ pub fn resume(tables: &mut Tables, call: ResumeWriting) -> Result<FencedWriters,
             fenced.push(earlier.id);
         } else if node.is_some() {
             sizes::note_end(tables, file, None)?;
+            allocation::note_end(tables, file, None)?;
             register(tables, file, Hold { lease: call.lease, ..earlier })?;
         }
     }
@@ -113,11 +119,19 @@ pub fn resume(tables: &mut Tables, call: ResumeWriting) -> Result<FencedWriters,
 }
 
 /// Has a hold cease to be a live writer. Returns whether it was one.
-pub fn take(tables: &mut Tables, file: FileId, hold: Hold, report: Option<Written>) -> Result<bool, Error> {
+pub fn take(
+    tables: &mut Tables,
+    file: FileId,
+    hold: Hold,
+    report: Option<(Written, Option<Footprint>)>,
+) -> Result<bool, Error> {
     let is_writer = tables.get(WRITERS, &key(file, false, hold))?.is_some();
     if is_writer {
         tables.delete(WRITERS, &key(file, false, hold));
-        sizes::note_end(tables, file, report)?;
+        sizes::note_end(tables, file, report.as_ref().map(|&(written, _)| written))?;
+        let whole =
+            report.and_then(|(written, footprint)| Some(WriterReport { written, footprint: footprint? }));
+        allocation::note_end(tables, file, whole)?;
     }
     Ok(is_writer)
 }

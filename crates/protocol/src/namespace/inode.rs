@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use layout::Layout;
 use serde::{Deserialize, Serialize};
 
+use crate::allocation::Bounds;
 use crate::size::Written;
 use crate::{FileId, Generation, Timestamp};
 
@@ -205,6 +206,10 @@ pub struct Contents {
     /// Its exact size and last stamp at the instant of this reply, if it had no writer and all earlier ones had reported
     /// their writes. That holds until a writer is registered or a truncate is committed.
     pub closed: Option<Written>,
+    /// What its truncates and ended writers have left.
+    pub allocation: Bounds,
+    /// Whether that is all, because it had no writer and no truncate was under way.
+    pub is_at_rest: bool,
 }
 
 impl Contents {

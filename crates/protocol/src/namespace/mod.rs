@@ -39,7 +39,10 @@ pub use permit::{
 };
 pub use recode::{BeginRecode, FinishRecode, Recode, Recoding};
 pub use refusal::{Answer, Refusal};
-pub use writer::{BeginWriting, EndWriting, ExcludeWriters, FenceWriters, FencedWriters, ResumeWriting};
+pub use writer::{
+    BeginWriting, CloseAndReport, EndAndReport, EndWriting, ExcludeWriters, FenceWriters, FencedWriters,
+    ResumeWriting,
+};
 
 use crate::revocation::Revoke;
 use crate::{FencingToken, FileId, Generation, Timestamp};
@@ -88,7 +91,7 @@ crate::calls! {
         RemoveXattr => Answer<()>,
         SetStriping => Answer<()>,
         Open => Answer<Opened>,
-        Close => Answer<()>,
+        CloseAndReport => Answer<()>,
         BeginLease => Answer<LeaseId>,
         EndLease => Answer<()>,
         RenewLease => Result<(FencingToken, Vec<Recall>), LeaseError>,
@@ -120,7 +123,7 @@ crate::calls! {
         DateLoss => Vec<crate::At>,
         BeginWriting => Answer<(FencingToken, Attributes)>,
         ResumeWriting => Answer<FencedWriters>,
-        EndWriting => Answer<()>,
+        EndAndReport => Answer<()>,
         Revoke => Answer<()>,
         FenceWriters => Answer<()>,
     }

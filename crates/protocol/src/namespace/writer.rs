@@ -14,9 +14,12 @@
 //! service. A client that takes a new lease first asks which of its writers were fenced in its absence.
 //! `testing/model/fencing.cc` checks these rules.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use super::{Hold, HoldId, LeaseId};
+use super::{Close, Hold, HoldId, LeaseId};
+use crate::allocation::{Footprint, WriterReport};
 use crate::size::Written;
 use crate::{FencingToken, FileId};
 
@@ -39,6 +42,30 @@ pub struct EndWriting {
     pub writer: Hold,
     /// Covers all that it wrote. `None` if one of its writes has failed or may be under way, or a guest has written.
     pub written: Option<Written>,
+}
+
+/// An [`EndWriting`], with the rest of the writer's report. They are apart because logs of disk format 10 hold the first alone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EndAndReport(pub EndWriting, pub Option<Footprint>);
+
+/// Likewise a [`Close`], with the footprints of the holds that are writers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CloseAndReport(pub Close, pub BTreeMap<HoldId, Footprint>);
+
+impl CloseAndReport {
+    /// Closes these holds of a lease.
+    pub fn new(lease: LeaseId, holds: impl IntoIterator<Item = (HoldId, Option<WriterReport>)>) -> Self {
+        let mut close = Close { lease, holds: Vec::new(), written: BTreeMap::new() };
+        let mut footprints = BTreeMap::new();
+        for (hold, report) in holds {
+            close.holds.push(hold);
+            if let Some(WriterReport { written, footprint }) = report {
+                close.written.insert(hold, written);
+                footprints.insert(hold, footprint);
+            }
+        }
+        Self(close, footprints)
+    }
 }
 
 /// Moves writers to their client's new lease. The reply lists those that have been fenced instead.

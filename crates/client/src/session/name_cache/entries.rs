@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use bytes::Bytes;
+use protocol::allocation::WriterReport;
 use protocol::namespace::{
     Access, Answer, Body, CacheUpdate, Cookie, Credentials, Entry, HoldId, Inode, Kind, LeasedInode, List,
     ListingPage, MAX_NAME, MAX_PAGE, Place, Refusal, Request, Want,
@@ -102,11 +103,13 @@ impl Entries {
     }
 
     /// Does what the service will do with this report.
-    pub fn end_writer(&mut self, id: FileId, writer: HoldId, report: Option<Written>) {
+    pub fn end_writer(&mut self, id: FileId, writer: HoldId, report: Option<&WriterReport>) {
         let Some(leased) = self.inodes.get_mut(&id) else { return };
         match (leased.only_writer.take(), report, &mut leased.inode.body) {
             (Some((only, earlier)), Some(report), Body::File(contents)) if only == writer => {
-                contents.closed = Some(earlier.merge(report));
+                let written = earlier.merge(report.written);
+                contents.allocation = contents.allocation.after_report(report, Some(written.reach));
+                (contents.closed, contents.is_at_rest) = (Some(written), true);
             }
             _ => self.remove(id),
         }

@@ -4,24 +4,24 @@
 //! have left, and the client knows the rest. So `fstat` after a create sends nothing, and neither does `stat` after the close.
 
 use protocol::FileId;
+use protocol::allocation::WriterReport;
 use protocol::namespace::HoldId;
-use protocol::size::Written;
 
 use super::NameCache;
 use crate::session::Session;
 
 impl NameCache {
     /// Call it when one of this client's writers ends, with its report to the service.
-    pub(in crate::session) fn end_writer(&self, file: FileId, writer: HoldId, report: Option<Written>) {
+    pub(in crate::session) fn end_writer(&self, file: FileId, writer: HoldId, report: Option<&WriterReport>) {
         self.state.lock().entries.end_writer(file, writer, report);
     }
 }
 
 impl Session {
-    /// A file's size and stamp, if nobody else writes it and no write of this client is unfinished.
+    /// A file's size and stamp, with this client's footprint, if nobody else writes it and no write of this client is unfinished.
     ///
     /// The result is true only if the cache later turns out to be: it must stay the same across a request for the inode.
-    pub fn size_as_only_writer(&self, file: FileId) -> Option<Written> {
+    pub fn size_as_only_writer(&self, file: FileId) -> Option<WriterReport> {
         let (only, earlier) = self.name_cache.state.lock().entries.only_writer(file)?;
         let state = &mut *self.state.lock();
         if state.live_writer(file).is_none_or(|writer| writer.hold.id != only) {
@@ -31,6 +31,7 @@ impl Session {
         }
         let open =
             state.files.get(&file).filter(|open| open.buffer.is_empty() && !open.file.may_be_suspect())?;
-        Some(earlier.merge(open.file.all_written()?))
+        let own = open.file.all_written()?;
+        Some(WriterReport { written: earlier.merge(own.written), ..own })
     }
 }

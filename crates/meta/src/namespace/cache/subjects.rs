@@ -46,6 +46,8 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         }
         Change::MakeRoot
         | Change::Close(_)
+        | Change::CloseAndReport(_)
+        | Change::EndAndReport(_)
         | Change::BeginLease(_)
         | Change::EndLease(_)
         | Change::LapseLease(_)
