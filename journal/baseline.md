@@ -4,7 +4,7 @@ The tag `baseline` is commit `d3afc5e`, the first that ran from end to end. Late
 
 Its first figures, on the rig (20 servers at 200 Mbit/s, raw = 477 MiB/s, 16 mounts, 64 ranks, read back by 48). They are
 single runs on a machine that was also compiling, at a load of about 100 on 32 cores. Every byte was right in each.
-[docs/PERFORMANCE.md](../docs/PERFORMANCE.md) has it on a quiet machine, beside the present code.
+[earlier-measurements.md](earlier-measurements.md) has it on a quiet machine, beside the present code.
 
 | case | write, of raw | longest write | read, of raw |
 |---|---|---|---|

@@ -7,7 +7,7 @@ Each descriptor had its own blocks, any write of the node's own dropped them all
 
 ## The choice
 
-Read-ahead now uses the watches' sessions and notices. ARCHITECTURE.md has the rules. What differs between the two uses is when the notice is sent.
+Read-ahead now uses the watches' sessions and notices. The rules are [below](#the-rules). What differs between the two uses is when the notice is sent.
 
 | option | verdict |
 |---|---|
@@ -43,3 +43,24 @@ Each range has six runs with trusted clocks, and two without.
 
 Fetching strides ahead hides latency, and saves no lookup. With 24 servers, eight mounts and a file of about 15 MiB, one run showed no gain (19.6 against 19.2), and 8 KiB reads of about 4 MiB showed little (9.9 against 11.9).
 Neighbouring ranks' strides on one node are still fetched apart.
+
+## The rules
+
+- A member grants it in the step that reads its records. Before it stores an overlapping write, fill or cut, it **recalls** those bytes, and denies new watches on them until it has stored the change.
+  A record that the reader did not see is lacked by m such members, so it cannot become complete. Marks, healing and compaction pass.
+- The reader drops the bytes, fetched or on their way, and then acknowledges. For its own writes it does so unasked. A member waits for a silent reader until 2.2 s after the last lookup.
+- The reader uses the bytes for 2 s from its first question, by a clock that counts suspends.
+  Unless it is told to trust its clocks, each read also counts those 2 s by those of a read quorum of the group (`client/src/data/read_ahead/timekeeper.rs`).
+- Watches are in memory. So a server that restarts waits 2.2 s before it registers, and a replacement takes no change for 2.2 s after its fence lifts.
+
+**Mappings.** The kernel reads a mapped page without asking, so the mount reads pages in under a watch that is never denied (`watches.rs` in `client` and `store`, `fuse/src/kernel/pages/mappings.rs`).
+
+- A member notes the watch in the step that reads its records. It stores an overlapping write or cut as usual, and holds the acknowledgement until the mount has evicted those pages. Among any k + 1 members is one that
+  lacked the record when the page was read, so no write returns sooner. Nothing is refused, so neither side can starve the other.
+- An eviction writes dirty pages back, so a write-back must not wait for evictions. Members acknowledge it at once, and a second round (`TellWatchers`) waits for the watchers, at the latest in `msync` or `close`.
+- A mount evicts a writable file's pages before it truncates that file, and holds its faults until the truncate has ended.
+- From a mapping's first fault, every measure of the file also watches its **end**. A record, cut or widening that may pass it waits until the mount has measured again and raised the kernel's size.
+- A mount has one **session** at each such server, which it renews with a long poll that also carries the notices. The server ends it after 2.2 s, and renews it only in the epochs of its lookups. The mount
+  evicts all that rests on it after 1.7 s. While it is still evicting for a notice it goes on renewing, for up to 20 s.
+- A daemon that is paused or dead evicts nothing. So it keeps the earliest end of its sessions, and the inodes that rest on them, in memory that it shares with a **watchdog** process (`fuse/src/watchdog`).
+  That has its own descriptor of the FUSE connection, and evicts them all 50 ms after that end. The daemon serves no page once the end has passed.

@@ -27,3 +27,12 @@ My first S6 was that every read finds the highest complete record. That is false
 in an epoch that can serve no read yet.
 
 **The cost.** 600 simulator seeds made 2,721 compactions, against 2,746 before. Eight of them filled in a record under a floor.
+
+## The rules
+
+A chunk that wastes room gets a version **floor** on every member. They store no lower write, which goes
+  round again. If every member has marked all that lies below the floor, that is rewritten as one record at the floor.
+  Readers pass over the record until every member has it. It is dropped if some member cannot have had it, and filled in only if
+  all know it or m is 1. A failed write can still turn up beneath it, from a former or an old disk. Each member then takes
+  whichever of the two it meets first and refuses the other, so at most one becomes complete. Taking the write raises the floor. If k <= m, where one old disk could tip the count, the compaction is then never filled in.
+  An append that began before a truncate could not be stored beneath a new floor. So a chunk that is not crowded waits until a heartbeat's reply shows that such appends have ended (`store/src/appends.rs`).

@@ -65,3 +65,14 @@ rebuilt in 20 s (`measure DIR rebuild`, one run). The server is down meanwhile.
   length, and leave the first whole. Seed 35 of `a_failed_write_or_sync_is_final_and_loses_nothing_durable` found it. **A wrong guess:** that only a
   later opening could see the short file. Extending it at opening is needed too, but did not fix the seed.
 - Opening ends with a checkpoint, which needs room, and the sweep that could make room started only afterwards. On a nearly full disk it now runs first.
+
+## The rules
+
+| what is damaged or missing | what happens |
+|---|---|
+| A batch's header or table changes, since the last checkpoint | The second copy, in another block, is replayed (`engine/src/wal/replay.rs`). |
+| `index` or `rows`, even if it is deleted, old, another node's, or copied in parts at different moments | The two files have the same pages, and each link has its page's checksum. Reads use the other file, and the damaged one is repaired while the node runs (`engine/src/index/scrub.rs`). |
+| One of those, and a sector of the other | Each inner node has a page of parity over its children. |
+| `format` or `identity` | Its spare is used, and it is written again. |
+| Both copies of a batch | A server keeps the rest of its log as `damaged-N.*`, serves the fragments that it had before, and is blank in every seat. A voter refuses. |
+| A log segment, or both copies of anything else | The node refuses the directory, says why in its log and in `status`, and keeps trying. |

@@ -201,7 +201,7 @@ Clients now also count as quiet below a 32nd of their own peak in the last 20 mi
 leaves background traffic out. It has not been run on those machines again. A server that has seen no checkpoint since it started still
 goes by the constant.
 
-On real processes ([figures](../docs/PERFORMANCE.md#a-rebuild-beside-a-trickle)) that mend held for the case that it was made for, and left three.
+On real processes ([figures](earlier-measurements.md#a-rebuild-beside-a-trickle)) that mend held for the case that it was made for, and left three.
 
 - **A threshold only moves the place to waver at.** Now a load begins at twice the rate at which it ends. A trickle between the two starts no burst,
   and one above them has no lull, so its burst ends.

@@ -38,7 +38,7 @@ The price is that processes start further apart, by 0.25 ms for each process of 
 
 ## 400 machines
 
-999 could not be had, so the large run had 400 ([docs/PERFORMANCE.md](../docs/PERFORMANCE.md)). We expected trouble from connections
+999 could not be had, so the large run had 400 ([earlier-measurements.md](earlier-measurements.md)). We expected trouble from connections
 and from the leader, and had none: a server had about 500 descriptors, and the metadata node led at the end of every job. What showed was
 what had shown on 128 machines: about 3% of the disks were a hundred times slower than the rest.
 

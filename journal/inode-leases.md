@@ -3,7 +3,7 @@
 ## The problem
 
 `getcwd` gave the old path after another node's rename ([D12](bugs/D12-moved-working-directory.md)). Only telling that node before the rename returns can fix it. Caches of names and attributes will need the same, so the mechanism is general:
-a lease is on a *subject*, and a directory's place is the first kind. ARCHITECTURE.md has the rules.
+a lease is on a *subject*, and a directory's place is the first kind. The rules are [below](#the-rules).
 
 ## Which poll carries recalls
 
@@ -33,3 +33,15 @@ To move a directory, the kernel needs the new parent's lock, and between parents
 - `rmdir` recalls nothing. It would make `rm -r` wait for every node that a job has used, once for each directory, and POSIX does not say what `getcwd` gives in a removed directory.
   The preload library still checks the directory before each `getcwd`, which gives `ENOENT` there.
 - A place's recall follows the commit, because the holder must learn the new value. A cache must be recalled before the commit. The admission already keeps new grants away from then on, so that needs only a wait between the two.
+
+## The rules
+
+| event | rule |
+|---|---|
+| A lookup or a `mkdir` | The leader grants the lease in the step that reads the tables, and never between a change's admission and its commit. The client uses the answer only if no recall, release or new leader has overtaken it. |
+| A change | It is committed, the holders are recalled, and it returns once they have acknowledged or lapsed. Recalls, acknowledgements and releases travel with the client's renewals. |
+| A new leader, or a new lease after a lapse | The client **claims** all that it holds, with the value that it has, and the leader recalls what differs. Until all clients have claimed or lapsed, a new leader moves no directory. Nothing else waits. |
+| Two mounts rename at once | A rename holds the kernel's locks, which a recall needs. So a mount that owes an acknowledgement is refused any rename that would wait. The kernel drops its locks and repeats the call, which first waits for a **turn**. |
+| The leader changes during two renames | Each has a committed **rank**, in the order of admission, and waits for no mount that shows a higher one. |
+| A file gets its first or second writer, or is truncated by name | The other mounts that have it open are recalled, and open it for writing themselves, which breaks and bars `F_SETLEASE` (`fuse/src/kernel/file_leases.rs`). The call waits 2.2 s at most. |
+| A client has over 65,536 leases | It holds *everything*: the leader keeps no rows for it, and sends it every recall. |

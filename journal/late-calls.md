@@ -69,3 +69,10 @@ A second old disk before the record has been dropped again is two unhealed losse
 
 - That a leaving lock could keep its owner's id. The kernel derives that id from an address, which the next process may be given.
 - That an append could count as running while it waits for its turn. The append before it would then wait for it.
+
+## The rules
+
+| change in doubt | what makes it harmless |
+|---|---|
+| write, fallocate | Its groups get new epochs, and m + 1 members of each have no unmarked record of the file from earlier ones, and then free what they have staged of it. Each group then stores their marks, unless every member has heard of them, and the fact that those epochs are **settled** for the file (`client/src/data/settlement.rs`). The service raises the floors of the members that know it. No settler fills in such a record, even if an old disk brings it back. A member that is caught up and has none notes that, and inherits none after a restart, so it still counts against them. All this is done twice, since a member may have extended the file over a write in doubt during the first round. |
+| truncate | It names a hold, which the client closes. If it was committed first, the next grant waits until its cut is complete. |

@@ -66,3 +66,31 @@ and hold and have marked everything older. The model loses a write without eithe
 The model's walks found that this release is safe but not free: the silent member may stay blank for a write that was under way, and a disk that is wiped before that write is settled then strands it.
 At 1+2 it needs no write: that member and the wiped one are both blank, which leaves no witness set, and the group stalls though the third has every byte.
 That was so with the timer too. So S4 is not claimed for a disk that is wiped between the release and the group's healing.
+
+## The rules
+
+A blank member knows nothing. It counts in a witness set only because it is the group's one loss, so that no other disk is old.
+A seat that changes hands is no loss. So wherever a replacement would count as blank, it is **waiting** instead, and counts for
+nothing. Only evidence ends the wait, never time: each former has been removed by the operator, or has handed over
+all that it has. Meanwhile it copies their fragments of unmarked records. For a record that it is so **entrusted** with, it is a source, but neither a holder nor a lacker,
+however long that takes to decide. So the former can be let go, and follow a lost member. A compaction is the exception: a blank or entrusted member
+counts against one when all n have answered and none is waiting. That is safe because a compaction's mark holds only in its own epoch. After the wait an unmarked compaction that was not
+copied does not keep a former that is needed as a spare, if at most m seats are lost or changing hands. The former of a member that is merely
+silent is let go only if k > 1, m > 1 and every other member has caught up and holds everything.
+
+So a silent former beside a member that has lost its staged fragment, as with an old disk, can leave a write **in doubt**: k - 1 members hold it, and the former and an old disk may have completed it.
+Reads of its bytes wait, and so do its dead writer's locks and permits. When a size needs it, a member extends the file over it with an empty record, and so it does over a write that a full disk keeps from
+being filled in. It first stores the fact that the new bytes are **unwritten**: if the write is dropped, reading them fails, and no compaction takes them for a hole. At 1+2 the group has no witness set
+at all, and every call waits. `status` names the former, or a member that no spare can replace, as **awaited** (`awaited` in `meta/src/cluster/reconciler.rs`).
+[testing/model/](../testing/model) checks these rules.
+
+Only an operator makes a disk lost (`meta/src/cluster/retire.rs`):
+
+| event | what follows |
+|---|---|
+| A new id registers at a known address | The old server is **displaced**, which is no more than silent. The new one is a **stand-in** until the old is removed. A group seats one stand-in at most, and none while it has no witness set. |
+| `server remove` | Its groups get new epochs. It is accepted only if, in each, m other members have caught up and marked every earlier write, and k of those lack nothing. Its seat then counts as blank, even with no successor. |
+| `server remove --force` | Where that check fails, the descriptor says so. Such seats count toward a fence, and a member is caught up once it has heard all that are left. If disks that go back later make more than k seats empty, it waits for `server accept`. The server's word is never used again in those groups. A group with no other member to go on from is left as it is. |
+| A server finds that a group no longer names it | It keeps the shard until the service says that the group is whole, or that k members are and it is the only spare. |
+
+A rebuild starts only where it leaves a twentieth of the disk free, unless writes wait for it, and only rescues heal beyond that, until a fortieth is left.

@@ -55,3 +55,15 @@ which needs a look at the caller, and care for bind mounts.
 
 64 ranks on each of 64 mounts made 254,000 `stat`s and opens of 100 files, on the same 8 cores. The first build had not finished after 35 s, in three tries. Each rank committed its own open, and spare holds ran out before the next rank came.
 With one open for all of a node's ranks, and spare holds that last while it is busy, it took 8.7 s and 7.8 s. A million calls took 32 s. That build also has smaller futures: copying them had been 17% of the mount's time in a cached `stat`.
+
+## The rules
+
+| event | rule |
+|---|---|
+| A request that the cache cannot answer | Its reply brings entries and their leases, and all the client's recalls. A listing comes with its inodes. A reply that a later one has overtaken fills nothing. |
+| An answer from the cache | It needs a **term**: the 3 s after a request was sent, on a client that trusts its clocks. A long poll renews it while calls come. With no term, the client first **confirms** the cache by fetching its recalls. |
+| A change | It is admitted, which recalls its inodes and keeps new leases away. It is committed once each holder has acknowledged, or its term has run out. It is refused and sent again if it would by then touch another inode, or has waited so long that its caller may be dead. |
+| A client's own change | The client **suspends** the inodes, and keeps their leases. The reply brings them up to date, and any other outcome drops them. |
+| An inode is recalled again and again | It gets no lease for a while, which doubles from 4 ms to 1 s. |
+| A new leader | A client drops its cache before it claims anything. No inode changes until all have claimed, or a term has passed. |
+| A client has over 65,536 leases, or its share of 4 million | Its oldest quarter is recalled. |

@@ -8,7 +8,7 @@ No rule of the members alone can help, because they look exactly as they do afte
 
 ## What was chosen
 
-The service keeps one number for each server, its floor. A disk that registers below it is blank. [ARCHITECTURE.md](../ARCHITECTURE.md#old-disks) has the rules.
+The service keeps one number for each server, its floor. A disk that registers below it is blank. The rules are [below](#the-rules).
 
 | question | options | choice |
 |---|---|---|
@@ -53,3 +53,10 @@ The first version of the scene for `FenceWithoutFloors` met this when the settle
 - Four scenes in `doubts.rs` expected a write in doubt to be ruled out after a forced removal beside an old disk. That was the loss with no error itself. With the disk recognised, the bytes now fail until they are rewritten,
   which a new test demands, and the four keep their demands with the disk unnoticed.
 - Random walks of the model did not find the lost write without marks, in 200,000 tries.
+
+## The rules
+
+- A disk's **position** rises in each commit that changes a shard. Heartbeats carry the highest that is on disk.
+- Once a second the leader commits those that have risen, in one entry, as the servers' **floors**. It commits nothing if none has, or while a voter is short of room. No write waits for this.
+- A server that registers below its floor is blank in every seat. A witness set has one blank member at most, so more old disks give a wait and no old bytes.
+- If every member has answered and they are no witness set, `status` names the blank ones. After `server accept` the group has a suspicion, and a member catches up once it has heard the whole group (`meta/src/cluster/old_disks.rs`).

@@ -9,7 +9,7 @@ The first round did two jobs. Staging kept a record decodable after a loss ([A10
 
 ## The design
 
-A quorum of k + 2 replaces the staging, and a condition that each member tests replaces the intent. [ARCHITECTURE.md](../ARCHITECTURE.md#records) has the rules.
+A quorum of k + 2 replaces the staging, and a condition that each member tests replaces the intent. The rules are [below](#the-rules).
 Each weaker rule fails in the model, and has a switch and a scene in `testing/sim/src/scenarios/offers.rs`.
 
 | weaker rule | what goes wrong | model | switch |
@@ -68,3 +68,31 @@ Acknowledgements also say how far the file is known to reach. So in a shared fil
 
 - **Marks by range.** Each mark still carries its header, and takes a step of its own on each member. A throwaway that sent none saved a tenth of the servers' CPU, which bounds the gain.
 - **What each change gains by itself.** The offers and the new sending came in one commit, and were not timed apart.
+
+## The rules
+
+For an offer:
+
+| rule | why |
+|---|---|
+| A member declines an offer unless it has caught up, and knows no higher record, intent, cut or floor. | Among k + 1 members is one that knows each earlier write, so the offer is above them all. |
+| The range must also be vacant, or have had no arrival since the offer's **cursor** (`store/src/recent.rs`). The writer had that from the server before it last saw its caller alive. | A dead writer's offer then cannot land over a later write. |
+| A client offers only where k > m > 1, and k + 1 members have said that they are in the epoch. If no recent write has shown that, it **primes** them (`client/src/data/priming.rs`). | Otherwise a later write could get a quorum that the offer does not meet. |
+| The settler may count one tentative holder as a restarted member that lacks the record, unless it has been blank since. Before it fills an offer in, it has k + 1 members keep a fragment. | With one server lost beside restarts, every offer can then be decoded or dropped. |
+
+**Staged write.** A write whose offer too many decline takes two rounds under a new version, and so does an append, a `fallocate`, any write at 2+2, and one to a group with m - 1 outliers. Each round is tagged with the epoch, and waits for k + 1
+acknowledgements that include a witness set.
+
+1. Each member **stages** its fragment on disk (`store/src/shard/staged.rs`). It remembers the range and version as an **intent**, in memory until its epoch ends (`store/src/intents.rs`),
+   and names the highest record or intent that overlaps. If that is higher than the write's own, the writer goes above it, and repeats the round.
+2. The writer checks that its caller still lives, and sends the record. A member that has staged the fragment needs only the header.
+
+This orders writes that follow each other whatever the clocks say, even if the first has failed and its messages arrive late. Versions rise with epochs, and within one the later writer's
+first round hears of the earlier intent. A buffered write may outlive its caller, but only if no member of its first quorum knew another record or intent in its range.
+
+Staging is what lets one server be lost beside restarts: whatever any member holds can still be decoded.
+A staged fragment is a source for the settler and nothing else, so it never takes effect by itself.
+It counts only once its member knows the record, which the settler can have it inherit. A fill needs k seats to keep a fragment, even one with no bytes. A leftover is freed once it is covered, or once all n members have caught up in a later epoch, have no formers,
+and lack its record (`store/src/workers/staged.rs`). If one user has hundreds, a witness set is enough.
+
+With one parity, a compaction is staged too, but those fragments are no sources. A member frees its own when it takes a record beneath the compaction. If k members still have theirs, staged or held, the settler has them store it.

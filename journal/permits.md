@@ -58,3 +58,15 @@ an exclusive permit, trusted its own idea of the size, and could append over byt
 | Never buffer that file again | After a node's crash, a job that rewrites the same checkpoint file would lose all its speed. |
 | Count the lapsed openers, and clear the count when they return | A dead node never returns, so it needs the next rule anyway. |
 | **Never grant an exclusive permit on that file again** | Write-only permits rest on no cached size or bytes, so checkpoints stay fast. Files opened for reading and writing too are unbuffered until they are made anew. |
+
+## The rules
+
+| event | what happens |
+|---|---|
+| An open conflicts with permits | It is committed at once, and its client waits while the leader **recalls** them (`recalls.rs`). None is granted meanwhile. |
+| A permit is recalled, or a reader opens the file on a write-only node | The client drains its buffer, and then commits an **exchange** for whatever it may have now (`client/src/session/permits.rs`). |
+| A truncate meets another client's permit | It is refused. Its client opens the file as a reader, which recalls the permits, and tries again. |
+| The obstacle closes | The leader offers a permit to the clients that were denied one, in the long poll that also carries recalls. |
+| A holder's lease lapses | The file is fenced, as for a lock. The client sends no buffered record unless its lease is known to stand. |
+| Buffered writes are lost | Their client refuses those bytes. It has the service end the groups' epochs, and so can read another writer's later records (`client/src/session/buffer/losses.rs`). |
+| Any opener's lease lapses | It may still be using the file, which is marked **abandoned** for good. That forbids an exclusive permit, and all permits unless the opener was disjoint beside others. |

@@ -1,6 +1,6 @@
 # The promise check
 
-[testing/audit](../testing/audit/README.md) records what clients send and get back while nodes fail, and judges the record against [docs/PROMISES.md](../docs/PROMISES.md).
+[testing/audit](../testing/audit/README.md) records what clients send and get back while nodes fail, and judges the record against [the promises](../testing/audit/PROMISES.md).
 Its author wrote none of the product.
 
 ## What changed in the check
@@ -12,7 +12,7 @@ Its author wrote none of the product.
 
 ## The first verdicts, at `f579b4d`
 
-These promises were broken then. [docs/AUDIT.md](../docs/AUDIT.md) has the runs from there to `60e3e56`.
+These promises were broken then. `git show 60e3e56:docs/AUDIT.md` has the runs from there to that commit.
 
 | | Verdict |
 |---|---|

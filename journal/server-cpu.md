@@ -96,7 +96,19 @@ Not built:
 
 ## Cores and disks
 
-[The guide](../docs/DEPLOYMENT.md#several-disks-and-many-cores) has the figures. They are from `stripeline flood`, in the commit named above, which sends fragments to one server alone.
+These are the MiB/s of 128 KiB fragments on one machine, with directories in memory: the median of three runs, and the worst. They were recorded at `03c346b`, when a write took one round.
+
+| cores | processes | `--threads` | write | read |
+|---|---|---|---|---|
+| 1 | 1 | 1 | 590 (502) | 1,770 (1,371) |
+| 2 | 1 | 1 | 865 (655) | 2,245 (1,831) |
+| 2 | 1 | 2 | 914 (722) | 2,657 (2,524) |
+| 2 | **2** | 1 | **1,295** (1,042) | **3,160** (3,114) |
+| 4 | 1 | 1 | 835 (780) | 2,317 (1,911) |
+| 4 | 1 | 2 | 913 (896) | 3,832 (2,965) |
+| 4 | 1 | 4 | 934 (725) | 3,990 (2,767) |
+| 4 | **4** | 1 | **2,021** (1,861) | **5,057** (4,672) |
+ They are from `stripeline flood`, in the commit named above, which sends fragments to one server alone.
 On four cores, four processes wrote 2.2 times as much as one process with four threads, and read 1.3 times as much. With fragments of 8 KiB it was 2.8 and 2.3 times, in one run,
 and four threads wrote no more than one, at half as much CPU again. So one process does not serve several disks, and the default stays at one thread.
 

@@ -1,7 +1,7 @@
 # Small files
 
 Unpacking, building, `git clone` and `ls -l` were many times slower than on MooseFS. No clock may decide what a reader
-sees, so the kernel can cache nothing. [docs/CONFORMANCE.md](../docs/CONFORMANCE.md) has the times. The machine was
+sees, so the kernel can cache nothing. `git show 60e3e56:docs/CONFORMANCE.md` has the times. The machine was
 too busy for fine timing, so the choices below were made by counting.
 
 ## Where the trips went

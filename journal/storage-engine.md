@@ -137,7 +137,7 @@ sharpened, and each of the five now fails at least one.
 
 ## Millions of records
 
-Counts were raised in place of bytes, to 1.65 million records on each of three servers ([figures](../docs/PERFORMANCE.md#months-of-checkpoints)).
+Counts were raised in place of bytes, to 1.65 million records on each of three servers ([figures](earlier-measurements.md#months-of-checkpoints)).
 Writing them, restarting and rebuilding showed nothing that grows. Deleting 1.5 million at once, beside one writer, showed three things.
 
 - **Memory reached 299 MiB.** The first guess was the overlay, which freeing could fill to the writers' limit. Freeing now stops at a quarter of that

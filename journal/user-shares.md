@@ -59,3 +59,31 @@ Honest load, as 512 threads of one user on two mounts, was never refused.
 | Interleaved 16-byte records, four runs | 5,600 to 9,500 a second | 6,600 to 10,000 |
 
 Withheld fragments and unbounded cuts were left open here. [attacks.md](attacks.md) goes on from there.
+
+## The limits
+
+| | limit | past it |
+|---|---|---|
+| The server's thread | an equal share among the users that want it, however many connections each has | wait |
+| The disk's queue | 4 MiB for a user's guests and 4 MiB for that user's calls through mounts, while another user is active | wait |
+| Lists of records in answers that are not yet encoded | 16 MiB and one answer more, for the guests and for the mounts likewise | wait |
+| Requests from mounts that have waited 0.5 s for the user's turn, in memory that all users share | 2 MiB, while another user is active. They never queue behind the user's guests. | refused, and the mount sends them again |
+| Leases on bytes, which only mounts get | One for each file that a mount has read ahead in or mapped, so they are bounded by its open files | |
+| Watches, which only mounts get | one for each kernel inode that is open and has been read into the page cache | none is needed beyond the limit on open files |
+| Unfinished (unmarked or staged) records | 16,384 of one user in a group, and as many in one chunk, also after a restart | that user's writes to the group, or writes to the chunk, wait; `EDQUOT` at the deadline |
+| The same, in all of a server's groups together | 16,384 | the user gets a tenth of the thread while another user is active, as after any refusal for these limits |
+| Writes that were announced and never sent | 16,384 of one user in a group, until its next epoch. Past half of that, one comes within a minute. | that user's writes in the group wait |
+| Records in one chunk | a million; or 16,384, if they overlap so much that they add up to 64 MiB | writes to the chunk wait until it is compacted |
+| Records that one write, mark or vote reads | 256 | the rest is done in the background |
+| New epochs for abandoned records, each of which makes the group's writers resend | after three in a row, one a minute while another user is active | that user's readers wait |
+| New epochs for writes that were given up under a lock | after six in a row, one every 2 s in a group, shared by all who wait | those locks pass on later |
+| New epochs for buffered writes that were lost | one in 30 s in a group | that mount may go on refusing bytes that another node has overwritten |
+| Truncate markers that one lookup reads | 2,048 | the reader asks again for the rest |
+| Healing | users take turns, 1,024 fragments at a time | wait |
+| Compaction | 20 s of each pass | that user's other chunks wait for the next |
+
+A guest can keep withholding one member's fragment, just as an honest one skips a slow server. That cannot block a drain, which does not
+wait for fragments that guests wrote after a member took its seat. `status` names the user after 10 s.
+
+What is not shared out: the network, and disk space. A lookup in the most crowded chunk that is allowed reads some tens of thousands of records
+in one step, after which its user rests. So may a poll among the servers about an abandoned record there, a few times a second. The users of one mount share its connection to each server.

@@ -40,3 +40,10 @@ So another job of the same user on the same mounts is still slowed far more than
 ## What is not checked
 
 The model has widths only at 1+2, and beside a restore only in random walks. It does not have a widening beside a fencing token, which `sim/src/scenarios/widths.rs` stages.
+
+## The rules
+
+- A client announces a width before it first writes that far (`client/src/data/width.rs`). A barred member refuses that. Any other names the file's newest cut and token, and the client's writes carry both to the new groups.
+- A member's answer to a bar or a token names the width. If that is greater than the leader knew, it delivers to those groups too.
+- A truncate widens the file over its new length. So a cut that a group has missed covers all of that group's chunks. An append from before such a cut asks the first group whether it was cut off.
+- The first truncate after a restore or a suspicion goes to every group, because the width may have been lost.

@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/DEPLOYMENT.md has the scrape configuration, and docs/RUNBOOK.md a page for each.
+# Prometheus alert rules. docs/INSTALL.md has the scrape configuration, and docs/RUNBOOK.md a page for each.
 # Any daemon serves /metrics/cluster. Scrape two or more: `max without (instance)` merges their answers.
 groups:
   - name: stripeline

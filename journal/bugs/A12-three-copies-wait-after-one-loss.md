@@ -27,7 +27,7 @@ The two cases differ only on the silent disk and on the one that went back. So b
 | Any two other servers, which know only how far the member's disk has got. | Chosen. It shows directly whether a disk is old, and changes neither the clients nor what is complete. |
 
 A member **pledges** its disk's position to all but one of its **keepers** before it acknowledges anything, and after a restart all of its keepers but one vouch for the disk.
-Two members that are vouched for catch up from each other. [ARCHITECTURE.md](../../ARCHITECTURE.md#three-copies) has the rules. The service hears only of changes of keepers.
+Two members that are vouched for catch up from each other. ARCHITECTURE.md at `60e3e56` has the rules. The service hears only of changes of keepers.
 
 ## What is left
 

@@ -25,7 +25,7 @@ and raises the kernel's size for the rest. The reader waits, so this is right ev
 ### Mappings
 
 A page that is mapped is read with no system call, so only a push can reach it. The kernel does not report `mmap`, but it must ask for each page, and the mount now makes those reads under a watch
-([how](../../ARCHITECTURE.md#records)). A server that answered holds back its acknowledgement of an overlapping write or cut until the mount has evicted the page.
+([how](../byte-leases.md#the-rules)). A server that answered holds back its acknowledgement of an overlapping write or cut until the mount has evicted the page.
 
 We did not use read leases, which refuse the write. A fault cannot do without one, so it and a busy writer would starve each other. Watches share the leases' term, and their waits after a restart or a replacement.
 

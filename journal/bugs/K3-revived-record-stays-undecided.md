@@ -18,7 +18,7 @@ The first fix let such a member vouch as a blank one, once it had read its forme
 The doubt came from copying a fragment apart from its mark. Now a former hands over both in one answer, and only once it has left its seat. If it has the mark, its successor marks the record.
 So an entrusted member has a fragment that a holder left unmarked for good, and it vouches just as that holder would have. Nothing more is kept on disk, and it does not matter when the former is let go.
 
-The wait of 61 s in an early audit (`docs/AUDIT.md`) left no logs, and was not looked into.
+The wait of 61 s in an early audit left no logs, and was not looked into.
 
 ## What was left
 

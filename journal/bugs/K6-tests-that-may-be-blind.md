@@ -13,7 +13,7 @@ A staged scenario goes on passing when a change keeps it from reaching the state
 
 ## Fix
 
-The buffered excuses are narrowed: see [TESTING.md](../../docs/TESTING.md#what-the-tests-excuse). The crash is staged again, on simulated machines, and found no fault.
+The buffered excuses are narrowed: see [the simulator's README](../../testing/sim/README.md#what-is-excused). The crash is staged again, on simulated machines, and found no fault.
 
 The report did not name the three scenarios. These four restart a server in the middle of a handover. For three of them, the rule that the scenario pins was taken out by hand:
 

@@ -14,7 +14,7 @@ network, in the log, queued behind another cut, or refused under a read lease.
 
 ## Fix
 
-Bar, then commit: see "Size, truncate, delete" in ARCHITECTURE.md. Cuts are no longer queued or merged. Every acknowledgement names the
+Bar, then commit: see `meta/src/cluster/truncate/cuts.rs`. Cuts are no longer queued or merged. Every acknowledgement names the
 file's newest cut. An append, and a `fallocate` that finds the file long enough, wait for a bar before they trust the size.
 
 The design that we began with had four gaps. `testing/model/truncates.cc` found the first and the last, and shows each if its rule is taken out.

@@ -13,7 +13,7 @@ for a process that had been reaped, (b) the dead job knew of a later truncate, (
 
 ## Fix
 
-**A record never lands above another unless its version was on a quorum while its caller still lived.** [ARCHITECTURE.md](../../ARCHITECTURE.md#records) has the
+**A record never lands above another unless its version was on a quorum while its caller still lived.** [one-round.md](../one-round.md#the-rules) has the
 protocol. A first attempt is stored only in a vacant range, and otherwise counts as an *intent*, which later writers go above. The client looks at
 its caller through a pidfd before each round. An append's own task looks too. No clock decides anything.
 
@@ -37,7 +37,7 @@ A review found two holes, both closed:
 The first attempt has since gone, and its two rules with it: every write begins with an intent. [A10](A10-first-write-in-doubt.md) says why, and how a dead process's buffer is stored now.
 
 Two things are impossible. A job that nobody has seen die cannot be told from a live one. And a dead write may appear late where nobody has written
-since: to prevent that, every read would have to fence it. [SEMANTICS.md](../../docs/SEMANTICS.md#writes-that-failed) says both.
+since: to prevent that, every read would have to fence it. [SEMANTICS.md](../../docs/SEMANTICS.md#calls-that-fail) says both.
 Neither breaks a promise. The first job's call has not returned and its process has not been reaped, so it is concurrent with its successor's (P5), and P9 does not apply. The second undoes no later write.
 
 ## Test

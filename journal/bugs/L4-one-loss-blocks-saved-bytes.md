@@ -14,7 +14,7 @@ k - 1 survivors hold the record. The member that restarted may have an old disk,
 ## Fix
 
 - (1) A write is **staged**: its intent carries the fragments, and k + 1 members have them on disk before any may hold the record. So whatever a member holds can be decoded with one server lost, and the settler
-  fills it in. Nothing is dropped that was not before. [ARCHITECTURE.md](../../ARCHITECTURE.md#records) has the protocol. The model showed that it needs these rules too:
+  fills it in. Nothing is dropped that was not before. [one-round.md](../one-round.md#the-rules) has the protocol. The model showed that it needs these rules too:
 
   | rule | otherwise |
   |---|---|

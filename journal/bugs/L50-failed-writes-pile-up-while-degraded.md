@@ -26,4 +26,4 @@ At first they were counted page by page. Other users' leftovers could then sprea
 No answer depends on a staged fragment. But if a silent member does hold one of those records, and returns just as another server is lost and a third restarts, that write can be in doubt.
 Up to 255 leftovers of each user in a group still wait for the group to be whole.
 
-That write in doubt has not been staged. It would break P11 as [L4](L4-one-loss-blocks-saved-bytes.md) does, and the README mentions it there. Keeping the fragments would prevent it, but would bring this bug back.
+That write in doubt has not been staged. It would break P11 as [L4](L4-one-loss-blocks-saved-bytes.md) does, and KNOWN-ISSUES.md mentions it there. Keeping the fragments would prevent it, but would bring this bug back.

@@ -22,4 +22,4 @@ The formers of a silent member are let go only if the other members, less one, c
 ## Cost
 
 Now waiting for an operator: at 1+2, a server that dies while a seat moves to it, if the seat's former is the only spare. The group works meanwhile, on two members.
-That breaks no promise: reads and writes go on, and only the third copy waits, until the server returns, another is added, or the operator runs the `server remove --force` that `status` gives. The README mentions it under A12.
+That breaks no promise: reads and writes go on, and only the third copy waits, until the server returns, another is added, or the operator runs the `server remove --force` that `status` gives. KNOWN-ISSUES.md mentions it under A12.

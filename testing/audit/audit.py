@@ -1,4 +1,4 @@
-"""Records what clients send and get back while nodes fail, and then judges the record against docs/PROMISES.md."""
+"""Records what clients send and get back while nodes fail, and then judges the record against PROMISES.md."""
 import argparse, contextlib, glob, itertools, json, os, random, re, shutil, subprocess as sp, sys, threading, time, traceback
 from cluster import BIN, SCRATCH, Cluster, group, must, say, sh
 import judge, ways

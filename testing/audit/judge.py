@@ -1,4 +1,4 @@
-"""judge.py RECORD_DIR: checks a record against each promise of docs/PROMISES.md. It knows nothing of the system but what clients saw.
+"""judge.py RECORD_DIR: checks a record against each promise of PROMISES.md. It knows nothing of the system but what clients saw.
 
 Each segment of a file is a register, and so is "the file reaches this segment's end". A call may take effect from its start (t0) until
 it returns, fails, or its killed process is reaped (t1). A read may show any call that no other had replaced before the read began."""

@@ -1,4 +1,4 @@
-// Checks the cache of names: see "The cache of names" in ARCHITECTURE.md.
+// Checks the cache of names: see "The rules" in journal/name-cache.md.
 //
 // One mount caches one directory, which both it and another client change. Two of its requests can be under way, each
 // delayed at will, and it can give up on its own change. The leader can change. Time is only an order: a term ends at the

@@ -1,4 +1,4 @@
-// Checks the leases on inodes: see "Leases on inodes" in ARCHITECTURE.md.
+// Checks the leases on inodes: see "The rules" in journal/inode-leases.md.
 //
 // Two or three mounts share two directories. Each mount looks a directory up, forgets it, and renames one.
 // A rename holds its kernel's locks from its request to its reply, and the mount needs those to move a

@@ -1,4 +1,4 @@
-// Checks that a truncate whose caller has died erases no later write: see "Size, truncate, delete" in ARCHITECTURE.md.
+// Checks that a truncate whose caller has died erases no later write: see crates/meta/src/cluster/truncate/cuts.rs.
 //
 // One file lies in one or two groups of three members (1+2). Callers truncate it, each to a length of its own, and
 // may die at any step. One write

@@ -1,4 +1,4 @@
-//! The journal, the README's known issues and the tests that are expected to fail must name the same open bugs.
+//! The journal, the manual's known issues and the tests that are expected to fail must name the same open bugs.
 
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
@@ -26,14 +26,10 @@ fn open_in_journal() -> BTreeSet<String> {
 }
 
 #[test]
-fn the_readme_lists_each_open_bug() {
-    let readme = fs::read_to_string(Path::new(REPOSITORY).join("README.md")).unwrap();
-    let section = readme.split("\n## ").find(|section| section.starts_with("Known issues")).unwrap();
-    let listed = section.lines().filter_map(|line| Some(line.strip_prefix("- **")?.split_once(".**")?.0));
-    assert_eq!(
-        BTreeSet::from_iter(listed.flat_map(|ids| ids.split(", ")).map(String::from)),
-        open_in_journal()
-    );
+fn the_manual_lists_each_open_bug() {
+    let page = fs::read_to_string(Path::new(REPOSITORY).join("docs/KNOWN-ISSUES.md")).unwrap();
+    let listed = page.split("](../journal/bugs/").skip(1).map(|link| link.split('-').next().unwrap());
+    assert_eq!(BTreeSet::from_iter(listed.map(String::from)), open_in_journal());
 }
 
 #[test]

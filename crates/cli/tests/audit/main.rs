@@ -2,7 +2,6 @@
 //!
 //! `stories` are things that change step by step, and `contests` are things that all mounts fight over.
 //! A `hearing` runs them all at once while the tests in `mounted` overlap one fault with another.
-//! `docs/AUDIT.md` maps the promises to them.
 
 #![allow(clippy::unwrap_used, reason = "the functions that tests share fail as tests do")]
 

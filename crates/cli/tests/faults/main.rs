@@ -2,7 +2,6 @@
 //!
 //! Unless it says otherwise, a test ends with `Trial::conclude`: the cluster regains full health with no
 //! operator, every byte is read back through every mount, and the application has seen no error.
-//! `docs/AUDIT.md` maps the promises to these tests.
 
 mod bad_drive;
 mod mounted {

@@ -225,5 +225,5 @@ fn a_format_finishes_on_machines_that_stall() {
 #[test]
 fn the_documents_offer_no_cluster_that_format_refuses() {
     let refused = format!("\n| 1 to {} | none: `format` refuses", protocol::meta::MIN_DOMAINS - 1);
-    assert!(include_str!("../../../../docs/SEMANTICS.md").contains(&refused));
+    assert!(include_str!("../../../../docs/INSTALL.md").contains(&refused));
 }

@@ -7,7 +7,7 @@
 //! A change waits for a holder only during that holder's *term*: the [`CACHE_TERM`] after a request that has asked for one.
 //! A client with no term holds nobody up. It must fetch its recalls before each answer that it gives from its cache.
 //!
-//! `testing/model/names.cc` checks the rules, and ARCHITECTURE.md lists them.
+//! `testing/model/names.cc` checks the rules, and `journal/name-cache.md` lists them.
 
 use std::time::Duration;
 

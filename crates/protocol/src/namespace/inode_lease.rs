@@ -4,7 +4,7 @@
 //! answer grants one to the [`Holder`] that asked, and [`RenewLease`](super::RenewLease) carries everything else: a
 //! [`LeaseReport`] one way, and [`Recall`]s the other. A recall does not end a lease. Only a release does.
 //!
-//! `testing/model/recalls.cc` checks the rules, and ARCHITECTURE.md lists them.
+//! `testing/model/recalls.cc` checks the rules, and `journal/inode-leases.md` lists them.
 
 use serde::{Deserialize, Serialize};
 
