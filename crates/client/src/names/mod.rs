@@ -5,6 +5,7 @@
 
 mod attributes;
 mod directory_locks;
+mod immutable;
 mod open;
 mod paths;
 mod places;

@@ -25,6 +25,7 @@ use crate::kernel::pages::read_gate::EVENT_FILE;
 use crate::kernel::release_barrier::PROBE;
 use crate::kernel::size::state::Offset;
 use crate::limits::page_limit::{full_request, max_request};
+use crate::ops::flags::FlagsIoctl;
 use crate::ops::io::Write;
 use crate::ops::ioctl::Ioctl;
 use crate::ops::locks::LockRequest;
@@ -380,11 +381,14 @@ impl Filesystem for Dispatcher {
 
     fn ioctl(
         &self, request: &Request, node: INodeNo, file: FileHandle, flags: IoctlFlags, command: u32,
-        input: &[u8], _: u32, reply: ReplyIoctl,
+        input: &[u8], room: u32, reply: ReplyIoctl,
     ) {
         if command == PROBE {
             self.volume.backlog.note_probe();
             return reply.ioctl(0, &[]);
+        }
+        if let Some(ioctl) = FlagsIoctl::parse(command, input, room) {
+            return self.answer(("chattr", node, request), reply, async move |volume, caller| volume.answer_flags(&caller, node, ioctl).await);
         }
         let ioctl = Ioctl::new(node, file, flags, command, input);
         self.answer_here(("ioctl", node, request), reply, async move |volume, caller| volume.answer_guest(&caller, ioctl).await);

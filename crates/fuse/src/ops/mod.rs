@@ -2,6 +2,7 @@
 
 pub(crate) mod attributes;
 pub(crate) mod directories;
+pub(crate) mod flags;
 pub(crate) mod io;
 pub(crate) mod ioctl;
 pub(crate) mod locks;

@@ -13,6 +13,7 @@ mod fencing;
 mod find;
 mod holds;
 mod ids;
+mod immutable;
 mod inode_leases;
 mod lease_table;
 mod leases;
@@ -152,6 +153,7 @@ enum Change {
     Run(protocol::namespace::Run),
     CloseAndReport(protocol::namespace::CloseAndReport),
     EndAndReport(protocol::namespace::EndAndReport),
+    SetImmutable(protocol::namespace::SetImmutable),
 }
 
 impl Change {
@@ -327,6 +329,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::SetAttributes(call) => encode(attributes::set(edit, call)),
         Change::SetUnderLock(call) => encode(attributes::set_under_lock(edit, call)),
         Change::SetStriping(call) => encode(attributes::set_striping(edit, call)),
+        Change::SetImmutable(call) => encode(immutable::set(edit, call)),
         Change::SetXattr(call) => encode(xattr::set(edit, call)),
         Change::RemoveXattr(call) => encode(xattr::remove(edit, call)),
         Change::Open(call) => encode(holds::open(edit, call)),

@@ -241,6 +241,7 @@ impl Service {
             Request::OpenLockFile(call) => Change::OpenLockFile(call),
             Request::SetAttributes(call) => Change::SetAttributes(call),
             Request::SetStriping(call) => Change::SetStriping(call),
+            Request::SetImmutable(call) => Change::SetImmutable(call),
             Request::SetXattr(call) => Change::SetXattr(call),
             Request::RemoveXattr(call) => Change::RemoveXattr(call),
             Request::Open(call) => Change::Open(call),

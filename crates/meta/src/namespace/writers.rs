@@ -59,6 +59,7 @@ pub fn begin(
     holds::check(tables, writer)?;
     let node = Node::load(tables, file)?;
     node.layout()?;
+    node.attributes.require_mutable()?;
     super::programs::check_change(tables, file)?;
     if !has_other_live_writer(tables, file, writer.lease)? || sabotaged(Sabotage::FenceBesideLiveWriter) {
         fence(tables, file)?;

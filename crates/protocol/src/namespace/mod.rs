@@ -4,6 +4,7 @@
 //! knows only the sizes of closed files: any other is measured on the storage servers.
 
 mod cache;
+mod immutable;
 mod inode;
 mod inode_lease;
 mod lease;
@@ -20,6 +21,7 @@ pub use cache::{
     CACHE_POLL, CACHE_TERM, CACHE_TERM_AT_LEADER, CacheErrand, CacheReport, CacheUpdate, CacheVersion,
     Cached, CachedReply, LeasedInode, ListingPage, Want,
 };
+pub use immutable::SetImmutable;
 pub use inode::{Attributes, Body, Contents, Inode, InodeFlags, Kind, Permissions, Striping, Time};
 pub use inode_lease::{
     AwaitAcknowledgements, AwaitTurn, FindLeased, Holder, LeaseReport, MakeLeased, Move, Moved, Rank, Recall,
@@ -90,6 +92,7 @@ crate::calls! {
         SetXattr => Answer<()>,
         RemoveXattr => Answer<()>,
         SetStriping => Answer<()>,
+        SetImmutable => Answer<()>,
         Open => Answer<Opened>,
         CloseAndReport => Answer<()>,
         BeginLease => Answer<LeaseId>,

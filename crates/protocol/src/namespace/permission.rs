@@ -88,6 +88,9 @@ impl Credentials {
 
     /// Checks the inode's mode. Only one class of bits counts: the owner of a file with mode 0077 may not read it.
     pub fn may_access(&self, inode: &Attributes, wanted: Access) -> Answer<()> {
+        if wanted.includes(Access::WRITE) {
+            inode.require_mutable()?;
+        }
         let class = match () {
             () if self.uid == inode.uid => inode.mode >> 6,
             () if self.is_in_group(inode.gid) => inode.mode >> 3,
@@ -100,8 +103,9 @@ impl Credentials {
         }
     }
 
-    /// Checks that the caller is the owner, or root.
+    /// Checks that the caller may change an inode as its owner or as root.
     pub fn must_own(&self, inode: &Attributes) -> Answer<()> {
+        inode.require_mutable()?;
         permitted(self.owns(inode))
     }
 
@@ -113,12 +117,14 @@ impl Credentials {
     /// Checks that the caller may remove, move or replace the name that `child` has in a directory.
     pub fn may_remove_name(&self, directory: &Attributes, child: &Attributes) -> Answer<()> {
         self.may_add_name(directory)?;
+        child.require_mutable()?;
         permitted(directory.mode & STICKY == 0 || self.owns(directory) || self.owns(child))
     }
 
     /// Checks that the caller may give an inode another name, as Linux does with `fs.protected_hardlinks` on.
     /// Otherwise a user could keep another's set-id program alive after its owner has deleted it.
     pub fn may_link(&self, inode: &Attributes) -> Answer<()> {
+        inode.require_mutable()?;
         let is_plain_file = inode.kind == Kind::File && privileges(inode.mode) == 0;
         permitted(self.owns(inode) || (is_plain_file && self.may_access(inode, Access::READ_WRITE).is_ok()))
     }
@@ -161,6 +167,7 @@ impl Credentials {
         changes: &Changes,
         open_for_writing: bool,
     ) -> Answer<Permissions> {
+        inode.require_mutable()?;
         let Changes { mode, uid, gid, size, atime, mtime } = *changes;
         let may_write = if open_for_writing { Ok(()) } else { self.may_access(inode, Access::WRITE) };
         let is_chown = uid.is_some() || gid.is_some();

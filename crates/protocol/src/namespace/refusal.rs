@@ -77,6 +77,8 @@ pub enum Refusal {
     TextBusy,
     #[error("the change was overtaken while it waited for other clients; repeat it")]
     Raced,
+    #[error("it is immutable, or its directory is; see `lsattr`")]
+    Immutable,
 }
 
 impl Refusal {
@@ -90,7 +92,7 @@ impl Refusal {
             Self::NotEmpty => libc::ENOTEMPTY,
             Self::NameTooLong | Self::TooDeep => libc::ENAMETOOLONG,
             Self::TooManyLinks => libc::EMLINK,
-            Self::LinkToDirectory | Self::NotPermitted => libc::EPERM,
+            Self::LinkToDirectory | Self::NotPermitted | Self::Immutable => libc::EPERM,
             Self::Denied => libc::EACCES,
             Self::IntoItself | Self::Invalid | Self::BadStriping(_) => libc::EINVAL,
             Self::TooLarge => libc::EFBIG,

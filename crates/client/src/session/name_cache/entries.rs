@@ -227,6 +227,7 @@ impl Entries {
             Request::SetAttributes(call) => self.change(&[], Some(call.id)),
             Request::SetUnderLock(call) => self.change(&[], Some(call.change.id)),
             Request::SetStriping(call) => self.change(&[], Some(call.directory)),
+            Request::SetImmutable(call) => self.change(&[], Some(call.id)),
             Request::SetXattr(call) => self.change(&[], Some(call.id)),
             Request::RemoveXattr(call) => self.change(&[], Some(call.id)),
             Request::BeginWriting(call) => self.change(&[], Some(call.file)),

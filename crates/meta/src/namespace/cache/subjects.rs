@@ -32,6 +32,7 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         Change::SetAttributes(call) => vec![call.id],
         Change::SetUnderLock(call) => vec![call.change.id],
         Change::SetStriping(call) => vec![call.directory],
+        Change::SetImmutable(call) => vec![call.id],
         Change::SetXattr(call) => vec![call.id],
         Change::RemoveXattr(call) => vec![call.id],
         Change::Open(call) => Vec::from_iter((call.truncate || call.intent.is_writer).then_some(call.id)),
