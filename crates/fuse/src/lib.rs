@@ -13,8 +13,10 @@
 //! | `watchdog` | A second process, which empties the kernel's caches if this one is paused or killed. |
 //!
 //! `striping`, `recoding` and `health` let commands that have no cluster key ask the mount, through extended attributes.
+//! `control` carries their other requests, by ioctl.
 
 mod caller;
+pub mod control;
 mod dispatch;
 mod failure;
 pub mod health;
@@ -91,6 +93,12 @@ pub enum Error {
     /// A file or directory could not be given another code.
     #[error("{0}")]
     Recode(String),
+    /// A request through the control channel failed, for this reason.
+    #[error("{0}: {1}")]
+    Refused(PathBuf, String),
+    /// The mount does not understand this command.
+    #[error("{0} is mounted by another version of stripeline; run the command of that version")]
+    OtherBuild(PathBuf),
     /// A call on the path failed.
     #[error("{0}: {1}")]
     Path(PathBuf, io::Error),

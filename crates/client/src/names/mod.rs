@@ -157,7 +157,8 @@ impl Client {
         &self.0.session.name_cache
     }
 
-    async fn ask<T: DeserializeOwned>(
+    /// Puts a request to the service, as this view's user.
+    pub async fn ask<T: DeserializeOwned>(
         &self,
         call: impl Call<Request = Request, Reply = Answer<T>>,
     ) -> Result<T> {

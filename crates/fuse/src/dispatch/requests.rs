@@ -390,6 +390,10 @@ impl Filesystem for Dispatcher {
         if let Some(ioctl) = FlagsIoctl::parse(command, input, room) {
             return self.answer(("chattr", node, request), reply, async move |volume, caller| volume.answer_flags(&caller, node, ioctl).await);
         }
+        if command == crate::control::IOCTL && flags.contains(IoctlFlags::FUSE_IOCTL_DIR) {
+            let input = input.to_vec();
+            return self.answer(("ioctl", node, request), reply, async move |volume, caller| volume.answer_control(&caller, node, &input).await);
+        }
         let ioctl = Ioctl::new(node, file, flags, command, input);
         self.answer_here(("ioctl", node, request), reply, async move |volume, caller| volume.answer_guest(&caller, ioctl).await);
     }

@@ -41,7 +41,6 @@ struct Sweep {
 }
 
 /// Begins to keep allocations, unless that has been done.
-#[allow(dead_code, reason = "the first command that counts usage calls it")]
 pub fn enable(tables: &mut Tables) -> Result<(), Error> {
     if tables.get(SWEEP, &())?.is_none() {
         let sweep = Sweep { since: cluster::least_generation(tables)?, next: None };
@@ -51,7 +50,6 @@ pub fn enable(tables: &mut Tables) -> Result<(), Error> {
 }
 
 /// The bytes that a file counts for in usage and quotas.
-#[allow(dead_code, reason = "the counters of usage read it")]
 pub fn charged(tables: &Tables, file: FileId) -> Result<u64, Error> {
     Ok(tables.get(ALLOCATIONS, &file.0)?.map_or(0, |row| row.charged))
 }
@@ -145,8 +143,7 @@ fn save(tables: &mut Tables, file: FileId, old: Allocation, new: Option<Allocati
         _ => {}
     }
     if old.charged != new.charged {
-        // The counters of usage follow here.
-        tracing::trace!(%file, old.charged, new.charged, "charge changed");
+        super::usage::recharge(tables, file)?;
     }
     Ok(())
 }

@@ -45,6 +45,9 @@ pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
         *mtime_order = if starts_afresh { edit.now } else { call.written.max(edit.now).max(*mtime_order) };
     }
     node.save_changed(edit);
+    if call.changes.uid.or(call.changes.gid).is_some() {
+        super::usage::recharge(edit.tables, call.id)?;
+    }
 
     let mut inode = node.report(edit.tables, edit.may_permit)?;
     if let (Some(generation), Body::File(contents)) = (cut, &mut inode.body) {

@@ -7,7 +7,7 @@ use protocol::FileId;
 use protocol::namespace::{Access, Cookie, Entry, Kind, MAX_DEPTH, MAX_NAME, Place, ROOT, Refusal};
 
 use super::schema::{Child, Detail, Directory, ENTRIES, LISTINGS, Node};
-use super::{Edit, Stop, require};
+use super::{Edit, Stop, paths, require, usage};
 
 /// Whatever is at a place. Refuses a place at which nothing could be.
 pub fn child(tables: &Tables, place: &Place) -> Result<Option<Child>, Stop> {
@@ -76,10 +76,11 @@ impl Edit<'_, '_> {
         let name = place.name.clone();
         self.tables.put(ENTRIES, &(place.parent.0, name.clone()), &Child { id, kind, cookie });
         self.tables.put(LISTINGS, &(place.parent.0, cookie.0), &Entry { name, id, kind, cookie });
-        Ok(())
+        paths::add(self.tables, id, place.parent, cookie)?;
+        Ok(usage::recharge(self.tables, id)?)
     }
 
-    /// Frees a place. The child's own link count is the caller's business.
+    /// Frees a place. The child's own link count and charge are the caller's business.
     pub fn detach(&mut self, place: &Place, child: Child) -> Result<(), Stop> {
         let mut parent = Node::load(self.tables, place.parent)?;
         parent.attributes.links -= u32::from(child.is_directory());
@@ -91,6 +92,7 @@ impl Edit<'_, '_> {
 
         self.tables.delete(ENTRIES, &(place.parent.0, place.name.clone()));
         self.tables.delete(LISTINGS, &(place.parent.0, child.cookie.0));
+        paths::remove(self.tables, child.id, place.parent, child.cookie);
         Ok(())
     }
 

@@ -33,7 +33,7 @@ pub fn retake(edit: &mut Edit, Retake { lease, holds }: Retake) -> Result<(), St
         if is_file && is_unused(edit.tables, hold)? {
             reopened::note(edit.tables, file)?;
             super::recode::cancel(edit.tables, file)?;
-            take(edit.tables, hold, file, false);
+            take(edit.tables, hold, file, false)?;
         }
     }
     Ok(())
@@ -143,7 +143,7 @@ pub fn open(edit: &mut Edit, call: Open) -> Result<Opened, Stop> {
     };
     reopened::note(edit.tables, id)?;
     super::recode::cancel(edit.tables, id)?;
-    take(edit.tables, hold, id, usage.write_only);
+    take(edit.tables, hold, id, usage.write_only)?;
     // A permit's holder must not be surprised by a cut, and a bar may be that of a dead caller on the same client, whose
     // request is still on its way. An open that truncates waits for its own cut.
     let own_cut = match &inode.body {
@@ -265,9 +265,11 @@ pub fn is_unused(tables: &Tables, hold: Hold) -> Result<bool, engine::Error> {
     Ok(tables.get(HOLDS, &(hold.lease.0, hold.id.0))?.is_none())
 }
 
-pub fn take(tables: &mut Tables, hold: Hold, file: FileId, write_only: bool) {
+pub fn take(tables: &mut Tables, hold: Hold, file: FileId, write_only: bool) -> Result<(), engine::Error> {
     tables.put(HOLDS, &(hold.lease.0, hold.id.0), &Some(file));
     tables.put(HOLDERS, &(file.0, write_only, hold.lease.0, hold.id.0), &());
+    // Any other file has a name or a hold, and so is charged already.
+    if limbo::contains(tables, file)? { super::usage::recharge(tables, file) } else { Ok(()) }
 }
 
 /// Changes whether a hold is write-only.
@@ -278,8 +280,7 @@ pub fn redeclare(
     write_only: bool,
 ) -> Result<(), engine::Error> {
     delete_holder(tables, hold, file)?;
-    take(tables, hold, file, write_only);
-    Ok(())
+    take(tables, hold, file, write_only)
 }
 
 /// For a hold that exists.

@@ -24,7 +24,7 @@ pub fn open(edit: &mut Edit, OpenLockFile(hold): OpenLockFile) -> Result<Opened,
         node.save(edit.tables);
     }
     edit.tables.put(LOCK_FILE, &(), &node.attributes.id);
-    holds::take(edit.tables, hold, node.attributes.id, false);
+    holds::take(edit.tables, hold, node.attributes.id, false)?;
     Ok(Opened {
         inode: node.report(edit.tables, edit.may_permit)?,
         existed,

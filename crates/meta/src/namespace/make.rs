@@ -29,6 +29,7 @@ pub fn root(edit: &mut Edit) -> Result<(), Stop> {
         };
         let permissions = Permissions { mode: 0o755, uid: 0, gid: 0 };
         add_inode(edit, Kind::Directory, 0, permissions, Detail::Directory(directory))?;
+        super::usage::recharge(edit.tables, ROOT)?;
     }
     Ok(())
 }
@@ -58,7 +59,7 @@ pub fn create(edit: &mut Edit, call: Create) -> Result<Opened, Stop> {
             let id = inode.attributes.id;
             let node = Node::load(edit.tables, id)?;
             let usage = permits::usage_of(intent, &node);
-            holds::take(edit.tables, hold, id, usage.write_only);
+            holds::take(edit.tables, hold, id, usage.write_only)?;
             let token = writers::open(edit.tables, &node, hold, intent)?;
             let grant = permits::grant(edit, id, hold, usage.wanted)?;
             Ok(Opened { inode, existed: false, grant, token, is_written_elsewhere: false })

@@ -21,6 +21,7 @@ mod limbo;
 mod lock_file;
 mod locks;
 mod make;
+mod paths;
 mod permits;
 mod programs;
 mod promises;
@@ -38,6 +39,7 @@ mod stored_attributes;
 #[cfg(test)]
 mod tests;
 mod unwritten;
+mod usage;
 mod writers;
 mod xattr;
 
@@ -154,6 +156,7 @@ enum Change {
     CloseAndReport(protocol::namespace::CloseAndReport),
     EndAndReport(protocol::namespace::EndAndReport),
     SetImmutable(protocol::namespace::SetImmutable),
+    Count(usage::Step),
 }
 
 impl Change {
@@ -325,6 +328,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::Recalling => encode::<()>(Err(Refusal::Recalling.into())),
         Change::Raced => encode::<()>(Err(Refusal::Raced.into())),
         Change::Run(call) => encode(programs::run(edit.tables, call)),
+        Change::Count(step) => encode(usage::apply(edit, step)),
         Change::OpenLockFile(call) => encode(lock_file::open(edit, call)),
         Change::SetAttributes(call) => encode(attributes::set(edit, call)),
         Change::SetUnderLock(call) => encode(attributes::set_under_lock(edit, call)),

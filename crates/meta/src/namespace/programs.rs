@@ -22,7 +22,7 @@ pub fn run(tables: &mut Tables, Run { file, hold, is_writer }: Run) -> Result<()
     };
     require(!is_written, Refusal::TextBusy)?;
     // As write-only, it ends nobody's permit to buffer. The program's own open does that.
-    holds::take(tables, hold, file, true);
+    holds::take(tables, hold, file, true)?;
     tables.put(RUNS, &(file.0, hold.lease.0, hold.id.0), &());
     Ok(())
 }

@@ -78,6 +78,8 @@ pub fn finish(edit: &mut Edit, FinishRecode { copy, names }: FinishRecode) -> Re
         let (parent, name) = (place.parent.0, place.name.clone());
         edit.tables.put(ENTRIES, &(parent, name.clone()), &Child { id: copy, kind, cookie });
         edit.tables.put(LISTINGS, &(parent, cookie.0), &Entry { name, id: copy, kind, cookie });
+        super::paths::remove(edit.tables, id, place.parent, cookie);
+        super::paths::add(edit.tables, copy, place.parent, cookie)?;
     }
     xattr::copy_all(edit.tables, id, copy)?;
     node.attributes = Attributes { id: copy, mtime: node.attributes.mtime, ..original.attributes };
@@ -89,6 +91,7 @@ pub fn finish(edit: &mut Edit, FinishRecode { copy, names }: FinishRecode) -> Re
     node.save_changed(edit);
     // If it stayed, and were itself replaced at once, it would outlive its names, and a late open could write to it.
     edit.tables.delete(LIMBO, &copy.0);
+    super::usage::recharge_as(edit.tables, copy, id)?;
 
     original.attributes.links = 0;
     original.save(edit.tables);

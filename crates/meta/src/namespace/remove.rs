@@ -37,16 +37,17 @@ pub fn take_name(edit: &mut Edit, place: &Place, child: Child) -> Result<(), Sto
     if node.attributes.links == 0 && !child.is_directory() {
         limbo::enter(edit.tables, child.id);
     }
+    super::usage::recharge(edit.tables, child.id)?;
     bury_if_dead(edit.tables, child.id)
 }
 
 /// Every id that dies gets a tombstone, even one that had no bytes, so that tombstones merge into few runs.
 pub fn bury_if_dead(tables: &mut Tables, id: FileId) -> Result<(), Stop> {
-    if Node::load(tables, id)?.attributes.links > 0
-        || limbo::contains(tables, id)?
-        || holds::is_held(tables, id)? && !sabotaged(Sabotage::DeleteOpenFiles)
-    {
+    if Node::load(tables, id)?.attributes.links > 0 {
         return Ok(());
+    }
+    if limbo::contains(tables, id)? || holds::is_held(tables, id)? && !sabotaged(Sabotage::DeleteOpenFiles) {
+        return Ok(super::usage::recharge(tables, id)?);
     }
     erase(tables, id)?;
     Ok(cluster::bury(tables, id)?)
@@ -59,6 +60,7 @@ pub fn erase(tables: &mut Tables, id: FileId) -> Result<(), engine::Error> {
     super::recode::forget(tables, id)?;
     super::promises::cut(tables, id, 0)?;
     tables.delete(INODES, &id.0);
+    super::usage::recharge(tables, id)?;
     if tables.get(ABANDONED, &id.0)?.is_some() {
         tables.delete(ABANDONED, &id.0);
     }

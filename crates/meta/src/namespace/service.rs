@@ -19,7 +19,7 @@ use protocol::namespace::{
 };
 use protocol::{FileId, Sabotage, sabotaged, wire};
 use serde::Serialize;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use super::cache::Caches;
 use super::fencing::Fencing;
@@ -29,6 +29,7 @@ use super::promises::{self, Reviewer};
 use super::recalls::Recalls;
 use super::schema::COUNTS;
 use super::unwritten::Sharing;
+use super::usage::{self, Step};
 use super::{Change, Command, Stake, Stop, answer, attributes, find, holds, ids, limbo, rename, xattr};
 use crate::cluster::Need;
 use crate::{Leader, NotLeader, cluster};
@@ -44,6 +45,8 @@ pub struct Service {
     recalls: Arc<Recalls>,
     inode_leases: Arc<InodeLeases>,
     caches: Arc<Caches>,
+    recount_begun: Arc<Notify>,
+    _counter: Task<Result<(), NotLeader>>,
     in_progress: PerUser,
     /// How many more changes that can take a file id may be proposed, before a new block is needed.
     ids_left: tokio::sync::Mutex<u64>,
@@ -106,6 +109,9 @@ impl Service {
             inode_leases.clone(),
             caches.clone(),
         ));
+        let recount_begun = Arc::<Notify>::default();
+        let _counter =
+            leader.host().spawn(usage::keep_counting(leader.clone(), cluster.clone(), recount_begun.clone()));
         let _reviewer = leader.host().spawn({
             let (leader, cluster) = (leader.clone(), cluster.clone());
             async move { Reviewer { leader: &leader, cluster: &cluster }.run().await }
@@ -118,6 +124,8 @@ impl Service {
             recalls,
             inode_leases,
             caches,
+            recount_begun,
+            _counter,
             in_progress,
             ids_left: Default::default(),
             _timekeeper,
@@ -127,6 +135,7 @@ impl Service {
 
     /// Makes the root directory, unless there is one.
     pub async fn format(&self) -> Result<(), NotLeader> {
+        self.leader.propose(None, Command::new(&self.leader, Change::Count(Step::Advance(1)))).await?;
         self.leader.propose(None, Command::new(&self.leader, Change::MakeRoot)).await.map(drop)
     }
 
@@ -175,6 +184,11 @@ impl Service {
             Request::ReadLink(call) => return self.ask(|tables| find::read_link(tables, call.0)).await,
             Request::GetXattr(call) => return self.ask(|tables| xattr::get(tables, &caller, call)).await,
             Request::ListXattrs(call) => return self.ask(|tables| xattr::list(tables, call.0)).await,
+            Request::GetUsage(call) => return self.ask(|tables| usage::get(tables, &caller, &call)).await,
+            Request::GetPaths(call) => {
+                return self.ask(|tables| super::paths::get(tables, &caller, &call)).await;
+            }
+            Request::Recount(_) => Change::Count(Step::Restart),
             Request::StatFs(_) => return Ok(wire::encode(&self.capacity().await?)),
             Request::Allocate(call) => {
                 match (Reviewer { leader: &self.leader, cluster: &self.cluster }).prepare(call).await? {
@@ -378,6 +392,10 @@ impl Service {
                 })
             }
             Change::CloseAndReport(_) | Change::Exchange(_) => Box::new(move || recalls.wake_waiters()),
+            Change::Count(_) => {
+                let begun = self.recount_begun.clone();
+                Box::new(move || begun.notify_one())
+            }
             // A client whose lease had lapsed takes its holds again. Permits may have been granted in its absence.
             Change::BeginLease(BeginLease { holds, .. }) | Change::Retake(Retake { holds, .. }) => {
                 let files = Vec::from_iter(holds.iter().map(|&(_, file)| file));

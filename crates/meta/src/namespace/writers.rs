@@ -252,7 +252,7 @@ fn token(tables: &Tables, file: FileId) -> Result<Token, Error> {
 /// A hold that is only a writer counts as write-only, so that it ends nobody's permit to buffer.
 fn register(tables: &mut Tables, file: FileId, writer: Hold) -> Result<(), Error> {
     if holds::is_unused(tables, writer)? {
-        holds::take(tables, writer, file, true);
+        holds::take(tables, writer, file, true)?;
     }
     tables.put(WRITERS, &key(file, false, writer), &());
     let token = token(tables, file)?;

@@ -3,6 +3,7 @@
 //! Each request comes with its caller's [`Credentials`], by which the service judges every change and open. It
 //! knows only the sizes of closed files: any other is measured on the storage servers.
 
+mod accounts;
 mod cache;
 mod immutable;
 mod inode;
@@ -17,6 +18,9 @@ mod writer;
 
 use serde::{Deserialize, Serialize};
 
+pub use accounts::{
+    Account, AccountKind, Amount, GetPaths, GetUsage, PathsPage, Recount, UsagePage, UsageRow,
+};
 pub use cache::{
     CACHE_POLL, CACHE_TERM, CACHE_TERM_AT_LEADER, CacheErrand, CacheReport, CacheUpdate, CacheVersion,
     Cached, CachedReply, LeasedInode, ListingPage, Want,
@@ -129,6 +133,9 @@ crate::calls! {
         EndAndReport => Answer<()>,
         Revoke => Answer<()>,
         FenceWriters => Answer<()>,
+        GetUsage => Answer<UsagePage>,
+        GetPaths => Answer<PathsPage>,
+        Recount => Answer<()>,
     }
 }
 

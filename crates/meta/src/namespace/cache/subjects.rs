@@ -54,6 +54,7 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         | Change::LapseLease(_)
         | Change::LapseInPart { .. }
         | Change::LeaveLimbo(_)
+        | Change::Count(_)
         | Change::BuryAbandoned(..)
         | Change::NoSpace
         | Change::Recalling
