@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times one user's checkpoint while another user, who has no key, attacks the cluster.
 
-    cargo build --release -p stripeline --bin stripeline --example hostile_guest
+    cargo build --release --bin stripeline --example hostile_guest
     sudo bench/hostile.py target/release [ATTACK...]
 
 Each attack gets a throwaway cluster of 12 servers and two mounts, in namespaces of its own. The victim writes through

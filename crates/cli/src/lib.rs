@@ -19,6 +19,7 @@ mod manuals;
 mod migrate;
 mod mount;
 mod output;
+mod preload_library;
 mod process;
 mod progress;
 mod run;

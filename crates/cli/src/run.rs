@@ -9,11 +9,6 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
 
-const LIBRARY: &str = "libstripeline_preload.so";
-
-/// Where the library is, from the binary's directory: as built, and as installed.
-const PLACES: [&str; 3] = [".", "../lib/stripeline", "../lib"];
-
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -56,15 +51,7 @@ impl Run {
     }
 
     fn library(&self) -> Result<PathBuf> {
-        let binary = env::current_exe().context("cannot find this binary")?;
-        let mut places = PLACES.iter().map(|place| binary.with_file_name(place).join(LIBRARY));
-        let library =
-            self.library.clone().or_else(|| places.find(|place| place.exists())).with_context(|| {
-                format!(
-                    "there is no {LIBRARY} beside {}; build it with `cargo build --release`",
-                    binary.display()
-                )
-            })?;
+        let library = self.library.clone().map_or_else(crate::preload_library::find, Ok)?;
         let library =
             fs::canonicalize(&library).with_context(|| format!("cannot use {}", library.display()))?;
         let is_plain = !library.as_os_str().as_bytes().iter().any(|byte| b": ".contains(byte));

@@ -1,4 +1,4 @@
-//! The Debian package, installed in a root of its own, and a cluster of nothing but the installed files.
+//! Each package, installed in a root of its own, and a cluster of nothing but the installed files.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -13,12 +13,10 @@ use crate::fixture::{BINARY, Running, assert_refused};
 struct Installed(TempDir);
 
 impl Installed {
-    fn new() -> Installed {
+    /// `install` is a script that packs the files in `built`, and installs the package in its directory.
+    fn new(install: &str) -> Installed {
         let root = Installed(TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
-        let script = r#"
-            mkdir -p built mnt var/lib/dpkg; ln -s "$2" "$3" "$4" built
-            package=$(DPKG_DEB_COMPRESSOR_TYPE=none "$1/packaging/build-deb" built .)
-            PATH=$PATH:/usr/sbin:/sbin dpkg --root="$PWD" --log=log --force-depends,not-root -i "$package""#;
+        let script = &format!(r#"mkdir built mnt; ln -s "$2" "$3" "$4" built; {install}"#);
         let [api, preload] = ["libstripeline.so", "libstripeline_preload.so"].map(library);
         succeed(shell(script, &[REPOSITORY.as_ref(), BINARY.as_ref(), &api, &preload]).current_dir(&root.0));
         root
@@ -59,7 +57,21 @@ impl Drop for Installed {
 
 #[test]
 fn a_cluster_runs_from_the_installed_files() {
-    let root = Installed::new();
+    let install = r#"mkdir -p var/lib/dpkg
+        package=$(DPKG_DEB_COMPRESSOR_TYPE=none "$1/packaging/build-deb" built .)
+        PATH=$PATH:/usr/sbin:/sbin dpkg --root="$PWD" --log=log --force-depends,not-root -i "$package""#;
+    run_a_cluster(&Installed::new(install));
+}
+
+#[test]
+fn a_cluster_runs_from_the_files_of_the_rpm() {
+    let install = r#"package=$("$1/packaging/build-rpm" built .)
+        [ "$(rpm --dbpath "$PWD/db" -qp --configfiles "$package")" = /etc/stripeline/stripeline.toml ]
+        rpm2archive - <"$package" | tar xz"#;
+    run_a_cluster(&Installed::new(install));
+}
+
+fn run_a_cluster(root: &Installed) {
     let [second, third] = [(); 2].map(|()| rand::random_range(1..255));
     let machine = |index| format!("127.{second}.{third}.{index}");
     assert_refused(&mut root.shell("mount.stripeline stripeline mnt -o log=log"), 32, "no cluster is named");
@@ -75,15 +87,16 @@ fn a_cluster_runs_from_the_installed_files() {
         ["stripeline-meta", "stripeline-store", "stripeline-store", "stripeline-store", "stripeline-store@"];
     let _daemons = Vec::from_iter((1..).zip(units).map(|(index, unit)| root.start(unit, &machine(index))));
     succeed(&mut root.shell(
-        r#"timeout 60 stripeline format --servers 4
+        r#"libraries=$(dirname usr/lib*/libstripeline.so)
+           timeout 60 stripeline format --servers 4
            mount.stripeline stripeline "$PWD/mnt" -o rw,_netdev,nofail,deadline=1m,log=log
            stripeline run -- grep -q /usr/lib/stripeline/libstripeline_preload.so /proc/self/maps
-           stripeline run -- dd if=usr/lib/libstripeline.so of=mnt/copy bs=1M
-           cmp usr/lib/libstripeline.so mnt/copy
+           stripeline run -- dd if=$libraries/libstripeline.so of=mnt/copy bs=1M
+           cmp $libraries/libstripeline.so mnt/copy
            stripeline getstripe mnt/copy
 
-           cc -o columns "$1/examples/columns.c" $(PKG_CONFIG_PATH=usr/lib/pkgconfig pkg-config --cflags --libs stripeline)
-           LD_LIBRARY_PATH=usr/lib ./columns mnt/matrix
+           cc -o columns "$1/examples/columns.c" $(PKG_CONFIG_PATH=$libraries/pkgconfig pkg-config --cflags --libs stripeline)
+           LD_LIBRARY_PATH=$libraries ./columns mnt/matrix
 
            zgrep -q advertise usr/share/man/man1/stripeline-store.1.gz
            bash -c '. usr/share/bash-completion/completions/stripeline; complete -p stripeline'"#,
