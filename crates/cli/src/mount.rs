@@ -52,6 +52,9 @@ pub struct Mount {
     /// Let no process go straight to the servers: `stripeline run` and the C API then go through the kernel
     #[arg(long)]
     no_capabilities: bool,
+    /// Let reads on this node set no access times. A purge by atime may then delete files that are in use
+    #[arg(long, alias = "no-atime")]
+    noatime: bool,
     /// Fetch nothing ahead of sequential reads
     #[arg(long)]
     no_read_ahead: bool,
@@ -132,6 +135,7 @@ impl Mount {
             ignore_syncfs: self.ignore_syncfs,
             is_never_suspended: self.trust_clocks,
             no_capabilities: self.no_capabilities,
+            no_atime: self.noatime,
         };
         let mount = fuse::mount(client.clone(), &self.dir, options)?;
         if self.setsid {

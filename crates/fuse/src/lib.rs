@@ -56,6 +56,8 @@ pub struct Options {
     pub ignore_syncfs: bool,
     /// Lets the kernel keep attributes even if this machine could be suspended, which stops their time-outs.
     pub is_never_suspended: bool,
+    /// Lets no open set an access time.
+    pub no_atime: bool,
 }
 
 /// Why a mount, or a question put to one, failed.

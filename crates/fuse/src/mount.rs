@@ -63,9 +63,10 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
     let mount_point = directory.canonicalize().map_err(failed)?;
     let volume = Arc::new(Volume::new(client, mount_point.clone(), options));
     let raised = if options.keep_page_limit { None } else { RaisedLimit::try_raise() };
-    let (dispatcher, config) = (Dispatcher::new(volume.clone()), config(volume.readers.count));
-    let on_device =
-        (config.acl == SessionACL::All && !options.no_block_device).then(|| block_device::mount(directory));
+    let (dispatcher, config) =
+        (Dispatcher::new(volume.clone()), config(volume.readers.count, options.no_atime));
+    let on_device = (config.acl == SessionACL::All && !options.no_block_device)
+        .then(|| block_device::mount(directory, options.no_atime));
     let refused = |error: &_| tracing::warn!("the mount has no loop device: {error}");
     let (connection, loop_device) = on_device.and_then(|mounted| mounted.inspect_err(refused).ok()).unzip();
     let is_on_device = connection.is_some();
@@ -205,7 +206,7 @@ fn is_mount(directory: &Path) -> io::Result<bool> {
     Ok(is_fuse && directory.metadata()?.dev() != directory.join("..").metadata()?.dev())
 }
 
-fn config(readers: usize) -> Config {
+fn config(readers: usize, no_atime: bool) -> Config {
     let mut config = Config::default();
     config.mount_options = vec![
         MountOption::FSName("stripeline".into()),
@@ -213,8 +214,8 @@ fn config(readers: usize) -> Config {
         MountOption::DefaultPermissions,
         MountOption::NoSuid,
         MountOption::NoDev,
-        MountOption::NoAtime,
     ];
+    config.mount_options.extend(no_atime.then_some(MountOption::NoAtime));
     config.acl = if rustix::process::geteuid().is_root() { SessionACL::All } else { SessionACL::Owner };
     config.n_threads = Some(readers);
     config

@@ -72,6 +72,8 @@ const TIMED_REQUESTS: [&str; 4] = ["Heartbeat", "RenewLease", "Volunteer", "Coun
 async fn requests_served(cluster: &Cluster) -> BTreeMap<String, u64> {
     let mut counters = meta_link(cluster).call(Counters).await.unwrap();
     counters.retain(|kind, _| !TIMED_REQUESTS.contains(&kind.as_str()));
+    // Each of the two opens is reported a moment after it, for the atime.
+    assert!(counters.remove("NoteReads") <= Some(2));
     counters
 }
 

@@ -53,7 +53,7 @@ impl Client {
     /// An inode's attributes.
     pub async fn stat(&self, id: FileId) -> Result<Attributes> {
         let (inode, measure) = self.inspect(id).await?;
-        Ok(combine(&inode, measure))
+        Ok(self.combine(&inode, measure))
     }
 
     /// An inode's attributes, without asking any storage server. A regular file has a size of zero, and times
@@ -88,6 +88,7 @@ impl Client {
         let change = Box::pin(self.set_after_others(under_lock, id, changes, through));
         let needs_writes_first = changes.size.is_some() || changes.mtime.is_some() || changes.atime.is_some();
         let change = change.inspect_ok(|_| {
+            changes.atime.inspect(|_| self.session().forget_read(id));
             changes.size.into_iter().for_each(|size| self.session().note_truncated(id, size))
         });
         if needs_writes_first { self.session().around_buffer(id, change).await } else { change.await }
@@ -134,19 +135,19 @@ impl Client {
         let change = self.send_change(under_lock, change, through);
         if let Some(file) = open.filter(|_| known.is_none() && before.is_none() && changes.size.is_none()) {
             let ((inode, _), measure) = futures::try_join!(change, self.session().measure(&file))?;
-            return Ok(combine(&inode, Some(measure)));
+            return Ok(self.combine(&inode, Some(measure)));
         }
         let (inode, _recall) = change.await?;
         if changes.size.is_some() {
             self.await_cut(&inode).await?;
         }
         let Some(size) = changes.size.or(before.map(|measure| measure.size)) else {
-            return Ok(combine(&inode, self.measure_unless_known(&inode, known).await?));
+            return Ok(self.combine(&inode, self.measure_unless_known(&inode, known).await?));
         };
         if let (Some(file), Body::File(contents)) = (self.session().file(id), &inode.body) {
             file.learn(contents.generation, contents.mtime_order);
         }
-        Ok(combine(&inode, Some(Measure { size, written })))
+        Ok(self.combine(&inode, Some(Measure { size, written })))
     }
 
     /// Sends a change that adds a set-id bit: see [`ExcludeWriters`].
@@ -231,7 +232,7 @@ impl Client {
 
     /// The attributes of an inode that has just been fetched.
     pub async fn measured(&self, inode: Inode) -> Result<Attributes> {
-        Ok(combine(&inode, self.measure(&inode).await?))
+        Ok(self.combine(&inode, self.measure(&inode).await?))
     }
 
     /// A lock need only wait for the commit of a truncate, because the service makes the next holder wait for its cut.
@@ -306,13 +307,13 @@ impl Client {
         }
         Box::pin(self.session().measure(&self.file(inode.attributes.id, contents).await?)).await.map(Some)
     }
-}
 
-fn combine(inode: &Inode, measure: Option<Measure>) -> Attributes {
-    match (&inode.body, measure) {
-        (Body::File(contents), Some(Measure { size, written })) => {
-            contents.measured(inode.attributes, size, written)
+    fn combine(&self, inode: &Inode, measure: Option<Measure>) -> Attributes {
+        match (&inode.body, measure) {
+            (Body::File(contents), Some(Measure { size, written })) => {
+                self.session().with_own_read(contents.measured(inode.attributes, size, written))
+            }
+            _ => inode.attributes,
         }
-        _ => inode.attributes,
     }
 }

@@ -96,7 +96,7 @@ impl Client {
     /// without this leaves them until its lease lapses.
     pub async fn shutdown(&self) {
         self.0.session.stop_buffering().await;
-        self.0.servers.drain().await;
+        futures::join!(self.0.servers.drain(), self.0.session.send_last_reads());
         self.0.keeper.lock().take();
         if let Err(error) = self.0.session.end().await {
             tracing::warn!(%error, "cannot give the lease back; it will lapse");

@@ -45,7 +45,7 @@ impl Client {
                 if !self.credentials().is_root() {
                     let inode = self.ask(Describe(id)).await?;
                     self.credentials().may_access(&inode.attributes, access)?;
-                    handle.note_only_owner(&inode);
+                    handle.note_inode(&inode);
                 }
                 return ready_for(handle, access).await;
             }
@@ -261,7 +261,7 @@ impl Client {
         if is_written_elsewhere || self.inode_leases().may_be_recalled(id, asked) {
             self.set_written_elsewhere(id, true);
         }
-        handle.note_only_owner(&inode);
+        handle.note_inode(&inode);
         ready_for(handle, access).await.map(Some)
     }
 

@@ -153,7 +153,8 @@ impl Handle {
     }
 
     /// Takes note of the inode by which this open was judged.
-    pub(crate) fn note_only_owner(&self, inode: &Inode) {
+    pub(crate) fn note_inode(&self, inode: &Inode) {
+        self.0.watch.session.note_times(super::atimes::known_times(inode));
         if let Body::File(Contents { only_owner: Some(owner), .. }) = inode.body {
             self.0.only_owner.get_or_init(|| owner);
         }
@@ -196,6 +197,7 @@ impl Handle {
                 writer: None,
                 has_had_writer: false,
                 is_written_elsewhere: false,
+                times: None,
             }
         });
         if !reservation.in_doubt {

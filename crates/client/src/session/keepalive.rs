@@ -21,7 +21,7 @@ pub(super) const MAX_HOLDS: usize = 4096;
 /// The pause after an error that the link does not retry by itself, such as a wrong key.
 pub(super) const PAUSE: Duration = Duration::from_secs(1);
 /// How long a client that is ending tries to give its lease back. It covers an election.
-const FAREWELL: Duration = Duration::from_secs(5);
+pub(super) const FAREWELL: Duration = Duration::from_secs(5);
 
 /// Which claim a leader has answered.
 #[derive(Clone, Copy)]
@@ -41,6 +41,7 @@ impl Session {
             self.send_confirmations(),
             self.send_closes(),
             self.send_claims(),
+            self.send_reads(),
             self.send_revocations(),
             self.answer_doubts(),
             self.date_losses(),

@@ -4,6 +4,7 @@
 //! open asks the service, and all descriptors share their measures. Closing never waits.
 
 mod append;
+mod atimes;
 mod buffer;
 mod changes;
 mod eviction;
@@ -82,6 +83,7 @@ pub(crate) struct Session {
     pub inode_leases: Arc<InodeLeases>,
     pub name_cache: NameCache,
     programs: programs::Programs,
+    atimes: atimes::Atimes,
     buffer_memory: Arc<buffer::Memory>,
     /// Raised when the request for notices lacks a file on which a permit is wanted.
     notices_due: Notify,
@@ -135,6 +137,8 @@ struct OpenFile {
     has_had_writer: bool,
     /// See [`Handle::is_written_elsewhere`].
     is_written_elsewhere: bool,
+    /// As its latest open found them: see [`atimes`].
+    times: Option<protocol::namespace::Attributes>,
 }
 
 /// Names one open of a file on this client.
@@ -205,6 +209,7 @@ impl Session {
             inode_leases: Arc::default(),
             name_cache: NameCache::new(servers.host(), servers.options().trusts_clocks),
             programs: Default::default(),
+            atimes: Default::default(),
             buffer_memory: Arc::default(),
             notices_due: Notify::new(),
             recall_slots: PerUser::new(permits::RECALLS_PER_USER_MAX),

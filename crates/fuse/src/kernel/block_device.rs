@@ -39,7 +39,7 @@ pub(crate) struct LoopDevice {
 }
 
 /// Returns the connection to the kernel. That takes root, and the right to make a loop device.
-pub(crate) fn mount(directory: &Path) -> io::Result<(OwnedFd, LoopDevice)> {
+pub(crate) fn mount(directory: &Path, no_atime: bool) -> io::Result<(OwnedFd, LoopDevice)> {
     // The last holder of such a mount waits for this process to answer. That would be this process itself, for ever, if
     // it were killed as the last in its mount namespace. Held by a descriptor, the namespace ends after the connection.
     static NAMESPACE: OnceLock<File> = OnceLock::new();
@@ -52,7 +52,8 @@ pub(crate) fn mount(directory: &Path) -> io::Result<(OwnedFd, LoopDevice)> {
         "fd={},rootmode=40000,user_id=0,group_id=0,default_permissions,allow_other",
         connection.as_raw_fd()
     );
-    let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
+    let mut flags = MountFlags::NOSUID | MountFlags::NODEV;
+    flags.set(MountFlags::NOATIME, no_atime);
     rustix::mount::mount(
         &device.path,
         directory,

@@ -117,6 +117,7 @@ impl Volume {
             })
             .await;
         }
+        self.note_access(caller, directory, flags);
         self.open_directories.state.lock().opens.insert(opened.0, (guard, phase));
         Ok(opened)
     }

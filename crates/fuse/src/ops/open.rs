@@ -234,7 +234,16 @@ impl Volume {
         if has(flags, libc::O_TRUNC) {
             self.trails.leave(caller, Step::OpenedTruncated);
         }
+        self.note_access(caller, file, flags);
         self.admit(caller, OpenFile::new(slot, handle, (inode, running), flags), flags).await
+    }
+
+    /// Has an open that has succeeded set the atime, if a program has made it in order to read.
+    pub(crate) fn note_access(&self, caller: &Caller, file: protocol::FileId, flags: OpenFlags) {
+        let reads = flags.acc_mode() != OpenAccMode::O_WRONLY && !has(flags, libc::O_NOATIME | libc::O_TRUNC);
+        if reads && !self.options.no_atime && !caller.thread.is_some_and(|thread| thread.is_ours()) {
+            self.client.note_read(file);
+        }
     }
 
     /// The kernel believes that the name is free, but another node may have just taken it. Unless that file

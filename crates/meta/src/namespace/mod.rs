@@ -6,6 +6,7 @@
 //! An inode lives while it has a name, a hold or a place in `limbo`. The command that takes the last buries it.
 
 mod allocation;
+mod atimes;
 mod attributes;
 mod cache;
 mod entries;
@@ -157,6 +158,7 @@ enum Change {
     EndAndReport(protocol::namespace::EndAndReport),
     SetImmutable(protocol::namespace::SetImmutable),
     Count(usage::Step),
+    NoteReads(protocol::namespace::NoteReads),
 }
 
 impl Change {
@@ -327,6 +329,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::Move(call, rank) => encode(rename::rename_and_list(edit, call).map(|moved| (moved, rank))),
         Change::Recalling => encode::<()>(Err(Refusal::Recalling.into())),
         Change::Raced => encode::<()>(Err(Refusal::Raced.into())),
+        Change::NoteReads(call) => encode(atimes::set(edit, call)),
         Change::Run(call) => encode(programs::run(edit.tables, call)),
         Change::Count(step) => encode(usage::apply(edit, step)),
         Change::OpenLockFile(call) => encode(lock_file::open(edit, call)),

@@ -47,6 +47,7 @@ pub struct Service {
     caches: Arc<Caches>,
     recount_begun: Arc<Notify>,
     _counter: Task<Result<(), NotLeader>>,
+    reads: super::atimes::ReadQueue,
     in_progress: PerUser,
     /// How many more changes that can take a file id may be proposed, before a new block is needed.
     ids_left: tokio::sync::Mutex<u64>,
@@ -126,6 +127,7 @@ impl Service {
             caches,
             recount_begun,
             _counter,
+            reads: Default::default(),
             in_progress,
             ids_left: Default::default(),
             _timekeeper,
@@ -224,6 +226,10 @@ impl Service {
                 return self.inode_leases.await_unwritten(file, writer).await.map(|()| outcome);
             }
             Request::EndAndReport(call) => Change::EndAndReport(call),
+            Request::NoteReads(call) => {
+                self.reads.note(&self.leader, &self.caches, call).await?;
+                return Ok(wire::encode(&Answer::Ok(())));
+            }
             Request::Revoke(call) => Change::Revoke(call),
             Request::FenceWriters(call) => return fencing.fence_writers(id, call.0).await,
             Request::ResumeWriting(call) => {

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "the functions that tests share fail as tests do")]
 
 mod addresses;
+mod atimes;
 mod backups;
 mod buffered_truncates;
 mod buffers;

@@ -2,7 +2,7 @@
 //!
 //! One lease covers all that the service knows of one inode, and for a directory its entries too. It lives in the leader's
 //! memory, and ends with its recall. Every change recalls its inodes *before* it is committed, so no client can see the old
-//! value after another has seen the new one.
+//! value after another has seen the new one. The one exception is a read's new atime.
 //!
 //! A change waits for a holder only during that holder's *term*: the [`CACHE_TERM`] after a request that has asked for one.
 //! A client with no term holds nobody up. It must fetch its recalls before each answer that it gives from its cache.
@@ -24,7 +24,7 @@ pub const CACHE_TERM_AT_LEADER: Duration = Duration::from_millis(3700);
 /// How long the leader holds a [`CacheErrand::AwaitRecalls`]. A term that is renewed so never has less than half left.
 pub const CACHE_POLL: Duration = Duration::from_millis(CACHE_TERM.as_millis() as u64 / 4);
 
-/// Counts the recalls and the own changes of one client at one leader.
+/// Counts the recalls, the new atimes and the own changes of one client at one leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CacheVersion(pub u64);
 
@@ -113,6 +113,8 @@ pub struct CacheUpdate {
     pub version: CacheVersion,
     /// Those that the client had not heard of. They come before the rest.
     pub recalls: Vec<(CacheVersion, FileId)>,
+    /// New access times of inodes on which it keeps its leases, likewise.
+    pub atimes: Vec<(CacheVersion, FileId, super::Time)>,
     /// The inodes on which it now has leases.
     pub inodes: Vec<LeasedInode>,
     /// Names in those, each with its entry if it has one.

@@ -95,7 +95,7 @@ pub struct Attributes {
     pub device: u32,
     /// Its length. For a regular file this is 0 until it is measured.
     pub size: u64,
-    /// The time of last access. Reads do not change it.
+    /// The time of last access. An open for reading may set it: see [`super::NoteReads`].
     pub atime: Time,
     /// The time of last modification.
     pub mtime: Time,

@@ -4,6 +4,7 @@
 //! knows only the sizes of closed files: any other is measured on the storage servers.
 
 mod accounts;
+mod atime;
 mod cache;
 mod immutable;
 mod inode;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use accounts::{
     Account, AccountKind, Amount, GetPaths, GetUsage, PathsPage, Recount, UsagePage, UsageRow,
 };
+pub use atime::{NoteReads, Read};
 pub use cache::{
     CACHE_POLL, CACHE_TERM, CACHE_TERM_AT_LEADER, CacheErrand, CacheReport, CacheUpdate, CacheVersion,
     Cached, CachedReply, LeasedInode, ListingPage, Want,
@@ -136,6 +138,7 @@ crate::calls! {
         GetUsage => Answer<UsagePage>,
         GetPaths => Answer<PathsPage>,
         Recount => Answer<()>,
+        NoteReads => Answer<()>,
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod appends;
 mod applications;
+mod atimes;
 mod buffers;
 mod coherence;
 mod directory_locks;

@@ -95,6 +95,8 @@ fn open_files_need_no_metadata_service_even_with_a_server_down() -> Result<()> {
     let requests = |trial: &Trial| -> Result<_> {
         let mut counts = trial.cluster.status()?["requests"].as_object().cloned().unwrap();
         counts.retain(|kind, _| !["Heartbeat", "RenewLease", "GetStatus"].contains(&kind.as_str()));
+        // Each of the two opens is reported a moment after it, for the atime.
+        assert!(counts.remove("NoteReads").and_then(|count| count.as_u64()) <= Some(2));
         Ok(counts)
     };
 

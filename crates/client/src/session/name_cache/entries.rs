@@ -97,6 +97,10 @@ impl Entries {
         Some(&self.inodes.get(&id)?.inode)
     }
 
+    pub fn set_atime(&mut self, id: FileId, atime: protocol::namespace::Time) {
+        self.inodes.entry(id).and_modify(|leased| leased.inode.attributes.atime = atime);
+    }
+
     /// See [`LeasedInode::only_writer`].
     pub fn only_writer(&self, id: FileId) -> Option<(HoldId, Written)> {
         self.inodes.get(&id)?.only_writer
@@ -212,6 +216,8 @@ impl Entries {
             Request::ReadLink(call) => read(vec![Want::Inode(call.0)]),
             Request::ListXattrs(call) => read(vec![Want::Inode(call.0)]),
             Request::GetXattr(call) => read(vec![Want::Inode(call.id)]),
+            // Its reply brings the new atimes.
+            Request::NoteReads(_) => read(Vec::new()),
             Request::Find(call) => find(&call.0),
             Request::FindLeased(call) => find(&call.0),
             Request::List(call) => {

@@ -121,7 +121,12 @@ impl NameCache {
         self.state.lock().entries.inode(id).is_some_and(entries::is_closed_file)
     }
 
-    /// The next such files in a file's directory.
+    /// An inode as it is cached. It may be out of date.
+    pub(super) fn unconfirmed<T>(&self, id: FileId, read: impl FnOnce(&Inode) -> T) -> Option<T> {
+        self.state.lock().entries.inode(id).map(read)
+    }
+
+    /// The next closed files in a file's directory.
     pub(super) fn closed_files_after(&self, id: FileId, count: usize) -> Vec<FileId> {
         self.state.lock().entries.closed_files_after(id).take(count).collect()
     }
@@ -216,6 +221,9 @@ impl Exchange<'_> {
             state.entries.remove(id);
             state.recalled.push(id);
             self.cache.work_due.notify_one();
+        }
+        for &(_, id, atime) in update.atimes.iter().filter(|news| news.0 > heard) {
+            state.entries.set_atime(id, atime);
         }
         state.heard = heard.max(update.version);
         state.confirmed = state.confirmed.max(self.report.holder.serial);

@@ -29,6 +29,7 @@ use table::CacheTable;
 
 use super::inode_leases::InodeLeases;
 use super::leases::Leases;
+use super::schema::INODES;
 use super::{Change, Command, holds};
 use crate::{Leader, NotLeader};
 
@@ -101,8 +102,9 @@ impl Caches {
         }
         let table = &mut *self.table.lock();
         let ((version, recalls), now) = (table.news_for(&report), Instant::now());
+        let atimes = table.atimes_for(&report);
         let (update, granted) =
-            (CacheUpdate { version, recalls, ..CacheUpdate::default() }, Default::default());
+            (CacheUpdate { version, recalls, atimes, ..CacheUpdate::default() }, Default::default());
         let update = self.leader.peek(|tables| {
             Fill { tables, table, holder, now, knows_all_opens, granted, update }.with(wants)
         })?;
@@ -153,6 +155,19 @@ impl Caches {
             let _term_is_over = timeout_at(end, acknowledged).await;
         }
         Ok(has_waited)
+    }
+
+    /// Has the holders of these inodes told their present atimes, with their next replies.
+    pub fn spread_atimes(&self, inodes: &[FileId]) -> Result<(), NotLeader> {
+        let table = &mut *self.table.lock();
+        self.leader.peek(|tables| {
+            for &inode in inodes {
+                tables
+                    .get(INODES, &inode.0)?
+                    .inspect(|node| table.spread_atime(inode, node.attributes.atime));
+            }
+            Ok(())
+        })
     }
 
     /// For a client whose lease has ended.

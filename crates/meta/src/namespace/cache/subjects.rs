@@ -72,6 +72,7 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         | Change::Promise(_)
         | Change::RevisePromises(_)
         | Change::Revoke(_)
+        | Change::NoteReads(_)
         | Change::Run(_) => Vec::new(),
     })
 }

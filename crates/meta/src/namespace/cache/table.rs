@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use protocol::namespace::{CACHE_TERM_AT_LEADER, CacheReport, CacheVersion, Holder, LeaseId, Serial};
+use protocol::namespace::{CACHE_TERM_AT_LEADER, CacheReport, CacheVersion, Holder, LeaseId, Serial, Time};
 use protocol::{FileId, Sabotage, sabotaged};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -41,6 +41,8 @@ struct Client {
     version: CacheVersion,
     /// Those that it has not acknowledged, in order.
     recalls: VecDeque<(CacheVersion, FileId)>,
+    /// The new atimes of held inodes, until it has heard of them.
+    atimes: BTreeMap<FileId, (CacheVersion, Time)>,
     bell: watch::Sender<()>,
     /// That of its latest report, which alone decides its term.
     serial: Serial,
@@ -93,6 +95,22 @@ impl CacheTable {
         client.version.0 += u64::from(!report.suspended.is_empty());
         let first = client.recalls.partition_point(|recall| recall.0 <= report.heard);
         (client.version, client.recalls.range(first..).copied().collect())
+    }
+
+    /// The rest of the update that [`Self::news_for`] has begun.
+    pub fn atimes_for(&mut self, report: &CacheReport) -> Vec<(CacheVersion, FileId, Time)> {
+        let atimes = &mut self.clients.entry(report.holder.lease).or_default().atimes;
+        atimes.retain(|_, &mut (version, _)| version > report.heard);
+        atimes.iter().map(|(&inode, &(version, atime))| (version, inode, atime)).collect()
+    }
+
+    /// It takes a version, so that a reply with the old atime fills nothing if it comes later.
+    pub fn spread_atime(&mut self, inode: FileId, atime: Time) {
+        for (_, lease) in self.holders.range((inode, ANYONE)..=(inode, LAST)) {
+            let client = self.clients.get_mut(lease).expect("a holder is a client");
+            client.version.0 += 1;
+            client.atimes.insert(inode, (client.version, atime));
+        }
     }
 
     /// A client that still has the lease, as after its own change, keeps it while the inode cools.
@@ -170,6 +188,7 @@ impl CacheTable {
         let client = self.clients.get_mut(&lease).expect("a holder is a client");
         client.held.remove(&inode);
         client.written.remove(&inode);
+        client.atimes.remove(&inode);
         self.holders.remove(&(inode, lease));
         client.version.0 += 1;
         client.recalls.push_back((client.version, inode));
