@@ -44,6 +44,11 @@ pub struct Entrance {
 }
 
 impl Access {
+    /// Whether a flag or the environment names a cluster.
+    pub fn is_explicit(&self) -> bool {
+        !self.meta.is_empty() || self.config.is_some()
+    }
+
     /// Reads the config file, if it is needed, and the key.
     pub fn resolve(&self) -> Result<Entrance> {
         let complete = !self.meta.is_empty() && self.key.is_some();

@@ -4,6 +4,7 @@
 //! failed and what to do. The exit status is 0, 1 for failure, or 2 for a mistake in usage.
 
 mod access;
+mod accounts;
 mod admin;
 mod allocator;
 mod benchmark;
@@ -91,6 +92,10 @@ enum Command {
     Migrate(migrate::Migrate),
     /// Show space by server
     Df(admin::df::Df),
+    /// Show bytes and files by user, group or directory. Needs no key inside a mount
+    Usage(admin::usage::ShowUsage),
+    /// Show a file's paths, given its inode number. Needs no key inside a mount
+    Path(admin::path::ShowPath),
     /// Show live throughput and latency, by server and by client
     Top(admin::top::Top),
     /// Take a storage server out of service
@@ -145,6 +150,8 @@ impl Command {
             Command::Setstripe(set) => set.run(),
             Command::Migrate(migrate) => migrate.run(),
             Command::Df(df) => df.run(),
+            Command::Usage(usage) => usage.run(),
+            Command::Path(path) => path.run(),
             Command::Top(top) => top.run(),
             Command::Server(server) => server.run(),
             Command::Maintenance(maintenance) => maintenance.run(),

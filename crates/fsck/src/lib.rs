@@ -32,6 +32,7 @@ use protocol::cluster::GetStatus;
 use protocol::status::{awaited_advice, force_flags};
 use protocol::{FileId, GroupId};
 
+pub use escape::escape;
 use members::Members;
 use names::Walk;
 use objects::Object;

@@ -175,6 +175,8 @@ impl Replies {
 /// A command's end of the channel.
 pub struct Channel {
     directory: OwnedFd,
+    real_path: PathBuf,
+    /// As the user gave it.
     path: PathBuf,
 }
 
@@ -191,7 +193,12 @@ impl Channel {
         let directory = rustix::fs::open(&real, flags, Mode::empty()).map_err(explain)?;
         // The ioctl's number could mean something else to another file system.
         rustix::fs::fgetxattr(&directory, striping::MAY_BUFFER, &mut [0; 1]).map_err(explain)?;
-        Ok(Self { directory, path: path.into() })
+        Ok(Self { directory, real_path: real, path: path.into() })
+    }
+
+    /// The absolute path of the directory that it goes through.
+    pub fn directory(&self) -> &Path {
+        &self.real_path
     }
 
     /// Has the mount carry out a request, with this process's rights.

@@ -6,13 +6,16 @@ pub mod code;
 pub mod df;
 pub mod fsck;
 pub mod maintenance;
+pub mod path;
 pub mod recover;
 pub mod salvage;
 pub mod server;
 pub mod status;
 pub mod top;
+pub mod usage;
 
 mod table;
+mod vantage;
 
 use std::time::Duration;
 

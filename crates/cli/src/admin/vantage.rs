@@ -1,0 +1,89 @@
+//! The directory that a command is about, and its way to the service: through a mount, or with the key.
+
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use client::MetaLink;
+use fuse::control::{self, Channel};
+use protocol::namespace::{self, Answer, Find, Kind, Place, ROOT};
+use protocol::{FileId, wire};
+
+use super::Admin;
+
+pub struct Vantage {
+    /// The directory's path on this machine. With the key, it is the path from the root of the file system.
+    pub path: PathBuf,
+    /// Its inode, for requests. A mount puts in its own.
+    pub id: FileId,
+    route: Route,
+}
+
+enum Route {
+    Mount(Channel),
+    Key(MetaLink),
+}
+
+impl Vantage {
+    /// A path that is in no mount starts at the root of the file system, and needs the key. With no path, it is the
+    /// current directory if that is in a mount, unless the user has named a cluster and has its key.
+    pub async fn find(admin: &Admin, path: Option<&Path>) -> Result<Self> {
+        match (Self::in_mount(path.unwrap_or(".".as_ref())), admin.link(), path) {
+            (Ok(_), Ok(link), None) if admin.access.is_explicit() => Self::by_key(link, "/".as_ref()).await,
+            (Ok(vantage), ..) => Ok(vantage),
+            (Err(_), link, None) => {
+                let link = link.context("give a path inside a mount, or else the cluster and its key")?;
+                Self::by_key(link, "/".as_ref()).await
+            }
+            (Err(error), Ok(link), Some(path)) if path.is_absolute() => Self::by_key(link, path)
+                .await
+                .with_context(|| format!("{error}; from the file system's root")),
+            (Err(error), ..) => Err(error),
+        }
+    }
+
+    /// The highest directory above this one that the user can get at in the same way.
+    pub fn top(self) -> Self {
+        let Route::Mount(_) = self.route else { return Self { path: "/".into(), id: ROOT, ..self } };
+        let device = |path: &Path| path.metadata().map(|metadata| metadata.dev()).ok();
+        let above = self.path.ancestors().skip(1).take_while(|path| device(path) == device(&self.path));
+        above.map_while(|path| Self::in_mount(path).ok()).last().unwrap_or(self)
+    }
+
+    /// Puts a request to the service.
+    pub async fn call<T, C>(&self, call: C) -> Result<T>
+    where
+        C: control::Call<Reply = T> + wire::Call<Request = namespace::Request, Reply = Answer<T>>,
+    {
+        Ok(match &self.route {
+            Route::Mount(channel) => channel.call(call)?,
+            Route::Key(link) => link.call(call).await??,
+        })
+    }
+
+    /// A path below the directory, as one line of text.
+    pub fn show(&self, below: &[u8]) -> String {
+        let path = self.path.join(std::ffi::OsStr::from_bytes(below));
+        fsck::escape(path.components().as_path().as_os_str().as_bytes())
+    }
+
+    fn in_mount(path: &Path) -> Result<Self> {
+        let channel = Channel::open(path)?;
+        Ok(Self { path: channel.directory().into(), id: ROOT, route: Route::Mount(channel) })
+    }
+
+    /// As in a mount, a file stands for its directory.
+    async fn by_key(link: MetaLink, wanted: &Path) -> Result<Self> {
+        let (mut path, mut id, mut last) = (PathBuf::from("/"), ROOT, ROOT);
+        for name in wanted.iter().skip(1) {
+            let found = link.call(Find(Place::new(last, name.as_bytes()))).await??.attributes;
+            last = found.id;
+            if found.kind == Kind::Directory {
+                path.push(name);
+                id = found.id;
+            }
+        }
+        Ok(Self { path, id, route: Route::Key(link) })
+    }
+}
