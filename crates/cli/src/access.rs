@@ -49,14 +49,19 @@ impl Access {
         !self.meta.is_empty() || self.config.is_some()
     }
 
+    /// The config file. The default one is passed over if both the cluster and the key are given, since it may be another cluster's.
+    pub fn config(&self) -> Result<Config> {
+        let complete = !self.meta.is_empty() && self.key.is_some();
+        match self.config.as_deref() {
+            Some(path) => Config::read(path),
+            None if !complete && Path::new(DEFAULT_CONFIG).exists() => Config::read(DEFAULT_CONFIG.as_ref()),
+            None => Ok(Config::default()),
+        }
+    }
+
     /// Reads the config file, if it is needed, and the key.
     pub fn resolve(&self) -> Result<Entrance> {
-        let complete = !self.meta.is_empty() && self.key.is_some();
-        let config = match self.config.as_deref() {
-            Some(path) => Config::read(path)?,
-            None if !complete && Path::new(DEFAULT_CONFIG).exists() => Config::read(DEFAULT_CONFIG.as_ref())?,
-            None => Config::default(),
-        };
+        let config = self.config()?;
         let meta = if self.meta.is_empty() { config.meta } else { self.meta.clone() };
         if meta.is_empty() {
             return Err(missing("cluster", "--meta HOST:PORT", "STRIPELINE_META").into());
@@ -95,6 +100,12 @@ fn missing(what: &str, flag: &str, variable: &str) -> Usage {
 pub struct Config {
     meta: Vec<String>,
     key: Option<PathBuf>,
+    /// These three are flags of `mount`.
+    #[serde(alias = "read-only")]
+    pub(crate) read_only: bool,
+    pub(crate) subdir: Option<PathBuf>,
+    #[serde(alias = "root-squash")]
+    pub(crate) root_squash: bool,
 }
 
 impl Config {
@@ -116,7 +127,7 @@ impl Config {
             config.meta.iter().flat_map(|list| list.split(',')).map(check).collect::<Result<_, _>>()?;
         // A relative path starts at the config file, so that the two can move together.
         let key = config.key.map(|key| path.parent().unwrap_or(path).join(key));
-        Ok(Config { meta, key })
+        Ok(Config { meta, key, ..config })
     }
 }
 

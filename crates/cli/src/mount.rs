@@ -18,10 +18,20 @@ const RETRY: Duration = Duration::from_millis(500);
 #[command(after_help = "\
 Examples:
   stripeline mount /mnt/scratch --deadline 10m
-  stripeline /mnt/scratch stripeline _netdev,nofail,deadline=10m 0 0      (the same, in /etc/fstab)")]
+  stripeline /mnt/scratch stripeline _netdev,nofail,deadline=10m 0 0      (the same, in /etc/fstab)
+  stripeline mount /mnt/ocean --subdir /projects/ocean --read-only --root-squash")]
 pub struct Mount {
     /// The directory to mount on
     dir: PathBuf,
+    /// Refuse every change
+    #[arg(long, overrides_with = "read_only")]
+    read_only: bool,
+    /// Mount only this directory. Its path starts at the root of the file system
+    #[arg(long, value_name = "PATH")]
+    subdir: Option<PathBuf>,
+    /// Treat root as user and group 65534. Root can still mount again without this, if it can read the key
+    #[arg(long, overrides_with = "root_squash")]
+    root_squash: bool,
     /// How long a call waits while too many servers are down, before it fails with EIO [default: 5m]
     #[arg(long, value_name = "TIME", value_parser = values::duration)]
     deadline: Option<Duration>,
@@ -84,8 +94,11 @@ fn usual_threads() -> usize {
 }
 
 impl Mount {
-    pub fn run(self) -> Result<()> {
-        let entrance = self.access.resolve()?;
+    pub fn run(mut self) -> Result<()> {
+        let (entrance, config) = (self.access.resolve()?, self.access.config()?);
+        self.read_only |= config.read_only;
+        self.root_squash |= config.root_squash;
+        self.subdir = self.subdir.or(config.subdir);
         self.threads.serve_elastically(usual_threads(), async |host| {
             let mut terminated = pin!(process::termination()?);
             let site = self.web.listen(&entrance.meta, &entrance.key).await?;
@@ -105,6 +118,7 @@ impl Mount {
         let mut options = client::Options {
             buffered,
             disjoint,
+            read_only: self.read_only,
             trusts_clocks: self.trust_clocks || !host::may_be_frozen(),
             ..Default::default()
         };
@@ -136,8 +150,13 @@ impl Mount {
             is_never_suspended: self.trust_clocks,
             no_capabilities: self.no_capabilities,
             no_atime: self.noatime,
+            root_squash: self.root_squash,
         };
-        let mount = fuse::mount(client.clone(), &self.dir, options)?;
+        let subdirectory = match &self.subdir {
+            Some(path) => Some(fuse::Subdirectory::find(client, path).await?),
+            None => None,
+        };
+        let mount = fuse::mount(client.clone(), subdirectory.as_ref(), &self.dir, options)?;
         if self.setsid {
             rustix::process::setsid().context("cannot start a session")?;
         }

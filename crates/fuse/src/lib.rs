@@ -16,6 +16,7 @@
 //! `control` carries their other requests, by ioctl.
 
 mod caller;
+mod confinement;
 pub mod control;
 mod dispatch;
 mod failure;
@@ -33,6 +34,7 @@ mod watchdog;
 use std::io;
 use std::path::PathBuf;
 
+pub use confinement::Subdirectory;
 pub use mount::{Mount, mount, unmount};
 pub use unmounted::Unmounted;
 pub use watchdog::process::run_watchdog;
@@ -56,8 +58,10 @@ pub struct Options {
     pub ignore_syncfs: bool,
     /// Lets the kernel keep attributes even if this machine could be suspended, which stops their time-outs.
     pub is_never_suspended: bool,
-    /// Lets no open set an access time.
+    /// Reading a file leaves its `atime` alone. A read-only client implies it.
     pub no_atime: bool,
+    /// Judges user 0 and group 0 as 65534.
+    pub root_squash: bool,
 }
 
 /// Why a mount, or a question put to one, failed.
@@ -74,6 +78,11 @@ pub enum Error {
     /// The kernel's FUSE lacks a feature.
     #[error("cannot mount: {0}")]
     Unsupported(io::Error),
+    /// The directory that was to be mounted cannot be found.
+    #[error(
+        "cannot mount the subdirectory {0:?}: {1}; give its path from the root of the file system, without a mount point"
+    )]
+    Subdirectory(PathBuf, String),
     /// A live FUSE file system is there.
     #[error("{0} is already a mount; unmount it first, or choose another directory")]
     Occupied(PathBuf),

@@ -18,12 +18,13 @@ use futures::FutureExt;
 use futures::future::OptionFuture;
 use rustix::fs::Dev;
 use rustix::io::Errno;
-use rustix::mount::UnmountFlags;
+use rustix::mount::{MountFlags, UnmountFlags};
 use tokio::sync::watch;
 
 use crate::caller::apart::run_apart;
 use crate::caller::descriptors::Kept;
 use crate::caller::liveness::is_connected;
+use crate::confinement::{self, Subdirectory};
 use crate::dispatch::tasks::Dispatcher;
 use crate::kernel::block_device::{self, LoopDevice};
 use crate::kernel::pages::fanotify;
@@ -48,11 +49,16 @@ pub struct Mount {
     serving: watch::Receiver<()>,
 }
 
-/// Mounts the cluster on `directory`, in place of any mount there whose process has died.
+/// Mounts the cluster, or a subdirectory of it, on `directory`, in place of any mount there whose process has died.
 ///
 /// Requests run as tasks on the caller's tokio runtime, which must have worker threads. The caller's program must call
 /// [`crate::run_watchdog`] if its only argument is `watchdog`.
-pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount, Error> {
+pub fn mount(
+    client: Client,
+    subdirectory: Option<&Subdirectory>,
+    directory: &Path,
+    options: Options,
+) -> Result<Mount, Error> {
     let failed = |error| Error::Mount(directory.to_owned(), error);
     support::check_system_calls()?;
     clear_dead_mounts(directory)?;
@@ -61,12 +67,16 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
     }
 
     let mount_point = directory.canonicalize().map_err(failed)?;
+    confinement::confine(subdirectory, options.root_squash);
+    let is_read_only = client.servers().options().read_only;
+    let options = Options { no_atime: options.no_atime || is_read_only, ..options };
+    let name = source_name(subdirectory);
     let volume = Arc::new(Volume::new(client, mount_point.clone(), options));
     let raised = if options.keep_page_limit { None } else { RaisedLimit::try_raise() };
     let (dispatcher, config) =
-        (Dispatcher::new(volume.clone()), config(volume.readers.count, options.no_atime));
+        (Dispatcher::new(volume.clone()), config(&name, options, volume.readers.count));
     let on_device = (config.acl == SessionACL::All && !options.no_block_device)
-        .then(|| block_device::mount(directory, options.no_atime));
+        .then(|| block_device::mount(&name, &mount_point, flags(options)));
     let refused = |error: &_| tracing::warn!("the mount has no loop device: {error}");
     let (connection, loop_device) = on_device.and_then(|mounted| mounted.inspect_err(refused).ok()).unzip();
     let is_on_device = connection.is_some();
@@ -124,7 +134,10 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
         Some(loop_device) => Superblock::OnDevice(loop_device.path.clone()),
         None => Superblock::OfConnection(source),
     };
-    volume.root.set(Place { mount_point, device, superblock });
+    if is_read_only {
+        show_as_read_only(mount_point.clone(), options);
+    }
+    volume.root.set(Place { mount_point, device, superblock, is_read_only });
     if volume.has_shared_maps.get() == Some(&true) && rustix::process::geteuid().is_root() {
         dirty_limit::lower(device, is_on_device);
     }
@@ -206,16 +219,40 @@ fn is_mount(directory: &Path) -> io::Result<bool> {
     Ok(is_fuse && directory.metadata()?.dev() != directory.join("..").metadata()?.dev())
 }
 
-fn config(readers: usize, no_atime: bool) -> Config {
+/// What the table of mounts shows as the source. Its colon tells `df -l` and the like that the file system is remote.
+fn source_name(subdirectory: Option<&Subdirectory>) -> String {
+    // It must pass through `fusermount3`'s list of options, and be a path that stays below the working directory.
+    let is_plain = |path: &&str| *path != "/" && !path.contains([',', '\\']) && !path.contains("..");
+    format!(
+        "stripeline:{}",
+        subdirectory.and_then(|it| it.path.to_str()).filter(is_plain).unwrap_or_default()
+    )
+}
+
+fn flags(options: Options) -> MountFlags {
+    let atime = if options.no_atime { MountFlags::NOATIME } else { MountFlags::RELATIME };
+    MountFlags::NOSUID | MountFlags::NODEV | atime
+}
+
+/// The client refuses every change anyway, and this lets programs see so beforehand. Only root can do it. The superblock stays
+/// writable: see [`crate::kernel::root::Root::open_writable`].
+fn show_as_read_only(mount_point: PathBuf, options: Options) {
+    let flags = flags(options) | MountFlags::BIND | MountFlags::RDONLY;
+    if let Err(error) = run_apart(move || Ok(rustix::mount::mount_remount(mount_point, flags, "")?)) {
+        tracing::info!("the mount refuses every change, but the kernel will list it as rw: {error}");
+    }
+}
+
+fn config(name: &str, options: Options, readers: usize) -> Config {
     let mut config = Config::default();
     config.mount_options = vec![
-        MountOption::FSName("stripeline".into()),
+        MountOption::FSName(name.into()),
         MountOption::Subtype("stripeline".into()),
         MountOption::DefaultPermissions,
         MountOption::NoSuid,
         MountOption::NoDev,
     ];
-    config.mount_options.extend(no_atime.then_some(MountOption::NoAtime));
+    config.mount_options.extend(options.no_atime.then_some(MountOption::NoAtime));
     config.acl = if rustix::process::geteuid().is_root() { SessionACL::All } else { SessionACL::Owner };
     config.n_threads = Some(readers);
     config

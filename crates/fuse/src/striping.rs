@@ -3,13 +3,13 @@
 //! Both go through one virtual extended attribute, and the service checks what it sets as it checks any change.
 //! This file holds both ends: [`get`] and [`set`] run in the asking process.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use client::Client;
 pub use client::namespace::Striping;
-use client::namespace::{OpenOptions, Permissions};
+use client::namespace::{Kind, OpenOptions, Permissions, ROOT};
 use layout::{Code, GroupId};
 use protocol::{FileId, ServerId};
 use rustix::fs::{Mode, XattrFlags};
@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::caller::last_request::Caller;
+use crate::confinement::top;
 use crate::failure;
 use crate::failure::Failure;
 use crate::volume::Volume;
@@ -74,7 +75,7 @@ pub enum Order {
     Create {
         /// The file's name.
         name: Vec<u8>,
-        /// Its permission bits.
+        /// Its permission bits, unless the directory has a default ACL.
         mode: u16,
         /// Its layout.
         striping: Striping,
@@ -177,11 +178,22 @@ impl Volume {
         match postcard::from_bytes(order).map_err(|_| fuser::Errno::EINVAL)? {
             Order::Default(striping) => Ok(client.set_default_striping(directory, striping).await?),
             Order::Recode(job, order) => {
+                // The service checks that a file has these names. A directory is ordered with none.
+                let parents = BTreeSet::from_iter(order.names.iter().map(|place| place.parent));
+                let is_directory = top() != ROOT && client.describe(order.id).await?.kind == Kind::Directory;
+                for directory in parents.into_iter().chain(is_directory.then_some(order.id)) {
+                    self.check_inside(&client, directory).await?;
+                }
                 self.recodings.start(client, job, order);
                 Ok(())
             }
             Order::Create { name, mode, striping } => {
-                let permissions = Permissions { mode: mode & 0o777, uid: caller.uid, gid: caller.gid };
+                let permissions = Permissions {
+                    mode: mode & 0o777 | 0o666,
+                    umask: !mode & 0o777,
+                    uid: caller.uid,
+                    gid: caller.gid,
+                };
                 let options = OpenOptions { exclusive: true, striping, ..OpenOptions::default() };
                 Ok(client.create(directory, &name, permissions, options).await.map(drop)?)
             }

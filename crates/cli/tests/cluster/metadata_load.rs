@@ -16,7 +16,7 @@ use crate::fixture::{connect, launch, meta_link};
 
 const FLOODER: u32 = 61_001;
 const VICTIM: u32 = 61_002;
-const OPEN_TO_ALL: Permissions = Permissions { mode: 0o777, uid: 0, gid: 0 };
+const OPEN_TO_ALL: Permissions = Permissions::new(0o777, 0, 0);
 
 fn as_user(client: &Client, user: u32) -> Client {
     client.as_user(Credentials::new(user, user, []))

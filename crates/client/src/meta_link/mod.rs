@@ -66,6 +66,7 @@ pub enum MetaError {
 pub struct MetaLink {
     shared: Arc<Shared>,
     deadline: Option<Duration>,
+    is_read_only: bool,
 }
 
 struct Shared {
@@ -101,7 +102,7 @@ impl MetaLink {
             peers: Mutex::default(),
             searching: tokio::sync::Mutex::new(()),
         };
-        Self { shared: Arc::new(shared), deadline: Some(DEADLINE) }
+        Self { shared: Arc::new(shared), deadline: Some(DEADLINE), is_read_only: false }
     }
 
     /// How long its calls wait.
@@ -111,7 +112,18 @@ impl MetaLink {
 
     /// The same link, whose calls give up after `deadline`. With none, they also wait for a format.
     pub fn with_deadline(&self, deadline: Option<Duration>) -> Self {
-        Self { shared: self.shared.clone(), deadline }
+        Self { deadline, ..self.clone() }
+    }
+
+    /// The same link, which refuses the requests that [modify](namespace::Request::modifies) the namespace.
+    pub(crate) fn read_only_if(self, is_read_only: bool) -> Self {
+        Self { is_read_only, ..self }
+    }
+
+    /// The reply to a request that this link does not send.
+    pub(crate) fn refusal_of(&self, request: &namespace::Request) -> Option<Bytes> {
+        let refusal = || wire::encode(&namespace::Answer::<()>::Err(namespace::Refusal::ReadOnly));
+        (self.is_read_only && request.modifies()).then(refusal)
     }
 
     /// Has the leader serve a request, once.
@@ -143,6 +155,11 @@ impl MetaLink {
     }
 
     async fn send(&self, request: Request) -> Result<Bytes, MetaError> {
+        if let Request::Namespace(_, request) = &request
+            && let Some(refusal) = self.refusal_of(request)
+        {
+            return Ok(refusal);
+        }
         let delivery = async {
             let _permit = match &request {
                 Request::Namespace(caller, _) if !caller.is_root() => {

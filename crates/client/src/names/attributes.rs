@@ -7,12 +7,12 @@ use layout::Layout;
 use protocol::allocation::WriterReport;
 use protocol::cluster::FetchGroups;
 use protocol::namespace::{
-    Access, Attributes, Body, Capacity, Changes, Contents, Describe, ExcludeWriters, GetXattr, Inode,
-    ListXattrs, Refusal, RemoveXattr, SetAttributes, SetStriping, SetTime, SetUnderLock, SetXattr, StatFs,
-    Striping, XattrMode,
+    Access, Acl, AclKind, Attributes, Body, Capacity, Changes, Contents, Describe, ExcludeWriters, GetXattr,
+    Inode, ListXattrs, Refusal, RemoveXattr, SetAcl, SetAttributes, SetStriping, SetTime, SetUnderLock,
+    SetXattr, StatFs, Striping, XattrMode,
 };
 use protocol::size::Written;
-use protocol::{FileId, Group, Timestamp};
+use protocol::{FencingToken, FileId, Group, Timestamp};
 
 use super::Client;
 use super::open::Committed;
@@ -62,10 +62,10 @@ impl Client {
         Ok(self.ask(Describe(id)).await?.attributes)
     }
 
-    /// Checks an inode's mode as it is now. Root passes without a request.
+    /// Checks an inode's mode and ACL as they are now. Root passes without a request.
     pub async fn check_access(&self, id: FileId, access: Access) -> Result<()> {
         if !self.credentials().is_root() {
-            self.credentials().may_access(&self.describe(id).await?, access)?;
+            self.credentials().may_access(&self.ask(Describe(id)).await?.protection(), access)?;
         }
         Ok(())
     }
@@ -151,11 +151,14 @@ impl Client {
     }
 
     /// Sends a change that adds a set-id bit: see [`ExcludeWriters`].
-    async fn add_set_id(&self, change: SetAttributes) -> Result<Inode> {
-        let expected = self.session().expect_set_id(change.id);
-        let exclude = ExcludeWriters { file: change.id, except: expected.as_ref().map(|it| it.writer) };
+    async fn add_set_id<F>(&self, file: FileId, send: impl FnOnce(Option<FencingToken>) -> F) -> Result<Inode>
+    where
+        F: Future<Output = Result<Inode>>,
+    {
+        let expected = self.session().expect_set_id(file);
+        let exclude = ExcludeWriters { file, except: expected.as_ref().map(|it| it.writer) };
         let outcome = match self.meta().call(exclude).await? {
-            Ok(token) => self.ask(SetAttributes { token: Some(token), ..change }).await,
+            Ok(token) => send(Some(token)).await,
             Err(refusal) => Err(refusal.into()),
         };
         if let (Some(expected), Ok(_) | Err(Error::Refused(_))) = (expected, &outcome) {
@@ -187,6 +190,22 @@ impl Client {
     /// Removes an extended attribute.
     pub async fn remove_xattr(&self, id: FileId, name: &[u8]) -> Result<()> {
         self.ask(RemoveXattr { id, name: name.to_vec() }).await
+    }
+
+    /// One of an inode's ACLs. An access ACL that says no more than the mode counts as none.
+    pub async fn get_acl(&self, id: FileId, kind: AclKind) -> Result<Option<Acl>> {
+        let inode = self.ask(Describe(id)).await?;
+        Ok(inode.acls.whole(kind, inode.attributes.mode))
+    }
+
+    /// Replaces or removes an ACL.
+    pub async fn set_acl(&self, id: FileId, kind: AclKind, acl: Option<Acl>) -> Result<()> {
+        let send = |token| self.ask(SetAcl { id, kind, acl: acl.clone(), token });
+        match send(None).await {
+            Err(Error::Refused(Refusal::Unfenced)) => Box::pin(self.add_set_id(id, send)).await,
+            outcome => outcome,
+        }
+        .map(drop)
     }
 
     /// Refuses a range of a file that would not fit, and otherwise has it counted as promised. The size stays as it is.
@@ -257,7 +276,8 @@ impl Client {
             None => match send(None).await {
                 Err(Error::Refused(Refusal::Unfenced)) => {
                     let lease = self.session().current_lease();
-                    Box::pin(self.add_set_id(SetAttributes { lease, ..change.clone() })).await
+                    let send = |token| self.ask(SetAttributes { lease, token, ..change.clone() });
+                    Box::pin(self.add_set_id(change.id, send)).await
                 }
                 outcome => outcome,
             }

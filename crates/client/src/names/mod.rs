@@ -60,8 +60,9 @@ impl Client {
         options: Options,
     ) -> Result<Self> {
         let credential = credential.into();
-        let meta =
-            MetaLink::new(host, meta.to_vec(), credential.clone()).with_deadline(Some(options.deadline));
+        let meta = MetaLink::new(host, meta.to_vec(), credential.clone())
+            .with_deadline(Some(options.deadline))
+            .read_only_if(options.read_only);
         let patron = credential.key().map(|key| (key, host.random()));
         let servers = Servers::new(host, credential, options);
         let session = Session::begin(&servers, meta.clone()).await?;

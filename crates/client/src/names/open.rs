@@ -44,7 +44,7 @@ impl Client {
             if let Some(handle) = Handle::reopen(self, id) {
                 if !self.credentials().is_root() {
                     let inode = self.ask(Describe(id)).await?;
-                    self.credentials().may_access(&inode.attributes, access)?;
+                    self.credentials().may_access(&inode.protection(), access)?;
                     handle.note_inode(&inode);
                 }
                 return ready_for(handle, access).await;
@@ -84,7 +84,7 @@ impl Client {
         };
         let (intent, asked) = (self.intent(access), self.inode_leases().now());
         let inode = self.ask(Describe(id)).await?;
-        self.credentials().may_access(&inode.attributes, access)?;
+        self.credentials().may_access(&inode.protection(), access)?;
         if !matches!(inode.body, Body::File(Contents { closed: Some(_), .. })) {
             return Ok(None);
         }

@@ -58,10 +58,19 @@ impl Client {
         Ok(self.session().despite_a_lapse(self.meta().with_deadline(None).call(call)).await??)
     }
 
-    /// The places of a directory and of those above it, up to the root. None if one is moved or removed meanwhile.
-    pub async fn way_up(&self, mut id: FileId, mut guess: Option<Place>) -> Result<Option<Vec<Place>>> {
+    /// The places of a directory and of those above it, up to `top`. None if one is moved or removed meanwhile.
+    /// A directory that is not below `top` is [stale](Error::Stale).
+    pub async fn way_up(
+        &self,
+        top: FileId,
+        mut id: FileId,
+        mut guess: Option<Place>,
+    ) -> Result<Option<Vec<Place>>> {
         let mut places = Vec::new();
-        while id != ROOT {
+        while id != top {
+            if id == ROOT {
+                return Err(Error::Stale);
+            }
             let place = self.place_of(id, guess.take().or_else(|| self.inode_leases().place(id))).await?;
             // A path that seems deeper than any was put together while its directories moved.
             let Some(place) = place.filter(|_| places.len() < MAX_DEPTH) else { return Ok(None) };

@@ -61,6 +61,8 @@ pub struct Options {
     /// Whether this machine is never frozen with its clocks stopped, as a virtual machine can be. Only then may a read be
     /// answered from read-ahead or from the write buffer without a word from any server.
     pub trusts_clocks: bool,
+    /// Whether every change, and every open for writing, is refused.
+    pub read_only: bool,
 }
 
 impl Default for Options {
@@ -74,6 +76,7 @@ impl Default for Options {
             disjoint: false,
             read_ahead_after: Some(64 << 10),
             trusts_clocks: false,
+            read_only: false,
         }
     }
 }

@@ -7,6 +7,7 @@ use client::Client;
 use client::namespace::Credentials;
 
 use crate::caller::last_request::Caller;
+use crate::confinement::squashed;
 use crate::volume::Volume;
 
 impl Volume {
@@ -31,7 +32,7 @@ impl Caller {
             // A thread's name is in there too, and may be any bytes.
             groups(&String::from_utf8_lossy(&status.ok()?), self.uid)
         });
-        Credentials::new(self.uid, self.gid, groups.unwrap_or_default())
+        Credentials::new(self.uid, self.gid, groups.into_iter().flatten().map(squashed))
     }
 }
 

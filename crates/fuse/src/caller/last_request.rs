@@ -12,6 +12,8 @@ use fuser::{INodeNo, Request};
 use parking_lot::Mutex;
 use protocol::guest::Shift;
 
+use crate::confinement::squashed;
+
 /// Steps of threads that never came back are swept out at this many.
 const SWEEP_AT: usize = 65_536;
 
@@ -76,6 +78,8 @@ pub(crate) enum Step {
     Copied,
     /// A guest said what its next seek is to do.
     Proposed(Shift),
+    /// A squashed root was given this node by a directory that it may not search.
+    Barred(INodeNo),
 }
 
 /// Who sent a request.
@@ -97,12 +101,11 @@ impl Caller {
 
     /// The caller of a request that does not depend on the one before.
     pub(crate) fn of(request: &Request) -> Self {
-        Self {
-            thread: (request.pid() != 0).then_some(Thread(request.pid())),
-            uid: request.uid().unwrap_or(u32::MAX),
-            gid: request.gid().unwrap_or(u32::MAX),
-            previous: None,
-        }
+        let thread = (request.pid() != 0).then_some(Thread(request.pid()));
+        let given = [request.uid(), request.gid()].map(|id| id.unwrap_or(u32::MAX));
+        let judged = given.map(squashed);
+        let [uid, gid] = if judged != given && thread.is_some_and(Thread::is_ours) { given } else { judged };
+        Self { thread, uid, gid, previous: None }
     }
 }
 

@@ -14,6 +14,7 @@ use crate::caller::blocking_pool;
 use crate::caller::descriptors::{Kept, borrow_descriptor};
 use crate::caller::last_request::Thread;
 use crate::caller::syscall::is_our_proc;
+use crate::confinement::squashed;
 use crate::volume::Volume;
 
 /// `_IOR('S', 0x52, u8)`. The mount asks itself this, to learn whether a descriptor has lost such a lock.
@@ -44,7 +45,7 @@ fn kill_if_holding(process: Pid, holder: LockHolder, device: Dev) -> io::Result<
     let (handle, thread) = (pidfd_open(process, PidfdFlags::empty())?, Thread(process.as_raw_pid() as u32));
     let status = thread.status()?;
     let uids = status.lines().find_map(|line| line.strip_prefix("Uid:")).unwrap_or_default();
-    if uids.split_whitespace().next() != Some(&holder.user.to_string()) {
+    if uids.split_whitespace().next().and_then(|uid| uid.parse().ok()).map(squashed) != Some(holder.user) {
         return Ok(());
     }
     for number in numbers(&format!("/proc/{}/fd", thread.0)) {

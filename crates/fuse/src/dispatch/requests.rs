@@ -6,10 +6,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use client::Publication;
-use client::namespace::{Cookie, Lock, LockFamily, Place, Rename};
+use client::namespace::{AclKind, Cookie, Lock, LockFamily, Place, Rename};
 use fuser::*;
 
 use crate::caller::last_request::Caller;
@@ -57,6 +57,7 @@ impl Filesystem for Dispatcher {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let lacks = |what| io::Error::new(io::ErrorKind::Unsupported, format!("this kernel's FUSE lacks {what:?}"));
         config.add_capabilities(NEEDED).map_err(lacks)?;
+        config.add_capabilities(InitFlags::FUSE_POSIX_ACL | InitFlags::FUSE_DONT_MASK).map_err(lacks)?;
         self.volume.has_parallel_writes.get_or_init(|| config.kernel_abi() >= Version(7, 38));
         // With this, an `O_TRUNC` open is one request. But only its caller's id tells it from an `ftruncate`: see `rollbacks`.
         match can_trace_everyone() {
@@ -110,7 +111,12 @@ impl Filesystem for Dispatcher {
         }
         let name = owned(name);
         self.answer_question(("lookup", parent, request), reply, async move |volume, caller| {
-            let found = volume.introduce(volume.lookup(&caller, parent, &name).await?, came);
+            let may_search = volume.may_search(&caller, parent).await?;
+            let found = volume.lookup(&caller, parent, &name).await.map(|found| volume.introduce(found, came));
+            if !may_search {
+                return Ok((Duration::ZERO, volume.bar(&caller, found)?));
+            }
+            let found = found?;
             Ok((volume.lifetime_in_lookup(&found.attributes), found))
         });
     }
@@ -135,7 +141,11 @@ impl Filesystem for Dispatcher {
     fn readdir(&self, request: &Request, node: INodeNo, _: FileHandle, after: u64, reply: ReplyDirectory) {
         let limit = (reply.remaining_capacity() / SHORT_ENTRY).max(1) as u32;
         self.answer_here(("readdir", node, request), reply, async move |volume, caller| {
-            Ok(volume.reader_for(&caller).readdir(file_of(node), Cookie(after), limit).await?)
+            let mut entries = volume.reader_for(&caller).readdir(file_of(node), Cookie(after), limit).await?;
+            if let Some(parent) = entries.iter_mut().find(|it| node == INodeNo::ROOT && it.cookie == Cookie::DOT_DOT) {
+                parent.id = file_of(node);
+            }
+            Ok(entries)
         });
     }
 
@@ -146,10 +156,10 @@ impl Filesystem for Dispatcher {
     }
 
     fn mknod(
-        &self, request: &Request, parent: INodeNo, name: &OsStr, file_type: FileType, mode: Mode, _: Mode,
+        &self, request: &Request, parent: INodeNo, name: &OsStr, file_type: FileType, mode: Mode, umask: Mode,
         device: u32, owner: Owner, _: &[SecurityContext], reply: ReplyEntry,
     ) {
-        let (name, permissions) = (owned(name), permissions(mode, owner));
+        let (name, permissions) = (owned(name), permissions(mode, umask, owner));
         self.answer(("mknod", parent, request), reply, async move |volume, caller| {
             let client = volume.client_for(&caller);
             let made = client.mknod(file_of(parent), &name, kind(file_type), permissions, device);
@@ -158,10 +168,10 @@ impl Filesystem for Dispatcher {
     }
 
     fn mkdir(
-        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, owner: Owner,
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode, owner: Owner,
         _: &[SecurityContext], reply: ReplyEntry,
     ) {
-        let (name, permissions) = (owned(name), permissions(mode, owner));
+        let (name, permissions) = (owned(name), permissions(mode, umask, owner));
         self.answer(("mkdir", parent, request), reply, async move |volume, caller| {
             volume.mkdir(&caller, Place::new(file_of(parent), &name), permissions).await
         });
@@ -172,7 +182,7 @@ impl Filesystem for Dispatcher {
         _: &[SecurityContext], reply: ReplyEntry,
     ) {
         let (name, target) = (owned(name), owned(target.as_os_str()));
-        let permissions = permissions(Mode::from_bits_retain(0o777), owner);
+        let permissions = permissions(Mode::from_bits_retain(0o777), Mode::empty(), owner);
         self.answer(("symlink", parent, request), reply, async move |volume, caller| {
             let client = volume.client_for(&caller);
             let made = client.symlink(file_of(parent), &name, &target, permissions);
@@ -260,6 +270,12 @@ impl Filesystem for Dispatcher {
     }
 
     fn getxattr(&self, request: &Request, node: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        if AclKind::of_xattr(name.as_bytes()).is_some()
+            && let Some(errno) = self.volume.acl_at_once(&Caller::of(request), node)
+        {
+            reply.error(errno);
+            return self.volume.readers.rest(request.pid());
+        }
         let name = owned(name);
         self.answer_here(("getxattr", node, request), reply, async move |volume, caller| {
             Ok(Xattr(volume.get_xattr(&caller, node, &name, room).await?, room))
@@ -299,10 +315,10 @@ impl Filesystem for Dispatcher {
     }
 
     fn create(
-        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, flags: OpenFlags,
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode, flags: OpenFlags,
         _: bool, owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
     ) {
-        let (name, permissions) = (owned(name), permissions(mode, owner));
+        let (name, permissions) = (owned(name), permissions(mode, umask, owner));
         let came = Instant::now();
         self.answer(("create", parent, request), reply, async move |volume, caller| {
             let (found, file) = volume.create(&caller, (parent, &name), permissions, flags).await?;

@@ -109,6 +109,9 @@ impl Dispatcher {
         F: Future<Output = Result<T>> + Send + 'static,
     {
         let caller = self.volume.trails.caller(asked.2);
+        if caller.is_barred_from(asked.1) && asked.0 != "lookup" {
+            return Box::pin(async move { reply.send(Err(Errno::EACCES)) });
+        }
         // The kernel's own requests come as root's, and so do those of any monitor. Only root's writes count.
         if caller.uid != protocol::users::ROOT {
             self.volume.recent_users.note(caller.uid);

@@ -48,12 +48,12 @@ pub(crate) struct Alias(Root, PathBuf);
 impl Alias {
     /// Opens it with `O_PATH`. This waits for the mount: see [`run_apart`].
     pub(crate) fn pin(&self) -> io::Result<OwnedFd> {
-        self.pin_below(self.0.open()?)
+        self.pin_below(self.0.open_writable()?)
     }
 
     /// The same on a mount of its own, if it can make one, so that it does not keep `umount` busy.
     pub(crate) fn pin_uncovered(&self) -> io::Result<OwnedFd> {
-        self.pin_below(uncovered(self.0.open()?))
+        self.pin_below(uncovered(self.0.open_writable()?))
     }
 
     fn pin_below(&self, root: OwnedFd) -> io::Result<OwnedFd> {
@@ -131,7 +131,7 @@ impl Volume {
             return Some(self.look_up_alias(name).filter(|_| is_own).ok_or(Errno::ENOENT.into()));
         }
         let found = || Ok(Found { node: HIDDEN_DIRECTORY, attributes: hidden_attributes() });
-        (is_own && file_of(parent) == ROOT && name == self.aliases.0.as_str()).then(found)
+        (is_own && parent == INodeNo::ROOT && name == self.aliases.0.as_str()).then(found)
     }
 
     /// The kernel is made to drop the reply's attributes, so they need not be true.

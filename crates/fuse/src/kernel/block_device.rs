@@ -4,14 +4,16 @@
 //! From Linux 6.18 on, it passes them on if the mount has a block device. This one is an empty loop device, which nothing ever reads.
 
 use std::ffi::{CString, c_int};
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
 use std::sync::OnceLock;
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::mount::MountFlags;
+use rustix::thread::UnshareFlags;
 
 /// From `linux/loop.h`.
 const LOOP_CTL_GET_FREE: libc::Ioctl = 0x4C82;
@@ -38,8 +40,8 @@ pub(crate) struct LoopDevice {
     _open: File,
 }
 
-/// Returns the connection to the kernel. That takes root, and the right to make a loop device.
-pub(crate) fn mount(directory: &Path, no_atime: bool) -> io::Result<(OwnedFd, LoopDevice)> {
+/// Returns the connection to the kernel. That takes root, and the right to make a loop device. `directory` must be absolute.
+pub(crate) fn mount(source: &str, directory: &Path, flags: MountFlags) -> io::Result<(OwnedFd, LoopDevice)> {
     // The last holder of such a mount waits for this process to answer. That would be this process itself, for ever, if
     // it were killed as the last in its mount namespace. Held by a descriptor, the namespace ends after the connection.
     static NAMESPACE: OnceLock<File> = OnceLock::new();
@@ -52,16 +54,31 @@ pub(crate) fn mount(directory: &Path, no_atime: bool) -> io::Result<(OwnedFd, Lo
         "fd={},rootmode=40000,user_id=0,group_id=0,default_permissions,allow_other",
         connection.as_raw_fd()
     );
-    let mut flags = MountFlags::NOSUID | MountFlags::NODEV;
-    flags.set(MountFlags::NOATIME, no_atime);
-    rustix::mount::mount(
-        &device.path,
-        directory,
-        "fuseblk.stripeline",
-        flags,
-        CString::new(options)?.as_c_str(),
-    )?;
+    let options = CString::new(options)?;
+    let mount =
+        |source: &str| rustix::mount::mount(source, directory, "fuseblk.stripeline", flags, &*options);
+    under_name(&device.path, source, || Ok(mount(source)?)).or_else(|error| {
+        tracing::debug!("cannot mount under the name {source}: {error}");
+        mount(&device.path)
+    })?;
     Ok((connection.into(), device))
+}
+
+/// Runs `work` in a directory where the relative path `name` leads to the device. The table of mounts shows the path by
+/// which the kernel was given the device, and tools take `/dev/loop0` for a local disk.
+#[allow(unsafe_code, reason = "rustix has no safe form of this call")]
+fn under_name(device: &str, name: &str, work: impl FnOnce() -> io::Result<()> + Send) -> io::Result<()> {
+    let scratch = tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o700)).tempdir()?;
+    let link = scratch.path().join(name);
+    link.parent().map(fs::create_dir_all).transpose()?;
+    symlink(device, link)?;
+    let enter = || {
+        // SAFETY: only the working directory is unshared, so every descriptor stays valid.
+        unsafe { rustix::thread::unshare_unsafe(UnshareFlags::FS) }?;
+        std::env::set_current_dir(&scratch).and_then(|()| work())
+    };
+    std::thread::scope(|scope| scope.spawn(enter).join())
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 /// The device is freed once it is neither open nor mounted.

@@ -1,6 +1,6 @@
 //! What the mount knows of each regular file that the kernel has in memory.
 //!
-//! A file has exactly one kernel inode, whose node id is the file's id. So whatever hangs on that inode, such as a bind
+//! A file has exactly one kernel inode, whose node id is the file's id, except that the mount's root is always node 1. So whatever hangs on that inode, such as a bind
 //! mount or the path in `/proc/PID/fd`, works with any number of writers.
 
 use std::collections::HashMap;
@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use protocol::FileId;
 use tokio::sync::OnceCell;
 
+use crate::confinement::top;
 use crate::kernel::dentry::modes::Rights;
 use crate::kernel::file_leases::Mirror;
 use crate::kernel::pages::truncates::Truncates;
@@ -18,14 +19,18 @@ use crate::kernel::size::refresh::Padding;
 use crate::kernel::size::rises::Rises;
 use crate::kernel::size::rollbacks::Announced;
 use crate::kernel::size::state::KernelSize;
+use crate::ops::acls::AclMemory;
 
 /// The file that a kernel inode stands for. Only the mount's hidden nodes have higher bits.
 pub(crate) fn file_of(node: INodeNo) -> FileId {
-    FileId(node.0 & ((1 << FileId::BITS) - 1))
+    match INodeNo(node.0 & ((1 << FileId::BITS) - 1)) {
+        INodeNo::ROOT => top(),
+        INodeNo(id) => FileId(id),
+    }
 }
 
 pub(crate) fn node_of(file: FileId) -> INodeNo {
-    INodeNo(file.0)
+    if file == top() { INodeNo::ROOT } else { INodeNo(file.0) }
 }
 
 /// One file's state. It is changed under a lock that all files share, so nothing here may wait.
@@ -33,6 +38,7 @@ pub(crate) fn node_of(file: FileId) -> INodeNo {
 pub(crate) struct Inode {
     pub size: KernelSize,
     pub rights: Rights,
+    pub acls: AclMemory,
     /// The sizes in the messages that are on their way to raise the kernel's.
     pub raises: Vec<Weak<u64>>,
     pub open: Option<Box<OpenInode>>,

@@ -26,6 +26,7 @@ pub(crate) struct Place {
     pub mount_point: PathBuf,
     pub device: Dev,
     pub superblock: Superblock,
+    pub is_read_only: bool,
 }
 
 /// What the kernel finds the superblock by.
@@ -58,6 +59,12 @@ impl Root {
             io::Error::new(io::ErrorKind::NotConnected, problem)
         })
     }
+
+    /// The same for a job that takes the kernel's locks by pretending to write, which a read-only mount point would refuse.
+    pub(crate) fn open_writable(&self) -> io::Result<OwnedFd> {
+        let read_only = self.0.get().filter(|place| place.is_read_only);
+        read_only.and_then(|place| place.superblock.mount().ok()).map_or_else(|| self.open(), Ok)
+    }
 }
 
 impl Place {
@@ -65,7 +72,7 @@ impl Place {
         let top = rustix::fs::open(&self.mount_point, OFlags::PATH, Mode::empty())?;
         // A directory of this very file system can be bound over the mount point.
         let kept = Kept::at(&path_of(&top))?;
-        let is_root = (kept.device, kept.file) == (self.device, client::namespace::ROOT);
+        let is_root = (kept.device, kept.file) == (self.device, crate::confinement::top());
         if is_root { Ok(top) } else { Err(io::ErrorKind::NotFound.into()) }
     }
 }

@@ -79,7 +79,8 @@ impl Volume {
     }
 
     fn drops_privileges(&self, write: &Write) -> bool {
-        write.write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
+        let is_squashed = write.caller.may_be_squashed() && !write.is_of_mapped_pages();
+        (write.write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) || is_squashed)
             && write.file.handle.must_clear_set_id(|| write.caller.credentials())
     }
 

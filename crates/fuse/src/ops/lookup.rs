@@ -122,9 +122,9 @@ impl Volume {
     }
 }
 
-/// The kernel has already applied the umask to `mode`.
-pub(crate) fn permissions(mode: Mode, owner: Owner) -> Permissions {
-    Permissions { mode: mode.bits(), uid: owner.uid, gid: owner.gid }
+/// The service applies the umask, because only it knows whether the directory has a default ACL at that moment.
+pub(crate) fn permissions(mode: Mode, umask: Mode, owner: Owner) -> Permissions {
+    Permissions { mode: mode.bits(), umask: umask.bits(), uid: owner.uid, gid: owner.gid }
 }
 
 pub(crate) fn rename_mode(flags: RenameFlags) -> Result<RenameMode> {

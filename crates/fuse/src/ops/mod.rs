@@ -1,5 +1,6 @@
 //! The file system operations.
 
+pub(crate) mod acls;
 pub(crate) mod attributes;
 pub(crate) mod directories;
 pub(crate) mod flags;

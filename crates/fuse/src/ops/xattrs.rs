@@ -1,9 +1,9 @@
 //! Extended attributes.
 //!
-//! Those named `user.*` and `trusted.*` are stored. Security labels, capabilities and ACLs are not, so the
+//! Those named `user.*` and `trusted.*` are stored. So are [ACLs](super::acls). Security labels and capabilities are not, so the
 //! kernel's many questions about them never leave this node.
 
-use client::namespace::XattrMode;
+use client::namespace::{AclKind, XattrMode};
 use fuser::{Errno, INodeNo, XattrFlags};
 
 use crate::caller::last_request::{Caller, Step};
@@ -22,6 +22,11 @@ impl Volume {
         name: &[u8],
         room: u32,
     ) -> Result<Vec<u8>> {
+        if let Some(kind) = AclKind::of_xattr(name) {
+            // The kernel may check a permission between any two steps of one call.
+            caller.previous.inspect(|&(step, _)| self.trails.leave(caller, step));
+            return self.get_acl(caller, node, kind).await;
+        }
         if name == crate::health::HEALTH.as_bytes() {
             return self.describe_health().await;
         }
@@ -65,6 +70,9 @@ impl Volume {
         if name == striping::LAYOUT.as_bytes() {
             return self.order_stripes(caller, file_of(node), value).await;
         }
+        if let Some(kind) = AclKind::of_xattr(name) {
+            return self.set_acl(caller, node, kind, Some(value)).await;
+        }
         let mode = match flags {
             XattrFlags::XATTR_CREATE => XattrMode::Create,
             XattrFlags::XATTR_REPLACE => XattrMode::Replace,
@@ -77,6 +85,9 @@ impl Volume {
     }
 
     pub(crate) async fn remove_xattr(&self, caller: &Caller, node: INodeNo, name: &[u8]) -> Result<()> {
+        if let Some(kind) = AclKind::of_xattr(name) {
+            return self.set_acl(caller, node, kind, None).await;
+        }
         if name == LOCK_PROBE.as_bytes() {
             self.note_lock_probe(caller, node).await?;
         }

@@ -17,8 +17,8 @@ use crate::rollback::history;
 pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
     let Changes { size, atime, mtime, .. } = call.changes;
     let mut node = Node::load(edit.tables, call.id)?;
-    let wanted @ Permissions { mode, uid, gid } =
-        edit.caller.may_change(&node.attributes, &call.changes, call.open_for_writing)?;
+    let wanted @ Permissions { mode, uid, gid, .. } =
+        edit.caller.may_change(&node.protection(edit.tables)?, &call.changes, call.open_for_writing)?;
     if wanted.adds_set_id(&node.attributes) && edit.guards_set_id {
         writers::check_excluded(edit.tables, call.id, call.token)?;
     }
@@ -81,7 +81,7 @@ pub fn check_bar(tables: &Tables, call: &RaiseBar) -> Result<Vec<GroupId>, Stop>
         (Node::load(tables, call.id)?, Changes { size: Some(call.size), ..Changes::default() });
     let layout = node.layout()?;
     if !sabotaged(Sabotage::TrustCaller) {
-        call.caller.may_change(&node.attributes, &changes, call.open_for_writing)?;
+        call.caller.may_change(&node.protection(tables)?, &changes, call.open_for_writing)?;
     }
     require(call.size <= MAX_FILE_SIZE, Refusal::TooLarge)?;
     // A restore can bring back the inode of a file that has a tombstone.

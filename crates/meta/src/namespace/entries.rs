@@ -39,19 +39,20 @@ impl Edit<'_, '_> {
     /// Like [`child`], if the caller may search the directory.
     pub fn search(&self, place: &Place) -> Result<Option<Child>, Stop> {
         let child = child(self.tables, place)?;
-        self.caller.may_access(&Node::load(self.tables, place.parent)?.attributes, Access::EXECUTE)?;
+        self.caller
+            .may_access(&Node::load(self.tables, place.parent)?.protection(self.tables)?, Access::EXECUTE)?;
         Ok(child)
     }
 
     /// Checks that the caller may put something at a free place.
     pub fn may_attach(&self, place: &Place) -> Result<(), Stop> {
-        Ok(self.caller.may_add_name(&Node::load(self.tables, place.parent)?.attributes)?)
+        Ok(self.caller.may_add_name(&Node::load(self.tables, place.parent)?.protection(self.tables)?)?)
     }
 
     /// Checks that the caller may take `child` from its place.
     pub fn may_detach(&self, place: &Place, child: Child) -> Result<(), Stop> {
         let (parent, child) = (Node::load(self.tables, place.parent)?, Node::load(self.tables, child.id)?);
-        Ok(self.caller.may_remove_name(&parent.attributes, &child.attributes)?)
+        Ok(self.caller.may_remove_name(&parent.protection(self.tables)?, &child.attributes)?)
     }
 
     /// Puts an inode at a free place. It is listed last, unless it takes over a cookie that has been freed.

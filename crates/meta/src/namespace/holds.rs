@@ -119,7 +119,8 @@ pub fn open(edit: &mut Edit, call: Open) -> Result<Opened, Stop> {
     check(edit.tables, hold)?;
     let node = Node::load(edit.tables, id)?;
     node.layout()?;
-    edit.caller.may_access(&node.attributes, if truncate { access | Access::WRITE } else { access })?;
+    edit.caller
+        .may_access(&node.protection(edit.tables)?, if truncate { access | Access::WRITE } else { access })?;
     if intent.is_writer {
         programs::check_change(edit.tables, id)?;
     }

@@ -8,7 +8,7 @@ use protocol::namespace::{
 };
 
 use super::schema::{Detail, Directory, INODES, Node};
-use super::{Edit, Stop, entries, holds, permits, require, writers};
+use super::{Edit, Stop, acl, entries, holds, permits, require, writers};
 use crate::cluster;
 
 /// Directories have no bytes, but some programs distrust a size of zero.
@@ -27,7 +27,7 @@ pub fn root(edit: &mut Edit) -> Result<(), Stop> {
             last_cookie: Cookie::DOT_DOT,
             striping: Striping::default(),
         };
-        let permissions = Permissions { mode: 0o755, uid: 0, gid: 0 };
+        let permissions = Permissions::new(0o755, 0, 0);
         add_inode(edit, Kind::Directory, 0, permissions, Detail::Directory(directory))?;
         super::usage::recharge(edit.tables, ROOT)?;
     }
@@ -40,8 +40,10 @@ pub fn make(edit: &mut Edit, call: Make) -> Result<Inode, Stop> {
     let parent = Node::load(edit.tables, place.parent)?;
     let owner = if edit.caller.is_root() { permissions.uid } else { edit.caller.uid };
     let (kind, device, detail) = build(edit, &parent, blueprint, owner)?;
-    let permissions = edit.caller.may_make(&parent.attributes, kind, permissions)?;
-    let node = add_inode(edit, kind, device, permissions, detail)?;
+    let directory = parent.protection(edit.tables)?;
+    let permissions = edit.caller.may_make(&directory, kind, permissions)?;
+    let mut node = add_inode(edit, kind, device, permissions, detail)?;
+    acl::inherit(edit.tables, directory, &mut node);
     edit.attach(&place, node.attributes.id, kind, None)?;
     node.report(edit.tables, edit.may_permit)
 }
@@ -85,7 +87,7 @@ pub fn link(edit: &mut Edit, call: Link) -> Result<Inode, Stop> {
     let mut node = Node::load(edit.tables, call.id)?;
     let Attributes { kind, links, .. } = node.attributes;
     require(edit.search(&call.place)?.is_none(), Refusal::Exists)?;
-    edit.caller.may_link(&node.attributes)?;
+    edit.caller.may_link(&node.protection(edit.tables)?)?;
     edit.may_attach(&call.place)?;
     require(kind != Kind::Directory, Refusal::LinkToDirectory)?;
     require(links > 0, Refusal::NotFound)?;
@@ -189,7 +191,7 @@ pub fn put_inode(
     detail: Detail,
 ) -> Result<Node, engine::Error> {
     cluster::note_code_use(edit.tables, &detail.codes())?;
-    let Permissions { mode, uid, gid } = permissions;
+    let Permissions { mode, uid, gid, .. } = permissions;
     let (mode, links, size) = match &detail {
         Detail::Directory(_) => (mode & MODE_BITS, 2, DIRECTORY_SIZE),
         Detail::Symlink(target) => (0o777, 1, target.len() as u64),

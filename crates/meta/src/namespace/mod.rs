@@ -5,6 +5,7 @@
 //!
 //! An inode lives while it has a name, a hold or a place in `limbo`. The command that takes the last buries it.
 
+mod acl;
 mod allocation;
 mod atimes;
 mod attributes;
@@ -159,6 +160,7 @@ enum Change {
     SetImmutable(protocol::namespace::SetImmutable),
     Count(usage::Step),
     NoteReads(protocol::namespace::NoteReads),
+    SetAcl(protocol::namespace::SetAcl),
 }
 
 impl Change {
@@ -186,7 +188,7 @@ impl Change {
     fn can_grow(&self) -> bool {
         match self {
             Self::Make(_) | Self::Create(_) | Self::Link(_) | Self::SetXattr(_) | Self::LinkOrphan(_) => true,
-            Self::BeginRecode(_) => true,
+            Self::BeginRecode(_) | Self::SetAcl(_) => true,
             Self::Move(call, _) => call.to.name.len() > call.from.name.len(),
             Self::Promise(_) => true,
             _ => false,
@@ -243,9 +245,9 @@ impl Change {
         }
     }
 
-    /// What to propose in its place when there is no room. A create may only open a file, and a rename may replace one.
+    /// What to propose in its place when there is no room. A create may only open a file, a rename may replace one, and an ACL may shrink.
     fn without_room(self) -> Self {
-        if matches!(self, Self::Create(_) | Self::Move(..)) { self } else { Self::NoSpace }
+        if matches!(self, Self::Create(_) | Self::Move(..) | Self::SetAcl(_)) { self } else { Self::NoSpace }
     }
 }
 
@@ -339,6 +341,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::SetImmutable(call) => encode(immutable::set(edit, call)),
         Change::SetXattr(call) => encode(xattr::set(edit, call)),
         Change::RemoveXattr(call) => encode(xattr::remove(edit, call)),
+        Change::SetAcl(call) => encode(acl::set(edit, call)),
         Change::Open(call) => encode(holds::open(edit, call)),
         Change::Close(call) => encode(holds::close(edit, call, Default::default())),
         Change::CloseAndReport(call) => encode(holds::close(edit, call.0, call.1)),

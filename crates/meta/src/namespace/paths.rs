@@ -72,7 +72,7 @@ pub fn get(tables: &Tables, caller: &Credentials, call: &GetPaths) -> Result<Pat
 /// Whether the caller could learn a directory's names and what they stand for.
 pub fn may_list(tables: &Tables, caller: &Credentials, directory: FileId) -> Result<bool, Stop> {
     let directory = Node::load(tables, directory)?;
-    Ok(caller.may_access(&directory.attributes, Access::READ | Access::EXECUTE).is_ok())
+    Ok(caller.may_access(&directory.protection(tables)?, Access::READ | Access::EXECUTE).is_ok())
 }
 
 fn place_at(tables: &Tables, (parent, cookie): (FileId, Cookie)) -> Result<Option<Place>, Error> {

@@ -54,7 +54,7 @@ pub fn begin(edit: &mut Edit, Recode { id, names, code }: Recode) -> Result<Opti
     if let Detail::File { layout, made_in, .. } = &mut detail {
         (*layout, *made_in) = (new, history::era(edit.tables)?);
     }
-    let permissions = Permissions { mode: 0o600, uid: edit.caller.uid, gid: edit.caller.gid };
+    let permissions = Permissions::new(0o600, edit.caller.uid, edit.caller.gid);
     let mut copy = make::add_inode(edit, Kind::File, 0, permissions, detail)?;
     copy.attributes.links = 0;
     copy.save(edit.tables);

@@ -83,7 +83,7 @@ fn may_move(edit: &Edit, moved: Child, from: &Place, to: &Place) -> Result<(), S
         let node = Node::load(edit.tables, moved.id)?;
         let ancestors = entries::ancestors(edit.tables, to.parent, node.directory()?.height)?;
         require(!ancestors.contains(&moved.id), Refusal::IntoItself)?;
-        edit.caller.may_access(&node.attributes, Access::WRITE)?;
+        edit.caller.may_access(&node.protection(edit.tables)?, Access::WRITE)?;
     }
     edit.may_detach(from, moved)?;
     edit.may_attach(to)

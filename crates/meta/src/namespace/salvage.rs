@@ -14,8 +14,8 @@ use crate::cluster;
 
 const LOST_AND_FOUND: &str = "lost+found";
 /// Nobody knows whose an orphan was, so only root may read it.
-const DIRECTORY: Permissions = Permissions { mode: 0o700, uid: 0, gid: 0 };
-const FILE: Permissions = Permissions { mode: 0o600, uid: 0, gid: 0 };
+const DIRECTORY: Permissions = Permissions::new(0o700, 0, 0);
+const FILE: Permissions = Permissions::new(0o600, 0, 0);
 
 pub fn plan(tables: &Tables, caller: &Credentials, call: &PlanOrphan) -> Result<Layout, Stop> {
     check_orphan(tables, caller, call.id)?;

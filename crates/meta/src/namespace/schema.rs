@@ -167,7 +167,7 @@ impl Node {
             Detail::Directory(directory) => Body::Directory(directory.striping),
             Detail::Symlink(_) | Detail::Special => Body::Other,
         };
-        Ok(Inode { attributes: self.attributes, body })
+        Ok(Inode { attributes: self.attributes, body, acls: super::acl::load(tables, &self.attributes)? })
     }
 }
 

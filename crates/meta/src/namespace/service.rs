@@ -264,6 +264,7 @@ impl Service {
             Request::SetImmutable(call) => Change::SetImmutable(call),
             Request::SetXattr(call) => Change::SetXattr(call),
             Request::RemoveXattr(call) => Change::RemoveXattr(call),
+            Request::SetAcl(call) => Change::SetAcl(call),
             Request::Open(call) => Change::Open(call),
             Request::CloseAndReport(call) => Change::CloseAndReport(call),
             Request::BeginLease(call) => Change::BeginLease(call),

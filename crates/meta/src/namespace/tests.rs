@@ -374,7 +374,7 @@ async fn a_directory_hands_down_its_group_and_striping() {
 
     let below = tree.directory(directory, "below");
     let file = tree.file(below, "file");
-    let Inode { attributes, body: Body::File(contents) } = tree.inode(file).unwrap() else { panic!() };
+    let Inode { attributes, body: Body::File(contents), .. } = tree.inode(file).unwrap() else { panic!() };
     assert_eq!((attributes.gid, attributes.mode, contents.layout.unit), (50, 0o644, 65536));
 }
 

@@ -3,11 +3,11 @@
 use engine::Tables;
 use protocol::FileId;
 use protocol::namespace::{
-    Access, Credentials, GetXattr, MAX_NAME, MAX_XATTR, Refusal, RemoveXattr, SetXattr, XattrMode,
+    Access, AclKind, Credentials, GetXattr, MAX_NAME, MAX_XATTR, Refusal, RemoveXattr, SetXattr, XattrMode,
 };
 
 use super::schema::{Node, XATTRS};
-use super::{Edit, Stop, require};
+use super::{Edit, Stop, acl, require};
 
 /// The most attributes on one inode, and the most bytes of their names and values. Every change of an attribute, and
 /// every deletion of an inode, reads them all.
@@ -15,13 +15,13 @@ const MAX_COUNT: usize = 128;
 const MAX_TOTAL: usize = 128 << 10;
 
 pub fn get(tables: &Tables, caller: &Credentials, call: GetXattr) -> Result<Vec<u8>, Stop> {
-    caller.may_use_xattr(&Node::load(tables, call.id)?.attributes, &call.name, Access::READ)?;
+    caller.may_use_xattr(&Node::load(tables, call.id)?.protection(tables)?, &call.name, Access::READ)?;
     Ok(tables.get(XATTRS, &(call.id.0, call.name))?.ok_or(Refusal::NoXattr)?)
 }
 
 pub fn list(tables: &Tables, id: FileId) -> Result<Vec<Vec<u8>>, Stop> {
-    Node::load(tables, id)?;
-    Ok(sizes(tables, id)?.into_iter().map(|(name, _)| name).collect())
+    let acls = AclKind::xattr_names(Node::load(tables, id)?.attributes.flags);
+    Ok(sizes(tables, id)?.into_iter().map(|(name, _)| name).chain(acls).collect())
 }
 
 pub fn has_any(tables: &Tables, id: FileId) -> Result<bool, engine::Error> {
@@ -31,7 +31,7 @@ pub fn has_any(tables: &Tables, id: FileId) -> Result<bool, engine::Error> {
 pub fn set(edit: &mut Edit, call: SetXattr) -> Result<(), Stop> {
     let SetXattr { id, name, value, mode } = call;
     let mut node = Node::load(edit.tables, id)?;
-    edit.caller.may_use_xattr(&node.attributes, &name, Access::WRITE)?;
+    edit.caller.may_use_xattr(&node.protection(edit.tables)?, &name, Access::WRITE)?;
     require(!name.is_empty() && !name.contains(&0), Refusal::Invalid)?;
     require(name.len() <= MAX_NAME && value.len() <= MAX_XATTR, Refusal::XattrTooLong)?;
 
@@ -50,7 +50,7 @@ pub fn set(edit: &mut Edit, call: SetXattr) -> Result<(), Stop> {
 
 pub fn remove(edit: &mut Edit, call: RemoveXattr) -> Result<(), Stop> {
     let mut node = Node::load(edit.tables, call.id)?;
-    edit.caller.may_use_xattr(&node.attributes, &call.name, Access::WRITE)?;
+    edit.caller.may_use_xattr(&node.protection(edit.tables)?, &call.name, Access::WRITE)?;
     let key = (call.id.0, call.name);
     require(edit.tables.get(XATTRS, &key)?.is_some(), Refusal::NoXattr)?;
     edit.tables.delete(XATTRS, &key);
@@ -58,19 +58,21 @@ pub fn remove(edit: &mut Edit, call: RemoveXattr) -> Result<(), Stop> {
     Ok(())
 }
 
+/// ACLs too.
 pub fn copy_all(tables: &mut Tables, from: FileId, to: FileId) -> Result<(), engine::Error> {
     for (name, _) in sizes(tables, from)? {
         let value = tables.get(XATTRS, &(from.0, name.clone()))?.unwrap_or_default();
         tables.put(XATTRS, &(to.0, name), &value);
     }
-    Ok(())
+    acl::copy(tables, from, to)
 }
 
+/// ACLs too.
 pub fn remove_all(tables: &mut Tables, id: FileId) -> Result<(), engine::Error> {
     for (name, _) in sizes(tables, id)? {
         tables.delete(XATTRS, &(id.0, name));
     }
-    Ok(())
+    acl::forget(tables, id)
 }
 
 /// Each attribute's name, and the size of its value.

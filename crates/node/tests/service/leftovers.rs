@@ -29,7 +29,7 @@ fn meet_full_disks(users: u32, page_limit: usize) {
         site.start("m0 s0 s1 s2 s3 s4 s5 s6").await;
         site.link("m0").format(7, "5+2".parse().ok(), |_| {}).await.unwrap();
         let (client, mut files) = (site.client("a").await, Vec::new());
-        let anyones = Permissions { mode: 0o666, uid: 0, gid: 0 };
+        let anyones = Permissions::new(0o666, 0, 0);
         let id = client.mknod(ROOT, b"f", Kind::File, anyones, 0).await.unwrap().id;
         for uid in 0..users {
             files.push(client.as_user(Credentials::new(uid, uid, [])).open(id).await.unwrap());

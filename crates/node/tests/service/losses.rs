@@ -64,7 +64,7 @@ fn no_users_syncfs_passes_over_a_loss_in_a_file_that_another_has_written() {
         let (root, _) = writer(site).await;
         let [owner, helper, stranger] =
             [1000, 2000, 3000].map(|uid| root.as_user(Credentials::new(uid, uid, [])));
-        let anyones = Permissions { mode: 0o666, uid: 1000, gid: 1000 };
+        let anyones = Permissions::new(0o666, 1000, 1000);
         let file = root.mknod(ROOT, b"file", Kind::File, anyones, 0).await.unwrap();
         let file = helper.open(file.id).await.unwrap();
         let meanwhile = async {
@@ -84,7 +84,7 @@ fn known_bug_s21_a_loss_in_a_private_file_fails_everybodys_syncfs() {
     scenario(async |site| {
         let (root, _) = writer(site).await;
         let [owner, stranger] = [1000, 2000].map(|uid| root.as_user(Credentials::new(uid, uid, [])));
-        let private = Permissions { mode: 0o600, uid: 1000, gid: 1000 };
+        let private = Permissions::new(0o600, 1000, 1000);
         let file = root.mknod(ROOT, b"file", Kind::File, private, 0).await.unwrap();
         lose_a_write(site, &owner.open(file.id).await.unwrap()).await;
         stranger.sync_all().await.expect("S21: one user's loss fails another's syncfs");

@@ -156,7 +156,7 @@ impl Site {
 /// Makes a directory. A second attempt that took effect would be refused, for the name exists.
 pub async fn make(link: &MetaLink, name: u32) {
     let place = Place::new(ROOT, name.to_string().as_bytes());
-    let permissions = Permissions { mode: 0o755, uid: 0, gid: 0 };
+    let permissions = Permissions::new(0o755, 0, 0);
     let made = link.call(Make { place, permissions, blueprint: Blueprint::Directory }).await;
     made.expect("the service answers").expect("the name is free");
 }

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use layout::Layout;
 use serde::{Deserialize, Serialize};
 
+use super::Acls;
 use crate::allocation::Bounds;
 use crate::size::Written;
 use crate::{FileId, Generation, Timestamp};
@@ -124,9 +125,12 @@ bitflags::bitflags! {
 
 /// The owner and mode of a new inode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "PackedPermissions", into = "PackedPermissions")]
 pub struct Permissions {
-    /// The permission bits, with the umask applied.
+    /// The permission bits.
     pub mode: u16,
+    /// The bits to take from those, unless the directory has a default ACL.
+    pub umask: u16,
     /// The owner. Only root may choose: anyone else gets its own uid and gid.
     pub uid: u32,
     /// The group, unless the directory is setgid.
@@ -135,7 +139,34 @@ pub struct Permissions {
 
 impl Default for Permissions {
     fn default() -> Self {
-        Self { mode: 0o644, uid: 0, gid: 0 }
+        Self::new(0o644, 0, 0)
+    }
+}
+
+impl Permissions {
+    /// With no umask.
+    pub const fn new(mode: u16, uid: u32, gid: u32) -> Self {
+        Self { mode, umask: 0, uid, gid }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct PackedPermissions {
+    /// The umask is the upper half. Integers are stored as varints, so a command from disk format 10 reads as one with none.
+    mode: u32,
+    uid: u32,
+    gid: u32,
+}
+
+impl From<Permissions> for PackedPermissions {
+    fn from(Permissions { mode, umask, uid, gid }: Permissions) -> Self {
+        Self { mode: u32::from(umask) << u16::BITS | u32::from(mode), uid, gid }
+    }
+}
+
+impl From<PackedPermissions> for Permissions {
+    fn from(PackedPermissions { mode, uid, gid }: PackedPermissions) -> Self {
+        Self { mode: mode as u16, umask: (mode >> u16::BITS) as u16, uid, gid }
     }
 }
 
@@ -174,6 +205,8 @@ pub struct Inode {
     pub attributes: Attributes,
     /// What its kind adds.
     pub body: Body,
+    /// Its ACLs.
+    pub acls: Acls,
 }
 
 /// The part of an inode that depends on its kind.

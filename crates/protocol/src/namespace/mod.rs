@@ -4,6 +4,7 @@
 //! knows only the sizes of closed files: any other is measured on the storage servers.
 
 mod accounts;
+mod acl;
 mod atime;
 mod cache;
 mod immutable;
@@ -11,6 +12,7 @@ mod inode;
 mod inode_lease;
 mod lease;
 mod lock;
+mod modifying;
 mod permission;
 mod permit;
 mod recode;
@@ -22,6 +24,7 @@ use serde::{Deserialize, Serialize};
 pub use accounts::{
     Account, AccountKind, Amount, GetPaths, GetUsage, PathsPage, Recount, UsagePage, UsageRow,
 };
+pub use acl::{Acl, AclKind, Acls, ExtendedEntries, MAX_ACL_NAMES, SetAcl};
 pub use atime::{NoteReads, Read};
 pub use cache::{
     CACHE_POLL, CACHE_TERM, CACHE_TERM_AT_LEADER, CacheErrand, CacheReport, CacheUpdate, CacheVersion,
@@ -41,7 +44,7 @@ pub use lock::{
     AppendTurnId, AwaitDoubts, AwaitVerdict, Claim, Declare, Doubt, Fence, Lock, LockFamily, LockMode,
     LockOwner, OpenLockFile, Patience, Ticket, Verdict, Wish,
 };
-pub use permission::{Access, Credentials, MAX_GROUPS, MODE_BITS, SET_ID_BITS};
+pub use permission::{Access, Credentials, MAX_GROUPS, MODE_BITS, Protection, SET_ID_BITS};
 pub use permit::{
     AwaitNotices, AwaitRecall, DateLoss, Exchange, Grant, Intent, Notices, Permit, PermitId, Usage,
 };
@@ -97,6 +100,7 @@ crate::calls! {
         SetAttributes => Answer<Inode>,
         SetXattr => Answer<()>,
         RemoveXattr => Answer<()>,
+        SetAcl => Answer<Inode>,
         SetStriping => Answer<()>,
         SetImmutable => Answer<()>,
         Open => Answer<Opened>,

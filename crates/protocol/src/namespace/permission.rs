@@ -1,4 +1,4 @@
-//! Who may do what to an inode: Linux's rules for owners, modes, and sticky and set-id bits.
+//! Who may do what to an inode: Linux's rules for owners, modes, ACLs, and sticky and set-id bits.
 //!
 //! The metadata service calls these functions in the step that applies a change, so no other change can come
 //! between the check and the effect. A mount's kernel checks the same rules first, but from attributes that may be
@@ -7,11 +7,11 @@
 //! As on NFS, only uid 0 is privileged. A process's capabilities mean nothing here, because any user can have them
 //! all inside a user namespace.
 
-use std::ops::BitOr;
+use std::ops::{BitOr, Deref};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, Attributes, Changes, Kind, Permissions, Refusal, SetTime};
+use super::{Acl, AclKind, Acls, Answer, Attributes, Changes, Inode, Kind, Permissions, Refusal, SetTime};
 
 /// The bits that `chmod` can set.
 pub const MODE_BITS: u16 = 0o7777;
@@ -24,6 +24,31 @@ const SET_UID: u16 = 0o4000;
 const SET_GID: u16 = 0o2000;
 const STICKY: u16 = 0o1000;
 const GROUP_EXECUTE: u16 = 0o010;
+const RIGHTS: u16 = 0o777;
+
+/// All that an inode's permissions are judged by. Its mode alone would give the owning group the rights of an ACL's mask.
+#[derive(Clone, Debug)]
+pub struct Protection {
+    /// Its owners and mode.
+    pub attributes: Attributes,
+    /// Its ACLs.
+    pub acls: Acls,
+}
+
+impl Deref for Protection {
+    type Target = Attributes;
+
+    fn deref(&self) -> &Attributes {
+        &self.attributes
+    }
+}
+
+impl Inode {
+    /// What its permissions are judged by.
+    pub fn protection(&self) -> Protection {
+        Protection { attributes: self.attributes, acls: self.acls.clone() }
+    }
+}
 
 /// Who makes a request. The sender holds the cluster key, and so is believed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,21 +111,32 @@ impl Credentials {
         self.uid == 0
     }
 
-    /// Checks the inode's mode. Only one class of bits counts: the owner of a file with mode 0077 may not read it.
-    pub fn may_access(&self, inode: &Attributes, wanted: Access) -> Answer<()> {
+    /// Checks the inode's mode and access ACL.
+    pub fn may_access(&self, inode: &Protection, wanted: Access) -> Answer<()> {
         if wanted.includes(Access::WRITE) {
             inode.require_mutable()?;
         }
-        let class = match () {
-            () if self.uid == inode.uid => inode.mode >> 6,
-            () if self.is_in_group(inode.gid) => inode.mode >> 3,
-            () => inode.mode,
-        };
-        if self.is_root() || u16::from(wanted.0) & !(class & 0o7) == 0 {
-            Ok(())
-        } else {
-            Err(Refusal::Denied)
+        if self.is_root() || self.has_rights(inode, wanted) { Ok(()) } else { Err(Refusal::Denied) }
+    }
+
+    /// Only the first class that the caller is in counts: owner, named user, any group, others. So the owner of a file with
+    /// mode 0077 may not read it. The rights of several groups do not add up.
+    fn has_rights(&self, inode: &Protection, wanted: Access) -> bool {
+        let [owner, mask, others] = [6, 3, 0].map(|shift| (inode.mode >> shift & 0o7) as u8);
+        let suffices = |rights| Access(rights).includes(wanted);
+        if self.uid == inode.uid {
+            return suffices(owner);
         }
+        // Linux passes over an ACL whose mask is empty, so those whom it names get the others' rights.
+        let Some(acl) = inode.acls.access.as_ref().filter(|_| mask != 0) else {
+            return suffices(if self.is_in_group(inode.gid) { mask } else { others });
+        };
+        if let Some((_, rights)) = acl.users.iter().find(|&&(uid, _)| uid == self.uid) {
+            return suffices(rights & mask);
+        }
+        let groups = acl.groups.iter().copied().chain([(inode.gid, acl.owning_group)]);
+        let own = groups.filter(|&(gid, _)| self.is_in_group(gid));
+        own.map(|(_, rights)| suffices(rights & mask)).max().unwrap_or(suffices(others))
     }
 
     /// Checks that the caller may change an inode as its owner or as root.
@@ -110,12 +146,12 @@ impl Credentials {
     }
 
     /// Checks that the caller may add a name to a directory.
-    pub fn may_add_name(&self, directory: &Attributes) -> Answer<()> {
+    pub fn may_add_name(&self, directory: &Protection) -> Answer<()> {
         self.may_access(directory, Access::WRITE | Access::EXECUTE)
     }
 
     /// Checks that the caller may remove, move or replace the name that `child` has in a directory.
-    pub fn may_remove_name(&self, directory: &Attributes, child: &Attributes) -> Answer<()> {
+    pub fn may_remove_name(&self, directory: &Protection, child: &Attributes) -> Answer<()> {
         self.may_add_name(directory)?;
         child.require_mutable()?;
         permitted(directory.mode & STICKY == 0 || self.owns(directory) || self.owns(child))
@@ -123,14 +159,14 @@ impl Credentials {
 
     /// Checks that the caller may give an inode another name, as Linux does with `fs.protected_hardlinks` on.
     /// Otherwise a user could keep another's set-id program alive after its owner has deleted it.
-    pub fn may_link(&self, inode: &Attributes) -> Answer<()> {
+    pub fn may_link(&self, inode: &Protection) -> Answer<()> {
         inode.require_mutable()?;
         let is_plain_file = inode.kind == Kind::File && privileges(inode.mode) == 0;
         permitted(self.owns(inode) || (is_plain_file && self.may_access(inode, Access::READ_WRITE).is_ok()))
     }
 
     /// Checks that the caller may read or write an extended attribute. All but `user.*` are root's alone.
-    pub fn may_use_xattr(&self, inode: &Attributes, name: &[u8], wanted: Access) -> Answer<()> {
+    pub fn may_use_xattr(&self, inode: &Protection, name: &[u8], wanted: Access) -> Answer<()> {
         permitted(self.is_root() || name.starts_with(b"user."))?;
         if wanted != Access::READ && inode.kind == Kind::Directory && inode.mode & STICKY != 0 {
             self.must_own(inode)?;
@@ -140,7 +176,7 @@ impl Credentials {
 
     /// Checks that the caller may make an inode in a directory, and returns its owner and mode. Only root may
     /// choose the owner.
-    pub fn may_make(&self, directory: &Attributes, kind: Kind, wanted: Permissions) -> Answer<Permissions> {
+    pub fn may_make(&self, directory: &Protection, kind: Kind, wanted: Permissions) -> Answer<Permissions> {
         self.may_add_name(directory)?;
         permitted(self.is_root() || !matches!(kind, Kind::CharDevice | Kind::BlockDevice))?;
         let mut made =
@@ -153,7 +189,20 @@ impl Credentials {
                 made.mode &= !SET_GID;
             }
         }
-        Ok(made)
+        let allowed = directory.acls.default.as_ref().map_or(!wanted.umask, |acl| acl.mode);
+        Ok(Permissions::new(made.mode & (allowed | !RIGHTS), made.uid, made.gid))
+    }
+
+    /// Checks that the caller may replace or remove an ACL, and returns the inode's new mode. It is judged as a `chmod` is.
+    pub fn may_set_acl(&self, inode: &Protection, kind: AclKind, acl: Option<&Acl>) -> Answer<Permissions> {
+        let mode = acl.map_or(inode.mode, |acl| inode.mode & !RIGHTS | acl.mode & RIGHTS);
+        let changed = self.may_change(inode, &Changes { mode: Some(mode), ..Changes::default() }, false)?;
+        match (kind, acl) {
+            _ if inode.kind == Kind::Symlink => Err(Refusal::Invalid),
+            (AclKind::Default, Some(_)) if inode.kind != Kind::Directory => Err(Refusal::Denied),
+            (AclKind::Access, Some(_)) => Ok(changed),
+            _ => Ok(Permissions { mode: inode.mode, ..changed }),
+        }
     }
 
     /// Checks a chmod, chown, utimes or truncate, and returns the inode's new owner and mode.
@@ -163,7 +212,7 @@ impl Credentials {
     /// a writer has them cleared.
     pub fn may_change(
         &self,
-        inode: &Attributes,
+        inode: &Protection,
         changes: &Changes,
         open_for_writing: bool,
     ) -> Answer<Permissions> {
@@ -198,7 +247,7 @@ impl Credentials {
             None if clears_set_id => inode.mode & !self.set_id_bits_to_clear(inode),
             None => inode.mode,
         };
-        Ok(Permissions { mode: mode & MODE_BITS, uid, gid })
+        Ok(Permissions::new(mode & MODE_BITS, uid, gid))
     }
 
     /// The bits that an inode loses when this caller writes it or changes its owner.
@@ -251,10 +300,10 @@ mod tests {
     const OWNER: u32 = 10;
     const GROUP: u32 = 20;
 
-    fn inode(kind: Kind, mode: u16) -> Attributes {
+    fn inode(kind: Kind, mode: u16) -> Protection {
         let (id, time) = (FileId(2), Time::default());
         let (atime, mtime, ctime) = (time, time, time);
-        Attributes {
+        let attributes = Attributes {
             id,
             kind,
             mode,
@@ -268,7 +317,8 @@ mod tests {
             ctime,
             flags: Default::default(),
             allocated: None,
-        }
+        };
+        Protection { attributes, acls: Acls::default() }
     }
 
     /// Root, the owner (who is not in the group), a member of the group, and a stranger.
@@ -292,7 +342,8 @@ mod tests {
 
     #[test]
     fn a_sticky_directory_keeps_names_for_their_owners() {
-        let directory = Attributes { uid: 11, ..inode(Kind::Directory, 0o1777) };
+        let mut directory = inode(Kind::Directory, 0o1777);
+        directory.attributes.uid = 11;
         let verdicts = each_caller(|caller| caller.may_remove_name(&directory, &inode(Kind::File, 0o666)));
         assert_eq!(verdicts, [Ok(()), Ok(()), Ok(()), Err(NotPermitted)]);
     }
@@ -328,9 +379,9 @@ mod tests {
 
     #[test]
     fn a_new_file_is_its_makers_and_is_set_gid_only_for_a_member_of_its_group() {
-        let wanted = Permissions { mode: 0o2755, uid: 0, gid: 0 };
+        let wanted = Permissions::new(0o2755, 0, 0);
         let made = each_caller(|caller| caller.may_make(&inode(Kind::Directory, 0o2777), Kind::File, wanted));
-        assert_eq!(made[2], Ok(Permissions { mode: 0o2755, uid: 11, gid: GROUP }));
-        assert_eq!(made[3], Ok(Permissions { mode: 0o755, uid: 12, gid: GROUP }));
+        assert_eq!(made[2], Ok(Permissions::new(0o2755, 11, GROUP)));
+        assert_eq!(made[3], Ok(Permissions::new(0o755, 12, GROUP)));
     }
 }

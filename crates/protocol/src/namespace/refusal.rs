@@ -79,6 +79,10 @@ pub enum Refusal {
     Raced,
     #[error("it is immutable, or its directory is; see `lsattr`")]
     Immutable,
+    #[error("an ACL can name at most {} users and groups", super::MAX_ACL_NAMES)]
+    AclTooLong,
+    #[error("the mount is read-only")]
+    ReadOnly,
 }
 
 impl Refusal {
@@ -96,6 +100,8 @@ impl Refusal {
             Self::Denied => libc::EACCES,
             Self::IntoItself | Self::Invalid | Self::BadStriping(_) => libc::EINVAL,
             Self::TooLarge => libc::EFBIG,
+            Self::AclTooLong => libc::E2BIG,
+            Self::ReadOnly => libc::EROFS,
             Self::NoXattr => libc::ENODATA,
             Self::XattrTooLong => libc::ERANGE,
             Self::TooManyXattrs | Self::NoSpace | Self::ServersFull | Self::DoesNotFit => libc::ENOSPC,

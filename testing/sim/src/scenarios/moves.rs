@@ -51,7 +51,7 @@ async fn look_up(client: &Client, kernel: &Kernel, place: Place) -> Option<FileI
 async fn follow(client: &Client, kernel: &Kernel, directory: FileId) {
     let _lock = kernel.lock.lock().await;
     while client.describe(directory).await.is_ok() {
-        if let Ok(Some(way)) = client.way_up(directory, None).await
+        if let Ok(Some(way)) = client.way_up(protocol::namespace::ROOT, directory, None).await
             && look_up(client, kernel, way[0].clone()).await == Some(directory)
         {
             return;

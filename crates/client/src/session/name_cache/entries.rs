@@ -6,8 +6,8 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 use bytes::Bytes;
 use protocol::allocation::WriterReport;
 use protocol::namespace::{
-    Access, Answer, Body, CacheUpdate, Cookie, Credentials, Entry, HoldId, Inode, Kind, LeasedInode, List,
-    ListingPage, MAX_NAME, MAX_PAGE, Place, Refusal, Request, Want,
+    Access, AclKind, Answer, Body, CacheUpdate, Cookie, Credentials, Entry, HoldId, Inode, Kind, LeasedInode,
+    List, ListingPage, MAX_NAME, MAX_PAGE, Place, Refusal, Request, Want,
 };
 use protocol::size::Written;
 use protocol::{FileId, wire};
@@ -186,12 +186,12 @@ impl Entries {
             },
             Request::List(call) => wire::encode(&Answer::Ok(directory(call.directory)?.list(call)?)),
             Request::ReadLink(call) => wire::encode(&Answer::Ok(inode(call.0)?.target.as_ref()?)),
-            Request::ListXattrs(call) => {
-                without_xattrs(call.0).map(|_| wire::encode(&Answer::Ok(Vec::<Vec<u8>>::new())))?
-            }
+            Request::ListXattrs(call) => wire::encode(&Answer::Ok(AclKind::xattr_names(
+                without_xattrs(call.0)?.inode.attributes.flags,
+            ))),
             Request::GetXattr(call) => {
                 let allowed = caller.may_use_xattr(
-                    &without_xattrs(call.id)?.inode.attributes,
+                    &without_xattrs(call.id)?.inode.protection(),
                     &call.name,
                     Access::READ,
                 );
@@ -236,6 +236,7 @@ impl Entries {
             Request::SetImmutable(call) => self.change(&[], Some(call.id)),
             Request::SetXattr(call) => self.change(&[], Some(call.id)),
             Request::RemoveXattr(call) => self.change(&[], Some(call.id)),
+            Request::SetAcl(call) => self.change(&[], Some(call.id)),
             Request::BeginWriting(call) => self.change(&[], Some(call.file)),
             Request::Open(call) if call.truncate || call.intent.is_writer => self.change(&[], Some(call.id)),
             _ => return None,

@@ -75,6 +75,10 @@ impl Session {
     }
 
     async fn ask(&self, caller: &Credentials, request: &Request) -> Result<Bytes> {
+        // The link cannot see into a request that the cache has wrapped.
+        if let Some(refusal) = self.meta.refusal_of(request) {
+            return Ok(refusal);
+        }
         let cache = &self.name_cache;
         if cache.on_drop.get().is_some() {
             if let Some((reply, None)) = cache.answer(caller, request) {

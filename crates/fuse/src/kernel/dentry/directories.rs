@@ -3,9 +3,12 @@
 use std::collections::HashMap;
 
 use client::InodeLeases;
-use client::namespace::{Attributes, Kind, Place, ROOT, Time};
+use client::namespace::{Attributes, Kind, Place, Time};
 use parking_lot::Mutex;
 use protocol::FileId;
+
+use crate::confinement::top;
+use crate::ops::acls::AclMemory;
 
 #[derive(Default)]
 pub(crate) struct Directories(Mutex<HashMap<FileId, Known>>);
@@ -23,13 +26,23 @@ pub(crate) struct Known {
     /// Whether the kernel has been given `attributes` without a fetch, and whether the mode or an owner has changed
     /// since: see [`super::flock_guards`].
     pub is_echoed: bool,
+    /// "It has no ACL" is an echo too.
     pub has_old_echo: bool,
+    pub acls: AclMemory,
 }
 
 impl Known {
     fn new(attributes: Attributes) -> Self {
         let confirmed = Some(attributes.ctime);
-        Self { lookups: 0, attributes, confirmed, found_in: None, is_echoed: false, has_old_echo: false }
+        Self {
+            lookups: 0,
+            attributes,
+            confirmed,
+            found_in: None,
+            is_echoed: false,
+            has_old_echo: false,
+            acls: AclMemory::Unknown,
+        }
     }
 }
 
@@ -59,24 +72,30 @@ impl Directories {
         if attributes.kind != Kind::Directory {
             return;
         }
-        if attributes.id == ROOT {
-            self.0.lock().entry(ROOT).or_insert(Known::new(*attributes));
+        if attributes.id == top() {
+            self.0.lock().entry(top()).or_insert(Known::new(*attributes));
         }
         let rights = |it: &Attributes| (it.mode, it.uid, it.gid);
         self.change(attributes.id, |known| {
             known.has_old_echo |= known.is_echoed && rights(&known.attributes) != rights(attributes);
+            known.has_old_echo |= known.acls.note(attributes);
             known.attributes = *attributes;
         });
     }
 
     pub(crate) fn forget(&self, leases: &InodeLeases, id: FileId, lookups: u64) {
         let mut directories = self.0.lock();
-        let Some(known) = directories.get_mut(&id).filter(|_| id != ROOT) else { return };
+        let Some(known) = directories.get_mut(&id).filter(|_| id != top()) else { return };
         known.lookups = known.lookups.saturating_sub(lookups);
         if known.lookups == 0 {
             directories.remove(&id);
             leases.release_place(id);
         }
+    }
+
+    /// Has each directory's way to the root checked at its next use.
+    pub(crate) fn doubt_all(&self) {
+        self.0.lock().values_mut().for_each(|known| known.confirmed = None);
     }
 
     /// Returns the directory as it then is.

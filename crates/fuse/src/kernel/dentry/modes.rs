@@ -60,7 +60,8 @@ impl Inodes {
     pub(crate) fn note_rights(&self, node: INodeNo, attributes: &Attributes) {
         let rights = rights_in(attributes);
         self.with(node, |inode| {
-            if inode.rights.last.replace(rights).is_some_and(|old| old != rights) && inode.open.is_some() {
+            let has_changed = inode.rights.last.replace(rights).is_some_and(|old| old != rights);
+            if inode.acls.note(attributes) || has_changed && inode.open.is_some() {
                 inode.rights.changes += 1;
             }
         });

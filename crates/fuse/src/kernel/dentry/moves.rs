@@ -24,6 +24,7 @@ use crate::caller::apart::run_apart;
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::descriptors::{descend, uncovered};
 use crate::caller::last_request::{Caller, Thread};
+use crate::confinement::top;
 use crate::failure::Result;
 use crate::volume::Volume;
 
@@ -68,7 +69,7 @@ impl Volume {
 
     /// Returns once the kernel has this inode in its true place, if it is a directory.
     pub(crate) async fn follow_move(&self, caller: &Caller, directory: &Attributes) -> Result<()> {
-        let Some(known) = self.directories.get(directory.id).filter(|_| directory.id != ROOT) else {
+        let Some(known) = self.directories.get(directory.id).filter(|_| directory.id != top()) else {
             return Ok(());
         };
         if known.confirmed == Some(directory.ctime)
@@ -100,12 +101,16 @@ impl Volume {
         let Some(directory) = self.client.describe_patiently(id).await else { return };
         // A lookup that was answered before the recall may have yet to put the directory in its old place.
         if let Some(parent) = known.found_in.or(leased.map(|place| place.parent))
-            && let Ok(Some(way)) = self.client.way_up(parent, None).await
+            && let Ok(Some(way)) = self.client.way_up(top(), parent, None).await
         {
             _ = self.walk(users::ROOT, RECALL_TIMEOUT, way, outlast_lookups).await;
         }
         if self.walk_to(users::ROOT, &directory, place, RECALL_TIMEOUT).await.is_ok() {
             self.directories.change(id, |known| known.found_in = None);
+        } else if top() != ROOT {
+            // It may have left the mounted subdirectory, and taken others along.
+            self.directories.doubt_all();
+            self.expire_attributes(None);
         }
     }
 
@@ -119,7 +124,7 @@ impl Volume {
         let (mut attempts, began) = (0, Instant::now());
         while attempts < ATTEMPTS {
             attempts += 1;
-            let Some(way) = self.client.way_up(directory.id, guess.take()).await? else { continue };
+            let Some(way) = self.client.way_up(top(), directory.id, guess.take()).await? else { continue };
             guess = Some(way[0].clone());
             match self.walk(uid, limit, way.clone(), |_| ()).await? {
                 Ok(()) if self.confirm(directory, &way[0]) => return Ok(()),
@@ -144,7 +149,7 @@ impl Volume {
         at_end: fn(OwnedFd),
     ) -> Result<io::Result<()>> {
         let root = self.root.clone();
-        let walk = move || descend(&uncovered(root.open()?), &way).map(at_end);
+        let walk = move || descend(&uncovered(root.open_writable()?), &way).map(at_end);
         blocking_pool::require(uid, limit, move || run_apart(walk)).await
     }
 

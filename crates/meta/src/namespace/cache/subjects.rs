@@ -35,6 +35,7 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         Change::SetImmutable(call) => vec![call.id],
         Change::SetXattr(call) => vec![call.id],
         Change::RemoveXattr(call) => vec![call.id],
+        Change::SetAcl(call) => vec![call.id],
         Change::Open(call) => Vec::from_iter((call.truncate || call.intent.is_writer).then_some(call.id)),
         Change::BeginWriting(call) => vec![call.file],
         Change::BeginRecode(call) => vec![call.id],

@@ -81,7 +81,11 @@ fn run_a_cluster(root: &Installed) {
         machine(1)
     )));
     assert_refused(&mut root.shell("mount.stripeline stripeline mnt -o log=log,wait=0"), 32, "not mounted");
-    assert_refused(&mut root.shell("mount.stripeline stripeline mnt -o log=log,fast"), 32, "'--fast'");
+    assert_refused(
+        &mut root.shell("mount.stripeline stripeline mnt -o log=log,fast"),
+        32,
+        "no mount option 'fast'",
+    );
 
     let units =
         ["stripeline-meta", "stripeline-store", "stripeline-store", "stripeline-store", "stripeline-store@"];
