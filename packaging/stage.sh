@@ -4,6 +4,7 @@
 # The caller sets `staged`, the layout's place in the scratch directory `work`, and `libdir`, the distribution's place
 # for libraries. This sets `work`, `root`, `out` and `version`.
 # shellcheck disable=SC2034,SC2154
+set -euo pipefail
 umask 022
 repository=$(realpath "$(dirname "$0")/..")
 
