@@ -66,14 +66,23 @@ pub fn sync_file(fd: BorrowedFd) -> io::Result<()> {
 }
 
 /// Corrects the position after an append, if the file is on a mount. It is safe in a signal handler, but may change `errno`.
-pub fn seek_past_append(fd: BorrowedFd) {
-    let Some(descriptor) = Descriptor::recognize(fd) else { return };
+///
+/// # Errors
+/// If the mount has died, so that the position may be wrong.
+pub fn seek_past_append(fd: BorrowedFd) -> io::Result<()> {
+    let Some(descriptor) = Descriptor::recognize(fd) else { return Ok(()) };
     // SAFETY: no memory is involved.
-    if unsafe { libc::ioctl(fd.as_raw_fd(), AfterAppend::IOCTL as _, 0usize) } == 0 {
-        let _another_has_moved_it = seek(fd, SeekFrom::Data(AfterAppend::CUE));
-    } else if io::Error::last_os_error().raw_os_error() == Some(libc::ENOTTY) {
-        FOREIGN.store(descriptor.device, Relaxed);
+    let failure = match unsafe { libc::ioctl(fd.as_raw_fd(), AfterAppend::IOCTL as _, 0usize) } {
+        0 => seek(fd, SeekFrom::Data(AfterAppend::CUE)).err(),
+        _ => Errno::from_io_error(&io::Error::last_os_error()),
+    };
+    match failure {
+        Some(dead @ (Errno::NOTCONN | Errno::CONNABORTED)) => return Err(dead.into()),
+        Some(Errno::NOTTY) => FOREIGN.store(descriptor.device, Relaxed),
+        // The position was right, or another has moved it since.
+        _ => {}
     }
+    Ok(())
 }
 
 /// Has a mount correct the kernel's path for the working directory, in case it has missed the recall for a move. Fails

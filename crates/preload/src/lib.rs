@@ -27,10 +27,11 @@ unsafe extern "C-unwind" {
     fn pthread_testcancel();
 }
 
-/// Defines functions that try `$shortcut` first, each under all of its names. `$after` runs if the next library's has moved bytes.
+/// Defines functions that try `$shortcut` first, each under all of its names. `$after` runs if the next library's has moved bytes,
+/// and says whether the call still succeeds.
 macro_rules! interpose {
     ($([$($name:ident),+] $arguments:tt => $shortcut:expr $(, then $after:expr)?;)*) => {
-        $(interpose!(@all [$($name),+] $arguments => $shortcut, { $($after)? });)*
+        $(interpose!(@all [$($name),+] $arguments => $shortcut, { true $(&& $after)? });)*
 
         /// `dlsym` may not be called from a signal handler, as `write` may. So this runs as the library loads.
         #[used]
@@ -63,8 +64,7 @@ macro_rules! interpose {
                 }
                 let next: unsafe extern "C-unwind" fn($($type),*) -> ssize_t = std::mem::transmute($name::NEXT.find());
                 let result = next($($argument),*);
-                if result > 0 $after
-                result
+                if result <= 0 || $after { result } else { -1 }
             }
         }
     };
@@ -94,7 +94,7 @@ interpose! {
         if flags == 0 { offer(fd, Read, Memory::Parts(parts, count), At::either(offset)) } else { None };
     [pwritev2, pwritev64v2](fd: c_int, parts: *const iovec, count: c_int, offset: off64_t, flags: c_int) =>
         if flags == 0 { offer(fd, Write, Memory::Parts(parts, count), At::either(offset)) } else { None },
-        then if offset == -1 { after_kernel_write(fd, flags) };
+        then offset != -1 || after_kernel_write(fd, flags);
 
     // With `_FORTIFY_SOURCE`. If there is too little room, libc aborts the program.
     [__read_chk](fd: c_int, base: *mut c_void, len: size_t, room: size_t) =>

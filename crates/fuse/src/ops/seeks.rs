@@ -48,11 +48,14 @@ impl Volume {
     /// can change that. So the mount holds the caller, and makes the seek that the preload library would.
     pub(crate) async fn correct_position(&self, caller: &Caller, file: &OpenFile) {
         let seek = |stopped: Option<&Stopped>| {
-            // It fails if another thread has closed the file or moved its position, and then nothing is left to correct.
-            if let Some(Ok(file)) = stopped.map(Stopped::file) {
-                let _ = rustix::fs::seek(file, SeekFrom::Data(AfterAppend::CUE));
+            let Some(Ok(file)) = stopped.map(Stopped::file) else { return Ok(()) };
+            match rustix::fs::seek(file, SeekFrom::Data(AfterAppend::CUE)) {
+                Err(aborted @ (rustix::io::Errno::NOTCONN | rustix::io::Errno::CONNABORTED)) => {
+                    Err(aborted.into())
+                }
+                // It also fails if another thread has closed the file or moved its position, which leaves nothing to correct.
+                _ => Ok(()),
             }
-            Ok(())
         };
         self.hold((caller, file), Call::writes_at_position, true, seek).await;
     }

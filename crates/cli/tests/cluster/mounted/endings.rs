@@ -1,22 +1,24 @@
 //! Mounts that end at a bad moment.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::process::Child;
+use std::process::{Child, Stdio};
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use harness::{Cluster, Node, wait_until};
+use harness::{Cluster, Node, Plan, wait_until};
 use rustix::fs::fgetxattr;
 use rustix::io::Errno;
 use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::{Pid, Signal, kill_process};
 
+use super::applications::library;
 use super::stalls::{go_on, start_caller};
-use super::syscalls::{this_thread, wait_until_in};
+use super::syscalls::{attach_debugger, this_thread, wait_until_in, with_map};
 use super::trouble::{freeze, servers, thaw};
-use super::{errno, launch, noise, on_both, open};
+use super::{errno, launch, noise, on_both, open, shell};
 
 /// Ends the first mount's connection, as `umount -f` does. A file must be open, so that it stays mounted.
 fn abort(cluster: &Cluster) {
@@ -102,12 +104,8 @@ fn stall_append_from_mapping(cluster: &Cluster) -> (Vec<u8>, Child) {
     let (file, mut appender) = (open(&path), start_caller("copy", &path));
     freeze(cluster);
     go_on(&mut appender);
-    let threads = format!("/proc/{}/task", cluster.pid(Node::Mount(0)).unwrap());
-    let is_reading = |thread: fs::DirEntry| {
-        let doing = fs::read_to_string(thread.path().join("syscall"));
-        doing.is_ok_and(|doing| doing.starts_with(&format!("{} ", libc::SYS_pread64)))
-    };
-    wait_until("a page fault", || Ok(fs::read_dir(&threads).unwrap().flatten().any(is_reading))).unwrap();
+    let mount = cluster.pid(Node::Mount(0)).unwrap();
+    wait_until("a page fault", || Ok(has_thread_in(libc::SYS_pread64, mount))).unwrap();
     await_earlier_requests(&file);
     (bytes, appender)
 }
@@ -148,4 +146,75 @@ fn as_root_a_mount_can_be_killed_while_it_unmounts() {
         {}
         cluster.restart(Node::Mount(0)).unwrap();
     }
+}
+
+fn has_thread_in(call: i64, process: u32) -> bool {
+    let is_in_call = |thread: fs::DirEntry| {
+        let doing = fs::read_to_string(thread.path().join("syscall"));
+        doing.is_ok_and(|doing| doing.starts_with(&format!("{call} ")))
+    };
+    fs::read_dir(format!("/proc/{process}/task")).unwrap().flatten().any(is_in_call)
+}
+
+/// Aborts the connection after an append has landed, while the seek that corrects its position waits. Another write on the
+/// same descriptor keeps that seek out, and itself waits for a page of a paused mount. Returns whether the appender was
+/// told of success, or `None` if the seek came first.
+fn abort_before_position_is_corrected(cluster: &Cluster, is_preloaded: bool) -> Option<bool> {
+    let [here, there] = on_both(cluster, &format!("log-{}", rand::random::<u64>()));
+    let log = File::options().create(true).append(true).open(&here).unwrap();
+    let source = open(&cluster.mount_points()[2].join(here.file_name().unwrap()).with_extension("page"));
+    source.write_all_at(b"page", 0).unwrap();
+    let preload = is_preloaded.then(|| ("LD_PRELOAD", library("libstripeline_preload.so")));
+    let mut outcome = None;
+    let stage = |page: &mut [u8]| {
+        let mut appender = shell("read go; printf a", &[]);
+        appender.envs(preload).stdin(Stdio::piped()).stdout(log.try_clone().unwrap());
+        let mut appender = appender.spawn().unwrap();
+        // Its `exec` closes this process's files, which a paused mount would hold up.
+        wait_until("the shell", || Ok(has_thread_in(libc::SYS_read, appender.id()))).unwrap();
+        if is_preloaded {
+            // Or the mount would hold it, and leave nothing for the library to do.
+            attach_debugger(appender.id()).unwrap();
+        }
+        fs::write(&there, "BBBB").unwrap();
+        cluster.pause(Node::Mount(2)).unwrap();
+        freeze(cluster);
+        appender.stdin.take().unwrap().write_all(b"\n").unwrap();
+        wait_until_in(libc::SYS_write, appender.id());
+        let seeker = if is_preloaded { appender.id() } else { cluster.pid(Node::Mount(0)).unwrap() };
+        let is_staged = thread::scope(|scope| {
+            let (started, blocker) = mpsc::channel();
+            let mut log = &log;
+            scope.spawn(move || started.send(this_thread()).map(|()| log.write(page)));
+            let stack = format!("/proc/{}/stack", blocker.recv().unwrap());
+            let is_faulting = || Ok(fs::read_to_string(&stack).unwrap().contains("handle_mm_fault"));
+            let mut has_ended = false;
+            let is_decided = || {
+                has_ended = appender.try_wait().unwrap().is_some();
+                Ok(has_ended || has_thread_in(libc::SYS_lseek, seeker))
+            };
+            thaw(cluster);
+            let waited =
+                wait_until("a page fault", is_faulting).and_then(|()| wait_until("the seek", is_decided));
+            if !has_ended {
+                abort(cluster);
+            }
+            cluster.resume(Node::Mount(2));
+            waited.map(|()| !has_ended).unwrap()
+        });
+        let status = appender.wait().unwrap();
+        outcome = is_staged.then_some(status.success());
+    };
+    with_map(&source, 4, libc::MAP_PRIVATE, stage).unwrap();
+    outcome
+}
+
+/// D70.
+#[test]
+fn as_root_an_append_does_not_succeed_if_an_abort_leaves_its_position_wrong() {
+    let successes = [false, true].map(|is_preloaded| {
+        let cluster = crate::fixture::launch(Plan::servers(5).mounts(3));
+        (0..20).find_map(|_| abort_before_position_is_corrected(&cluster, is_preloaded))
+    });
+    assert_eq!(successes, [Some(false); 2]);
 }

@@ -344,3 +344,9 @@ pub fn truncate(path: &Path, size: u64) -> io::Result<()> {
     // SAFETY: the path ends with a zero, and outlives the call.
     check(unsafe { libc::truncate(path.as_ptr(), size as i64) })
 }
+
+/// The process runs on, but nobody else can trace it.
+pub fn attach_debugger(process: u32) -> io::Result<()> {
+    // SAFETY: no memory is involved.
+    check(unsafe { libc::ptrace(libc::PTRACE_SEIZE, process, 0usize, 0usize) } as i32)
+}

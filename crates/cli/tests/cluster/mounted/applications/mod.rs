@@ -77,6 +77,6 @@ impl Site {
 }
 
 /// A library that was built for these tests.
-fn library(name: &str) -> PathBuf {
+pub(super) fn library(name: &str) -> PathBuf {
     std::env::current_exe().unwrap().with_file_name(name)
 }
