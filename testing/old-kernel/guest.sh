@@ -26,6 +26,11 @@ for call in syncfs sync; do
     umount -l "/$call"
 done
 
+mkdir /a/project
+start confined --subdir /project --read-only --root-squash
+dash -e /access.sh && echo "ok access" || failed=1
+umount -l /confined
+
 mkdir /auto
 automount /auto dash /sbin/mount.stripeline stripeline /auto -o x-systemd.automount,wait=60,log=/auto.log &&
     echo "ok automount" || failed=1

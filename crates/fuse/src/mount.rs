@@ -16,9 +16,9 @@ use client::Client;
 use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
 use futures::FutureExt;
 use futures::future::OptionFuture;
-use rustix::fs::Dev;
+use rustix::fs::{CWD, Dev};
 use rustix::io::Errno;
-use rustix::mount::{MountFlags, UnmountFlags};
+use rustix::mount::{FsPickFlags, MountFlags, UnmountFlags, fsconfig_reconfigure, fsconfig_set_flag, fspick};
 use tokio::sync::watch;
 
 use crate::caller::apart::run_apart;
@@ -70,13 +70,12 @@ pub fn mount(
     confinement::confine(subdirectory, options.root_squash);
     let is_read_only = client.servers().options().read_only;
     let options = Options { no_atime: options.no_atime || is_read_only, ..options };
-    let name = source_name(subdirectory);
+    let (name, flags) = (source_name(subdirectory), flags(options, is_read_only));
     let volume = Arc::new(Volume::new(client, mount_point.clone(), options));
     let raised = if options.keep_page_limit { None } else { RaisedLimit::try_raise() };
-    let (dispatcher, config) =
-        (Dispatcher::new(volume.clone()), config(&name, options, volume.readers.count));
+    let (dispatcher, config) = (Dispatcher::new(volume.clone()), config(&name, flags, volume.readers.count));
     let on_device = (config.acl == SessionACL::All && !options.no_block_device)
-        .then(|| block_device::mount(&name, &mount_point, flags(options)));
+        .then(|| block_device::mount(&name, &mount_point, flags));
     let refused = |error: &_| tracing::warn!("the mount has no loop device: {error}");
     let (connection, loop_device) = on_device.and_then(|mounted| mounted.inspect_err(refused).ok()).unzip();
     let is_on_device = connection.is_some();
@@ -134,8 +133,8 @@ pub fn mount(
         Some(loop_device) => Superblock::OnDevice(loop_device.path.clone()),
         None => Superblock::OfConnection(source),
     };
-    if is_read_only {
-        show_as_read_only(mount_point.clone(), options);
+    if flags.contains(MountFlags::RDONLY) {
+        make_superblock_writable(mount_point.clone());
     }
     volume.root.set(Place { mount_point, device, superblock, is_read_only });
     if volume.has_shared_maps.get() == Some(&true) && rustix::process::geteuid().is_root() {
@@ -229,21 +228,28 @@ fn source_name(subdirectory: Option<&Subdirectory>) -> String {
     )
 }
 
-fn flags(options: Options) -> MountFlags {
-    let atime = if options.no_atime { MountFlags::NOATIME } else { MountFlags::RELATIME };
-    MountFlags::NOSUID | MountFlags::NODEV | atime
+/// The client refuses every change of a read-only mount, and the kernel's flag only lets programs see so beforehand. A user's
+/// own mount goes without, because it may not call [`make_superblock_writable`].
+fn flags(options: Options, is_read_only: bool) -> MountFlags {
+    let mut flags = MountFlags::NOSUID | MountFlags::NODEV;
+    flags.set(MountFlags::NOATIME, options.no_atime);
+    flags.set(MountFlags::RDONLY, is_read_only && rustix::process::geteuid().is_root());
+    flags
 }
 
-/// The client refuses every change anyway, and this lets programs see so beforehand. Only root can do it. The superblock stays
-/// writable: see [`crate::kernel::root::Root::open_writable`].
-fn show_as_read_only(mount_point: PathBuf, options: Options) {
-    let flags = flags(options) | MountFlags::BIND | MountFlags::RDONLY;
-    if let Err(error) = run_apart(move || Ok(rustix::mount::mount_remount(mount_point, flags, "")?)) {
-        tracing::info!("the mount refuses every change, but the kernel will list it as rw: {error}");
+/// The mount point stays read-only. See [`crate::kernel::root::Root::open_writable`].
+fn make_superblock_writable(mount_point: PathBuf) {
+    let reconfigure = move || {
+        let context = fspick(CWD, mount_point, FsPickFlags::FSPICK_CLOEXEC)?;
+        fsconfig_set_flag(&context, "rw")?;
+        Ok(fsconfig_reconfigure(&context)?)
+    };
+    if let Err(error) = run_apart(reconfigure) {
+        tracing::warn!("F_SETLEASE on this read-only mount will not yield to other nodes' writers: {error}");
     }
 }
 
-fn config(name: &str, options: Options, readers: usize) -> Config {
+fn config(name: &str, flags: MountFlags, readers: usize) -> Config {
     let mut config = Config::default();
     config.mount_options = vec![
         MountOption::FSName(name.into()),
@@ -252,7 +258,8 @@ fn config(name: &str, options: Options, readers: usize) -> Config {
         MountOption::NoSuid,
         MountOption::NoDev,
     ];
-    config.mount_options.extend(options.no_atime.then_some(MountOption::NoAtime));
+    config.mount_options.extend(flags.contains(MountFlags::NOATIME).then_some(MountOption::NoAtime));
+    config.mount_options.extend(flags.contains(MountFlags::RDONLY).then_some(MountOption::RO));
     config.acl = if rustix::process::geteuid().is_root() { SessionACL::All } else { SessionACL::Owner };
     config.n_threads = Some(readers);
     config

@@ -555,3 +555,27 @@ async fn buffering_is_inherited_only_from_a_directory_of_the_same_owner_or_of_ro
         }
     }
 }
+
+#[tokio::test]
+async fn only_an_owner_sets_an_acl_and_only_a_valid_one() {
+    let mut tree = Tree::new().await;
+    let id = tree.file(ROOT, "file");
+    let set = |kind, users| {
+        let acl = Acl { mode: 0o660, extended: Some(ExtendedEntries { users, ..Default::default() }) };
+        Change::SetAcl(SetAcl { id, kind, acl: Some(acl), token: None })
+    };
+    for (change, refusal) in [
+        (set(AclKind::Default, vec![(7, 6)]), Refusal::Denied),
+        (set(AclKind::Access, vec![(7, 8)]), Refusal::Invalid),
+        (set(AclKind::Access, vec![(7, 6); MAX_ACL_NAMES + 1]), Refusal::AclTooLong),
+    ] {
+        assert_eq!(tree.change::<Inode>(change), Err(refusal));
+    }
+    let inode: Inode = tree.change(set(AclKind::Access, vec![(7, 6)])).unwrap();
+    tree.caller = Credentials::new(7, 7, []);
+    assert_eq!(tree.change::<Inode>(set(AclKind::Access, vec![(7, 7)])), Err(Refusal::NotPermitted));
+
+    tree.caller = Credentials::ROOT;
+    tree.unlink(at(ROOT, "file")).unwrap();
+    assert_eq!(super::acl::load(&tree.engine.lock(), &inode.attributes).unwrap(), Acls::default());
+}

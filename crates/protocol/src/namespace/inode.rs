@@ -265,6 +265,12 @@ mod tests {
     use super::*;
 
     #[test]
+    fn permissions_from_disk_format_10_have_no_umask() {
+        let old = crate::wire::encode(&(u16::MAX, 7u32, 8u32));
+        assert_eq!(crate::wire::decode(&old).ok(), Some(Permissions::new(u16::MAX, 7, 8)));
+    }
+
+    #[test]
     fn times_on_both_sides_of_1970_survive_conversion() {
         for (seconds, nanos) in [(0, 0), (-1, 999_999_999), (-86_400, 1), (1 << 33, 5)] {
             let time = Time { seconds, nanos };

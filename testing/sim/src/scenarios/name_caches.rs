@@ -99,7 +99,8 @@ pub(crate) async fn changes_beside_a_silent_holder(
 #[cfg(test)]
 mod tests {
     use client::namespace::{
-        Access, Cookie, Kind, LEASE_TIME, MAX_PAGE, OpenOptions, RenameMode, Striping, XattrMode,
+        Access, Acl, AclKind, Cookie, ExtendedEntries, Kind, LEASE_TIME, MAX_PAGE, OpenOptions, RenameMode,
+        Striping, XattrMode,
     };
     use protocol::meta::Counters;
 
@@ -120,7 +121,9 @@ mod tests {
             if let Ok(found) = client.lookup(directory, name).await {
                 let (xattr, target) =
                     (client.get_xattr(found.id, b"user.x").await, client.readlink(found.id).await);
-                view += &format!("\n{name:?} {found:?} {xattr:?} {target:?}");
+                let acl =
+                    (client.get_acl(found.id, AclKind::Access).await, client.list_xattrs(found.id).await);
+                view += &format!("\n{name:?} {found:?} {xattr:?} {target:?} {acl:?}");
             }
         }
         view + &format!("\n{:?}", client.readdir(directory, Cookie::START, MAX_PAGE).await)
@@ -129,7 +132,7 @@ mod tests {
     async fn change_at_random(client: &Client, directory: FileId, dice: &Dice) -> client::Result<()> {
         let (name, other, made) = (dice.pick(&NAMES), dice.pick(&NAMES), Permissions::default());
         let id = async || client.find(directory, name).await.map(|found| found.id);
-        match dice.range(0..9) {
+        match dice.range(0..10) {
             0 => client.mknod(directory, name, Kind::File, made, 0).await.map(drop),
             1 => client.symlink(directory, name, other, made).await.map(drop),
             2 => client.unlink(directory, name).await,
@@ -138,6 +141,11 @@ mod tests {
             5 => client.link(id().await?, directory, other).await.map(drop),
             6 => client.set_xattr(id().await?, b"user.x", other, XattrMode::Any).await,
             7 => client.truncate(id().await?, dice.range(0..99)).await,
+            8 => {
+                let entries = ExtendedEntries { users: vec![(7, dice.range(0..8))], ..Default::default() };
+                let acl = dice.chance(0.8).then_some(Acl { mode: 0o664, extended: Some(entries) });
+                client.set_acl(id().await?, AclKind::Access, acl).await
+            }
             _ => client.open(id().await?).await?.write(dice.range(0..99), other).await,
         }
     }

@@ -7,7 +7,7 @@ use harness::Plan;
 use super::{noise, on_both, open, shell, succeed};
 use crate::fixture::{self, BINARY, json};
 
-const DESCRIBE: &str = r#"cd "$1"; find . -printf '%p %y %m %U %G %n %s %T@ %l\n' | sort; getfattr -dR . | sort; cat large | cksum"#;
+const DESCRIBE: &str = r#"cd "$1"; find . -printf '%p %y %m %U %G %n %s %T@ %l\n' | sort; getfattr -dR -m - . | sort; cat large | cksum"#;
 
 #[test]
 fn a_tree_moves_to_another_code_with_no_key_and_the_old_code_is_removed() {
@@ -16,7 +16,7 @@ fn a_tree_moves_to_another_code_with_no_key_and_the_old_code_is_removed() {
     fs::create_dir(&tree).unwrap();
     fs::write(tree.join("large"), noise(9 << 20)).unwrap();
     let make = r#"cd "$1"; mkdir deep; ln large deep/link; ln -s large symlink; touch empty; echo x >deep/small
-        setfattr -n user.run -v 7 large; chown 1234:99 large; chmod 4750 large; touch -d @1700000000 large"#;
+        setfattr -n user.run -v 7 large; chown 1234:99 large; setfacl -m u:7:r large; chmod 4750 large; touch -d @1700000000 large"#;
     succeed(&mut shell(make, &[&tree]));
     let before = succeed(&mut shell(DESCRIBE, &[&elsewhere]));
     let migrate = |path| {

@@ -1,10 +1,12 @@
 //! What programs see through FUSE mounts of a running cluster.
 
+mod acls;
 mod appends;
 mod applications;
 mod atimes;
 mod buffers;
 mod coherence;
+mod confinement;
 mod directory_locks;
 mod endings;
 mod file_leases;

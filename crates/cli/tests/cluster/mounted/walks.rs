@@ -24,7 +24,7 @@ async fn questions_served(cluster: &Cluster) -> u64 {
 }
 
 /// The least of several tries, because the first fills the cache.
-async fn questions_in(cluster: &Cluster, mut call: impl FnMut(u32)) -> u64 {
+pub async fn questions_in(cluster: &Cluster, mut call: impl FnMut(u32)) -> u64 {
     let mut least = u64::MAX;
     for round in 0..ROUNDS {
         let before = questions_served(cluster).await;

@@ -98,6 +98,7 @@ fn run_a_cluster(root: &Installed) {
            stripeline run -- dd if=$libraries/libstripeline.so of=mnt/copy bs=1M
            cmp $libraries/libstripeline.so mnt/copy
            stripeline getstripe mnt/copy
+           if df -l mnt; then exit 1; fi
 
            cc -o columns "$1/examples/columns.c" $(PKG_CONFIG_PATH=$libraries/pkgconfig pkg-config --cflags --libs stripeline)
            LD_LIBRARY_PATH=$libraries ./columns mnt/matrix

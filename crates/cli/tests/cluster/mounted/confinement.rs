@@ -1,0 +1,155 @@
+//! Read-only, subdirectory and root-squashed mounts.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use client::namespace::Recode;
+use fuse::striping::{self, Stripes};
+use protocol::FileId;
+use rustix::fs::StatVfsMountFlags;
+
+use super::odd_mounts::OddMount;
+use super::syscalls::stat_at;
+use super::{HEALTHY, directories, errno, shell, succeed};
+use crate::fixture::{BINARY, assert_refused};
+
+/// Runs a script in a directory. `refused WORDS COMMAND` checks that the command fails, and says those words.
+fn run_in(directory: &Path, script: &str) -> String {
+    let script = format!(
+        r#"cd "$1"; stripeline=$2; umask 022
+        refused() {{
+            if said=$(eval "$2" 2>&1); then said=succeeded; fi
+            echo "$said" | grep -qi "$1" || {{ echo "$2: $said" >&2; exit 1; }}
+        }}
+        {script}"#
+    );
+    succeed(shell(&script, &[directory, BINARY.as_ref()]).env("LC_ALL", "C"))
+}
+
+/// A new directory on an ordinary mount, in which `setup` has run, and a mount of that directory with these flags.
+fn confined(name: &str, setup: &str, flags: &str) -> (PathBuf, OddMount) {
+    let [whole, _] = directories(name);
+    run_in(&whole, &format!("chmod 755 .; {setup}"));
+    (whole, OddMount::start(&HEALTHY, &format!(r#"exec "$2" mount "$1" --subdir '{name}/' {flags}"#)))
+}
+
+#[test]
+fn as_root_a_read_only_mount_changes_nothing_even_if_the_kernel_lets_it() {
+    let (whole, mount) =
+        confined("read only", "echo old >file; mkdir below; touch -d 2001-01-01 file", "--read-only");
+    let (top, list) = (mount.join(""), || run_in(&whole, "find . -printf '%p %s %m %C@\n'; stat -c %X file"));
+    assert!(rustix::fs::statvfs(&top).unwrap().f_flag.contains(StatVfsMountFlags::RDONLY));
+    let script = r#"test "$(flock -s file cat file)$(flock below cat file)" = oldold
+        exec 3<file
+        for change in 'tee -a file </dev/null' 'truncate -s 0 file' 'touch new' 'touch -c file' 'mkdir new' 'rm file' 'rmdir below' \
+            'mv file new' 'ln file new' 'ln -s file new' 'chmod 0 file' 'setfattr -n user.x file' 'setfacl -m u:1:r file' \
+            'chattr +i file' '"$stripeline" setstripe new' '"$stripeline" setstripe below --unit 64KiB' \
+            '"$stripeline" migrate below --code 2+2'
+        do refused read-only "$change"; done"#;
+    let before = list();
+    run_in(&top, script);
+    rustix::mount::mount_remount(&top, rustix::mount::MountFlags::BIND, "").unwrap();
+    run_in(&top, script);
+    assert_eq!(list(), before);
+    fs::write(whole.join("file"), "new").unwrap();
+    assert_eq!(fs::read(mount.join("file")).unwrap(), b"new");
+}
+
+#[test]
+fn as_root_a_lease_on_a_read_only_mount_yields_to_another_mounts_writer() {
+    let (whole, mount) = confined("read-only lease", "touch file", "--read-only");
+    let script = "import fcntl, os, sys
+writer, reader = open(sys.argv[1], 'a'), open(sys.argv[2])
+try: fcntl.fcntl(reader, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+except BlockingIOError: print('barred')";
+    let mut python = std::process::Command::new("python3");
+    assert_eq!(
+        succeed(python.args(["-c", script]).args([whole.join("file"), mount.join("file")])),
+        "barred\n"
+    );
+}
+
+#[test]
+fn a_mount_of_a_subdirectory_follows_it_and_gives_no_way_out() {
+    let (whole, mount) = confined("project", "mkdir -p leaves/deep stays; touch file leaves/deep/file", "");
+    let ([outside, _], top) = (directories("outside the project"), mount.join(""));
+    let id = |path: &Path| FileId(path.metadata().unwrap().ino());
+    let mut listing = rustix::fs::Dir::new(File::open(&top).unwrap()).unwrap().map(Result::unwrap);
+    let listed_parent = listing.find(|entry| entry.file_name() == c"..").unwrap().ino();
+    assert_eq!([id(&top), FileId(listed_parent)], [id(&whole); 2]);
+
+    let Ok(Stripes::File(stripes)) = striping::get(&mount.join("file")) else { panic!("it has no layout") };
+    let recode =
+        |id| fuse::recoding::recode(&top, Recode { id, names: Vec::new(), code: stripes.code }, drop);
+    assert!(recode(id(&mount.join("stays"))).is_ok() && recode(id(&outside)).is_err());
+
+    let held = ["leaves", "leaves/deep", "stays"].map(|name| File::open(mount.join(name)).unwrap());
+    let step = |path| held.each_ref().map(|start| errno(stat_at(start, path)));
+    fs::rename(whole.join("leaves"), outside.join("left")).unwrap();
+    assert_eq!([step(c".."), step(c".")], [[Some(libc::ESTALE), Some(libc::ESTALE), None]; 2]);
+
+    fs::rename(outside.join("left"), whole.join("stays/back")).unwrap();
+    fs::rename(&whole, outside.join("renamed")).unwrap();
+    assert_eq!(step(c".."), [None; 3]);
+    fs::write(mount.join("stays/back/deep/file"), "new").unwrap();
+    assert_eq!(fs::read(outside.join("renamed/stays/back/deep/file")).unwrap(), b"new");
+}
+
+#[test]
+fn as_root_the_mount_helper_and_the_config_file_confine_a_mount() {
+    let ([whole, _], home) = (directories("from-fstab"), tempfile::tempdir().unwrap());
+    run_in(&whole, "chmod 755 .; echo open >file; install -m 600 /dev/null secret");
+    let (meta, key) = (HEALTHY.meta_addresses().join(","), HEALTHY.key_file());
+    let helper = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/mount.stripeline");
+    let script = format!(
+        r#"mkdir bin sbin mnt; cp '{helper}' sbin; ln -s "$stripeline" bin/stripeline
+        printf '%s\n' 'meta = ["{meta}"]' 'key = {key:?}' 'read_only = true' 'subdir = "from-fstab"' 'root-squash = true' >config
+        trap 'umount -cl "$PWD/mnt" || :' EXIT
+        try() {{
+            sh sbin/mount.stripeline "$1" "$PWD/mnt" -o "$2,log=log,wait=300"
+            cat mnt/file; refused read-only 'touch mnt/new'; refused denied 'cat mnt/secret'
+            umount -cl "$PWD/mnt"
+        }}
+        try {meta}:/from-fstab key={key:?},ro,root_squash,root-squash,acl,flock,user_xattr,noatime,nodiratime,_netdev
+        try none config=config,rw,relatime,allow_other"#
+    );
+    assert_eq!(run_in(home.path(), &script), "open\nopen\n");
+}
+
+#[test]
+fn a_subdirectory_that_is_none_is_refused_with_the_cause() {
+    let ([whole, _], point) = (directories("wrong"), tempfile::tempdir().unwrap());
+    run_in(&whole, "touch file; ln -s / link");
+    for (name, cause) in [("missing", "no such file"), ("file", "not a directory"), ("link", "symbolic link")]
+    {
+        let mut mount = HEALTHY.command();
+        assert_refused(mount.arg("mount").arg(point.path()).arg(format!("--subdir=/wrong/{name}")), 1, cause);
+    }
+}
+
+#[test]
+fn as_root_a_squashed_root_has_only_nobodys_rights() {
+    let setup = "mkdir -m 700 private; mkdir private/below; touch private/file private/below/file roots
+        mkdir -m 1777 open; install -m 640 /dev/null secret; install -m 4777 /dev/null program";
+    let (whole, mount) = confined("squashed", setup, "--root-squash");
+    let script = r#"cat roots; echo new >open/file; echo new >>program
+        for call in 'cat secret' 'touch new' 'tee roots </dev/null' 'rm -f roots' 'ls private' 'cat private/file' \
+            'stat private/below' 'cat private/below/file' 'stat private/missing' '"$stripeline" setstripe new'
+        do refused 'permission denied' "$call"; done
+        for call in 'chown 0 open/file' 'chmod 777 roots' 'setfacl -m u:1:r roots' 'mknod open/null c 1 3' \
+            'chattr +i open/file' 'setfattr -n trusted.x open/file' '"$stripeline" setstripe open --unit 64KiB'
+        do refused 'not permitted' "$call"; done"#;
+    run_in(&mount.join(""), script);
+    assert_eq!(run_in(&whole, "stat -c %u:%g:%a open/file program"), "65534:65534:644\n0:0:777\n");
+}
+
+#[test]
+fn as_root_a_squashed_roots_refused_walk_leaves_other_programs_paths_alone() {
+    let (whole, mount) = confined("squashed walk", "mkdir -p private/work", "--root-squash");
+    let work = File::open(mount.join("private/work")).unwrap();
+    run_in(&whole, "chmod 700 private");
+    assert_eq!(errno(mount.join("private/work").metadata()), Some(libc::EACCES));
+    let shown = fs::read_link(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&work))).unwrap();
+    assert_eq!(shown, mount.join("private/work"));
+}
