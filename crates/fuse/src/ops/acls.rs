@@ -72,8 +72,12 @@ impl Volume {
         is_own.then_some(Errno::EACCES)
     }
 
+    /// The cache needs no confirmation, because the kernel has just been given the inode's attributes.
     pub(crate) async fn get_acl(&self, caller: &Caller, node: INodeNo, kind: AclKind) -> Result<Vec<u8>> {
-        let acl = self.reader_for(caller).get_acl(file_of(node), kind).await.map_err(Failure::of_inode)?;
+        let acl = match self.client.name_cache().describe_unconfirmed(file_of(node)) {
+            Some(inode) => inode.acls.whole(kind, inode.attributes.mode),
+            None => self.reader_for(caller).get_acl(file_of(node), kind).await.map_err(Failure::of_inode)?,
+        };
         Ok(encode(&acl.ok_or(Errno::ENODATA)?))
     }
 

@@ -1,7 +1,7 @@
 //! POSIX ACLs, as programs and the usual tools see them.
 
 use std::fs::File;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
 
@@ -22,7 +22,7 @@ const GROUPS: [u32; 3] = [61_101, 61_102, 61_103];
 /// Its kernels keep the attributes of directories, and its mounts answer from their caches.
 static CACHING: LazyLock<Cluster> = LazyLock::new(|| opened_to_users(launch(&["--trust-clocks"])));
 
-fn new_directory(name: &str) -> [std::path::PathBuf; 2] {
+fn new_directory(name: &str) -> [PathBuf; 2] {
     let paths = on_both(&CACHING, name);
     succeed(&mut shell(r#"mkdir -m 755 "$1""#, &[&paths[0]]));
     paths
@@ -77,7 +77,12 @@ async fn as_root_the_service_allows_exactly_the_opens_that_the_kernel_does() {
 
 #[test]
 fn as_root_each_change_of_an_acl_holds_on_another_mount_at_once() {
-    let [here, there] = new_directory("revoked");
+    check_revocations(new_directory("revoked"));
+    let confirming = launch_for_users();
+    check_revocations(on_both(&confirming, ""));
+}
+
+fn check_revocations([here, there]: [PathBuf; 2]) {
     succeed(&mut shell(
         r#"install -m 644 /dev/null "$1/kept open"; cp -p "$1/kept open" "$1/closed""#,
         &[&here],

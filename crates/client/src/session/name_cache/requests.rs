@@ -7,8 +7,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use protocol::FileId;
 use protocol::namespace::{
-    Answer, CACHE_TERM_AT_LEADER, CacheErrand, Cached, CachedReply, Credentials, Find, Inode, LeaseError,
-    Place, Refusal, Request, Serial, UNWRITTEN_TIMEOUT,
+    Answer, CACHE_TERM_AT_LEADER, CacheErrand, Cached, CachedReply, Credentials, Describe, Find, Inode,
+    LeaseError, Place, Refusal, Request, Serial, UNWRITTEN_TIMEOUT,
 };
 use protocol::wire::{self, Call};
 use serde::de::DeserializeOwned;
@@ -45,6 +45,11 @@ impl NameCache {
     /// What a name leads to, with no confirmation. So it is only for a call that has just had another answer from this client.
     pub fn find_unconfirmed(&self, place: &Place) -> Option<Answer<Inode>> {
         wire::decode(&self.answer(&Credentials::ROOT, &Find(place.clone()).into())?.0).ok()
+    }
+
+    /// The same for an inode.
+    pub fn describe_unconfirmed(&self, id: FileId) -> Option<Inode> {
+        wire::decode::<Answer<Inode>>(&self.answer(&Credentials::ROOT, &Describe(id).into())?.0).ok()?.ok()
     }
 
     /// Lists a question, or else gives a way to wait for the same one.
