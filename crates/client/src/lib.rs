@@ -20,6 +20,7 @@ mod rpc;
 mod session;
 
 pub use data::file::{File, Measure};
+pub use data::holes::{Allocated, Sought};
 pub use data::layout_check::LayoutCheck;
 pub use data::size_query::Proxy;
 pub use data::watches::{Cache, Cause, Watch, Watcher};

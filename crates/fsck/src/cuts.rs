@@ -32,7 +32,7 @@ pub async fn check(members: &Members, batch: &Batch) -> Vec<Problem> {
 
 /// The greatest that any member of the file's first group names.
 async fn width(members: &Members, file: FileId, first: &Group) -> Width {
-    let measure = Measure { file, groups: vec![first.at()] };
+    let measure = Measure::size(file, vec![first.at()]);
     let answers =
         join_all(first.members.iter().map(|it| members.ask(first, &it.address, measure.clone()))).await;
     let extents = answers.into_iter().flatten().flat_map(|(extents, _)| extents).flatten();
@@ -48,7 +48,7 @@ async fn all_lack(
     mut needs_cut: bool,
 ) -> bool {
     for member in &group.members {
-        let answer = members.ask(group, &member.address, Measure { file, groups: vec![group.at()] }).await;
+        let answer = members.ask(group, &member.address, Measure::size(file, vec![group.at()])).await;
         let extent = answer.and_then(|(mut extents, _)| extents.pop()?.ok());
         let has_had_records = extent.as_ref().is_some_and(|it| it.outline.written > Timestamp::default());
         if extent.is_none_or(|extent| extent.outline.generation >= generation) {

@@ -193,7 +193,7 @@ async fn locate(
 async fn is_in_one_group(members: &Members, file: FileId, chunks: &[(GroupId, u64)]) -> bool {
     let Some(&(first, _)) = chunks.iter().find(|(_, offset)| *offset == 0) else { return false };
     let group = members.group(first);
-    let measure = Measure { file, groups: vec![group.at()] };
+    let measure = Measure::size(file, vec![group.at()]);
     let answers =
         join_all(group.members.iter().map(|it| members.ask(&group, &it.address, measure.clone()))).await;
     let extent =

@@ -162,6 +162,8 @@ rules! {
     DeleteOpenFiles,
     /// The metadata service seats an odd number of voters, and trusts those that have restarted.
     OddVoters,
+    /// One member's list of a file's records is taken to show its holes.
+    ListHolesFromOneMember,
     /// A voter that has restarted counts in full before it has caught up.
     TrustRestartedVoters,
     /// The metadata service applies every change as root, trusting the check that its client made.

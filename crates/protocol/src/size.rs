@@ -141,7 +141,14 @@ mod tests {
     fn sure(cut: u64, generation: u64, end: u64) -> Extent {
         let reach = Reach { generation: Generation(generation), end };
         let outline = Outline { reach, generation: Generation(cut), ..Outline::default() };
-        Extent { standing: CaughtUp, is_unsure: false, outline, beyond: Vec::new(), is_barred: false }
+        Extent {
+            standing: CaughtUp,
+            is_unsure: false,
+            outline,
+            beyond: Vec::new(),
+            is_barred: false,
+            data: None,
+        }
     }
 
     fn holding(beyond: &[&Header]) -> Extent {

@@ -9,6 +9,7 @@ use layout::{Code, GroupId, Seat};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::TombstoneCursor;
+use crate::extents::{DataMap, ListData, Listed};
 use crate::guest::Receipt;
 use crate::history::{KeepStamp, Stamp};
 use crate::position::Position;
@@ -45,7 +46,7 @@ crate::calls! {
         Fill => (),
         Discard => (),
         ListChunks => Chunks,
-        CountStored => (u64, Option<u64>),
+        CountStored => (u64, Option<u64>, layout::Width),
         Survey => Outline,
         CheckSettled => Vec<Answer<Settlement>>,
         Deliver => Vec<Answer<Noted>>,
@@ -65,6 +66,7 @@ crate::calls! {
         AskRoom => Room,
         Screen => Vec<Option<Screened>>,
         TellWatchers => Vec<Answer<MemberState>>,
+        ListData => Vec<Answer<Listed>>,
     }
 }
 
@@ -432,6 +434,15 @@ pub struct Measure {
     pub file: FileId,
     /// The groups, in the order of the answers.
     pub groups: Vec<At>,
+    /// Whether to fill in [`Extent::data`].
+    pub wants_data: bool,
+}
+
+impl Measure {
+    /// Asks only for the size.
+    pub fn size(file: FileId, groups: Vec<At>) -> Self {
+        Self { file, groups, wants_data: false }
+    }
 }
 
 /// Has a server measure a file in all these groups, whether or not it is in them.
@@ -456,6 +467,8 @@ pub struct Extent {
     pub beyond: Vec<Sighting>,
     /// Whether a [`FileEvent::WriteBarrier`] stands, so that a truncate may be about to change the size.
     pub is_barred: bool,
+    /// The map of the whole file, for `st_blocks`, if that was asked for and takes only a few rows.
+    pub data: Option<DataMap>,
 }
 
 /// Asks how far a file could reach in each of several groups, if every write that is under way took effect.
@@ -847,8 +860,8 @@ pub struct Discard {
     pub headers: Vec<Header>,
 }
 
-/// Asks about how many bytes of a range of a file a group stores. The answer is a count, and the offset from which to ask
-/// again if it is not for the whole range.
+/// Asks about how many bytes of a range of a file a group stores. The answer is a count, the offset from which to ask
+/// again if it is not for the whole range, and the file's width if this is its first group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CountStored {
     /// The group.

@@ -14,6 +14,7 @@ mod appends;
 mod arrivals;
 mod commit_queue;
 mod decoding;
+mod extents;
 mod fragments;
 mod guests;
 mod intents;

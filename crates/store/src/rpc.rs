@@ -44,6 +44,8 @@ pub(crate) const MARKS_PER_TURN: usize = 16;
 /// An answer with more records than this waits for its user's turn again before it is encoded, because one sync
 /// releases all the answers that were waiting for it.
 const LONG_ANSWER: usize = 1024;
+/// A `stat` reads about this many chunks and records for `st_blocks`, over all its groups. A larger file gets no map.
+const STAT_MAP_ROWS: usize = 256;
 
 impl Endpoint for Server {
     fn receive(self: Arc<Self>, message: Message, responder: Responder) {
@@ -110,6 +112,7 @@ fn file_of_user_request(request: &Request) -> Option<FileId> {
     match (request, Need::of(request)) {
         (Request::WatchedLookup(call), _) => Some(call.lookup.file),
         (Request::WatchedMeasure(call), _) => Some(call.measure.file),
+        (Request::ListData(call), _) => call.items.first().map(|(_, file, _)| *file),
         (_, Need::Any(file) | Need::Right(file, _)) => Some(file),
         (_, Need::Nothing | Need::Key) => None,
     }
@@ -127,6 +130,7 @@ fn within_limits(request: Request) -> Answer<Request> {
         Request::Deliver(call) => call.facts.0.len(),
         Request::Screen(call) => call.chunks.len(),
         Request::FindCut(call) => call.groups.len(),
+        Request::ListData(call) => call.items.len(),
         Request::TellWatchers(call) => call.groups.len(),
         Request::FindFrontier(call) => call.groups.len(),
         _ => 0,
@@ -287,6 +291,7 @@ impl Server {
                 let counted = self.in_group(call.group, |_, shard| shard.count_stored(call.file, call.range));
                 ready(reply(counted.map(|seen| seen.value))).boxed()
             }
+            Request::ListData(call) => async move { reply(Ok(self.list_data(&share, call).await)) }.boxed(),
             Request::Screen(call) => async move { reply(self.screen(call).await) }.boxed(),
             Request::ListChunks(call) => ready(reply(self.list_chunks(call))).boxed(),
             Request::Discard(call) => async move { reply(self.discard(call).await) }.boxed(),
@@ -430,10 +435,11 @@ impl Server {
     async fn measure(
         &self,
         share: &Share,
-        Measure { file, groups }: Measure,
+        Measure { file, groups, wants_data }: Measure,
         watch: Option<(Wanted, Reach)>,
     ) -> Vec<Answer<Extent>> {
         let mut room = SizeBudget::new(self.config.tuning.pile_limit);
+        room.map_rows = if wants_data { STAT_MAP_ROWS } else { 0 };
         let listed = share.list(|| {
             let seen = Vec::from_iter(groups.iter().map(|&at| self.extent(at, file, watch, &mut room)));
             let beyond = seen.iter().flatten().flat_map(|seen| &seen.value).map(|extent| extent.beyond.len());

@@ -76,6 +76,10 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             use crate::scenarios::closed_files;
             stage(seed, Tracing::Off, closed_files::plan, closed_files::writers_end_with_no_report)
         }
+        Sabotage::ListHolesFromOneMember => {
+            use crate::scenarios::holes;
+            stage(seed, Tracing::Off, holes::plan("2+2", 4), holes::every_member_lacks_a_record)
+        }
         Sabotage::ShowSizesInDoubt => {
             use crate::scenarios::closed_files;
             stage(seed, Tracing::Off, closed_files::large_plan, closed_files::a_restore_forgets_a_writer)

@@ -27,6 +27,7 @@ use protocol::{
 };
 use tokio::time::{Instant, timeout};
 
+use crate::data::holes::StatCount;
 use crate::data::watches::Watching;
 use crate::data::write::BAR_GRACE;
 use crate::rpc::health::Threshold;
@@ -89,11 +90,12 @@ struct HowLong<'a> {
     doubted: Mutex<BTreeMap<GroupId, Reach>>,
     /// Whether it is enough to hear that the file is wider than its first group, since more must then be asked.
     stops_if_wide: bool,
+    count: Option<&'a StatCount>,
 }
 
 impl<'a> HowLong<'a> {
-    fn of(file: FileId, watch: Option<Watching<'a>>) -> Self {
-        Self { file, watch, known: Mutex::default(), doubted: Mutex::default(), stops_if_wide: false }
+    fn of(file: FileId, watch: Option<Watching<'a>>, count: Option<&'a StatCount>) -> Self {
+        Self { file, watch, count, known: Mutex::default(), doubted: Mutex::default(), stops_if_wide: false }
     }
 
     /// Asks a read quorum and one spare. Returns whether that was enough, as it is once the last record is marked.
@@ -134,7 +136,8 @@ impl Question for HowLong<'_> {
     }
 
     fn call(&self, items: &[(usize, At)]) -> Measure {
-        Measure { file: self.file, groups: items.iter().map(|(_, at)| *at).collect() }
+        let groups = items.iter().map(|(_, at)| *at).collect();
+        Measure { file: self.file, groups, wants_data: self.count.is_some() }
     }
 
     fn judge(&self, group: &Group, answers: &[(Seat, &Extent)]) -> Result<(), Doubt> {
@@ -149,7 +152,9 @@ impl Question for HowLong<'_> {
         if let Err(Doubt::Undecided(header)) = &outline {
             doubted.insert(group.id, Reach::from(header));
         }
-        outline.map(|more| *known = more)
+        *known = outline?;
+        self.count.inspect(|count| count.note(group.id, answers));
+        Ok(())
     }
 }
 
@@ -260,7 +265,7 @@ impl Question for PastBars {
     }
 
     fn call(&self, items: &[(usize, At)]) -> Measure {
-        Measure { file: self.0, groups: items.iter().map(|(_, at)| *at).collect() }
+        Measure::size(self.0, items.iter().map(|(_, at)| *at).collect())
     }
 
     fn judge(&self, group: &Group, answers: &[(Seat, &Extent)]) -> Result<(), Doubt> {
@@ -449,7 +454,7 @@ impl Servers {
 
     /// What these groups together know of a file's size.
     pub async fn outline(&self, file: FileId, groups: &[GroupId]) -> Result<Outline, Error> {
-        self.outline_under(file, groups, None).await
+        self.outline_under(file, groups, None, None).await
     }
 
     pub(crate) async fn outline_under(
@@ -457,8 +462,9 @@ impl Servers {
         file: FileId,
         groups: &[GroupId],
         watch: Option<Watching<'_>>,
+        count: Option<&StatCount>,
     ) -> Result<Outline, Error> {
-        let question = HowLong::of(file, watch);
+        let question = HowLong::of(file, watch, count);
         self.canvass(&question, groups).await?;
         Ok(question.known.into_inner())
     }
@@ -469,8 +475,9 @@ impl Servers {
         file: FileId,
         first: GroupId,
         watch: Option<Watching<'_>>,
+        count: Option<&StatCount>,
     ) -> Result<Outline, Error> {
-        let question = HowLong { stops_if_wide: true, ..HowLong::of(file, watch) };
+        let question = HowLong { stops_if_wide: true, ..HowLong::of(file, watch, count) };
         let roster = self.roster(first)?;
         let is_at_rest = !roster.group.code.seats().any(|seat| roster.peer(seat).may_lack_marks(file));
         if !is_at_rest || !timeout(self.hedge(), question.sample(self, &roster)).await.unwrap_or(false) {

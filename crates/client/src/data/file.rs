@@ -23,6 +23,7 @@ use protocol::{
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use tokio::time::{Instant, timeout_at};
 
+use crate::data::holes::StatCount;
 use crate::data::read;
 use crate::data::read::{Coverage, ReadOptions};
 use crate::data::read_ahead::{ReadAhead, Reader};
@@ -54,11 +55,13 @@ pub struct Measure {
     pub size: u64,
     /// Its highest stamp, which is zero if it has not been written since its last truncate: see [`protocol::file_time`].
     pub written: Timestamp,
+    /// At least the bytes that are not in holes, if that is known.
+    pub allocated: Option<u64>,
 }
 
 impl From<Outline> for Measure {
     fn from(outline: Outline) -> Self {
-        Self { size: outline.reach.end, written: outline.written }
+        Self { size: outline.reach.end, written: outline.written, allocated: None }
     }
 }
 
@@ -114,7 +117,9 @@ struct Shared {
     /// The epochs for which that was last waited for in vain.
     unsettled: Mutex<Vec<At>>,
     /// For each route, so that a read never waits for a proxy.
-    surveys: [Surveys; 2],
+    surveys: [Surveys<(Outline, Option<u64>)>; 2],
+    /// The generation in which the file has proved too large for a `stat` to count its data.
+    uncountable_in: Mutex<Option<Generation>>,
     read_ahead: Arc<ReadAhead>,
     /// Each record that is under way shares it.
     writing: Arc<RwLock<()>>,
@@ -129,6 +134,7 @@ struct Shared {
 #[derive(Clone, Copy)]
 enum Route {
     Direct,
+    /// For `stat`. It goes through a proxy if the file is very wide, and otherwise counts the data of a small one.
     ByProxy,
 }
 
@@ -158,6 +164,7 @@ impl File {
             settled_before: Mutex::default(),
             unsettled: Mutex::default(),
             surveys: Default::default(),
+            uncountable_in: Mutex::default(),
             read_ahead: Arc::default(),
             writing: Arc::default(),
             has_guests: AtomicBool::new(false),
@@ -452,12 +459,12 @@ impl File {
     async fn reach_past_bars(&self) -> Result<Reach> {
         let Shared { servers, id, layout, .. } = &*self.shared;
         let unbarred = READER.scope(self.user, servers.outlast_bars(*id, layout.first_group())).boxed();
-        let (generation, mut outline) = futures::try_join!(unbarred, self.survey(Route::Direct).boxed())?;
+        let (generation, mut outline) = futures::try_join!(unbarred, self.survey().boxed())?;
         let catch_up = async {
             let mut attempts = Attempts::default();
             while outline.generation < generation {
                 attempts.pause(&self.shared.servers).await;
-                outline = self.survey(Route::Direct).await?;
+                outline = self.survey().await?;
             }
             Ok(outline.reach)
         };
@@ -478,7 +485,7 @@ impl File {
                 return Ok(false);
             }
             attempts.pause(&self.shared.servers).await;
-            reach = self.survey(Route::Direct).await?.reach;
+            reach = self.survey().await?.reach;
         }
         Ok(true)
     }
@@ -576,7 +583,7 @@ impl File {
         let mut attempts = Attempts::default();
         loop {
             let len = (end - offset) as usize;
-            let survey = self.survey(Route::Direct).shared();
+            let survey = self.survey().shared();
             let reading = self.read_pieces(offset, &mut out[..len]);
             // A read that runs past the end of a small file will need its size, so it asks for both at once.
             let overruns = (1..end).contains(&known.end) && self.shared.width.seen() == Width::First;
@@ -665,26 +672,26 @@ impl File {
 
     /// The size, as the storage servers have it now.
     pub async fn measure(&self) -> Result<Measure> {
-        self.survey(Route::Direct).await.map(Measure::from)
+        self.survey().await.map(Measure::from)
     }
 
     /// The same, but cheaper when many nodes ask at once. It is not for reads and writes: a proxy may have to ask
     /// the metadata service where the groups are.
     pub async fn measure_by_proxy(&self) -> Result<Measure> {
-        let is_wide = self.shared.layout.groups.len() > self.shared.servers.options().proxy_above;
-        self.survey(if is_wide { Route::ByProxy } else { Route::Direct }).await.map(Measure::from)
+        let (outline, allocated) = self.survey_by(Route::ByProxy).await?;
+        Ok(Measure { allocated, ..outline.into() })
     }
 
     /// The reach, under a watch that every later survey is made under too. An unwatched one could find a record absent
     /// after the last notice of it, and so take the cache's size back.
     pub(crate) async fn measure_watched(&self, watch: &Arc<Watch>) -> Result<Reach> {
         *self.shared.end_watch.lock() = Arc::downgrade(watch);
-        Ok(self.survey(Route::Direct).await?.reach)
+        Ok(self.survey().await?.reach)
     }
 
     /// The size. The watch is told of every later write and truncate.
     pub async fn size_under(&self, watch: &Watch) -> Result<u64> {
-        let asking = READER.scope(self.user, self.ask_groups(Route::Direct, Some(watch)));
+        let asking = READER.scope(self.user, self.ask_groups(Route::Direct, Some(watch), None));
         Ok(self.servers().in_time(asking).await?.reach.end)
     }
 
@@ -879,26 +886,42 @@ impl File {
     }
 
     /// Fails if the answers that have just come may be from the wrong groups.
-    async fn check_layout(&self) -> Result<()> {
+    pub(super) async fn check_layout(&self) -> Result<()> {
         let Shared { servers, id, layout, layout_check, .. } = &*self.shared;
         layout_check.admit_answer(*id, layout, servers.era()).await
     }
 
-    async fn survey(&self, route: Route) -> Result<Outline> {
-        let Shared { servers, surveys, .. } = &*self.shared;
+    async fn survey(&self) -> Result<Outline> {
+        Ok(self.survey_by(Route::Direct).await?.0)
+    }
+
+    async fn survey_by(&self, route: Route) -> Result<(Outline, Option<u64>)> {
+        let Shared { servers, layout, surveys, uncountable_in, .. } = &*self.shared;
         let asking = READER.scope(self.user, async {
             let watch = self.shared.end_watch.lock().upgrade();
-            self.ask_groups(route, watch.as_deref()).await
+            let counts = matches!(route, Route::ByProxy) && *uncountable_in.lock() != Some(self.learnt().0);
+            let count = counts.then(StatCount::default);
+            let outline = self.ask_groups(route, watch.as_deref(), count.as_ref()).await?;
+            let allocated = count.and_then(|count| count.total(&layout.groups_within(outline.width)));
+            if counts && allocated.is_none() {
+                *uncountable_in.lock() = Some(outline.generation);
+            }
+            Ok((outline, allocated))
         });
-        let outline = servers.in_time(surveys[route as usize].share(asking)).await?;
+        let (outline, allocated) = servers.in_time(surveys[route as usize].share(asking)).await?;
         self.check_layout().await?;
         self.note_size(outline.into());
         servers.rewinds().note(self.id(), outline.reach.generation, outline.written, servers.now());
-        Ok(outline)
+        Ok((outline, allocated))
     }
 
     /// Asks the groups within the file's width, until the first names no greater one.
-    async fn ask_groups(&self, route: Route, watch: Option<&Watch>) -> Result<Outline> {
+    async fn ask_groups(
+        &self,
+        route: Route,
+        watch: Option<&Watch>,
+        count: Option<&StatCount>,
+    ) -> Result<Outline> {
         let Shared { layout, width, .. } = &*self.shared;
         let mut attempts = Attempts::default();
         let watch = watch.as_ref().map(|watch| watch.for_read(self));
@@ -906,9 +929,9 @@ impl File {
             let asked = width.seen();
             let outline = match asked {
                 Width::First => {
-                    self.servers().outline_if_small(self.id(), layout.first_group(), watch).await?
+                    self.servers().outline_if_small(self.id(), layout.first_group(), watch, count).await?
                 }
-                _ => self.ask_all(route, &layout.groups_within(asked), watch).await?,
+                _ => self.ask_all(route, &layout.groups_within(asked), watch, count).await?,
             };
             match outline.size() {
                 _ if outline.width > asked => width.note_seen(outline.width),
@@ -923,6 +946,7 @@ impl File {
         route: Route,
         groups: &[GroupId],
         watch: Option<Watching<'_>>,
+        count: Option<&StatCount>,
     ) -> Result<Outline> {
         let Shared { servers, id, .. } = &*self.shared;
         if matches!((route, watch), (Route::ByProxy, None)) && groups.len() > servers.options().proxy_above {
@@ -931,7 +955,7 @@ impl File {
                 None => tracing::debug!(rare = "no proxy answered", file = %id),
             }
         }
-        servers.outline_under(*id, groups, watch).await
+        servers.outline_under(*id, groups, watch, count).await
     }
 }
 

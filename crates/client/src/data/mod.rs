@@ -6,6 +6,7 @@ pub(crate) mod fan_out;
 pub(crate) mod file;
 pub(crate) mod flight;
 mod footprint;
+pub(crate) mod holes;
 pub(crate) mod layout_check;
 pub(crate) mod narrow;
 mod priming;

@@ -32,16 +32,16 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 /// The surveys of one file, one at a time.
 #[derive(Default)]
-pub(crate) struct Surveys {
+pub(crate) struct Surveys<T = Outline> {
     begun: AtomicU64,
     turn: tokio::sync::Mutex<()>,
     /// The last one's number and result. All who wait for it hear at once, and not as the turn passes down the line.
-    last: watch::Sender<(u64, Outline)>,
+    last: watch::Sender<(u64, T)>,
 }
 
-impl Surveys {
+impl<T: Copy> Surveys<T> {
     /// Runs `survey`, unless another begins and ends while this caller waits for its turn.
-    pub(crate) async fn share(&self, survey: impl Future<Output = Result<Outline>>) -> Result<Outline> {
+    pub(crate) async fn share(&self, survey: impl Future<Output = Result<T>>) -> Result<T> {
         let too_early = self.begun.load(SeqCst);
         let mut last = self.last.subscribe();
         let _turn = tokio::select! {

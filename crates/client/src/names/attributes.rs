@@ -147,7 +147,7 @@ impl Client {
         if let (Some(file), Body::File(contents)) = (self.session().file(id), &inode.body) {
             file.learn(contents.generation, contents.mtime_order);
         }
-        Ok(self.combine(&inode, Some(Measure { size, written })))
+        Ok(self.combine(&inode, Some(Measure { size, written, allocated: None })))
     }
 
     /// Sends a change that adds a set-id bit: see [`ExcludeWriters`].
@@ -310,28 +310,41 @@ impl Client {
     ) -> Result<Option<Measure>> {
         let id = inode.attributes.id;
         match known.filter(|known| self.session().size_as_only_writer(id).as_ref() == Some(known)) {
-            Some(own) => Ok(Some(self.note_written(id, own.written))),
+            Some(own) => {
+                let Body::File(Contents { allocation, .. }) = inode.body else { return Ok(None) };
+                let allocated = allocation.after_report(&own, None).ceiling;
+                Ok(Some(self.note_written(id, own.written, allocated)))
+            }
             None => self.measure(inode).await,
         }
     }
 
-    fn note_written(&self, id: FileId, Written { reach, stamp }: Written) -> Measure {
+    fn note_written(&self, id: FileId, Written { reach, stamp }: Written, allocated: Option<u64>) -> Measure {
         self.servers().rewinds().note(id, reach.generation, stamp, self.servers().now());
-        Measure { size: reach.end, written: stamp }
+        Measure { size: reach.end, written: stamp, allocated }
     }
 
     async fn measure(&self, inode: &Inode) -> Result<Option<Measure>> {
         let Body::File(contents) = &inode.body else { return Ok(None) };
         if let Some(written) = contents.closed {
-            return Ok(Some(self.note_written(inode.attributes.id, written)));
+            return Ok(Some(self.note_written(inode.attributes.id, written, contents.allocation.ceiling)));
         }
-        Box::pin(self.session().measure(&self.file(inode.attributes.id, contents).await?)).await.map(Some)
+        let file = self.file(inode.attributes.id, contents).await?;
+        let measure = Box::pin(self.session().measure(&file)).await?;
+        let ceiling = contents.allocation.ceiling.filter(|_| contents.is_at_rest && !file.may_be_suspect());
+        Ok(Some(Measure { allocated: measure.allocated.or(ceiling), ..measure }))
     }
 
     fn combine(&self, inode: &Inode, measure: Option<Measure>) -> Attributes {
         match (&inode.body, measure) {
-            (Body::File(contents), Some(Measure { size, written })) => {
-                self.session().with_own_read(contents.measured(inode.attributes, size, written))
+            (Body::File(contents), Some(Measure { size, written, allocated })) => {
+                // `tar -S` does not read a file with no blocks, and a writer may have bytes that no server has yet.
+                let least = u64::from(contents.closed.is_none());
+                let allocated = allocated.map(|bytes| bytes.max(least)).filter(|&bytes| bytes < size);
+                self.session().with_own_read(Attributes {
+                    allocated,
+                    ..contents.measured(inode.attributes, size, written)
+                })
             }
             _ => inode.attributes,
         }

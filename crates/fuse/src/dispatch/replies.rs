@@ -121,7 +121,7 @@ fn kernel_attributes(attributes: &Attributes) -> FileAttr {
     FileAttr {
         ino: INodeNo(attributes.id.0),
         size: attributes.size,
-        blocks: attributes.size.div_ceil(512),
+        blocks: attributes.allocated.unwrap_or(u64::MAX).min(attributes.size).div_ceil(512),
         atime: attributes.atime.into(),
         mtime: attributes.mtime.into(),
         ctime: attributes.ctime.into(),

@@ -62,7 +62,9 @@ impl Volume {
         {
             return Ok(made);
         }
-        self.reader_for(caller).stat(file_of(node)).await
+        let is_dense = self.may_have_dirty_pages(node);
+        let attributes = self.reader_for(caller).stat(file_of(node)).await?;
+        Ok(Attributes { allocated: attributes.allocated.filter(|_| !is_dense), ..attributes })
     }
 
     /// Takes note of attributes that the kernel is about to be given.

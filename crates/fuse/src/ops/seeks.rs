@@ -6,7 +6,8 @@
 use std::fs::{self, File};
 use std::os::fd::RawFd;
 
-use fuser::{Errno, FileHandle, Whence};
+use client::Sought;
+use fuser::{Errno, FileHandle, INodeNo, Whence};
 use parking_lot::Mutex;
 use protocol::guest::{AfterAppend, Shift};
 use rustix::fs::SeekFrom;
@@ -60,7 +61,7 @@ impl Volume {
         self.hold((caller, file), Call::writes_at_position, true, seek).await;
     }
 
-    /// Returns the new position. Every file counts as dense.
+    /// Returns the new position.
     pub(crate) async fn seek(
         &self,
         caller: &Caller,
@@ -75,15 +76,27 @@ impl Volume {
         if offset == AfterAppend::CUE {
             return file.drift.take(caller).await.ok_or(Errno::ENXIO.into());
         }
-        let size = file.handle.measure().await?.size;
-        file.handle.check_end(size).await?;
+        let sought = match whence {
+            Whence::Data => Sought::Data,
+            Whence::Hole => Sought::Hole,
+        };
+        // Asked first, because a page may be written back, and its mapping end, after the servers have answered.
+        let is_dense = self.may_have_dirty_pages(file.node());
+        let (size, found) = file.handle.seek(sought, offset).await?;
         // A copy often follows.
         self.raise_size(caller, file.node(), size).await?;
-        match whence {
+        match sought {
             _ if offset >= size => Err(Errno::ENXIO.into()),
-            Whence::Data => Ok(offset),
-            Whence::Hole => Ok(size),
+            Sought::Data if is_dense => Ok(offset),
+            Sought::Hole if is_dense => Ok(size),
+            Sought::Data if found == size => Err(Errno::ENXIO.into()),
+            Sought::Data | Sought::Hole => Ok(found),
         }
+    }
+
+    /// Whether a mapping on this node may hold data that only the kernel knows of. The file then counts as dense.
+    pub(crate) fn may_have_dirty_pages(&self, node: INodeNo) -> bool {
+        self.mappings.has(node) && self.may_be_stored_to(node)
     }
 }
 

@@ -40,6 +40,7 @@ mod service;
 mod serving;
 mod sites;
 mod snapshot;
+mod stored;
 mod suspicion;
 mod tables;
 #[cfg(test)]

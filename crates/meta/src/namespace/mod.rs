@@ -23,6 +23,7 @@ mod limbo;
 mod lock_file;
 mod locks;
 mod make;
+mod measurer;
 mod paths;
 mod permits;
 mod programs;
@@ -161,6 +162,8 @@ enum Change {
     Count(usage::Step),
     NoteReads(protocol::namespace::NoteReads),
     SetAcl(protocol::namespace::SetAcl),
+    Measured(Vec<allocation::Finding>),
+    SweepAllocations,
 }
 
 impl Change {
@@ -365,6 +368,8 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::ExcludeWriters(call) => encode(writers::exclude(edit.tables, call)),
         Change::TokenComplete(file, token) => encode(writers::complete(edit.tables, file, token)),
         Change::Promise(proposal) => encode(promises::make(edit.tables, &proposal)),
+        Change::Measured(findings) => encode(allocation::note_findings(edit.tables, &findings)),
+        Change::SweepAllocations => encode(allocation::sweep(edit.tables)),
         Change::RevisePromises(findings) => encode(promises::revise(edit.tables, findings)),
         Change::NoSpace => encode::<()>(Err(Refusal::NoSpace.into())),
         Change::BeginRecode(call) => encode(recode::begin(edit, call)),

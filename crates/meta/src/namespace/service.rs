@@ -25,6 +25,7 @@ use super::cache::Caches;
 use super::fencing::Fencing;
 use super::inode_leases::InodeLeases;
 use super::leases::Leases;
+use super::measurer::Measurer;
 use super::promises::{self, Reviewer};
 use super::recalls::Recalls;
 use super::schema::COUNTS;
@@ -51,6 +52,7 @@ pub struct Service {
     in_progress: PerUser,
     /// How many more changes that can take a file id may be proposed, before a new block is needed.
     ids_left: tokio::sync::Mutex<u64>,
+    _measurer: Task<Result<(), NotLeader>>,
     _timekeeper: Task<Result<(), NotLeader>>,
     _reviewer: Task<Result<(), NotLeader>>,
 }
@@ -102,6 +104,9 @@ impl Service {
         let recalls = Arc::new(Recalls::new(leader.clone())?);
         let inode_leases = Arc::new(InodeLeases::new(leader.clone())?);
         let caches = Arc::new(Caches::new(leader.clone(), leases.clone(), inode_leases.clone()));
+        let measurer =
+            Arc::new(Measurer { leader: leader.clone(), cluster: cluster.clone(), caches: caches.clone() });
+        let _measurer = leader.host().spawn(measurer.run());
         let _timekeeper = leader.host().spawn(keep_time(
             leader.clone(),
             cluster.clone(),
@@ -130,6 +135,7 @@ impl Service {
             reads: Default::default(),
             in_progress,
             ids_left: Default::default(),
+            _measurer,
             _timekeeper,
             _reviewer,
         }))
@@ -475,7 +481,7 @@ impl Service {
             duty();
             then(outcome);
         };
-        let outcome = self.caches.propose_then(id, command, duties).await?;
+        let outcome = self.caches.propose_then(Some(id), command, duties).await?;
         drop(grant);
         if can_open {
             // Of a forgotten open and a later one, either may have the permit.

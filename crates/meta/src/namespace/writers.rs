@@ -212,6 +212,18 @@ pub fn has_any(tables: &Tables, file: FileId) -> Result<bool, Error> {
     Ok(rows.next().transpose()?.is_some() || pending_token(tables, file)?.is_some())
 }
 
+/// A page of the files that have a writer, live or lapsed.
+pub fn files(tables: &Tables, from: FileId, limit: usize) -> Result<Vec<FileId>, Error> {
+    let (mut files, mut next) = (Vec::new(), from.0);
+    while files.len() < limit
+        && let Some(((file, ..), ())) = tables.range(WRITERS, (next, false, 0, 0)..).next().transpose()?
+    {
+        files.push(FileId(file));
+        next = file + 1;
+    }
+    Ok(files)
+}
+
 /// The file's writer, if it has just one, and none that has lapsed and is not yet shut out.
 pub fn only(tables: &Tables, file: FileId) -> Result<Option<Hold>, Error> {
     let live = writers(tables, file, false).take(2).collect::<Result<Vec<_>, _>>()?;

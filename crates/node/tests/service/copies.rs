@@ -65,8 +65,7 @@ fn a_copy_of_a_servers_files_serves_only_once_its_original_has_stopped() {
         site.world.cut(&site.world.node("m0"), &original);
         site.start("twin").await;
         let contacts = ["twin", "s3"].map(|name| contact(site, name));
-        let serves =
-            async |it: &Contact| it.ask(Measure { file: FileId(1), groups: Vec::new() }).await.is_ok();
+        let serves = async |it: &Contact| it.ask(Measure::size(FileId(1), Vec::new())).await.is_ok();
         while !serves(&contacts[0]).await {
             sleep(seconds(1) / 10).await;
         }

@@ -443,7 +443,7 @@ fn the_old_voters_keep_no_server_serving_that_a_restored_service_has_forced_out(
             site.key.clone().into(),
             Default::default(),
         );
-        let size = protocol::store::Measure { file: protocol::FileId(1), groups: Vec::new() };
+        let size = protocol::store::Measure::size(protocol::FileId(1), Vec::new());
         let answer = servers.contact(castaway, &format!("{name}:1")).ask(size).await;
         assert!(
             matches!(answer, Err(client::RpcError::Refused(protocol::store::Refusal::NotReady))),

@@ -108,6 +108,7 @@ pub(crate) fn is_needed_for(request: &Request) -> bool {
             | TellWatchers(_)
             | Measure(_)
             | FindFrontier(_)
+            | ListData(_)
             | Announce(_)
             | CheckSettled(_)
             | ListMarks(_)

@@ -6,6 +6,7 @@
 mod bars;
 mod earlier;
 mod encoding;
+mod extents;
 mod facts;
 mod garbage;
 mod heal_turns;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use engine::Blob;
-use layout::MAX_CHUNK;
+use layout::{MAX_CHUNK, MAX_FILE_SIZE};
 use protocol::quorum::MemberState;
 use protocol::size::Reach;
 use protocol::store::{Answer, Chunks, Extent, Found, Frontier, Lookup, Refusal};
@@ -25,11 +25,13 @@ const LOOKUP_PILES: usize = 4;
 pub(crate) struct SizeBudget {
     rows: usize,
     records: usize,
+    /// The rows for [`Extent::data`].
+    pub(crate) map_rows: usize,
 }
 
 impl SizeBudget {
     pub(crate) fn new(pile_limit: usize) -> Self {
-        Self { rows: LOOKUP_PILES * pile_limit, records: pile_limit }
+        Self { rows: LOOKUP_PILES * pile_limit, records: pile_limit, map_rows: 0 }
     }
 }
 
@@ -125,7 +127,9 @@ impl Shard<'_, '_> {
         room.records = records;
         let entries = beyond.iter().filter_map(|key| self.tables.get(RECORDS, key).transpose());
         let beyond = entries.map(|entry| Ok(self.sighting(&entry?))).collect::<Result<_>>()?;
-        Ok(Ok(Extent { standing, is_unsure: false, outline, beyond, is_barred }))
+        let data = (room.map_rows > 0).then(|| self.data_map(file, 0..MAX_FILE_SIZE, &mut room.map_rows));
+        let data = data.transpose()?.filter(|map| map.end == MAX_FILE_SIZE);
+        Ok(Ok(Extent { standing, is_unsure: false, outline, beyond, is_barred, data }))
     }
 
     /// How far a file would reach if all that is unmarked or staged took effect. Those rows are taken from `room`.
@@ -175,24 +179,6 @@ impl Shard<'_, '_> {
             .collect::<Result<_>>()?;
         let next = if chunks.len() > self.tuning.page_limit { chunks.pop() } else { None };
         Ok(Chunks { standing, chunks, next })
-    }
-
-    /// See [`protocol::store::CountStored`]. It goes by the chunks' summaries, so it counts a hole if overwrites outweigh it.
-    pub(crate) fn count_stored(&self, file: FileId, range: Range<u64>) -> Result<(u64, Option<u64>)> {
-        let (object, mut bytes) = (object_key(self.shard_id, file), 0);
-        let first = range.start.saturating_sub(MAX_CHUNK.into());
-        let mut left = self.tuning.page_limit;
-        for row in self.tables.range(CHUNKS, (object, first)..(object, range.end.max(first))) {
-            let ((_, chunk), summary) = row?;
-            if chunk > range.start {
-                let Some(fewer) = left.checked_sub(1) else { return Ok((bytes, Some(chunk))) };
-                left = fewer;
-            }
-            let hull = summary.tally.map(|cost| cost.hull).unwrap_or_default();
-            let (start, end) = (chunk + u64::from(hull.start), chunk + u64::from(hull.end));
-            bytes += end.min(range.end).saturating_sub(start.max(range.start)).min(summary.marked_length);
-        }
-        Ok((bytes, None))
     }
 
     pub(crate) fn holding(&self, entry: &Entry) -> Holding {

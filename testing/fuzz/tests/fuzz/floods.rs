@@ -16,7 +16,7 @@ fn a_request_with_too_many_items_is_refused_as_a_whole() {
         let site = Site::new(world).await;
         let (group, file) = (site.group(), site.scratch.id());
         let link = Link::new(&site.host, &group.members[0].address, Service::Store, key().into());
-        let measure = Measure { file, groups: vec![group.at(); 1_000_000] };
+        let measure = Measure::size(file, vec![group.at(); 1_000_000]);
         let announce = Announce(vec![(group.at(), file, FileEvent::Widened(layout::Width::All)); 200_000]);
         for body in [Request::from(measure), announce.into()] {
             let request = Envelope { to: group.members[0].server, user: 0, body };
@@ -56,13 +56,13 @@ fn a_pile_of_unfinished_writes_is_settled_and_never_sent() {
         let (at, columns) = (group.at(), Default::default());
         let lookup = Lookup { at, file, chunk: 0, range: piece.range, columns, floor: None };
         assert!(matches!(ask_one(&site, lookup, Vec::new()).await, Err(Refusal::NotReady)));
-        let extents = ask_one(&site, Measure { file, groups: vec![at] }, Vec::new()).await;
+        let extents = ask_one(&site, Measure::size(file, vec![at]), Vec::new()).await;
         assert!(matches!(extents.as_deref(), Ok([Err(Refusal::NotReady)])), "{extents:?}");
 
         site.check_bystander().await;
         site.linger().await;
         assert!(site.scratch.file().read(0, 1 << 16).await.expect("it reads") == contents());
-        let extents = ask_one(&site, Measure { file, groups: vec![site.group().at()] }, Vec::new()).await;
+        let extents = ask_one(&site, Measure::size(file, vec![site.group().at()]), Vec::new()).await;
         assert!(matches!(extents.as_deref(), Ok([Ok(extent)]) if extent.beyond.is_empty()), "{extents:?}");
     });
 }

@@ -34,7 +34,7 @@ async fn open(client: &Client) -> Handle {
 /// Demands that `stat` agrees with the servers, once closes have been heard. Returns whether the inode had the size.
 async fn agrees(observer: &Client, id: FileId) -> Result<bool, Failure> {
     sleep(SECOND).await;
-    let shown = observer.stat(id).await.expect("all is well");
+    let shown = Attributes { allocated: None, ..observer.stat(id).await.expect("all is well") };
     let contents = observer.contents(id).await.expect("all is well").expect("it is a file");
     let file = observer.open_for(id, Access::READ).await.expect("all is well");
     let measure = file.file().measure().await.expect("all is well");

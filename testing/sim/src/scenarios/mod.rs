@@ -17,6 +17,7 @@ pub(crate) mod doubts;
 pub(crate) mod growth;
 #[cfg(test)]
 pub(crate) mod handovers;
+pub(crate) mod holes;
 pub(crate) mod late_calls;
 #[cfg(test)]
 pub(crate) mod leaders;

@@ -14,6 +14,7 @@ mod gate;
 mod growth;
 mod health_check;
 mod hoarders;
+mod holes;
 mod hostile_callers;
 mod locks;
 mod mappings;

@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use client::namespace::{Kind, Permissions, ROOT};
 use futures::{StreamExt, TryStreamExt, stream};
 use host::Host;
-use rustix::fs::{FallocateFlags, SeekFrom, XattrFlags};
+use rustix::fs::{FallocateFlags, XattrFlags};
 use rustix::io::Errno;
 
 use super::syscalls::with_map;
@@ -24,19 +24,6 @@ fn exclusive_and_truncating_opens_work_across_mounts() {
     assert_eq!(errno(File::create_new(&there)), Some(libc::EEXIST));
     fs::write(&there, "new").unwrap();
     assert_eq!(fs::read(&here).unwrap(), b"new");
-}
-
-#[test]
-fn seeks_for_data_and_holes_find_a_dense_file_as_another_mount_has_left_it() {
-    let [here, there] = on_both(&HEALTHY, "dense");
-    let (writer, reader) = (open(&here), open(&there));
-    writer.write_all_at(b"end", 9_997).unwrap();
-    let seek = |to| rustix::fs::seek(&reader, to);
-    assert_eq!([seek(SeekFrom::Data(5)), seek(SeekFrom::Hole(5))], [Ok(5), Ok(10_000)]);
-    for beyond in [10_000, i64::MAX as u64, u64::MAX] {
-        assert_eq!([seek(SeekFrom::Data(beyond)), seek(SeekFrom::Hole(beyond))], [Err(Errno::NXIO); 2]);
-    }
-    assert_eq!(rustix::fs::tell(&reader), Ok(10_000));
 }
 
 #[test]

@@ -59,7 +59,7 @@ impl Observer {
 /// The unmarked records that a member holds firmly beyond the file's end. It follows the group into later epochs.
 async fn unmarked(servers: &Servers, group: &mut Group, address: &str, file: FileId) -> Vec<Header> {
     loop {
-        let measure = Measure { file, groups: vec![group.at()] };
+        let measure = Measure::size(file, vec![group.at()]);
         let reply = servers.ask_at(group, address, measure, Bytes::new()).await;
         match reply.map(|(mut extents, _)| extents.remove(0)) {
             Ok(Ok(extent)) => {

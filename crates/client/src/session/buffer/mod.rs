@@ -22,6 +22,7 @@ mod calls;
 mod losses;
 mod memory;
 mod runs;
+mod seeks;
 mod sender;
 
 use std::collections::BTreeMap;

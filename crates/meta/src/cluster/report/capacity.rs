@@ -4,23 +4,15 @@
 //! does not make the disks look full.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
-use std::time::Duration;
 
-use bytes::Bytes;
-use futures::future::join_all;
 use layout::Code;
-use protocol::store::CountStored;
-use protocol::{FileId, Group, GroupId, ServerId};
-use tokio::time::timeout;
+use protocol::ServerId;
 
 use crate::NotLeader;
 use crate::cluster::snapshot::ClusterSnapshot;
 use crate::cluster::tables::{Charter, Server};
 use crate::cluster::{Service, tombstones};
 
-/// How long a member has to count what it stores of a file, before the next is asked.
-const COUNT_TIMEOUT: Duration = Duration::from_secs(2);
 /// About one part in so many of a disk goes on more than data and parity: on padding, checksums, the index and the ballast.
 const OVERHEAD_PARTS: u64 = 16;
 /// A disk with less than this share free is nearly full.
@@ -66,45 +58,6 @@ impl Service {
         let mut reports = seated(&survey).filter_map(|server| Some(&survey.live(server.id)?.report));
         Ok(deletions.more_within.is_some()
             || reports.any(|it| it.freeing || it.tombstones < deletions.latest))
-    }
-
-    /// About how many bytes of a range of a file are stored, if a member of each of its groups answers.
-    pub async fn count_stored(
-        &self,
-        file: FileId,
-        groups: &[GroupId],
-        range: Range<u64>,
-    ) -> Result<Option<u64>, NotLeader> {
-        let survey = self.survey()?;
-        let groups = std::collections::BTreeSet::from_iter(groups)
-            .into_iter()
-            .filter_map(|&id| survey.roster.group(id));
-        Ok(join_all(groups.map(|group| self.count_in(&survey, group, file, range.clone())))
-            .await
-            .into_iter()
-            .sum())
-    }
-
-    async fn count_in(
-        &self,
-        survey: &ClusterSnapshot,
-        group: &Group,
-        file: FileId,
-        mut range: Range<u64>,
-    ) -> Option<u64> {
-        self.servers.learn(group.clone());
-        let mut sum = 0;
-        for seat in group.code.core().seats().filter(|&seat| survey.is_up(group.member(seat).server)) {
-            loop {
-                let call = CountStored { group: group.id, file, range: range.clone() };
-                let asking = self.servers.ask(group, seat, call, Bytes::new());
-                let Ok(Ok(((bytes, next), _))) = timeout(COUNT_TIMEOUT, asking).await else { break };
-                sum += bytes;
-                let Some(next) = next else { return Some(sum) };
-                range.start = next;
-            }
-        }
-        None
     }
 }
 

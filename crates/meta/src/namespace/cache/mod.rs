@@ -114,13 +114,13 @@ impl Caches {
     /// Like [`Leader::propose_then`], once no cache can show what the command changes.
     pub async fn propose_then(
         self: &Arc<Self>,
-        id: RequestId,
+        id: Option<RequestId>,
         mut command: Command,
         duty: impl FnOnce(&Bytes) + Send + 'static,
     ) -> Result<Bytes, NotLeader> {
         let (subjects, began) =
             (self.leader.peek(|tables| subjects(tables, &command.change))?, Instant::now());
-        let changer = self.reports.lock().get(&id).cloned();
+        let changer = id.and_then(|id| self.reports.lock().get(&id).cloned());
         subjects.iter().for_each(|&inode| self.table.lock().begin_change(inode, changer.as_ref(), began));
         let admission = Admission(self.clone(), subjects.clone());
         if !subjects.is_empty()
@@ -136,7 +136,7 @@ impl Caches {
             duty(outcome);
             drop(admission);
         };
-        self.leader.propose_then(Some(id), command, duties).await
+        self.leader.propose_then(id, command, duties).await
     }
 
     /// Returns whether it had to wait.

@@ -38,6 +38,7 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         Change::SetAcl(call) => vec![call.id],
         Change::Open(call) => Vec::from_iter((call.truncate || call.intent.is_writer).then_some(call.id)),
         Change::BeginWriting(call) => vec![call.file],
+        Change::Measured(findings) => crate::namespace::allocation::visibly_changed(tables, findings)?,
         Change::BeginRecode(call) => vec![call.id],
         Change::FinishRecode(call) => {
             call.names.iter().map(with_child).collect::<Result<Vec<_>, _>>()?.concat()
@@ -50,6 +51,7 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         | Change::Close(_)
         | Change::CloseAndReport(_)
         | Change::EndAndReport(_)
+        | Change::SweepAllocations
         | Change::BeginLease(_)
         | Change::EndLease(_)
         | Change::LapseLease(_)

@@ -9,7 +9,7 @@ use protocol::namespace::{
 use super::charges::{total, used};
 use super::tables::{Ledger, SUBDIRECTORIES, TOTALS, is_complete};
 use crate::namespace::schema::Node;
-use crate::namespace::{Stop, paths, require};
+use crate::namespace::{Stop, allocation, paths, require};
 
 const PAGE: usize = MAX_PAGE as usize;
 
@@ -21,7 +21,7 @@ pub fn get(tables: &Tables, caller: &Credentials, call: &GetUsage) -> Result<Usa
         AccountKind::Group => groups(tables, caller, call.from)?,
         AccountKind::Directory => directories(tables, caller, call.directory, call.from)?,
     };
-    Ok(UsagePage { rows, next, is_counting: !is_complete(tables)? })
+    Ok(UsagePage { rows, next, is_counting: !is_complete(tables)? || allocation::has_old_doubts(tables)? })
 }
 
 fn users(tables: &Tables, caller: &Credentials, from: u64) -> Result<Rows, Stop> {

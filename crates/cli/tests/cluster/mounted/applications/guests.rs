@@ -191,7 +191,7 @@ async fn a_guest_cannot_read_anothers_file() {
     let mut guest = Guest::new(Right::Read);
     assert_eq!(guest.refusal(guest.lookup(guest.file())).await, None);
     assert_eq!(guest.refusal(guest.lookup(guest.other)).await, DENIED);
-    assert_eq!(guest.refusal(Measure { file: guest.other, groups: vec![guest.group.at()] }).await, DENIED);
+    assert_eq!(guest.refusal(Measure::size(guest.other, vec![guest.group.at()])).await, DENIED);
     let header = guest.header(|header| header.file = guest.other);
     let fetch =
         Fetch { group: guest.group.id, header, seat: Seat(0), blocks: 0..1, priority: Priority::Client };
@@ -387,7 +387,7 @@ async fn a_guest_cannot_disturb_a_group() {
                 usual_time: Default::default(),
             })
             .await,
-        guest.refusal(Measure { file: guest.file(), groups: vec![at; 2] }).await,
+        guest.refusal(Measure::size(guest.file(), vec![at; 2])).await,
         guest
             .refusal(Decide {
                 group,
