@@ -26,6 +26,7 @@ mod progress;
 mod run;
 mod soak;
 mod stripes;
+mod trash;
 mod values;
 mod web;
 
@@ -90,6 +91,8 @@ enum Command {
     Setstripe(stripes::SetStripe),
     /// Move a file or a tree to another erasure code, under the same names
     Migrate(migrate::Migrate),
+    /// Keep deleted files for a while, and bring them back. Needs no key
+    Trash(trash::Trash),
     /// Show space by server
     Df(admin::df::Df),
     /// Show bytes and files by user, group or directory. Needs no key inside a mount
@@ -149,6 +152,7 @@ impl Command {
             Command::Getstripe(get) => get.run(),
             Command::Setstripe(set) => set.run(),
             Command::Migrate(migrate) => migrate.run(),
+            Command::Trash(trash) => trash.run(),
             Command::Df(df) => df.run(),
             Command::Usage(usage) => usage.run(),
             Command::Path(path) => path.run(),

@@ -20,6 +20,9 @@ use client::Client;
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
 use protocol::FileId;
+use protocol::namespace::trash::{
+    self, DiscardTrash, FindTrash, GetTrash, ListTrash, RestoreTrash, SetTrash,
+};
 use protocol::namespace::{GetPaths, GetUsage};
 use protocol::wire;
 use rustix::fs::{Mode, OFlags};
@@ -73,6 +76,12 @@ macro_rules! requests {
 requests! {
     GetUsage(GetUsage) => protocol::namespace::UsagePage,
     GetPaths(GetPaths) => protocol::namespace::PathsPage,
+    SetTrash(SetTrash) => (),
+    GetTrash(GetTrash) => trash::TrashSetting,
+    ListTrash(ListTrash) => trash::TrashPage,
+    FindTrash(FindTrash) => trash::TrashPlaces,
+    RestoreTrash(RestoreTrash) => Vec<protocol::namespace::Answer<FileId>>,
+    DiscardTrash(DiscardTrash) => usize,
 }
 
 impl Volume {
@@ -86,6 +95,20 @@ impl Volume {
         Ok(match request {
             Request::GetUsage(call) => wire::encode(&client.ask(GetUsage { directory, ..call }).await?),
             Request::GetPaths(call) => wire::encode(&client.ask(GetPaths { directory, ..call }).await?),
+            Request::GetTrash(_) => wire::encode(&client.ask(GetTrash { top: directory }).await?),
+            Request::SetTrash(call) => wire::encode(&client.ask(SetTrash { top: directory, ..call }).await?),
+            Request::ListTrash(call) => {
+                wire::encode(&client.ask(ListTrash { top: directory, ..call }).await?)
+            }
+            Request::FindTrash(call) => {
+                wire::encode(&client.ask(FindTrash { top: directory, ..call }).await?)
+            }
+            Request::RestoreTrash(call) => {
+                wire::encode(&client.ask(RestoreTrash { top: directory, ..call }).await?)
+            }
+            Request::DiscardTrash(call) => {
+                wire::encode(&client.ask(DiscardTrash { top: directory, ..call }).await?)
+            }
         })
     }
 
@@ -191,9 +214,15 @@ impl Channel {
         let explain = |errno| striping::explain(path, errno);
         let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
         let directory = rustix::fs::open(&real, flags, Mode::empty()).map_err(explain)?;
+        Ok(Self { real_path: real, ..Self::through(directory, path)? })
+    }
+
+    /// The same, through a directory that is open already, and has this absolute path.
+    pub fn through(directory: OwnedFd, path: &Path) -> Result<Self, Error> {
+        let explain = |errno| striping::explain(path, errno);
         // The ioctl's number could mean something else to another file system.
         rustix::fs::fgetxattr(&directory, striping::MAY_BUFFER, &mut [0; 1]).map_err(explain)?;
-        Ok(Self { directory, real_path: real, path: path.into() })
+        Ok(Self { directory, real_path: path.into(), path: path.into() })
     }
 
     /// The absolute path of the directory that it goes through.

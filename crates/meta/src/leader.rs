@@ -170,6 +170,11 @@ impl Leader {
         self.clock().now(self.host().wall_nanos())
     }
 
+    /// See [`Context::next_second`].
+    pub(crate) fn next_second(&self) -> tokio::time::Instant {
+        self.context.next_second()
+    }
+
     /// The cluster key.
     pub fn key(&self) -> &ClusterKey {
         &self.context.key

@@ -199,8 +199,8 @@ pub enum CodeError {
     IsDefault(Code),
     /// Something has it.
     #[error(
-        "{code} is in use, by inode {inode} for one; run `stripeline migrate` on the whole mount, and close any deleted \
-         file that is still open"
+        "{code} is in use, by inode {inode} for one; run `stripeline migrate` and `stripeline trash empty` on the whole \
+         mount, and close any deleted file that is still open"
     )]
     InUse {
         /// The code.

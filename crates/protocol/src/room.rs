@@ -1,13 +1,14 @@
 //! How a write that full servers have refused finds out whether to wait.
 //!
 //! A deleted file's space comes back seconds after the delete has returned. So a write fails with `ENOSPC` only once m
-//! members have freed all that was deleted or cut off before the refusal, and still have no room.
+//! members have freed all that was deleted or cut off before the refusal, and still have no room. That includes the trash.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::TombstoneCursor;
+use crate::namespace::trash::TrashId;
 
 /// Asks a storage server whether it has room for a fragment, or soon may.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,10 +36,12 @@ pub enum Room {
 pub struct GetDeletions;
 
 /// The reply to [`GetDeletions`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Deletions {
     /// The cursor of a server that has every tombstone.
     pub latest: TombstoneCursor,
     /// If some files have lost their last names and have no tombstones yet, about the longest that those will take.
     pub more_within: Option<Duration>,
+    /// From the oldest entry of the trash to the next that will come. It is empty if the trash is.
+    pub trash: std::ops::Range<TrashId>,
 }

@@ -160,6 +160,12 @@ rules! {
     ForgetCachesAtElection,
     /// A file is deleted with its last name, though it is open.
     DeleteOpenFiles,
+    /// A file in the trash gets its tombstone when it leaves limbo.
+    BuryTrashed,
+    /// The trash's clock follows the leader's time of day.
+    AgeTrashByTimeOfDay,
+    /// A full server fails a write whatever the trash holds.
+    FailWritesBesideTrash,
     /// The metadata service seats an odd number of voters, and trusts those that have restarted.
     OddVoters,
     /// One member's list of a file's records is taken to show its holes.

@@ -42,6 +42,9 @@ struct Options {
     /// Also requeue a job whose node is frozen, and demand that it cannot write once it wakes.
     #[arg(long, conflicts_with_all = ["sabotage", "restores"])]
     requeues: bool,
+    /// Also pass files through the trash, and demand that they come back whole.
+    #[arg(long, conflicts_with_all = ["sabotage", "restores"])]
+    trash: bool,
     /// Use this code in every seed.
     #[arg(long, value_name = "K+M", conflicts_with_all = ["sabotage", "bent", "buffered"])]
     code: Option<Code>,
@@ -69,7 +72,7 @@ fn main() -> ExitCode {
         None if options.restores => Plan::draw_with_restores(dice),
         None => Plan::draw(dice),
     };
-    let plan = &move |dice: &Dice| draw(dice).with_requeue(options.requeues);
+    let plan = &move |dice: &Dice| draw(dice).with_requeue(options.requeues).with_trash(options.trash);
     let sweep =
         Sweep { seeds: options.from..options.from.saturating_add(options.seeds), jobs, plan, sabotage: None };
     let passed = match options.sabotage {

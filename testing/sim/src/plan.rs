@@ -73,6 +73,8 @@ pub struct Plan {
     pub(crate) bent: bool,
     /// Whether a job is requeued during the storm: see [`crate::scenarios::requeues`].
     pub(crate) requeues: bool,
+    /// Whether files pass through the trash during the storm: see [`crate::scenarios::trash`].
+    pub(crate) trash: bool,
     /// Whether m servers are lost together once all has healed, if the cluster should survive that.
     pub(crate) twin_loss: bool,
     /// Whether files are buffered, except the one that is used under a lock.
@@ -151,6 +153,11 @@ impl Plan {
     /// The same plan, with or without a job that is requeued during its storm.
     pub fn with_requeue(self, requeues: bool) -> Self {
         Self { requeues, ..self }
+    }
+
+    /// The same plan, with or without files that pass through the trash during its storm.
+    pub fn with_trash(self, trash: bool) -> Self {
+        Self { trash, ..self }
     }
 
     /// Only staged scenarios choose timers that an operator cannot. The grace and the deadline are flags, so a drawn
@@ -249,6 +256,7 @@ impl Plan {
             gentle: false,
             bent: false,
             requeues: false,
+            trash: false,
             buffered: false,
             trusts_clocks: false,
             relays: false,

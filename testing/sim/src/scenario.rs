@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use checker::{Summary, Violation};
-use futures::TryStreamExt;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, TryStreamExt};
 use protocol::cluster::{Retire, Retirement};
 use simhost::{Abort, Dice, Tracing, World};
 use tokio::time::{sleep, timeout};
@@ -13,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::cluster::{Cluster, Role};
 use crate::excuses::Target;
 use crate::faults::{self, Fault, Faults};
-use crate::scenarios::{requeues, restores};
+use crate::scenarios::{requeues, restores, trash};
 use crate::workload::{Worker, Workload};
 use crate::{Plan, bent, inspection};
 
@@ -168,7 +169,8 @@ async fn storms(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     }
     let requeue =
         async { if plan.requeues { Box::pin(requeues::in_storm(cluster, workload)).await } else { Ok(()) } };
-    futures::try_join!(storm(plan, &dice, &faults, workload), requeue)?;
+    let churn = OptionFuture::from(plan.trash.then(|| Box::pin(trash::churn(cluster, workload))));
+    let (.., trashed) = futures::try_join!(storm(plan, &dice, &faults, workload), requeue, churn.map(Ok))?;
     if plan.bent {
         for _ in 1..bent::STORMS {
             bent::lull(cluster, workload).await?;
@@ -180,6 +182,9 @@ async fn storms(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
         faults.rot();
     }
     tracing::debug!("the storm is over");
+    if let Some(written) = trashed {
+        Box::pin(trash::judge(cluster, workload, written)).await?;
+    }
     let losses = [Fault::OldDisk, Fault::Restore, Fault::Wipe, Fault::Rot, Fault::BadSectors];
     if losses.into_iter().any(|fault| plan.has(fault)) {
         Ok(())

@@ -92,6 +92,14 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             use crate::scenarios::widths;
             stage(seed, Tracing::Off, widths::plan("2+2"), widths::widen_around_truncates)
         }
+        Sabotage::BuryTrashed | Sabotage::AgeTrashByTimeOfDay => {
+            use crate::scenarios::trash;
+            stage(seed, Tracing::Off, trash::plan, trash::outlast_wrong_clocks)
+        }
+        Sabotage::FailWritesBesideTrash => {
+            use crate::scenarios::trash;
+            stage(seed, Tracing::Off, trash::plan, trash::give_way_to_a_write)
+        }
         Sabotage::IgnoreAnchor => {
             use crate::scenarios::anchors;
             stage(seed, Tracing::Off, anchors::plan, anchors::all_go_back)

@@ -14,7 +14,7 @@ pub mod status;
 pub mod top;
 pub mod usage;
 
-mod table;
+pub mod table;
 mod vantage;
 
 use std::time::Duration;

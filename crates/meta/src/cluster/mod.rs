@@ -38,6 +38,7 @@ mod rollback;
 mod salvage;
 mod service;
 mod serving;
+mod shortage;
 mod sites;
 mod snapshot;
 mod stored;

@@ -77,7 +77,11 @@ pub fn latest(tables: &Tables) -> Result<TombstoneCursor, Error> {
 
 /// What a full server must hear of before it fails a write.
 pub fn deletions(tables: &Tables) -> Result<Deletions, Error> {
-    Ok(Deletions { latest: latest(tables)?, more_within: namespace::burials_due_within(tables)? })
+    Ok(Deletions {
+        latest: latest(tables)?,
+        more_within: namespace::burials_due_within(tables)?,
+        trash: namespace::trash_span(tables)?,
+    })
 }
 
 /// Orders that bring the tombstones which changed after a cursor, and no groups. A cursor of an earlier era says nothing

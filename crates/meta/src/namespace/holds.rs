@@ -82,7 +82,9 @@ pub fn lapse_in_part(
 
 /// The holds on a deleted file, if it would be buried without them. Otherwise none.
 pub fn last_holds(tables: &Tables, file: FileId) -> Result<Vec<Hold>, engine::Error> {
-    let is_deleted = tables.get(INODES, &file.0)?.is_some_and(|node| node.attributes.links == 0);
+    let is_deleted = tables
+        .get(INODES, &file.0)?
+        .is_some_and(|node| node.attributes.links == 0 && !node.attributes.is_trashed());
     if !is_deleted || limbo::contains(tables, file)? {
         return Ok(Vec::new());
     }

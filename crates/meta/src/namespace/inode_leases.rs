@@ -109,7 +109,7 @@ impl InodeLeases {
         };
         self.leader.peek(|tables| {
             let is_true = place.map_or(Ok(false), |place| is_there(tables, place))?;
-            if is_true || tables.get(INODES, &directory.0)?.is_some() {
+            if is_true || tables.get(INODES, &directory.0)?.is_some_and(|node| node.attributes.links > 0) {
                 memory.table.grant(holder, Subject::Place(directory));
                 if !is_true {
                     memory.recall(holder.lease, Subject::Place(directory), None, false);

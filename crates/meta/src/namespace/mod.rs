@@ -3,7 +3,7 @@
 //! Every operation makes all its checks before its first change, so a refusal leaves the tables as they were.
 //! That includes permission. The caller's credentials and the leader's time of day travel in the command.
 //!
-//! An inode lives while it has a name, a hold or a place in `limbo`. The command that takes the last buries it.
+//! An inode lives while it has a name, a hold, or a place in `limbo` or the `trash`. The command that takes the last buries it.
 
 mod acl;
 mod allocation;
@@ -41,6 +41,7 @@ mod sizes;
 mod stored_attributes;
 #[cfg(test)]
 mod tests;
+mod trash;
 mod unwritten;
 mod usage;
 mod writers;
@@ -64,6 +65,7 @@ pub use reopened::reopened_after;
 pub use revocations::revocations;
 pub use schema::Node;
 pub use service::Service;
+pub use trash::span as trash_span;
 
 /// A change to the namespace, as the log holds it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -164,6 +166,7 @@ enum Change {
     SetAcl(protocol::namespace::SetAcl),
     Measured(Vec<allocation::Finding>),
     SweepAllocations,
+    Trash(trash::Change),
 }
 
 impl Change {
@@ -193,6 +196,7 @@ impl Change {
             Self::Make(_) | Self::Create(_) | Self::Link(_) | Self::SetXattr(_) | Self::LinkOrphan(_) => true,
             Self::BeginRecode(_) | Self::SetAcl(_) => true,
             Self::Move(call, _) => call.to.name.len() > call.from.name.len(),
+            Self::Trash(trash::Change::Set(call)) => call.keep.is_some_and(|keep| !keep.is_zero()),
             Self::Promise(_) => true,
             _ => false,
         }
@@ -342,6 +346,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::SetUnderLock(call) => encode(attributes::set_under_lock(edit, call)),
         Change::SetStriping(call) => encode(attributes::set_striping(edit, call)),
         Change::SetImmutable(call) => encode(immutable::set(edit, call)),
+        Change::Trash(change) => trash::apply(edit, change),
         Change::SetXattr(call) => encode(xattr::set(edit, call)),
         Change::RemoveXattr(call) => encode(xattr::remove(edit, call)),
         Change::SetAcl(call) => encode(acl::set(edit, call)),

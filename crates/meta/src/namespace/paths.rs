@@ -51,6 +51,15 @@ pub fn path_of(tables: &Tables, id: FileId) -> Result<Option<Vec<u8>>, Error> {
     Ok(route(tables, ROOT, place)?.map(|route| [b"/", &join(route)[..]].concat()))
 }
 
+/// A directory's path from `top`, as in `runs/7`. None if the first count has not reached its name yet.
+pub fn path_below(tables: &Tables, top: FileId, id: FileId) -> Result<Option<Vec<u8>>, Error> {
+    if id == top {
+        return Ok(Some(Vec::new()));
+    }
+    let Some(place) = place_of(tables, id)? else { return Ok(None) };
+    Ok(route(tables, top, place)?.map(join))
+}
+
 pub fn get(tables: &Tables, caller: &Credentials, call: &GetPaths) -> Result<PathsPage, Stop> {
     let is_deleted = Node::load(tables, call.id)?.attributes.links == 0;
     let mut paths = Vec::from_iter((call.id == call.directory).then(Vec::new));

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::schema::Node;
-use super::{Change, Command, Stop, layout_of};
+use super::{Change, Command, Stop, layout_of, trash};
 use crate::{Leader, NotLeader, cluster};
 
 /// By inode.
@@ -79,13 +79,23 @@ pub struct Proposal {
 impl Proposal {
     /// The file's promise before and after, or none if it does not fit.
     fn judge(&self, tables: &Tables) -> Result<Option<(Promise, Promise)>, engine::Error> {
+        (self.shortfall(tables)? == 0).then(|| self.change(tables)).transpose()
+    }
+
+    /// How many more bytes would have to be free.
+    fn shortfall(&self, tables: &Tables) -> Result<u64, engine::Error> {
+        let (old, new) = self.change(tables)?;
+        let growth = new.outstanding().saturating_sub(old.outstanding());
+        Ok(if growth == 0 { 0 } else { growth.saturating_add(total(tables)?).saturating_sub(self.free) })
+    }
+
+    fn change(&self, tables: &Tables) -> Result<(Promise, Promise), engine::Error> {
         let old = of(tables, self.call.id)?;
         let mut new = old.with(&self.call.range);
         if let Some((_, stored)) = self.counted.as_ref().filter(|(hull, _)| *hull == new.hull) {
             new.stored = *stored;
         }
-        let growth = new.outstanding().saturating_sub(old.outstanding());
-        Ok((growth <= self.free.saturating_sub(total(tables)?)).then_some((old, new)))
+        Ok((old, new))
     }
 }
 
@@ -145,7 +155,11 @@ pub struct Reviewer<'a> {
 
 impl Reviewer<'_> {
     /// What to commit for a call. There is nothing if it fits and is too small to count, or has been promised already.
-    pub async fn prepare(&self, call: Allocate) -> Result<Option<Proposal>, NotLeader> {
+    pub async fn prepare(
+        &self,
+        call: Allocate,
+        trash: &trash::Keeper,
+    ) -> Result<Option<Proposal>, NotLeader> {
         let cluster::Capacity { total, free, .. } = self.cluster.capacity().await?;
         let mut proposal = Proposal { call, counted: None, free };
         let Allocate { id, range } = proposal.call.clone();
@@ -158,6 +172,11 @@ impl Reviewer<'_> {
             };
             timeout(REVIEW_TIMEOUT, review).await.unwrap_or(Ok(()))?;
             self.await_room(&mut proposal).await?;
+            while let shortfall @ 1.. = self.leader.peek(|tables| proposal.shortfall(tables))?
+                && trash.try_to_free(shortfall).await?
+            {
+                self.await_room(&mut proposal).await?;
+            }
         }
         let judged = self.leader.peek(|tables| proposal.judge(tables))?;
         let is_needless = judged.is_some_and(|(old, new)| old == new || range.end < free / COUNTED_PARTS);

@@ -37,16 +37,26 @@ pub fn take_name(edit: &mut Edit, place: &Place, child: Child) -> Result<(), Sto
     if node.attributes.links == 0 && !child.is_directory() {
         limbo::enter(edit.tables, child.id);
     }
+    if node.attributes.links == 0 {
+        super::trash::take_in(edit, place, node)?;
+    }
     super::usage::recharge(edit.tables, child.id)?;
     bury_if_dead(edit.tables, child.id)
 }
 
 /// Every id that dies gets a tombstone, even one that had no bytes, so that tombstones merge into few runs.
 pub fn bury_if_dead(tables: &mut Tables, id: FileId) -> Result<(), Stop> {
-    if Node::load(tables, id)?.attributes.links > 0 {
+    let attributes = tables.get(INODES, &id.0)?.ok_or(Refusal::NotFound)?.attributes;
+    if attributes.links > 0 {
         return Ok(());
     }
-    if limbo::contains(tables, id)? || holds::is_held(tables, id)? && !sabotaged(Sabotage::DeleteOpenFiles) {
+    if attributes.is_trashed() && sabotaged(Sabotage::BuryTrashed) && !limbo::contains(tables, id)? {
+        cluster::bury(tables, id)?;
+    }
+    if attributes.is_trashed()
+        || limbo::contains(tables, id)?
+        || holds::is_held(tables, id)? && !sabotaged(Sabotage::DeleteOpenFiles)
+    {
         return Ok(super::usage::recharge(tables, id)?);
     }
     erase(tables, id)?;

@@ -114,8 +114,11 @@ pub struct Directory {
 }
 
 impl Node {
+    /// A directory in the trash is not found, so that nothing can be made in it.
     pub(super) fn load(tables: &Tables, id: FileId) -> Result<Self, Stop> {
-        Ok(tables.get(INODES, &id.0)?.ok_or(Refusal::NotFound)?)
+        let is_usable =
+            |node: &Self| !(node.attributes.is_trashed() && node.attributes.kind == Kind::Directory);
+        Ok(tables.get(INODES, &id.0)?.filter(is_usable).ok_or(Refusal::NotFound)?)
     }
 
     pub fn save(&self, tables: &mut Tables) {

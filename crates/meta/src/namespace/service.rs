@@ -29,6 +29,7 @@ use super::measurer::Measurer;
 use super::promises::{self, Reviewer};
 use super::recalls::Recalls;
 use super::schema::COUNTS;
+use super::trash;
 use super::unwritten::Sharing;
 use super::usage::{self, Step};
 use super::{Change, Command, Stake, Stop, answer, attributes, find, holds, ids, limbo, rename, xattr};
@@ -49,6 +50,8 @@ pub struct Service {
     recount_begun: Arc<Notify>,
     _counter: Task<Result<(), NotLeader>>,
     reads: super::atimes::ReadQueue,
+    trash: Arc<trash::Keeper>,
+    _trash_keeper: Task<Result<(), NotLeader>>,
     in_progress: PerUser,
     /// How many more changes that can take a file id may be proposed, before a new block is needed.
     ids_left: tokio::sync::Mutex<u64>,
@@ -118,6 +121,8 @@ impl Service {
         let recount_begun = Arc::<Notify>::default();
         let _counter =
             leader.host().spawn(usage::keep_counting(leader.clone(), cluster.clone(), recount_begun.clone()));
+        let trash = Arc::new(trash::Keeper::new(leader.clone(), cluster.clone()));
+        let _trash_keeper = leader.host().spawn(trash.clone().run());
         let _reviewer = leader.host().spawn({
             let (leader, cluster) = (leader.clone(), cluster.clone());
             async move { Reviewer { leader: &leader, cluster: &cluster }.run().await }
@@ -133,6 +138,8 @@ impl Service {
             recount_begun,
             _counter,
             reads: Default::default(),
+            trash,
+            _trash_keeper,
             in_progress,
             ids_left: Default::default(),
             _measurer,
@@ -199,7 +206,10 @@ impl Service {
             Request::Recount(_) => Change::Count(Step::Restart),
             Request::StatFs(_) => return Ok(wire::encode(&self.capacity().await?)),
             Request::Allocate(call) => {
-                match (Reviewer { leader: &self.leader, cluster: &self.cluster }).prepare(call).await? {
+                match (Reviewer { leader: &self.leader, cluster: &self.cluster })
+                    .prepare(call, &self.trash)
+                    .await?
+                {
                     Some(proposal) => Change::Promise(proposal),
                     None => return Ok(wire::encode(&Answer::Ok(()))),
                 }
@@ -268,6 +278,20 @@ impl Service {
             Request::SetAttributes(call) => Change::SetAttributes(call),
             Request::SetStriping(call) => Change::SetStriping(call),
             Request::SetImmutable(call) => Change::SetImmutable(call),
+            Request::GetTrash(call) => return self.ask(|tables| trash::get(tables, &call)).await,
+            Request::ListTrash(call) => return self.ask(|tables| trash::list(tables, &caller, call)).await,
+            Request::FindTrash(call) => return self.ask(|tables| trash::find(tables, &caller, &call)).await,
+            Request::ShrinkTrash(call) => {
+                return Ok(wire::encode(&Answer::Ok(self.trash.shrink(call.0).await?)));
+            }
+            Request::SetTrash(call) => Change::Trash(trash::Change::Set(call)),
+            Request::DiscardTrash(call) => Change::Trash(trash::Change::Discard(call)),
+            Request::RestoreTrash(call) => {
+                for _ in call.entries.iter().take(protocol::namespace::trash::MAX_BATCH) {
+                    self.provide_an_id().await?;
+                }
+                Change::Trash(trash::Change::Restore(call))
+            }
             Request::SetXattr(call) => Change::SetXattr(call),
             Request::RemoveXattr(call) => Change::RemoveXattr(call),
             Request::SetAcl(call) => Change::SetAcl(call),
@@ -367,7 +391,8 @@ impl Service {
         let adds_no_row =
             self.leader.peek(|tables| cluster::replaces_last_cut(tables, call.id, call.size))?;
         if !adds_no_row && !self.cluster.admit_truncate(&call, &groups).await? {
-            return Ok(Err(Refusal::ServersFull));
+            // The client asks again while the trash gives way.
+            return Ok(if self.trash.await_eviction().await? { Ok(None) } else { Err(Refusal::ServersFull) });
         }
         self.cluster.raise_bar(&call, &groups).await.map(Ok)
     }
@@ -459,13 +484,13 @@ impl Service {
         }
         let must_ask = change.can_grow() && !sabotaged(Sabotage::GrowWithoutRoom);
         let admit = |need| self.cluster.admit(wire::encode(&change).len(), need);
-        let mut grant = if must_ask { admit(Need::Refusable).await? } else { None };
+        let mut grant = if must_ask { self.trash.yield_to(|| admit(Need::Refusable)).await? } else { None };
         let may_grow = !must_ask || grant.is_some();
         let mut may_open = true;
         if let Some(lease) = change.opener().filter(|_| grant.is_none())
             && self.leader.peek(|tables| holds::has_holds(tables, lease, ASSURED_HOLDS))?
         {
-            grant = admit(Need::Passing).await?;
+            grant = self.trash.yield_to(|| admit(Need::Passing)).await?;
             may_open = grant.is_some();
         }
         let change = match (may_open, may_grow) {

@@ -30,6 +30,7 @@ mod restored_truncates;
 mod restores;
 mod same_size;
 mod site;
+mod trash;
 mod truncates;
 mod voters;
 mod waiters;

@@ -120,6 +120,8 @@ bitflags::bitflags! {
         const ACCESS_ACL = 1 << 1;
         /// It is a directory with a default ACL.
         const DEFAULT_ACL = 1 << 2;
+        /// It has no name, and is in the trash.
+        const TRASHED = 1 << 8;
     }
 }
 

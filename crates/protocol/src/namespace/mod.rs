@@ -17,6 +17,7 @@ mod permission;
 mod permit;
 mod recode;
 mod refusal;
+pub mod trash;
 mod writer;
 
 use serde::{Deserialize, Serialize};
@@ -55,6 +56,7 @@ pub use writer::{
     ResumeWriting,
 };
 
+use self::trash::{DiscardTrash, FindTrash, GetTrash, ListTrash, RestoreTrash, SetTrash, ShrinkTrash};
 use crate::revocation::Revoke;
 use crate::{FencingToken, FileId, Generation, Timestamp};
 
@@ -103,6 +105,13 @@ crate::calls! {
         SetAcl => Answer<Inode>,
         SetStriping => Answer<()>,
         SetImmutable => Answer<()>,
+        SetTrash => Answer<()>,
+        GetTrash => Answer<trash::TrashSetting>,
+        ListTrash => Answer<trash::TrashPage>,
+        FindTrash => Answer<trash::TrashPlaces>,
+        RestoreTrash => Answer<Vec<Answer<FileId>>>,
+        DiscardTrash => Answer<usize>,
+        ShrinkTrash => Answer<()>,
         Open => Answer<Opened>,
         CloseAndReport => Answer<()>,
         BeginLease => Answer<LeaseId>,

@@ -1,12 +1,17 @@
 //! Frees all that has been deleted, for writes that wait for room: see [`protocol::room`].
 //!
 //! One pass follows a delete through every step: the service's limbo, the tombstone, the records, and the engine's holes.
+//! If that leaves no room, it has the service shrink the trash, and the next pass frees what has left that.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use engine::Growth;
 use parking_lot::Mutex;
+use protocol::namespace::trash::{ShrinkTrash, TrashId};
 use protocol::room::{AskRoom, GetDeletions, Room};
+use protocol::{Sabotage, sabotaged};
 use tokio::sync::Notify;
 use tokio::time::{Duration, Instant, sleep, timeout};
 
@@ -17,12 +22,16 @@ use crate::shard::{self, Result};
 const POLL: Duration = Duration::from_millis(50);
 /// How long a pass waits for tombstones. In an outage of the service, a write then fails without them.
 const TOMBSTONE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Likewise for the trash, which may have to drop millions of small files.
+const SHRINK_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// What the worker shares with the requests.
 #[derive(Default)]
 pub(crate) struct RoomMaker {
-    /// When the last pass that has ended began.
+    /// All that was deleted before this has been freed.
     freed_as_of: Mutex<Option<Instant>>,
+    /// The longest fragment that has found no room since the last pass ended.
+    longest_wanted: AtomicU64,
     wanted: Notify,
 }
 
@@ -31,48 +40,81 @@ impl Server {
         // No fragment is longer. A guest could otherwise keep a server that has room making passes.
         let bytes = bytes.min(2 * u64::from(layout::MAX_CHUNK));
         let has_freed_all = self.room_maker.freed_as_of.lock().is_some_and(|began| began.elapsed() <= waited);
-        if self.engine.space().free >= bytes && self.engine.lock().has_room(Growth::Refusable) {
+        if self.fits(bytes) {
             Room::Enough
         } else if has_freed_all {
             Room::Full
         } else {
+            self.room_maker.longest_wanted.fetch_max(bytes, Relaxed);
             self.room_maker.wanted.notify_one();
             Room::Freeing
         }
     }
+
+    fn fits(&self, bytes: u64) -> bool {
+        self.engine.space().free >= bytes && self.engine.lock().has_room(Growth::Refusable)
+    }
 }
 
 pub(super) async fn run(server: Arc<Server>) {
+    // An instant, and where the trash ended then. Later entries are not waited for, because there may be no end to them.
+    let mut awaited: Option<(Instant, TrashId)> = None;
     loop {
         server.room_maker.wanted.notified().await;
         let began = Instant::now();
-        if let Err(error) = free_all(&server).await {
-            return super::log_end("make room", &error);
+        let trash = match free_all(&server).await {
+            Ok(trash) => trash,
+            Err(error) => return super::log_end("make room", &error),
+        };
+        let wanted = server.room_maker.longest_wanted.swap(0, Relaxed);
+        let may_yield = !trash.is_empty() && !sabotaged(Sabotage::FailWritesBesideTrash);
+        let freed_as_of = if may_yield && (server.fits(wanted) || shrink_trash(&server, trash.start).await) {
+            let passed = awaited.take_if(|(_, end)| *end <= trash.start);
+            awaited.get_or_insert((began, trash.end));
+            passed.map(|(as_of, _)| as_of)
+        } else {
+            awaited = None;
+            Some(began)
+        };
+        if freed_as_of.is_some() {
+            *server.room_maker.freed_as_of.lock() = freed_as_of;
         }
-        *server.room_maker.freed_as_of.lock() = Some(began);
         sleep(POLL).await;
     }
 }
 
-async fn free_all(server: &Server) -> Result<()> {
-    match timeout(TOMBSTONE_TIMEOUT, await_tombstones(server)).await {
+/// Returns whether the service has answered.
+async fn shrink_trash(server: &Server, oldest: TrashId) -> bool {
+    let answer = timeout(SHRINK_TIMEOUT, server.config.meta.call(ShrinkTrash(oldest))).await;
+    answer
+        .inspect_err(|_| tracing::warn!("writes may fail for lack of room: the trash does not shrink"))
+        .is_ok()
+}
+
+/// Returns what was in the trash at first.
+async fn free_all(server: &Server) -> Result<Range<TrashId>> {
+    let mut trash = None;
+    match timeout(TOMBSTONE_TIMEOUT, await_tombstones(server, &mut trash)).await {
         Ok(outcome) => outcome?,
         Err(_) => tracing::debug!("writes may fail for lack of room: the latest tombstones have not come"),
     }
     while shard::has_garbage(&server.engine.lock()) {
         sleep(POLL).await;
     }
-    server.engine.reclaim().await
+    server.engine.reclaim().await?;
+    Ok(trash.unwrap_or_default())
 }
 
-async fn await_tombstones(server: &Server) -> Result<()> {
+async fn await_tombstones(server: &Server, trash: &mut Option<Range<TrashId>>) -> Result<()> {
     let began = Instant::now();
     let latest = loop {
         match server.config.meta.call(GetDeletions).await {
-            Ok(deletions) if deletions.more_within.is_none_or(|wait| wait <= began.elapsed()) => {
-                break deletions.latest;
+            Ok(deletions) => {
+                trash.get_or_insert(deletions.trash);
+                if deletions.more_within.is_none_or(|wait| wait <= began.elapsed()) {
+                    break deletions.latest;
+                }
             }
-            Ok(_) => {}
             Err(error) => tracing::debug!(%error, "cannot ask what has been deleted"),
         }
         sleep(POLL).await;

@@ -53,6 +53,7 @@ pub(crate) mod space;
 #[cfg(test)]
 pub(crate) mod stragglers;
 pub(crate) mod times;
+pub(crate) mod trash;
 pub(crate) mod voters;
 pub(crate) mod watches;
 pub(crate) mod widths;

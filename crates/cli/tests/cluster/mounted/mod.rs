@@ -31,6 +31,7 @@ mod stalls;
 mod suspects;
 mod syscalls;
 mod tools;
+mod trash;
 mod trouble;
 mod unasked;
 mod ungated;

@@ -33,6 +33,7 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         Change::SetUnderLock(call) => vec![call.change.id],
         Change::SetStriping(call) => vec![call.directory],
         Change::SetImmutable(call) => vec![call.id],
+        Change::Trash(change) => Vec::from_iter(change.subject()),
         Change::SetXattr(call) => vec![call.id],
         Change::RemoveXattr(call) => vec![call.id],
         Change::SetAcl(call) => vec![call.id],

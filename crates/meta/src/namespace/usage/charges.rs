@@ -56,8 +56,7 @@ pub fn derive(tables: &Tables, id: FileId, old: Charge) -> Result<Charge, Error>
     let free = Charge { below: old.below, ..Charge::default() };
     let Some(node) = tables.get(INODES, &id.0)? else { return Ok(free) };
     let Attributes { uid, gid, links, kind, .. } = node.attributes;
-    let is_trashed = false;
-    let payer = if is_trashed {
+    let payer = if node.attributes.is_trashed() {
         Payer::Trash { uid }
     } else if links > 0 || holds::is_held(tables, id)? && lock_file::id(tables)? != Some(id) {
         Payer::Owner { uid, gid }

@@ -1,0 +1,94 @@
+//! `stripeline trash` and `chattr +i`, as people type them.
+
+use std::fs;
+use std::path::Path;
+use std::sync::LazyLock;
+
+use harness::Cluster;
+
+use super::{launch_for_users, on_both, shell, succeed};
+use crate::fixture::BINARY;
+
+static CLUSTER: LazyLock<Cluster> = LazyLock::new(launch_for_users);
+
+/// The binary runs from a descriptor, because other users may be unable to reach its path.
+const PRELUDE: &str = r#"
+    exec 9<"$1"; cd "$2"; other=$3; set -x
+    trash() { /proc/self/fd/9 trash "$@"; }
+    as() { user=$1; shift; setpriv --reuid $user --regid $user --clear-groups "$@"; }
+    refused() { words=$1; shift; if said=$("$@" 2>&1); then exit 1; fi; echo "$said" | grep "$words"; }
+"#;
+
+/// Runs a script in a new directory. `$other` is that directory on another mount.
+fn run(name: &str, script: &str) {
+    let [here, there] = on_both(&CLUSTER, name);
+    fs::create_dir(&here).unwrap();
+    succeed(shell(&[PRELUDE, script].concat(), &[Path::new(BINARY), &here, &there]).env("LC_ALL", "C"));
+}
+
+#[test]
+fn a_removed_tree_comes_back_whole_on_every_mount() {
+    run(
+        "tree",
+        r#"
+        describe() (cd "$1"; find . -printf '%p %y %m %U %G %n %l\n' | sort; getfattr -dR . | sort; cat run/a/b/data | cksum)
+        mkdir -p run/a/b run/empty; head -c 300000 /dev/urandom >run/a/b/data; ln -s a/b run/link; mkfifo run/pipe
+        (cd run/a; touch $(seq 60) "$(printf 'two\nlines\351')")
+        setfattr -n user.step -v 7 run/a run/a/b/data; chown -Rh 61001:61100 run; chmod 2750 run/a; chmod 555 run/a/b
+        before=$(describe "$other")
+        trash set run --keep 1d
+        exec 3<run/a 4<run/a/b/data
+        rm -rf run; test ! -e "$other/run"; test -z "$(ls -A)"; test "$(stat -Lc %h /proc/self/fd/4)" = 0
+        trash list . | grep -F 'run/a/two\x0alines\xe9'
+        trash restore run/a/b/data; test "$(ls run)" = a
+        as 61001 /proc/self/fd/9 trash restore run/
+        test "$(describe .)" = "$before"; test "$(describe "$other")" = "$before"
+        touch run/a/new; ln run/a/b/data run/second; rm run/a/new; trash restore run/a/new
+        "#,
+    );
+}
+
+#[test]
+fn a_user_picks_among_versions_and_nothing_is_overwritten_or_taken_from_others() {
+    run(
+        "versions",
+        r#"
+        ann="as 61001 /proc/self/fd/9 trash"; bob="as 61002 /proc/self/fd/9 trash"
+        chmod 1777 .; mkdir roots; trash set . --keep 24h
+        as 61001 sh -ec 'for step in 1 2 3; do echo $step >new; mv new last; done; ln -s roots planted'
+        refused 'only the owner' $bob set . --off
+        refused 'nothing of yours' $bob restore last --to bobs
+        refused 'overwrites nothing' $ann restore last
+        refused 'permission denied' $ann restore last --to roots
+        refused 'symbolic link' trash restore last --to planted/last
+        refused 'outside the mount' trash restore last --to "$other/copy"
+        oldest=$($ann list last | awk 'NR == 2 { print $4 }')
+        $ann restore last --to second; $ann restore last --version $oldest --to first
+        test "$(cat first second last | xargs)" = '1 2 3'
+        rm first; $bob empty . | grep 'deleted 0'; $ann empty . | grep 'deleted 1'
+        trash set . --off; rm second; refused 'keeps no deleted files' trash restore second
+        "#,
+    );
+}
+
+#[test]
+fn what_root_makes_immutable_cannot_be_changed_on_any_mount() {
+    run(
+        "immutable",
+        r#"
+        mkdir d; echo kept | tee f g d/inner; chown 61001 f; setfattr -n user.a -v 1 f
+        exec 3>>"$other/f"; refused 'Text file busy' chattr +i f; exec 3<"$other/f"
+        refused 'not permitted' as 61001 chattr +i f
+        refused 'not supported' chattr +a f
+        timeout 60 sh -c 'until chattr +i f d; do :; done'
+        here=$PWD; cd "$other"; lsattr f | grep '^----i---'
+        for change in 'echo x >>f' 'echo x >f' 'truncate -s 1 f' 'rm -f f' 'mv f h' 'mv -f g f' 'ln f h' 'chmod 600 f' \
+            'chown 0 f' 'touch f' 'setfattr -n user.b f' 'setfattr -x user.a f' \
+            'touch d/new' 'mkdir d/new' 'rm d/inner' 'mv d/inner h' 'mv g d' 'mv d h' 'chmod 700 d'; do
+            refused 'not permitted' sh -c "$change"
+        done
+        echo more >>d/inner; test "$(cat f)" = kept
+        chattr -i f d; cd "$here"; echo x >>f; rm -r f d
+        "#,
+    );
+}

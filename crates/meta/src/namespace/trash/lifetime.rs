@@ -1,0 +1,185 @@
+//! Settings, and how an entry comes into the trash and leaves it for good.
+//!
+//! Ages count by a clock of the trash's own, which only committed ticks advance. The time of day merely places a deletion
+//! between two ticks, so a wrong one moves an entry's end by [`STEP_MAX`] at most.
+
+use std::time::Duration;
+
+use engine::{Error, Tables};
+use protocol::namespace::trash::{DiscardTrash, MAX_BATCH, SetTrash, TrashId};
+use protocol::namespace::{Access, InodeFlags, Kind, Place, ROOT, Refusal};
+use protocol::{FileId, Sabotage, sabotaged};
+
+use super::tables::{self, BY_AGE, Bin, ITEMS, Item, POLICIES, Policy, STATE, State};
+use crate::cluster;
+use crate::namespace::schema::{Detail, Node};
+use crate::namespace::{Edit, Stop, answer, promises, remove, require};
+
+/// The most that one tick advances the clock.
+pub const STEP_MAX: Duration = Duration::from_secs(60);
+/// The most entries that one of the leader's commands drops.
+const DROPS_MAX: usize = 256;
+
+pub fn millis(duration: Duration) -> u64 {
+    u64::try_from(duration.as_millis()).unwrap_or(u64::MAX)
+}
+
+pub fn set(edit: &mut Edit, SetTrash { top, keep }: SetTrash) -> Result<(), Stop> {
+    let node = Node::load(edit.tables, top)?;
+    node.directory()?;
+    edit.caller.must_own(&node.attributes)?;
+    let bin = tables::bin_of(edit.tables, top)?;
+    let Some(keep) = keep else { return Ok(turn_off(edit.tables, bin)?) };
+    // The clock stands still while there is no policy.
+    if edit.tables.range(POLICIES, ..).next().transpose()?.is_none() {
+        tick(edit, Duration::ZERO)?;
+    }
+    edit.tables.put(POLICIES, &bin, &Policy { keep, is_on: true });
+    Ok(())
+}
+
+fn turn_off(tables: &mut Tables, bin: Bin) -> Result<(), Error> {
+    if let Some(policy) = tables.get(POLICIES, &bin)? {
+        tables.put(POLICIES, &bin, &Policy { is_on: false, ..policy });
+    }
+    Ok(())
+}
+
+/// The policy that keeps what is deleted from a live directory, and for how long.
+pub fn policy_over(tables: &Tables, mut directory: FileId) -> Result<Option<(Bin, Duration)>, Stop> {
+    loop {
+        let bin = tables::bin_of(tables, directory)?;
+        if let Some(Policy { keep, is_on: true }) = tables.get(POLICIES, &bin)? {
+            return Ok((!keep.is_zero()).then_some((bin, keep)));
+        }
+        if directory == ROOT {
+            return Ok(None);
+        }
+        directory = Node::load(tables, directory)?.directory()?.parent;
+    }
+}
+
+/// Keeps an inode that has just lost its last name, if a policy asks for that.
+pub fn take_in(edit: &mut Edit, place: &Place, mut node: Node) -> Result<(), Stop> {
+    let Some(state) = edit.tables.get(STATE, &())? else { return Ok(()) };
+    let inode = node.attributes.id;
+    let policy = match node.attributes.kind {
+        Kind::Directory => policy_for_directory(edit.tables, inode)?,
+        _ => policy_over(edit.tables, place.parent)?.map(|(policy, _)| policy),
+    };
+    let policy = match policy {
+        Some(policy) if !has_lost_bytes(edit.tables, &node)? => policy,
+        _ if node.attributes.kind == Kind::Directory => return Ok(end_bin(edit.tables, inode)?),
+        _ => return Ok(()),
+    };
+
+    let bin = tables::bin_of(edit.tables, place.parent)?;
+    node.attributes.flags.insert(InodeFlags::TRASHED);
+    if let Detail::Directory(directory) = &mut node.detail {
+        directory.parent = FileId(bin);
+    }
+    node.save(edit.tables);
+    promises::cut(edit.tables, inode, 0)?;
+
+    let since_tick = edit.now.0.checked_sub(state.ticked.0).map_or(STEP_MAX, Duration::from_nanos);
+    let since = state.clock + millis(since_tick.min(STEP_MAX));
+    let (name, last_id) = (place.name.clone(), state.last_id + 1);
+    let item = Item { inode, bin, name, policy, since, deleted: edit.now, deleted_by: edit.caller.uid };
+    item.insert(edit.tables, TrashId(last_id));
+    edit.tables.put(STATE, &(), &State { last_id, ..state });
+    Ok(())
+}
+
+/// A directory with entries is kept even under no policy, because it is the way to them.
+fn policy_for_directory(tables: &Tables, directory: FileId) -> Result<Option<Bin>, Stop> {
+    if let Some((policy, _)) = policy_over(tables, directory)? {
+        return Ok(Some(policy));
+    }
+    let entry = tables::first_in(tables, tables::bin_of(tables, directory)?)?;
+    entry.map(|id| Ok(Item::load(tables, id)?.policy)).transpose()
+}
+
+/// Metadata from a backup can have the inode of a file that the servers have freed since.
+pub fn has_lost_bytes(tables: &Tables, node: &Node) -> Result<bool, Error> {
+    Ok(node.attributes.kind == Kind::File && cluster::is_buried(tables, node.attributes.id)?)
+}
+
+/// For a directory that is gone for good.
+fn end_bin(tables: &mut Tables, directory: FileId) -> Result<(), Error> {
+    turn_off(tables, tables::bin_of(tables, directory)?)?;
+    tables::pass_bin_on(tables, directory, None)
+}
+
+pub fn tick(edit: &mut Edit, step: Duration) -> Result<(), Stop> {
+    let state = tables::state(edit.tables)?;
+    let step = match sabotaged(Sabotage::AgeTrashByTimeOfDay) {
+        true => Duration::from_nanos(edit.now.0.saturating_sub(state.ticked.0)),
+        false => step.min(STEP_MAX),
+    };
+    let clock = state.clock + millis(step);
+    edit.tables.put(STATE, &(), &State { clock, ticked: edit.now, ..state });
+    Ok(())
+}
+
+/// A policy's entries whose time is up when the clock reads `clock`.
+pub fn due<'a>(
+    tables: &'a Tables,
+    (bin, policy): (Bin, Policy),
+    clock: u64,
+) -> impl Iterator<Item = Result<TrashId, Error>> + 'a {
+    let rows = tables.range(BY_AGE, (bin, 0, 0)..(bin, clock.saturating_sub(millis(policy.keep)), 0));
+    rows.map(|row| row.map(|((.., id), ())| TrashId(id)))
+}
+
+/// Whether a policy is off, and has no entry left.
+pub fn is_spent(tables: &Tables, (bin, policy): (Bin, Policy)) -> Result<bool, Error> {
+    Ok(!policy.is_on && tables.range(BY_AGE, (bin, 0, 0)..(bin + 1, 0, 0)).next().transpose()?.is_none())
+}
+
+pub fn expire(tables: &mut Tables, bin: Bin) -> Result<(), Stop> {
+    let Some(policy) = tables.get(POLICIES, &bin)? else { return Ok(()) };
+    let due = due(tables, (bin, policy), tables::state(tables)?.clock).take(DROPS_MAX);
+    for id in due.collect::<Result<Vec<_>, _>>()? {
+        purge(tables, id)?;
+    }
+    if is_spent(tables, (bin, policy))? {
+        tables.delete(POLICIES, &bin);
+    }
+    Ok(())
+}
+
+pub fn evict(tables: &mut Tables, end: TrashId) -> Result<(), Stop> {
+    let oldest: Vec<_> = tables.range(ITEMS, ..end.0).take(DROPS_MAX).collect::<Result<_, _>>()?;
+    oldest.into_iter().try_for_each(|(id, _)| purge(tables, TrashId(id)).map(drop))
+}
+
+pub fn discard(edit: &mut Edit, DiscardTrash { top, entries }: DiscardTrash) -> Result<usize, Stop> {
+    require(entries.len() <= MAX_BATCH, Refusal::Invalid)?;
+    let mut discard = |id| {
+        let item = Item::load(edit.tables, id)?;
+        let directory = tables::directory_of(edit.tables, item.bin)?;
+        tables::check_reach(edit.tables, &edit.caller, (top, directory), Access::EXECUTE)?;
+        edit.caller.must_own(&tables::load(edit.tables, item.inode)?.attributes)?;
+        purge(edit.tables, id)
+    };
+    entries.into_iter().map(|id| Ok(usize::from(answer(discard(id))? == Ok(true)))).sum()
+}
+
+/// Ends an entry, and returns true. A directory that still has entries is put off instead.
+///
+/// A file is then like any other deleted one: it is buried once nobody has it open.
+fn purge(tables: &mut Tables, id: TrashId) -> Result<bool, Stop> {
+    let item = Item::load(tables, id)?;
+    let mut node = tables::load(tables, item.inode)?;
+    item.remove(tables, id);
+    if node.attributes.kind == Kind::Directory {
+        if tables::first_in(tables, tables::bin_of(tables, item.inode)?)?.is_some() {
+            Item { since: tables::state(tables)?.clock + millis(STEP_MAX), ..item }.insert(tables, id);
+            return Ok(false);
+        }
+        end_bin(tables, item.inode)?;
+    }
+    node.attributes.flags.remove(InodeFlags::TRASHED);
+    node.save(tables);
+    remove::bury_if_dead(tables, item.inode).map(|()| true)
+}

@@ -1,0 +1,154 @@
+//! The rows of the trash.
+//!
+//! An entry is in `ITEMS`, `BY_NAME` and `BY_AGE`, and its policy has a row. A bin with entries always has a directory,
+//! which is live or is itself an entry.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use engine::{Error, Table, Tables};
+use protocol::namespace::trash::TrashId;
+use protocol::namespace::{Access, Credentials, MAX_DEPTH, ROOT, Refusal};
+use protocol::{FileId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::namespace::schema::{INODES, Node};
+use crate::namespace::{Stop, require};
+
+/// What a directory's entries and its policy are filed under: the id that it was first made with. A restore gives the
+/// directory a new id, and leaves its bin.
+pub type Bin = u64;
+
+pub const POLICIES: Table<Bin, Policy> = Table::new(170);
+/// It has no row until the first policy is set.
+pub const STATE: Table<(), State> = Table::new(171);
+/// By [`TrashId`], so from the oldest on. A removed directory comes after all that it held.
+pub const ITEMS: Table<u64, Item> = Table::new(172);
+/// By bin, name and [`TrashId`].
+pub const BY_NAME: Table<(Bin, Vec<u8>, u64), ()> = Table::new(173);
+/// By policy, [`Item::since`] and [`TrashId`].
+pub const BY_AGE: Table<(Bin, u64, u64), ()> = Table::new(174);
+/// By directory, if it has been restored.
+const BINS: Table<u64, Bin> = Table::new(175);
+/// The reverse of `BINS`.
+const DIRECTORIES: Table<Bin, FileId> = Table::new(176);
+
+/// Removed directories can lie deeper than live ones, because their live parent may have been moved down since.
+const DEPTH_MAX: usize = 2 * MAX_DEPTH;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Policy {
+    pub keep: Duration,
+    /// One that is off takes no new entries, and goes with its last.
+    pub is_on: bool,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct State {
+    pub last_id: u64,
+    /// The trash's clock: the milliseconds that leaders have counted by their monotonic clocks.
+    pub clock: u64,
+    /// The time of day at which it was last advanced.
+    pub ticked: Timestamp,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Item {
+    pub inode: FileId,
+    pub bin: Bin,
+    pub name: Vec<u8>,
+    pub policy: Bin,
+    /// The reading of [`State::clock`] from which its age counts.
+    pub since: u64,
+    /// Only for showing.
+    pub deleted: Timestamp,
+    pub deleted_by: u32,
+}
+
+impl Item {
+    pub fn load(tables: &Tables, id: TrashId) -> Result<Self, Stop> {
+        Ok(tables.get(ITEMS, &id.0)?.ok_or(Refusal::NotFound)?)
+    }
+
+    pub fn insert(&self, tables: &mut Tables, id: TrashId) {
+        tables.put(ITEMS, &id.0, self);
+        tables.put(BY_NAME, &(self.bin, self.name.clone(), id.0), &());
+        tables.put(BY_AGE, &(self.policy, self.since, id.0), &());
+    }
+
+    pub fn remove(&self, tables: &mut Tables, id: TrashId) {
+        tables.delete(ITEMS, &id.0);
+        tables.delete(BY_NAME, &(self.bin, self.name.clone(), id.0));
+        tables.delete(BY_AGE, &(self.policy, self.since, id.0));
+    }
+
+    /// Whoever deleted another's file could have renamed it instead, so gains nothing by restoring it.
+    pub fn is_for(&self, caller: &Credentials, node: &Node) -> bool {
+        caller.is_root() || [node.attributes.uid, self.deleted_by].contains(&caller.uid)
+    }
+}
+
+pub fn state(tables: &Tables) -> Result<State, Error> {
+    Ok(tables.get(STATE, &())?.unwrap_or_default())
+}
+
+/// From the oldest entry to the next that will come. It is empty if the trash is.
+pub fn span(tables: &Tables) -> Result<Range<TrashId>, Error> {
+    let end = state(tables)?.last_id + 1;
+    let oldest = tables.range(ITEMS, ..).next().transpose()?.map_or(end, |(id, _)| id);
+    Ok(TrashId(oldest)..TrashId(end))
+}
+
+/// Any entry of a bin.
+pub fn first_in(tables: &Tables, bin: Bin) -> Result<Option<TrashId>, Error> {
+    let first = tables.range(BY_NAME, (bin, Vec::new(), 0)..(bin + 1, Vec::new(), 0)).next().transpose()?;
+    Ok(first.map(|((.., id), ())| TrashId(id)))
+}
+
+pub fn bin_of(tables: &Tables, directory: FileId) -> Result<Bin, Error> {
+    Ok(tables.get(BINS, &directory.0)?.unwrap_or(directory.0))
+}
+
+pub fn directory_of(tables: &Tables, bin: Bin) -> Result<FileId, Error> {
+    Ok(tables.get(DIRECTORIES, &bin)?.unwrap_or(FileId(bin)))
+}
+
+/// For a directory whose inode ends: gives its bin to the one that replaces it, if there is one.
+pub fn pass_bin_on(tables: &mut Tables, from: FileId, to: Option<FileId>) -> Result<(), Error> {
+    let bin = bin_of(tables, from)?;
+    if bin != from.0 {
+        tables.delete(BINS, &from.0);
+        tables.delete(DIRECTORIES, &bin);
+    }
+    if let Some(to) = to {
+        tables.put(BINS, &to.0, &bin);
+        tables.put(DIRECTORIES, &bin, &to);
+    }
+    Ok(())
+}
+
+/// Like [`Node::load`], but it also finds a removed directory.
+pub fn load(tables: &Tables, id: FileId) -> Result<Node, Stop> {
+    Ok(tables.get(INODES, &id.0)?.ok_or(Refusal::NotFound)?)
+}
+
+/// Checks that `directory` is at or below `top`, and that the caller has `access` to both and to each directory between.
+pub fn check_reach(
+    tables: &Tables,
+    caller: &Credentials,
+    (top, mut directory): (FileId, FileId),
+    access: Access,
+) -> Result<(), Stop> {
+    for _ in 0..=DEPTH_MAX {
+        let node = load(tables, directory)?;
+        let parent = node.directory()?.parent;
+        caller.may_access(&node.protection(tables)?, access)?;
+        if directory == top {
+            return Ok(());
+        }
+        require(directory != ROOT, Refusal::NotFound)?;
+        // A removed directory names its parent's bin, because the parent may get a new id.
+        directory = if node.attributes.is_trashed() { directory_of(tables, parent.0)? } else { parent };
+    }
+    Err(Refusal::TooDeep.into())
+}

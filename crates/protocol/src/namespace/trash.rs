@@ -1,0 +1,145 @@
+//! The trash, which keeps deleted inodes for a while under the directories that ask for it.
+//!
+//! An entry belongs to the directory that it was deleted from. A removed directory is an entry too, and keeps its own
+//! entries, so a deleted tree is still a tree.
+//!
+//! Each request names a `top` directory that its caller is known to have reached, as by opening it. The request works only
+//! below that, and only through directories, live or removed, that the caller may search.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Attributes, InodeFlags, Kind, Time};
+use crate::FileId;
+
+/// The most entries that one request restores or discards. That many of the longest names fit a mount's control channel.
+pub const MAX_BATCH: usize = 56;
+
+/// Numbers the entries of the whole file system in the order of their deletion.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TrashId(pub u64);
+
+impl Attributes {
+    /// Whether it has [`InodeFlags::TRASHED`].
+    pub fn is_trashed(&self) -> bool {
+        self.flags.contains(InodeFlags::TRASHED)
+    }
+}
+
+/// Has what is deleted anywhere under a directory kept for so long. The nearest setting counts, and a time of zero keeps nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetTrash {
+    /// The caller must own it.
+    pub top: FileId,
+    /// It also applies to the entries that the setting has now. `None` removes the setting, and leaves those their time.
+    pub keep: Option<Duration>,
+}
+
+/// Asks for a directory's [`TrashSetting`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GetTrash {
+    /// The directory.
+    pub top: FileId,
+}
+
+/// The reply to [`GetTrash`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TrashSetting {
+    /// The directory that was asked about.
+    pub directory: FileId,
+    /// How long a file that is deleted from it now would be kept.
+    pub keep: Duration,
+}
+
+/// Reads a page of one directory's entries, by name and then from the oldest to the newest. A directory that
+/// is gone, or out of the caller's reach, has none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ListTrash {
+    /// See the [module](self).
+    pub top: FileId,
+    /// A live directory, or a [`TrashEntry::inode`].
+    pub directory: FileId,
+    /// If given, only entries with this name are wanted.
+    pub name: Option<Vec<u8>>,
+    /// The default, or the last page's [`TrashPage::next`].
+    pub from: (Vec<u8>, TrashId),
+}
+
+/// The reply to [`ListTrash`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TrashPage {
+    /// Those that the caller may restore, and the directories that may hold more. It can be empty before the end.
+    pub entries: Vec<TrashEntry>,
+    /// Where to go on, unless this is the end.
+    pub next: Option<(Vec<u8>, TrashId)>,
+}
+
+/// One deleted inode.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrashEntry {
+    /// Tells it from other versions of its name.
+    pub id: TrashId,
+    /// Its last name.
+    pub name: Vec<u8>,
+    /// Its inode.
+    pub inode: FileId,
+    /// What it is.
+    pub kind: Kind,
+    /// Its owner.
+    pub uid: u32,
+    /// A regular file's length, if the service knows that.
+    pub size: Option<u64>,
+    /// When it was deleted.
+    pub deleted: Time,
+    /// Who deleted it.
+    pub deleted_by: u32,
+    /// Whether the caller may restore it: as root, as its owner, or as the user who deleted it.
+    pub is_callers: bool,
+}
+
+/// Looks for the live directories, at or below `top`, that have entries.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FindTrash {
+    /// See the [module](self).
+    pub top: FileId,
+    /// Zero, or the last page's [`TrashPlaces::next`].
+    pub from: u64,
+}
+
+/// The reply to [`FindTrash`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TrashPlaces {
+    /// Each with its path from `top`, unless the count after an upgrade has yet to find that. It can be empty before the end.
+    pub directories: Vec<(FileId, Option<Vec<u8>>)>,
+    /// Where to go on, unless this is the end.
+    pub next: Option<u64>,
+}
+
+/// Gives entries names in a live directory. It replaces nothing. The reply has each one's inode, or why it stays.
+///
+/// A directory comes back empty and with a new inode, which takes over its entries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestoreTrash {
+    /// See the [module](self).
+    pub top: FileId,
+    /// The directory.
+    pub into: FileId,
+    /// Up to [`MAX_BATCH`], each with its new name.
+    pub entries: Vec<(TrashId, Vec<u8>)>,
+}
+
+/// Deletes entries for good, and replies how many. It passes over those that the caller does not own, and over directories
+/// that still have entries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiscardTrash {
+    /// See the [module](self).
+    pub top: FileId,
+    /// Up to [`MAX_BATCH`].
+    pub entries: Vec<TrashId>,
+}
+
+/// A storage server has freed all that it could, and still has no room for a write. The service drops the oldest entries,
+/// unless it has done so since the server saw this one as the oldest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShrinkTrash(pub TrashId);
