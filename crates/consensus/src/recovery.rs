@@ -22,7 +22,7 @@ use protocol::wire;
 
 use crate::machine::Machine;
 use crate::summary::Summary;
-use crate::tables::{APPLIED, ID, LOG, MEMBERSHIP, PURGED, RECOVERY, REPLICATED, VOTE};
+use crate::tables::{APPLIED, ID, LOG, MEMBERSHIP, PURGED, RECOVERY, VOTE, is_replicated, replicated};
 use crate::types::{Entry, LogId, Membership, Vote, VoterId};
 use crate::{Apply, ancestry, snapshot};
 
@@ -96,7 +96,7 @@ fn is_alone(tables: &Tables) -> Result<bool, Error> {
 /// About `bytes` of the replicated rows, after the one with this table and key. There are none at the end.
 pub fn rows(view: &Frozen, after: Option<(u8, &[u8])>, bytes: usize) -> Result<Vec<Row>, Error> {
     let (mut rows, mut taken) = (Vec::new(), 0);
-    for table in REPLICATED.filter(|&table| after.is_none_or(|(first, _)| table >= first)) {
+    for table in replicated().filter(|&table| after.is_none_or(|(first, _)| table >= first)) {
         for row in view.raw_range(table, after.filter(|(first, _)| *first == table).map(|(_, key)| key)) {
             let (key, value) = row?;
             taken += key.len() + value.len() + 1;
@@ -152,7 +152,7 @@ pub async fn put_rows(engine: &Engine, rows: &[Row]) -> Result<(), Error> {
     engine.room().await;
     let mut tables = engine.lock();
     for Row { table, key, value } in rows {
-        if REPLICATED.contains(table) {
+        if is_replicated(*table) {
             tables.raw_put(*table, key, value);
         } else if *table == LOG.number() {
             let entry: Entry = wire::decode(value).map_err(|error| Error::Corrupt(error.to_string()))?;

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::network::Silence;
-use crate::tables::{APPLIED, INSTALLING, MEMBERSHIP, REPLICATED, STAGED};
+use crate::tables::{APPLIED, INSTALLING, MEMBERSHIP, STAGED, is_replicated, replicated};
 use crate::types::{SnapshotMeta, Types};
 
 /// How many rows are deleted under one lock.
@@ -55,19 +55,14 @@ pub(crate) struct Pages {
 
 impl Pages {
     pub fn of(tables: &Tables, total_bytes: u64, sending: Arc<()>) -> Self {
-        Self {
-            total_bytes,
-            view: tables.freeze(),
-            table: *REPLICATED.start(),
-            after: None,
-            _sending: sending,
-        }
+        Self { total_bytes, view: tables.freeze(), table: 0, after: None, _sending: sending }
     }
 
     /// The next `bytes` or so of rows, encoded.
     pub fn next(&mut self, bytes: usize) -> Result<Option<Bytes>, engine::Error> {
         let (mut rows, mut taken) = (Vec::new(), 0);
-        while REPLICATED.contains(&self.table) {
+        while let Some(table) = replicated().find(|&table| table >= self.table) {
+            self.table = table;
             for row in self.view.raw_range(self.table, self.after.take().as_deref()) {
                 let (key, value) = row?;
                 taken += key.len() + value.len() + 1;
@@ -150,7 +145,7 @@ pub(crate) async fn install(
 pub(crate) async fn recover(engine: &Engine) -> Result<(), engine::Error> {
     let installing = engine.lock().get(INSTALLING, &())?;
     if let Some(meta) = installing {
-        for table in REPLICATED {
+        for table in replicated() {
             while clear_some(&mut engine.lock(), table)? {
                 breathe(engine).await;
             }
@@ -205,6 +200,6 @@ fn unstage(engine: &Engine) -> Result<(), engine::Error> {
 
 fn decode(rows: &[u8]) -> Result<Vec<Row>, engine::Error> {
     let rows = wire::decode::<Vec<Row>>(rows).ok();
-    let rows = rows.filter(|rows| rows.iter().all(|row| REPLICATED.contains(&row.table)));
+    let rows = rows.filter(|rows| rows.iter().all(|row| is_replicated(row.table)));
     rows.ok_or_else(|| engine::Error::Corrupt("a page of a snapshot is malformed".into()))
 }

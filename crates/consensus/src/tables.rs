@@ -4,8 +4,6 @@
 //! never ahead of the log that made it, the log is never cut ahead of the state, and only votes and appends
 //! wait for the disk.
 
-use std::ops::RangeInclusive;
-
 use bytes::Bytes;
 use engine::Table;
 
@@ -30,8 +28,16 @@ pub(crate) const INSTALLING: Table<(), SnapshotMeta> = Table::new(7);
 /// The recovery that founded this voter's Raft group. See [`crate::recovery`].
 pub(crate) const RECOVERY: Table<(), protocol::history::RecoveryId> = Table::new(140);
 
-/// The tables that are the same on every voter, and make up a snapshot.
-pub(crate) const REPLICATED: RangeInclusive<u8> = 8..=127;
+/// The tables that are the same on every voter, and make up a snapshot or a backup. They include every number that a state
+/// machine could choose, so that none of its tables can be left out.
+pub(crate) fn replicated() -> impl Iterator<Item = u8> {
+    (0..=u8::MAX).filter(|&table| is_replicated(table))
+}
+
+pub(crate) fn is_replicated(table: u8) -> bool {
+    (TENURE.number()..engine::FIRST_PRIVATE_TABLE).contains(&table) && table != RECOVERY.number()
+}
+
 /// The number of the latest tenure.
 pub(crate) const TENURE: Table<(), u64> = Table::new(8);
 /// The last answer in each slot of each client.
@@ -39,5 +45,5 @@ pub(crate) const ANSWERS: Table<(u64, u32), Answer> = Table::new(9);
 /// By index, the digest of the history up to each entry that changed it. See [`crate::ancestry`].
 pub(crate) const DIGESTS: Table<u64, u64> = Table::new(10);
 
-/// The tables from this one to 127 are the state machine's.
+/// The tables from this one on are the state machine's, except 140.
 pub const FIRST_FREE_TABLE: u8 = 12;

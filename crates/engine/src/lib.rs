@@ -48,7 +48,7 @@ pub use prefetch::Prefetch;
 pub use raw::Frozen;
 pub use space::headroom::{Growth, Headroom};
 pub use state::Usage;
-pub use tables::{Table, Tables, Value};
+pub use tables::{FIRST_PRIVATE_TABLE, Table, Tables, Value};
 pub use wal::batch::{Blob, Lsn};
 
 use disk::directory::{Directory, INCOMPLETE};

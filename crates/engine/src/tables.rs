@@ -22,7 +22,7 @@ use crate::wal::batch::{Blob, Change, Lsn};
 use crate::wal::segments::Position;
 
 /// Tables from this number on are the engine's own.
-const FIRST_PRIVATE: u8 = 250;
+pub const FIRST_PRIVATE_TABLE: u8 = 250;
 
 /// The most memory that is kept from one `put` to the next, for encoding values.
 const VALUE_BUFFER_MAX: usize = 4096;
@@ -33,7 +33,7 @@ thread_local! {
 }
 
 /// The length of each live blob.
-pub(crate) const BLOBS: Table<Position, u64> = Table { number: FIRST_PRIVATE, types: PhantomData };
+pub(crate) const BLOBS: Table<Position, u64> = Table { number: FIRST_PRIVATE_TABLE, types: PhantomData };
 
 /// What a table can hold under keys `K`. A type that implements this by hand can leave out what its key says.
 pub trait Value<K>: Sized {
@@ -70,7 +70,7 @@ impl<K, V> Copy for Table<K, V> {}
 impl<K, V> Table<K, V> {
     /// The table with this number, which must be below 250.
     pub const fn new(number: u8) -> Self {
-        assert!(number < FIRST_PRIVATE, "that table number is reserved");
+        assert!(number < FIRST_PRIVATE_TABLE, "that table number is reserved");
         Self { number, types: PhantomData }
     }
 

@@ -11,7 +11,7 @@ use crate::site::{self, DIRECTORY, NAMES, show};
 use crate::{Site, Tape, simulate};
 
 /// No table of a node has a higher number.
-const LAST_TABLE: u8 = 127;
+const LAST_TABLE: u8 = engine::FIRST_PRIVATE_TABLE - 1;
 
 pub(crate) fn falsify(tape: &mut Tape) {
     simulate(async |world| {
