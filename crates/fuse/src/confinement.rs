@@ -97,8 +97,9 @@ impl Volume {
 
     /// Refuses a lookup. An error would make the kernel drop the name, which breaks other users' `getcwd` and detaches what
     /// is mounted there. So a name that exists is given, and the caller's next request about it fails.
+    /// That needs a caller that the mount can recognise.
     pub(crate) fn bar(&self, caller: &Caller, found: failure::Result<Found>) -> failure::Result<Found> {
-        let found = found.map_err(|_| Errno::EACCES)?;
+        let found = found.ok().filter(|_| caller.thread.is_some()).ok_or(Errno::EACCES)?;
         self.trails.leave(caller, Step::Barred(found.node));
         Ok(found)
     }

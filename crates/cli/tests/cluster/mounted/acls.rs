@@ -36,11 +36,9 @@ fn setfacl(flags: &str, path: &Path) {
 fn as_root_random_calls_of_random_users_end_as_they_do_on_tmpfs() {
     let local = tempfile::tempdir().unwrap();
     let oracle = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/mounted/acl_oracle.py");
-    let script = r#"mount -t tmpfs local "$1" && exec python3 "$0" 1 600 "$@""#;
-    let mut command = Command::new("unshare");
-    succeed(
-        command.args(["--mount", "sh", "-c", script, oracle]).arg(local.path()).args(new_directory("random")),
-    );
+    let script =
+        r#"mount -t tmpfs local "$2"; trap 'umount -l "$2"' EXIT; python3 "$1" 1 600 "$2" "$3" "$4""#;
+    succeed(shell(script, &[oracle.as_ref(), local.path()]).args(new_directory("random")));
 }
 
 /// Through a mount the kernel refuses first, and would hide a service that allows too much. `access` asks only the kernel.

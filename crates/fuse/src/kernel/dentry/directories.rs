@@ -29,6 +29,8 @@ pub(crate) struct Known {
     /// "It has no ACL" is an echo too.
     pub has_old_echo: bool,
     pub acls: AclMemory,
+    /// How many directories may have left the mounted subdirectory since this one was last seen inside it.
+    pub departures: u64,
 }
 
 impl Known {
@@ -42,6 +44,7 @@ impl Known {
             is_echoed: false,
             has_old_echo: false,
             acls: AclMemory::Unknown,
+            departures: 0,
         }
     }
 }
@@ -93,9 +96,9 @@ impl Directories {
         }
     }
 
-    /// Has each directory's way to the root checked at its next use.
-    pub(crate) fn doubt_all(&self) {
-        self.0.lock().values_mut().for_each(|known| known.confirmed = None);
+    /// See [`Known::departures`].
+    pub(crate) fn note_departure(&self) {
+        self.0.lock().values_mut().for_each(|known| known.departures += 1);
     }
 
     /// Returns the directory as it then is.

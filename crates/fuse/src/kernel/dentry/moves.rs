@@ -25,7 +25,7 @@ use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::descriptors::{descend, uncovered};
 use crate::caller::last_request::{Caller, Thread};
 use crate::confinement::top;
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::volume::Volume;
 
 /// The directory may be moved again while the mount walks.
@@ -72,6 +72,16 @@ impl Volume {
         let Some(known) = self.directories.get(directory.id).filter(|_| directory.id != top()) else {
             return Ok(());
         };
+        if known.departures > 0 && directory.links > 0 {
+            Box::pin(self.check_inside(&self.reader_for(caller), directory.id))
+                .await
+                .map_err(Failure::of_inode)?;
+            self.directories.change(directory.id, |now| {
+                if now.departures == known.departures {
+                    now.departures = 0;
+                }
+            });
+        }
         if known.confirmed == Some(directory.ctime)
             || directory.links == 0
             || caller.thread.is_some_and(Thread::is_ours)
@@ -109,7 +119,7 @@ impl Volume {
             self.directories.change(id, |known| known.found_in = None);
         } else if top() != ROOT {
             // It may have left the mounted subdirectory, and taken others along.
-            self.directories.doubt_all();
+            self.directories.note_departure();
             self.expire_attributes(None);
         }
     }
