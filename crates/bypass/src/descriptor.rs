@@ -15,6 +15,7 @@ use rustix::io::Errno;
 use transport::Credential;
 
 use crate::Extent;
+use crate::tally::Tally;
 
 pub(crate) type Pass = protocol::guest::Pass<Credential>;
 
@@ -134,9 +135,12 @@ impl<'a> Descriptor<'a> {
         is_wanted.then_some(Self { fd, device, cached_size: cached.stx_size })
     }
 
-    /// One whose process has died counts, so that a sync fails there.
+    /// One whose process has died or that has been evicted counts, so that a sync fails there.
     pub(crate) fn is_of_mount(&self) -> bool {
-        matches!(self.try_ask(&Question::Hello), Ok(_) | Err(Errno::NOTCONN | Errno::CONNABORTED))
+        matches!(
+            self.try_ask(&Question::Hello),
+            Ok(_) | Err(Errno::NOTCONN | Errno::CONNABORTED | Errno::SHUTDOWN)
+        )
     }
 
     /// The size that the kernel believed in when the call began.
@@ -247,6 +251,13 @@ impl<'a> Descriptor<'a> {
     /// Mappings, `copy_file_range` and asynchronous reads stop at the size that the kernel believes in.
     pub(crate) fn note_growth(&self, last: u64) {
         self.ask(&Question::Grown { last });
+    }
+
+    /// Tells the mount of the tally, if that is due.
+    pub(crate) fn report(&self, tally: &Tally) {
+        if let Some(transfers) = tally.take_due() {
+            self.ask(&Question::Transferred(transfers));
+        }
     }
 
     fn ask(&self, question: &Question) -> Option<Told<Credential>> {

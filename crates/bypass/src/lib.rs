@@ -17,6 +17,7 @@ mod pool;
 mod process;
 mod runtime;
 mod signals;
+mod tally;
 mod transfer;
 mod window;
 
@@ -115,6 +116,8 @@ impl<'a> Shortcut<'a> {
             }
             end => end?,
         };
+        visit.tally.add(protocol::mounts::Transfers::new(*right, 1, 0));
+        descriptor.report(&visit.tally);
         if *right == Right::Write {
             let furthest = extents.iter().filter(|extent| extent.len > 0).max_by_key(|extent| extent.end());
             if let Some(extent) = furthest.filter(|extent| extent.end() > descriptor.cached_size()) {

@@ -15,6 +15,7 @@ use transport::Credential;
 use crate::descriptor::{Descriptor, Pass};
 use crate::mount_liveness::Tether;
 use crate::runtime::Annex;
+use crate::tally::Tally;
 use crate::window::Window;
 use crate::{HeldSignals, lock, warn};
 
@@ -45,6 +46,7 @@ pub(crate) struct Visit {
     pub(crate) annex: &'static Annex,
     pub(crate) file: File,
     pub(crate) window: Window,
+    pub(crate) tally: Tally,
     credential: Credential,
     servers: Servers,
 }
@@ -94,6 +96,7 @@ impl MountSession {
             )
             .for_user(terms.user),
             window: Window::new(),
+            tally: Tally::default(),
             credential: self.credential.clone(),
             servers: self.servers.clone(),
         });
@@ -132,6 +135,7 @@ impl Visit {
         tether.ask(|| descriptor.try_pass(right).map(|pass| self.is_for(&pass).then(|| self.renew(&pass))));
         let deserted = self.servers.cap_cache().into_iter().flat_map(|cap_cache| cap_cache.take_deserted());
         self.learn(deserted.filter_map(|group| descriptor.deserted(group)).collect());
+        descriptor.report(&self.tally);
     }
 
     /// Gets a capability that is good as far as `end`. Returns whether the mount gave one: it does

@@ -10,6 +10,7 @@ use std::{io, slice};
 use client::{File, Turn, WriteOrder};
 use layout::{Layout, MAX_FILE_SIZE};
 use protocol::guest::Right;
+use protocol::mounts::Transfers;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -101,13 +102,14 @@ impl Plan {
             let tether = tether.clone();
             flight.bytes += cost;
             flight.tasks.spawn(async move {
-                let (_errand, began) = (errand, Instant::now());
+                let (_errand, began, range) = (errand, Instant::now(), batch.offset()..batch.end());
                 let end = match right {
                     Right::Read => tether.hold(batch.read(&visit.file, size)).await?,
                     Right::Write => tether.hold(batch.write(&visit, turn)).await?.map(|()| None),
                 };
                 let end = end.map_err(|error| io::Error::from_raw_os_error(error.errno()))?;
                 visit.window.note(cost, began.elapsed());
+                visit.tally.add(Transfers::new(right, 0, end.unwrap_or(range.end) - range.start));
                 Ok((cost, end))
             });
         }

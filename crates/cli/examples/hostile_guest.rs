@@ -76,7 +76,7 @@ impl Guest {
     {
         let (member, pass) = (group.member(seat), &self.passes[right as usize]);
         let body = Visit { capability: Some(pass.capability.clone()), request: call.into() };
-        let head = wire::encode(&Envelope { to: member.server, user: 0, body });
+        let head = wire::encode(&Envelope { to: member.server, user: 0, mount: None, body });
         let link = &self.links[&member.address][self.host.random() as usize % CONNECTIONS];
         let reply = link.call(Message { head, bulk: vec![bulk] }).await.map_err(|_| Refusal::NotReady)?;
         let answer = wire::decode(&reply.head).expect("a server's answer decodes");

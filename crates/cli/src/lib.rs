@@ -99,8 +99,11 @@ enum Command {
     Usage(admin::usage::ShowUsage),
     /// Show a file's paths, given its inode number. Needs no key inside a mount
     Path(admin::path::ShowPath),
-    /// Show live throughput and latency, by server and by client
+    /// Show live throughput and latency, by server, client, user and job
     Top(admin::top::Top),
+    /// List the mounts, or shut one out
+    #[command(subcommand)]
+    Client(admin::clients::Clients),
     /// Take a storage server out of service
     #[command(subcommand)]
     Server(admin::server::Server),
@@ -157,6 +160,7 @@ impl Command {
             Command::Usage(usage) => usage.run(),
             Command::Path(path) => path.run(),
             Command::Top(top) => top.run(),
+            Command::Client(clients) => clients.run(),
             Command::Server(server) => server.run(),
             Command::Maintenance(maintenance) => maintenance.run(),
             Command::Code(code) => code.run(),

@@ -113,6 +113,13 @@ impl Mount {
         })
     }
 
+    /// The path is not resolved, because a dead mount may still be there.
+    fn name(&self) -> protocol::mounts::MountName {
+        let directory = std::path::absolute(&self.dir).unwrap_or_default().components().collect::<PathBuf>();
+        let host = rustix::system::uname().nodename().to_bytes().to_vec();
+        protocol::mounts::MountName { host, directory: directory.into_os_string().into_encoded_bytes() }
+    }
+
     async fn await_cluster(&self, host: &host::Host, entrance: &Entrance) -> Result<Client> {
         let (buffered, disjoint) = (self.buffered || self.disjoint, self.disjoint);
         let mut options = client::Options {
@@ -120,6 +127,7 @@ impl Mount {
             disjoint,
             read_only: self.read_only,
             trusts_clocks: self.trust_clocks || !host::may_be_frozen(),
+            mount: Some(self.name()),
             ..Default::default()
         };
         options.deadline = self.deadline.unwrap_or(options.deadline);

@@ -65,6 +65,7 @@ impl Error {
     /// What a system call reports.
     pub fn errno(&self) -> i32 {
         match self {
+            Self::Meta(crate::MetaError::Evicted) => libc::ESHUTDOWN,
             Self::Unavailable
             | Self::Overtaken
             | Self::NoAppendTurn

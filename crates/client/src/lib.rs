@@ -11,6 +11,7 @@
 
 mod data;
 mod error;
+mod identity;
 mod liveness;
 mod meta_link;
 mod names;
@@ -27,6 +28,7 @@ pub use data::watches::{Cache, Cause, Watch, Watcher};
 pub use data::write::without_offers;
 pub use data::write_order::{Turn, WriteOrder};
 pub use error::{Error, Result};
+pub use identity::Identity;
 pub use liveness::Liveness;
 pub use meta_link::{GiveUpError, Inspection, MetaError, MetaLink, Outage, RISK_OF_GIVING_UP, VoterState};
 pub use names::{Client, Created, Movers, Publication, Stripes};

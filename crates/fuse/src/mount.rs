@@ -49,7 +49,7 @@ pub struct Mount {
     serving: watch::Receiver<()>,
 }
 
-/// Mounts the cluster, or a subdirectory of it, on `directory`, in place of any mount there whose process has died.
+/// Mounts the cluster, or a subdirectory of it, on `directory`, in place of any dead or evicted mount there.
 ///
 /// Requests run as tasks on the caller's tokio runtime, which must have worker threads. The caller's program must call
 /// [`crate::run_watchdog`] if its only argument is `watchdog`.
@@ -105,6 +105,10 @@ pub fn mount(
         let kill = killer.upgrade().map(|volume| async move { volume.kill_lock_holder(holder).await });
         OptionFuture::from(kill).map(Option::unwrap_or_default).boxed()
     });
+    let counted = Arc::downgrade(&volume);
+    volume
+        .client
+        .watch_jobs(move || counted.upgrade().map(|volume| volume.jobs.report()).unwrap_or_default());
     let cacher = Arc::downgrade(&volume);
     volume.client.name_cache().enable(Box::new(move |inodes| cacher.upgrade()?.drop_cached(inodes)));
     let recalled = Arc::downgrade(&volume);
@@ -206,7 +210,7 @@ fn unmount_as_user(directory: &Path) -> io::Result<()> {
 }
 
 fn clear_dead_mounts(directory: &Path) -> Result<(), Error> {
-    while let Err(Errno::NOTCONN | Errno::CONNABORTED) = rustix::fs::statfs(directory) {
+    while let Err(Errno::NOTCONN | Errno::CONNABORTED | Errno::SHUTDOWN) = rustix::fs::statfs(directory) {
         tracing::info!("clearing a dead mount from {}", directory.display());
         unmount(directory)?;
     }

@@ -10,6 +10,7 @@ use fuser::Notifier;
 use rustix::fs::Dev;
 
 use crate::Options;
+use crate::caller::jobs::Jobs;
 use crate::caller::last_request::Trails;
 use crate::dispatch::readers::Readers;
 use crate::kernel::aliases::Aliases;
@@ -93,6 +94,7 @@ pub(crate) struct Volume {
     pub recodings: Arc<crate::recoding::Jobs>,
     pub control_replies: crate::control::Replies,
     pub trails: Trails,
+    pub jobs: Jobs,
     pub recent_users: RecentUsers,
     pub lifetimes: Lifetimes,
     pub writes: Budget,
@@ -107,6 +109,7 @@ impl Volume {
     pub(crate) fn new(client: Client, mount_point: PathBuf, options: Options) -> Self {
         Self {
             mappings: Mappings::new(client.servers().watcher().clone()),
+            jobs: Jobs::new(client.host().clone()),
             client,
             options,
             kernel: OnceLock::new(),

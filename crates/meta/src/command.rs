@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::bootstrap::format;
+use crate::namespace::mounts;
 use crate::rollback::history;
 use crate::{cluster, namespace};
 
@@ -53,4 +54,5 @@ commands! {
     Cluster(cluster),
     Namespace(namespace),
     History(history),
+    Mounts(mounts),
 }

@@ -13,7 +13,7 @@ use protocol::history::Stamp;
 use protocol::meta::{Format, Request, RequestId, ServiceRequest};
 use protocol::namespace::{CacheErrand, Cached};
 use protocol::status::Status;
-use protocol::wire;
+use protocol::{ClientId, wire};
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep};
 
@@ -38,6 +38,7 @@ const LONG_WAIT: Duration = Duration::from_secs(1);
 
 pub(crate) struct LeaderServices {
     pub leader: Leader,
+    pub mounts: Arc<namespace::Mounts>,
     context: Arc<Context>,
     cluster: Arc<cluster::Service>,
     witnesses: Witnesses,
@@ -63,6 +64,7 @@ impl LeaderServices {
         let witnesses = Witnesses::new(leader.clone(), context.clone(), cluster.clone());
         let formatted = watch::Sender::new(charter.finished);
         Ok(Self {
+            mounts: namespace::Mounts::new(leader.clone(), cluster.clone())?,
             leader,
             context,
             cluster,
@@ -121,6 +123,21 @@ impl LeaderServices {
                 self.backups.note(kept);
                 Ok(wire::encode(&()))
             }
+            Request::Service(ServiceRequest::Introduce(call)) => {
+                Ok(wire::encode(&self.mounts.introduce(ClientId(id.client), call).await?))
+            }
+            Request::Service(ServiceRequest::ListMounts(_)) => {
+                Ok(wire::encode(&self.mounts.list(self.namespace.wait().await).await?))
+            }
+            Request::Service(ServiceRequest::ListJobs(_)) => Ok(wire::encode(&self.mounts.jobs())),
+            Request::Service(ServiceRequest::Evict(call)) => {
+                self.namespace.wait().await;
+                self.witnesses.confirm().await?;
+                Ok(wire::encode(&self.mounts.evict(call.0).await?))
+            }
+            Request::Service(ServiceRequest::AcknowledgeEviction(_)) => {
+                Ok(wire::encode(&self.mounts.note_stopped(ClientId(id.client), self.namespace.wait().await)?))
+            }
             Request::Cluster(protocol::cluster::Request::GetStatus(_)) => {
                 self.count("GetStatus");
                 let mut status = self.cluster.status().await?;
@@ -144,7 +161,12 @@ impl LeaderServices {
                 self.count(request.name());
                 self.cluster.handle(id, request).await
             }
-            Request::Namespace(caller, request) => {
+            Request::Namespace(caller, mut request) => {
+                if let protocol::namespace::Request::RenewLease(call) = &mut request
+                    && let Some(report) = call.mount.take()
+                {
+                    self.mounts.note_report(ClientId(id.client), report);
+                }
                 self.count(request.counted_name());
                 self.context.count_user(caller.uid);
                 if !self.is_formatted() {
@@ -215,6 +237,7 @@ impl LeaderServices {
             deposed = self.keep_names() => deposed,
             deposed = self.keep_voters(format) => deposed,
             deposed = self.keep_backups() => deposed,
+            deposed = self.mounts.run() => deposed,
             never = self.summon() => Ok(never),
         }
     }

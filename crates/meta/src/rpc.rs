@@ -12,9 +12,9 @@ use parking_lot::Mutex;
 use protocol::history::Stamp;
 use protocol::meta::{
     Answer, Ask, Directory, Format, FormatError, FormatProgress, Greeting, MIN_DOMAINS, NodeReport, Question,
-    Request, RequestId, Verdict, Voter, Waiting,
+    Request, RequestId, ServiceRequest, Verdict, Voter, Waiting,
 };
-use protocol::wire;
+use protocol::{ClientId, wire};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use transport::{Caller, Handler, Message, Progress};
@@ -139,7 +139,7 @@ impl RpcHandler {
             Question::Format(format) => self.format(format).await,
             Question::Call(id, request) => self.call(id, request, seen).await.map(|(reply, at)| {
                 stamp = at;
-                (Verdict::Leading, reply)
+                reply
             }),
             Question::LastStamp => Some((Verdict::Answered, wire::encode(&self.context.link.stamp()))),
             Question::Inspect => Some((Verdict::Answered, wire::encode(&self.report().await))),
@@ -228,18 +228,22 @@ impl RpcHandler {
         id: RequestId,
         request: Request,
         seen: Option<Stamp>,
-    ) -> Option<(Bytes, Option<Stamp>)> {
+    ) -> Option<(Reply, Option<Stamp>)> {
+        let is_farewell = matches!(request, Request::Service(ServiceRequest::AcknowledgeEviction(_)));
         let (office, is_about_names) = (self.office()?, matches!(request, Request::Namespace(..)));
         let serve = async {
             office.check(seen).await?;
             let reply = office.serve(id, request).await?;
             Ok::<_, NotLeader>((
-                reply,
+                (Verdict::Leading, reply),
                 is_about_names.then(|| office.leader.peek(history::stamp)).transpose()?,
             ))
         };
         tokio::select! {
             biased;
+            () = office.mounts.await_eviction(ClientId(id.client)), if !is_farewell => {
+                Some(((Verdict::Evicted, Bytes::new()), None))
+            }
             reply = serve => reply.ok(),
             () = office.leader.tenure.ended() => None,
         }

@@ -197,6 +197,8 @@ pub enum Question {
     SyncAll,
     /// Would the mount read far ahead of this descriptor? It gives an error if not.
     ReadsAhead,
+    /// The guest has moved this much since it last said so. It counts for nothing but `top --by job`.
+    Transferred(crate::mounts::Transfers),
 }
 
 /// A move of the file position that happens in one step, or not at all.

@@ -43,6 +43,10 @@ number! {
     ProcessId(u64), "{:016x}"
 }
 number! {
+    /// A client, named at random when it starts. Unlike its lease, this lasts for as long as it runs.
+    ClientId(u64), "{:016x}"
+}
+number! {
     /// Whoever draws versions for one open file, named at random. A guest's is a digest of the record's header,
     /// and needs 128 bits because a collision of 64 takes only minutes to find.
     WriterId(u128), "{:x}"

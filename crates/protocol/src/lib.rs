@@ -11,6 +11,7 @@ pub mod file_time;
 pub mod guest;
 pub mod history;
 pub mod meta;
+pub mod mounts;
 pub mod namespace;
 pub mod position;
 pub mod quorum;
@@ -37,7 +38,9 @@ mod samples;
 mod sighting_list;
 
 pub use group::{At, FormerMember, Group, Member, Seats};
-pub use ids::{Boot, Epoch, FencingToken, FileId, Generation, ProcessId, ServerId, Timestamp, WriterId};
+pub use ids::{
+    Boot, ClientId, Epoch, FencingToken, FileId, Generation, ProcessId, ServerId, Timestamp, WriterId,
+};
 pub use layout::{GroupId, Seat};
 pub use ranges::{Ranges, overlap};
 pub use record::{FileEvent, Header, Holding, MAX_MARKS, Mark, Sighting, Truncation, Unwritten, Version};

@@ -15,6 +15,9 @@ use crate::backup::{
     BackupKept, BackupView, BeginBackup, CopyInfo, LogPage, ReadBackup, ReadLog, RenewBackup, Row,
 };
 use crate::history::{Era, RecoveryId};
+use crate::mounts::{
+    AcknowledgeEviction, Evict, Eviction, Introduce, JobLoad, ListJobs, ListMounts, MountStatus,
+};
 use crate::{ProcessId, ServerId, cluster, namespace};
 
 /// The fewest failure domains that a file system needs. The metadata service has at least this many voters,
@@ -260,6 +263,8 @@ pub enum Verdict {
     Foreign(ClusterId),
     /// The question made no sense, or is not for the asker to ask.
     Rejected(String),
+    /// The asker is a mount that has been evicted: see [`crate::mounts`].
+    Evicted,
 }
 
 /// A running metadata node or storage server.
@@ -391,6 +396,11 @@ crate::calls! {
         CountersByUser => BTreeMap<u32, u64>,
         RenewBackup => Option<BackupView>,
         ReadLog => Option<LogPage>,
+        Introduce => bool,
+        ListMounts => Vec<MountStatus>,
+        ListJobs => Vec<JobLoad>,
+        Evict => Eviction,
+        AcknowledgeEviction => (),
     }
 }
 

@@ -17,13 +17,13 @@
 //! follow it. A heartbeat earns a lease when a round that began after its arrival is backed. So the lease comes with a
 //! later reply, and rests on no clock but its holder's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::history::Era;
-use crate::{At, Boot, ServerId};
+use crate::{At, Boot, ClientId, ServerId};
 
 /// How long a lease lasts, from when it was asked for, by a clock that counts suspends.
 pub const TERM: Duration = Duration::from_secs(8);
@@ -47,6 +47,8 @@ pub struct PeerList {
     pub id: PeerListId,
     /// Each server's present run, and its address.
     pub runs: BTreeMap<ServerId, (Boot, String)>,
+    /// The mounts that no server may serve: see [`crate::mounts`].
+    pub evicted: BTreeSet<ClientId>,
 }
 
 impl PeerList {

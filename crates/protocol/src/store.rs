@@ -82,6 +82,8 @@ pub struct Envelope<T> {
     /// The uid that a holder of the key reads for. A write names its user in its header, and a guest's user is
     /// the one in its credential.
     pub user: u32,
+    /// The mount that asks, if one does. A guest's mount is the one in its credential.
+    pub mount: Option<crate::ClientId>,
     /// What is asked.
     pub body: T,
 }
@@ -143,6 +145,9 @@ pub enum Refusal {
     /// The write's token is below the file's, which is this: see [`FileEvent::Fenced`].
     #[error("the file's earlier writers have been fenced")]
     Fenced(FencingToken),
+    /// The mount that asks, or whose guest does, has been evicted: see [`crate::mounts`].
+    #[error("the mount has been evicted")]
+    Evicted,
 }
 
 /// Whose time a request spends.

@@ -22,7 +22,9 @@ use protocol::store::{
 };
 use protocol::users::Limit;
 use protocol::watch::{Wanted, WatchedLookup, WatchedMeasure};
-use protocol::{At, FileEvent, FileId, Header, Mark, Sabotage, Timestamp, Truncation, sabotaged, wire};
+use protocol::{
+    At, ClientId, FileEvent, FileId, Header, Mark, Sabotage, Timestamp, Truncation, sabotaged, wire,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
@@ -61,16 +63,19 @@ impl Endpoint for Server {
                 self.serve_guest(share, message, responder)
             });
         }
-        let opened = self.open(&message.head).and_then(|(user, request)| Ok((user, within_limits(request)?)));
-        let (user, request) = match opened {
-            Ok((_, Request::Write(write))) => (write.header.user, Request::Write(write)),
+        let opened = self.open(&message.head).and_then(|Envelope { user, mount, body, .. }| {
+            self.check_mount(mount)?;
+            Ok((user, mount, within_limits(body)?))
+        });
+        let (user, mount, request) = match opened {
+            Ok((_, mount, Request::Write(write))) => (write.header.user, mount, Request::Write(write)),
             Ok(opened) => opened,
             Err(refusal) => return responder.send(refuse(refusal)),
         };
         let (share, file) = (self.shares.of(user), file_of_user_request(&request));
         share.note_file(file);
         let serve = move |share, responder| {
-            self.dispatch(share, file.is_some(), request, message.into_bulk(), responder)
+            self.dispatch(share, mount, file.is_some(), request, message.into_bulk(), responder)
         };
         if file.is_some() { in_turn(share, (bytes, file), responder, serve) } else { serve(share, responder) }
     }
@@ -151,20 +156,21 @@ fn reply_with_bulk<T: Serialize>(answer: Answer<(T, Vec<Bytes>)>) -> Message {
 }
 
 impl Server {
-    /// The user that a message names, and its body.
-    fn open<T: DeserializeOwned>(&self, head: &[u8]) -> Answer<(u32, T)> {
-        let Envelope { to, user, body } =
+    fn open<T: DeserializeOwned>(&self, head: &[u8]) -> Answer<Envelope<T>> {
+        let envelope: Envelope<T> =
             wire::decode(head).map_err(|error| Refusal::Invalid(error.to_string()))?;
-        if to == self.config.server { Ok((user, body)) } else { Err(Refusal::Stranger) }
+        if envelope.to == self.config.server { Ok(envelope) } else { Err(Refusal::Stranger) }
     }
 
     fn serve_guest(self: Arc<Self>, share: Arc<Share>, message: Message, responder: Responder) {
         let claim = responder.caller().claim.as_deref().unwrap_or_default();
-        let visit = self.open::<Visit>(&message.head).map(|(_, visit)| visit);
+        let mount = ClientId::of_claim(claim);
+        let visit =
+            self.check_mount(mount).and_then(|()| self.open::<Visit>(&message.head)).map(|it| it.body);
         let file = visit.as_ref().ok().and_then(|visit| Some(visit.capability.as_ref()?.terms.file));
         share.note_file(file);
         match visit.and_then(|visit| self.admit(claim, visit)).and_then(within_limits) {
-            Ok(request) => self.dispatch(share, true, request, message.into_bulk(), responder),
+            Ok(request) => self.dispatch(share, mount, true, request, message.into_bulk(), responder),
             Err(refusal) => {
                 if refusal == Refusal::Denied && self.takes_capabilities() {
                     share.count_refusal(Limit::Denied, file);
@@ -178,6 +184,7 @@ impl Server {
     fn dispatch(
         self: Arc<Self>,
         share: Arc<Share>,
+        mount: Option<ClientId>,
         is_charged: bool,
         request: Request,
         bulk: Bytes,
@@ -193,7 +200,7 @@ impl Server {
             self.engine.stay_responsive();
         }
         if let Request::Write(write) = request {
-            return self.gate(share, write, bulk, responder);
+            return self.gate(share, mount, write, bulk, responder);
         }
         self.apply_queued_marks();
         let is_long_poll = matches!(request, Request::Follow(Follow { from: Start::LogEntry(_), .. }));

@@ -59,6 +59,8 @@ pub(crate) async fn serve(world: &World, tape: &mut Tape) -> Task {
 async fn be_a_client(host: &host::Host) -> client::Result<()> {
     let client = site::connect(host).await?;
     loop {
+        // Once it is evicted its calls fail without waiting, so no time would pass.
+        client.identity().check()?;
         drop(tokio::join!(biased; client.lookup(ROOT, b"f"), client.readdir_plus(ROOT, Cookie::START, 8)));
         let Ok(handle) = client.create_path("/f", OpenOptions::default()).await else { continue };
         let file = handle.file();

@@ -186,7 +186,7 @@ impl Members {
             _ => Vec::new(),
         };
         let calls = self.links.iter().enumerate().map(async |(seat, (to, link))| {
-            let head = wire::encode(&Envelope { to: *to, user: 0, body: wrap(request) });
+            let head = wire::encode(&Envelope { to: *to, user: 0, mount: None, body: wrap(request) });
             let message = Message { head, bulk: fragments.get(seat).cloned().into_iter().collect() };
             if left_out >> seat & 1 == 0 { send(link, message).await } else { None }
         });

@@ -239,6 +239,7 @@ impl<'a> Member<'a> {
 
     async fn call<C: Call<Request = Request>>(&self, call: C) -> Result<(C::Reply, bytes::Bytes), String> {
         let request = protocol::store::Envelope::<Request> {
+            mount: None,
             user: 0,
             to: self.group.member(self.seat).server,
             body: call.into(),

@@ -2,6 +2,7 @@
 
 pub mod backup;
 pub mod capabilities;
+pub mod clients;
 pub mod code;
 pub mod df;
 pub mod fsck;

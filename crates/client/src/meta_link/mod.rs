@@ -17,7 +17,9 @@ use bytes::Bytes;
 use host::Host;
 use parking_lot::Mutex;
 use protocol::history::Stamp;
-use protocol::meta::{Answer, Ask, Directory, Edition, FormatError, Question, Request, Verdict};
+use protocol::meta::{
+    Answer, Ask, Directory, Edition, FormatError, Question, Request, ServiceRequest, Verdict,
+};
 use protocol::namespace::{self, Credentials, MAX_REQUESTS_PER_USER};
 use protocol::wire::{self, Call};
 use serde::de::DeserializeOwned;
@@ -29,8 +31,8 @@ pub use inspect::{GiveUpError, Inspection, Outage, RISK_OF_GIVING_UP, VoterState
 use search::{Leader, Map};
 use slots::Slots;
 
-use crate::PerUser;
 use crate::rpc::deadline::timeout_awake;
+use crate::{Identity, PerUser};
 
 /// How long a call keeps trying, unless it is told otherwise.
 const DEADLINE: Duration = Duration::from_secs(60);
@@ -59,6 +61,11 @@ pub enum MetaError {
     /// A format was refused.
     #[error(transparent)]
     Format(#[from] FormatError),
+    /// Neither the service nor the storage servers will serve this client again.
+    #[error(
+        "this mount has been evicted with `stripeline client evict`, and all its calls fail; mount it again"
+    )]
+    Evicted,
 }
 
 /// A cheap handle on the metadata service.
@@ -73,6 +80,7 @@ struct Shared {
     host: Host,
     credential: Credential,
     slots: Slots,
+    identity: Identity,
     in_flight: PerUser,
     map: Mutex<Map>,
     /// The directory of the cluster that this link belongs to. It belongs to the first whose leader answers.
@@ -90,10 +98,12 @@ struct Shared {
 impl MetaLink {
     /// A link that starts from the addresses of any nodes, and learns the rest.
     pub fn new(host: &Host, addresses: Vec<String>, credential: impl Into<Credential>) -> Self {
+        let id = protocol::ClientId(host.random());
         let shared = Shared {
             host: host.clone(),
             credential: credential.into(),
-            slots: Slots::new(host.random()),
+            slots: Slots::new(id.0),
+            identity: Identity::new(id),
             in_flight: PerUser::new(MAX_REQUESTS_PER_USER),
             map: Mutex::new(Map::new(addresses)),
             directory: watch::Sender::new(None),
@@ -103,6 +113,11 @@ impl MetaLink {
             searching: tokio::sync::Mutex::new(()),
         };
         Self { shared: Arc::new(shared), deadline: Some(DEADLINE), is_read_only: false }
+    }
+
+    /// The client that its requests come from.
+    pub fn identity(&self) -> &Identity {
+        &self.shared.identity
     }
 
     /// How long its calls wait.
@@ -159,6 +174,9 @@ impl MetaLink {
             && let Some(refusal) = self.refusal_of(request)
         {
             return Ok(refusal);
+        }
+        if !matches!(request, Request::Service(ServiceRequest::AcknowledgeEviction(_))) {
+            self.identity().check()?;
         }
         let delivery = async {
             let _permit = match &request {
@@ -253,6 +271,10 @@ impl MetaLink {
                     return Ok(reply);
                 }
                 Ok((Verdict::Rejected(reason), _)) => return Err(MetaError::Refused(reason)),
+                Ok((Verdict::Evicted, _)) => {
+                    self.identity().note_evicted();
+                    return Err(MetaError::Evicted);
+                }
                 other => {
                     let outcome = other.map(|(verdict, _)| verdict);
                     tracing::debug!(address = %leader.address, ?outcome, "looking for the leader again");

@@ -21,9 +21,10 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use host::{Host, Task};
 use parking_lot::Mutex;
-use protocol::FileId;
+use protocol::mounts::JobLoad;
 use protocol::namespace::{Answer, Credentials, Refusal, Request};
 use protocol::wire::Call;
+use protocol::{ClientId, FileId};
 use serde::de::DeserializeOwned;
 use transport::{ClusterKey, Credential};
 
@@ -41,8 +42,8 @@ pub struct Client(Arc<Shared>, Arc<Credentials>);
 
 struct Shared {
     host: Host,
-    /// The cluster key, and a name that no other client has, with which it vouches for its guests.
-    patron: Option<(ClusterKey, u64)>,
+    /// The cluster key, and its id, with which it vouches for its guests.
+    patron: Option<(ClusterKey, ClientId)>,
     meta: MetaLink,
     servers: Servers,
     session: Arc<Session>,
@@ -63,8 +64,9 @@ impl Client {
         let meta = MetaLink::new(host, meta.to_vec(), credential.clone())
             .with_deadline(Some(options.deadline))
             .read_only_if(options.read_only);
-        let patron = credential.key().map(|key| (key, host.random()));
-        let servers = Servers::new(host, credential, options);
+        let patron = credential.key().map(|key| (key, meta.identity().id()));
+        let identity = options.mount.is_some().then(|| meta.identity().clone());
+        let servers = Servers::of_mount(host, credential, options, identity);
         let session = Session::begin(&servers, meta.clone()).await?;
         servers.set_directory(meta.clone());
         let kept = session.clone();
@@ -124,6 +126,16 @@ impl Client {
         self.0.session.kill_holder.get_or_init(|| Box::new(kill));
     }
 
+    /// Gives a mount's client a way to learn what its jobs are doing. It asks each time that it renews its lease.
+    pub fn watch_jobs(&self, report: impl Fn() -> Vec<JobLoad> + Send + Sync + 'static) {
+        self.0.session.report_jobs.get_or_init(|| Box::new(report));
+    }
+
+    /// Who it is, and whether it has been evicted.
+    pub fn identity(&self) -> &crate::Identity {
+        self.0.meta.identity()
+    }
+
     /// The same caller, who also counts as gone once [all are](Self::watch_callers).
     pub fn while_watched(&self, caller: Liveness) -> Liveness {
         let callers = self.0.session.callers();
@@ -145,7 +157,7 @@ impl Client {
         &self.0.host
     }
 
-    pub(crate) fn patron(&self) -> Option<&(ClusterKey, u64)> {
+    pub(crate) fn patron(&self) -> Option<&(ClusterKey, ClientId)> {
         self.0.patron.as_ref()
     }
 

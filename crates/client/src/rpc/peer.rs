@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use protocol::store::{Ack, Answer, ArrivalCursor, Envelope, Marks, ReadClock, Refusal, Request, Write};
 use protocol::users::ROOT;
 use protocol::wire::{self, Call};
-use protocol::{FileId, MAX_MARKS, Mark, Seat, ServerId};
+use protocol::{ClientId, FileId, MAX_MARKS, Mark, Seat, ServerId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 use transport::{Link, Message, ReplySink, Ticket};
@@ -63,6 +63,8 @@ pub(crate) type Reply<C> = Result<(<C as Call>::Reply, Bytes), RpcError>;
 
 pub(crate) struct Peer {
     server: ServerId,
+    /// See [`Envelope::mount`].
+    mount: Option<ClientId>,
     link: Link,
     /// For questions about a size while `link` is busy, where they would wait for seconds behind fragments. Also for
     /// the time, which a reader asks while its own read-ahead fills `link`, and the renewals of watches.
@@ -89,9 +91,15 @@ struct Outbox {
 }
 
 impl Peer {
-    pub(crate) fn new(server: ServerId, link: impl Fn() -> Link, cap_cache: Option<Arc<CapCache>>) -> Self {
+    pub(crate) fn new(
+        server: ServerId,
+        mount: Option<ClientId>,
+        link: impl Fn() -> Link,
+        cap_cache: Option<Arc<CapCache>>,
+    ) -> Self {
         Self {
             server,
+            mount,
             link: link(),
             bypass: link(),
             cap_cache,
@@ -156,8 +164,10 @@ impl Peer {
     fn message(&self, request: Request, bulk: Bytes) -> Message {
         let (to, user) = (self.server, READER.try_with(|user| *user).unwrap_or(ROOT));
         let head = match &self.cap_cache {
-            Some(cap_cache) => wire::encode(&Envelope { to, user, body: cap_cache.present(request) }),
-            None => wire::encode(&Envelope { to, user, body: request }),
+            Some(cap_cache) => {
+                wire::encode(&Envelope { to, user, mount: self.mount, body: cap_cache.present(request) })
+            }
+            None => wire::encode(&Envelope { to, user, mount: self.mount, body: request }),
         };
         Message { head, bulk: if bulk.is_empty() { Vec::new() } else { vec![bulk] } }
     }

@@ -253,6 +253,10 @@ impl Servers {
                 Err(Stop::Again)
             }
             RpcError::Refused(Refusal::Overtaken) => Err(Stop::Again),
+            RpcError::Refused(Refusal::Evicted) => {
+                self.identity().inspect(|identity| identity.note_evicted());
+                Err(Error::from(crate::MetaError::Evicted).into())
+            }
             RpcError::Refused(Refusal::Deleted) => Err(Error::Stale.into()),
             RpcError::Refused(Refusal::Denied | Refusal::NoLease) => Err(Error::Denied.into()),
             _ => Ok(()),

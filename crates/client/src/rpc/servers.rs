@@ -25,7 +25,7 @@ use crate::data::read_ahead::Memory;
 use crate::rpc::deadline::timeout_awake;
 use crate::rpc::health::{Reading, Threshold};
 use crate::rpc::peer::{Lull, Peer, RpcError};
-use crate::{CapCache, Error, MetaLink, Result, Watcher};
+use crate::{CapCache, Error, Identity, MetaLink, Result, Watcher};
 
 /// Ask others once a read has taken this many times the usual.
 const HEDGE_FACTOR: u32 = 3;
@@ -63,6 +63,8 @@ pub struct Options {
     pub trusts_clocks: bool,
     /// Whether every change, and every open for writing, is refused.
     pub read_only: bool,
+    /// Where it is mounted, if it is a mount. Only a mount is listed, and can be evicted.
+    pub mount: Option<protocol::mounts::MountName>,
 }
 
 impl Default for Options {
@@ -77,6 +79,7 @@ impl Default for Options {
             read_ahead_after: Some(64 << 10),
             trusts_clocks: false,
             read_only: false,
+            mount: None,
         }
     }
 }
@@ -88,6 +91,8 @@ pub struct Servers(Arc<Shared>);
 struct Shared {
     host: Host,
     credential: Credential,
+    /// None unless it is a mount's.
+    identity: Option<Identity>,
     cap_cache: Option<Arc<CapCache>>,
     options: Options,
     clock: protocol::file_time::Clock,
@@ -178,7 +183,17 @@ impl GroupConns {
 impl Servers {
     /// Knows no group yet, and connects to a server when it first has something to send.
     pub fn new(host: &Host, credential: Credential, options: Options) -> Self {
+        Self::of_mount(host, credential, options, None)
+    }
+
+    pub(crate) fn of_mount(
+        host: &Host,
+        credential: Credential,
+        options: Options,
+        identity: Option<Identity>,
+    ) -> Self {
         Self(Arc::new(Shared {
+            identity,
             host: host.clone(),
             cap_cache: credential.claim().map(|_| Arc::default()),
             credential,
@@ -226,6 +241,10 @@ impl Servers {
         let is_wrong = clock.correct(given, elapsed, readings, host.wall_nanos());
         clock.note_checked(host.wall_nanos(), host.uptime());
         is_wrong
+    }
+
+    pub(crate) fn identity(&self) -> Option<&Identity> {
+        self.0.identity.as_ref()
     }
 
     pub(crate) fn lull(&self) -> &Lull {
@@ -486,6 +505,7 @@ impl Servers {
 
     /// Fails `call` if it takes longer than the deadline.
     pub async fn in_time<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+        self.identity().map_or(Ok(()), Identity::check)?;
         timeout_awake(self.0.options.deadline, call).await.unwrap_or(Err(Error::Unavailable))
     }
 
@@ -542,7 +562,12 @@ impl Servers {
             let Shared { host, credential, .. } = &*self.0;
             let link =
                 || Link::with_relays(host, address, Service::Store, credential.clone(), Some(self.relays()));
-            let peer = Arc::new(Peer::new(server, link, self.0.cap_cache.clone()));
+            let peer = Arc::new(Peer::new(
+                server,
+                self.identity().map(Identity::id),
+                link,
+                self.0.cap_cache.clone(),
+            ));
             peers.retain(|_, peer| peer.strong_count() > 0);
             peers.insert(name, Arc::downgrade(&peer));
             peer

@@ -32,8 +32,17 @@ pub(super) struct Declared {
 }
 
 impl Session {
-    /// Runs for the life of the client.
+    /// Runs for the life of the client, or until it is evicted.
     pub async fn keep(self: &Arc<Self>) {
+        tokio::select! {
+            biased;
+            _ = self.meta.identity().evicted() => {}
+            () = self.work() => {}
+        }
+        self.submit_to_eviction().await;
+    }
+
+    async fn work(self: &Arc<Self>) {
         futures::join!(
             self.keep_lease(),
             self.keep_name_cache(),
@@ -84,6 +93,7 @@ impl Session {
             link.call(Retake { lease, holds }).await??;
         }
         self.resume_writers(link, lease).await?;
+        self.introduce(link, lease).await?;
         let state = &mut *self.state.lock();
         state.lease = Some(lease);
         self.note_vouched(state, lease, sent);
@@ -132,7 +142,7 @@ impl Session {
         let report = self.inode_leases.report(lease, term);
         let reply = tokio::select! {
             biased;
-            reply = self.patient.call(RenewLease { report: report.clone(), ..renewal }) => reply?,
+            reply = self.patient.call(RenewLease { report: report.clone(), mount: self.mount_report(), ..renewal }) => reply?,
             () = self.inode_leases.outgrow(&report) => return Ok(()),
         };
         match reply {
@@ -149,7 +159,7 @@ impl Session {
         Ok(())
     }
 
-    fn lose_lease(&self, state: &mut State) -> Option<LeaseId> {
+    pub(super) fn lose_lease(&self, state: &mut State) -> Option<LeaseId> {
         state.evict_holders();
         state.files.values_mut().for_each(|open| open.holdings.lose());
         let spoilt = state.files.iter().filter(|(_, open)| open.buffer.lose_lease());
@@ -237,6 +247,6 @@ impl State {
             let locked: Vec<FileId> = locked.map(|(&id, _)| id).collect();
             locked.into_iter().map(|file| self.claim(file)).collect()
         });
-        RenewLease { lease, term: self.term, reclaim, report: Default::default() }
+        RenewLease { lease, term: self.term, reclaim, report: Default::default(), mount: None }
     }
 }

@@ -17,6 +17,7 @@ mod keepalive;
 mod lock_table;
 mod locks;
 mod lost_writes;
+mod mount;
 mod name_cache;
 mod permits;
 mod programs;
@@ -80,6 +81,7 @@ pub(crate) struct Session {
     doubts_due: Notify,
     pub releases: OnceLock<flock_probe::AwaitReleases>,
     pub kill_holder: OnceLock<eviction::KillHolder>,
+    pub report_jobs: OnceLock<mount::ReportJobs>,
     pub inode_leases: Arc<InodeLeases>,
     pub name_cache: NameCache,
     programs: programs::Programs,
@@ -206,6 +208,7 @@ impl Session {
             doubts_due: Notify::new(),
             releases: OnceLock::new(),
             kill_holder: OnceLock::new(),
+            report_jobs: OnceLock::new(),
             inode_leases: Arc::default(),
             name_cache: NameCache::new(servers.host(), servers.options().trusts_clocks),
             programs: Default::default(),
@@ -252,6 +255,7 @@ impl Session {
 
     /// Waits if there is none. The keeper is then asking for one, so only the service can be at fault.
     pub async fn lease(&self) -> Result<LeaseId> {
+        self.meta.identity().check()?;
         let lease =
             timeout(crate::rpc::deadline::shortened(self.deadline), self.until(|state| state.lease)).await;
         Ok(lease.map_err(|_| self.meta.unreachable())?)

@@ -5,6 +5,7 @@ pub(crate) mod blocking_pool;
 pub(crate) mod credentials;
 pub(crate) mod descriptors;
 pub(crate) mod hold;
+pub(crate) mod jobs;
 pub(crate) mod last_request;
 pub(crate) mod liveness;
 pub(crate) mod lock_holders;

@@ -340,7 +340,7 @@ impl Filesystem for Dispatcher {
                 drop(bytes);
                 return self.volume.readers.rest(request.pid());
             }
-            return self.answer_question(("read", node, request), reply, async move |volume, _| volume.read(file, offset, length).await);
+            return self.answer_question(("read", node, request), reply, async move |volume, caller| volume.read(&caller, file, offset, length).await);
         }
         self.answer(("read", node, request), reply, async move |volume, caller| {
             volume.read_pages(&caller, (node, file), offset..offset + length as u64).await

@@ -5,10 +5,12 @@
 
 use std::sync::Arc;
 
-use client::Liveness;
+use client::{Identity, Liveness};
 use fuser::{Errno, FileHandle, INodeNo, LockOwner, LockType, ReplyEmpty, ReplyWrite, Request};
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
+use protocol::guest::Right;
+use protocol::mounts::Transfers;
 use tokio::runtime::Handle;
 use tracing::{Instrument, Span};
 
@@ -120,7 +122,12 @@ impl Dispatcher {
         let (volume, work, operation) = (self.volume.clone(), Box::pin(work), asked.0);
         Box::pin(async move {
             let work = volume.within_deadline(operation, caller.thread, work).instrument(span);
-            let outcome = unless(give_up, volume.client.while_watched(caller.liveness()).scope(work)).await;
+            let outcome = unless(
+                volume.client.identity().clone(),
+                give_up,
+                volume.client.while_watched(caller.liveness()).scope(work),
+            )
+            .await;
             reply.send(outcome);
         })
     }
@@ -133,8 +140,12 @@ impl Dispatcher {
         let give_up = GiveUpOn::Signal(self.interrupts.listen(asked.2.request_id()));
         let volume = self.volume.clone();
         self.volume.client.host().detach(
-            async move { reply.send(unless(give_up, volume.set_lock(lock, true)).await) }
-                .instrument(span(asked)),
+            async move {
+                reply.send(
+                    unless(volume.client.identity().clone(), give_up, volume.set_lock(lock, true)).await,
+                )
+            }
+            .instrument(span(asked)),
         );
     }
 
@@ -144,6 +155,7 @@ impl Dispatcher {
         let (file, length) = (write.file.clone(), write.length as u32);
         let caller = self.volume.trails.caller(asked.2);
         self.volume.recent_users.note(file.user);
+        self.volume.jobs.count(&file.account, caller.thread, Transfers::new(Right::Write, 1, length.into()));
         let end = (!write.is_of_mapped_pages()).then_some(write.offset + u64::from(length));
         if end.is_some() {
             write.offset_is = self.volume.note_write(&write);
@@ -180,7 +192,8 @@ impl Dispatcher {
             });
         };
         if let Some(pieces) = write.take_remainder() {
-            let acknowledged = unless(GiveUpOn::Nothing, write.acknowledge(pieces));
+            let acknowledged =
+                unless(self.volume.client.identity().clone(), GiveUpOn::Nothing, write.acknowledge(pieces));
             self.volume
                 .client
                 .host()
@@ -203,7 +216,11 @@ impl Dispatcher {
         let (volume, stored) = (self.volume.clone(), self.volume.take_in(write.clone(), bytes));
         let (waiting, stored) = (volume.clone(), Box::pin(stored));
         let stored = async move { waiting.within_deadline("write", caller.thread, stored).await };
-        let work = unless(give_up, volume.client.while_watched(liveness).scope(stored));
+        let work = unless(
+            volume.client.identity().clone(),
+            give_up,
+            volume.client.while_watched(liveness).scope(stored),
+        );
         self.volume
             .client
             .host()
@@ -220,12 +237,15 @@ fn on_death(caller: &Caller) -> GiveUpOn {
     caller.thread.map_or(GiveUpOn::Nothing, GiveUpOn::Death)
 }
 
+/// Does the work, unless its caller gives up or the mount is evicted.
 async fn unless<T>(
+    mount: Identity,
     mut give_up: GiveUpOn,
     work: impl Future<Output = Result<T>>,
 ) -> std::result::Result<T, Errno> {
     tokio::select! {
         biased;
+        error = mount.evicted() => Err(Failure::from(client::Error::from(error)).0),
         outcome = work => outcome.map_err(|Failure(errno)| errno),
         () = give_up.signalled() => Err(Errno::EINTR),
     }

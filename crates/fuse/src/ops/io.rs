@@ -9,6 +9,8 @@ use fuser::{Errno, FallocateFlags, FileHandle, OpenFlags, WriteFlags};
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use host::Charge;
+use protocol::guest::Right;
+use protocol::mounts::Transfers;
 use tokio::sync::OnceCell;
 
 use crate::caller::last_request::{Caller, Step};
@@ -135,10 +137,23 @@ impl Volume {
     }
 
     /// The result keeps its share of the budget until it is dropped.
-    pub(crate) async fn read(&self, file: FileHandle, offset: u64, length: usize) -> Result<Loaned> {
+    pub(crate) async fn read(
+        &self,
+        caller: &Caller,
+        file: FileHandle,
+        offset: u64,
+        length: usize,
+    ) -> Result<Loaned> {
         let file = self.files.get(file)?;
+        // The call is counted first, so that a program that makes only this one is looked at while it still runs.
+        let count = |calls, bytes| {
+            self.jobs.count(&file.account, caller.thread, Transfers::new(Right::Read, calls, bytes))
+        };
+        count(1, 0);
         let loan = self.borrow_in_time(&self.reads, file.user, 2 * length).await?;
-        Ok(Loaned { parts: file.handle.read_parts(offset, length).await?, _loan: loan })
+        let read = Loaned { parts: file.handle.read_parts(offset, length).await?, _loan: loan };
+        count(0, read.len() as u64);
+        Ok(read)
     }
 
     /// The same for the page cache.
@@ -155,7 +170,9 @@ impl Volume {
                 loan => break loan?,
             }
         };
-        Ok(Loaned { parts: vec![fault.read(self, &file).await?], _loan: loan })
+        let pages = fault.read(self, &file).await?;
+        self.jobs.count(&file.account, None, Transfers::new(Right::Read, 1, pages.len() as u64));
+        Ok(Loaned { parts: vec![pages], _loan: loan })
     }
 
     /// Waits for room, until the deadline.
@@ -174,7 +191,7 @@ impl Volume {
         let (source, target) = (self.files.get(from.0)?, self.files.get(to.0)?);
         self.inodes.withdraw_announcement(target.node());
         self.turns.end(target.node());
-        let read = self.read(from.0, from.1, length.min(max_request() as u64) as usize).await?;
+        let read = self.read(caller, from.0, from.1, length.min(max_request() as u64) as usize).await?;
         if read.len() > 0 {
             self.clear_set_id_unless_root(caller, &target.handle).await?;
             let cost = encoded_size(&target, to.1, read.len());
@@ -183,6 +200,11 @@ impl Volume {
             let range = to.1..to.1.saturating_add(read.len() as u64);
             OptionFuture::from(self.mappings.evict_written(target.handle.id(), range)).await;
             written?;
+            self.jobs.count(
+                &target.account,
+                caller.thread,
+                Transfers::new(Right::Write, 1, read.len() as u64),
+            );
             self.note_written(target.node(), to.1, to.1 + read.len() as u64);
         }
         if length > max_request() as u64 {

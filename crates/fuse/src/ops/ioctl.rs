@@ -118,6 +118,10 @@ impl Volume {
             Question::Hello | Question::SyncAll => Told::Noted,
             Question::ReadsAhead if file.handle.reads_far_ahead() => Told::Noted,
             Question::ReadsAhead => return Err(Errno::EOPNOTSUPP.into()),
+            Question::Transferred(transfers) => {
+                self.jobs.count(&file.account, caller.thread, transfers);
+                Told::Noted
+            }
             Question::Propose(shift) => {
                 self.trails.leave(caller, Step::Proposed(shift));
                 Told::Noted

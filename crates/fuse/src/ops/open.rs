@@ -15,6 +15,7 @@ use protocol::guest::Right;
 
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::descriptors::unreached;
+use crate::caller::jobs::Account;
 use crate::caller::last_request::{Caller, Step};
 use crate::caller::syscall::can_trace_everyone;
 use crate::failure::{Failure, Result};
@@ -41,6 +42,7 @@ pub(crate) struct OpenFile {
     pub handle: Handle,
     /// Who opened it. Its reads and writes are charged to that user.
     pub user: u32,
+    pub account: Arc<Account>,
     _slot: host::Charge,
     _row: Row,
     opened: Opened,
@@ -64,6 +66,7 @@ impl Drop for OpenFile {
 impl OpenFile {
     fn new(
         slot: Slot,
+        account: Arc<Account>,
         handle: Handle,
         (opened, running): (Opened, Option<Running>),
         flags: OpenFlags,
@@ -71,6 +74,7 @@ impl OpenFile {
         Self {
             handle,
             user: slot.user,
+            account,
             _slot: slot.permit,
             _row: LEDGER.list(opened.node.0, ledger::Use::Open),
             opened,
@@ -235,7 +239,12 @@ impl Volume {
             self.trails.leave(caller, Step::OpenedTruncated);
         }
         self.note_access(caller, file, flags);
-        self.admit(caller, OpenFile::new(slot, handle, (inode, running), flags), flags).await
+        self.admit(
+            caller,
+            OpenFile::new(slot, self.jobs.account(caller), handle, (inode, running), flags),
+            flags,
+        )
+        .await
     }
 
     /// Has an open that has succeeded set the atime, if a program has made it in order to read.
@@ -280,7 +289,7 @@ impl Volume {
         self.trails.leave(caller, Step::Created(node));
         let inode = self.inodes.open(node, flags.acc_mode() != OpenAccMode::O_RDONLY);
         self.inodes.if_open(node, |open| open.as_created = Some(attributes));
-        let file = OpenFile::new(slot, created.handle, (inode, None), flags);
+        let file = OpenFile::new(slot, self.jobs.account(caller), created.handle, (inode, None), flags);
         // The kernel takes this reply's size, and does not truncate.
         let file = self.admit(caller, file, OpenFlags(flags.0 & !libc::O_TRUNC)).await?;
         if is_core {

@@ -64,6 +64,7 @@ pub use rollback::restore::{
 pub use rollback::server_lists::Quorum;
 pub use rollback::witnesses::{Turnout, few_of};
 pub use service::Service;
+pub use serving::renew_peer_list;
 pub use suspicion::{least_generation, note_new_files, predates_suspicion};
 pub use tables::most_parity;
 pub use tombstones::{bury, has_tombstone, is_buried};

@@ -51,6 +51,12 @@ pub fn list_peers(tables: &mut Tables, runs: Runs) -> Result<(), Error> {
     Ok(())
 }
 
+/// Begins a list of the same servers, because a mount has been evicted.
+pub fn renew_peer_list(tables: &mut Tables) -> Result<(), Error> {
+    let runs = tables.get(PEER_LISTS, &())?.unwrap_or_default().latest;
+    list_peers(tables, runs)
+}
+
 /// Applies [`Command::ForgetPeerLists`].
 pub fn forget_lists(tables: &mut Tables, number: u64) -> Result<(), Error> {
     if let Some(lists) = tables.get(PEER_LISTS, &())?.filter(|lists| lists.number == number) {
@@ -195,17 +201,17 @@ impl Service {
             let lists = self.leader.peek(|tables| tables.get(PEER_LISTS, &()))?.unwrap_or_default();
             let id = PeerListId { era: self.leader.era(), number: lists.number };
             let (survey, outsiders) = (self.survey()?, self.outsiders()?);
-            let (wanted, is_news) = {
+            // Read after the list's number, so that no list lacks an eviction that it should have.
+            let is_news = self.leases.lock().list.as_ref().is_none_or(|list| list.id != id);
+            let evicted = is_news.then(|| self.leader.peek(crate::namespace::mounts::evicted)).transpose()?;
+            let wanted = {
                 let mut leases = self.leases.lock();
                 leases.requests.retain(|id, _| survey.roster.servers.contains_key(id));
                 leases.is_only_list = lists.earlier.is_empty();
-                let before = leases.list.replace(PeerList { id, runs: lists.latest.clone() });
-                (
-                    peers(&survey, &lists.latest, |id| {
-                        leases.leavers.contains(&id) || outsiders.contains(&id)
-                    }),
-                    before.is_none_or(|list| list.id != id),
-                )
+                if let Some(evicted) = evicted {
+                    leases.list = Some(PeerList { id, runs: lists.latest.clone(), evicted });
+                }
+                peers(&survey, &lists.latest, |id| leases.leavers.contains(&id) || outsiders.contains(&id))
             };
             if is_news {
                 self.summons.send_replace(());
@@ -220,6 +226,27 @@ impl Service {
                 _ = timeout(HOLD, self.list_bell.notified()).await;
                 sleep(URGENT_COUNT_PERIOD).await;
             }
+        }
+    }
+
+    /// Returns once no server can have a lease unless it has the list that is now committed, or a later one. That takes one
+    /// heartbeat if all the listed servers answer, and otherwise as long as a forced removal.
+    pub async fn outlast_earlier_lists(&self) -> Result<(), NotLeader> {
+        let lists = self.leader.peek(|tables| tables.get(PEER_LISTS, &()))?.unwrap_or_default();
+        let id = Some(PeerListId { era: self.leader.era(), number: lists.number });
+        let mut lapsed = None;
+        loop {
+            {
+                let leases = self.leases.lock();
+                if leases.is_only_list && leases.list.as_ref().map(|list| list.id) >= id {
+                    lapsed.get_or_insert_with(tokio::time::Instant::now);
+                }
+                let has_it = |server| leases.requests.get(server).is_some_and(|request| request.list >= id);
+                if lists.latest.keys().all(has_it) || lapsed.is_some_and(|at| at.elapsed() > FORCE_WAIT) {
+                    return Ok(());
+                }
+            }
+            sleep(COUNT_PERIOD).await;
         }
     }
 

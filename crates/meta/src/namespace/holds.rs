@@ -62,6 +62,7 @@ pub fn lapse_in_part(
     require(edit.tables.get(LEASES, &lease.0)?.is_some(), Refusal::Lapsed)?;
     let rows: Vec<_> =
         edit.tables.range(HOLDS, (lease.0, 0)..=(lease.0, u64::MAX)).collect::<Result<_, _>>()?;
+    super::mounts::note_lapse(edit.tables, lease, edit.now)?;
     edit.tables.put(LEASES, &lease.0, &false);
     for ((_, id), file) in rows {
         let Some(file) = file else { continue };
@@ -112,6 +113,7 @@ pub fn end_lease(edit: &mut Edit, lease: LeaseId) -> Result<(), Stop> {
     for ((_, id), file) in rows {
         release(edit.tables, Hold { lease, id: HoldId(id) }, file)?;
     }
+    super::mounts::note_end(edit.tables, lease)?;
     edit.tables.delete(LEASES, &lease.0);
     Ok(())
 }
@@ -187,6 +189,11 @@ pub fn check(tables: &Tables, hold: Hold) -> Result<(), Stop> {
 /// Whether the lease has neither ended nor lapsed in part.
 pub fn exists(tables: &Tables, lease: LeaseId) -> Result<bool, engine::Error> {
     Ok(tables.get(LEASES, &lease.0)? == Some(true))
+}
+
+/// Whether the lease has been given back, or its lapse is over.
+pub fn has_ended(tables: &Tables, lease: LeaseId) -> Result<bool, engine::Error> {
+    Ok(tables.get(LEASES, &lease.0)?.is_none())
 }
 
 /// Adds a lease of the era before, which stands for those that the service has forgotten. Nobody renews it.

@@ -65,6 +65,8 @@ struct Memory {
     /// The tick in which each lease was last heard from.
     heard: BTreeMap<LeaseId, u64>,
     lapsing: BTreeSet<LeaseId>,
+    /// The leases that lapse at the next tick, because their clients have given them up.
+    given_up: BTreeSet<LeaseId>,
     files: BTreeMap<FileId, FileLocks>,
     /// The files on which a try may be waiting for each client's word.
     doubts: BTreeMap<LeaseId, watch::Sender<BTreeSet<FileId>>>,
@@ -239,6 +241,20 @@ impl Leases {
         memory.lapsing.remove(&lease);
         memory.doubts.remove(&lease);
         memory.files.values_mut().for_each(|locks| locks.forget(lease));
+    }
+
+    /// Has a lease lapse without its full time. Its client must have ceased to rely on it.
+    pub fn note_given_up(&self, lease: LeaseId) {
+        self.memory.lock().given_up.insert(lease);
+    }
+
+    /// How many locks each lease holds.
+    pub fn count_locks(&self) -> BTreeMap<LeaseId, u64> {
+        let mut counts = BTreeMap::new();
+        for (lease, held) in self.memory.lock().files.values().flat_map(FileLocks::count_held) {
+            *counts.entry(lease).or_default() += held as u64;
+        }
+        counts
     }
 
     pub fn append_turns(&self, files: &[FileId]) -> Vec<(FileId, Option<AppendTurnId>)> {
@@ -436,7 +452,11 @@ impl Memory {
     fn newly_silent(&mut self, leases: Vec<LeaseId>, now: u64) -> Vec<LeaseId> {
         let heard = |lease| (lease, self.heard.get(&lease).copied().unwrap_or(now));
         self.heard = leases.into_iter().map(heard).collect();
-        let silent = self.heard.iter().filter(|&(_, &heard)| now > heard + LAPSE_TICKS);
+        let given_up = std::mem::take(&mut self.given_up);
+        let silent = self
+            .heard
+            .iter()
+            .filter(|&(lease, &heard)| now > heard + LAPSE_TICKS || given_up.contains(lease));
         silent.map(|(&lease, _)| lease).filter(|lease| !self.lapsing.contains(lease)).collect()
     }
 

@@ -93,6 +93,12 @@ impl FileLocks {
         self.unheard.insert(lease);
     }
 
+    /// Counts of the locks that are held. A client may have several.
+    pub fn count_held(&self) -> impl Iterator<Item = (LeaseId, usize)> {
+        let granted = self.queue.iter().filter(|queued| queued.is_held()).map(|queued| (queued.lease, 1));
+        self.claims.iter().map(|(&lease, declared)| (lease, declared.held.len())).chain(granted)
+    }
+
     /// Stops waiting for a client that has declared all its claims, with none on this file.
     pub fn excuse(&mut self, lease: LeaseId) {
         if self.unheard.remove(&lease) {

@@ -25,6 +25,8 @@ mod locks;
 mod make;
 mod measurer;
 mod paths;
+mod mount_service;
+pub mod mounts;
 mod permits;
 mod programs;
 mod promises;
@@ -60,6 +62,7 @@ use serde::{Deserialize, Serialize};
 
 pub use find::find_user_of;
 pub use holds::begin_era;
+pub use mount_service::Mounts;
 pub use recode::{cancel_all as cancel_recodes, orphan_copies};
 pub use reopened::reopened_after;
 pub use revocations::revocations;

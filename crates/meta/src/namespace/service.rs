@@ -159,6 +159,10 @@ impl Service {
         self.leases.append_turns(files)
     }
 
+    pub(super) fn leases(&self) -> &Leases {
+        &self.leases
+    }
+
     /// Serves a request, and encodes the reply.
     pub async fn handle(
         self: &Arc<Self>,

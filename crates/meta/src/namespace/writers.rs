@@ -137,6 +137,12 @@ pub fn take(
     Ok(is_writer)
 }
 
+/// Whether a lease has a live writer of the file.
+pub fn is_written_under(tables: &Tables, file: FileId, lease: LeaseId) -> Result<bool, Error> {
+    let mut rows = tables.range(WRITERS, (file.0, false, lease.0, 0)..=(file.0, false, lease.0, u64::MAX));
+    Ok(rows.next().transpose()?.is_some())
+}
+
 /// Marks a hold as a lapsed writer, if it is a writer.
 pub fn lapse(tables: &mut Tables, file: FileId, hold: Hold) -> Result<(), Error> {
     if take(tables, file, hold, None)? {

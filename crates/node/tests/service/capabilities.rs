@@ -11,7 +11,7 @@ use crate::site::{Site, scenario, seconds};
 const USER: u32 = 1000;
 
 /// A process that has got a capability to write, and never asks its mount again.
-async fn guest(site: &Site, mount: &Client, handle: &Handle) -> File {
+pub async fn guest(site: &Site, mount: &Client, handle: &Handle) -> File {
     let pass = handle.pass(USER, Right::Write).unwrap();
     let (host, terms) = (site.world.node("guest").boot_for_scenario(), pass.capability.terms.clone());
     let servers = Servers::new(&host, pass.credential, Options::default());

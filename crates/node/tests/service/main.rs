@@ -12,6 +12,7 @@ mod chaos;
 mod copies;
 mod dead_writers;
 mod disks;
+mod evictions;
 mod failover;
 mod folders;
 mod format;

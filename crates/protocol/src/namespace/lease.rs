@@ -67,6 +67,8 @@ pub struct RenewLease {
     pub reclaim: Option<Vec<Claim>>,
     /// News of its leases on inodes. The reply has the recalls of those, and comes early if there are any.
     pub report: super::LeaseReport,
+    /// For `client list` and `top`, if the client is a mount.
+    pub mount: Option<crate::mounts::MountReport>,
 }
 
 /// Asks whether a lease stands, and renews it if so. Unlike [`RenewLease`] it is answered at once, with `None` if it has lapsed.

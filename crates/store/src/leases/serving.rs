@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use protocol::serving::{LeaseReply, LeaseRequest, PeerList, PeerListId, ProveLease, Round, TERM, Vouch};
 use protocol::store::{Answer, Refusal, Request};
-use protocol::{Sabotage, ServerId, sabotaged};
+use protocol::{ClientId, Sabotage, ServerId, sabotaged};
 use tokio::time::{sleep, timeout};
 use transport::Message;
 
@@ -131,6 +131,13 @@ impl Server {
             Some(registration) => Ok(registration),
             None => Box::pin(self.await_lease()).await,
         }
+    }
+
+    /// Refuses an evicted mount. The list may be out of date unless the lease stands.
+    pub(crate) fn check_mount(&self, mount: Option<ClientId>) -> Answer<()> {
+        let is_evicted =
+            |mount| self.serving.lock().list.as_ref().is_some_and(|list| list.evicted.contains(&mount));
+        if mount.is_some_and(is_evicted) { Err(Refusal::Evicted) } else { Ok(()) }
     }
 
     pub(crate) fn check_lease(&self, registration: u64) -> Answer<()> {

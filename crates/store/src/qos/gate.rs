@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use host::Charge;
+use protocol::ClientId;
 use protocol::store::{Answer, Priority, Write, WriteMode};
 use serde::Serialize;
 use tokio::time::Instant;
@@ -54,13 +55,18 @@ impl Server {
     pub(crate) fn gate(
         self: Arc<Self>,
         share: Arc<Share>,
+        mount: Option<ClientId>,
         mut write: Write,
         fragment: Bytes,
         responder: Responder,
     ) {
         let began = Instant::now();
         self.engine.note_latency(write.usual_time);
+        // The mount was checked when the write arrived, but the server may have got its lease only since.
         if let Some(pass) = self.try_pass(&share, &write, fragment.len()) {
+            if let Err(refusal) = self.check_mount(mount) {
+                return responder.send(refuse(refusal));
+            }
             // Where users compete, each pays for its own marks.
             if matches!(write.mode, WriteMode::Offer(_)) && !self.shares.is_contended() {
                 self.queue_marks(&mut write.marks);
@@ -72,7 +78,8 @@ impl Server {
         }
         responder.later(async move |responder| {
             let serve = async {
-                match self.await_pass(&share, &write, fragment.len()).await {
+                let pass = self.await_pass(&share, &write, fragment.len()).await;
+                match self.check_mount(mount).and(pass) {
                     Ok(pass) => {
                         self.write(Admitted { share: share.clone(), began, responder, pass }, write, fragment)
                     }

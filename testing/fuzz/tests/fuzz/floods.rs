@@ -19,7 +19,7 @@ fn a_request_with_too_many_items_is_refused_as_a_whole() {
         let measure = Measure::size(file, vec![group.at(); 1_000_000]);
         let announce = Announce(vec![(group.at(), file, FileEvent::Widened(layout::Width::All)); 200_000]);
         for body in [Request::from(measure), announce.into()] {
-            let request = Envelope { to: group.members[0].server, user: 0, body };
+            let request = Envelope { to: group.members[0].server, user: 0, mount: None, body };
             let reply = link.call(Message::new(wire::encode(&request))).await.expect("it answers");
             assert!(matches!(wire::decode::<Answer<()>>(&reply.head), Ok(Err(Refusal::Invalid(_)))));
         }
@@ -71,6 +71,6 @@ fn a_pile_of_unfinished_writes_is_settled_and_never_sent() {
 async fn ask_one<C: Call<Request = Request>>(site: &Site, call: C, bulk: Vec<Bytes>) -> Answer<C::Reply> {
     let member = &site.group().members[0];
     let link = Link::new(&site.host, &member.address, Service::Store, key().into());
-    let head = wire::encode(&Envelope { to: member.server, user: 0, body: call.into() });
+    let head = wire::encode(&Envelope { to: member.server, user: 0, mount: None, body: call.into() });
     wire::decode(&link.call(Message { head, bulk }).await.expect("it answers").head).expect("it decodes")
 }

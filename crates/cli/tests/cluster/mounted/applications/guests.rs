@@ -76,8 +76,12 @@ impl Guest {
         let address = &self.group.member(seat).address;
         let link = Link::new(&Host::real(), address, Service::Store, self.pass.credential.clone());
         let body = Visit { capability: Some(self.pass.capability.clone()), request: call.into() };
-        let head =
-            wire::encode(&protocol::store::Envelope { to: self.group.member(seat).server, user: 0, body });
+        let head = wire::encode(&protocol::store::Envelope {
+            to: self.group.member(seat).server,
+            user: 0,
+            mount: None,
+            body,
+        });
         wire::decode(&link.call(Message { head, bulk: vec![bulk] }).await.unwrap().head).unwrap()
     }
 

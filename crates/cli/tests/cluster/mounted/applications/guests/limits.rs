@@ -139,7 +139,7 @@ impl User {
         C: Call<Request = Request>,
     {
         let body = Visit { capability: Some(self.pass.capability.clone()), request: call.into() };
-        let head = wire::encode(&Envelope { to: self.group.member(seat).server, user: 0, body });
+        let head = wire::encode(&Envelope { to: self.group.member(seat).server, user: 0, mount: None, body });
         let reply = link.call(Message { head, bulk: vec![bulk] }).await.map_err(|_| Refusal::NotReady)?;
         wire::decode(&reply.head).unwrap()
     }
