@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/INSTALL.md has the scrape configuration, and docs/RUNBOOK.md a page for each.
+# Prometheus alert rules. docs/MONITORING.md has the scrape configuration, and docs/RUNBOOK.md a page for each.
 # Any daemon serves /metrics/cluster. Scrape two or more: `max without (instance)` merges their answers.
 groups:
   - name: stripeline
@@ -34,6 +34,48 @@ groups:
         annotations:
           summary: "{{ $labels.address }} is down, and its data was rebuilt elsewhere. Mend it or remove it."
           runbook: RUNBOOK.md#a-server-is-down
+
+      - alert: StripelineServerAwaited
+        expr: max without (instance) (stripeline_server_awaited) == 1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Some calls or repairs wait until {{ $labels.address }} returns or is removed."
+          runbook: RUNBOOK.md#a-server-is-awaited
+
+      - alert: StripelineDegraded
+        expr: >
+          min without (instance) (stripeline_health{state="degraded"}) == 1
+          unless on (job) stripeline_server_maintenance == 1
+        for: 6h
+        labels: { severity: ticket }
+        annotations:
+          summary: The cluster has not been whole for six hours. Run `stripeline status`.
+          runbook: RUNBOOK.md#a-rebuild-does-not-finish
+
+      - alert: StripelineVoterLost
+        expr: max without (instance) (stripeline_voters_whole) == 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: A voter of the metadata service is down, and could not be replaced.
+          runbook: RUNBOOK.md#a-server-is-down
+
+      - alert: StripelineMetadataNodeDown
+        expr: min without (instance) (stripeline_metadata_node_down) == 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: No metadata node is up, so a storage server leads. Start one, with its own directory or an empty one.
+          runbook: RUNBOOK.md#the-metadata-service-does-not-answer
+
+      - alert: StripelineBackupOld
+        expr: min without (instance) (stripeline_backup_age_seconds) > 3600
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: The metadata has no recent automatic backup. The storage servers' logs say why.
+          runbook: RUNBOOK.md#backing-up-the-metadata
 
       - alert: StripelineRebuildStuck
         expr: >

@@ -1,6 +1,6 @@
 //! `check`: whether jobs on this node can use a mount. It needs no key.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
@@ -23,19 +23,25 @@ pub struct Check {
 
 impl Check {
     pub fn run(self) -> Result<()> {
-        // A call to a mount that is stopped never returns, so it is made on a thread that can be left behind.
-        let ((answer, answered), path) = (mpsc::channel(), self.mount.clone());
-        thread::spawn(move || answer.send(fuse::health::ask(&path)));
-        let name = self.mount.display();
-        let obstacle = answered.recv_timeout(self.timeout).ok().with_context(|| {
-            format!(
-                "{name} gave no answer in {:?}: its mount is stopped, or cannot reach the metadata service",
-                self.timeout
-            )
-        })??;
-        match obstacle {
-            Some(obstacle) => bail!("{name} cannot be written: {obstacle}"),
+        match ask_in_time(&self.mount, self.timeout, fuse::health::ask)? {
+            Some(obstacle) => bail!("{} cannot be written: {obstacle}", self.mount.display()),
             None => Ok(()),
         }
     }
+}
+
+/// A call to a mount that is stopped never returns, so this makes it on a thread that can be left behind.
+pub fn ask_in_time<T: Send + 'static>(
+    path: &Path,
+    limit: Duration,
+    ask: fn(&Path) -> Result<T, fuse::Error>,
+) -> Result<T> {
+    let ((answer, answered), owned) = (mpsc::channel(), path.to_owned());
+    thread::spawn(move || answer.send(ask(&owned)));
+    Ok(answered.recv_timeout(limit).ok().with_context(|| {
+        format!(
+            "{} gave no answer in {limit:?}: its mount is stopped, or cannot reach the metadata service",
+            path.display()
+        )
+    })??)
 }

@@ -92,9 +92,9 @@ impl Daemon {
     ) -> Result<()> {
         self.threads.serve(threads, async {
             let terminated = process::termination()?;
-            let site = self.web.listen(&config.meta, &config.key).await?;
+            let site = self.web.listen().await?;
             let mut node = start(&Host::real(), config).await?;
-            site.serve_node(node.meter());
+            site.serve_node(node.meta_link(), node.meter());
             tokio::select! {
                 error = node.failed() => return Err(error.into()),
                 () = terminated => node.stop().await,

@@ -101,12 +101,12 @@ impl Mount {
         self.subdir = self.subdir.or(config.subdir);
         self.threads.serve_elastically(usual_threads(), async |host| {
             let mut terminated = pin!(process::termination()?);
-            let site = self.web.listen(&entrance.meta, &entrance.key).await?;
+            let site = self.web.listen().await?;
             let client = tokio::select! {
                 client = self.await_cluster(&host, &entrance) => client?,
                 () = &mut terminated => return Ok(()),
             };
-            site.serve_mount(client.servers().clone());
+            site.serve_mount(client.meta(), client.servers().clone());
             let served = self.serve(&client, terminated).await;
             client.shutdown().await;
             served

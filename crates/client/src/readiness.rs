@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
-use protocol::cluster::{FetchGroups, GetStatus};
+use protocol::cluster::FetchGroups;
 use protocol::status::Health;
 use protocol::store::ReadClock;
 use tokio::time::timeout;
@@ -19,7 +19,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 impl Client {
     /// A sentence that says what would hold a write up, if anything would.
     pub async fn obstacle_to_writes(&self) -> Result<Option<String>> {
-        let status = self.meta().call(GetStatus).await?;
+        let status = self.summary().await?;
         if status.health == Health::Unavailable {
             let finding = status.findings.first().map_or("see `stripeline status`", String::as_str);
             return Ok(Some(format!("the cluster is unavailable: {finding}")));

@@ -29,7 +29,7 @@ use std::time::Duration;
 use client::{Client, Result};
 use futures::{StreamExt, stream};
 use protocol::cluster::GetStatus;
-use protocol::status::{awaited_advice, force_flags};
+use protocol::status::awaited_advice;
 use protocol::{FileId, GroupId};
 
 pub use escape::escape;
@@ -100,10 +100,9 @@ pub async fn check(
 
     report.silent_servers = members.silent();
     let status = client.meta().call(GetStatus).await?;
-    let flags = force_flags(status.may_be_frozen);
-    let awaited = status.servers.into_iter().filter(|server| server.awaited);
+    let awaited = status.servers.iter().filter(|server| server.awaited);
     report.awaited_servers =
-        awaited.map(|server| awaited_advice(server.id, &server.address, flags)).collect();
+        awaited.map(|server| awaited_advice(server.id, &server.address, status.force())).collect();
     report.put_in_order();
     Ok(report)
 }

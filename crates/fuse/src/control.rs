@@ -24,6 +24,7 @@ use protocol::namespace::trash::{
     self, DiscardTrash, FindTrash, GetTrash, ListTrash, RestoreTrash, SetTrash,
 };
 use protocol::namespace::{GetPaths, GetUsage};
+use protocol::status::{GetSummary, Status};
 use protocol::wire;
 use rustix::fs::{Mode, OFlags};
 use serde::de::DeserializeOwned;
@@ -74,6 +75,7 @@ macro_rules! requests {
 }
 
 requests! {
+    GetSummary(GetSummary) => Status,
     GetUsage(GetUsage) => protocol::namespace::UsagePage,
     GetPaths(GetPaths) => protocol::namespace::PathsPage,
     SetTrash(SetTrash) => (),
@@ -93,6 +95,7 @@ impl Volume {
         request: Request,
     ) -> client::Result<Bytes> {
         Ok(match request {
+            Request::GetSummary(_) => wire::encode(&client.summary().await?),
             Request::GetUsage(call) => wire::encode(&client.ask(GetUsage { directory, ..call }).await?),
             Request::GetPaths(call) => wire::encode(&client.ask(GetPaths { directory, ..call }).await?),
             Request::GetTrash(_) => wire::encode(&client.ask(GetTrash { top: directory }).await?),

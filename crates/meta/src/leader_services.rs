@@ -36,6 +36,9 @@ const LONE_VOTER_WAIT: Duration = protocol::serving::FORCE_WAIT.saturating_add(D
 /// A request that has taken this long is confirmed with the storage servers again, before it is answered.
 const LONG_WAIT: Duration = Duration::from_secs(1);
 
+/// Ordinary users, on however many mounts, have the roll called no more often than this.
+const SUMMARY_INTERVAL: Duration = Duration::from_millis(500);
+
 pub(crate) struct LeaderServices {
     pub leader: Leader,
     pub mounts: Arc<namespace::Mounts>,
@@ -48,6 +51,7 @@ pub(crate) struct LeaderServices {
     formatted: watch::Sender<bool>,
     views: Views,
     backups: Schedule,
+    summaries: client::Paced<Result<Bytes, NotLeader>>,
     opened: Instant,
     /// Whether the whip has made a round since most storage servers were heard.
     has_canvassed: AtomicBool,
@@ -73,6 +77,7 @@ impl LeaderServices {
             volunteers: Arc::default(),
             views: Views::default(),
             backups: Schedule::default(),
+            summaries: client::Paced::new(SUMMARY_INTERVAL),
             opened: Instant::now(),
             has_canvassed: AtomicBool::new(false),
             formatted,
@@ -138,11 +143,13 @@ impl LeaderServices {
             Request::Service(ServiceRequest::AcknowledgeEviction(_)) => {
                 Ok(wire::encode(&self.mounts.note_stopped(ClientId(id.client), self.namespace.wait().await)?))
             }
+            Request::Service(ServiceRequest::GetSummary(_)) => {
+                self.count("GetSummary");
+                self.summaries.get(self.summary()).await
+            }
             Request::Cluster(protocol::cluster::Request::GetStatus(_)) => {
                 self.count("GetStatus");
-                let mut status = self.cluster.status().await?;
-                self.witnesses.explain(&mut status)?;
-                Ok(wire::encode(&Status { backup: self.backups.status(&self.leader)?, ..status }))
+                Ok(wire::encode(&self.status().await?))
             }
             Request::Cluster(protocol::cluster::Request::Heartbeat(mut report)) => {
                 self.count("Heartbeat");
@@ -194,6 +201,18 @@ impl LeaderServices {
                 Ok(reply)
             }
         }
+    }
+
+    async fn status(&self) -> Result<Status, NotLeader> {
+        let mut status = self.cluster.status().await?;
+        self.witnesses.explain(&mut status)?;
+        Ok(Status { backup: self.backups.status(&self.leader)?, ..status })
+    }
+
+    async fn summary(&self) -> Result<Bytes, NotLeader> {
+        let (status, (clients, users, requests)) = (self.status().await?, Default::default());
+        let history = Vec::from_iter(status.history.last().copied());
+        Ok(wire::encode(&Status { clients, users, requests, history, ..status }))
     }
 
     /// A change that a lone voter acknowledges is on one disk. But with too few nodes left for a full set of voters, the

@@ -26,6 +26,7 @@ const RETRY: Duration = Duration::from_secs(2);
 
 /// A running metadata node or storage server.
 pub struct Daemon {
+    link: MetaLink,
     id: ServerId,
     port: Task,
     meta: MetaService,
@@ -144,8 +145,9 @@ impl Daemon {
         ));
         let displaced = host.spawn(Folders::watch(Arc::downgrade(&folders), host.clone()));
         let (stop_scribe, stop) = oneshot::channel();
-        let scribe = host.spawn(remember_voters(home, config.advertise, link, stop));
+        let scribe = host.spawn(remember_voters(home, config.advertise, link.clone(), stop));
         Ok(Self {
+            link,
             id,
             port,
             meta,
@@ -163,6 +165,11 @@ impl Daemon {
     /// Which node it is.
     pub fn id(&self) -> ServerId {
         self.id
+    }
+
+    /// Its own link to the metadata service.
+    pub fn meta_link(&self) -> &MetaLink {
+        &self.link
     }
 
     /// A way to read its counters.

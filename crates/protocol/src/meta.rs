@@ -18,6 +18,7 @@ use crate::history::{Era, RecoveryId};
 use crate::mounts::{
     AcknowledgeEviction, Evict, Eviction, Introduce, JobLoad, ListJobs, ListMounts, MountStatus,
 };
+use crate::status::{GetSummary, Status};
 use crate::{ProcessId, ServerId, cluster, namespace};
 
 /// The fewest failure domains that a file system needs. The metadata service has at least this many voters,
@@ -401,6 +402,7 @@ crate::calls! {
         ListJobs => Vec<JobLoad>,
         Evict => Eviction,
         AcknowledgeEviction => (),
+        GetSummary => Status,
     }
 }
 

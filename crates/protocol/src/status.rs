@@ -19,6 +19,8 @@ pub struct Status {
     pub findings: Vec<String>,
     /// Whether so many members of a group are silent virtual machines that a forced removal needs `--trust-clocks`.
     pub may_be_frozen: bool,
+    /// Whether so few servers are up that no removal would be accepted, even by force.
+    pub refuses_force: bool,
     /// The erasure code of new files, once the cluster is formatted.
     pub code: Option<Code>,
     /// The code of their first chunk, if that differs.
@@ -54,6 +56,10 @@ pub struct Status {
     /// The requests that this leader has served, by kind.
     pub requests: BTreeMap<String, u64>,
 }
+
+/// Asks for the status on behalf of an ordinary user. It lists no clients, users or past traffic, and callers share one roll call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetSummary;
 
 /// The verdict on a cluster or a group, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -131,18 +137,36 @@ pub struct ServerStatus {
     pub displaced_from: Option<String>,
 }
 
-/// The flags that a forced removal needs. See [`Status::may_be_frozen`].
-pub fn force_flags(may_be_frozen: bool) -> &'static str {
-    if may_be_frozen { "--force --trust-clocks" } else { "--force" }
+/// What `server remove --force` would answer now. All advice to force a server out comes from this.
+#[derive(Clone, Copy, Debug)]
+pub struct ForceAdvice {
+    /// See [`Status::may_be_frozen`].
+    pub may_be_frozen: bool,
+    /// See [`Status::refuses_force`].
+    pub is_refused: bool,
+}
+
+impl ForceAdvice {
+    /// What to run for a server that is gone for good, or for each of several.
+    pub fn command(self, server: Option<ServerId>) -> String {
+        let server = server.map(|id| format!(" {id}")).unwrap_or_default();
+        match self {
+            Self { is_refused: true, .. } => "the steps in `stripeline salvage --help`".to_owned(),
+            Self { may_be_frozen: true, .. } => {
+                format!("`stripeline server remove{server} --force --trust-clocks`")
+            }
+            Self { .. } => format!("`stripeline server remove{server} --force`"),
+        }
+    }
 }
 
 /// What `status`, `fsck` and the log say of an [awaited](ServerStatus::awaited) server.
-pub fn awaited_advice(id: ServerId, address: &str, flags: &str) -> String {
+pub fn awaited_advice(id: ServerId, address: &str, force: ForceAdvice) -> String {
     format!(
         "server {id} ({address}) is awaited: it may have the only proof that a write was acknowledged, so some calls or \
-         repairs wait for it. Start it again with its disk, or if that is lost for good switch it off and run \
-         `stripeline server remove {id} {flags}`. That can lose acknowledged writes \
-         if another server's disk was also lost or put back to an older copy"
+         repairs wait for it. Start it again with its disk, or if that is lost for good switch it off and run {}. \
+         That can lose acknowledged writes if another server's disk was also lost or put back to an older copy",
+        force.command(Some(id))
     )
 }
 
@@ -227,6 +251,17 @@ pub struct Bandwidth {
 }
 
 impl Status {
+    /// What to advise about servers that are gone for good.
+    pub fn force(&self) -> ForceAdvice {
+        ForceAdvice { may_be_frozen: self.may_be_frozen, is_refused: self.refuses_force }
+    }
+
+    /// Whether a storage server leads because no metadata node can. Where only four servers vote, none is meant to.
+    pub fn lacks_metadata_node(&self) -> bool {
+        self.servers.iter().filter(|server| server.votes).count() > crate::meta::MIN_DOMAINS
+            && self.servers.iter().any(|server| server.address == self.leader)
+    }
+
     /// The servers' disks in all, but for those that nothing is kept on any more.
     pub fn space(&self) -> Space {
         let present = self.servers.iter().filter(|server| server.state != ServerState::Replaced);

@@ -6,18 +6,25 @@ use protocol::status::Status;
 use serde_json::{Value, json};
 
 use super::table::{bytes, remarks, table};
-use super::{Admin, server_json};
+use super::{Admin, server_json, suggest_path};
 use crate::process;
 
 #[derive(clap::Args)]
 pub struct Df {
+    /// Ask through the mount that holds this path. Any user can, with no key
+    path: Option<std::path::PathBuf>,
     #[command(flatten)]
     admin: Admin,
 }
 
 impl Df {
     pub fn run(self) -> Result<()> {
-        let status = process::block_on(async { Ok(self.admin.link()?.call(GetStatus).await?) })?;
+        let status = match &self.path {
+            Some(path) => self.admin.summary(path)?,
+            None => process::block_on(async {
+                Ok(self.admin.link().map_err(suggest_path)?.call(GetStatus).await?)
+            })?,
+        };
         self.admin.print(|| as_json(&status), || report(&status))
     }
 }

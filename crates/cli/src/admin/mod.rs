@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use client::MetaLink;
-use protocol::status::{ServerStatus, Status};
+use protocol::status::{GetSummary, ServerStatus, Status};
 use serde_json::{Value, json};
 
 use crate::access::Access;
@@ -48,10 +48,23 @@ impl Admin {
         Ok(self.access.resolve()?.meta_link().with_deadline(Some(self.timeout)))
     }
 
+    /// The status from the mount that holds `path`, which needs no key.
+    fn summary(&self, path: &std::path::Path) -> Result<Status> {
+        crate::check::ask_in_time(path, self.timeout, |path| {
+            fuse::control::Channel::open(path)?.call(GetSummary)
+        })
+    }
+
     /// Prints one form or the other.
     fn print(&self, json: impl FnOnce() -> Value, text: impl FnOnce() -> String) -> Result<()> {
         emit(&if self.json { format!("{:#}\n", json()) } else { text() })
     }
+}
+
+/// For a user who has no key, or may not read it.
+fn suggest_path(error: anyhow::Error) -> anyhow::Error {
+    let text = format!("{error:#}; or give a path inside a mount, which needs no key");
+    if error.is::<crate::Usage>() { crate::Usage(text).into() } else { anyhow::anyhow!(text) }
 }
 
 /// The status as scripts and the status page read it.

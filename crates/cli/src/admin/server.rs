@@ -106,13 +106,15 @@ impl Target {
             Retirement::Cancel => ("restore", "back in service", "Its share will be moved back to it."),
         };
         let link = self.admin.link()?;
-        let ServerStatus { id, address, .. } = find(&link.call(GetStatus).await?, &self.id)?.clone();
+        let ServerStatus { id, address, displaced_from, seats, .. } =
+            find(&link.call(GetStatus).await?, &self.id)?.clone();
         let is_forced = matches!(how, Retirement::Force | Retirement::ForceTrustingClocks);
         // A server that only the service cannot reach has lost nothing, so force would risk its writes for nothing.
         let key = self.admin.access.resolve()?.key;
         if is_forced && meta::is_running(&Host::real(), &key, id, &address).await {
             bail!("cannot remove server {id} ({address}): it is running; switch it off first");
         }
+        let address = displaced_from.unwrap_or(address);
         // Force is used only if it is needed, and the objection says what it may cost.
         let gently = if is_forced { Retirement::Remove } else { how };
         // A change of leader begins the service's wait again.
@@ -138,7 +140,8 @@ impl Target {
             await_drained(&link.with_deadline(None), id).await?;
         }
         let json = || json!({ "id": id.to_string(), "address": address, "result": result, "risk": risk });
-        let sequel = risk.as_deref().unwrap_or(sequel);
+        let is_spare = gently == Retirement::Remove && seats == 0;
+        let sequel = risk.as_deref().unwrap_or(if is_spare { "It was in no group." } else { sequel });
         self.admin.print(json, || format!("Server {id} ({address}) is {result}. {sequel}\n"))
     }
 }

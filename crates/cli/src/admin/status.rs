@@ -15,7 +15,7 @@ use protocol::status::{Health, Rebuild, ServerState, ServerStatus, Status};
 use serde_json::json;
 
 use super::table::{bytes, rate, remarks, table, users};
-use super::{Admin, status_json};
+use super::{Admin, status_json, suggest_path};
 use crate::process;
 
 /// `top` lists more.
@@ -26,12 +26,19 @@ const MOST_USERS: usize = 5;
     after_help = "Example:\n  until stripeline status --json | jq -e '.health == \"ok\"'; do sleep 1; done"
 )]
 pub struct ShowStatus {
+    /// Ask through the mount that holds this path. Any user can, with no key
+    path: Option<std::path::PathBuf>,
     #[command(flatten)]
     admin: Admin,
 }
 
 impl ShowStatus {
     pub fn run(self) -> Result<()> {
+        if let Some(path) = &self.path {
+            let say_unavailable = |error: &_| _ = self.admin.print(|| unreachable_json(error), String::new);
+            let status = self.admin.summary(path).inspect_err(say_unavailable)?;
+            return self.admin.print(|| status_json(&status), || report(&status));
+        }
         let (error, outage) = match process::block_on(self.ask())? {
             Ok(status) => return self.admin.print(|| status_json(&status), || report(&status)),
             Err(failure) => failure,
@@ -51,7 +58,7 @@ impl ShowStatus {
 
     /// Asks the leader, or else the nodes one by one.
     async fn ask(&self) -> Result<Result<Status, (MetaError, Option<Outage>)>> {
-        let link = self.admin.link()?;
+        let link = self.admin.link().map_err(suggest_path)?;
         Ok(match link.call(GetStatus).await {
             Ok(status) => Ok(status),
             Err(error @ MetaError::Unreachable(_)) => {
@@ -84,6 +91,13 @@ fn outage_report(outage: &Outage) -> String {
     )
 }
 
+fn metadata(status: &Status) -> String {
+    match status.voters.len() {
+        1 => format!("led by {}, the only voter", status.leader),
+        voters => format!("led by {}, of {voters} voters", status.leader),
+    }
+}
+
 fn backup(status: &Status) -> String {
     status.backup.as_ref().map_or("none yet from this leader".into(), |backup| {
         let age = HumanDuration(Duration::from_secs(backup.age_seconds));
@@ -93,7 +107,7 @@ fn backup(status: &Status) -> String {
 }
 
 /// All that can be said without the metadata service.
-pub fn unreachable_json(error: &MetaError) -> serde_json::Value {
+pub fn unreachable_json(error: &impl ToString) -> serde_json::Value {
     json!({ "health": Health::Unavailable, "findings": [error.to_string()], "servers": [] })
 }
 
@@ -104,7 +118,7 @@ fn report(status: &Status) -> String {
         ("Servers", servers(status)),
         ("Space", space(status)),
         ("Traffic", traffic(status)),
-        ("Metadata", format!("led by {}, of {} voters", status.leader, status.voters.len())),
+        ("Metadata", metadata(status)),
         ("Backup", backup(status)),
     ]);
     let lines = lines.chain(builds(status).into_iter().map(|build| ("Build", build)));

@@ -147,7 +147,7 @@ impl Load {
 fn job_row(JobLoad { job, mounts, rates }: &JobLoad) -> [String; 8] {
     [
         if job.id.is_empty() { "-".to_owned() } else { escape(&job.id) },
-        job.uid.to_string(),
+        crate::accounts::user_name(job.uid),
         mounts.to_string(),
         rate(rates.write_bytes),
         rates.writes.to_string(),

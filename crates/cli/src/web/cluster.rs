@@ -29,6 +29,18 @@ fn add_totals(metrics: &mut Metrics, status: &Status) {
     metrics.gauge("rebuild_remaining_bytes", "Bytes that await healing", rebuild.remaining_bytes as f64);
     metrics.gauge("rebuild_bytes_per_second", "Bytes healed in a second", rebuild.bytes_per_second as f64);
     metrics.gauge("voters", "Voters in the metadata service", status.voters.len() as f64);
+    metrics.gauge("voters_whole", "1 if every voter answers and has caught up", status.voters_whole.into());
+    metrics.gauge(
+        "metadata_node_down",
+        "1 if no metadata node can lead",
+        status.lacks_metadata_node().into(),
+    );
+    let age = status.backup.as_ref().map_or(f64::INFINITY, |backup| backup.age_seconds as f64);
+    metrics.gauge(
+        "backup_age_seconds",
+        "The age of the newest automatic backup; infinite if this leader has none",
+        age,
+    );
 }
 
 fn add_servers(metrics: &mut Metrics, servers: &[ServerStatus]) {

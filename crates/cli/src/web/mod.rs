@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use client::{MetaError, MetaLink, Servers};
-use host::Host;
 use hyper::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -24,7 +23,6 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
-use transport::ClusterKey;
 
 use self::metrics::Metrics;
 use crate::{admin, values};
@@ -44,7 +42,7 @@ pub struct Web {
 }
 
 /// A port that is bound, if one was asked for. A daemon binds it first, so that a mistake stops it early.
-pub struct Port(Option<(TcpListener, MetaLink)>);
+pub struct Port(Option<TcpListener>);
 
 type Latest = (Instant, Arc<Result<Status, MetaError>>);
 
@@ -56,25 +54,24 @@ pub struct Site {
 }
 
 impl Web {
-    pub async fn listen(&self, meta: &[String], key: &ClusterKey) -> Result<Port> {
+    pub async fn listen(&self) -> Result<Port> {
         let Some(address) = &self.http else { return Ok(Port(None)) };
         let listener =
             TcpListener::bind(address).await.with_context(|| format!("cannot serve HTTP at {address}"))?;
         tracing::info!("the status page is at http://{address}/");
-        let link = MetaLink::new(&Host::real(), meta.to_vec(), key.clone());
-        Ok(Port(Some((listener, link.with_deadline(Some(STATUS_DEADLINE))))))
+        Ok(Port(Some(listener)))
     }
 }
 
 impl Port {
     /// Serves for a metadata node or a storage server, until the process ends.
-    pub fn serve_node(self, meter: impl Fn() -> node::Counters + Send + Sync + 'static) {
-        self.serve(move |metrics| metrics.add_node(meter()));
+    pub fn serve_node(self, link: &MetaLink, meter: impl Fn() -> node::Counters + Send + Sync + 'static) {
+        self.serve(link, move |metrics| metrics.add_node(meter()));
     }
 
     /// Serves for a mount, until the process ends.
-    pub fn serve_mount(self, servers: Servers) {
-        self.serve(move |metrics| {
+    pub fn serve_mount(self, link: &MetaLink, servers: Servers) {
+        self.serve(link, move |metrics| {
             metrics.counter(
                 "client_skipped_fragments",
                 "Fragments left to healing",
@@ -83,9 +80,13 @@ impl Port {
         });
     }
 
-    fn serve(self, own_metrics: impl Fn(&mut Metrics) + Send + Sync + 'static) {
-        if let Some((listener, link)) = self.0 {
-            let site = Site { own_metrics: Box::new(own_metrics), ..Site::new(link) };
+    /// The link is the daemon's own, which knows the voters even when every node of `--meta` is down.
+    fn serve(self, link: &MetaLink, own_metrics: impl Fn(&mut Metrics) + Send + Sync + 'static) {
+        if let Some(listener) = self.0 {
+            let site = Site {
+                own_metrics: Box::new(own_metrics),
+                ..Site::new(link.with_deadline(Some(STATUS_DEADLINE)))
+            };
             tokio::spawn(accept(listener, Arc::new(site)));
         }
     }

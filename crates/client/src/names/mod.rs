@@ -17,12 +17,14 @@ mod truncate;
 pub(crate) use attributes::Through;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use host::{Host, Task};
 use parking_lot::Mutex;
 use protocol::mounts::JobLoad;
 use protocol::namespace::{Answer, Credentials, Refusal, Request};
+use protocol::status::{GetSummary, Status};
 use protocol::wire::Call;
 use protocol::{ClientId, FileId};
 use serde::de::DeserializeOwned;
@@ -34,7 +36,10 @@ pub use publishing::Publication;
 pub use truncate::Movers;
 
 use crate::session::Session;
-use crate::{Liveness, LockHolder, MetaLink, NameCache, Options, Result, Servers};
+use crate::{Liveness, LockHolder, MetaLink, NameCache, Options, Paced, Result, Servers};
+
+/// However many of its users want the cluster's status, a client asks no more often than this.
+const SUMMARY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A cheap handle on a file system. Its lease lasts for as long as any clone or open file does.
 #[derive(Clone)]
@@ -50,6 +55,7 @@ struct Shared {
     keeper: Mutex<Option<Task>>,
     /// The file that stands for directories in locks, when it was last opened.
     lock_file: Mutex<Option<FileId>>,
+    summaries: Paced<Result<Status>>,
 }
 
 impl Client {
@@ -80,6 +86,7 @@ impl Client {
                 session,
                 keeper,
                 lock_file: Mutex::default(),
+                summaries: Paced::new(SUMMARY_INTERVAL),
             }),
             Arc::default(),
         ))
@@ -140,6 +147,11 @@ impl Client {
     pub fn while_watched(&self, caller: Liveness) -> Liveness {
         let callers = self.0.session.callers();
         caller.and(move || callers.is_alive())
+    }
+
+    /// The cluster's status, as any user may see it.
+    pub async fn summary(&self) -> Result<Status> {
+        self.0.summaries.get(async { Ok(self.meta().call(GetSummary).await?) }).await
     }
 
     /// The data path.

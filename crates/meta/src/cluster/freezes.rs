@@ -12,7 +12,7 @@ use engine::{Error, Table, Tables};
 use layout::Code;
 use protocol::cluster::DrainError;
 use protocol::quorum::unsure_read_quorum;
-use protocol::status::force_flags;
+use protocol::status::ForceAdvice;
 use protocol::{At, Epoch, Group, Seat, ServerId};
 
 use super::Service;
@@ -50,21 +50,14 @@ impl ClusterSnapshot {
                 .any(|group| check(self, group, Epoch::default(), &BTreeSet::new()).is_err())
     }
 
-    /// The flags with which `status` advises a forced removal.
-    pub fn force_flags(&self) -> &'static str {
-        force_flags(self.may_be_frozen())
+    /// It is right only in a snapshot from [`Service::for_advice`].
+    pub fn force(&self) -> ForceAdvice {
+        ForceAdvice { may_be_frozen: self.may_be_frozen(), is_refused: self.refuses_force }
     }
-}
 
-impl ClusterSnapshot {
     /// How a finding ends that names silent servers.
     pub fn force_advice(&self) -> String {
-        match self.refuses_force {
-            true => "see `stripeline salvage --help` if they are gone for good".to_owned(),
-            false => {
-                format!("`stripeline server remove {}` those that are gone for good", self.force_flags())
-            }
-        }
+        format!("run {} for those that are gone for good", self.force().command(None))
     }
 }
 

@@ -197,8 +197,13 @@ pub fn decide(survey: &ClusterSnapshot, request: &Retire) -> Result<Command, Dra
 /// The command that `status` may advise for a server that is down: one that would be accepted now.
 pub fn advice(survey: &ClusterSnapshot, server: ServerId) -> String {
     match decide(survey, &Retire { server, how: Retirement::Remove }) {
-        Ok(_) => format!("`stripeline server remove {server}`"),
-        Err(_) => format!("`stripeline server remove {server} {}`", survey.force_flags()),
+        Ok(_)
+            if !survey.refuses_force
+                && super::freezes::check_old_leader(survey, &BTreeSet::new()).is_ok() =>
+        {
+            format!("`stripeline server remove {server}`")
+        }
+        _ => survey.force().command(Some(server)),
     }
 }
 

@@ -208,7 +208,7 @@ impl Service {
         loop {
             let survey = self.survey()?;
             self.attendance.lock().prune(&survey.roster);
-            log_awaited(&survey, &mut awaited);
+            log_awaited(self, &survey, &mut awaited)?;
             let balanced = self.reconciler.lock().plan(&survey).is_empty();
             self.chronicle.lock().record(&survey, balanced);
             self.chronicle.lock().users.count_requests(survey.now, || self.leader.requests_by_user());
@@ -281,13 +281,19 @@ impl Service {
 }
 
 /// Logs each server that has come to be awaited, or has ceased to be.
-fn log_awaited(survey: &ClusterSnapshot, logged: &mut BTreeSet<ServerId>) {
+fn log_awaited(
+    service: &Service,
+    survey: &ClusterSnapshot,
+    logged: &mut BTreeSet<ServerId>,
+) -> Result<(), NotLeader> {
     let awaited = crate::cluster::reconciler::awaited(survey);
     for server in awaited.difference(logged).filter_map(|id| survey.roster.servers.get(id)) {
-        tracing::warn!("{}", awaited_advice(server.id, &server.address, survey.force_flags()));
+        let force = service.for_advice(service.survey()?)?.force();
+        tracing::warn!("{}", awaited_advice(server.id, &server.address, force));
     }
     logged.difference(&awaited).for_each(|server| tracing::info!(%server, "a server is no longer awaited"));
     *logged = awaited;
+    Ok(())
 }
 
 fn narrate(survey: &ClusterSnapshot, command: &Command) {

@@ -193,7 +193,7 @@ fn a_restored_service_waits_for_servers_that_joined_after_its_copy_was_made() {
         assert!(timeout(seconds(60), count(&link)).await.is_err(), "five of twelve were enough");
         let status = link.call(GetStatus).await.unwrap();
         assert!(status.findings[0].starts_with("names wait until 8 of the 12"), "{:?}", status.findings);
-        let advises_force = status.findings.iter().any(|it| it.contains("server remove --force"));
+        let advises_force = status.findings.iter().any(|it| it.contains("server remove"));
         assert!(status.findings[0].contains("stripeline salvage") && !advises_force, "{:?}", status.findings);
         let awaited = Vec::from_iter(status.servers.iter().filter(|it| it.awaited));
         assert_eq!(awaited.len(), 7);

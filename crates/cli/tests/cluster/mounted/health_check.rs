@@ -1,4 +1,4 @@
-//! `stripeline check`, as a node's health check runs it.
+//! `stripeline check`, as a node's health check runs it, and the other ways to see the health with no key.
 
 use std::path::Path;
 use std::process::Command;
@@ -34,4 +34,24 @@ fn check_passes_only_on_a_live_mount_that_can_write() {
     cluster.kill(Node::Mount(0)).unwrap();
     // "Not connected", or "connection abort" if the watchdog is ending the connection just then.
     assert_refused(&mut check(&mount), 1, "connect");
+}
+
+#[test]
+fn an_ordinary_user_sees_health_and_space_through_a_mount() {
+    let plan = Plan { daemon_flags: vec!["--grace=1h".into()], ..Plan::servers(5).mounts(1) };
+    let cluster = super::opened_to_users(launch(plan));
+    cluster.kill(Node::Store(4)).unwrap();
+    // The user may not be allowed to reach the binary by its path.
+    let ask = |verb: &str| {
+        let script =
+            "setpriv --reuid 1000 --regid 1000 --clear-groups /dev/fd/3 $2 $3/ --json --timeout 5m 3<$1";
+        let said = succeed(&mut super::shell(
+            script,
+            &[BINARY.as_ref(), verb.as_ref(), &cluster.home(Node::Mount(0))],
+        ));
+        serde_json::from_str::<serde_json::Value>(&said).unwrap()
+    };
+    wait_until("the loss to show", || Ok(ask("status")["health"] == "degraded")).unwrap();
+    assert!(ask("df")["free_for_files_bytes"].as_u64() > Some(0));
+    assert_refused(Command::new(BINARY).arg("df").arg(cluster.dir()), 1, "inside a Stripeline mount");
 }

@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use protocol::meta::MIN_DOMAINS;
-use protocol::status::{Rates, ServerState, ServerStatus, Status, awaited_advice, force_flags};
+use protocol::status::{Rates, ServerState, ServerStatus, Status, awaited_advice};
 use protocol::{Group, ServerId};
 use tokio::time::Instant;
 
@@ -110,9 +110,13 @@ fn slow_servers(survey: &ClusterSnapshot) -> BTreeMap<ServerId, Slowness> {
 
 /// What an administrator should know, worst first.
 pub fn of(status: &Status, survey: &ClusterSnapshot, laggards: &Laggards) -> Vec<String> {
-    let (mut findings, flags) = (Vec::new(), force_flags(status.may_be_frozen));
+    let mut findings = Vec::new();
     findings.extend(
-        status.servers.iter().filter(|it| it.awaited).map(|it| awaited_advice(it.id, &it.address, flags)),
+        status
+            .servers
+            .iter()
+            .filter(|it| it.awaited)
+            .map(|it| awaited_advice(it.id, &it.address, status.force())),
     );
     findings.extend(crate::cluster::old_disks::finding(survey));
     if status.unavailable_groups > 0 {
@@ -173,9 +177,6 @@ fn first_few(mut sentences: impl Iterator<Item = String>) -> Vec<String> {
 /// What is amiss with the metadata service itself.
 pub fn of_voters(status: &Status, survey: &ClusterSnapshot) -> Option<String> {
     let voting_servers = status.servers.iter().filter(|server| server.votes).count();
-    // Where only four storage servers vote, no metadata node is meant to.
-    let standing_in =
-        voting_servers > MIN_DOMAINS && status.servers.iter().any(|server| server.address == status.leader);
     let is_dead_voter = |server: &&ServerStatus| server.votes && server.state == ServerState::Replaced;
     if let Some(dead) = status.servers.iter().find(is_dead_voter).filter(|_| voting_servers == MIN_DOMAINS) {
         Some(format!(
@@ -192,7 +193,9 @@ pub fn of_voters(status: &Status, survey: &ClusterSnapshot) -> Option<String> {
              metadata service; add a storage server"
         ))
     } else {
-        standing_in.then(|| format!("no metadata node is up and caught up, so {} leads", status.leader))
+        status
+            .lacks_metadata_node()
+            .then(|| format!("no metadata node is up and caught up, so {} leads", status.leader))
     }
 }
 

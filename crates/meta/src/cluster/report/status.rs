@@ -127,6 +127,7 @@ pub fn describe(
         health: healths.iter().copied().max().unwrap_or(Health::Unavailable).max(moving),
         findings: Vec::new(),
         may_be_frozen: survey.may_be_frozen(),
+        refuses_force: survey.refuses_force,
         code: survey.roster.charter.map(|charter| charter.code),
         first_code: survey.roster.charter.and_then(|charter| charter.first_code),
         groups_by_code: survey.roster.by_code.iter().map(|(&code, groups)| (code, groups.len())).collect(),

@@ -1,6 +1,7 @@
 //! Programs in C and Fortran on mounts, through the kernel and around it.
 
 mod capi;
+mod clients;
 mod guests;
 mod interrupted;
 mod lock_files;
