@@ -13,6 +13,7 @@ The advice was given when fewer than a read quorum had spoken, and the removal n
 ## Fix
 
 That finding, and the one for an awaited server, advise `--force`, or `salvage` if so few servers are up that force would be refused. It says if the data is out of reach. Other findings ask the removal's own check which form to advise.
+At first the finding for an awaited server, the log and `fsck` still advised `--force` where it is refused. All advice now comes from `ForceAdvice`.
 
 ## Test
 
