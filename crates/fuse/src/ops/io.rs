@@ -166,7 +166,7 @@ impl Volume {
         let file = self.files.get(file)?;
         let loan = loop {
             match self.borrow_in_time(&self.reads, file.user, 2 * length).await {
-                Err(_) if fault.must_outwait_deadline() => {}
+                Err(_) if fault.must_outwait_deadline() && self.client.identity().check().is_ok() => {}
                 loan => break loan?,
             }
         };
