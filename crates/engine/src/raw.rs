@@ -1,12 +1,14 @@
 //! Rows as plain bytes, for copying tables from one engine to another without knowing their types.
 
+use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use crate::error::Result;
 use crate::index::memtable::Memtable;
 use crate::index::scan::{Span, View};
 use crate::index::tree::Snapshot;
-use crate::tables::{Table, Tables};
+use crate::key::Key;
+use crate::tables::{Table, Tables, Value};
 
 /// The tables as they were at one moment, readable without the lock. Hold it for seconds, not hours: the
 /// index cannot reuse its pages meanwhile.
@@ -17,10 +19,27 @@ pub struct Frozen {
 }
 
 impl Frozen {
+    /// The value of a key.
+    pub fn get<K: Key, V: Value<K>>(&self, table: Table<K, V>, key: &K) -> Result<Option<V>> {
+        table.value(self.view(), key)
+    }
+
+    /// The rows in a range of keys, in order.
+    pub fn range<K: Key, V: Value<K>, R: RangeBounds<K>>(
+        &self,
+        table: Table<K, V>,
+        range: R,
+    ) -> impl Iterator<Item = Result<(K, V)>> + use<'_, K, V, R> {
+        table.rows(self.view(), table.span(range))
+    }
+
     /// A table's keys and values in order, from the start or after a key.
     pub fn raw_range(&self, table: u8, after: Option<&[u8]>) -> impl Iterator<Item = RawRow> + use<'_> {
-        let memtables = [Some(&self.newer), self.older.as_deref()];
-        rows(View { memtables, index: &self.index }, table, after)
+        rows(self.view(), table, after)
+    }
+
+    fn view(&self) -> View<'_> {
+        View { memtables: [Some(&self.newer), self.older.as_deref()], index: &self.index }
     }
 }
 

@@ -120,6 +120,10 @@ impl<K: Key, V: Value<K>> Table<K, V> {
         V::decode(key, bytes).ok_or(Error::WrongType(self.number))
     }
 
+    pub(crate) fn value(self, view: View, key: &K) -> Result<Option<V>> {
+        view.get(&self.encode_key(key))?.map(|value| self.decode_value(key, &value)).transpose()
+    }
+
     pub(crate) fn rows(self, view: View, span: Span) -> impl DoubleEndedIterator<Item = Result<(K, V)>> {
         view.scan(span).map(move |row| {
             let (key, value) = row?;
@@ -144,8 +148,7 @@ impl<'a> Tables<'a> {
 
     /// The value of a key.
     pub fn get<K: Key, V: Value<K>>(&self, table: Table<K, V>, key: &K) -> Result<Option<V>> {
-        let value = self.state.view().get(&table.encode_key(key))?;
-        value.map(|value| table.decode_value(key, &value)).transpose()
+        table.value(self.state.view(), key)
     }
 
     /// The rows in a range of keys, in order, read as they are asked for. It ends after a failed read.

@@ -8,6 +8,7 @@
 //! 3. `records` fetches every fragment of every live record in a chunk. It runs on the servers (`screening`), and again here
 //!    for a chunk that they are in doubt about.
 //! 4. A second walk finds the paths of the files that have problems.
+//! 5. For the whole file system, `usage` has the counters checked.
 //!
 //! So its memory grows with what is wrong, and not with what is stored. Only a check of a subtree keeps its files' ids.
 
@@ -22,6 +23,7 @@ mod report;
 mod restored;
 mod screening;
 mod suspects;
+mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -39,6 +41,7 @@ use objects::Object;
 use records::Findings;
 pub use report::{Problem, Report};
 pub use screening::Screener;
+pub use usage::{check_usage, recount};
 
 /// How many doubtful chunks are checked at a time.
 const CHUNKS_AT_ONCE: usize = 8;
@@ -97,6 +100,12 @@ pub async fn check(
     let mut problems = look_closer(client, &members, &found.doubtful, &mut report, progress).await?;
     found.misplaced.into_iter().for_each(|(file, problem)| problems.entry(file).or_default().push(problem));
     report.problems.extend(find_paths(client, path.as_ref(), problems, &found.unlisted).await?);
+
+    if walk.is_whole {
+        let usage = check_usage(client).await?;
+        report.problems.extend(usage.problems);
+        report.usage_unchecked = usage.usage_unchecked;
+    }
 
     report.silent_servers = members.silent();
     let status = client.meta().call(GetStatus).await?;

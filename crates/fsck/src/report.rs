@@ -29,6 +29,8 @@ pub struct Report {
     pub silent_servers: Vec<String>,
     /// For each server without which a group cannot recover, what `status` advises.
     pub awaited_servers: Vec<String>,
+    /// Why the usage counters could not be checked, if they were due to be.
+    pub usage_unchecked: Option<String>,
     /// What will not mend by itself, by path.
     pub problems: Vec<Problem>,
 }
@@ -62,6 +64,8 @@ pub enum Problem {
     Misplaced { path: String, group: GroupId, offset: u64 },
     /// A name leads to no inode.
     Dangling { path: String },
+    /// A usage counter is wrong. No data is affected, and the path is the root.
+    Miscounted { path: String, detail: String },
 }
 
 impl Report {
@@ -104,6 +108,7 @@ impl Problem {
         | Self::LostTruncate { path }
         | Self::Suspect { path }
         | Self::Orphan { path, .. }
+        | Self::Miscounted { path, .. }
         | Self::Dangling { path }) = &mut self;
         found.clone_into(path);
         self
@@ -121,6 +126,7 @@ impl Problem {
             Self::LostTruncate { path }
             | Self::Suspect { path }
             | Self::Orphan { path, .. }
+            | Self::Miscounted { path, .. }
             | Self::Dangling { path } => (path, None, 0),
         }
     }
@@ -172,6 +178,7 @@ impl fmt::Display for Problem {
             Self::Misplaced { path, group, offset } => {
                 write!(out, "{path}: group {group} has a chunk at {offset} that the layout puts elsewhere")
             }
+            Self::Miscounted { detail, .. } => write!(out, "usage: {detail}"),
             Self::Dangling { path } => write!(out, "{path}: the name leads to no inode"),
         }
     }

@@ -174,6 +174,8 @@ rules! {
     TrustRestartedVoters,
     /// The metadata service applies every change as root, trusting the check that its client made.
     TrustCaller,
+    /// A file's new bytes are not added to its directories.
+    MiscountDirectories,
     /// The metadata service takes new names and attributes however full its voters' disks are.
     GrowWithoutRoom,
     /// The metadata service carries out a retried request again.

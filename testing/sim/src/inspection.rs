@@ -1,6 +1,7 @@
 //! What must be true once the faults have stopped. The cluster's own word on its health is only the start:
 //! each member is asked for each record, and at the end each disk is opened.
 
+use std::cell::OnceCell;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use layout::{Piece, Seat};
 use engine::Engine;
 use protocol::cluster::{GetStatus, Retire, Retirement};
 use protocol::meta::MIN_DOMAINS;
+use protocol::namespace::{CheckUsage, UsageCheck};
 use protocol::status::{Health, ServerState, Status};
 use protocol::store::{Answer, Fetch, Found, Lookup, Priority, Request};
 use protocol::wire::{self, Call};
@@ -58,6 +60,23 @@ pub(crate) async fn await_health(cluster: &Cluster) -> Result<(), Failure> {
         if whole { Ok(()) } else { Err(describe(&status)) }
     };
     eventually(check).await.map_err(|why| Failure::Stalled(format!("the cluster does not heal: {why}")))
+}
+
+/// Has the leader check the usage counters against the inodes, as `fsck` does.
+pub(crate) async fn check_usage(cluster: &Cluster) -> Result<(), Failure> {
+    let (service, found) = (cluster.service(), OnceCell::new());
+    let check = async || loop {
+        match service.call(CheckUsage(0)).await {
+            Ok(Ok(UsageCheck::Running)) => {}
+            Ok(Ok(UsageCheck::Done(wrong))) => break found.set(wrong).map_err(|_| "checked twice".into()),
+            other => break Err(format!("{other:?}")),
+        }
+    };
+    eventually(check).await.map_err(|why| Failure::Stalled(format!("usage cannot be checked: {why}")))?;
+    match found.into_inner().filter(|wrong| wrong.count > 0) {
+        Some(wrong) => Err(Failure::Error(format!("usage is miscounted: {:?}", wrong.examples))),
+        None => Ok(()),
+    }
 }
 
 /// With three servers left, no other can take a dead one's vote. So the administrator removes it, as `status` advises,

@@ -147,6 +147,7 @@ async fn shrink(cluster: &Cluster) -> Result<(), Failure> {
 async fn calm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     demand(cluster, "the return of every call", workload.finish()).await?;
     inspection::await_health(cluster).await?;
+    inspection::check_usage(cluster).await?;
 
     if cluster.plan.twin_loss {
         faults::lose_several(cluster).await?;

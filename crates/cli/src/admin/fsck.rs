@@ -18,6 +18,12 @@ pub struct Fsck {
     /// A file or directory: its path in a mount, or else from the root of the file system
     #[arg(default_value = "/")]
     path: PathBuf,
+    /// Check only the counters of `stripeline usage`, and read no file
+    #[arg(long, conflicts_with = "path")]
+    usage: bool,
+    /// The same, after counting every file again. Until that is done, quotas go by totals that are too low
+    #[arg(long, conflicts_with = "path")]
+    recount: bool,
     #[command(flatten)]
     admin: Admin,
 }
@@ -26,7 +32,8 @@ impl Fsck {
     pub fn run(self) -> Result<()> {
         let path = within_mount(&self.path).unwrap_or_else(|| self.path.clone());
         let report = process::block_on(self.check(&path))?;
-        let printed = self.admin.print(|| json!(report), || summary(&report));
+        let describe = if self.usage || self.recount { usage_summary } else { summary };
+        let printed = self.admin.print(|| json!(report), || describe(&report));
         ensure!(report.problems.is_empty(), "{}", advice(&report));
         printed
     }
@@ -46,7 +53,17 @@ impl Fsck {
             bar.set_position(done as u64);
             bar.set_message(what);
         };
-        let report = fsck::check(&client, path.as_os_str().as_encoded_bytes(), show).await;
+        let check = async {
+            if self.recount {
+                bar.set_message("counting");
+                fsck::recount(&client).await?;
+            }
+            match self.usage || self.recount {
+                true => fsck::check_usage(&client).await,
+                false => fsck::check(&client, path.as_os_str().as_encoded_bytes(), show).await,
+            }
+        };
+        let report = check.await;
         client.shutdown().await;
         report.with_context(|| format!("cannot check {path:?}"))
     }
@@ -59,6 +76,19 @@ fn within_mount(path: &Path) -> Option<PathBuf> {
     let root = path.ancestors().take_while(|ancestor| device(ancestor) == device(&path)).last()?;
     fuse::striping::get(root).ok()?;
     path.strip_prefix(root).ok().map(Path::to_owned)
+}
+
+fn usage_summary(report: &Report) -> String {
+    let lines = report.problems.iter().map(ToString::to_string).chain(usage_note(report));
+    lines.reduce(|text, line| text + "\n" + &line).unwrap_or_else(|| "The usage counters are right.".into())
+        + "\n"
+}
+
+fn usage_note(report: &Report) -> Option<String> {
+    report
+        .usage_unchecked
+        .as_ref()
+        .map(|reason| format!("The usage counters were not checked, because {reason}."))
 }
 
 fn summary(report: &Report) -> String {
@@ -83,12 +113,16 @@ fn summary(report: &Report) -> String {
         .extend(notes.iter().filter(|(count, _)| *count > 0).map(|(count, note)| format!("{count} {note}.")));
     lines.extend(report.silent_servers.iter().map(|address| format!("{address} did not answer.")));
     lines.extend(report.awaited_servers.iter().map(|advice| format!("{advice}.")));
+    lines.extend(usage_note(report));
     lines.extend(report.problems.is_empty().then(|| "Nothing is lost.".to_owned()));
     lines.join("\n") + "\n"
 }
 
 fn advice(report: &Report) -> String {
     let remedy = match report.silent_servers[..] {
+        _ if report.problems.iter().all(|problem| matches!(problem, fsck::Problem::Miscounted { .. })) => {
+            "no data is affected; run `stripeline fsck --recount`"
+        }
         _ if !report.awaited_servers.is_empty() => {
             "start or remove the servers that are awaited, and check again"
         }

@@ -76,6 +76,11 @@ pub fn charged(tables: &Tables, file: FileId) -> Result<u64, Error> {
     Ok(tables.get(ALLOCATIONS, &file.0)?.map_or(0, |row| row.charged))
 }
 
+/// The same, in a frozen copy of the tables.
+pub fn charged_in(tables: &engine::Frozen, file: FileId) -> Result<u64, Error> {
+    Ok(tables.get(ALLOCATIONS, &file.0)?.map_or(0, |row| row.charged))
+}
+
 /// For a new, empty file.
 pub fn begin(tables: &mut Tables, file: FileId) -> Result<(), Error> {
     update(tables, file, |row| row.change_to(Bounds::EMPTY))

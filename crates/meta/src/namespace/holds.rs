@@ -278,8 +278,7 @@ pub fn is_unused(tables: &Tables, hold: Hold) -> Result<bool, engine::Error> {
 pub fn take(tables: &mut Tables, hold: Hold, file: FileId, write_only: bool) -> Result<(), engine::Error> {
     tables.put(HOLDS, &(hold.lease.0, hold.id.0), &Some(file));
     tables.put(HOLDERS, &(file.0, write_only, hold.lease.0, hold.id.0), &());
-    // Any other file has a name or a hold, and so is charged already.
-    if limbo::contains(tables, file)? { super::usage::recharge(tables, file) } else { Ok(()) }
+    super::usage::note_hold(tables, file)
 }
 
 /// Changes whether a hold is write-only.

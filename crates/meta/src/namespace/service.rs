@@ -47,6 +47,7 @@ pub struct Service {
     recalls: Arc<Recalls>,
     inode_leases: Arc<InodeLeases>,
     caches: Arc<Caches>,
+    audits: usage::Audits,
     recount_begun: Arc<Notify>,
     _counter: Task<Result<(), NotLeader>>,
     reads: super::atimes::ReadQueue,
@@ -135,6 +136,7 @@ impl Service {
             recalls,
             inode_leases,
             caches,
+            audits: Default::default(),
             recount_begun,
             _counter,
             reads: Default::default(),
@@ -206,6 +208,9 @@ impl Service {
             Request::GetUsage(call) => return self.ask(|tables| usage::get(tables, &caller, &call)).await,
             Request::GetPaths(call) => {
                 return self.ask(|tables| super::paths::get(tables, &caller, &call)).await;
+            }
+            Request::CheckUsage(call) => {
+                return Ok(wire::encode(&self.audits.advance(&self.leader, &caller, call).await?));
             }
             Request::Recount(_) => Change::Count(Step::Restart),
             Request::StatFs(_) => return Ok(wire::encode(&self.capacity().await?)),

@@ -1,5 +1,7 @@
 //! The state machine, driven by commands as the log would deliver them.
 
+mod usage;
+
 use engine::Engine;
 use host::Host;
 use layout::Code;

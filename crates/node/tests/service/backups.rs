@@ -8,11 +8,11 @@ use tokio::time::sleep;
 
 use crate::site::{Site, count, make, make_all, scenario, seconds};
 
-const NODES: &str = "m0 s0 s1 s2 s3 s4";
+pub const NODES: &str = "m0 s0 s1 s2 s3 s4";
 const FULL_COPY: &str = "backup copies the tables";
 
 /// The name of a server whose backup has every change, once three have one.
-async fn await_backup(link: &MetaLink) -> String {
+pub async fn await_backup(link: &MetaLink) -> String {
     loop {
         let backup = link.call(GetStatus).await.unwrap().backup;
         if let Some(backup) = backup.filter(|it| it.is_current && it.holders.len() == 3) {
@@ -23,7 +23,7 @@ async fn await_backup(link: &MetaLink) -> String {
 }
 
 /// Loses every voter in a power cut, and recovers from a server's backup, less its last `torn` bytes. Counts the names.
-async fn recover(site: &mut Site, keeper: &str, torn: usize) -> usize {
+pub async fn recover(site: &mut Site, keeper: &str, torn: usize) -> usize {
     site.power_off(NODES);
     let mut backup = site.world.node(keeper).contents("/node/backups/latest").unwrap();
     backup.truncate(backup.len() - torn);

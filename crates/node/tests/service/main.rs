@@ -33,5 +33,7 @@ mod same_size;
 mod site;
 mod trash;
 mod truncates;
+mod usage;
 mod voters;
 mod waiters;
+mod walk;

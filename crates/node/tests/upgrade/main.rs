@@ -5,3 +5,5 @@
 mod archive;
 mod old_clusters;
 mod recoding;
+#[path = "../service/walk.rs"]
+mod walk;

@@ -15,6 +15,7 @@ use stripeline_node::Error;
 use tokio::time::{sleep, timeout};
 
 use crate::archive::{Archive, DIRECTORY, META, await_health, scenario};
+use crate::walk::assert_usage_equals_a_walk;
 
 const ARCHIVES: [&str; 6] =
     ["1+2-stopped", "1+2-killed", "8+2-stopped", "8+2-killed", "16+4-stopped", "16+4-killed"];
@@ -49,6 +50,7 @@ fn serves_everything(name: &str) {
         old.hosts.iter().for_each(|host| old.world.node(host).power_off());
         old.start(&old.hosts).await;
         await_health(&client).await;
+        assert_usage_equals_a_walk(&client).await;
         old.world.node(&old.hosts[2]).power_off();
         old.assert_all_is_there(&client).await;
         assert_takes_writes(&client, "/unfinished").await;
@@ -205,7 +207,9 @@ fn the_metadata_is_recovered_from_an_old_backup() {
         .await
         .unwrap();
         old.start(&old.hosts).await;
-        old.assert_all_is_there(&old.client("client").await).await;
+        let client = old.client("client").await;
+        old.assert_all_is_there(&client).await;
+        assert_usage_equals_a_walk(&client).await;
     });
 }
 

@@ -75,6 +75,32 @@ pub struct UsageRow {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recount;
 
+/// For `fsck`: takes the check of the counters that has this random ticket a step further. Only root may ask.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckUsage(pub u64);
+
+/// The reply to [`CheckUsage`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UsageCheck {
+    /// Ask again.
+    Running,
+    /// Nothing can be checked until the count that is under way has ended.
+    Counting,
+    /// Nothing can be checked while the leader's disk is full.
+    NoRoom,
+    /// Every row has been checked.
+    Done(Miscounts),
+}
+
+/// The rows of the counters that are wrong.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Miscounts {
+    /// How many there are.
+    pub count: u64,
+    /// What is wrong with the first few.
+    pub examples: Vec<String>,
+}
+
 /// Asks for the paths of an inode. Anyone but root gets only those that they could find by listing directories.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetPaths {

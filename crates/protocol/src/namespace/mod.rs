@@ -23,7 +23,8 @@ mod writer;
 use serde::{Deserialize, Serialize};
 
 pub use accounts::{
-    Account, AccountKind, Amount, GetPaths, GetUsage, PathsPage, Recount, UsagePage, UsageRow,
+    Account, AccountKind, Amount, CheckUsage, GetPaths, GetUsage, Miscounts, PathsPage, Recount, UsageCheck,
+    UsagePage, UsageRow,
 };
 pub use acl::{Acl, AclKind, Acls, ExtendedEntries, MAX_ACL_NAMES, SetAcl};
 pub use atime::{NoteReads, Read};
@@ -151,6 +152,7 @@ crate::calls! {
         GetUsage => Answer<UsagePage>,
         GetPaths => Answer<PathsPage>,
         Recount => Answer<()>,
+        CheckUsage => Answer<UsageCheck>,
         NoteReads => Answer<()>,
     }
 }

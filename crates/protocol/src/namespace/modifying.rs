@@ -46,6 +46,7 @@ impl Request {
             | Self::AwaitTurn(_)
             | Self::AwaitVerdict(_)
             | Self::BeginLease(_)
+            | Self::CheckUsage(_)
             | Self::CloseAndReport(_)
             | Self::ConfirmLease(_)
             | Self::DateLoss(_)

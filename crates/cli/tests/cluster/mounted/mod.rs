@@ -36,6 +36,7 @@ mod trouble;
 mod unasked;
 mod ungated;
 mod unreachable;
+mod usage;
 mod walks;
 mod watchdog;
 mod writers;

@@ -5,8 +5,8 @@
 //! whether a count or a user's change reaches an inode first.
 
 use engine::{Error, Key, Table, Tables};
-use protocol::FileId;
 use protocol::namespace::{Account, Amount, Attributes, Cookie, Kind, MAX_DEPTH};
+use protocol::{FileId, Sabotage, sabotaged};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -39,7 +39,8 @@ pub fn recharge_as(tables: &mut Tables, id: FileId, original: FileId) -> Result<
         add_to_payer(tables, new.payer, new.own)?;
     }
     if old.directory == new.directory {
-        return add_to_directories(tables, new.directory, new.own - old.own);
+        let directory = new.directory.filter(|_| !sabotaged(Sabotage::MiscountDirectories));
+        return add_to_directories(tables, directory, new.own - old.own);
     }
     if let Some(parent) = old.listed_in() {
         tables.delete(SUBDIRECTORIES, &(parent.0, id.0));
@@ -51,15 +52,24 @@ pub fn recharge_as(tables: &mut Tables, id: FileId, original: FileId) -> Result<
     add_to_directories(tables, new.directory, new.weight())
 }
 
+/// For a new hold, which matters only to a deleted file that had none.
+pub fn note_hold(tables: &mut Tables, id: FileId) -> Result<(), Error> {
+    match charge_of(tables, id)?.payer {
+        Payer::Owner { .. } => Ok(()),
+        Payer::Nobody | Payer::Trash { .. } => recharge(tables, id),
+    }
+}
+
 /// What an inode's charge should be.
 pub fn derive(tables: &Tables, id: FileId, old: Charge) -> Result<Charge, Error> {
     let free = Charge { below: old.below, ..Charge::default() };
     let Some(node) = tables.get(INODES, &id.0)? else { return Ok(free) };
     let Attributes { uid, gid, links, kind, .. } = node.attributes;
-    let payer = if node.attributes.is_trashed() {
-        Payer::Trash { uid }
-    } else if links > 0 || holds::is_held(tables, id)? && lock_file::id(tables)? != Some(id) {
+    let payer = if links > 0 || holds::is_held(tables, id)? && lock_file::id(tables)? != Some(id) {
+        // An open file can grow, even in the trash.
         Payer::Owner { uid, gid }
+    } else if node.attributes.is_trashed() {
+        Payer::Trash { uid }
     } else {
         // It is in limbo. A user who deletes a file to make room need not wait for its burial.
         return Ok(free);
