@@ -34,6 +34,7 @@ gets no new message, an outage of the service stops no write, and a rank that is
 - **A job that has just been killed still looks live**, because closes are gathered for 100 ms. So an open that only other nodes' writers keep from fencing waits half a second first. That happens only on a file with a lapsed writer.
 - **A restore forgets both writers and tokens.** So every older file counts as having a lapsed writer, once the old leases have run out. And a writer that is resumed after a restore is fenced by any token from the forgotten stretch.
   A live one can be fenced in error by that, if its own job's truncate made a token in the last seconds before the disaster.
+- **Such a writer learns of its fence only when it writes.** A new descriptor joined it meanwhile, and was fenced with it (seed 111002665 with `--restores`, at 23290600). An open now asks the servers first, if the writer that it would join has been through a restore.
 
 ## Cost
 

@@ -183,6 +183,11 @@ impl Handle {
     /// Makes this descriptor one of its file's writer, and registers that first if need be.
     pub(crate) async fn become_writer(&self) -> Result<()> {
         let (session, file) = (&self.0.watch.session, self.id());
+        // A new descriptor must not join a writer that has been fenced unawares.
+        let earlier = session.state.lock().live_writer(file).map(|writer| writer.standing.clone());
+        if let Some(earlier) = earlier {
+            let _now_known = earlier.check(self.forgotten_token(&earlier).await?);
+        }
         while !self.join_writer(&mut session.state.lock()) {
             let mut reservation = session.reserve_hold().await?;
             let writer = reservation.hold;
@@ -217,9 +222,17 @@ impl Handle {
     pub(crate) async fn check_not_fenced(&self) -> Result<()> {
         let watch = &self.0.watch;
         watch.check_token(self.token())?;
-        if watch.standing.get().is_some_and(|standing| !standing.forgotten.lock().is_empty()) {
-            watch.check_token(self.servers().token(self.id(), self.layout().first_group()).await?)?;
+        match watch.standing.get() {
+            Some(standing) => watch.check_token(self.forgotten_token(standing).await?),
+            None => Ok(()),
         }
-        Ok(())
+    }
+
+    /// The storage servers' token of the file, if a restore may have forgotten one that fences this writer.
+    async fn forgotten_token(&self, standing: &Standing) -> Result<FencingToken> {
+        if standing.forgotten.lock().is_empty() {
+            return Ok(FencingToken::default());
+        }
+        Box::pin(self.servers().token(self.id(), self.layout().first_group())).await
     }
 }

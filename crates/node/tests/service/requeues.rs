@@ -242,7 +242,9 @@ async fn put_back(site: &mut Site, copies: &[Image]) {
 
 #[test]
 fn a_restore_that_forgets_the_writer_or_its_fence_does_not_revive_it() {
-    for (is_fenced_before, truncates_first) in [(true, false), (true, true), (false, false)] {
+    for (is_fenced_before, first_call) in
+        [(true, "write"), (true, "truncate"), (true, "open"), (false, "write")]
+    {
         scenario(async |site| {
             let (client, first) = old_job(site).await;
             drop(first);
@@ -262,8 +264,10 @@ fn a_restore_that_forgets_the_writer_or_its_fence_does_not_revive_it() {
             };
             let new = machine.freeze(requeue).await;
             sleep(LEASE_TIME * 2).await;
-            if truncates_first {
+            if first_call == "truncate" {
                 assert!(old.set_attributes(Changes { size: Some(0), ..Changes::default() }).await.is_err());
+            } else if first_call == "open" {
+                open(&client, false).await.write(0, b"a new descriptor is not fenced").await.unwrap();
             }
             assert_fenced(&old).await;
             new.write(0, b"new").await.unwrap();
