@@ -180,6 +180,11 @@ mod tests {
     }
 
     #[test]
+    fn the_trash_gives_way_to_a_write() {
+        passes(2, plan, give_way_to_a_write);
+    }
+
+    #[test]
     fn a_backup_has_the_trash_but_for_what_the_servers_have_freed_since() {
         passes(2, plan, async |cluster, workload| {
             let mut written = churn(cluster, workload).await;

@@ -50,7 +50,9 @@ pub fn list(tables: &Tables, caller: &Credentials, call: ListTrash) -> Result<Tr
         let (kind, uid, is_callers) = (node.attributes.kind, node.attributes.uid, item.is_for(caller, &node));
         let leads_on = kind == Kind::Directory && (may_read || wanted.is_some());
         if (is_callers || leads_on) && !has_lost_bytes(tables, &node)? {
-            let size = sizes::reported(tables, inode)?.map(|written| written.reach.end);
+            let is_at_rest = sizes::is_at_rest(tables, inode, true)?;
+            let size =
+                sizes::reported(tables, inode)?.filter(|_| is_at_rest).map(|written| written.reach.end);
             let (deleted, deleted_by) = (item.deleted.into(), item.deleted_by);
             page.entries.push(TrashEntry {
                 id,
