@@ -5,7 +5,9 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use layout::Layout;
-use protocol::guest::{self, AfterAppend, LARGE_BUFFER, Question, Right, SMALL_BUFFER, Shift, Told};
+use protocol::guest::{
+    self, AfterAppend, LARGE_BUFFER, Question, Right, SMALL_BUFFER, Shift, Told, Transfer,
+};
 use protocol::{Group, GroupId, wire};
 use rustix::fs::{
     AtFlags, CWD, FileType, Mode, OFlags, SeekFrom, StatxFlags, fdatasync, makedev, openat, seek, statfs,
@@ -158,8 +160,8 @@ impl<'a> Descriptor<'a> {
         Ok(pass)
     }
 
-    pub(crate) fn pass_at_position(&self, right: Right) -> Option<Pass> {
-        let Told::Pass(pass) = self.ask(&Question::PassAtPosition(right))? else { return None };
+    pub(crate) fn begin(&self, call: Transfer) -> Option<Pass> {
+        let Told::Pass(pass) = self.ask(&Question::Begin(call))? else { return None };
         Some(pass)
     }
 

@@ -26,14 +26,14 @@ use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use descriptor::{Descriptor, Pass};
+use descriptor::Descriptor;
 pub use descriptor::{
     declare_disjoint, follow_moves, layout_of, mount_reads_ahead, seek_past_append, sync_file, sync_mount,
 };
 use mount_liveness::Tether;
 use mount_session::Visit;
 use process::Process;
-pub use protocol::guest::{DISJOINT_VARIABLE, Right};
+pub use protocol::guest::{DISJOINT_VARIABLE, Right, Transfer};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{OFlags, fcntl_getfl, tell};
 use rustix::io::Errno;
@@ -58,27 +58,13 @@ pub struct Shortcut<'a> {
 
 impl<'a> Shortcut<'a> {
     /// `None` if the call must go through the kernel, which is also how it gets its error, if it deserves one.
-    pub fn new(fd: BorrowedFd<'a>, right: Right, signals: &'a HeldSignals) -> Option<Self> {
-        Self::by(Descriptor::pass, fd, right, signals)
-    }
-
-    /// The same for a call at the file position, which may need to [`shift`](Self::shift) it.
-    pub fn at_position(fd: BorrowedFd<'a>, right: Right, signals: &'a HeldSignals) -> Option<Self> {
-        Self::by(Descriptor::pass_at_position, fd, right, signals)
-    }
-
-    fn by(
-        ask: fn(&Descriptor<'a>, Right) -> Option<Pass>,
-        fd: BorrowedFd<'a>,
-        right: Right,
-        signals: &'a HeldSignals,
-    ) -> Option<Self> {
-        let descriptor = Descriptor::recognize(fd)?;
+    pub fn new(fd: BorrowedFd<'a>, call: Transfer, signals: &'a HeldSignals) -> Option<Self> {
+        let (descriptor, right) = (Descriptor::recognize(fd)?, call.right);
         if right == Right::Write && is_write_special(fd) {
             return None;
         }
         let asked = clock_gettime(ClockId::Boottime).try_into().ok()?;
-        let pass = ask(&descriptor, right)?;
+        let pass = descriptor.begin(call)?;
         let width = pass.capability.terms.width;
         let visit = Process::current()?.visit(&descriptor, pass)?;
         let tether = Arc::new(Tether::new(&visit.annex.host, asked));
@@ -105,7 +91,11 @@ impl<'a> Shortcut<'a> {
         };
         let end = match visit.annex.run(|errand| plan.carry_out(errand), workers)? {
             // Servers take no version or time from a guest that is far ahead of their clocks, though the file may need one.
-            Err(error) if *right == Right::Write && error.raw_os_error() == Some(libc::EACCES) => {
+            // And in a full account, only the mount can tell which bytes are overwrites.
+            Err(error)
+                if *right == Right::Write
+                    && matches!(error.raw_os_error(), Some(libc::EACCES | libc::EDQUOT)) =>
+            {
                 // SAFETY: the caller's promise.
                 return unsafe { descriptor.write_through_kernel(extents) }.map(|()| None);
             }

@@ -50,6 +50,7 @@ impl Tether {
                 lock(&self.state).broken = Some(Errno::BADF)
             }
             Err(Errno::BADF | Errno::NOTTY) => {}
+            Err(Errno::DQUOT) => self.cut(Errno::DQUOT),
             // A refusal is an answer too.
             _ => lock(&self.state).answered = asked,
         }

@@ -6,7 +6,7 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::{io, slice};
 
-use bypass::{Extent, HeldSignals, Right, Shortcut};
+use bypass::{Extent, HeldSignals, Right, Shortcut, Transfer};
 use rustix::io::Errno;
 
 /// `struct stripeline_range`.
@@ -30,7 +30,10 @@ pub(crate) unsafe fn transfer(file: &File, right: Right, ranges: &mut [Range]) -
     let extents = Vec::from_iter(ranges.iter().map(|range| range.extent));
     check(&extents)?;
     let signals = HeldSignals::hold();
-    if let Some(shortcut) = Shortcut::new(file.as_fd(), right, &signals) {
+    let bytes = extents.iter().map(|extent| extent.len as u64).sum();
+    if let Some(shortcut) =
+        Shortcut::new(file.as_fd(), Transfer { right, bytes, is_at_position: false }, &signals)
+    {
         // SAFETY: the caller's promise.
         let end = unsafe { shortcut.transfer(&extents) }?;
         ranges.iter_mut().for_each(|range| range.done = range.extent.len_before(end));

@@ -99,6 +99,8 @@ enum Command {
     Usage(admin::usage::ShowUsage),
     /// Show a file's paths, given its inode number. Needs no key inside a mount
     Path(admin::path::ShowPath),
+    /// Show your quotas, or set and list limits on bytes and files
+    Quota(admin::quota::Quotas),
     /// Show live throughput and latency, by server, client, user and job
     Top(admin::top::Top),
     /// List the mounts, or shut one out
@@ -159,6 +161,7 @@ impl Command {
             Command::Df(df) => df.run(),
             Command::Usage(usage) => usage.run(),
             Command::Path(path) => path.run(),
+            Command::Quota(quota) => quota.run(),
             Command::Top(top) => top.run(),
             Command::Client(clients) => clients.run(),
             Command::Server(server) => server.run(),

@@ -23,7 +23,7 @@ use protocol::FileId;
 use protocol::namespace::trash::{
     self, DiscardTrash, FindTrash, GetTrash, ListTrash, RestoreTrash, SetTrash,
 };
-use protocol::namespace::{GetPaths, GetUsage};
+use protocol::namespace::{Account, GetPaths, GetQuotas, GetUsage, ListQuotas, SetQuota};
 use protocol::status::{GetSummary, Status};
 use protocol::wire;
 use rustix::fs::{Mode, OFlags};
@@ -76,6 +76,9 @@ macro_rules! requests {
 
 requests! {
     GetSummary(GetSummary) => Status,
+    SetQuota(SetQuota) => protocol::namespace::Quota,
+    GetQuotas(GetQuotas) => protocol::namespace::OwnQuotas,
+    ListQuotas(ListQuotas) => protocol::namespace::QuotaPage,
     GetUsage(GetUsage) => protocol::namespace::UsagePage,
     GetPaths(GetPaths) => protocol::namespace::PathsPage,
     SetTrash(SetTrash) => (),
@@ -96,6 +99,14 @@ impl Volume {
     ) -> client::Result<Bytes> {
         Ok(match request {
             Request::GetSummary(_) => wire::encode(&client.summary().await?),
+            Request::SetQuota(mut call) => {
+                if let Account::Directory(id) = &mut call.account {
+                    *id = directory;
+                }
+                wire::encode(&client.ask(call).await?)
+            }
+            Request::GetQuotas(_) => wire::encode(&client.ask(GetQuotas(directory)).await?),
+            Request::ListQuotas(call) => wire::encode(&client.ask(ListQuotas { directory, ..call }).await?),
             Request::GetUsage(call) => wire::encode(&client.ask(GetUsage { directory, ..call }).await?),
             Request::GetPaths(call) => wire::encode(&client.ask(GetPaths { directory, ..call }).await?),
             Request::GetTrash(_) => wire::encode(&client.ask(GetTrash { top: directory }).await?),

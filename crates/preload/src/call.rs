@@ -6,7 +6,7 @@ use std::os::fd::BorrowedFd;
 use std::panic::{UnwindSafe, catch_unwind};
 use std::{io, slice};
 
-use bypass::{Extent, HeldSignals, LEAST_CALL, Right, Shortcut, may_be_on_mount, uncancelled};
+use bypass::{Extent, HeldSignals, LEAST_CALL, Right, Shortcut, Transfer, may_be_on_mount, uncancelled};
 use libc::{iovec, ssize_t};
 
 use crate::position::{self, Outcome};
@@ -110,10 +110,8 @@ unsafe fn take_shortcut(
     if right == Right::Read && crate::sequential::is_left_to_mount(file, at, len as u64) {
         return None;
     }
-    let shortcut = match at {
-        At::Position => Shortcut::at_position(file, right, signals)?,
-        At::Offset(_) => Shortcut::new(file, right, signals)?,
-    };
+    let call = Transfer { right, bytes: len as u64, is_at_position: matches!(at, At::Position) };
+    let shortcut = Shortcut::new(file, call, signals)?;
     // SAFETY: the caller's promise.
     let transfer_at =
         |start: i64| start.checked_add(len).map(|_| unsafe { transfer(&shortcut, parts, start) });

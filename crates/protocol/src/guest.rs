@@ -167,10 +167,21 @@ pub fn first_word(digest: &[u8; 32]) -> u64 {
 /// The environment variable with which `stripeline run --disjoint` has the preload library ask [`Question::Disjoint`].
 pub const DISJOINT_VARIABLE: &std::ffi::CStr = c"STRIPELINE_DISJOINT";
 
+/// A call that a guest would like to make without the kernel.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Transfer {
+    /// Whether it reads or writes.
+    pub right: Right,
+    /// How much. A write gets no pass unless that is known to fit in the file's quotas.
+    pub bytes: u64,
+    /// Whether it is at the file position. It then gets no pass if the mount could not make a [`Shift`].
+    pub is_at_position: bool,
+}
+
 /// What a guest asks of its mount, about the descriptor that it asks through.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
-    /// May it go straight to the servers, for one call? It is told a [`Pass`], or an error if not.
+    /// May it go straight to the servers, for the call that it has begun? It is told a [`Pass`], or an error if not.
     Pass(Right),
     /// The file's layout, with a page of its groups, from this one on. The last page is empty.
     Layout(u32),
@@ -183,8 +194,8 @@ pub enum Question {
         /// The offset of its last byte.
         last: u64,
     },
-    /// As [`Question::Pass`], for a call at the file position. There is none if the mount could not make a [`Shift`].
-    PassAtPosition(Right),
+    /// As [`Question::Pass`], at the start of a call.
+    Begin(Transfer),
     /// The thread's next request will be the cue for this.
     Propose(Shift),
     /// A write will end at this offset, beyond [`Terms::width`]. The mount widens the file, and its later passes say so.
@@ -236,7 +247,7 @@ impl AfterAppend {
 /// The answer to a [`Question`]. `C` is the credential with which the guest connects.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Told<C> {
-    /// To [`Question::Pass`] and [`Question::PassAtPosition`].
+    /// To [`Question::Pass`] and [`Question::Begin`].
     Pass(Pass<C>),
     /// To [`Question::Layout`].
     Layout(Layout),

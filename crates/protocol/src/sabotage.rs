@@ -226,6 +226,10 @@ rules! {
     AdoptAsSound,
     /// A successor never counts against an offer that its former held only tentatively.
     HandOverAsFirm,
+    /// A client takes the headroom in an open's reply as exact, though that lacks its latest writes.
+    HeadroomAfreshAtOpen,
+    /// The service names a quota's headroom without measuring the files that have been written.
+    HeadroomUnmeasured,
 }
 
 thread_local! {

@@ -45,6 +45,9 @@ struct Options {
     /// Also pass files through the trash, and demand that they come back whole.
     #[arg(long, conflicts_with_all = ["sabotage", "restores"])]
     trash: bool,
+    /// Also have a job fill its quota, and demand that it loses nothing, is not refused too soon, and is counted right.
+    #[arg(long, conflicts_with_all = ["sabotage", "restores"])]
+    quotas: bool,
     /// Use this code in every seed.
     #[arg(long, value_name = "K+M", conflicts_with_all = ["sabotage", "bent", "buffered"])]
     code: Option<Code>,
@@ -72,7 +75,9 @@ fn main() -> ExitCode {
         None if options.restores => Plan::draw_with_restores(dice),
         None => Plan::draw(dice),
     };
-    let plan = &move |dice: &Dice| draw(dice).with_requeue(options.requeues).with_trash(options.trash);
+    let plan = &move |dice: &Dice| {
+        draw(dice).with_requeue(options.requeues).with_trash(options.trash).with_quota(options.quotas)
+    };
     let sweep =
         Sweep { seeds: options.from..options.from.saturating_add(options.seeds), jobs, plan, sabotage: None };
     let passed = match options.sabotage {

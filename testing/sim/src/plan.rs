@@ -75,6 +75,8 @@ pub struct Plan {
     pub(crate) requeues: bool,
     /// Whether files pass through the trash during the storm: see [`crate::scenarios::trash`].
     pub(crate) trash: bool,
+    /// Whether a job fills its quota during the storm: see [`crate::scenarios::quotas`].
+    pub(crate) has_quota: bool,
     /// Whether m servers are lost together once all has healed, if the cluster should survive that.
     pub(crate) twin_loss: bool,
     /// Whether files are buffered, except the one that is used under a lock.
@@ -158,6 +160,11 @@ impl Plan {
     /// The same plan, with or without files that pass through the trash during its storm.
     pub fn with_trash(self, trash: bool) -> Self {
         Self { trash, ..self }
+    }
+
+    /// The same plan, with or without a job that fills its quota during the storm.
+    pub fn with_quota(self, has_quota: bool) -> Self {
+        Self { has_quota, ..self }
     }
 
     /// Only staged scenarios choose timers that an operator cannot. The grace and the deadline are flags, so a drawn
@@ -257,6 +264,7 @@ impl Plan {
             bent: false,
             requeues: false,
             trash: false,
+            has_quota: false,
             buffered: false,
             trusts_clocks: false,
             relays: false,

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::cluster::{Cluster, Role};
 use crate::excuses::Target;
 use crate::faults::{self, Fault, Faults};
-use crate::scenarios::{requeues, restores, trash};
+use crate::scenarios::{quotas, requeues, restores, trash};
 use crate::workload::{Worker, Workload};
 use crate::{Plan, bent, inspection};
 
@@ -58,7 +58,10 @@ pub struct Report {
 
 /// Runs one seed, on this thread.
 pub fn simulate(seed: u64, tracing: Tracing, plan: impl FnOnce(&Dice) -> Plan) -> Report {
-    play(seed, tracing, plan, storms)
+    play(seed, tracing, plan, async |cluster, workload| match cluster.plan.has_quota {
+        true => Box::pin(quotas::beside(cluster, workload, storms(cluster, workload))).await,
+        false => storms(cluster, workload).await,
+    })
 }
 
 /// Runs `trouble` on a healthy cluster, and then demands all that must follow in the calm.

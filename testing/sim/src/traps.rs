@@ -15,7 +15,8 @@ use crate::cluster::{Cluster, Role};
 use crate::scenario::stage;
 use crate::scenarios::serving::{self, Castaways};
 use crate::scenarios::{
-    dead_writers, disks, late_calls, old_disks, permissions, permits, read_leases, requeues, returns, voters,
+    dead_writers, disks, late_calls, old_disks, permissions, permits, quotas, read_leases, requeues, returns,
+    voters,
 };
 use crate::workload::{Worker, Workload};
 use crate::{Failure, Plan, Report, simulate};
@@ -59,6 +60,8 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             stage(seed, Tracing::Off, plan, late_calls::lose_marks_on_two_old_disks)
         }
         Sabotage::FillUnderCompaction => stage(seed, Tracing::Off, compacting_at_once, fill_in_late),
+        Sabotage::HeadroomAfreshAtOpen => stage(seed, Tracing::Off, quotas::plan, quotas::fill_in_a_rush),
+        Sabotage::HeadroomUnmeasured => stage(seed, Tracing::Off, quotas::plan, quotas::fill_despite_deaths),
         Sabotage::TrustCaller => {
             stage(seed, Tracing::Off, permissions::small, permissions::race_in_a_sticky_directory)
         }

@@ -8,6 +8,7 @@ pub mod df;
 pub mod fsck;
 pub mod maintenance;
 pub mod path;
+pub mod quota;
 pub mod recover;
 pub mod salvage;
 pub mod server;

@@ -17,6 +17,8 @@ pub struct Vantage {
     pub path: PathBuf,
     /// Its inode, for requests. A mount puts in its own.
     pub id: FileId,
+    /// Whether the user has named something else, which is in this directory.
+    pub stands_for_file: bool,
     route: Route,
 }
 
@@ -46,9 +48,14 @@ impl Vantage {
     /// The highest directory above this one that the user can get at in the same way.
     pub fn top(self) -> Self {
         let Route::Mount(_) = self.route else { return Self { path: "/".into(), id: ROOT, ..self } };
-        let device = |path: &Path| path.metadata().map(|metadata| metadata.dev()).ok();
-        let above = self.path.ancestors().skip(1).take_while(|path| device(path) == device(&self.path));
+        let above = self.path.ancestors().skip(1).take_while(|path| self.reaches(path));
         above.map_while(|path| Self::in_mount(path).ok()).last().unwrap_or(self)
+    }
+
+    /// Whether a directory above this one is in the same mount.
+    pub fn reaches(&self, above: &Path) -> bool {
+        let device = |path: &Path| path.metadata().map(|metadata| metadata.dev()).ok();
+        matches!(self.route, Route::Key(_)) || device(above) == device(&self.path)
     }
 
     /// Puts a request to the service.
@@ -70,7 +77,12 @@ impl Vantage {
 
     fn in_mount(path: &Path) -> Result<Self> {
         let channel = Channel::open(path)?;
-        Ok(Self { path: channel.directory().into(), id: ROOT, route: Route::Mount(channel) })
+        Ok(Self {
+            path: channel.directory().into(),
+            id: ROOT,
+            stands_for_file: !path.is_dir(),
+            route: Route::Mount(channel),
+        })
     }
 
     /// As in a mount, a file stands for its directory.
@@ -84,6 +96,6 @@ impl Vantage {
                 id = found.id;
             }
         }
-        Ok(Self { path, id, route: Route::Key(link) })
+        Ok(Self { path, id, stands_for_file: last != id, route: Route::Key(link) })
     }
 }

@@ -88,8 +88,14 @@ impl Client {
         if !matches!(inode.body, Body::File(Contents { closed: Some(_), .. })) {
             return Ok(None);
         }
-        let reply =
-            Opened { inode, existed: true, grant: Grant::Nothing, token: None, is_written_elsewhere: false };
+        let reply = Opened {
+            inode,
+            existed: true,
+            grant: Grant::Nothing,
+            token: None,
+            is_written_elsewhere: false,
+            headrooms: Default::default(),
+        };
         Ok(self.session().use_spare(id, hold).map(|reservation| Committed {
             reservation,
             intent,
@@ -246,13 +252,13 @@ impl Client {
 
     async fn adopt(&self, committed: Committed<'_>, access: Access) -> Result<Option<Handle>> {
         let Committed { reservation, intent, asked, reply } = committed;
-        let Opened { inode, grant, token, is_written_elsewhere, .. } = reply;
+        let Opened { inode, grant, token, is_written_elsewhere, headrooms, .. } = reply;
         let id = inode.attributes.id;
         let Body::File(contents) = &inode.body else { return Err(Refusal::Invalid.into()) };
         let is_disjoint = contents.disjoint || intent.disjoint_mount;
         let usage = intent.usage(contents.buffered, contents.disjoint);
         let granted = usage.map(|usage| Granted { usage, grant, is_disjoint });
-        let writer = token.map(|token| (token, inode.attributes));
+        let writer = token.map(|token| (token, inode.attributes, headrooms));
         let Some(handle) =
             Handle::adopt(self, reservation, id, self.file(id, contents).await?, granted, writer)
         else {

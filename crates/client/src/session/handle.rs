@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use futures::future::BoxFuture;
 use protocol::guest::{Capability, LIFETIME, Pass, Right, Terms};
 use protocol::namespace::{
-    Attributes, Body, Changes, Contents, Credentials, Fence, Inode, LeaseId, Refusal, SetTime,
+    Attributes, Body, Changes, Contents, Credentials, Fence, Headrooms, Inode, LeaseId, Refusal, SetTime,
 };
 use protocol::users::ROOT;
 use protocol::{FencingToken, FileId, Timestamp, wire};
@@ -173,7 +173,7 @@ impl Handle {
         id: FileId,
         file: File,
         granted: Option<Granted>,
-        writer: Option<(FencingToken, Attributes)>,
+        writer: Option<(FencingToken, Attributes, Headrooms)>,
     ) -> Option<Self> {
         let mut state = client.session().state.lock();
         if state.lease != Some(reservation.hold.lease) {

@@ -50,6 +50,7 @@ impl Session {
             self.send_confirmations(),
             self.send_closes(),
             self.send_claims(),
+            self.follow_quotas(),
             self.send_reads(),
             self.send_revocations(),
             self.answer_doubts(),
@@ -146,11 +147,12 @@ impl Session {
             () = self.inode_leases.outgrow(&report) => return Ok(()),
         };
         match reply {
-            Ok((position, recalls)) => {
+            Ok((position, recalls, revision)) => {
                 self.inode_leases.note_reply(&self.host, &report, recalls);
                 *reclaimed = Some(term);
                 let state = &mut *self.state.lock();
                 self.note_stood(state, lease, position);
+                self.quotas.note_renewal(state, revision);
                 self.note_vouched(state, lease, sent);
             }
             Err(LeaseError::NewTerm(term)) => self.enter(term),

@@ -21,6 +21,7 @@ mod mount;
 mod name_cache;
 mod permits;
 mod programs;
+mod quota;
 mod set_id;
 mod spare_holds;
 mod validity;
@@ -85,6 +86,7 @@ pub(crate) struct Session {
     pub inode_leases: Arc<InodeLeases>,
     pub name_cache: NameCache,
     programs: programs::Programs,
+    quotas: quota::Quotas,
     atimes: atimes::Atimes,
     buffer_memory: Arc<buffer::Memory>,
     /// Raised when the request for notices lacks a file on which a permit is wanted.
@@ -212,6 +214,7 @@ impl Session {
             inode_leases: Arc::default(),
             name_cache: NameCache::new(servers.host(), servers.options().trusts_clocks),
             programs: Default::default(),
+            quotas: Default::default(),
             atimes: Default::default(),
             buffer_memory: Arc::default(),
             notices_due: Notify::new(),

@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use protocol::allocation::WriterReport;
 use protocol::history::Era;
 use protocol::namespace::{
-    Attributes, BeginWriting, Credentials, EndAndReport, EndWriting, Hold, HoldId, LeaseId, Refusal,
-    ResumeWriting,
+    Attributes, BeginWriting, Credentials, EndAndReport, EndWriting, Headrooms, Hold, HoldId, LeaseId,
+    Refusal, ResumeWriting,
 };
 use protocol::{FencingToken, FileId};
 
@@ -143,6 +143,7 @@ impl Session {
         id: HoldId,
         written: Option<WriterReport>,
     ) {
+        self.quotas.end_writer(file);
         self.name_cache.end_writer(file, id, written.as_ref());
         if id != own {
             self.close_later(state, id, written);
@@ -165,7 +166,7 @@ let end = EndAndReport(EndWriting { file, writer: Hold { lease, id }, written },
         state: &mut State,
         file: FileId,
         hold: Hold,
-        (token, attributes): (FencingToken, Attributes),
+        (token, attributes, headrooms): (FencingToken, Attributes, Headrooms),
     ) {
         self.note_stood(state, hold.lease, token);
         let Some(open) = state.files.get_mut(&file) else { return };
@@ -176,6 +177,7 @@ let end = EndAndReport(EndWriting { file, writer: Hold { lease, id }, written },
         if let (own, Some(fenced)) = (open.hold, open.writer.replace(writer)) {
             self.end_writer(state, file, own, fenced.hold.id, None);
         }
+        self.quotas.begin_writer(file, &headrooms);
     }
 }
 

@@ -354,8 +354,10 @@ impl Filesystem for Dispatcher {
         let (caller, placement) = (Caller::of(request), Placement::Undecided);
         let unbuffered = if self.volume.may_buffer.load(Ordering::Relaxed) { 0 } else { libc::O_DSYNC };
         let open_flags = OpenFlags(open_flags.0 | unbuffered);
-        let (length, offset_is) = (bytes.len(), Offset::Chosen);
-        let write = |file| Write { caller, file, offset, length, write_flags, open_flags, offset_is, placement, seen: None };
+        let (length, offset_is, is_admitted) = (bytes.len(), Offset::Chosen, false);
+        let write = |file| Write {
+            caller, file, offset, length, write_flags, open_flags, offset_is, placement, is_admitted, seen: None,
+        };
         match self.volume.files.get(file) {
             Ok(file) => self.answer_write(("write", node, request), reply, write(file), bytes),
             Err(Failure(errno)) => reply.error(errno),

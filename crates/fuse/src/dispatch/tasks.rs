@@ -202,6 +202,7 @@ impl Dispatcher {
         }
         write.placement = placement;
         write.seen = (placement == Placement::Undecided).then(Arc::default);
+        write.try_admit();
         let buffered = self.volume.try_buffer(&write, bytes);
         if !matches!(buffered, Ok(false)) {
             return conclude(

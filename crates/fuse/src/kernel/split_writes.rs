@@ -87,7 +87,7 @@ impl Volume {
         // The memory may be a mapping of a file on this mount.
         let apart = move || run_apart(move || io::Result::Ok(read())).ok()?;
         let bytes = blocking_pool::run(write.caller.uid, OPTIONAL_JOB_TIMEOUT, apart).await??;
-        Some((bytes, call, loan))
+        write.file.handle.try_admit((bytes.len() - write.length) as u64).then_some((bytes, call, loan))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Reads and writes. None of them asks the metadata service, except to append or to clear a set-id bit.
+//! Reads and writes. None of them asks the metadata service, except to append, to clear a set-id bit, or at the end of a quota.
 
 use std::io::IoSlice;
 use std::sync::Arc;
@@ -36,6 +36,8 @@ pub(crate) struct Write {
     pub open_flags: OpenFlags,
     pub offset_is: Offset,
     pub placement: Placement,
+    /// Whether it has been counted against its file's quotas.
+    pub is_admitted: bool,
     /// See [`Self::call`].
     pub seen: Option<Arc<OnceCell<Option<Call>>>>,
 }
@@ -45,6 +47,25 @@ impl Write {
     pub(crate) fn cost(&self) -> usize {
         let copied = if self.placement != Placement::AtOffset || self.may_buffer() { self.length } else { 0 };
         copied + encoded_size(&self.file, self.offset, self.length)
+    }
+
+    /// Counts it against its file's quotas, if that needs no waiting. Mapped pages are never refused, because that would lose them.
+    pub(crate) fn try_admit(&mut self) {
+        let (handle, length) = (&self.file.handle, self.length as u64);
+        if self.is_of_mapped_pages() {
+            handle.admit_anyway(length);
+        }
+        self.is_admitted = self.is_of_mapped_pages() || handle.try_admit(length);
+    }
+
+    /// Counts or refuses what [`Self::try_admit`] has left. An append may have brought the next pieces of its call along.
+    async fn admit_rest(&self, intent: &Intent) -> client::Result<()> {
+        let (offset, length) = match intent {
+            Intent::Append(append) => (None, append.bytes.len()),
+            Intent::Either | Intent::Plain => (Some(self.offset), self.length),
+        };
+        let rest = length.saturating_sub(if self.is_admitted { self.length } else { 0 });
+        self.file.handle.admit(offset, rest as u64).await
     }
 
     /// The kernel gives each write the descriptor's flags as they are now, with those of `pwritev2`. What it writes
@@ -68,6 +89,7 @@ impl Volume {
         let must_take_turn = write.placement == Placement::AtEnd && self.turns.has(write.file.node());
         if write.placement == Placement::Undecided
             || must_take_turn
+            || !write.is_admitted
             || !write.may_buffer()
             || self.drops_privileges(write)
         {
@@ -100,6 +122,7 @@ impl Volume {
         let (drops_privileges, may_buffer) = (self.drops_privileges(write), write.may_buffer());
         if write.placement == Placement::AtOffset
             && !drops_privileges
+            && write.is_admitted
             && !may_buffer
             && self.cut_at(write).is_none()
         {
@@ -112,8 +135,10 @@ impl Volume {
             if drops_privileges {
                 handle.clear_set_id(write.caller.credentials()).await?;
             }
+            let intent = volume.intent_of(&write, &bytes).await?;
+            write.admit_rest(&intent).await?;
             // The kernel's offset for an append comes from its cached size, and is ignored.
-            let append = match volume.intent_of(&write, &bytes).await? {
+            let append = match intent {
                 Intent::Append(append) => append,
                 Intent::Either => return volume.write_if_vacant(&write, &bytes).await,
                 Intent::Plain if may_buffer => return Ok(handle.write_all(write.offset, &bytes).await?),
@@ -194,6 +219,7 @@ impl Volume {
         let read = self.read(caller, from.0, from.1, length.min(max_request() as u64) as usize).await?;
         if read.len() > 0 {
             self.clear_set_id_unless_root(caller, &target.handle).await?;
+            target.handle.admit(Some(to.1), read.len() as u64).await?;
             let cost = encoded_size(&target, to.1, read.len());
             let _loan = self.borrow_in_time(&self.writes, target.user, cost).await?;
             let written = target.handle.write_through(to.1, &read.parts.concat()).await;
@@ -241,6 +267,9 @@ impl Volume {
             return Err(Errno::EFBIG.into());
         }
         if (mode & !FallocateFlags::FALLOC_FL_KEEP_SIZE).is_empty() {
+            if end <= layout::MAX_FILE_SIZE {
+                handle.admit(Some(range.start), end - range.start).await?;
+            }
             self.reader_for(caller).allocate(handle.id(), range).await?;
         }
         match mode {

@@ -5,7 +5,7 @@
 
 use fuser::{Errno, FileHandle, INodeNo, IoctlFlags};
 use layout::MAX_FILE_SIZE;
-use protocol::guest::{self, AfterAppend, LARGE_BUFFER, Question, Right, Told};
+use protocol::guest::{self, AfterAppend, LARGE_BUFFER, Question, Right, Told, Transfer};
 use protocol::{Group, GroupId, wire};
 use transport::Credential;
 
@@ -72,17 +72,23 @@ impl Volume {
             return Err(Errno::EBADF.into());
         }
         let told: Told<Credential> = match question {
-            Question::PassAtPosition(_) if !can_see_positions(caller).await => {
+            Question::Begin(Transfer { is_at_position: true, .. }) if !can_see_positions(caller).await => {
                 return Err(Errno::EOPNOTSUPP.into());
             }
-            Question::Pass(right) | Question::PassAtPosition(right) => {
+            // The call's capability is being revoked, so it must go on through the kernel.
+            Question::Pass(Right::Write) if file.allows(Right::Write) && !file.handle.try_admit_guest(0) => {
+                return Err(Errno::EDQUOT.into());
+            }
+            Question::Pass(right) | Question::Begin(Transfer { right, .. }) => {
                 self.check_right(caller, &file, right)?;
                 if right == Right::Write && self.inodes.may_have_pages(file.node()) {
                     // Only a write of the kernel's own drops the cached pages that it makes stale.
                     return Err(Errno::EOPNOTSUPP.into());
                 }
                 unless_guest_may_end(caller, file.handle.drain()).await?;
-                Told::Pass(file.handle.pass(caller.uid, right).ok_or(Errno::EOPNOTSUPP)?)
+                let bytes = if let Question::Begin(call) = question { call.bytes } else { 0 };
+                let fits = |_: &_| right == Right::Read || file.handle.try_admit_guest(bytes);
+                Told::Pass(file.handle.pass(caller.uid, right).filter(fits).ok_or(Errno::EOPNOTSUPP)?)
             }
             Question::Layout(from) => {
                 let mut layout = file.handle.layout().clone();

@@ -140,11 +140,10 @@ pub fn has_old_doubts(tables: &Tables) -> Result<bool, Error> {
     Ok(!in_doubt(tables, Doubt::Old, FileId(0), 1)?.is_empty())
 }
 
-/// A page of the files whose charge may be behind, because they have a writer or have had one.
-#[allow(dead_code, reason = "quotas have these measured first")]
-pub fn unmeasured(tables: &Tables, from: FileId, limit: usize) -> Result<Vec<FileId>, Error> {
-    let pages = [writers::files(tables, from, limit)?, in_doubt(tables, Doubt::Recent, from, limit)?];
-    Ok(std::collections::BTreeSet::from_iter(pages.concat()).into_iter().take(limit).collect())
+/// Whether a file's charge may lack writes.
+pub fn is_unmeasured(tables: &Tables, file: FileId) -> Result<bool, Error> {
+    Ok(writers::has_any(tables, file)?
+        || tables.get(ALLOCATIONS, &file.0)?.is_some_and(|row| row.doubt.is_some()))
 }
 
 /// Whether some files have yet to be put in doubt for a restore or a suspicion.

@@ -28,6 +28,7 @@ pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
         programs::check_change(edit.tables, call.id)?;
         permits::check_truncate(edit.tables, call.id, call.lease)?;
     }
+    super::quota::check_chown(edit, &node, (uid, gid))?;
     let cut = size.map(|size| truncate(edit, &node, &call, size)).transpose()?;
 
     size.map(|size| super::promises::cut(edit.tables, call.id, size)).transpose()?;

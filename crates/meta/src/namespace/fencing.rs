@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::meta::RequestId;
-use protocol::namespace::{Answer, Attributes, BeginWriting, ExcludeWriters};
+use protocol::namespace::{Answer, Attributes, BeginWriting, ExcludeWriters, Headrooms};
 use protocol::{FencingToken, FileId, Sabotage, sabotaged, wire};
 use tokio::time::sleep;
 
@@ -33,7 +33,7 @@ impl Fencing<'_> {
             sleep(CLOSE_ALLOWANCE).await;
         }
         let outcome = commit.await?;
-        if let Ok(Answer::<(FencingToken, Attributes)>::Ok(_)) = wire::decode(&outcome) {
+        if let Ok(Answer::<(FencingToken, Attributes, Headrooms)>::Ok(_)) = wire::decode(&outcome) {
             self.deliver(file).await?;
         }
         Ok(outcome)

@@ -160,7 +160,8 @@ pub fn open(edit: &mut Edit, call: Open) -> Result<Opened, Stop> {
     let grant = permits::grant(edit, id, hold, usage.wanted.filter(|_| !may_be_cut))?;
     let token = writers::open(edit.tables, &node, hold, intent)?;
     let is_written_elsewhere = writers::has_other_live_writer(edit.tables, id, hold.lease)?;
-    Ok(Opened { inode, existed: true, grant, token, is_written_elsewhere })
+    let headrooms = super::quota::headrooms(edit.tables, token.map(|_| id).as_slice(), edit.now)?;
+    Ok(Opened { inode, existed: true, grant, token, is_written_elsewhere, headrooms })
 }
 
 pub fn close(edit: &mut Edit, call: Close, mut footprints: BTreeMap<HoldId, Footprint>) -> Result<(), Stop> {

@@ -31,6 +31,7 @@ pub fn open(edit: &mut Edit, OpenLockFile(hold): OpenLockFile) -> Result<Opened,
         grant: Grant::Nothing,
         token: None,
         is_written_elsewhere: false,
+        headrooms: Default::default(),
     })
 }
 

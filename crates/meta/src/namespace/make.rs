@@ -8,7 +8,7 @@ use protocol::namespace::{
 };
 
 use super::schema::{Detail, Directory, INODES, Node};
-use super::{Edit, Stop, acl, entries, holds, permits, require, writers};
+use super::{Edit, Stop, acl, entries, holds, permits, quota, require, writers};
 use crate::cluster;
 
 /// Directories have no bytes, but some programs distrust a size of zero.
@@ -42,6 +42,7 @@ pub fn make(edit: &mut Edit, call: Make) -> Result<Inode, Stop> {
     let (kind, device, detail) = build(edit, &parent, blueprint, owner)?;
     let directory = parent.protection(edit.tables)?;
     let permissions = edit.caller.may_make(&directory, kind, permissions)?;
+    quota::check_new(edit, place.parent, (permissions.uid, permissions.gid), 0)?;
     let mut node = add_inode(edit, kind, device, permissions, detail)?;
     acl::inherit(edit.tables, directory, &mut node);
     edit.attach(&place, node.attributes.id, kind, None)?;
@@ -64,7 +65,8 @@ pub fn create(edit: &mut Edit, call: Create) -> Result<Opened, Stop> {
             holds::take(edit.tables, hold, id, usage.write_only)?;
             let token = writers::open(edit.tables, &node, hold, intent)?;
             let grant = permits::grant(edit, id, hold, usage.wanted)?;
-            Ok(Opened { inode, existed: false, grant, token, is_written_elsewhere: false })
+            let headrooms = quota::headrooms(edit.tables, &[id], edit.now)?;
+            Ok(Opened { inode, existed: false, grant, token, is_written_elsewhere: false, headrooms })
         }
         Some(child) if !options.exclusive && matches!(child.kind, Kind::File | Kind::Directory) => {
             holds::open(
@@ -93,6 +95,7 @@ pub fn link(edit: &mut Edit, call: Link) -> Result<Inode, Stop> {
     require(links > 0, Refusal::NotFound)?;
     require(links < MAX_LINKS, Refusal::TooManyLinks)?;
 
+    quota::check_link(edit, call.id, call.place.parent)?;
     edit.attach(&call.place, call.id, kind, None)?;
     node.attributes.links += 1;
     node.save_changed(edit);

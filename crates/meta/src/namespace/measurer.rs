@@ -3,7 +3,8 @@
 //! | file | when | how | what it sets |
 //! |---|---|---|---|
 //! | In doubt, with no writer | Within a second | A read quorum of each group lists its data | The charge and the ceiling |
-//! | With a writer | Once a minute, or when a quota asks | One member of each group adds up its chunks' summaries | The charge |
+//! | With a writer | Once a minute | One member of each group adds up its chunks' summaries | The charge |
+//! | Written under a quota | When a client asks | A read quorum, because summaries lack the latest writes | The charge |
 //!
 //! With no such file it sends and commits nothing.
 
@@ -52,13 +53,12 @@ impl Measurer {
         futures::try_join!(self.follow_changes(), self.follow_writers(), self.work_off_old_doubts()).map(drop)
     }
 
-    /// Measures these files, and commits their charges. Returns whether each could be measured.
-    pub async fn measure_now(&self, files: &[FileId]) -> Result<bool, NotLeader> {
-        let mut has_all = true;
+    /// Commits charges that include every write which has returned. A file that cannot be measured keeps its last one.
+    pub async fn measure_now(&self, files: &[FileId]) -> Result<(), NotLeader> {
         for batch in files.chunks(BATCH) {
-            has_all &= self.measure(&self.orders(batch)?).await?;
+            self.measure_by(&self.orders(batch)?, |_| true).await?;
         }
-        Ok(has_all)
+        Ok(())
     }
 
     async fn follow_changes(&self) -> Result<(), NotLeader> {
@@ -91,7 +91,7 @@ impl Measurer {
                 self.next_page(&mut from, |tables, from| writers::files(tables, from, BATCH))?
             {
                 let began = Instant::now();
-                self.measure_now(&files).await?;
+                self.measure(&self.orders(&files)?).await?;
                 rest(began).await;
             }
         }
@@ -143,23 +143,30 @@ impl Measurer {
         Ok(Some(files))
     }
 
-    async fn measure(&self, orders: &[Order]) -> Result<bool, NotLeader> {
+    async fn measure(&self, orders: &[Order]) -> Result<(), NotLeader> {
+        self.measure_by(orders, |order| order.is_at_rest).await
+    }
+
+    async fn measure_by(&self, orders: &[Order], needs_quorum: fn(&Order) -> bool) -> Result<(), NotLeader> {
         if orders.is_empty() {
-            return Ok(true);
+            return Ok(());
         }
         let place = |order: &Order| (order.file, (order.layout.clone(), order.width));
-        let at_rest = orders.iter().filter(|order| order.is_at_rest).map(place).collect();
-        let counts = self.cluster.count_allocated(&at_rest).await?;
+        let by_quorum = orders.iter().filter(|order| needs_quorum(order)).map(place).collect();
+        let counts = self.cluster.count_allocated(&by_quorum).await?;
         let others = orders.iter().filter(|order| !counts.contains_key(&order.file)).map(place).collect();
         let estimates = self.cluster.estimate_allocated(&others).await?;
 
         let found = Vec::from_iter(orders.iter().map(|order| match counts.get(&order.file) {
-            Some(count) => Some(order.counted(count.bytes, count.is_provisional)),
+            Some(count) if order.is_at_rest => Some(order.counted(count.bytes, count.is_provisional)),
+            Some(count) => Some(order.estimated(count.bytes)),
             None => estimates.get(&order.file).map(|&bytes| order.estimated(bytes)),
         }));
-        let has_all = found.iter().all(Option::is_some);
         let news = Vec::from_iter(found.into_iter().flatten().flatten());
-        Ok((news.is_empty() || self.commit(Change::Measured(news), Need::Passing).await?) && has_all)
+        if !news.is_empty() {
+            self.commit(Change::Measured(news), Need::Passing).await?;
+        }
+        Ok(())
     }
 
     /// Returns whether the change has been applied.

@@ -30,6 +30,7 @@ mod paths;
 mod permits;
 mod programs;
 mod promises;
+mod quota;
 mod recalls;
 mod recode;
 mod remove;
@@ -170,6 +171,7 @@ enum Change {
     Measured(Vec<allocation::Finding>),
     SweepAllocations,
     Trash(trash::Change),
+    SetQuota(protocol::namespace::SetQuota),
 }
 
 impl Change {
@@ -342,6 +344,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::Recalling => encode::<()>(Err(Refusal::Recalling.into())),
         Change::Raced => encode::<()>(Err(Refusal::Raced.into())),
         Change::NoteReads(call) => encode(atimes::set(edit, call)),
+        Change::SetQuota(call) => encode(quota::set(edit, call)),
         Change::Run(call) => encode(programs::run(edit.tables, call)),
         Change::Count(step) => encode(usage::apply(edit, step)),
         Change::OpenLockFile(call) => encode(lock_file::open(edit, call)),
@@ -367,7 +370,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::BuryAbandoned(file, lapsing) => encode(holds::bury_abandoned(edit, file, &lapsing)),
         Change::ReserveIds(draw) => encode(ids::reserve(edit.tables, draw)),
         Change::UseIds(first) => encode(ids::use_block(edit.tables, first)),
-        Change::BeginWriting(call) => encode(writers::begin(edit.tables, call)),
+        Change::BeginWriting(call) => encode(writers::begin(edit.tables, call, edit.now)),
         Change::EndWriting(call) => encode(writers::end(edit.tables, call, None)),
         Change::EndAndReport(call) => encode(writers::end(edit.tables, call.0, call.1)),
         Change::ResumeWriting(call) => encode(writers::resume(edit.tables, call)),

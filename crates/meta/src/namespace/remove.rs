@@ -30,6 +30,7 @@ pub fn require_empty_directory(tables: &Tables, child: Child) -> Result<(), Stop
 
 /// Takes a name from its inode, which must be empty if it is a directory.
 pub fn take_name(edit: &mut Edit, place: &Place, child: Child) -> Result<(), Stop> {
+    super::quota::note_unlink(edit, child.id)?;
     edit.detach(place, child)?;
     let mut node = Node::load(edit.tables, child.id)?;
     node.attributes.links = if child.is_directory() { 0 } else { node.attributes.links - 1 };
@@ -67,6 +68,7 @@ pub fn bury_if_dead(tables: &mut Tables, id: FileId) -> Result<(), Stop> {
 pub fn erase(tables: &mut Tables, id: FileId) -> Result<(), engine::Error> {
     super::allocation::forget(tables, id)?;
     xattr::remove_all(tables, id)?;
+    super::quota::forget(tables, id)?;
     super::recode::forget(tables, id)?;
     super::promises::cut(tables, id, 0)?;
     tables.delete(INODES, &id.0);

@@ -5,7 +5,7 @@ use protocol::FileId;
 use protocol::namespace::{Access, Cookie, Place, Refusal, Rename, RenameMode};
 
 use super::schema::{Child, Detail, Node};
-use super::{Edit, Stop, entries, remove, require};
+use super::{Edit, Stop, entries, quota, remove, require};
 
 /// The directories that a rename would move as things stand, and where to.
 pub fn directories(tables: &Tables, call: &Rename) -> Result<Vec<(FileId, Place)>, Stop> {
@@ -47,6 +47,9 @@ fn replace(edit: &mut Edit, call: &Rename, source: Child, target: Option<Child>)
         } else {
             require(!target.is_directory(), Refusal::IsDirectory)?;
         }
+    }
+    quota::check_move(edit, source.id, (Some(from.parent), to.parent), target.map(|it| it.id))?;
+    if let Some(target) = target {
         remove::take_name(edit, to, target)?;
     }
     edit.detach(from, source)?;
@@ -60,6 +63,8 @@ fn exchange(edit: &mut Edit, call: &Rename, source: Child, target: Child) -> Res
     let Rename { from, to, .. } = call;
     may_move(edit, source, from, to)?;
     may_move(edit, target, to, from)?;
+    quota::check_move(edit, source.id, (Some(from.parent), to.parent), Some(target.id))?;
+    quota::check_move(edit, target.id, (Some(to.parent), from.parent), Some(source.id))?;
     edit.detach(from, source)?;
     edit.detach(to, target)?;
     arrive(edit, to, source, Some(target.cookie))?;

@@ -27,6 +27,7 @@ use super::inode_leases::InodeLeases;
 use super::leases::Leases;
 use super::measurer::Measurer;
 use super::promises::{self, Reviewer};
+use super::quota;
 use super::recalls::Recalls;
 use super::schema::COUNTS;
 use super::trash;
@@ -53,6 +54,7 @@ pub struct Service {
     reads: super::atimes::ReadQueue,
     trash: Arc<trash::Keeper>,
     _trash_keeper: Task<Result<(), NotLeader>>,
+    surveyor: Arc<quota::Surveyor>,
     in_progress: PerUser,
     /// How many more changes that can take a file id may be proposed, before a new block is needed.
     ids_left: tokio::sync::Mutex<u64>,
@@ -110,7 +112,7 @@ impl Service {
         let caches = Arc::new(Caches::new(leader.clone(), leases.clone(), inode_leases.clone()));
         let measurer =
             Arc::new(Measurer { leader: leader.clone(), cluster: cluster.clone(), caches: caches.clone() });
-        let _measurer = leader.host().spawn(measurer.run());
+        let _measurer = leader.host().spawn(measurer.clone().run());
         let _timekeeper = leader.host().spawn(keep_time(
             leader.clone(),
             cluster.clone(),
@@ -142,6 +144,7 @@ impl Service {
             reads: Default::default(),
             trash,
             _trash_keeper,
+            surveyor: quota::Surveyor::new(measurer),
             in_progress,
             ids_left: Default::default(),
             _measurer,
@@ -227,7 +230,10 @@ impl Service {
                 return Ok(wire::encode(&self.cluster.await_cut(call.id, call.generation).await?));
             }
             Request::RaiseBar(call) => return Ok(wire::encode(&self.raise_bar(&caller, call).await?)),
-            Request::RenewLease(call) => return Ok(wire::encode(&self.renew(call).await?)),
+            Request::RenewLease(call) => {
+                let (renewed, revision) = (self.renew(call).await?, self.leader.peek(quota::revision)?);
+                return Ok(wire::encode(&renewed.map(|(position, recalls)| (position, recalls, revision))));
+            }
             Request::ConfirmLease(call) => return Ok(wire::encode(&self.leases.confirm(call.0).await?)),
             Request::Declare(call) => return Ok(wire::encode(&self.leases.declare(call).await?)),
             Request::AwaitVerdict(call) => return Ok(wire::encode(&self.leases.await_verdict(call).await?)),
@@ -255,6 +261,10 @@ impl Service {
                 self.reads.note(&self.leader, &self.caches, call).await?;
                 return Ok(wire::encode(&Answer::Ok(())));
             }
+            Request::SetQuota(call) => Change::SetQuota(call),
+            Request::GetQuotas(call) => return self.ask(|tables| quota::get(tables, &caller, call.0)).await,
+            Request::ListQuotas(call) => return self.ask(|tables| quota::list(tables, &caller, &call)).await,
+            Request::GetHeadroom(call) => return Ok(wire::encode(&self.surveyor.answer(call).await?)),
             Request::Revoke(call) => Change::Revoke(call),
             Request::FenceWriters(call) => return fencing.fence_writers(id, call.0).await,
             Request::ResumeWriting(call) => {
@@ -485,6 +495,7 @@ impl Service {
         change: Change,
         then: impl FnOnce(&Bytes) + Send + 'static,
     ) -> Result<Bytes, NotLeader> {
+        self.surveyor.prepare(&change).await?;
         if change.can_take_an_id() {
             self.provide_an_id().await?;
         }

@@ -6,8 +6,8 @@ use engine::{Error, Table, Tables};
 use protocol::allocation::{Footprint, WriterReport};
 use protocol::history::Era;
 use protocol::namespace::{
-    Attributes, BeginWriting, EndWriting, ExcludeWriters, FencedWriters, Hold, HoldId, Intent, LeaseId,
-    Refusal, ResumeWriting, SET_ID_BITS,
+    Attributes, BeginWriting, EndWriting, ExcludeWriters, FencedWriters, Headrooms, Hold, HoldId, Intent,
+    LeaseId, Refusal, ResumeWriting, SET_ID_BITS,
 };
 use protocol::size::Written;
 use protocol::{FencingToken, FileId, Sabotage, sabotaged};
@@ -55,7 +55,8 @@ pub fn open(
 pub fn begin(
     tables: &mut Tables,
     BeginWriting { file, writer }: BeginWriting,
-) -> Result<(FencingToken, Attributes), Stop> {
+    now: protocol::Timestamp,
+) -> Result<(FencingToken, Attributes, Headrooms), Stop> {
     holds::check(tables, writer)?;
     let node = Node::load(tables, file)?;
     node.layout()?;
@@ -65,7 +66,7 @@ pub fn begin(
         fence(tables, file)?;
     }
     register(tables, file, writer)?;
-    Ok((token(tables, file)?.value, node.attributes))
+    Ok((token(tables, file)?.value, node.attributes, super::quota::headrooms(tables, &[file], now)?))
 }
 
 /// Returns the file's new token, which is pending.

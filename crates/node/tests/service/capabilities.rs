@@ -95,3 +95,22 @@ fn a_reader_that_becomes_a_writer_learns_of_a_set_id_bit() {
         assert!(reader.open(made.id()).await.unwrap().must_clear_set_id(user));
     });
 }
+
+#[test]
+fn a_capability_ends_once_its_writes_have_used_up_a_quota() {
+    use client::namespace::{Account, SetQuota};
+    scenario(async |site| {
+        site.cluster(5).await;
+        let mount = site.client("a").await;
+        mount.ask(SetQuota { account: Account::User(0), bytes: Some(1000), files: None }).await.unwrap();
+        let handle = mount.create_path("f", OpenOptions::default()).await.unwrap();
+        assert!(!handle.try_admit_guest(1001) && handle.try_admit_guest(7));
+        let file = guest(site, &mount, &handle).await;
+        sleep(seconds(10)).await;
+        file.write(0, &[1; 2000]).await.unwrap();
+        sleep(seconds(5)).await;
+        assert!(file.write(2000, b"late").await.is_err());
+        assert_eq!(handle.measure().await.unwrap().size, 2000);
+        assert!(!handle.try_admit_guest(0));
+    });
+}

@@ -25,6 +25,7 @@ mod locks;
 mod losses;
 mod opens;
 mod permits;
+mod quotas;
 mod rebuilds;
 mod requeues;
 mod restored_truncates;

@@ -15,6 +15,7 @@ mod lock;
 mod modifying;
 mod permission;
 mod permit;
+mod quota;
 mod recode;
 mod refusal;
 pub mod trash;
@@ -49,6 +50,10 @@ pub use lock::{
 pub use permission::{Access, Credentials, MAX_GROUPS, MODE_BITS, Protection, SET_ID_BITS};
 pub use permit::{
     AwaitNotices, AwaitRecall, DateLoss, Exchange, Grant, Intent, Notices, Permit, PermitId, Usage,
+};
+pub use quota::{
+    FREEING_TIME, GetHeadroom, GetQuotas, Headroom, Headrooms, Limits, ListQuotas, OwnQuotas, Quota,
+    QuotaPage, QuotaRevision, SetQuota,
 };
 pub use recode::{BeginRecode, FinishRecode, Recode, Recoding};
 pub use refusal::{Answer, Refusal};
@@ -117,7 +122,7 @@ crate::calls! {
         CloseAndReport => Answer<()>,
         BeginLease => Answer<LeaseId>,
         EndLease => Answer<()>,
-        RenewLease => Result<(FencingToken, Vec<Recall>), LeaseError>,
+        RenewLease => Result<(FencingToken, Vec<Recall>, QuotaRevision), LeaseError>,
         Declare => Result<Option<Verdict>, LeaseError>,
         AwaitCut => Answer<()>,
         FindLeased => Answer<Inode>,
@@ -144,7 +149,7 @@ crate::calls! {
         RaiseBar => Answer<Option<WriteBarrier>>,
         AwaitDoubts => Result<Vec<Doubt>, LeaseError>,
         DateLoss => Vec<crate::At>,
-        BeginWriting => Answer<(FencingToken, Attributes)>,
+        BeginWriting => Answer<(FencingToken, Attributes, Headrooms)>,
         ResumeWriting => Answer<FencedWriters>,
         EndAndReport => Answer<()>,
         Revoke => Answer<()>,
@@ -154,6 +159,10 @@ crate::calls! {
         Recount => Answer<()>,
         CheckUsage => Answer<UsageCheck>,
         NoteReads => Answer<()>,
+        SetQuota => Answer<Quota>,
+        GetQuotas => Answer<OwnQuotas>,
+        ListQuotas => Answer<QuotaPage>,
+        GetHeadroom => Headrooms,
     }
 }
 
@@ -319,6 +328,8 @@ pub struct Opened {
     pub token: Option<FencingToken>,
     /// Whether another client has it open for writing. The hold then has no lease on [`Subject::Unwritten`].
     pub is_written_elsewhere: bool,
+    /// The limits on its bytes.
+    pub headrooms: Headrooms,
 }
 
 /// Gives an inode one more name.

@@ -29,6 +29,7 @@ impl Request {
             | Self::SetAcl(_)
             | Self::SetAttributes(_)
             | Self::SetImmutable(_)
+            | Self::SetQuota(_)
             | Self::SetStriping(_)
             | Self::SetTrash(_)
             | Self::SetUnderLock(_)
@@ -75,6 +76,9 @@ impl Request {
             | Self::Retake(_)
             | Self::Revoke(_)
             | Self::Run(_)
+            | Self::GetQuotas(_)
+            | Self::ListQuotas(_)
+            | Self::GetHeadroom(_)
             | Self::StatFs(_) => false,
         }
     }

@@ -83,6 +83,10 @@ pub enum Refusal {
     AclTooLong,
     #[error("the mount is read-only")]
     ReadOnly,
+    #[error("a quota is used up; see `stripeline quota`")]
+    OverQuota { is_freeing: bool },
+    #[error("only root may do that")]
+    NotRoot,
 }
 
 impl Refusal {
@@ -96,7 +100,7 @@ impl Refusal {
             Self::NotEmpty => libc::ENOTEMPTY,
             Self::NameTooLong | Self::TooDeep => libc::ENAMETOOLONG,
             Self::TooManyLinks => libc::EMLINK,
-            Self::LinkToDirectory | Self::NotPermitted | Self::Immutable => libc::EPERM,
+            Self::LinkToDirectory | Self::NotRoot | Self::NotPermitted | Self::Immutable => libc::EPERM,
             Self::Denied => libc::EACCES,
             Self::IntoItself | Self::Invalid | Self::BadStriping(_) => libc::EINVAL,
             Self::TooLarge => libc::EFBIG,
@@ -109,6 +113,7 @@ impl Refusal {
                 libc::EAGAIN
             }
             Self::InUse | Self::OtherNames => libc::EBUSY,
+            Self::OverQuota { .. } => libc::EDQUOT,
             Self::TextBusy => libc::ETXTBSY,
             Self::Recalling => libc::ESTALE,
             Self::TooManyLocks => libc::ENOLCK,

@@ -24,7 +24,7 @@ use crate::size::Written;
 use crate::{FencingToken, FileId};
 
 /// Takes a second hold on a file as its writer, because the first is none: see [`super::Opened::token`]. The reply is the
-/// file's token and attributes, and comes once that token is complete.
+/// file's token, attributes and limits, and comes once that token is complete.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BeginWriting {
     /// The file.

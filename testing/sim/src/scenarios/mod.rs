@@ -33,6 +33,7 @@ pub(crate) mod overwrites;
 pub(crate) mod permissions;
 pub(crate) mod permits;
 pub(crate) mod props;
+pub(crate) mod quotas;
 pub(crate) mod read_leases;
 #[cfg(test)]
 pub(crate) mod recodes;

@@ -13,7 +13,7 @@ use protocol::namespace::{
 use protocol::wire::{self, Call};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::NameCache;
 use super::entries::Plan;
@@ -71,9 +71,15 @@ impl Session {
         call: impl Call<Request = Request, Reply = Answer<T>>,
     ) -> Result<Answer<T>> {
         let request = call.into();
+        let mut over_quota_since = None;
         loop {
             match wire::decode(&self.ask(caller, &request).await?).map_err(MetaError::from)? {
                 Answer::<T>::Err(Refusal::Raced) => Liveness::check()?,
+                Err(Refusal::OverQuota { is_freeing: true })
+                    if self.await_freeing(*over_quota_since.get_or_insert_with(Instant::now)).await =>
+                {
+                    Liveness::check()?
+                }
                 answer => return Ok(answer),
             }
         }

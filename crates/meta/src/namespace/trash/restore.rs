@@ -10,7 +10,7 @@ use super::lifetime::has_lost_bytes;
 use super::tables::{self, Item};
 use crate::cluster;
 use crate::namespace::schema::{Detail, Directory, LIMBO, Node};
-use crate::namespace::{Edit, Stop, answer, entries, make, remove, require, xattr};
+use crate::namespace::{Edit, Stop, allocation, answer, entries, make, quota, remove, require, xattr};
 
 pub fn restore(edit: &mut Edit, call: RestoreTrash) -> Result<Vec<Answer<FileId>>, Stop> {
     let RestoreTrash { top, into, entries } = call;
@@ -32,6 +32,8 @@ fn restore_one(edit: &mut Edit, top: FileId, id: TrashId, place: &Place) -> Resu
     require(item.is_for(&edit.caller, &node), Refusal::NotPermitted)?;
     require(!has_lost_bytes(edit.tables, &node)?, Refusal::NotFound)?;
     require(entries::child(edit.tables, place)?.is_none(), Refusal::Exists)?;
+    let Attributes { uid, gid, .. } = node.attributes;
+    quota::check_new(edit, place.parent, (uid, gid), allocation::charged(edit.tables, item.inode)?)?;
     let is_owner = edit.caller.must_own(&node.attributes).is_ok();
 
     node.attributes.flags.remove(InodeFlags::TRASHED);

@@ -139,7 +139,6 @@ pub fn total(tables: &Tables, ledger: Ledger, id: u32) -> Result<Amount, Error> 
 }
 
 /// The accounts that an inode is charged to: its user, its group, and its directories from the nearest to the root.
-#[allow(dead_code, reason = "for quotas")]
 pub fn accounts_of(tables: &Tables, id: FileId) -> Result<Vec<Account>, Error> {
     let charge = derive(tables, id, charge_of(tables, id)?)?;
     let Payer::Owner { uid, gid } = charge.payer else { return Ok(Vec::new()) };
@@ -148,7 +147,6 @@ pub fn accounts_of(tables: &Tables, id: FileId) -> Result<Vec<Account>, Error> {
 }
 
 /// The accounts of a directory and of each above it, up to the root.
-#[allow(dead_code, reason = "for quotas")]
 pub fn directories_above(tables: &Tables, directory: FileId) -> Result<Vec<Account>, Error> {
     let (mut accounts, mut next) = (Vec::new(), Some(directory));
     while let Some(id) = next.filter(|_| accounts.len() <= MAX_DEPTH) {
@@ -160,7 +158,6 @@ pub fn directories_above(tables: &Tables, directory: FileId) -> Result<Vec<Accou
 }
 
 /// What an inode adds to each directory above it: itself, and a directory's whole subtree.
-#[allow(dead_code, reason = "for quotas")]
 pub fn weight_of(tables: &Tables, id: FileId) -> Result<Amount, Error> {
     Ok(charge_of(tables, id)?.weight().into())
 }

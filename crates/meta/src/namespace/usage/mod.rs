@@ -18,7 +18,6 @@ mod report;
 pub(super) mod tables;
 
 pub use audits::Audits;
-#[allow(unused_imports, reason = "for quotas")]
 pub use charges::{accounts_of, directories_above, note_hold, recharge, recharge_as, used, weight_of};
 pub use count::{Step, apply, keep_counting};
 pub use report::get;

@@ -9,6 +9,7 @@ mod mpi;
 mod package;
 mod permits;
 mod preload;
+mod quotas;
 mod small_pieces;
 mod unasked;
 mod wiretap;

@@ -1,0 +1,15 @@
+//! Quotas: limits on the accounts that [`super::usage`] counts.
+//!
+//! | file | job |
+//! |---|---|
+//! | `limits` | The rows, and the requests that set and show them. |
+//! | `checks` | Refuses a new inode, a chown, a link or a rename that does not fit. |
+//! | `headroom` | Tells writers how many bytes are left, and has their files measured for that. |
+
+mod checks;
+mod headroom;
+mod limits;
+
+pub use checks::{check_chown, check_link, check_move, check_new, note_unlink};
+pub use headroom::{Surveyor, headrooms};
+pub use limits::{forget, get, list, revision, set};
