@@ -15,7 +15,7 @@ Commands keep being added to those channels, so each rule is applied at one poin
 
 - **The mount pretends to write.** It opens a file for writing to break `F_SETLEASE`, and unlinks an impossible name to wait for a directory's lock. A read-only superblock refuses both.
   So only the mount point is read-only, and those jobs use an unattached, writable mount. The first version mounted writable and then marked the mount point, which fails if a program has begun a write in between. It now mounts read-only and then makes the superblock writable.
-- **The kernel lets root search any directory**, so the mount judges a squashed root's lookups. But an error from a lookup makes the kernel drop the name, which would break `getcwd` for a job that works below it. So the name is given, and that thread's next request about it fails.
+- **The kernel lets root search any directory**, so the mount judges a squashed root's lookups. But an error from a lookup makes Linux 6.1 drop the name (7.3 keeps it), which would break `getcwd` for a job that works below it. So the name is given, and that thread's next request about it fails.
   A program can get around this with `O_PATH`, and the service still judges its open. Root could as well become the owner.
 - **A directory that is moved out** is found when its place is recalled, since its way up no longer meets the subdirectory. What lies below it is not recalled, so the mount then checks each known directory again at its next use.
 

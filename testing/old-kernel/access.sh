@@ -24,8 +24,10 @@ done
 
 cat /confined/below/file
 refused as_user touch /confined/below/new
+exec 3</confined/below/file
 chmod 770 .
 refused cat /confined/below/file
+[ "$(readlink /proc/self/fd/3)" = /confined/below/file ] || exit 1
 as_user cat /confined/below/file
 refused grep -E 'F_SETLEASE|no loop' /confined.log
 grep -q '^stripeline:/project /confined .* ro,' /proc/mounts

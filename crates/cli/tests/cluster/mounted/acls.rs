@@ -137,5 +137,5 @@ async fn as_root_a_path_without_acls_costs_a_stranger_no_more_questions_than_its
     succeed(&mut shell(r#"install -D -m 644 /dev/null "$1""#, &[&here]));
     let (_writer, check) = (open(&there), || rustix::fs::access(&here, rustix::fs::Access::READ_OK).unwrap());
     let owners = questions_in(&cluster, |_| check()).await;
-    assert!(questions_in(&cluster, |_| as_user(ANN, check)).await <= owners);
+    assert!(questions_in(&cluster, |_| as_user_in(ANN, &[], check)).await <= owners);
 }

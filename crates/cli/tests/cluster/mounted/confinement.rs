@@ -45,7 +45,7 @@ fn as_root_a_read_only_mount_changes_nothing_even_if_the_kernel_lets_it() {
         for change in 'tee -a file </dev/null' 'truncate -s 0 file' 'touch new' 'touch -c file' 'mkdir new' 'rm file' 'rmdir below' \
             'mv file new' 'ln file new' 'ln -s file new' 'chmod 0 file' 'setfattr -n user.x file' 'setfacl -m u:1:r file' \
             'chattr +i file' '"$stripeline" setstripe new' '"$stripeline" setstripe below --unit 64KiB' \
-            '"$stripeline" migrate below --code 2+2'
+            '"$stripeline" migrate below --code 2+2' '"$stripeline" trash set below --keep 1h'
         do refused read-only "$change"; done"#;
     let before = list();
     run_in(&top, script);
@@ -142,14 +142,4 @@ fn as_root_a_squashed_root_has_only_nobodys_rights() {
         do refused 'not permitted' "$call"; done"#;
     run_in(&mount.join(""), script);
     assert_eq!(run_in(&whole, "stat -c %u:%g:%a open/file program"), "65534:65534:644\n0:0:777\n");
-}
-
-#[test]
-fn as_root_a_squashed_roots_refused_walk_leaves_other_programs_paths_alone() {
-    let (whole, mount) = confined("squashed walk", "mkdir -p private/work", "--root-squash");
-    let work = File::open(mount.join("private/work")).unwrap();
-    run_in(&whole, "chmod 700 private");
-    assert_eq!(errno(mount.join("private/work").metadata()), Some(libc::EACCES));
-    let shown = fs::read_link(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&work))).unwrap();
-    assert_eq!(shown, mount.join("private/work"));
 }
