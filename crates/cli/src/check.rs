@@ -34,7 +34,7 @@ impl Check {
 pub fn ask_in_time<T: Send + 'static>(
     path: &Path,
     limit: Duration,
-    ask: fn(&Path) -> Result<T, fuse::Error>,
+    ask: impl FnOnce(&Path) -> Result<T, fuse::Error> + Send + 'static,
 ) -> Result<T> {
     let ((answer, answered), owned) = (mpsc::channel(), path.to_owned());
     thread::spawn(move || answer.send(ask(&owned)));

@@ -97,6 +97,9 @@ impl Volume {
         directory: FileId,
         request: Request,
     ) -> client::Result<Bytes> {
+        if matches!(request, Request::GetUsage(GetUsage { from: 0, .. }) | Request::GetQuotas(_)) {
+            client.report_closes().await;
+        }
         Ok(match request {
             Request::GetSummary(_) => wire::encode(&client.summary().await?),
             Request::SetQuota(mut call) => {

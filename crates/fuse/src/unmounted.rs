@@ -39,6 +39,11 @@ impl Unmounted {
         self.volume.answer_guest(&USER, ioctl).await.ok()
     }
 
+    /// Answers the control channel's ioctl on a directory.
+    pub async fn control(&self, directory: FileId, input: &[u8]) -> Option<Vec<u8>> {
+        self.volume.answer_control(&USER, INodeNo(directory.0), input).await.ok()
+    }
+
     /// Writes an inode's layout attribute, and reads it back.
     pub async fn order_stripes(&self, inode: FileId, order: &[u8]) -> Option<Vec<u8>> {
         self.volume.order_stripes(&USER, inode, order).await.ok()?;

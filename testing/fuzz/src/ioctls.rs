@@ -1,4 +1,4 @@
-//! What any user can make a mount decode: ioctls on an open file, and orders for layouts.
+//! What any user can make a mount decode: ioctls on an open file, requests on the control channel, and orders for layouts.
 
 use std::time::Duration;
 
@@ -33,6 +33,11 @@ pub(crate) fn ask(tape: &mut Tape) {
             if tape.below(8) == 0 {
                 let (inode, order) = (tape.pick(&[ROOT, ROOT, site.scratch.id()]), forged::<Order>(tape));
                 timeout(PATIENCE, mount.order_stripes(inode, &order)).await.expect("an order is answered");
+            } else if tape.below(4) == 0 {
+                let input =
+                    [&wire::encode(&transport::WIRE_VERSION)[..], &forged::<fuse::control::Message>(tape)]
+                        .concat();
+                timeout(PATIENCE, mount.control(ROOT, &input)).await.expect("a request is answered");
             } else if let Some(Told::Pass(pass)) = question(&mount, tape).await {
                 let terms = pass.capability.terms;
                 let only = if terms.right == Right::Read { libc::O_RDONLY } else { libc::O_WRONLY };

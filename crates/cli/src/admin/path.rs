@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use protocol::FileId;
 use protocol::namespace::GetPaths;
 use serde::Serialize;
@@ -27,6 +27,7 @@ pub struct ShowPath {
 struct Found {
     inode: u64,
     paths: Vec<String>,
+    exists: bool,
     deleted: bool,
     counting: bool,
 }
@@ -36,6 +37,7 @@ impl ShowPath {
         let found = process::block_on(self.fetch())?;
         self.admin.print(|| json!(found), || found.paths.iter().map(|path| format!("{path}\n")).collect())?;
         let reason = match found {
+            Found { exists: false, .. } => "does not exist: it has been deleted, or the number is wrong",
             Found { deleted: true, .. } => {
                 "is deleted, but it is still open, or in the trash, or about to be freed"
             }
@@ -53,10 +55,10 @@ impl ShowPath {
         // The number that `stat` gives may name a lane too.
         let id = FileId(self.inode % (1 << FileId::BITS));
         while let Some(from) = next {
-            let page = vantage.call(GetPaths { id, directory: vantage.id, from }).await;
-            let page = page.with_context(|| format!("cannot find inode {}", self.inode))?;
+            let page = vantage.call(GetPaths { id, directory: vantage.id, from }).await?;
             found.paths.extend(page.paths.iter().map(|path| vantage.show(path)));
-            (found.deleted, found.counting, next) = (page.is_deleted, page.is_counting, page.next);
+            (found.exists, found.deleted) = (page.links.is_some(), page.links == Some(0));
+            (found.counting, next) = (page.is_counting, page.next);
         }
         found.paths.sort();
         Ok(found)

@@ -3,6 +3,8 @@
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use client::MetaLink;
@@ -11,6 +13,7 @@ use protocol::namespace::{self, Answer, Find, Kind, Place, ROOT};
 use protocol::{FileId, wire};
 
 use super::Admin;
+use crate::check::ask_in_time;
 
 pub struct Vantage {
     /// The directory's path on this machine. With the key, it is the path from the root of the file system.
@@ -23,7 +26,8 @@ pub struct Vantage {
 }
 
 enum Route {
-    Mount(Channel),
+    /// With how long to wait for each answer.
+    Mount(Arc<Channel>, Duration),
     Key(MetaLink),
 }
 
@@ -31,7 +35,7 @@ impl Vantage {
     /// A path that is in no mount starts at the root of the file system, and needs the key. With no path, it is the
     /// current directory if that is in a mount, unless the user has named a cluster and has its key.
     pub async fn find(admin: &Admin, path: Option<&Path>) -> Result<Self> {
-        match (Self::in_mount(path.unwrap_or(".".as_ref())), admin.link(), path) {
+        match (Self::in_mount(path.unwrap_or(".".as_ref()), admin.timeout), admin.link(), path) {
             (Ok(_), Ok(link), None) if admin.access.is_explicit() => Self::by_key(link, "/".as_ref()).await,
             (Ok(vantage), ..) => Ok(vantage),
             (Err(_), link, None) => {
@@ -47,9 +51,9 @@ impl Vantage {
 
     /// The highest directory above this one that the user can get at in the same way.
     pub fn top(self) -> Self {
-        let Route::Mount(_) = self.route else { return Self { path: "/".into(), id: ROOT, ..self } };
+        let Route::Mount(_, limit) = self.route else { return Self { path: "/".into(), id: ROOT, ..self } };
         let above = self.path.ancestors().skip(1).take_while(|path| self.reaches(path));
-        above.map_while(|path| Self::in_mount(path).ok()).last().unwrap_or(self)
+        above.map_while(|path| Self::in_mount(path, limit).ok()).last().unwrap_or(self)
     }
 
     /// Whether a directory above this one is in the same mount.
@@ -59,12 +63,15 @@ impl Vantage {
     }
 
     /// Puts a request to the service.
-    pub async fn call<T, C>(&self, call: C) -> Result<T>
+    pub async fn call<T: Send + 'static, C>(&self, call: C) -> Result<T>
     where
         C: control::Call<Reply = T> + wire::Call<Request = namespace::Request, Reply = Answer<T>>,
     {
         Ok(match &self.route {
-            Route::Mount(channel) => channel.call(call)?,
+            Route::Mount(channel, limit) => {
+                let channel = channel.clone();
+                ask_in_time(&self.path, *limit, move |_| channel.call(call))?
+            }
             Route::Key(link) => link.call(call).await??,
         })
     }
@@ -75,13 +82,13 @@ impl Vantage {
         fsck::escape(path.components().as_path().as_os_str().as_bytes())
     }
 
-    fn in_mount(path: &Path) -> Result<Self> {
-        let channel = Channel::open(path)?;
+    fn in_mount(path: &Path, limit: Duration) -> Result<Self> {
+        let channel = Arc::new(ask_in_time(path, limit, Channel::open)?);
         Ok(Self {
             path: channel.directory().into(),
             id: ROOT,
             stands_for_file: !path.is_dir(),
-            route: Route::Mount(channel),
+            route: Route::Mount(channel, limit),
         })
     }
 

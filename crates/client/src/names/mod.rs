@@ -154,6 +154,11 @@ impl Client {
         self.0.summaries.get(async { Ok(self.meta().call(GetSummary).await?) }).await
     }
 
+    /// Has what was written to this client's closed files counted in usage now, unless that takes long.
+    pub async fn report_closes(&self) {
+        self.0.session.report_closes().await;
+    }
+
     /// The data path.
     pub fn servers(&self) -> &Servers {
         &self.0.servers

@@ -16,6 +16,8 @@ use crate::{MetaLink, Result};
 
 /// Closes are gathered for this long, so that a stream of small files shares a commit.
 pub(super) const CLOSE_DELAY: Duration = Duration::from_millis(100);
+/// A report of usage waits this long for this client's closes, and then goes without them.
+const CLOSE_REPORT_WAIT_MAX: Duration = Duration::from_millis(500);
 /// The most holds that one request takes or closes.
 pub(super) const MAX_HOLDS: usize = 4096;
 /// The pause after an error that the link does not retry by itself, such as a wrong key.
@@ -171,12 +173,34 @@ impl Session {
         state.lease.take()
     }
 
+    /// Waits a short while for the service to hear of every close that has returned.
+    pub async fn report_closes(&self) {
+        let reported = async {
+            if let Some(await_releases) = self.releases.get() {
+                await_releases().await;
+            }
+            let (waiter, sent) = tokio::sync::oneshot::channel();
+            {
+                let waiters = &mut self.state.lock().close_waiters;
+                waiters.retain(|earlier| !earlier.is_closed());
+                waiters.push(waiter);
+            }
+            self.closes_due.notify_one();
+            self.closes_urgent.notify_one();
+            let _is_dropped = sent.await;
+        };
+        let _is_late = timeout(CLOSE_REPORT_WAIT_MAX, reported).await;
+    }
+
     async fn send_closes(&self) {
         loop {
             self.closes_due.notified().await;
             let _delay_is_over = timeout(CLOSE_DELAY, self.closes_urgent.notified()).await;
-            let (lease, closed) =
-                self.until(|state| Some((state.lease?, mem::take(&mut state.closed)))).await;
+            let (lease, closed, _waiters) = self
+                .until(|state| {
+                    Some((state.lease?, mem::take(&mut state.closed), mem::take(&mut state.close_waiters)))
+                })
+                .await;
             for holds in closed.chunks(MAX_HOLDS) {
                 // A lease that has lapsed has no holds left to close.
                 if let Err(error) = self.patient.call(CloseAndReport::new(lease, holds.iter().cloned())).await

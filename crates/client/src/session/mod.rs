@@ -110,6 +110,8 @@ struct State {
     files: BTreeMap<FileId, OpenFile>,
     /// Holds that the service has yet to be told are closed, each with what was written under it.
     closed: Vec<(HoldId, Option<WriterReport>)>,
+    /// These are dropped once the service has been told of those.
+    close_waiters: Vec<tokio::sync::oneshot::Sender<()>>,
     /// Files whose claim has shrunk, with nobody waiting to tell the service.
     undeclared: BTreeSet<FileId>,
     /// The buffers of the files that have lost writes, open or closed. Some may have been written again since.
@@ -183,6 +185,7 @@ impl Session {
             counter: 0,
             files: BTreeMap::new(),
             closed: Vec::new(),
+            close_waiters: Vec::new(),
             undeclared: BTreeSet::new(),
             spoilt: BTreeMap::new(),
             undated: BTreeMap::new(),

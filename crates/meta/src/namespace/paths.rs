@@ -4,9 +4,9 @@
 
 use engine::{Error, Table, Tables};
 use protocol::FileId;
-use protocol::namespace::{Access, Cookie, Credentials, GetPaths, MAX_DEPTH, PathsPage, Place, ROOT};
+use protocol::namespace::{Access, Cookie, Credentials, GetPaths, MAX_DEPTH, PathsPage, Place};
 
-use super::schema::{LISTINGS, Node};
+use super::schema::{INODES, LISTINGS, Node};
 use super::{Stop, usage};
 
 /// By inode, directory and cookie. The name itself is in `LISTINGS`.
@@ -44,13 +44,6 @@ pub fn place_of(tables: &Tables, id: FileId) -> Result<Option<Place>, Error> {
     first.map_or(Ok(None), |entry| place_at(tables, entry))
 }
 
-/// One of an inode's paths, as in `/runs/7`. None if it is deleted, or if the first count has not reached its names yet.
-#[allow(dead_code, reason = "for the trash")]
-pub fn path_of(tables: &Tables, id: FileId) -> Result<Option<Vec<u8>>, Error> {
-    let Some(place) = place_of(tables, id)? else { return Ok((id == ROOT).then(|| b"/".to_vec())) };
-    Ok(route(tables, ROOT, place)?.map(|route| [b"/", &join(route)[..]].concat()))
-}
-
 /// A directory's path from `top`, as in `runs/7`. None if the first count has not reached its name yet.
 pub fn path_below(tables: &Tables, top: FileId, id: FileId) -> Result<Option<Vec<u8>>, Error> {
     if id == top {
@@ -61,7 +54,7 @@ pub fn path_below(tables: &Tables, top: FileId, id: FileId) -> Result<Option<Vec
 }
 
 pub fn get(tables: &Tables, caller: &Credentials, call: &GetPaths) -> Result<PathsPage, Stop> {
-    let is_deleted = Node::load(tables, call.id)?.attributes.links == 0;
+    let links = tables.get(INODES, &call.id.0)?.map(|node| node.attributes.links);
     let mut paths = Vec::from_iter((call.id == call.directory).then(Vec::new));
     let mut entries = entries_of(tables, call.id, call.from);
     'entries: for entry in entries.by_ref().take(PAGE) {
@@ -75,7 +68,7 @@ pub fn get(tables: &Tables, caller: &Credentials, call: &GetPaths) -> Result<Pat
         paths.push(join(route));
     }
     let next = entries.next().transpose()?;
-    Ok(PathsPage { paths, next, is_deleted, is_counting: !usage::is_complete(tables)? })
+    Ok(PathsPage { paths, next, links, is_counting: !usage::is_complete(tables)? })
 }
 
 /// Whether the caller could learn a directory's names and what they stand for.

@@ -1,7 +1,9 @@
 //! The usage counters equal a walk of the tree after elections, power cuts and a recovery, also in the middle of a recount.
 
 use client::Client;
-use protocol::namespace::{Changes, OpenOptions, Permissions, ROOT, Recount, RenameMode};
+use protocol::namespace::{
+    AccountKind, Amount, Changes, GetUsage, OpenOptions, Permissions, ROOT, Recount, RenameMode,
+};
 use simhost::Dice;
 use tokio::time::sleep;
 
@@ -84,5 +86,18 @@ fn counters_are_right_after_a_recovery_from_a_backup() {
         assert_usage_equals_a_walk(&client).await;
         churn(&client, &dice, 60).await;
         assert_usage_equals_a_walk(&client).await;
+    });
+}
+
+#[test]
+fn a_client_can_have_its_latest_close_counted_at_once() {
+    scenario(async |site| {
+        site.cluster(4).await;
+        let client = site.client("a").await;
+        client.create_path("new", OpenOptions::default()).await.unwrap().write(0, &[7; 9000]).await.unwrap();
+        client.report_closes().await;
+        let page =
+            client.ask(GetUsage { kind: AccountKind::Directory, directory: ROOT, from: 0 }).await.unwrap();
+        assert_eq!(page.rows[0].used, Amount { bytes: 9000, files: 1 });
     });
 }

@@ -119,8 +119,8 @@ pub struct PathsPage {
     pub paths: Vec<Vec<u8>>,
     /// Where the next page begins, if there is one.
     pub next: Option<(FileId, super::Cookie)>,
-    /// Whether the inode has lost its last name. It may still be open, or in the trash.
-    pub is_deleted: bool,
+    /// The inode's link count, if it exists. One that is deleted may still be open, or in the trash.
+    pub links: Option<u32>,
     /// See [`UsagePage::is_counting`]. Paths may be missing until then.
     pub is_counting: bool,
 }

@@ -56,7 +56,7 @@ fn usage_and_paths_need_no_key_and_survive_a_recount() {
     let paths = format!("{shown}/ann/run/out\n{shown}/private/two\\x0alines\n");
     assert_eq!(succeed(&mut keyless(&format!("path {inode} ann"))), paths);
     assert_eq!(fixture::json(&cluster, &format!("path {inode}"))["paths"][0], "/lab/ann/run/out");
-    assert_refused(&mut keyless("path 2"), 1, "cannot find inode 2");
+    assert_refused(&mut keyless("path 2"), 1, "inode 2 does not exist");
     assert_refused(&mut keyless("usage /proc"), 1, "inside a Stripeline mount");
 
     assert_eq!(cluster.run(&["fsck", "--recount"]).unwrap(), "The usage counters are right.\n");
