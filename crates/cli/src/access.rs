@@ -120,6 +120,12 @@ impl Config {
         let config: Config = toml::from_str(text).map_err(|error| {
             let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
             let line = before.matches('\n').count() + 1;
+            let is_odd_space = |letter: &char| letter.is_whitespace() && !letter.is_ascii();
+            if let Some(space) = text.lines().nth(line - 1).and_then(|line| line.chars().find(is_odd_space)) {
+                return Usage(format!(
+                    "{name}, line {line}: {space:?} only looks like a space; type the line again"
+                ));
+            }
             Usage(format!("{name}, line {line}: {}; {CONFIG_FORM}", error.message().trim()))
         })?;
         let check = |text| values::address(text).map_err(|why| Usage(format!("{name}: {text:?}: {why}")));
@@ -135,4 +141,11 @@ impl Config {
 fn addresses_are_trimmed_and_split_as_on_the_command_line() {
     let config = Config::parse("config".as_ref(), r#"meta = ["a:1 ", "b:2, c:3"]"#).expect("it is valid");
     assert_eq!(config.meta, ["a:1", "b:2", "c:3"]);
+}
+
+#[test]
+fn a_no_break_space_from_a_web_page_is_named() {
+    let error =
+        Config::parse("config".as_ref(), "meta = []\nkey =\u{a0}'key'").err().expect("TOML forbids it");
+    assert!(error.to_string().contains(r"line 2: '\u{a0}' only looks like a space"), "{error}");
 }

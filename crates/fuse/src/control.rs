@@ -225,7 +225,7 @@ impl Channel {
     /// it goes through the directory that holds that.
     pub fn open(path: &Path) -> Result<Self, Error> {
         let mut real = path.canonicalize().map_err(|error| Error::Path(path.into(), error))?;
-        if !real.is_dir() {
+        if !real.metadata().map_err(|error| Error::Path(path.into(), error))?.is_dir() {
             real.pop();
         }
         let explain = |errno| striping::explain(path, errno);

@@ -164,7 +164,10 @@ impl Session {
     }
 
     pub(super) fn lose_lease(&self, state: &mut State) -> Option<LeaseId> {
-        state.evict_holders();
+        // An evicted mount refuses every change anyway, whoever closes what.
+        if self.meta.identity().check().is_ok() {
+            state.evict_holders();
+        }
         state.files.values_mut().for_each(|open| open.holdings.lose());
         let spoilt = state.files.iter().filter(|(_, open)| open.buffer.lose_lease());
         Vec::from_iter(spoilt.map(|(&id, _)| id)).into_iter().for_each(|id| state.note_spoilt(id));

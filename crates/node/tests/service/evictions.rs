@@ -102,7 +102,17 @@ fn a_mount_that_answers_loses_its_lock_before_its_lease_is_over_and_must_be_moun
         held.lock(lock()).await.unwrap();
         held.write(0, b"saved").await.unwrap();
         let began = Instant::now();
-        evict(&link, &old).await;
+        let bystander = async {
+            loop {
+                let write = tokio::time::timeout(seconds(1), wanted.write(0, b"saved"));
+                write.await.expect("the eviction holds up nobody else").unwrap();
+            }
+        };
+        tokio::select! {
+            biased;
+            () = evict(&link, &old) => {}
+            () = bystander => {}
+        }
         assert!(began.elapsed() < LEASE_TIME / 3, "{:?}", began.elapsed());
         wanted.try_lock(lock()).await.unwrap();
         assert_eq!(wanted.read(0, 99).await.unwrap(), "saved");
