@@ -25,4 +25,7 @@ The list is sent only when it changes. A mount's request to a server carries abo
 - **A lapse notes the files that the mount was writing,** because its holds end there, and a later eviction must fence those files.
 - **The errno is `ESHUTDOWN`,** which nothing else here gives. `EIO` has many causes, and after `ESTALE` the kernel tries again.
 
-The tests are in `crates/node/tests/service/evictions.rs`.
+The tests are in `crates/node/tests/service/evictions.rs`. At least one fails without each of these: the servers' refusal, the leader's refusal, the wait for earlier lists,
+the wait for the lease, and the fence. The second check of a write rests on argument alone.
+
+With six servers on one busy machine, the command took 1.5 s for a mount that answered, and 16.7 s for one that had just been stopped.

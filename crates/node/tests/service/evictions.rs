@@ -7,6 +7,7 @@ use client::namespace::{LEASE_TIME, Lock, LockFamily, LockMode, LockOwner, OpenO
 use client::{Buffering, Client, Error, File, Handle, MetaError, MetaLink, Options};
 use futures::future::{join, join_all};
 use protocol::ClientId;
+use protocol::cluster::FetchGroups;
 use protocol::mounts::{Evict, Eviction, ListMounts, MountName};
 use simhost::Node;
 use tokio::time::{Instant, sleep};
@@ -254,4 +255,39 @@ fn whatever_fails_meanwhile_no_acknowledged_write_is_lost_and_none_lands_after_t
             assert_eq!((bytes.len(), seen.read(8, 16).await.unwrap()), (16, bytes));
         });
     }
+}
+
+#[test]
+fn a_silent_mounts_write_that_too_few_servers_have_taken_is_settled_before_its_eviction_is_complete() {
+    scenario(async |site| {
+        let link = cluster(site).await;
+        let (old, other) = (mount(site, "a", Options::default()).await, site.client("b").await);
+        let (file, seen) = (open(&old, "f").await, open(&other, "f").await);
+        let group = old.servers().group(file.layout().first_group()).unwrap();
+        let unreached =
+            Vec::from_iter(group.members[..group.code.m()].iter().map(|it| it.address.replace(":1", "")));
+        let operator = async {
+            sleep(Duration::from_millis(100)).await;
+            let unsettled =
+                async || other.servers().unsettled_files(&[(group.id, file.id(), group.epoch)]).await;
+            assert!(!unsettled().await.is_empty());
+            evict(&link, &old).await;
+            link.call(FetchGroups(vec![group.id]))
+                .await
+                .unwrap()
+                .into_iter()
+                .for_each(|it| other.servers().learn(it));
+            assert!(unsettled().await.is_empty());
+            seen.read(0, 99).await.unwrap()
+        };
+        let while_silent = async {
+            sleep(2 * LEASE_TIME).await;
+            file.write(0, b"saved").await.unwrap();
+            cut(site, "a", &unreached.join(" "), join(file.write(0, b"doubt"), operator)).await
+        };
+        let (written, bytes) = cut(site, "a", "m0", while_silent).await;
+        assert_shut_out(written);
+        sleep(2 * LEASE_TIME).await;
+        assert_eq!(seen.read(0, 99).await.unwrap(), bytes);
+    });
 }
