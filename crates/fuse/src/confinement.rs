@@ -65,6 +65,11 @@ pub(crate) fn top() -> FileId {
     CONFINEMENT.get().map_or(ROOT, |it| it.top)
 }
 
+/// Refuses, on a mount of a subdirectory, a change that would reach beyond it.
+pub(crate) fn require_whole() -> Result<(), Refusal> {
+    if top() == ROOT { Ok(()) } else { Err(Refusal::BeyondMount) }
+}
+
 /// The user or group that this one counts as.
 pub(crate) fn squashed(id: u32) -> u32 {
     if id == 0 && CONFINEMENT.get().is_some_and(|it| it.squashes_root) { NOBODY } else { id }

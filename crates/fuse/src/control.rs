@@ -103,6 +103,9 @@ impl Volume {
         Ok(match request {
             Request::GetSummary(_) => wire::encode(&client.summary().await?),
             Request::SetQuota(mut call) => {
+                if !matches!(call.account, Account::Directory(_)) {
+                    crate::confinement::require_whole()?;
+                }
                 if let Account::Directory(id) = &mut call.account {
                     *id = directory;
                 }

@@ -87,6 +87,8 @@ pub enum Refusal {
     OverQuota { is_freeing: bool },
     #[error("only root may do that")]
     NotRoot,
+    #[error("that applies to the whole file system, and this mount has only a subdirectory")]
+    BeyondMount,
 }
 
 impl Refusal {
@@ -105,6 +107,7 @@ impl Refusal {
             Self::IntoItself | Self::Invalid | Self::BadStriping(_) => libc::EINVAL,
             Self::TooLarge => libc::EFBIG,
             Self::AclTooLong => libc::E2BIG,
+            Self::BeyondMount => libc::EPERM,
             Self::ReadOnly => libc::EROFS,
             Self::NoXattr => libc::ENODATA,
             Self::XattrTooLong => libc::ERANGE,

@@ -84,6 +84,8 @@ fn a_mount_of_a_subdirectory_follows_it_and_gives_no_way_out() {
         |id| fuse::recoding::recode(&top, Recode { id, names: Vec::new(), code: stripes.code }, drop);
     assert!(recode(id(&mount.join("stays"))).is_ok() && recode(id(&outside)).is_err());
 
+    run_in(&top, r#"refused 'only a subdirectory' '"$stripeline" quota set --user 7 --files 9'"#);
+
     let held = ["leaves", "leaves/deep", "stays"].map(|name| File::open(mount.join(name)).unwrap());
     let step = |path| held.each_ref().map(|start| errno(stat_at(start, path)));
     fs::rename(whole.join("leaves"), outside.join("left")).unwrap();
