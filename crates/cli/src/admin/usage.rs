@@ -106,6 +106,7 @@ impl Report {
         let row = |(name, UsageRow { used, trashed, .. }): &(String, UsageRow)| {
             let trash = match trashed {
                 Amount { files: 0, .. } => String::new(),
+                Amount { files: 1, .. } => format!("and in the trash: {}, 1 file", bytes(trashed.bytes)),
                 Amount { files, .. } => format!("and in the trash: {}, {files} files", bytes(trashed.bytes)),
             };
             [name.clone(), bytes(used.bytes), used.files.to_string(), trash]
