@@ -59,6 +59,11 @@ impl Access {
         }
     }
 
+    /// Whether the user has named no cluster or key, and the machine's config file gives that user none.
+    pub fn is_lacking(&self) -> bool {
+        self.meta.is_empty() && self.key.is_none() && self.config.is_none() && self.resolve().is_err()
+    }
+
     /// Reads the config file, if it is needed, and the key.
     pub fn resolve(&self) -> Result<Entrance> {
         let config = self.config()?;

@@ -19,7 +19,7 @@ pub struct Df {
 
 impl Df {
     pub fn run(self) -> Result<()> {
-        let status = match &self.path {
+        let status = match self.admin.path_in_mount(self.path.as_deref()) {
             Some(path) => self.admin.summary(path)?,
             None => process::block_on(async {
                 Ok(self.admin.link().map_err(suggest_path)?.call(GetStatus).await?)

@@ -19,6 +19,7 @@ pub mod usage;
 pub mod table;
 mod vantage;
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -49,8 +50,17 @@ impl Admin {
         Ok(self.access.resolve()?.meta_link().with_deadline(Some(self.timeout)))
     }
 
+    /// The path to ask through: the one that was given, or for a user with no key the working directory, if that is in a mount.
+    fn path_in_mount<'a>(&self, given: Option<&'a Path>) -> Option<&'a Path> {
+        let is_only_way = |here: &&Path| {
+            self.access.is_lacking()
+                && crate::check::ask_in_time(here, self.timeout, fuse::control::Channel::open).is_ok()
+        };
+        given.or_else(|| Some(Path::new(".")).filter(is_only_way))
+    }
+
     /// The status from the mount that holds `path`, which needs no key.
-    fn summary(&self, path: &std::path::Path) -> Result<Status> {
+    fn summary(&self, path: &Path) -> Result<Status> {
         crate::check::ask_in_time(path, self.timeout, |path| {
             fuse::control::Channel::open(path)?.call(GetSummary)
         })

@@ -34,7 +34,7 @@ pub struct ShowStatus {
 
 impl ShowStatus {
     pub fn run(self) -> Result<()> {
-        if let Some(path) = &self.path {
+        if let Some(path) = self.admin.path_in_mount(self.path.as_deref()) {
             let say_unavailable = |error: &_| _ = self.admin.print(|| unreachable_json(error), String::new);
             let status = self.admin.summary(path).inspect_err(say_unavailable)?;
             return self.admin.print(|| status_json(&status), || report(&status));

@@ -44,7 +44,7 @@ fn an_ordinary_user_sees_health_and_space_through_a_mount() {
     // The user may not be allowed to reach the binary by its path.
     let ask = |verb: &str| {
         let script =
-            "setpriv --reuid 1000 --regid 1000 --clear-groups /dev/fd/3 $2 $3/ --json --timeout 5m 3<$1";
+            "cd $3; setpriv --reuid 1000 --regid 1000 --clear-groups /dev/fd/3 $2 --json --timeout 5m 3<$1";
         let said = succeed(&mut super::shell(
             script,
             &[BINARY.as_ref(), verb.as_ref(), &cluster.home(Node::Mount(0))],
@@ -52,6 +52,6 @@ fn an_ordinary_user_sees_health_and_space_through_a_mount() {
         serde_json::from_str::<serde_json::Value>(&said).unwrap()
     };
     wait_until("the loss to show", || Ok(ask("status")["health"] == "degraded")).unwrap();
-    assert!(ask("df")["free_for_files_bytes"].as_u64() > Some(0));
+    assert!(ask("df ./")["free_for_files_bytes"].as_u64() > Some(0));
     assert_refused(Command::new(BINARY).arg("df").arg(cluster.dir()), 1, "inside a Stripeline mount");
 }
