@@ -31,10 +31,11 @@ fn a_removed_tree_comes_back_whole_on_every_mount() {
     run(
         "tree",
         r#"
-        describe() (cd "$1"; find . -printf '%p %y %m %U %G %n %l\n' | sort; getfattr -dR . | sort; cat run/a/b/data | cksum)
+        describe() (cd "$1"; find . -printf '%p %y %m %U %G %n %l\n' | sort; getfattr -dR -m - . | sort; cat run/a/b/data | cksum)
         mkdir -p run/a/b run/empty; head -c 300000 /dev/urandom >run/a/b/data; ln -s a/b run/link; mkfifo run/pipe
         (cd run/a; touch $(seq 60) "$(printf 'two\nlines\351')")
         setfattr -n user.step -v 7 run/a run/a/b/data; chown -Rh 61001:61100 run; chmod 2750 run/a; chmod 555 run/a/b
+        setfacl -m u:61002:rx,d:g:61100:r run/a; setfacl -m u:61002:r run/a/b/data
         before=$(describe "$other")
         trash set run --keep 1d
         exec 3<run/a 4<run/a/b/data
@@ -67,6 +68,19 @@ fn a_user_picks_among_versions_and_nothing_is_overwritten_or_taken_from_others()
         test "$(cat first second last | xargs)" = '1 2 3'
         rm first; $bob empty . | grep 'deleted 0'; $ann empty . | grep 'deleted 1'
         trash set . --off; rm second; refused 'keeps no deleted files' trash restore second
+        "#,
+    );
+}
+
+#[test]
+fn the_trash_is_outside_quotas_and_a_restore_is_within_them() {
+    run(
+        "quotas",
+        r#"
+        mkdir d; trash set . --keep 1d; /proc/self/fd/9 quota set --dir d --files 2
+        mkfifo d/1 d/2; rm d/1; mkfifo d/3
+        refused quota trash restore d/1
+        rm -r d; refused quota trash restore d; test "$(ls d | xargs)" = '1 2'
         "#,
     );
 }

@@ -97,6 +97,14 @@ pub fn set(edit: &mut Edit, SetQuota { account, bytes, files }: SetQuota) -> Res
     Ok(row.quota(edit.tables)?)
 }
 
+/// Gives a directory the limits of the one that it replaces.
+pub fn copy_limits(tables: &mut Tables, from: FileId, to: FileId) -> Result<(), Error> {
+    for row in limited(tables, || Ok(vec![Account::Directory(from)]))? {
+        Row { account: Account::Directory(to), ..row }.save(tables);
+    }
+    Ok(())
+}
+
 /// Drops the limits of an inode that is being erased.
 pub fn forget(tables: &mut Tables, id: FileId) -> Result<(), Error> {
     for row in limited(tables, || Ok(vec![Account::Directory(id)]))? {

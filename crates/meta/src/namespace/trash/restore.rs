@@ -10,7 +10,7 @@ use super::lifetime::has_lost_bytes;
 use super::tables::{self, Item};
 use crate::cluster;
 use crate::namespace::schema::{Detail, Directory, LIMBO, Node};
-use crate::namespace::{Edit, Stop, allocation, answer, entries, make, quota, remove, require, xattr};
+use crate::namespace::{Edit, Stop, allocation, answer, entries, holds, make, quota, remove, require, xattr};
 
 pub fn restore(edit: &mut Edit, call: RestoreTrash) -> Result<Vec<Answer<FileId>>, Stop> {
     let RestoreTrash { top, into, entries } = call;
@@ -33,7 +33,13 @@ fn restore_one(edit: &mut Edit, top: FileId, id: TrashId, place: &Place) -> Resu
     require(!has_lost_bytes(edit.tables, &node)?, Refusal::NotFound)?;
     require(entries::child(edit.tables, place)?.is_none(), Refusal::Exists)?;
     let Attributes { uid, gid, .. } = node.attributes;
-    quota::check_new(edit, place.parent, (uid, gid), allocation::charged(edit.tables, item.inode)?)?;
+    match holds::is_held(edit.tables, item.inode)? {
+        // Its owner and group are charged for it already.
+        true => quota::check_link(edit, item.inode, place.parent)?,
+        false => {
+            quota::check_new(edit, place.parent, (uid, gid), allocation::charged(edit.tables, item.inode)?)?
+        }
+    }
     let is_owner = edit.caller.must_own(&node.attributes).is_ok();
 
     node.attributes.flags.remove(InodeFlags::TRASHED);
@@ -67,6 +73,7 @@ fn renew_directory(edit: &mut Edit, old: &Node, parent: FileId) -> Result<Node, 
     new.attributes = Attributes { id, links, ..old.attributes };
     xattr::copy_all(edit.tables, old_id, id)?;
     tables::pass_bin_on(edit.tables, old_id, Some(id))?;
+    quota::copy_limits(edit.tables, old_id, id)?;
     remove::erase(edit.tables, old_id)?;
     cluster::bury(edit.tables, old_id)?;
     Ok(new)
