@@ -17,16 +17,16 @@ const DISK_BYTES: u64 = 8 << 20;
 const MIB: usize = 1 << 20;
 
 /// A cluster whose root keeps deleted files for a day.
-async fn begin(site: &mut Site) -> Client {
-    site.cluster(5).await;
+async fn begin(site: &mut Site, servers: u32) -> Client {
+    site.cluster(servers).await;
     let client = site.client("a").await;
     keep(&client, ROOT, Some(DAY)).await;
     client
 }
 
-async fn begin_on_small_disks(site: &mut Site) -> Client {
-    let client = begin(site).await;
-    (0..5).for_each(|nth| site.world.node(&format!("s{nth}")).set_capacity(DISK_BYTES));
+async fn begin_on_small_disks(site: &mut Site, servers: u32) -> Client {
+    let client = begin(site, servers).await;
+    (0..servers).for_each(|nth| site.world.node(&format!("s{nth}")).set_capacity(DISK_BYTES));
     sleep(seconds(5)).await;
     client
 }
@@ -64,7 +64,7 @@ async fn restore(client: &Client, top: FileId, id: TrashId, into: FileId, name: 
 #[test]
 fn checkpoints_of_several_times_the_capacity_pass_through_the_trash_and_the_newest_stay() {
     scenario(async |site| {
-        let client = begin_on_small_disks(site).await;
+        let client = begin_on_small_disks(site, 5).await;
         let mut versions = Vec::new();
         for round in 0..16 {
             versions.push(write(&client, "new", 2 * MIB).await.unwrap());
@@ -80,7 +80,7 @@ fn checkpoints_of_several_times_the_capacity_pass_through_the_trash_and_the_newe
 #[test]
 fn a_write_that_cannot_fit_fails_once_the_trash_is_empty_even_beside_endless_deletes() {
     scenario(async |site| {
-        let client = begin_on_small_disks(site).await;
+        let client = begin_on_small_disks(site, 5).await;
         throw_away(&client, "old", 4 * MIB).await;
         for name in 0..300 {
             write(&client, &name.to_string(), 0).await.unwrap();
@@ -103,7 +103,8 @@ fn a_write_that_cannot_fit_fails_once_the_trash_is_empty_even_beside_endless_del
 #[test]
 fn fallocate_takes_from_the_trash_what_it_needs_and_nothing_if_it_cannot_succeed() {
     scenario(async |site| {
-        let client = begin_on_small_disks(site).await;
+        // With four servers, every file is on the fullest one, which decides what is free.
+        let client = begin_on_small_disks(site, 4).await;
         for name in ["1", "2", "3"] {
             throw_away(&client, name, 2 * MIB).await;
         }
@@ -121,7 +122,7 @@ fn fallocate_takes_from_the_trash_what_it_needs_and_nothing_if_it_cannot_succeed
 #[test]
 fn a_file_can_be_lengthened_on_servers_that_the_trash_has_filled() {
     scenario(async |site| {
-        let client = begin_on_small_disks(site).await;
+        let client = begin_on_small_disks(site, 5).await;
         let new = write(&client, "new", 0).await.unwrap();
         write(&client, "old", 6 * MIB).await.unwrap();
         sleep(seconds(10)).await;
@@ -138,7 +139,7 @@ fn a_file_can_be_lengthened_on_servers_that_the_trash_has_filled() {
 #[test]
 fn one_disk_that_another_program_has_filled_does_not_empty_the_trash() {
     scenario(async |site| {
-        let client = begin_on_small_disks(site).await;
+        let client = begin_on_small_disks(site, 5).await;
         throw_away(&client, "old", MIB).await;
         let node = site.world.node("s0");
         node.set_foreign_bytes(DISK_BYTES - node.used() - site.engine.reserve_bytes * 7 / 8);
@@ -151,7 +152,7 @@ fn one_disk_that_another_program_has_filled_does_not_empty_the_trash() {
 #[test]
 fn a_full_voter_makes_room_from_the_trash() {
     scenario(async |site| {
-        let client = begin(site).await;
+        let client = begin(site, 5).await;
         site.world.node("m0").set_capacity(DISK_BYTES);
         for _ in 0..150 {
             let file = write(&client, "f", 0).await.unwrap();
@@ -165,7 +166,7 @@ fn a_full_voter_makes_room_from_the_trash() {
 #[test]
 fn a_rebuild_gets_its_room_from_the_trash() {
     scenario(async |site| {
-        let client = begin_on_small_disks(site).await;
+        let client = begin_on_small_disks(site, 5).await;
         let count = client.statfs().await.unwrap().free as usize * 9 / 10 / (MIB / 2);
         for name in 0..count {
             throw_away(&client, &name.to_string(), MIB / 2).await;
@@ -184,7 +185,7 @@ fn a_rebuild_gets_its_room_from_the_trash() {
 #[test]
 fn the_nearest_setting_counts_and_directories_stay_as_long_as_their_entries() {
     scenario(async |site| {
-        let client = begin(site).await;
+        let client = begin(site, 5).await;
         let inodes = client.statfs().await.unwrap().files;
         keep(&client, ROOT, Some(seconds(10))).await;
         keep(&client, client.mkdir_path("a/long").await.unwrap(), Some(seconds(100))).await;
@@ -215,7 +216,7 @@ fn the_nearest_setting_counts_and_directories_stay_as_long_as_their_entries() {
 #[test]
 fn an_open_file_is_written_in_the_trash_and_outlives_its_entry() {
     scenario(async |site| {
-        let client = begin(site).await;
+        let client = begin(site, 5).await;
         let file = client.create_path("f", OpenOptions::default()).await.unwrap();
         client.remove_path("f").await.unwrap();
         assert_eq!(client.stat(file.id()).await.unwrap().links, 0);
@@ -239,7 +240,7 @@ fn an_open_file_is_written_in_the_trash_and_outlives_its_entry() {
 #[test]
 fn the_trash_gives_nobody_access_to_anything() {
     scenario(async |site| {
-        let root = begin(site).await;
+        let root = begin(site, 5).await;
         let [ann, bob, eve] = [1, 2, 3].map(|uid| root.as_user(Credentials::new(uid, uid, [])));
         let owned = |uid, mode| Permissions { mode, uid, ..Permissions::default() };
         let mkdir = async |name: &str, uid, mode| {
