@@ -95,11 +95,16 @@ fn open_files_need_no_metadata_service_even_with_a_server_down() -> Result<()> {
     let requests = |trial: &Trial| -> Result<_> {
         let mut counts = trial.cluster.status()?["requests"].as_object().cloned().unwrap();
         counts.retain(|kind, _| !["Heartbeat", "RenewLease", "GetStatus"].contains(&kind.as_str()));
-        // Each of the two opens is reported a moment after it, for the atime.
-        assert!(counts.remove("NoteReads").and_then(|count| count.as_u64()) <= Some(2));
         Ok(counts)
     };
 
+    // The recorders have opened their directory. The last request that follows from that is each mount's close of the
+    // file that stands for directories in locks, ten seconds later.
+    harness::wait_until("the lock file to be closed", || {
+        let status = trial.cluster.status()?;
+        let count = |kind| status["requests"][kind].as_u64().unwrap_or(0);
+        Ok(count("CloseAndReport") >= count("OpenLockFile").min(2))
+    })?;
     let before = requests(&trial)?;
     work(0)?;
     trial.cluster.kill(voters[0])?;
