@@ -195,7 +195,9 @@ impl Selection {
 fn keeping(time: Duration) -> String {
     match time.is_zero() {
         true => "keeps no deleted files".into(),
-        false => format!("keeps deleted files for {}", format_duration(time)),
+        false => {
+            format!("keeps deleted files for {}", format_duration(time).to_string().replace("day", " day"))
+        }
     }
 }
 

@@ -236,7 +236,8 @@ fn unhealable(survey: &ClusterSnapshot) -> Option<String> {
     (count > 0).then(|| {
         format!(
             "in {count} of {all} groups more members are healing than the code has parities; if that makes no progress, \
-             some writes are lost: `stripeline fsck` names the files, and rewriting or deleting those ends it"
+             some writes are lost: `stripeline fsck` names the files, and rewriting or deleting those ends it; \
+             files in a trash count too, until `stripeline trash empty`"
         )
     })
 }
