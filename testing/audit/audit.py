@@ -8,7 +8,7 @@ ROLES = ('slab over relay blind cut heir heir heir grow grow-b grow-c watch watc
 OF_SERVERS = 'restart pause cutoff leader wipe old-disk old-voter drain grow stall outage loss+restart loss+drain blackout'.split()
 OF_MOUNTS = 'client-kill mount-kill mount-pause mount-freeze mount-cutoff hold hold-long hold-step'.split()
 DISASTERS = 'recover by-hand misplaced late-mount unmounted two-old-disks old-disks fill migrate maintenance shutdown reboot route'.split()  # these, and the next two, only if asked for
-OF_DATA = 'hold-data mount-kill-held mount-lapse'.split()
+OF_DATA = 'hold-data mount-kill-held mount-lapse mount-evict'.split()
 OF_DISKS = 'blackout-step rot'.split()
 p = argparse.ArgumentParser(description=__doc__)
 p.add_argument('--seed', type=int, default=1)
@@ -25,6 +25,8 @@ p.add_argument('--signals', action='store_true', help='the clients catch 20 sign
 p.add_argument('--faults', nargs='*', choices=OF_SERVERS + OF_MOUNTS + DISASTERS + OF_DATA + OF_DISKS, default=OF_SERVERS + OF_MOUNTS)
 p.add_argument('--roles', nargs='*', default=ROLES, help="each mount's clients: see client.py")
 p.add_argument('--also', nargs='*', default=[], help='more roles')
+p.add_argument('--trash', action='store_true', help='keep all that is deleted')
+p.add_argument('--quotas', type=int, default=0, help='limit so many pairs of directories, which `spend` fills at one a minute')
 p.add_argument('--disk', type=int, help='give each server a disk of so many MiB, in memory')
 p.add_argument('--record', default=SCRATCH + '/record', help='a new directory in which to keep the record')
 A = p.parse_args()
@@ -56,7 +58,7 @@ def kill_clients(slots):
         process.wait()
         note(op='reaped', client=n, t1=now(), place=place)
     for m, i in slots:
-        if not ROLES[i].startswith(('heir', 'shrink', 'fumble', 'requeue', 'stamp')):  # these use two mounts, and go on
+        if not ROLES[i].startswith(('heir', 'shrink', 'fumble', 'requeue', 'stamp', 'outlive', 'regret')):  # these use two mounts, and go on
             threading.Thread(target=reap, args=(*clients.pop((m, i)), m), daemon=True).start()
 
 
@@ -409,6 +411,18 @@ def hit_servers(kind, r):
             sleep(long), wipe()
 
 
+def evict(kind: str, m: int, r: random.Random) -> None:
+    """Evicts a mount that runs, is paused, or has its packets held. It wakes afterwards, and is then replaced."""
+    x = f'f{m}'
+    listed = [e for e in json.loads(c.cli('client list --json --timeout 60s'))['clients'] if e['mount_point'] == c.mnt[m]]
+    with fault(kind, x) as times:
+        with flag(f'soon{m}'), r.choice([contextlib.nullcontext(), stopped(x), dark(x), dark(x, list(c.stores))]):
+            sleep(r.choice([.5, .5, 17]))
+            if operate(f'client evict {min(listed, key=lambda e: e["age_seconds"])["id"]}'): times.update(evicted=now())
+            with flag(f'evicted{m}'): sleep(2)
+        sleep(8), c.kill(x), times.update(replaced=now()), revive([x])
+
+
 def hit_mounts(kind, r):
     m = r.randrange(A.mounts)
     x = f'f{m}'
@@ -437,6 +451,7 @@ def hit_mounts(kind, r):
                     with flag(f'lapsed{m}'): sleep(5)
                     times.update(woke=now())
             sleep(6)
+        elif kind == 'mount-evict': evict(kind, m, r)
         elif kind in OF_DATA:  # its writes are held up, and TCP delivers them after their callers, or the mount too, have been killed
             with fault(kind, x):
                 with flag(f'soon{m}'), dark(x, c.stores), flag(f'held{m}'):
@@ -478,6 +493,9 @@ for folder in 'names', 'race', 'slabs', 'moving', 'cached', 'spare': os.mkdir(f'
 for code in MIGRATED_CODES if 'migrate' in A.faults else []: operate(f'code add {code}')
 if A.buffered and '--disjoint' in sh(f'{BIN} setstripe --help'):  # true of the slabs alone
     must(sh(f'{BIN} setstripe {c.mnt[0]}/w/slabs --buffered --disjoint'))
+if A.trash: ways.tool(BIN, 'trash', 'set', c.mnt[0] + '/w', '--keep', '1d')
+for (unit, limit), n in itertools.product(judge.LIMITS.items(), range(A.quotas)):
+    os.makedirs(folder := f'{c.mnt[0]}/w/quotas/{unit}{n}'), ways.tool(BIN, 'quota', 'set', '--dir', folder, f'--{unit}', str(limit))
 start = now()
 json.dump(dict(vars(A), root=c.root, start=start), open(A.record + '/run.json', 'w'))
 start_clients(), sleep(4)
@@ -503,6 +521,7 @@ json.dump(sorted(written), open(A.record + '/files.json', 'w'))
 note(op='final', t0=now())
 patience = 250 if healed else 60
 c.mount(A.mounts), finish([spawn('final', A.mounts)], patience)
+if A.quotas: finish([spawn('tally', A.mounts)], patience)
 sound, says = c.attempt('fsck')
 note(op='heal', what='fsck', ok=sound, says=says)
 c.mount(A.mounts + 1)

@@ -7,16 +7,20 @@ from data import ZERO, cuts, line, pattern, tag, unpack
 
 RULES = ('saved disjoint fresh size garbage outage woken old-disk late buffered readable zeros agree locks append names '
          'no-error deadline killable alive heals write-only restored misplaced full advice async flags caches unsynced ranges rot '
-         'fenced mapped migrated position mtime shared gathered wide cached planned').split()
-NUMBERS = [*range(1, 23), 34, 46, 33, 47, 48, 49, 40, 39, 66, 31, 70, 71, 72, 73, 74, 64, 84, 85, 86, 87]
+         'fenced mapped migrated position mtime shared gathered wide cached planned holes trashed limited usage immutable acl evicted').split()
+NUMBERS = [*range(1, 23), 34, 46, 33, 47, 48, 49, 40, 39, 66, 31, 70, 71, 72, 73, 74, 64, 84, 85, 86, 87, *range(89, 96)]
 OF_ANSWERS = 'saved disjoint fresh size garbage outage woken old-disk zeros agree append unsynced'.split()
-OF_SUFFIXES = 'async flags ranges fenced mapped migrated shared gathered wide'.split()
+OF_SUFFIXES = 'async flags ranges fenced mapped migrated shared gathered wide trashed limited evicted'.split()
 OF_FAULTS = {'wipe': 'old-disk', 'old-disk': 'old-disk', 'old-voter': 'old-disk', 'loss': 'old-disk', 'two-old-disks': 'old-disk',
              'recover': 'restored', 'by-hand': 'restored', 'misplaced': 'misplaced', 'late-mount': 'misplaced', 'unmounted': 'misplaced',
              'rot': 'rot', 'old-disks': 'old-disk'}
 NEVER = float('inf')
 SHORTEST_LAPSE = 10  # seconds; a lease lasts 15 from its last renewal
 CLOCK_SLACK = .02  # seconds by which the clocks that date files may differ
+LIMITS = dict(bytes=16 << 20, files=60)  # of the directories that `spend` fills
+QUOTA_LAG = 10  # seconds for which writes may go on beyond a limit
+UNREPORTED = 3  # seconds of a dead mount's writes that may not have been counted yet
+ELECTION = 5  # seconds for which the fault of one daemon may silence the metadata service
 CHANGES = ('write', 'truncate', 'fallocate', 'add', 'append')
 EMPTY = dict(id=0, op='truncate', how='the empty file', size=0, t0=-2, t1=-2, ok=True, buffered=False, done=-2, synced=-2)
 
@@ -54,7 +58,7 @@ def possible(changes, read):
 
 
 def covers(x, at): return x['at'] <= at < x['size'] if x['op'] == 'write' else x['op'] == 'truncate' and x['size'] <= at
-def restarts(f, mount): return f'f{mount}' in f['nodes'] and f['kind'].startswith(('mount-kill', 'loss', 'blackout'))
+def restarts(f, mount): return f'f{mount}' in f['nodes'] and f['kind'].startswith(('mount-kill', 'mount-evict', 'loss', 'blackout'))
 def overtaking(e): return 'write-only' if e['file'].startswith('blind') else 'buffered'
 
 
@@ -71,18 +75,18 @@ class Judge:
         s.final = min([e['t0'] for e in s.events['final']], default=NEVER)
         s.patient = s.run['deadline'] >= 20  # a shorter one may end a wait for a lease or an election
         s.judged, s.broken = collections.defaultdict(set), collections.defaultdict(dict)
-        s.takeovers, s.refused = 0, set()
+        s.takeovers, s.refused, s.overshoots = 0, set(), []
         s.files = collections.defaultdict(list)
         for e in s.calls: s.files[e['file']].append(e)
         s.restores, s.forgotten = [f for f in s.events['fault'] if 'copied' in f], {}
         for name, all_calls in s.files.items():
             kind = name.split('.')[0]
-            if name.startswith('cached/'): s.entry(all_calls)
+            if name.startswith(('cached/', 'immutable/', 'acl/')): s.entry(name.split('/')[0], all_calls)
             for calls in s.lives(all_calls) if '.' in name else []:
                 if kind == 'counter': s.counter(calls)
                 elif kind == 'log': s.log(calls)
-                else: s.data(name, s.fence(calls)), s.times(calls)
-        s.names(), s.errors(), s.processes()
+                else: s.data(name, s.evict(s.fence(calls))), s.times(calls)
+        s.names(), s.quotas(), s.errors(), s.processes()
 
     def undone(s, x, e):
         """Whether a restore before `e` may have undone `x`, a change to names. It may only if its copy lacks `x`."""
@@ -119,6 +123,57 @@ class Judge:
                 s.refused.update(e['id'] for e in late)
                 calls = [dict(e, t1=min(e['t1'], new['t1'])) if e in changes else e for e in calls if e not in late]
         return calls
+
+    def evict(s, calls: list[dict]) -> list[dict]:
+        """Like `fence`, for a mount from when `client evict` has returned until it is replaced."""
+        for f in (f for f in s.events['fault'] if 'evicted' in f):
+            own = {e['id']: e for e in calls if f'f{e["mount"]}' in f['nodes'] and e['op'] in CHANGES and e['t1'] > f['evicted']}
+            late = {n for n, e in own.items() if f['evicted'] < e['t0'] and e['t1'] < f['replaced']}
+            held = {n for n, e in own.items() if e['t0'] <= f['evicted']}
+            for n in late: s.check('evicted', own[n], not own[n]['ok'], lambda: 'after its mount was evicted')
+            calls = [dict(e, t1=f['evicted']) if e['id'] in held else e for e in calls if e['id'] not in late]
+        return calls
+
+    def quotas(s) -> None:
+        """A call is refused only if it may not fit. None is accepted beyond a limit on files, or long after one on bytes was reached."""
+        accounts = collections.defaultdict(list)
+        for e in s.calls:
+            if e['file'].endswith('.limited') and ('adds' in e or e['op'] == 'write'): accounts[e['file'].split('.')[0]].append(e)
+        for account, calls in accounts.items():
+            unit = account.rstrip('0123456789')
+            def cost(x: dict) -> int: return int('adds' in x) if unit == 'files' else x.get('size', 0) - x.get('at', 0)
+            used, full, lag, late = 0, NEVER, 0, 0
+            deaths = [x for x in calls if not x['ok'] and x['error'] != 'EDQUOT' and s.mount_died(x)]
+            unreported = [x for x in calls if x['ok'] and any(y['file'] == x['file'] and x['t1'] > y['t0'] - UNREPORTED for y in deaths)]
+            for e in sorted(calls, key=lambda e: e['t1']):
+                if e.get('error') in ('EDQUOT', 'EMSGSIZE'):  # the second is a short write
+                    most = cost(e) + sum(cost(x) for x in calls if x is not e and x['t0'] < e['t1'] and (x.get('error') != 'EDQUOT' or x['t1'] > e['t0']))
+                    s.check('limited', e, most + (not cost(e)) > LIMITS[unit], lambda: f'though it needs at most {most} {unit}')
+                    s.refused.add(e['id'])
+                elif e['ok'] and cost(e):
+                    used, lag = used + cost(e), max(lag, e['t0'] - full)
+                    daemons = [(f, sum(x[0] != 'f' for x in f['nodes'])) for f in s.faults(dict(e, t0=full), ELECTION)]
+                    silence = sum(ELECTION + (f['t1'] - f['t0']) * (n > 1) for f, n in daemons if n)
+                    late += cost(e) * (e['t0'] - full >= QUOTA_LAG + silence)
+                    good = used <= LIMITS[unit] or unit == 'bytes' and late <= sum(cost(x) for x in unreported if x['t1'] < e['t0'])
+                    s.check('limited', e, good, lambda: f'makes {used} {unit}, {e["t0"] - full:.1f} s after the limit was reached')
+                    if used >= LIMITS[unit]: full = min(full, e['t1'])
+            if any(e['id'] in s.refused for e in calls): s.overshoots.append(f'{account} by {used - LIMITS[unit]} in {lag:.1f} s')
+        for e in s.events['tally']:
+            walked, counted = e['walked'], e['counted']
+            s.check('usage', e, counted['files'] == walked['files'] and walked['least'] <= counted['bytes'] <= walked['most'], lambda: (
+                f'`usage` gives {counted}, and a walk {walked}'))
+
+    def holes(s, e: dict, at: list[int], segments: list[list[dict]]) -> None:
+        """A segment is data if a read in place of `e` could show nothing but writes there."""
+        data = [(at[j], at[j + 1]) for j, changes in enumerate(segments) if all(x['op'] == 'write' for x in possible(changes, e))]
+        if not data: return
+        if e['op'] == 'blocks':
+            least = sum(b - a for a, b in data)
+            s.answer('holes', e, e['got'] * 512 >= least, lambda: f'gives {e["got"]} blocks for {least} bytes')
+        else:
+            skipped = [(a, b) for a, b in data if sum(max(0, min(b, y) - max(a, x)) for x, y in e['got']) < b - a]
+            s.answer('holes', e, not skipped, lambda: f'skips data in {skipped[:3]}')
 
     def times(s, calls):
         """An mtime is no older than the wall clock `before` the last change, and no newer than that clock `after` it was asked for."""
@@ -178,6 +233,7 @@ class Judge:
         earlier = collections.defaultdict(list)
         for e in calls:
             if e['op'] == 'size' and e['ok']: s.size(e, at, reaches, e['got'], e['got'])
+            if e['op'] in ('blocks', 'extents') and e['ok']: s.holes(e, at, segments)
             if e['op'] != 'read': continue
             inside = range(at.index(e['at']), at.index(e['size']))
             if s.patient and all(any(x['op'] == 'write' and x['synced'] < e['t0'] for x in segments[j]) for j in inside): s.readable(e)
@@ -319,13 +375,13 @@ class Judge:
                 rivals = [x for x in s.files[e['file']] if x['ok'] and x is not e and not s.undone(x, e) and not s.undone(e, x)]
                 s.answer('names', e, not rivals, lambda: 'is not the only winner')
 
-    def entry(s, calls: list[dict]) -> None:
-        """A name or an attribute is a register too. A change that failed may take effect at any later time."""
-        changes = [EMPTY, *(e for e in calls if e['op'] != 'get')]
+    def entry(s, rule: str, calls: list[dict]) -> None:
+        """A name or an attribute is a register too. A change that failed may take effect at any later time, unless it was refused."""
+        changes = [EMPTY, *(e for e in calls if e['op'] != 'get' and e.get('error') != 'ETXTBSY')]
         for e in (e for e in calls if e['op'] == 'get' and e['ok']):
             may = possible(changes, e)
             good = any(e['got'] in ((x['id'], None) if x['op'] == 'set' else (0,)) for x in may)
-            s.answer('cached', e, good, lambda: f'gives {e["got"]}, and may show only {[*map(s.say, may)]}')
+            s.answer(rule, e, good, lambda: f'gives {e["got"]}, and may show only {[*map(s.say, may)]}')
 
     def mount_died(s, e):
         return e.get('error') in ('ENOTCONN', 'ECONNABORTED') or any(restarts(f, e['mount']) for f in s.faults(e))
@@ -338,6 +394,7 @@ class Judge:
         for e in s.calls:
             fine = e['ok'] or e['error'] == 'killed' or e['op'] == 'race' and e['error'] == 'EEXIST'
             fine |= s.passes_a_loss(e) or s.meets_old_disks(e) or e['id'] in s.refused
+            fine |= e.get('how') == 'chattr +i' and e.get('error') == 'ETXTBSY'
             fine |= e['op'] == 'fumble' and e.get('error') == 'EFAULT'
             takes_room = e['op'] in ('open', 'create', 'rename', 'race', 'write', 'add', 'append', 'fallocate') or e['op'] == 'truncate' and e['size']
             fine |= bool(takes_room and e.get('error') == 'ENOSPC' and s.run.get('disk'))
@@ -381,7 +438,9 @@ def report(r, witnesses=1):
         for witness in broken[:witnesses]: print('     ', witness)
     swaps = sum(len({e['inode'] for e in calls} - {None}) - 1 for name, calls in j.files.items() if name.endswith('.migrated'))
     if swaps or j.takeovers: print(f'{swaps} swaps by migrate were seen, and {j.takeovers} takeovers')
+    if j.overshoots: print('limits were overshot:', ', '.join(j.overshoots))
     if any(j.broken.values()): return 1
+    if r.run.get('quotas') and not (j.overshoots and j.judged['usage']): return print('INCONCLUSIVE: no limit was met, or no tally made') or 2
     if kinds['migrate'] and swaps < 1 or kinds['mount-lapse'] and not j.takeovers: return print('INCONCLUSIVE: no swap or takeover') or 2
     if j.events['crashed'] or not j.judged['saved']: return print('INCONCLUSIVE: a client crashed, or nothing was read back') or 2
     return 0

@@ -1,5 +1,5 @@
 """Reads and writes that are not `pread` and `pwrite`: Linux AIO as libaio makes it, io_uring and `sendfile`."""
-import contextlib, ctypes, errno, functools, mmap, os, platform, select, struct
+import contextlib, ctypes, errno, functools, mmap, os, platform, select, struct, subprocess
 
 libc = ctypes.CDLL(None, use_errno=True)
 IO_SETUP, IO_SUBMIT, IO_GETEVENTS = {'x86_64': (206, 209, 208), 'aarch64': (0, 2, 4)}[platform.machine()]
@@ -105,3 +105,20 @@ def read(way, fd, n, at):
     got = b''
     while len(got) < n and (more := once(n - len(got), at + len(got))): got += more
     return got
+
+
+def extents(fd: int) -> list[tuple[int, int]]:
+    """The ranges that SEEK_DATA and SEEK_HOLE give as data."""
+    found, end = [], 0
+    try:
+        while True: found.append((at := os.lseek(fd, end, os.SEEK_DATA), end := os.lseek(fd, at, os.SEEK_HOLE)))
+    except OSError as e:
+        if e.errno != errno.ENXIO: raise
+    return found
+
+
+def tool(*words: str) -> str:
+    """Runs a program. If it fails, this raises the error that its message names, or else EIO."""
+    r = subprocess.run(words, capture_output=True, text=True)
+    if r.returncode: raise OSError(next((n for n in errno.errorcode if os.strerror(n) in r.stderr), errno.EIO), r.stderr)
+    return r.stdout
