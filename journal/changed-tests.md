@@ -41,10 +41,26 @@ These are in `testing/sim`, `testing/simhost`, `crates/node/tests` and `meta/src
 | `permissions.rs` and the old kernel's `modes_hold` set a set-id bit from the writer's mount, or after its close | They follow the new refusal, and demand it. |
 | Three tests of the far size open a second writer first | Sound: a lone writer's size is no longer far. |
 | The promise check's `lapses` trusts its clocks, and `lapses-virtual` excuses overwrites made while the mount was away | The first is as strict. The second is weaker, by the case that F1 proves undecidable, and 5 s more. |
-| The node's tests and the simulator's staged scenarios run with relays off, since they stage faults by cutting single paths | Their cuts hold as before, but that is not the shipped setting. `scenarios/routes.rs`, half of the drawn seeds and all tests of real processes have relays on. No second reading. |
+| The node's tests and the simulator's staged scenarios run with relays off, since they stage faults by cutting single paths | Their cuts hold as before, but that is not the shipped setting. `scenarios/routes.rs`, half of the drawn seeds and all tests of real processes have relays on. [Read again later](#with-quotas-the-trash-and-holes). |
 | The test of `status` during a migration lets one job of the disk pass at a time | The migration had lasted 64 ms by chance. What it demands is unchanged. No second reading. |
 | E4's expected failure shortens files in place of emptying them | The old scene now passes, with four times the room. The new one is harsher. |
 
 The changes to the engine's tests of damage, tears and space, which follow the new index and the one sync, have had no second reading. Their author calls one weaker: a last batch whose second copy and parity have both rotted now leaves its server blank.
 
 The harsher scene of E4 did not fail either, and was deleted. So no test now shows full servers refusing a truncate to a user. That is weaker, and [E4](bugs/E4-full-cluster-wedges.md#test) says why the refusal has gone.
+
+## With quotas, the trash and holes
+
+The reader wrote none of these changes.
+
+| change | verdict |
+|---|---|
+| The node's tests run with relays off | Sound, but wider than it need be. With relays on, 290 of the 294 in `service` passed. Three cut a client from the leader alone so that its lease lapses, which a relay prevents: one each in `locks.rs`, `permits.rs` and `requeues.rs`. The fourth, `fallocate_takes_from_the_trash_…`, cuts nothing, and lost one more entry than it allows. |
+| Two tests of held writers in `writers.rs` have a deadline of 15 s, in place of 3 | Sound. The deadline is the fault that they stage, and no limit that they check. They must see the writer held before it fails, and demand the same error and position. They no longer show by the way that a writer is held within 3 s. |
+| `coherence.rs` and `stragglers.rs` allow two `NoteReads` among the requests to the service | Sound: the bound is one for each open, in all, so a request for each read or write still fails them. |
+| The test that seeks find a dense file moved to `holes.rs` | It follows the new rule, demands exact holes, and keeps the checks of `ENXIO` and the position. |
+| `closed_files.rs` leaves `allocated` out of its comparison | As strict: that field is new, and all the old ones are compared. |
+| The fuzzer's client stops once a lying server has evicted it | Sound: an eviction is final. |
+| `name_caches.rs` draws among ten changes, in place of nine | Stricter, since it also compares ACLs. Its seeds now make other runs. |
+| Each simulation checks the usage counters before its last losses | Stricter. The cluster gets that much longer after health. |
+| `requeues.rs`, `restores.rs`, `migration.rs`, `disk_format.rs` and `old_clusters.rs` | Stricter: each gained a case or a demand. |
