@@ -26,6 +26,9 @@ const LINK_REST_MAX: Duration = Duration::from_secs(8);
 const FAST_LINK_MEMORY: Duration = Duration::from_secs(300);
 /// Fewer bytes than this can pass even a slow link in one burst.
 const FAST_TRANSFER_MIN: usize = 256 << 10;
+/// A client's request is counted at one instant, however long it was on the link. So as evidence of the link's speed it
+/// counts for no more than this.
+const CARRIED_BYTES_MAX: usize = 512 << 10;
 /// They are also quiet below this share of their peak rate, which fades over about so many seconds.
 const TRICKLE: f64 = 1.0 / 32.0;
 const PEAK_MEMORY: f64 = 86_400.0;
@@ -81,6 +84,8 @@ pub(crate) struct Pace {
 struct Meter {
     /// The clients' bytes a second, as of `updated`.
     rate: f64,
+    /// The part of that rate which the link has surely carried.
+    carried: f64,
     peak: f64,
     updated: Instant,
     last_busy: Instant,
@@ -130,7 +135,7 @@ impl Pace {
     }
 
     pub(crate) fn count_client(&self, bytes: usize) {
-        self.meter.lock().note(Instant::now(), bytes.max(REQUEST_BYTES_MIN) as f64);
+        self.meter.lock().note_request(Instant::now(), bytes);
     }
 
     /// Whether clients are moving more than a trickle.
@@ -209,6 +214,7 @@ impl Meter {
     fn new(now: Instant) -> Self {
         Self {
             rate: 0.0,
+            carried: 0.0,
             peak: 0.0,
             updated: now,
             last_busy: now,
@@ -217,6 +223,14 @@ impl Meter {
             paid: now,
             rested: now,
             known_fast_until: now,
+        }
+    }
+
+    fn note_request(&mut self, now: Instant, bytes: usize) {
+        self.note(now, bytes.max(REQUEST_BYTES_MIN) as f64);
+        self.carried += bytes.min(CARRIED_BYTES_MAX) as f64 / MEMORY;
+        if self.carried >= UNDER_STEADY_LOAD.floor {
+            self.known_fast_until = now + FAST_LINK_MEMORY;
         }
     }
 
@@ -229,9 +243,6 @@ impl Meter {
             self.last_busy = now;
         }
         self.rate += bytes / MEMORY;
-        if self.rate >= UNDER_STEADY_LOAD.floor {
-            self.known_fast_until = now + FAST_LINK_MEMORY;
-        }
         if self.rate >= ONSET * self.quiet_rate() {
             self.load.get_or_insert(Load {
                 began: now,
@@ -262,8 +273,8 @@ impl Meter {
         }
         let passed = now.saturating_duration_since(self.updated).as_secs_f64();
         self.peak = self.rate.max(self.peak) * (-passed / PEAK_MEMORY).exp();
-        self.rate *= (-passed / MEMORY).exp();
-        self.updated = now;
+        let left = (-passed / MEMORY).exp();
+        (self.rate, self.carried, self.updated) = (self.rate * left, self.carried * left, now);
     }
 
     fn is_amid_a_job(&self, now: Instant) -> bool {
@@ -367,9 +378,9 @@ mod tests {
         let transfers_in_a_minute = async |client_rate: f64, link_rate: f64| {
             let (pace, mut count) = (Pace::new(), 0);
             let clients = async {
-                for _ in 0..600 {
-                    pace.meter.lock().note(Instant::now(), client_rate * MIB / 10.0);
-                    sleep(Duration::from_millis(100)).await;
+                for _ in 0..6000 {
+                    (client_rate > 0.0).then(|| pace.count_client((client_rate * MIB / 100.0) as usize));
+                    sleep(Duration::from_millis(10)).await;
                 }
             };
             let healing = async {
@@ -386,6 +397,25 @@ mod tests {
         assert!(transfers_in_a_minute(0.0, 2.0).await > 115, "nobody else needs the link");
         assert!(transfers_in_a_minute(20.0, 2.0).await > 115, "the sources are slow, and not the link");
         assert!(transfers_in_a_minute(0.5, 10.0).await > 580, "the allowance is what limits these");
+    }
+
+    #[test]
+    fn neither_many_small_requests_nor_one_large_make_a_link_pass_for_fast() {
+        let passes_for_fast = |bytes: usize, every_ms: usize| {
+            let began = Instant::now();
+            let mut meter = Meter::new(began);
+            for ms in (0..10_000).step_by(every_ms) {
+                meter.note_request(began + Duration::from_millis(ms), bytes);
+            }
+            meter.known_fast_until > began
+        };
+        assert!(!passes_for_fast(4 << 20, 2000));
+        assert!(passes_for_fast(64 << 10, 5) && passes_for_fast(1 << 20, 20));
+
+        let now = Instant::now();
+        let mut meter = Meter::new(now);
+        (0..2000).for_each(|_| meter.note_request(now, 100));
+        assert_eq!(meter.known_fast_until, now);
     }
 
     #[tokio::test(start_paused = true)]
