@@ -2,19 +2,38 @@
 //!
 //! From the heap, a block of 4 MiB must be zeroed, and often costs a thousand page faults as well. A buffer from here
 //! may still hold an earlier block, so its user must overwrite all of it.
+//!
+//! A run's blocks grow, and are cut short at the edges of chunks, so their lengths vary. Each map therefore has addresses for
+//! the longest block, and takes memory only as far as it has been used.
 
 use std::sync::Arc;
 
 use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
 
+use super::runs::BLOCK_MAX;
+
 const HUGE_PAGE: usize = 2 << 20;
 /// The most buffers that are kept while unused.
 const SPARES_MAX: usize = 4;
+/// A block is charged only its length. So the maps in use may together hold at most this much more than their blocks need.
+const SLACK_MAX: usize = 8 << 20;
 
-/// The unused buffers, the most recently used last.
 #[derive(Default)]
-pub(super) struct Buffers(Mutex<Vec<MmapMut>>);
+pub(super) struct Buffers(Mutex<Pool>);
+
+#[derive(Default)]
+struct Pool {
+    /// The most recently used last.
+    spares: Vec<Map>,
+    slack: usize,
+}
+
+struct Map {
+    bytes: MmapMut,
+    /// How much of it has been given memory.
+    resident: usize,
+}
 
 /// It takes its memory when it is first written to. Until then its bytes are on their way, in other memory.
 pub(super) struct Buffer {
@@ -26,7 +45,7 @@ pub(super) struct Buffer {
 enum Backing {
     None,
     Heap(Vec<u8>),
-    Pooled(MmapMut),
+    Pooled(Map),
 }
 
 impl Buffers {
@@ -41,26 +60,33 @@ impl Buffers {
         map.map_or_else(|| Backing::Heap(vec![0; length]), Backing::Pooled)
     }
 
-    fn take_spare(&self, capacity: usize) -> Option<MmapMut> {
-        let mut spares = self.0.lock();
-        spares.iter().rposition(|map| map.len() == capacity).map(|nth| spares.remove(nth))
+    fn take_spare(&self, capacity: usize) -> Option<Map> {
+        let Pool { spares, slack } = &mut *self.0.lock();
+        let usable = spares.iter().enumerate().filter(|(_, map)| *slack + map.resident <= capacity + SLACK_MAX);
+        let new_memory = |map: &Map| capacity.saturating_sub(map.resident);
+        let (nth, _) = usable.rev().min_by_key(|(_, map)| (new_memory(map), map.resident))?;
+        let mut map = spares.remove(nth);
+        map.resident = map.resident.max(capacity);
+        *slack += map.resident - capacity;
+        Some(map)
     }
 
-    fn give_back(&self, map: MmapMut) {
+    fn give_back(&self, map: Map, length: usize) {
         // Declared before the guard, so that it is unmapped after the lock is released.
         let _oldest;
-        let mut spares = self.0.lock();
+        let Pool { spares, slack } = &mut *self.0.lock();
+        *slack -= map.resident - length.next_multiple_of(HUGE_PAGE);
         spares.push(map);
         _oldest = (spares.len() > SPARES_MAX).then(|| spares.remove(0));
     }
 }
 
-fn map_huge_pages(capacity: usize) -> Option<MmapMut> {
-    let map = MmapMut::map_anon(capacity).ok()?;
-    if let Err(error) = map.advise(Advice::HugePage) {
+fn map_huge_pages(capacity: usize) -> Option<Map> {
+    let bytes = MmapMut::map_anon(capacity.max(BLOCK_MAX as usize)).ok()?;
+    if let Err(error) = bytes.advise(Advice::HugePage) {
         tracing::debug!(%error, "no huge pages for read-ahead");
     }
-    Some(map)
+    Some(Map { bytes, resident: capacity })
 }
 
 impl AsRef<[u8]> for Buffer {
@@ -68,7 +94,7 @@ impl AsRef<[u8]> for Buffer {
         match &self.backing {
             Backing::None => &[],
             Backing::Heap(bytes) => bytes,
-            Backing::Pooled(map) => &map[..self.length],
+            Backing::Pooled(map) => &map.bytes[..self.length],
         }
     }
 }
@@ -81,7 +107,7 @@ impl AsMut<[u8]> for Buffer {
         match &mut self.backing {
             Backing::None => unreachable!("it has just been given memory"),
             Backing::Heap(bytes) => bytes,
-            Backing::Pooled(map) => &mut map[..self.length],
+            Backing::Pooled(map) => &mut map.bytes[..self.length],
         }
     }
 }
@@ -89,7 +115,7 @@ impl AsMut<[u8]> for Buffer {
 impl Drop for Buffer {
     fn drop(&mut self) {
         if let Backing::Pooled(map) = std::mem::replace(&mut self.backing, Backing::None) {
-            self.pool.give_back(map);
+            self.pool.give_back(map, self.length);
         }
     }
 }
@@ -107,6 +133,17 @@ mod tests {
         let mut many = Vec::from_iter((0..2 * SPARES_MAX).map(|_| pool.take(length)));
         many.iter_mut().for_each(|buffer| buffer.as_mut()[0] = 1);
         drop(many);
-        assert_eq!(pool.0.lock().len(), SPARES_MAX);
+        assert_eq!(pool.0.lock().spares.len(), SPARES_MAX);
+    }
+
+    #[test]
+    fn blocks_of_any_length_share_memory_but_short_ones_cannot_hold_much() {
+        let pool = Arc::new(Buffers::default());
+        let is_reused = |buffer: &mut Buffer| std::mem::replace(&mut buffer.as_mut()[0], 1) == 1;
+        assert_eq!([2, 8, 3].map(|mib| is_reused(&mut pool.take(mib << 20))), [false, true, true]);
+        let reused_of_three = |mib: usize| [(); 3].map(|()| pool.take(mib << 20)).each_mut().map(is_reused);
+        assert_eq!(reused_of_three(8), [true, false, false]);
+        assert_eq!(reused_of_three(4), [true, true, false]);
+        assert_eq!(pool.0.lock().slack, 0);
     }
 }
