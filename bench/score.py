@@ -92,7 +92,8 @@ def data_row(cluster: Cluster, options: argparse.Namespace, shape: Shape) -> dic
     slab = 2 * shape.call
     while True:
         bytes_per_second = timed_phase(cluster, "write", job(slab))["write"] * MIB
-        (directory / "file").unlink()
+        # Kept, or the disk would be freeing its space during a timed phase.
+        (directory / "file").rename(directory / f"trial-{slab}")
         if slab * ranks / bytes_per_second > options.seconds / 6 or slab * ranks * 4 > FILE_BYTES_MAX:
             break
         slab *= 4
