@@ -2,20 +2,27 @@
 //!
 //! Both go in *runs* of many fragments, because at 16+4 a message for each source of each would cost more than its bytes.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use protocol::store::{
     Answer, Fetch, FetchRun, MAX_RUN, MAX_RUN_BLOCKS, Priority, Rebuild, RebuildRun, Refusal,
 };
+use tokio::time::timeout;
 use transport::{Caller, Reservation};
 
 use crate::server::{DECODING, Server};
+
+/// A peer's run is refused if it cannot begin within this time. The peer does not wait much longer, so a decoder with a
+/// longer queue would spend all of its allowance on answers that nobody takes.
+pub(crate) const QUEUE_TIME_MAX: Duration = Duration::from_secs(50);
 
 /// Which items of a run are sent, and their bytes.
 type RunReply = (Vec<bool>, Vec<Bytes>);
 
 impl Server {
     pub(crate) async fn rebuild(&self, caller: &Caller, RebuildRun(run): RebuildRun) -> Answer<RunReply> {
-        let fragments = self.decode_run(&run).await?;
+        let fragments = self.decode_run(&run, QUEUE_TIME_MAX).await?;
         let room = caller.reserve(fragments.iter().flatten().map(Bytes::len).sum()).await;
         Ok(pack_run(fragments, room))
     }
@@ -42,10 +49,10 @@ impl Server {
     }
 
     pub(crate) async fn decode(&self, rebuild: &Rebuild) -> Answer<Bytes> {
-        self.decode_run(std::slice::from_ref(rebuild)).await?.pop().flatten().ok_or(Refusal::Missing)
+        self.decode_run(std::slice::from_ref(rebuild), Duration::MAX).await?.pop().flatten().ok_or(Refusal::Missing)
     }
 
-    async fn decode_run(&self, run: &[Rebuild]) -> Answer<Vec<Option<Bytes>>> {
+    async fn decode_run(&self, run: &[Rebuild], queue_time_max: Duration) -> Answer<Vec<Option<Bytes>>> {
         let is_run = |first: &&Rebuild| run.len() <= MAX_RUN && run.iter().all(|it| it.is_like(first));
         let Rebuild { group, header, seat, priority, .. } = run.first().filter(is_run).ok_or_else(no_run)?;
         let shard_id = self.seats.lock().member(*group).ok_or(Refusal::NotReady).and_then(|member| {
@@ -59,15 +66,21 @@ impl Server {
         }
         let bytes = run.iter().map(Rebuild::bytes).sum::<usize>() * header.stripe.code.k();
         let room = if *priority == Priority::Rescue { &self.rescuing } else { &self.decoding };
-        let _room = room.acquire_many(bytes.min(DECODING) as u32).await;
-        if self.is_paused(&run[0]) {
-            return Err(Refusal::NotReady);
-        }
-        self.pace.admit(*priority, bytes).await;
+        let queue = async {
+            let room = room.acquire_many(bytes.min(DECODING) as u32).await;
+            if self.is_paused(&run[0]) {
+                return None;
+            }
+            self.pace.admit(*priority, bytes).await;
+            Some((room, self.pace.await_link(*priority).await))
+        };
+        let log = |_: &_| tracing::debug!(rare = "no time to decode", %group);
+        let turn = timeout(queue_time_max, queue).await.inspect_err(log);
+        let _turn = turn.ok().flatten().ok_or(Refusal::NotReady)?;
         let items =
             Vec::from_iter(run.iter().map(|it| (&it.header, it.header.stripe.all_blocks(shard_id.seat))));
         let own = self.read_held(shard_id, &items).await?.into_iter().map(|own| Some((shard_id.seat, own?)));
-        Ok(self.pace.transfer(*priority, bytes, self.peers.rebuild(run, own.collect())).await)
+        Ok(self.pace.time_transfer(bytes, self.peers.rebuild(run, own.collect())).await)
     }
 }
 

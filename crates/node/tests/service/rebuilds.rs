@@ -1,11 +1,16 @@
-//! Rebuilds onto disks that cannot take them. They stop while applications still have room.
+//! Rebuilds onto disks that cannot take them, which stop while applications still have room, and over slow links.
+
+use std::cell::Cell;
 
 use client::Client;
 use client::namespace::OpenOptions;
+use futures::future::join_all;
 use protocol::cluster::GetStatus;
-use tokio::time::sleep;
+use simhost::Latency;
+use tokio::time::{sleep, timeout};
 
 use crate::site::{Site, scenario, seconds, voters};
+use crate::voters::await_health;
 
 /// Six servers at 2+2, each with about 8 MiB of one file.
 async fn loaded(site: &mut Site) -> Client {
@@ -105,4 +110,42 @@ fn a_new_voter_fits_on_a_disk_that_rescues_are_filling() {
         sleep(seconds(60)).await;
         write(&client, "new", 128 << 10).await;
     });
+}
+
+/// Beside clients, a decoder on a slow link rests after each run, so its queue grows longer than its peers wait.
+#[test]
+fn a_decoder_refuses_the_runs_that_it_cannot_begin_in_time_and_they_are_healed_later() {
+    let refused = Cell::new(0);
+    scenario(async |site| {
+        site.start("m0 s0 s1 s2 s3").await;
+        site.link("m0").format(4, "2+2".parse().ok(), |_| {}).await.unwrap();
+        let client = site.client("a").await;
+        for name in 0..40 {
+            write(&client, &name.to_string(), 1 << 20).await;
+            // So that no link is seen to be fast.
+            sleep(seconds(1) / 4).await;
+        }
+        site.power_off("s3");
+        site.wipe("s3");
+        site.start("s3").await;
+        // That leaves two decoders.
+        let (wiped, unreached) = (site.world.node("s3"), site.world.node("s2"));
+        site.world.cut(&wiped, &unreached);
+        let read_on = async |name: u32| {
+            let file = client.open_path(&name.to_string()).await.unwrap();
+            loop {
+                let (bytes, ()) = tokio::join!(file.read(0, 100), sleep(seconds(1) / 2));
+                assert_eq!(bytes.unwrap(), [7; 100][..]);
+            }
+        };
+        site.world.set_latency(Latency { usual: 600, ..Latency::QUICK });
+        timeout(seconds(120), join_all((0..40).map(read_on))).await.unwrap_err();
+        assert_eq!(site.world.count_rare("decode timed out"), 0);
+        refused.set(refused.get() + site.world.count_rare("no time to decode"));
+
+        site.world.set_latency(Latency::QUICK);
+        site.world.mend(&wiped, &unreached);
+        await_health(client.meta()).await;
+    });
+    assert!(refused.get() > 0, "no queue grew long");
 }

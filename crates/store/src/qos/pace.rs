@@ -171,15 +171,26 @@ impl Pace {
         bytes: usize,
         transfer: impl Future<Output = T>,
     ) -> T {
+        let _turn = self.await_link(priority).await;
+        self.time_transfer(bytes, transfer).await
+    }
+
+    /// The first half of [`Self::transfer`]. Keep the result until the transfer has ended.
+    pub(crate) async fn await_link(&self, priority: Priority) -> Option<tokio::sync::MutexGuard<'_, ()>> {
         let must_rest = || {
             priority == Priority::Background
                 && self.has_clients()
                 && Instant::now() < self.meter.lock().rested
         };
-        let _turn = OptionFuture::from(must_rest().then(|| self.slow_link_turn.lock())).await;
+        let turn = OptionFuture::from(must_rest().then(|| self.slow_link_turn.lock())).await;
         while must_rest() {
             sleep(RECHECK).await;
         }
+        turn
+    }
+
+    /// The second half of [`Self::transfer`].
+    pub(crate) async fn time_transfer<T>(&self, bytes: usize, transfer: impl Future<Output = T>) -> T {
         let began = Instant::now();
         let outcome = transfer.await;
         self.meter.lock().note_transfer(Instant::now(), bytes, began.elapsed());

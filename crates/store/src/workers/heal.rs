@@ -29,6 +29,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::decide::poll;
 use super::{ShardContext, is_sound};
+use crate::decoding::QUEUE_TIME_MAX;
 use crate::membership::Member;
 use crate::shard;
 use crate::shard::HealTurns;
@@ -50,6 +51,7 @@ const REST_FACTOR: u32 = 4;
 const CALM_RESTS: usize = 20;
 /// Long enough for a peer that serves clients first.
 const PATIENCE: Duration = Duration::from_secs(60);
+const _: () = assert!(QUEUE_TIME_MAX.as_secs() + 10 <= PATIENCE.as_secs());
 
 /// A former that takes longer than this is left alone until the next pass.
 const FORMER_PATIENCE: Duration = Duration::from_secs(10);
@@ -269,13 +271,16 @@ async fn have_decoded(
         |peer: &Seat| (pass.decoding.lock().get(peer).copied().unwrap_or(0), context.server.host.random());
     let peer = peers.min_by_key(load)?;
     *pass.decoding.lock().entry(peer).or_default() += 1;
+    let asked = Instant::now();
     let Ok(answer) = timeout(PATIENCE, context.ask(peer, RebuildRun(run.to_vec()), Bytes::new())).await
     else {
-        // The peer still has the run in its queue, so that goes on counting against it.
-        tracing::warn!(group = %context.group.id, %peer, "a peer has not decoded a fragment in {PATIENCE:?}");
+        tracing::warn!(rare = "decode timed out", group = %context.group.id, %peer, "a peer has not decoded a fragment in {PATIENCE:?}");
         return None;
     };
-    *pass.decoding.lock().entry(peer).or_default() -= 1;
+    // A run for which the peer has found no time goes on counting against it.
+    if asked.elapsed() < QUEUE_TIME_MAX {
+        *pass.decoding.lock().entry(peer).or_default() -= 1;
+    }
     Some(split_run(run.iter().map(Rebuild::bytes), answer?).collect())
 }
 
