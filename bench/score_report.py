@@ -1,0 +1,47 @@
+#!/usr/bin/env python3
+"""Prints the tables of docs/PERFORMANCE.md from results/scoreboard.jsonl, and draws docs/checkpoint.svg."""
+
+import argparse
+import json
+from pathlib import Path
+from statistics import median
+
+import charts
+
+HERE = Path(__file__).resolve().parent
+RUNS = [json.loads(line) for line in (HERE / "results/scoreboard.jsonl").read_text().splitlines()]
+
+
+def runs(system: str, row: str, figure: str, clocks: str = "trusted") -> list[float]:
+    wanted = (system, row, clocks)
+    return [run[figure] for run in RUNS if (run["system"], run["row"], run.get("clocks", clocks)) == wanted]
+
+
+def number(value: float) -> str:
+    return f"{value:.1f}" if value < 20 else f"{value:,.0f}"
+
+
+def cells(commit: str, row: str, figure: str, clocks: str) -> list[str]:
+    """The commit's median and worst run, and beside those with trusted clocks, MooseFS's best run."""
+    worst, best = (max, min) if figure.endswith("_cpu") else (min, max)
+    own, peer = runs(commit, row, figure, clocks), runs("MooseFS", row, figure)
+    beside = [number(best(peer)) if peer else ""] if clocks == "trusted" else []
+    return [f"{number(median(own))} ({number(worst(own))})", *beside]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("commit", choices=sorted({run["system"] for run in RUNS if "clocks" in run}))
+    commit = parser.parse_args().commit
+    rows = {(run["clocks"], run["row"]): run for run in RUNS if run["system"] == commit}
+    for (clocks, row), run in rows.items():
+        figures = [key for key in run if key not in ("system", "clocks", "host_wait_s", "row")]
+        print(f"| `{row}` |", *(f"{cell} |" for figure in figures for cell in cells(commit, row, figure, clocks)))
+    systems = {"Stripeline, 16+4, encrypted": commit, "MooseFS, 2 copies": "MooseFS", "No file system, 16+4": "probe"}
+    rates = {label: runs(system, "1MiB", "write") for label, system in systems.items()}
+    title = "MiB/s of 64 ranks writing one file, with 64 servers on one disk"
+    (HERE.parent / "docs/checkpoint.svg").write_text(charts.bars(title, rates))
+
+
+if __name__ == "__main__":
+    main()
