@@ -49,7 +49,11 @@ impl Server {
     }
 
     pub(crate) async fn decode(&self, rebuild: &Rebuild) -> Answer<Bytes> {
-        self.decode_run(std::slice::from_ref(rebuild), Duration::MAX).await?.pop().flatten().ok_or(Refusal::Missing)
+        self.decode_run(std::slice::from_ref(rebuild), Duration::MAX)
+            .await?
+            .pop()
+            .flatten()
+            .ok_or(Refusal::Missing)
     }
 
     async fn decode_run(&self, run: &[Rebuild], queue_time_max: Duration) -> Answer<Vec<Option<Bytes>>> {

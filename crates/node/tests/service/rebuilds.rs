@@ -112,7 +112,7 @@ fn a_new_voter_fits_on_a_disk_that_rescues_are_filling() {
     });
 }
 
-/// Beside clients, a decoder on a slow link rests after each run, so its queue grows longer than its peers wait.
+/// Beside clients, a decoder on a slow link rests after each run, so its queue grows about as long as its peers wait.
 #[test]
 fn a_decoder_refuses_the_runs_that_it_cannot_begin_in_time_and_they_are_healed_later() {
     let refused = Cell::new(0);

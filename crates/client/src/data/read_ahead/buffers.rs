@@ -62,7 +62,8 @@ impl Buffers {
 
     fn take_spare(&self, capacity: usize) -> Option<Map> {
         let Pool { spares, slack } = &mut *self.0.lock();
-        let usable = spares.iter().enumerate().filter(|(_, map)| *slack + map.resident <= capacity + SLACK_MAX);
+        let usable =
+            spares.iter().enumerate().filter(|(_, map)| *slack + map.resident <= capacity + SLACK_MAX);
         let new_memory = |map: &Map| capacity.saturating_sub(map.resident);
         let (nth, _) = usable.rev().min_by_key(|(_, map)| (new_memory(map), map.resident))?;
         let mut map = spares.remove(nth);
@@ -74,10 +75,10 @@ impl Buffers {
     fn give_back(&self, map: Map, length: usize) {
         // Declared before the guard, so that it is unmapped after the lock is released.
         let _oldest;
-        let Pool { spares, slack } = &mut *self.0.lock();
-        *slack -= map.resident - length.next_multiple_of(HUGE_PAGE);
-        spares.push(map);
-        _oldest = (spares.len() > SPARES_MAX).then(|| spares.remove(0));
+        let mut pool = self.0.lock();
+        pool.slack -= map.resident - length.next_multiple_of(HUGE_PAGE);
+        pool.spares.push(map);
+        _oldest = (pool.spares.len() > SPARES_MAX).then(|| pool.spares.remove(0));
     }
 }
 
