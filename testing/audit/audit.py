@@ -416,10 +416,12 @@ def evict(kind: str, m: int, r: random.Random) -> None:
     x = f'f{m}'
     listed = [e for e in json.loads(c.cli('client list --json --timeout 60s'))['clients'] if e['mount_point'] == c.mnt[m]]
     with fault(kind, x) as times:
-        with flag(f'soon{m}'), r.choice([contextlib.nullcontext(), stopped(x), dark(x), dark(x, list(c.stores))]):
+        state = r.choice([contextlib.nullcontext(), paused := stopped(x), dark(x), dark(x, list(c.stores))])
+        with flag(f'soon{m}'), state:
             sleep(r.choice([.5, .5, 17]))
             if operate(f'client evict {min(listed, key=lambda e: e["age_seconds"])["id"]}'): times.update(evicted=now())
             with flag(f'evicted{m}'): sleep(2)
+        if state is paused: times.update(resumed=now())
         sleep(8), c.kill(x), times.update(replaced=now()), revive([x])
 
 

@@ -387,8 +387,8 @@ class Judge:
         return e.get('error') in ('ENOTCONN', 'ECONNABORTED') or any(restarts(f, e['mount']) for f in s.faults(e))
 
     def frozen(s, e):
-        return sum(min(f['t1'], e['t1']) - max(f['t0'], e['t0']) for f in s.faults(e)
-                   if f['kind'] in ('mount-pause', 'mount-freeze') and f'f{e["mount"]}' in f['nodes'])
+        return sum(max(0, min(f.get('resumed', f['t1']), e['t1']) - max(f['t0'], e['t0'])) for f in s.faults(e)
+                   if (f['kind'] in ('mount-pause', 'mount-freeze') or 'resumed' in f) and f'f{e["mount"]}' in f['nodes'])
 
     def errors(s):
         for e in s.calls:
