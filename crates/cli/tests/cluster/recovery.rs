@@ -240,7 +240,13 @@ fn one_surviving_voter_brings_back_every_file_under_a_mounted_client() {
     fs::write(mount.join("draft"), bytes(1, 9 * MIB)).unwrap();
     cluster.wait_healthy().unwrap();
     cluster.kill(laggard).unwrap();
-    assert_refused(&mut recover(&cluster, laggard, "--yes"), 1, "has a quorum");
+    // During an election it is refused in other words.
+    let names_the_leader = || {
+        let ended = Running::start(&mut recover(&cluster, laggard, "--yes")).finish();
+        assert!(ended.status == Some(1) && ended.stderr.contains("a quorum"), "{ended:#?}");
+        Ok(ended.stderr.contains("has a quorum"))
+    };
+    wait_until("the refusal to name the leader", names_the_leader).unwrap();
     fs::rename(mount.join("draft"), mount.join("kept")).unwrap();
     let open = fs::File::options().read(true).write(true).open(mount.join("kept")).unwrap();
     cluster.kill_all(lost).unwrap();

@@ -97,7 +97,10 @@ fn status_shows_a_migration_for_as_long_as_it_lasts() {
         let is_shown = async || {
             let findings = client.meta().call(GetStatus).await.unwrap().findings;
             findings.iter().any(|it| {
-                it.starts_with(&format!("{late}:7400 is migrating /node/records from format 9 to 10"))
+                it.starts_with(&format!(
+                    "{late}:7400 is migrating /node/records from format 9 to {}",
+                    engine::DISK_VERSION
+                ))
             })
         };
         node.set_disk_latency(Latency { usual: 5000, ..Latency::QUICK });
