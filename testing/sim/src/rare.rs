@@ -28,6 +28,8 @@ const OUT_OF_REACH: &[(&str, &str)] = &[
     ),
     ("log salvaged", "needs damage in the part of a log that is replayed: about 1 seed in 300"),
     ("migrated", "drawn seeds have no directory of an older format; staged in the node's tests of upgrades"),
+    ("mount evicted", "drawn seeds evict nobody; staged in the node's tests of evictions"),
+    ("mount hears of its eviction", "drawn seeds evict nobody; staged in the node's tests of evictions"),
     ("new epoch to decide afresh", "needs a record with too few staged fragments; staged in regressions.rs"),
     ("outdated voter elected", "needs `stripeline recover`, which only `--restores` runs"),
     ("recovered from a backup", "only `--restores` draws it"),
