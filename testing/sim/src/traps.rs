@@ -81,7 +81,7 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         }
         Sabotage::ListHolesFromOneMember => {
             use crate::scenarios::holes;
-            stage(seed, Tracing::Off, holes::plan("2+2", 4), holes::every_member_lacks_a_record)
+            stage(seed, Tracing::Off, holes::plan("2+2", 5), holes::every_member_lacks_a_record)
         }
         Sabotage::ShowSizesInDoubt => {
             use crate::scenarios::closed_files;

@@ -310,11 +310,7 @@ impl Client {
     ) -> Result<Option<Measure>> {
         let id = inode.attributes.id;
         match known.filter(|known| self.session().size_as_only_writer(id).as_ref() == Some(known)) {
-            Some(own) => {
-                let Body::File(Contents { allocation, .. }) = inode.body else { return Ok(None) };
-                let allocated = allocation.after_report(&own, None).ceiling;
-                Ok(Some(self.note_written(id, own.written, allocated)))
-            }
+            Some(own) => Ok(Some(self.note_written(id, own.written, None))),
             None => self.measure(inode).await,
         }
     }
@@ -338,9 +334,16 @@ impl Client {
     fn combine(&self, inode: &Inode, measure: Option<Measure>) -> Attributes {
         match (&inode.body, measure) {
             (Body::File(contents), Some(Measure { size, written, allocated })) => {
+                let with_own_writes = || {
+                    let own = self.session().bytes_written_by(inode.attributes.id, contents.only_writer?)?;
+                    contents.allocation.ceiling?.checked_add(own)
+                };
                 // `tar -S` does not read a file with no blocks, and a writer may have bytes that no server has yet.
                 let least = u64::from(contents.closed.is_none());
-                let allocated = allocated.map(|bytes| bytes.max(least)).filter(|&bytes| bytes < size);
+                let allocated = allocated
+                    .or_else(with_own_writes)
+                    .map(|bytes| bytes.max(least))
+                    .filter(|&bytes| bytes < size);
                 self.session().with_own_read(Attributes {
                     allocated,
                     ..contents.measured(inode.attributes, size, written)

@@ -112,6 +112,8 @@ struct State {
     closed: Vec<(HoldId, Option<WriterReport>)>,
     /// These are dropped once the service has been told of those.
     close_waiters: Vec<tokio::sync::oneshot::Sender<()>>,
+    /// The latest writers to have ended with a report, and how much each wrote.
+    ended_writers: std::collections::VecDeque<(HoldId, u64)>,
     /// Files whose claim has shrunk, with nobody waiting to tell the service.
     undeclared: BTreeSet<FileId>,
     /// The buffers of the files that have lost writes, open or closed. Some may have been written again since.
@@ -186,6 +188,7 @@ impl Session {
             files: BTreeMap::new(),
             closed: Vec::new(),
             close_waiters: Vec::new(),
+            ended_writers: Default::default(),
             undeclared: BTreeSet::new(),
             spoilt: BTreeMap::new(),
             undated: BTreeMap::new(),

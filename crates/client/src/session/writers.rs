@@ -23,6 +23,9 @@ use super::set_id::SetIdBits;
 use super::{Descriptor, Handle, Session, State};
 use crate::{Error, MetaLink, Result};
 
+/// How many ended writers are remembered, for a `stat` that comes before the service has heard of them.
+const ENDED_WRITERS_MAX: usize = 256;
+
 /// The write descriptors of one file, as the service knows them.
 pub(super) struct Writer {
     pub hold: Hold,
@@ -134,6 +137,21 @@ impl Session {
         }
     }
 
+    /// At least the bytes that a writer has written, if it is this client's and has no write unfinished.
+    pub(crate) fn bytes_written_by(&self, file: FileId, writer: Hold) -> Option<u64> {
+        let state = &mut *self.state.lock();
+        if state.lease != Some(writer.lease) {
+            return None;
+        }
+        if state.live_writer(file).is_some_and(|live| live.hold == writer) {
+            let open = state.files.get(&file).filter(|open| open.buffer.is_empty())?;
+            return Some(open.file.all_written()?.footprint.bytes);
+        }
+        // A later writer may have begun since the service named this one.
+        state.live_writer(file).is_none().then_some(())?;
+        state.ended_writers.iter().find(|(id, _)| *id == writer.id).map(|&(_, bytes)| bytes)
+    }
+
     /// A writer that is the file's `own` hold needs a request only if the file stays open.
     fn end_writer(
         self: &Arc<Self>,
@@ -145,6 +163,10 @@ impl Session {
     ) {
         self.quotas.end_writer(file);
         self.name_cache.end_writer(file, id, written.as_ref());
+        if let Some(report) = &written {
+            state.ended_writers.push_front((id, report.footprint.bytes));
+            state.ended_writers.truncate(ENDED_WRITERS_MAX);
+        }
         if id != own {
             self.close_later(state, id, written);
         } else if state.files.contains_key(&file) {

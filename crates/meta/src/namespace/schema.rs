@@ -165,6 +165,11 @@ impl Node {
                     closed,
                     allocation: super::allocation::bounds(tables, self.attributes.id)?,
                     is_at_rest,
+                    only_writer: if knows_all_opens && !is_at_rest {
+                        super::writers::only(tables, self.attributes.id)?
+                    } else {
+                        None
+                    },
                 })
             }
             Detail::Directory(directory) => Body::Directory(directory.striping),

@@ -245,6 +245,8 @@ pub struct Contents {
     pub allocation: Bounds,
     /// Whether that is all, because it had no writer and no truncate was under way.
     pub is_at_rest: bool,
+    /// Its writer, if it had just one. That client knows what to add.
+    pub only_writer: Option<super::Hold>,
 }
 
 impl Contents {

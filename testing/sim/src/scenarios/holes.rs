@@ -142,16 +142,19 @@ pub(crate) async fn every_member_lacks_a_record(
     let (file, all) = (open(&writer).await, servers(cluster));
     let (id, mut oracle) = (file.id(), Oracle::of(&file, 0));
     oracle.write(&file, SPAN - 1..SPAN).await;
-    sleep(SECOND * 5).await;
+    // By then the metadata node leads, and so needs no path between storage servers.
+    sleep(SECOND * 20).await;
+    // A client would send the missing fragment as soon as it could, so each write has its own.
+    let mut files = Vec::new();
+    for nth in 0..all.len() {
+        files.push(open(&client(cluster, workload, &format!("writer{nth}")).await).await);
+    }
     (1..all.len()).for_each(|nth| set_paths(cluster, false, &all[..nth], &all[nth..=nth]));
-    drop(file);
-    for (nth, absent) in all.chunks(1).enumerate() {
-        // A client would send the fragment as soon as it could, so each write has its own.
-        let name = format!("writer{nth}");
-        let file = open(&client(cluster, workload, &name).await).await;
-        set_paths(cluster, false, absent, &[cluster.world.node(&name)]);
+    for (nth, file) in files.into_iter().enumerate() {
+        set_paths(cluster, false, &all[nth..=nth], &[cluster.world.node(&format!("writer{nth}"))]);
         oracle.write(&file, nth as u64 * 50_000 + 9000..nth as u64 * 50_000 + 9100).await;
     }
+    drop(file);
     sleep(SECOND * 3).await;
     let verdict = oracle.check_tight(&observer, id).await;
     let writers = Vec::from_iter((0..all.len()).map(|nth| cluster.world.node(&format!("writer{nth}"))));
@@ -167,6 +170,11 @@ mod tests {
     use crate::cluster::{DIR, Role};
     use crate::inspection;
     use crate::scenarios::regressions::passes;
+
+    #[test]
+    fn data_is_found_though_no_member_has_all_of_it() {
+        passes(3, plan("2+2", 5), every_member_lacks_a_record);
+    }
 
     /// Writes, truncates and closes at random, while one server at a time is cut off from the writers or restarts.
     async fn churn(cluster: &Cluster, workload: &Workload, base: u64) -> Result<(), Failure> {
@@ -250,6 +258,49 @@ mod tests {
                 sleep(SECOND * 5).await;
                 assert_eq!(oracle.check_tight(&writer, id).await?, *oracle.allocated().start());
                 writer.remove_path(NAME).await.unwrap();
+                Ok(())
+            },
+        );
+    }
+
+    #[test]
+    fn a_closed_file_shows_its_blocks_at_once_and_without_the_servers() {
+        passes(
+            1,
+            |dice| Plan { compact_slack: 1 << 30, ..plan("2+2", 6)(dice) },
+            async |cluster, workload| {
+                let [a, b, stranger] = [
+                    client(cluster, workload, "a").await,
+                    client(cluster, workload, "b").await,
+                    client(cluster, workload, "stranger").await,
+                ];
+                set_paths(cluster, false, &servers(cluster), &[cluster.world.node("stranger")]);
+                let id = open(&a).await.id();
+                let shown = async || {
+                    // Closes are sent in batches.
+                    sleep(SECOND / 4).await;
+                    stranger.stat(id).await.unwrap().allocated
+                };
+                a.truncate(id, 100 << 30).await.unwrap();
+                assert_eq!(shown().await, Some(0));
+                open(&b).await.write(30_001, &[1; 29_999]).await.unwrap();
+                assert_eq!(shown().await, Some(29_999));
+                open(&a).await.write(0, &[1; 30_001]).await.unwrap();
+                assert_eq!(shown().await, Some(60_000));
+                a.truncate(id, 60_000).await.unwrap();
+                assert_eq!(shown().await, None);
+                sleep(SECOND * 5).await;
+                assert_eq!(stranger.contents(id).await.unwrap().unwrap().allocation.solid, 60_000);
+
+                // These are too many for the servers to list in a `stat`, and the service has yet to hear of the close.
+                let file = open(&a).await;
+                for nth in 0..600 {
+                    file.write(100_000 + nth * 20, b"x").await.unwrap();
+                }
+                drop(file);
+                assert_eq!(a.stat(id).await.unwrap().allocated, Some(60_600));
+                set_paths(cluster, true, &servers(cluster), &[cluster.world.node("stranger")]);
+                a.remove_path(NAME).await.unwrap();
                 Ok(())
             },
         );
