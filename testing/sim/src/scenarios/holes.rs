@@ -145,9 +145,10 @@ pub(crate) async fn every_member_lacks_a_record(
     // By then the metadata node leads, and so needs no path between storage servers.
     sleep(SECOND * 20).await;
     // A client would send the missing fragment as soon as it could, so each write has its own.
-    let mut files = Vec::new();
+    let (mut clients, mut files) = (Vec::new(), Vec::new());
     for nth in 0..all.len() {
-        files.push(open(&client(cluster, workload, &format!("writer{nth}")).await).await);
+        clients.push(client(cluster, workload, &format!("writer{nth}")).await);
+        files.push(open(&clients[nth]).await);
     }
     (1..all.len()).for_each(|nth| set_paths(cluster, false, &all[..nth], &all[nth..=nth]));
     for (nth, file) in files.into_iter().enumerate() {

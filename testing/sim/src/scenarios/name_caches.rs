@@ -104,6 +104,8 @@ mod tests {
     };
     use protocol::meta::Counters;
 
+    use client::namespace::Attributes;
+
     use super::*;
     use crate::scenarios::regressions::passes;
     use crate::traps::{servers, set_paths};
@@ -114,11 +116,16 @@ mod tests {
         Plan { trusts_clocks: false, ..plan(dice) }
     }
 
+    /// Until a file has been measured, its allocated bytes are only a bound, which falls with no call to cause it.
+    fn without_blocks(attributes: Attributes) -> Attributes {
+        Attributes { allocated: None, ..attributes }
+    }
+
     /// All that a client says of a directory.
     async fn view(client: &Client, directory: FileId) -> String {
         let mut view = format!("{:?}", client.stat(directory).await);
         for name in NAMES {
-            if let Ok(found) = client.lookup(directory, name).await {
+            if let Ok(found) = client.lookup(directory, name).await.map(without_blocks) {
                 let (xattr, target) =
                     (client.get_xattr(found.id, b"user.x").await, client.readlink(found.id).await);
                 let acl =
@@ -280,7 +287,9 @@ mod tests {
                 let (id, mut files) = (file.id(), [Some(file), None]);
                 for _ in 0..200 {
                     let (nth, offset) = (usize::from(dice.chance(0.2)), dice.range(0..3000));
-                    match (dice.range(0..6), &files[nth]) {
+                    let deed = dice.range(0..6);
+                    let is_measured = deed == 2 && files.iter().all(Option::is_none);
+                    match (deed, &files[nth]) {
                         (0, _) => mounts[dice.range(0..3)].1.truncate(id, offset).await.unwrap(),
                         (1, _) => files[dice.range(0..2)] = None,
                         (2, _) => sleep(SECOND * 2).await,
@@ -290,7 +299,9 @@ mod tests {
                     files[1].take_if(|_| dice.chance(0.5));
                     let truth = uncached.stat(id).await.unwrap();
                     for (_, client) in &mounts {
-                        assert_eq!(client.stat(id).await.unwrap(), truth);
+                        let shown = client.stat(id).await.unwrap();
+                        assert_eq!(without_blocks(shown), without_blocks(truth));
+                        assert!(!is_measured || shown == truth, "{shown:?} is not {truth:?}");
                     }
                 }
                 uncached.remove_path("d/f").await.unwrap();
