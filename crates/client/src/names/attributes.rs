@@ -334,16 +334,14 @@ impl Client {
     fn combine(&self, inode: &Inode, measure: Option<Measure>) -> Attributes {
         match (&inode.body, measure) {
             (Body::File(contents), Some(Measure { size, written, allocated })) => {
-                let with_own_writes = || {
-                    let own = self.session().bytes_written_by(inode.attributes.id, contents.only_writer?)?;
+                let with_own_writes = contents.only_writer.and_then(|writer| {
+                    let own = self.session().bytes_written_by(inode.attributes.id, writer)?;
                     contents.allocation.ceiling?.checked_add(own)
-                };
-                // `tar -S` does not read a file with no blocks, and a writer may have bytes that no server has yet.
-                let least = u64::from(contents.closed.is_none());
-                let allocated = allocated
-                    .or_else(with_own_writes)
-                    .map(|bytes| bytes.max(least))
-                    .filter(|&bytes| bytes < size);
+                });
+                // `tar -S` does not read a file with no blocks, and another node may have bytes that no server has yet.
+                let least = u64::from(contents.closed.is_none() && with_own_writes != Some(0));
+                let allocated =
+                    allocated.or(with_own_writes).map(|bytes| bytes.max(least)).filter(|&bytes| bytes < size);
                 self.session().with_own_read(Attributes {
                     allocated,
                     ..contents.measured(inode.attributes, size, written)

@@ -283,6 +283,10 @@ mod tests {
                     stranger.stat(id).await.unwrap().allocated
                 };
                 a.truncate(id, 100 << 30).await.unwrap();
+                let unwritten = open(&a).await;
+                assert_eq!(a.stat(id).await.unwrap().allocated, Some(0));
+                assert_eq!(b.stat(id).await.unwrap().allocated, Some(1));
+                drop(unwritten);
                 assert_eq!(shown().await, Some(0));
                 open(&b).await.write(30_001, &[1; 29_999]).await.unwrap();
                 assert_eq!(shown().await, Some(29_999));
