@@ -268,7 +268,7 @@ mod tests {
     fn a_closed_file_shows_its_blocks_at_once_and_without_the_servers() {
         passes(
             1,
-            |dice| Plan { compact_slack: 1 << 30, ..plan("2+2", 6)(dice) },
+            |dice| Plan { compact_slack: 1 << 30, proxy_above: usize::MAX, ..plan("2+2", 6)(dice) },
             async |cluster, workload| {
                 let [a, b, stranger] = [
                     client(cluster, workload, "a").await,
@@ -283,6 +283,7 @@ mod tests {
                     stranger.stat(id).await.unwrap().allocated
                 };
                 a.truncate(id, 100 << 30).await.unwrap();
+                assert_eq!(shown().await, Some(0));
                 let unwritten = open(&a).await;
                 assert_eq!(a.stat(id).await.unwrap().allocated, Some(0));
                 assert_eq!(b.stat(id).await.unwrap().allocated, Some(1));
