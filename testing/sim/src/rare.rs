@@ -14,6 +14,7 @@ const OUT_OF_REACH: &[(&str, &str)] = &[
     ("broken invariant", "only a bug reaches it"),
     ("buffer lost with its lease", "needs an unsent write at a lapse; staged in the node's tests of buffers"),
     ("code removed", "drawn seeds remove no code; staged in the node's tests of upgrades"),
+    ("decode timed out", "needs a peer that takes a run and then stalls for a minute"),
     (
         "exhausted member misses a truncate",
         "needs hundreds of cuts on a full disk; staged in the node's tests of full disks",
@@ -31,6 +32,7 @@ const OUT_OF_REACH: &[(&str, &str)] = &[
     ("mount evicted", "drawn seeds evict nobody; staged in the node's tests of evictions"),
     ("mount hears of its eviction", "drawn seeds evict nobody; staged in the node's tests of evictions"),
     ("new epoch to decide afresh", "needs a record with too few staged fragments; staged in regressions.rs"),
+    ("no time to decode", "needs a long queue of rebuilds; staged in the node's tests of rebuilds"),
     ("outdated voter elected", "needs `stripeline recover`, which only `--restores` runs"),
     ("recovered from a backup", "only `--restores` draws it"),
     ("records refused", "needs rot in both copies of something: about 1 seed in 500"),
