@@ -57,7 +57,12 @@ The reader wrote none of these changes.
 |---|---|
 | The node's tests run with relays off | Sound, but wider than it need be. With relays on, 290 of the 294 in `service` passed. Three cut a client from the leader alone so that its lease lapses, which a relay prevents: one each in `locks.rs`, `permits.rs` and `requeues.rs`. The fourth, `fallocate_takes_from_the_trash_…`, cuts nothing, and lost one more entry than it allows. |
 | Two tests of held writers in `writers.rs` have a deadline of 15 s, in place of 3 | Sound. The deadline is the fault that they stage, and no limit that they check. They must see the writer held before it fails, and demand the same error and position. They no longer show by the way that a writer is held within 3 s. |
-| `coherence.rs` and `stragglers.rs` allow two `NoteReads` among the requests to the service | Sound: the bound is one for each open, in all, so a request for each read or write still fails them. |
+| `coherence.rs` allows two `NoteReads` among the requests to the service | Sound: the bound is one for each open, in all, so a request for each read or write still fails it. |
+| `open_files_need_no_metadata_service_…` begins to count once the mounts have closed the lock file | As strict: it waits before any read or write, and exempts no new request. |
+| `one_surviving_voter_…` repeats `recover` until its refusal names the leader | Sound: every try must be refused for the quorum, and the old words must come. |
+| `fallocate_takes_from_the_trash_…` has four servers, in place of five | Sound: with five, the oldest file may free nothing on the fullest server, so a second must go. Nothing now bounds how much is taken when there are more servers than the code is wide. |
+| `name_caches.rs` leaves `allocated` out, unless the file has been closed for 2 s | As strict for the old fields. The new one is a bound that falls by itself. |
+| Four new events are listed as out of the drawn seeds' reach | No old event is excused. No test reaches `decode timed out`. |
 | The test that seeks find a dense file moved to `holes.rs` | It follows the new rule, demands exact holes, and keeps the checks of `ENXIO` and the position. |
 | `closed_files.rs` leaves `allocated` out of its comparison | As strict: that field is new, and all the old ones are compared. |
 | The fuzzer's client stops once a lying server has evicted it | Sound: an eviction is final. |
