@@ -122,6 +122,24 @@ fn a_full_account_can_overwrite_and_gets_its_room_back_at_once() {
 }
 
 #[test]
+fn closing_a_file_that_was_deleted_long_ago_makes_room_at_once() {
+    for (pieces, files) in [(20, 0), (0, 1)] {
+        scenario(async |site| {
+            let (root, d) = limited(site, 0, 0).await;
+            root.set_attributes(d, Changes { mode: Some(0o777), ..Changes::default() }).await.unwrap();
+            limit(&root, Account::User(7), pieces, files).await;
+            let user = root.as_user(Credentials::new(7, 7, []));
+            let scratch = create(&user, "d/scratch").await.unwrap();
+            user.remove_path("d/scratch").await.unwrap();
+            assert_eq!(write(&scratch, 0..20).await, 20);
+            sleep(seconds(10)).await;
+            drop(scratch);
+            assert_eq!(write_file(&user, "d/result", 20).await, 20);
+        });
+    }
+}
+
+#[test]
 fn small_files_in_a_row_are_stopped_too() {
     scenario(async |site| {
         let ((client, _), mut written) = (limited(site, 20, 0).await, 0);

@@ -13,7 +13,7 @@ use protocol::namespace::{
 use protocol::wire::{self, Call};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::NameCache;
 use super::entries::Plan;
@@ -75,8 +75,8 @@ impl Session {
         loop {
             match wire::decode(&self.ask(caller, &request).await?).map_err(MetaError::from)? {
                 Answer::<T>::Err(Refusal::Raced) => Liveness::check()?,
-                Err(Refusal::OverQuota { is_freeing: true })
-                    if self.await_freeing(*over_quota_since.get_or_insert_with(Instant::now)).await =>
+                Err(Refusal::OverQuota { is_freeing })
+                    if self.await_freeing(&mut over_quota_since, is_freeing).await =>
                 {
                     Liveness::check()?
                 }

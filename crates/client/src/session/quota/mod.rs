@@ -105,20 +105,20 @@ impl Handle {
 
     /// At least the bytes that a write adds to its accounts, if those have room for them.
     async fn growth_that_fits(&self, offset: Option<u64>, bytes: u64) -> Result<u64> {
-        let (session, began) = (&self.0.watch.session, Instant::now());
+        let (session, mut refused_since) = (&self.0.watch.session, None);
         let figure = || session.quotas.ledgers.lock().figure(self.id());
         // So a program that rewrites its files in a full account does not ask the service each time.
         if figure().bytes < bytes && self.holes_in(offset, bytes).await? == 0 {
             return Ok(0);
         }
         loop {
-            session.fetch_exact_figures(self.id()).await;
+            let is_answered = session.fetch_exact_figures(self.id()).await;
             let Headroom { bytes: left, is_freeing } = figure();
             let growth = if bytes <= left { bytes } else { self.holes_in(offset, bytes).await? };
             if growth <= left {
                 return Ok(growth);
             }
-            if !(is_freeing && session.await_freeing(began).await) {
+            if !(is_answered && session.await_freeing(&mut refused_since, is_freeing).await) {
                 return Err(Refusal::OverQuota { is_freeing }.into());
             }
         }
@@ -132,9 +132,17 @@ impl Handle {
 }
 
 impl Session {
-    /// Gives the closes of deleted files some time to reach the service. Returns false if a call that `began` then has given enough.
-    pub(super) async fn await_freeing(&self, began: Instant) -> bool {
-        let Some(left) = FREEING_TIME.checked_sub(began.elapsed()) else { return false };
+    /// For a call that does not fit: lets the closes of deleted files reach the service, and returns whether to try again.
+    /// The first time it sends this client's own, because a scratch file may have been deleted long before its close.
+    pub(super) async fn await_freeing(&self, refused_since: &mut Option<Instant>, is_freeing: bool) -> bool {
+        let Some(began) = *refused_since else {
+            *refused_since = Some(Instant::now());
+            Box::pin(self.report_closes()).await;
+            return true;
+        };
+        let Some(left) = FREEING_TIME.checked_sub(began.elapsed()).filter(|_| is_freeing) else {
+            return false;
+        };
         self.closes_urgent.notify_one();
         sleep(began.elapsed().min(left).max(FREEING_PAUSE_MIN)).await;
         true
@@ -165,17 +173,19 @@ impl Session {
         }
     }
 
-    /// If the service does not answer in time, the last figures stand.
-    async fn fetch_exact_figures(&self, file: FileId) {
+    /// If the service does not answer in time, the last figures stand, and the result is false.
+    async fn fetch_exact_figures(&self, file: FileId) -> bool {
         let buffered = self.files_with_buffered_writes();
         let inquiry = self.quotas.ledgers.lock().inquire_exactly(file, |file| buffered.contains(&file));
         join_all(inquiry.files.iter().map(|&file| self.drain(file))).await;
         let fetched =
             timeout(FIGURE_TIMEOUT.min(self.deadline / 2), self.fetch_figures(&inquiry, true)).await;
-        if !matches!(fetched, Ok(Ok(()))) {
+        let is_answered = matches!(fetched, Ok(Ok(())));
+        if !is_answered {
             tracing::warn!(%file, "the metadata service gives no figure for a quota, so writes go by its last one");
             self.quotas.change(|ledgers| ledgers.note_silence(file));
         }
+        is_answered
     }
 
     async fn fetch_figures(&self, inquiry: &Inquiry, is_urgent: bool) -> Result<()> {
