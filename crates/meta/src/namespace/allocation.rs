@@ -91,8 +91,8 @@ pub fn adopt(tables: &mut Tables, file: FileId) -> Result<(), Error> {
     if tables.get(ALLOCATIONS, &file.0)?.is_some() {
         return Ok(());
     }
-    let tiny =
-        sizes::reported(tables, file)?.map(|written| written.reach.end).filter(|&size| size <= HOLE_BLOCK);
+    let (reported, has_writer) = (sizes::reported(tables, file)?, writers::has_any(tables, file)?);
+    let tiny = reported.map(|written| written.reach.end).filter(|&size| size <= HOLE_BLOCK && !has_writer);
     update(tables, file, |row| match tiny {
         Some(size) => row.change_to(Bounds { solid: size, ceiling: Some(size) }),
         None => row.doubt = Some(Doubt::Old),

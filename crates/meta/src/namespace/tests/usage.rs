@@ -303,6 +303,20 @@ async fn no_command_touches_the_counters_before_the_first_count() {
 }
 
 #[tokio::test]
+async fn the_first_count_is_not_over_until_a_file_with_a_writer_has_been_measured() {
+    for is_writer in [false, true] {
+        let mut tree = Tree::new().await;
+        let (id, hold) = (tree.file(ROOT, "open"), Hold { lease: tree.lease(), id: HoldId(1) });
+        let intent = Intent { is_writer, ..Intent::default() };
+        let open = Open { id, access: Access::WRITE, truncate: false, hold, intent, bar: None };
+        tree.change::<Opened>(Change::Open(open)).unwrap();
+        tree.finish_count();
+        let call = GetUsage { kind: AccountKind::User, directory: ROOT, from: 0 };
+        assert_eq!(usage::get(&tree.engine.lock(), &tree.caller, &call).unwrap().is_counting, is_writer);
+    }
+}
+
+#[tokio::test]
 async fn a_file_counts_once_and_stays_with_its_directory_while_it_has_a_name_there() {
     let mut tree = Tree::new().await;
     tree.finish_count();
