@@ -41,11 +41,15 @@ pub fn take_name(edit: &mut Edit, place: &Place, child: Child) -> Result<(), Sto
     if node.attributes.links == 0 {
         super::trash::take_in(edit, place, node)?;
     }
-    super::usage::recharge(edit.tables, child.id)?;
-    bury_if_dead(edit.tables, child.id)
+    if child.is_directory() {
+        return bury_if_dead(edit.tables, child.id);
+    }
+    // Anything else still has a name, or is in limbo.
+    Ok(super::usage::recharge(edit.tables, child.id)?)
 }
 
 /// Every id that dies gets a tombstone, even one that had no bytes, so that tombstones merge into few runs.
+/// An inode that has no name is recharged, whether it dies or not.
 pub fn bury_if_dead(tables: &mut Tables, id: FileId) -> Result<(), Stop> {
     let attributes = tables.get(INODES, &id.0)?.ok_or(Refusal::NotFound)?.attributes;
     if attributes.links > 0 {

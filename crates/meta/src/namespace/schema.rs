@@ -154,7 +154,8 @@ impl Node {
                 let only_owner = (!has_changed_owner).then_some(self.attributes.uid);
                 let generation = cluster::generation(tables, self.attributes.id)?;
                 let is_at_rest = super::sizes::is_at_rest(tables, self.attributes.id, knows_all_opens)?;
-                let closed = super::sizes::reported(tables, self.attributes.id)?.filter(|_| is_at_rest);
+                let closed =
+                    if is_at_rest { super::sizes::reported(tables, self.attributes.id)? } else { None };
                 Body::File(Contents {
                     layout,
                     generation,
