@@ -68,7 +68,9 @@ pub(crate) fn mount(source: &str, directory: &Path, flags: MountFlags) -> io::Re
 /// which the kernel was given the device, and tools take `/dev/loop0` for a local disk.
 #[allow(unsafe_code, reason = "rustix has no safe form of this call")]
 fn under_name(device: &str, name: &str, work: impl FnOnce() -> io::Result<()> + Send) -> io::Result<()> {
-    let scratch = tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o700)).tempdir()?;
+    // `$TMPDIR` may be on the new mount, which answers nothing yet when this is removed.
+    let scratch =
+        tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o700)).tempdir_in("/run")?;
     let link = scratch.path().join(name);
     link.parent().map(fs::create_dir_all).transpose()?;
     symlink(device, link)?;
