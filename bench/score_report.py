@@ -40,7 +40,8 @@ def main() -> None:
     systems = {"Stripeline, 16+4, encrypted": commit, "MooseFS, 2 copies": "MooseFS", "No file system, 16+4": "probe"}
     rates = {label: runs(system, "1MiB", "write") for label, system in systems.items()}
     title = "MiB/s of 64 ranks writing one file, with 64 servers on one disk"
-    (HERE.parent / "docs/checkpoint.svg").write_text(charts.bars(title, rates))
+    if all(rates.values()):
+        (HERE.parent / "docs/checkpoint.svg").write_text(charts.bars(title, rates))
 
 
 if __name__ == "__main__":

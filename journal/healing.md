@@ -51,4 +51,12 @@ Clients now count only above a 32nd of their peak. That has not been run at full
 
 Sources pace what they send, so a backlog makes every transfer slow, and each earned a rest. On a busy machine a server healed at 2 MiB/s, and a fault test ran out of time.
 A link that has carried 8 MiB/s in the last five minutes now never rests. The links of 16 Mbit/s were not measured again.
-Requests count as at least 8 KiB there, so very many small ones, or one of 4 MiB, can make a slow link pass for fast. Healing then takes its floor without rests.
+At first that went by the clients' rate, in which a request counts as at least 8 KiB. So very many small ones, or one of 4 MiB, made a slow link pass for fast, and healing took its floor without rests.
+It now goes by true bytes, and by at most 512 KiB for each request. Eight large requests that arrive together still deceive it. To demand a rate that lasts for seconds would bring the trap back after short checkpoints.
+
+## Decodes that time out
+
+At full size, requests to decode timed out 1,455 times. That run was before the fix above, so the likely cause is the same trap: with a rest of 8 s after each run, a queue of eight outlasts the minute that a peer waits. This was found by reading.
+
+A decoder went on to serve such runs for nobody. It now refuses one that cannot begin within 50 s. **No gain from that was shown.** On simulated slow links it refused 9 to 13 runs and all 72 fragments were healed, but without the rule none timed out either.
+With messages delayed by up to 1 s in place of 0.6, nothing was healed in 200 s, with the rule or without. That was not traced. The cluster became healthy once the delay ended.

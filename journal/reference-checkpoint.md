@@ -60,7 +60,7 @@ The third run asks what those changes gain, and how much of the gap a bare probe
 - **The change to spacing did nothing.** A server still made about 2,000 disk writes a second, and 2,400 as the load ebbed. Not traced. A guess: writers report the time of a usual member, which is far less than a write's 78 ms.
 - Writers skipped 5% of their fragments. The starved servers probably set the pace, and each fragment costs a usual server about 300 µs, so that cost is the thing to cut.
 - The last clients of each restart had lost two of their three cores.
-- Requests to decode timed out 1,455 times in the two runs together, nearly all in the one with faults. Not traced.
+- Requests to decode timed out 1,455 times in the two runs together, nearly all in the one with faults. [healing.md](healing.md#decodes-that-time-out) has the likely cause.
 - 60e3e56 ran with a spare machine in the destroyed server's place. Its rate fell from 51 to 30 MiB/s a client as it went on.
 
 ## Older designs
