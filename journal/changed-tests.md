@@ -69,3 +69,4 @@ The reader wrote none of these changes.
 | `name_caches.rs` draws among ten changes, in place of nine | Stricter, since it also compares ACLs. Its seeds now make other runs. |
 | Each simulation checks the usage counters before its last losses | Stricter. The cluster gets that much longer after health. |
 | `requeues.rs`, `restores.rs`, `migration.rs`, `disk_format.rs` and `old_clusters.rs` | Stricter: each gained a case or a demand. |
+| A test in `pace.rs` feeds the same client rate in pieces a tenth as large, as requests | Sound: the meter now looks at single requests. The bounds are the same. |

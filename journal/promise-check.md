@@ -100,3 +100,32 @@ and its program ended within the 2 s for which an open waits.
 | `90ca4dbd`, `b75c4572` | 516 | none |
 | `e17f0420` | 852 | 95003202, with requeues at 6+2: the client panicked when a narrow write met full disks. `56c86b40` fixes it. |
 | `66461c33` | 276 | none |
+
+## With quotas, the trash and holes
+
+The check gained seven rules (P89 to P95) and six runs. It limits only directories, and never fills the disks beside a trash. The load average was 50 to 420.
+
+| seed | commit | runs | held | broke |
+|---|---|--:|--:|---|
+| 1101001 | `3679f97d` | 12 | 11 | P91 in `quotas` |
+| 1102002 | `9a7707ad` | 41 | 39 | P66 in `syncs`; P18 in `evicted-preload` |
+| 1103003 | `60c016e6` | 41 | 39 | P66 in `syncs`; P1, P4 and P8 in `old-disks` |
+| 1104004 | `ff37943d` | 4 | 4 | none of `all`, `holes`, `quotas` and `access` |
+
+One change of code came later, `05bd6830`. P19 did not break, but D17 is still open.
+
+| | cause |
+|---|---|
+| P66 | As before. |
+| P91 | 82 bytes were accepted 17.9 s after the limit was reached, in a run with a power cut. What a dead mount wrote last counts only after a minute, as a separate trial showed. The manual bounds bytes, and the rule bounded time. It now lets those bytes pass, and no others. That change had a second reader. |
+| P18 | A fault of the check, which counted the time for which it had itself paused the mount. The correction had a second reader. That eviction took 77 s, because the leader was killed every 9 to 15 s. |
+| `old-disks` | Five of seven disks went back, and were accepted. Then 44 sizes, of six files from before or around that, were each one byte beyond a write's end. That is the [extra byte of a suspect file](suspect-bytes.md), which the runbook describes. No read was wrong. The judge has no excuse for it, and was left so. |
+
+Limits on files were met exactly. Limits of 16 MiB were overshot by 0.1 to 1.2 MB, by three mounts that wrote slowly.
+
+### The scripts of earlier bugs
+
+At both `9a7707ad` and `60c016e6`, 125 of 133 cases passed. D10 and D17 are known. The two of M4, and E2, L5 and O6, fail as before, and passed at both commits with the same corrections.
+
+O9 is now inconclusive: it waits for six servers to be listed, and the restored service, which awaits two lost ones, lists four. Since when that is so was not traced.
+A copy that waits for four passes: `status` advises `salvage`, and no removal.
