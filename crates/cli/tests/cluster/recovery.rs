@@ -239,6 +239,8 @@ fn one_surviving_voter_brings_back_every_file_under_a_mounted_client() {
     let (lost, laggard, survivor) = ([META, voters[6], voters[5], voters[4]], voters[2], voters[1]);
     fs::write(mount.join("draft"), bytes(1, 9 * MIB)).unwrap();
     cluster.wait_healthy().unwrap();
+    let older = cluster.dir().join("older");
+    succeed(&mut command(&cluster, &format!("backup {}", older.display())));
     cluster.kill(laggard).unwrap();
     // During an election it is refused in other words.
     let names_the_leader = || {
@@ -261,7 +263,9 @@ fn one_surviving_voter_brings_back_every_file_under_a_mounted_client() {
     let mut missing: Vec<_> = all_lost.iter().chain([&laggard]).map(|&node| cluster.address(node)).collect();
     missing.sort();
     assert_eq!((&status["health"], &status["missing_voters"]), (&json!("unavailable"), &json!(missing)));
-    assert_refused(&mut recover(&cluster, laggard, "--yes"), 1, "has a better copy");
+    // A server's backup may be as new as the best voter, and would then rightly be used. So this names an older copy.
+    let from_older = format!("--from {} --yes", older.display());
+    assert_refused(&mut recover(&cluster, laggard, &from_older), 1, "has a better copy");
     cluster.start(laggard).unwrap();
     wait_until("a survivor to say what to do", || Ok(cluster.log(survivor).contains("stripeline recover")))
         .unwrap();
