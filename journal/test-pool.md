@@ -87,3 +87,13 @@ That points to many slow calls, but does not rule out one stuck call. The test i
 - `as_root_an_unseen_callers_append_is_cut_short_by_a_truncate_and_a_page_fault` failed 3 times in 10. It saw the whole append ordered before the truncate, which is a right answer too. `append_around` takes two equal sizes to mean that the append is held up, so the test could act while an earlier piece was under way.
   It now waits until the appender's kernel stack shows the page fault, and passed 18 times in 18. The thread's `wchan` does not tell: it is `request_wait_answer` for the page as for a write.
 - `sendfile_to_a_mount_goes_around_the_kernel_with_the_same_results` once, on an overloaded machine, counted 1.5 MB through the mounts, where 0.11 is usual and 1 is allowed. Probably one call fell back on the kernel. Not traced.
+
+## Failures while quotas and the trash were added
+
+- `one_surviving_voter_…` failed twice, both times on a right answer. Once `recover` met an election, and was refused in other words. Once a server's backup had caught up with the best voter, and was used. The test now waits for a leader, and names an older copy. It passed 8 times in 8.
+- `open_files_need_no_metadata_service_…` counted the lock file's delayed close. It now waits for that.
+- Three tests failed once each at a load average over 300, passed on an idle machine, and were not changed. The causes are guesses.
+  - `synced_writes_survive_their_deferred_fragments_…_when_buffered_…` had no fragment to lose. The throttled servers may have kept up.
+  - `each_server_gets_within_a_tenth_…` saw one server at 0.86. It may have been passed over as slow.
+  - `a_dead_cluster_gives_an_error_…` got an `EIO` that it did not expect. Its deadline is 3 s.
+- Two of ten upgrades by `local up` did not start, at a load average over 400, a second after the old cluster had been killed. The server's log had no line from the new build, so the old process probably still counted as running.
