@@ -263,7 +263,13 @@ fn one_surviving_voter_brings_back_every_file_under_a_mounted_client() {
     let mut missing: Vec<_> = all_lost.iter().chain([&laggard]).map(|&node| cluster.address(node)).collect();
     missing.sort();
     assert_eq!((&status["health"], &status["missing_voters"]), (&json!("unavailable"), &json!(missing)));
-    // A server's backup may be as new as the best voter, and would then rightly be used. So this names an older copy.
+    // A server's backup may be as new as the best voter, and is then rightly offered. The laggard's own copy never is.
+    let plain = Running::start(&mut recover(&cluster, laggard, "")).finish();
+    let offers_a_backup = format!("{plain:?}").contains("will start again from the backup that");
+    assert!(
+        plain.status == Some(1) && (offers_a_backup || plain.stderr.contains("has a better copy")),
+        "{plain:#?}"
+    );
     let from_older = format!("--from {} --yes", older.display());
     assert_refused(&mut recover(&cluster, laggard, &from_older), 1, "has a better copy");
     cluster.start(laggard).unwrap();
