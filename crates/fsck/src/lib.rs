@@ -2,7 +2,7 @@
 //!
 //! It only reads, except after a restore of the metadata: see `restored` and `orphans`. Files may be written and deleted meanwhile, so whatever looks lost is looked at again.
 //!
-//! 1. `names` walks the tree. For each batch of files, `cuts` looks for the last truncate in each of a file's groups, and
+//! 1. `names` walks the tree and its trash. For each batch of files, `cuts` looks for the last truncate in each of a file's groups, and
 //!    `suspects` for groups that may have lost writes.
 //! 2. `objects` lists the chunks that each group's members have, and matches them to files.
 //! 3. `records` fetches every fragment of every live record in a chunk. It runs on the servers (`screening`), and again here
@@ -81,12 +81,17 @@ pub async fn check(
         let is_new = |(file, named): &(&FileId, &names::Named)| {
             walk.is_whole && !named.has_links || seen.insert(**file)
         };
-        report.files += batch.files.iter().filter(is_new).count() as u64;
+        for (_, named) in batch.files.iter().filter(is_new) {
+            match named.is_trashed {
+                true => report.trashed_files += 1,
+                false => report.files += 1,
+            }
+        }
         restored::reconcile(client, &members, &mut batch, &mut report).await?;
         report.problems.extend(cuts::check(&members, &batch).await);
         report.problems.extend(suspects::check(client, &members, &batch).await);
         report.problems.extend(batch.dangling);
-        progress(Progress::Names(report.files as usize));
+        progress(Progress::Names((report.files + report.trashed_files) as usize));
     }
 
     let found =
@@ -155,7 +160,7 @@ async fn look_closer(
 }
 
 /// Gives the problems their files' paths, and adds one for each file in a group that is `unlisted`. A file that has been
-/// deleted meanwhile has no problem. One that was renamed past the walk goes by its id.
+/// deleted for good meanwhile has no problem. One that was renamed past the walk goes by its id.
 async fn find_paths(
     client: &Client,
     path: &[u8],
@@ -173,7 +178,8 @@ async fn find_paths(
         }
     }
     for (file, unnamed) in by_file {
-        if names::describe(client, file).await?.is_some_and(|inode| inode.attributes.links > 0) {
+        let attributes = names::describe(client, file).await?.map(|inode| inode.attributes);
+        if attributes.is_some_and(|it| it.links > 0 || it.is_trashed()) {
             problems.extend(unnamed);
         }
     }

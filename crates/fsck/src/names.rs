@@ -1,4 +1,4 @@
-//! Walks the tree, and hands out its regular files a batch at a time.
+//! Walks the tree and then its trash, and hands out its regular files a batch at a time.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,8 @@ use client::namespace::{Cookie, Entry, Place, ROOT, Refusal};
 use client::{Client, Error, Result};
 use futures::{StreamExt, stream};
 use layout::Layout;
-use protocol::namespace::{Body, Contents, Describe, Inode};
+use protocol::namespace::trash::{FindTrash, ListTrash};
+use protocol::namespace::{Body, Contents, Describe, Inode, Kind};
 use protocol::{FileId, Generation};
 
 use crate::Problem;
@@ -33,15 +34,25 @@ pub struct Named {
     pub generation: Generation,
     /// Whether it has other names, and so may be in other batches too.
     pub has_links: bool,
+    pub is_trashed: bool,
 }
 
 pub struct Walk<'a> {
     client: &'a Client,
     /// Whether it began at the root.
     pub is_whole: bool,
-    /// The directories that it has yet to finish, and where to go on in each.
-    pages: Vec<(FileId, String, Cookie)>,
+    /// What it has yet to read, each with its directory's path.
+    pages: Vec<(Page, String)>,
     batch: Batch,
+}
+
+enum Page {
+    /// A directory's names after this one.
+    Names(FileId, Cookie),
+    /// The directories that have something in the trash.
+    TrashPlaces(FindTrash),
+    /// What one of those has there, or a directory that is in the trash itself.
+    Trash(ListTrash),
 }
 
 impl<'a> Walk<'a> {
@@ -49,47 +60,99 @@ impl<'a> Walk<'a> {
         let top = describe(client, client.resolve(path).await?).await?.ok_or(Refusal::NotFound)?;
         let (id, path) = (top.attributes.id, format!("/{}", escape(path).trim_matches('/')));
         let mut walk = Self { client, is_whole: id == ROOT, pages: Vec::new(), batch: Batch::default() };
+        if top.attributes.kind == Kind::Directory {
+            // This is read last, so a file that is deleted during the walk is still found.
+            walk.pages.push((Page::TrashPlaces(FindTrash { top: id, from: 0 }), path.clone()));
+        }
         walk.add(top, path, None);
         Ok(walk)
     }
 
     pub async fn next(&mut self) -> Result<Option<Batch>> {
-        let client = self.client;
         while self.batch.files.len() < PAGE as usize
-            && let Some((directory, path, after)) = self.pages.pop()
+            && let Some((page, path)) = self.pages.pop()
         {
-            let entries = unless_gone(client.readdir(directory, after, PAGE).await)?.unwrap_or_default();
-            self.pages.extend(entries.last().map(|last| (directory, path.clone(), last.cookie)));
-
-            let children = entries.iter().filter(|entry| !matches!(&entry.name[..], b"." | b".."));
-            let inspections = stream::iter(children)
-                .map(|entry| async move { (entry, inspect(client, directory, entry).await) });
-            let mut inspections = inspections.buffer_unordered(LOOKUPS_AT_ONCE);
-            while let Some((entry, inspected)) = inspections.next().await {
-                let path = format!("{}/{}", path.trim_end_matches('/'), escape(&entry.name));
-                match inspected? {
-                    Inspected::Inode(inode) => {
-                        self.add(*inode, path, Some(Place { parent: directory, name: entry.name.clone() }))
-                    }
-                    Inspected::Dangling => self.batch.dangling.push(Problem::Dangling { path }),
-                    Inspected::Deleted => {}
-                }
+            match page {
+                Page::Names(directory, after) => self.read_names(directory, after, &path).await?,
+                Page::TrashPlaces(call) => self.read_trash_places(call, &path).await?,
+                Page::Trash(call) => self.read_trash(call, &path).await?,
             }
         }
         Ok(Some(std::mem::take(&mut self.batch)).filter(|it| !it.files.is_empty() || !it.dangling.is_empty()))
+    }
+
+    async fn read_names(&mut self, directory: FileId, after: Cookie, path: &str) -> Result<()> {
+        let client = self.client;
+        let entries = unless_gone(client.readdir(directory, after, PAGE).await)?.unwrap_or_default();
+        self.pages.extend(entries.last().map(|last| (Page::Names(directory, last.cookie), path.into())));
+
+        let children = entries.iter().filter(|entry| !matches!(&entry.name[..], b"." | b".."));
+        let inspections = stream::iter(children)
+            .map(|entry| async move { (entry, inspect(client, directory, entry).await) });
+        let mut inspections = inspections.buffer_unordered(LOOKUPS_AT_ONCE);
+        while let Some((entry, inspected)) = inspections.next().await {
+            let path = join(path, &entry.name);
+            match inspected? {
+                Inspected::Inode(inode) => {
+                    self.add(*inode, path, Some(Place { parent: directory, name: entry.name.clone() }))
+                }
+                Inspected::Dangling => self.batch.dangling.push(Problem::Dangling { path }),
+                Inspected::Deleted => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_trash_places(&mut self, call: FindTrash, path: &str) -> Result<()> {
+        let places = self.client.meta().call(call.clone()).await??;
+        self.pages
+            .extend(places.next.map(|from| (Page::TrashPlaces(FindTrash { from, ..call }), path.into())));
+        for (directory, below) in places.directories {
+            let path = below.map_or_else(|| format!("directory {directory}"), |below| join(path, &below));
+            self.pages
+                .push((Page::Trash(ListTrash { top: call.top, directory, ..ListTrash::default() }), path));
+        }
+        Ok(())
+    }
+
+    async fn read_trash(&mut self, call: ListTrash, path: &str) -> Result<()> {
+        let (client, top) = (self.client, call.top);
+        let page = client.meta().call(call.clone()).await??;
+        self.pages.extend(page.next.map(|from| (Page::Trash(ListTrash { from, ..call }), path.into())));
+
+        let lookups =
+            stream::iter(page.entries).map(async |entry| (describe(client, entry.inode).await, entry));
+        let mut lookups = lookups.buffer_unordered(LOOKUPS_AT_ONCE);
+        while let Some((inode, entry)) = lookups.next().await {
+            let path = join(path, &entry.name);
+            match inode? {
+                _ if entry.kind == Kind::Directory => {
+                    let call = ListTrash { top, directory: entry.inode, ..ListTrash::default() };
+                    self.pages.push((Page::Trash(call), path));
+                }
+                Some(inode) => self.add(inode, format!("{path} (version {} in the trash)", entry.id.0), None),
+                None => {}
+            }
+        }
+        Ok(())
     }
 
     fn add(&mut self, Inode { attributes, body, .. }: Inode, path: String, place: Option<Place>) {
         match body {
             Body::File(Contents { layout, generation, .. }) => {
                 self.batch.names.extend(place.map(|place| (attributes.id, place, path.clone())));
-                let named = Named { path, layout, generation, has_links: attributes.links > 1 };
+                let (has_links, is_trashed) = (attributes.links > 1, attributes.is_trashed());
+                let named = Named { path, layout, generation, has_links, is_trashed };
                 self.batch.files.insert(attributes.id, named);
             }
-            Body::Directory(_) => self.pages.push((attributes.id, path, Cookie::START)),
+            Body::Directory(_) => self.pages.push((Page::Names(attributes.id, Cookie::START), path)),
             Body::Other => {}
         }
     }
+}
+
+fn join(directory: &str, name: &[u8]) -> String {
+    format!("{}/{}", directory.trim_end_matches('/'), escape(name))
 }
 
 /// `None` if the inode does not exist. It takes no lease, because nothing is asked twice.

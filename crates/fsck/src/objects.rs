@@ -126,12 +126,12 @@ impl Pass<'_> {
         Ok(())
     }
 
-    /// Those of one file's chunks that its layout puts in this group. There are none if it has lost its last name.
+    /// Those of one file's chunks that its layout puts in this group. There are none if it has been deleted for good.
     async fn place(&self, group: GroupId, chunks: &[Key]) -> Result<Vec<Object>> {
         let (file, mut objects) = (chunks[0].0, Vec::new());
         let layout = match describe(self.client, file).await? {
             Some(Inode { attributes, body: Body::File(Contents { layout, .. }), .. })
-                if attributes.links > 0 =>
+                if attributes.links > 0 || attributes.is_trashed() =>
             {
                 layout
             }

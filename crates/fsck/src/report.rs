@@ -9,8 +9,10 @@ use serde::Serialize;
 /// The outcome of a check.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Report {
-    /// Regular files.
+    /// Regular files that have a name.
     pub files: u64,
+    /// Regular files in the trash. The other counts and the problems include theirs.
+    pub trashed_files: u64,
     /// Records that still supply bytes.
     pub records: u64,
     /// The bytes that they supply.
@@ -142,7 +144,7 @@ impl fmt::Display for Problem {
                 write!(out, "{path}: it has data and no name, and is not linked yet, because {reason}")
             }
             Self::Suspect { path } => {
-                write!(out, "{path}: a write to it may have been lost in a forced removal")
+                write!(out, "{path}: a write to it may have been lost in a forced removal, or on an old disk")
             }
             Self::Lost { path, range } => write!(out, "{path}: bytes {range:?} are lost"),
             Self::Stranded { path, range } => {

@@ -105,6 +105,7 @@ fn summary(report: &Report) -> String {
     );
     lines.push(format!("Files checked: {files}, with {} in {records} records.", bytes(report.bytes)));
     let notes = [
+        (report.trashed_files, "files in the trash were checked too, and count in those bytes"),
         (report.weakened_records, "records lack a fragment, and can still be read; the servers heal them"),
         (report.undecided_records, "records were being written, or were abandoned by their writers"),
         (report.unfreed_files, "deleted files still hold space; the servers free it"),
@@ -135,5 +136,10 @@ fn advice(report: &Report) -> String {
         }
         _ => "bring back the servers that did not answer, and check again",
     };
-    format!("found {} problems; {remedy}", report.problems.len())
+    let trash = if report.trashed_files > 0 {
+        "; `stripeline trash empty` deletes files that are in the trash"
+    } else {
+        ""
+    };
+    format!("found {} problems; {remedy}{trash}", report.problems.len())
 }

@@ -208,6 +208,52 @@ mod tests {
         });
     }
 
+    /// Writes `kept/run/a`, and removes `kept/run` into the trash. Returns the path that `fsck` gives the file.
+    async fn throw_a_tree_away(client: &Client) -> (layout::Layout, String) {
+        let top = client.mkdir_path(DIRECTORY).await.unwrap();
+        client.ask(SetTrash { top, keep: Some(DAY) }).await.unwrap();
+        let run = client.mkdir_path("kept/run").await.unwrap();
+        let file = client.create_path("kept/run/a", OpenOptions::default()).await.unwrap();
+        file.write_all(0, &[7; 9000]).await.unwrap();
+        let layout = file.layout().clone();
+        drop(file);
+        client.unlink(run, b"a").await.unwrap();
+        client.rmdir(top, b"run").await.unwrap();
+        sleep(SECOND * 30).await;
+        let version = entries(client, run).await.unwrap()[0].id.0;
+        (layout, format!("/kept/run/a (version {version} in the trash)"))
+    }
+
+    #[test]
+    fn fsck_checks_the_trash_and_names_what_is_lost_there() {
+        let plan = |dice: &Dice| Plan { buffered: false, ..Plan::quiet(dice, "2+2", 10) };
+        passes(2, plan, async |cluster, workload| {
+            let client = connect(cluster, workload, "owner").await;
+            let (layout, path) = throw_a_tree_away(&client).await;
+            client.mkdir_path("other").await.unwrap();
+            let check = async |path| fsck::check(&client, path, |_| {}).await.unwrap();
+            for (top, trashed) in [("/", 1), ("/kept", 1), ("/other", 0)] {
+                let report = check(top).await;
+                assert_eq!((report.files, report.trashed_files, report.bytes), (0, trashed, trashed * 9000));
+                assert_eq!(report.problems, []);
+            }
+
+            let group = client.servers().group(layout.first_group()).unwrap();
+            let mut lost = cluster.daemons();
+            lost.retain(|daemon| group.members[..3].iter().any(|member| member.address == daemon.address()));
+            lost.iter().for_each(|daemon| daemon.node.pause());
+            sleep(SECOND * 5).await;
+            let problems = check("/").await.problems;
+            let is_named = |problem: &fsck::Problem| problem.to_string().starts_with(&path);
+            assert!(!problems.is_empty() && problems.iter().all(is_named), "{problems:?}");
+            lost.iter().for_each(|daemon| daemon.node.resume());
+
+            let top = client.resolve(DIRECTORY).await.unwrap();
+            client.ask(SetTrash { top, keep: Some(SECOND) }).await.unwrap();
+            Ok(())
+        });
+    }
+
     #[test]
     fn a_node_that_wakes_cannot_write_a_file_that_has_become_immutable() {
         passes(2, plan, async |cluster, workload| {
