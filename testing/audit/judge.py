@@ -181,10 +181,20 @@ class Judge:
             s.check('mtime', e, e['before'] - CLOCK_SLACK <= e['got'] <= e['after'] + CLOCK_SLACK, lambda: (
                 f'gives {e["got"]:.3f}, which is not from {e["before"]:.3f} to {e["after"]:.3f}'))
 
-    def meets_old_disks(s, e):
-        """Whether `e` may give EIO because too many disks went back in time: its file is older than their acceptance."""
-        return e.get('error') == 'EIO' and any(
-            f['kind'] == 'old-disks' and f['t0'] < e['t1'] and s.files[e['file']][0]['t0'] < f['t1'] for f in s.events['fault'])
+    def old_disks_before(s, e: dict) -> list[dict]:
+        """The times that too many disks went back in time before `e`, and were accepted after its file was made."""
+        return [f for f in s.events['fault'] if f['kind'] == 'old-disks' and f['t0'] < e['t1'] and s.files[e['file']][0]['t0'] < f['t1']]
+
+    def meets_old_disks(s, e): return e.get('error') == 'EIO' and bool(s.old_disks_before(e))
+
+    def is_marked_as_lost(s, e: dict) -> bool:
+        """Whether a size is one that `stat` gives for a file whose end may be lost: a length that the file has had, plus a byte that
+        cannot be read. Any other size is judged as usual, so an old length with no such byte is wrong."""
+        lengths = {0, *(x['size'] for x in s.files[e['file']] if x['op'] in CHANGES and x['t0'] < e['t1'])}
+        probes = [x for x in s.files[e['file']] if x['op'] == 'last-byte' and x['of'] == e['id']]
+        def is_cut(x: dict) -> bool: return any(y['op'] == 'truncate' and y['t0'] < x['t1'] and e['t0'] < y['t1'] for y in s.files[e['file']])
+        def is_written(x: dict) -> bool: return any(y['op'] == 'write' and covers(y, x['at']) and y['t0'] < x['t1'] and e['t0'] < y['t1'] for y in s.files[e['file']])
+        return bool(s.old_disks_before(e)) and e['got'] - 1 in lengths and any(x.get('error') == 'EIO' or is_cut(x) or is_written(x) for x in probes)
 
     def say(s, e):
         def t(k): return f'{e[k] - s.run["start"]:.3f}'
@@ -232,7 +242,7 @@ class Judge:
         reaches = [[x for x in changes if x['op'] == 'truncate' or x['size'] >= end] for end in at[1:]]
         earlier = collections.defaultdict(list)
         for e in calls:
-            if e['op'] == 'size' and e['ok']: s.size(e, at, reaches, e['got'], e['got'])
+            if e['op'] == 'size' and e['ok'] and (e['got'] in (0, *at) or not s.is_marked_as_lost(e)): s.size(e, at, reaches, e['got'], e['got'])
             if e['op'] in ('blocks', 'extents') and e['ok']: s.holes(e, at, segments)
             if e['op'] != 'read': continue
             inside = range(at.index(e['at']), at.index(e['size']))
