@@ -46,4 +46,7 @@ The wait asked every seat of the group, with the length of its fragment. A [narr
 While any job keeps deleting files, even empty ones, limbo is never empty, so each pass takes its full 6 s, and a write waits for the rest of one pass and all of the next. That wait began anew with each refusal, and for each append only once it had the turn. So in the audit's run `full`, writes took up to 20 s, and the third append in a queue got `EIO`, with a false report of a lost lease.
 A write now counts from its first refusal, and an append from when it asked for its turn. The time-out has an error of its own. Beside endless deletes, `ENOSPC` still takes 6 to 12 s, and an append that must first widen its file still counts from that refusal.
 
-A long queue is still slow. In E4's test with ten appends, the first four heard `ENOSPC` within 7 s, and each later one 4 s after the last. The likely cause is that a failed append keeps its turn until its group is fenced, and fences are paced (`FENCING_BURST`). Such a queue can still outlast the deadline.
+A long queue was still slow. In E4's test with ten appends, the first four heard `ENOSPC` within 7 s, and each later one 4 s after the last. An append that has sent a record and failed keeps its turn until its group is fenced, and fences are paced (`FENCING_BURST`).
+The fence cannot be skipped, because a member that had room may have stored the record. So an append that queued while a write of its own node failed with `ENOSPC` now asks for room first. If there is none, it has sent nothing and needs no fence.
+
+Each node still finds out by itself, so a queue from many nodes can outlast the deadline. Asking before every append that had to wait would cure that, and add a round trip to each append to a busy shared log.

@@ -90,4 +90,4 @@ It also holds room for a copy of its tables, which mostly replaces room that it 
 
 ## Queued appends
 
-A long queue of appends to full servers fails slowly: see [waiting for room](../waiting-for-room.md#queued-appends). Its test is `known_bug_e4_ten_queued_appends_all_hear_soon_that_the_servers_are_full`.
+A queue of appends from many nodes to full servers fails slowly: see [waiting for room](../waiting-for-room.md#queued-appends). One node's queue no longer does, which is tested by `ten_queued_appends_all_hear_soon_that_the_servers_are_full`.

@@ -70,6 +70,8 @@ pub(crate) struct Writer {
     /// See [`OwnWrites::abandoned`].
     abandoned: AtomicU64,
     offer_backoff: Mutex<OfferBackoff>,
+    /// When a write last failed because its group stayed full.
+    last_full: Mutex<Option<Instant>>,
 }
 
 /// An offer that fails costs a third round, and the bytes twice. Where nodes overwrite one another, most would.
@@ -213,6 +215,7 @@ impl Writer {
             runs: Mutex::default(),
             abandoned: AtomicU64::new(0),
             offer_backoff: Mutex::default(),
+            last_full: Mutex::default(),
         }
     }
 
@@ -290,6 +293,11 @@ impl Writer {
     ) -> Result<()> {
         let (mut attempts, unfinished) = (Attempts::default(), Unfinished(self));
         let mut room_as_of = draft.pinned.as_ref().map(|pinned| pinned.began);
+        // An append that has sent a record and failed keeps its turn until the group is fenced, and fences are paced. So
+        // those that queued behind such an append ask for room first, and fail with nothing sent.
+        if let Some(asked) = room_as_of.filter(|&asked| Some(asked) < *self.last_full.lock()) {
+            Box::pin(self.await_room(servers, draft, asked)).await?;
+        }
         loop {
             let roster = servers.roster(draft.group)?;
             if !draft.stripe.fits(roster.group.code) {
@@ -322,15 +330,23 @@ impl Writer {
                 }
                 Err(Stop::Failed(Error::Full)) => {
                     draft.held_back.lock().awaits_room = true;
-                    let bytes = |seat: protocol::Seat| draft.fragments[seat.index()].len();
                     let as_of = *room_as_of.get_or_insert_with(Instant::now);
-                    Box::pin(servers.await_room(draft.group, draft.stripe.code, as_of, bytes)).await?;
+                    Box::pin(self.await_room(servers, draft, as_of)).await?;
                     attempts.pause(servers).await;
                     draft.held_back.lock().awaits_room = false;
                 }
                 Err(stop) => attempts.after(stop, servers, &roster).await?,
             }
         }
+    }
+
+    async fn await_room(&self, servers: &Servers, draft: &Draft, as_of: Instant) -> Result<()> {
+        let bytes = |seat: protocol::Seat| draft.fragments[seat.index()].len();
+        let room = servers.await_room(draft.group, draft.stripe.code, as_of, bytes).await;
+        if matches!(room, Err(Error::Full)) {
+            *self.last_full.lock() = Some(Instant::now());
+        }
+        room
     }
 
     async fn offer(

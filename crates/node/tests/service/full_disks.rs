@@ -188,8 +188,7 @@ fn endless_deletes_of_empty_files_do_not_keep_a_write_from_failing() {
 }
 
 #[test]
-#[should_panic(expected = "E4: queued appends fail one after another")]
-fn known_bug_e4_ten_queued_appends_all_hear_soon_that_the_servers_are_full() {
+fn ten_queued_appends_all_hear_soon_that_the_servers_are_full() {
     scenario(async |site| {
         site.cluster(5).await;
         let client = site.client("a").await;
@@ -214,7 +213,7 @@ fn known_bug_e4_ten_queued_appends_all_hear_soon_that_the_servers_are_full() {
         };
         tokio::select! {
             biased;
-            () = deletes => panic!("E4: queued appends fail one after another"),
+            () = deletes => panic!("queued appends fail one after another"),
             all = appends => assert!(all.iter().all(|it| matches!(it, Err(Error::Full))), "{all:?}"),
         }
     });
