@@ -59,4 +59,6 @@ It now goes by true bytes, and by at most 512 KiB for each request. Eight large 
 At full size, requests to decode timed out 1,455 times. That run was before the fix above, so the likely cause is the same trap: with a rest of 8 s after each run, a queue of eight outlasts the minute that a peer waits. This was found by reading.
 
 A decoder went on to serve such runs for nobody. It now refuses one that cannot begin within 50 s. **No gain from that was shown.** On simulated slow links it refused 9 to 13 runs and all 72 fragments were healed, but without the rule none timed out either.
-With messages delayed by up to 1 s in place of 0.6, nothing was healed in 200 s, with the rule or without. That was not traced. The cluster became healthy once the delay ended.
+With messages delayed by up to 1 s in place of 0.6, nothing was healed in 200 s, with the rule or without. The cluster became healthy once the delay ended.
+Healing was not at fault: the wiped server never registered, with or without a peer cut off. Five of six creates also failed to end within 20 s, so the metadata service hardly commits under that delay.
+The likely cause is that a round trip then averages 1 s, while an election times out after 0.7 to 1.2 s and does not back off. Nothing was changed.

@@ -38,4 +38,16 @@ A voter's start needed nothing, since the [new index](index.md) reads only its r
 | the metadata node leads again after a kill, s | 1.7 | 1.6 |
 | a wiped voter is whole after, s | 3.8 | 4.4 |
 
-The time that a new voter has to install a snapshot now grows with its size. **A million and ten million files were not reached.** The leader still holds a frozen view for the whole of a copy, during which its index reuses no page.
+At `7c692985`, with five servers whose disks were in memory:
+
+| files | 100,000 | 1,000,000 |
+|---|--:|--:|
+| load average, on 32 cores | 112 to 145 | 17 to 23 |
+| read at a start, MiB | 1.6, 1.8, 1.9 | 1.5, 1.6, 1.6 |
+| the metadata node leads again after a kill, s | 4.1, 2.2, 1.4 | 4.0, 2.1, 2.2 |
+| a wiped voter is whole after, s | 2.2, 3.2, 3.2 | 10.3, 10.4, 10.4 |
+| the keepers' backup is current after the last create, s | 2 at most | 2 at most |
+| `stripeline backup`: MB; s | 26; 0.4 | 260; 4.7 |
+| the index of a voter that has just caught up; of the leader, MiB | 35; 12 | 348; 107 |
+
+The time that a new voter has to install a snapshot now grows with its size. **Ten million files were not reached.** The leader still holds a frozen view for the whole of a copy, during which its index reuses no page.
