@@ -57,11 +57,37 @@ The third run asks what those changes gain, and how much of the gap a bare probe
 [The results](../docs/PERFORMANCE.md#the-reference-checkpoint) are in the manual. These machines had AVX-512, and lost more time to their hosts than the second set.
 
 - **Wrong guess:** that disk and network share a thread of the host, so that no program could do much better. `bench/rounds.c` moved 80 GiB in 9.3 s at the median client with the disk, and in 9.8 s without. That would be about 60 s at full size, where we took 105.
-- **The change to spacing did nothing.** A server still made about 2,000 disk writes a second, and 2,400 as the load ebbed. Not traced. A guess: writers report the time of a usual member, which is far less than a write's 78 ms.
+- **The change to spacing did nothing.** A server still made about 2,000 disk writes a second, and 2,400 as the load ebbed. [A smaller run](#a-smaller-run-to-trace-the-gap-at-7c69298) looked into this.
 - Writers skipped 5% of their fragments. The starved servers probably set the pace, and each fragment costs a usual server about 300 µs, so that cost is the thing to cut.
 - The last clients of each restart had lost two of their three cores.
 - Requests to decode timed out 1,455 times in the two runs together, nearly all in the one with faults. [healing.md](healing.md#decodes-that-time-out) has the likely cause.
 - 60e3e56 ran with a spare machine in the destroyed server's place. Its rate fell from 51 to 30 MiB/s a client as it went on.
+
+## A smaller run, to trace the gap, at 7c69298
+
+The question: where do a server's 2,000 disk writes a second come from, and what else separates us from plain TCP? One machine cannot say, because it has neither the tunnels nor a disk for each server.
+
+There were 24 servers and 24 clients of 3 cores (AMD EPYC, some without AVX-512; ext4 with no journal). 192 ranks on 96 mounts each wrote 128 MiB + 13 bytes in 1 MiB calls at 16+4. Nothing was read back.
+The build had no link-time optimisation, and had temporary counters and switches in `wal/commit.rs`. Each row is one run, in this order, so differences of a tenth mean little. Two machines were profiled during the row "as shipped".
+Rates are the median server's in the steady part, and commits are one server's.
+
+| | seconds, last client | MiB/s to the disk | disk writes a second | commits a second |
+|---|--:|--:|--:|--:|
+| plain TCP, with parity's bytes | 6.9 (median 5.3) | | | |
+| `bench/rounds.c`, with the disk | 7.2 (median 4.8) | 250 | 2,900 | |
+| as shipped | 9.5 | 180 | 950 | 120 |
+| commits spaced by 10 ms | 8.5 | 185 | 670 | 90 |
+| the same, with the thread asleep between commits | 11.5 | 180 | 450 | 67 |
+| never committing in place | 9.2 | 187 | 1,100 | 155 |
+
+- **Wrong guess: that commits are not spaced.** At full load a commit held about 20 fragments. Writers named 20 ms where the median call took 53, so commits began at least 5 ms apart.
+- **A commit is six to eight disk writes here.** The log grows on a file system with no journal, so each commit also takes a receipt and a second sync.
+- **Disk writes peak as the load ebbs.** They reached 2,200 a second at 53 MiB/s, when the named latency had fallen to about 9 ms and commits were small. The full-size run's servers were also short of work, which may explain its figure. That was not checked.
+- **Disk writes are not the limit.** Halving them left the steady rate unchanged, and the probe is faster with three times as many. No variant was kept.
+- **The usual server is not short of CPU.** A fragment cost it about 200 µs, or 0.6 of a core in all, and one core of three was idle. In a profile the tunnel took about as much as the server. The server's largest items were decryption, at a ninth, and checksums, at a fourteenth.
+- **Two servers fell behind,** at 133 and 146 MiB/s beside 175. They were also the slowest under the probe, at 198 and 214. Each spent about 0.73 of a core, so a fragment cost them half as much again.
+
+The cause of the gap is still not proved. The next thing to try is to take decryption and checksums off a slow server's one runtime thread, since even those two had idle cores. Recycling the log would save disk writes, which were not the limit here.
 
 ## Older designs
 
