@@ -129,3 +129,41 @@ At both `9a7707ad` and `60c016e6`, 125 of 133 cases passed. D10 and D17 are know
 
 O9 is now inconclusive: it waits for six servers to be listed, and the restored service, which awaits two lost ones, lists four. Since when that is so was not traced.
 A copy that waits for four passes: `status` advises `salvage`, and no removal.
+
+## With the judge following the manual on suspect sizes and `sync_file_range`
+
+Both changes had a second reader, who went by their description.
+
+- **The extra byte.** The client now reads the last byte of any size that is one beyond a segment's end. The judge accepts that size only after old disks, in a file from before their acceptance,
+  after a length that the file has had, and if the read gave `EIO` or raced with a change. An old length without the byte is still wrong. `old-disks` then held on seed 1103003, with 225 such reads.
+- **P66.** Without `stripeline run`, `sync_file_range` no longer counts as a sync. Half of those calls are followed by `fsync`, which must save the write.
+
+| seed | commit | runs | held | broke |
+|---|---|--:|--:|---|
+| 1201001 | `9038d8bb` | 40 | 37 | P19 in `all` and `buffered`; P47 in `evicted` |
+| 1202002 | `9038d8bb` | 40 | 39 | P19 in `narrow` |
+| 1203003 | `9038d8bb` | 40 | 40 | none |
+
+Each seed's 41st run was stopped to free the machine. The load average reached about 300. No read gave a wrong byte, size or name.
+
+| | cause |
+|---|---|
+| P19 | Five killed processes took over 10 s to die. The three looked at took 12 to 31 s, in `lookup_open`. That is D17. |
+| P47 | `client evict` had not returned when the check ended it, after 100 s. The leader was killed or cut off about five times meanwhile, and each change restarts the wait, as the manual says. |
+
+The check still has nothing for user and group quotas, a trash on full disks, or confined mounts.
+
+### The scripts of earlier bugs
+
+125 of 133 cases passed, eight of them only in a second run, because the first lacked the shared libraries. The same eight fail as before. Of their corrected copies, only O9's was run again, and passed.
+
+O9 lists four servers because a new server may register only once more than half of the known ones have stored its name (`introduce`, since `1d47987b`). With two of four lost, the two new ones wait for a salvage.
+That is the rule which keeps a partitioned side from serving. `status` advises the salvage, but does not mention the waiting servers.
+
+### Narrow records
+
+In one trial, 17 servers at 8+2 lost nine, among them two of the core that held a write of 20,000 bytes over a wide record. After `salvage`, every byte was right. No test repeats that.
+
+### A mount that never starts
+
+A script set `LD_PRELOAD` to a library that was not installed. The mount then waited for its watchdog to exit (`fuse/src/watchdog/mod.rs`), served nothing, and ignored `SIGTERM`.
