@@ -142,9 +142,9 @@ Both changes had a second reader, who went by their description.
 |---|---|--:|--:|---|
 | 1201001 | `9038d8bb` | 40 | 37 | P19 in `all` and `buffered`; P47 in `evicted` |
 | 1202002 | `9038d8bb` | 40 | 39 | P19 in `narrow` |
-| 1203003 | `9038d8bb` | 40 | 40 | none |
+| 1203003 | `9038d8bb` | 41 | 41 | none |
 
-Each seed's 41st run was stopped to free the machine. The load average reached about 300. No read gave a wrong byte, size or name.
+`old-disks` was stopped to free the machine, and was run again only on the last seed. The load average reached about 300. No read gave a wrong byte, size or name.
 
 | | cause |
 |---|---|
