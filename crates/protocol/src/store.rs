@@ -41,7 +41,7 @@ crate::calls! {
         Follow => Page,
         Poll => Polled,
         RebuildRun => Vec<bool>,
-        FetchRun => Vec<bool>,
+        FetchRun => FetchedRun,
         Settle => (),
         Fill => (),
         Discard => (),
@@ -776,6 +776,15 @@ pub const MAX_RUN_BLOCKS: usize = 128;
 /// Several [`Fetch`]es of one group, seat and priority. The answer says which are sound, and those come as the bulk, in order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchRun(pub Vec<Fetch>);
+
+/// The answer to a [`FetchRun`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FetchedRun {
+    /// Which items come as the bulk.
+    pub sent: Vec<bool>,
+    /// How long the request gave way to the source's clients. That time says nothing of the asker's link.
+    pub paced_ms: u32,
+}
 
 /// Asks a healthy peer to decode fragments that are [alike](Rebuild::is_like). The k sources then cross the peer's link, and only
 /// one fragment crosses the link of the member that is behind. The answer says which come as the bulk, in order.

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::store::{
-    Answer, Fetch, FetchRun, MAX_RUN, MAX_RUN_BLOCKS, Priority, Rebuild, RebuildRun, Refusal,
+    Answer, Fetch, FetchRun, FetchedRun, MAX_RUN, MAX_RUN_BLOCKS, Priority, Rebuild, RebuildRun, Refusal,
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use transport::{Caller, Reservation};
 
 use crate::server::{DECODING, Server};
@@ -27,7 +27,11 @@ impl Server {
         Ok(pack_run(fragments, room))
     }
 
-    pub(crate) async fn fetch_run(&self, caller: &Caller, FetchRun(run): FetchRun) -> Answer<RunReply> {
+    pub(crate) async fn fetch_run(
+        &self,
+        caller: &Caller,
+        FetchRun(run): FetchRun,
+    ) -> Answer<(FetchedRun, Vec<Bytes>)> {
         let &Fetch { group, seat, priority, .. } = run.first().ok_or(Refusal::Missing)?;
         let shard_id =
             self.seats.lock().shard_id(group).filter(|it| it.seat == seat).ok_or(Refusal::Missing)?;
@@ -36,10 +40,13 @@ impl Server {
             .then(|| run.iter().map(Fetch::bytes).sum::<usize>());
         let bytes =
             bytes.filter(|&bytes| bytes <= MAX_RUN_BLOCKS * layout::SEALED_BLOCK).ok_or_else(no_run)?;
+        let asked = Instant::now();
         self.pace.admit(priority, bytes).await;
+        let paced_ms = asked.elapsed().as_millis().try_into().unwrap_or(u32::MAX);
         let room = caller.reserve(bytes).await;
         let items = Vec::from_iter(run.iter().map(|it| (&it.header, it.blocks.clone())));
-        Ok(pack_run(self.read_held(shard_id, &items).await?, room))
+        let (sent, bulk) = pack_run(self.read_held(shard_id, &items).await?, room);
+        Ok((FetchedRun { sent, paced_ms }, bulk))
     }
 
     /// See [`protocol::cluster::HeartbeatReply::paused_rebuilds`].

@@ -133,7 +133,11 @@ fn as_store(tape: &mut Tape, request: store::Request) -> Option<Message> {
             Some(as_run(call.0.iter().filter_map(|it| blocks(&it.header, it.seat, 0..u32::MAX)).collect()))
         }
         FetchRun(call) => {
-            Some(as_run(call.0.into_iter().filter_map(|it| blocks(&it.header, it.seat, it.blocks)).collect()))
+            let bulk =
+                Vec::from_iter(call.0.into_iter().filter_map(|it| blocks(&it.header, it.seat, it.blocks)));
+            let fetched =
+                protocol::store::FetchedRun { sent: vec![true; bulk.len()], paced_ms: tape.forge()? };
+            Some(Message { bulk, head: wire::encode(&Answer::Ok(fetched)) })
         }
         Lookup(_) => {
             let (found, seat) = (tape.forge::<Found>().inspect(show)?, Seat(tape.below(4) as u8));

@@ -6,12 +6,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use protocol::store::{Fetch, FetchRun, Priority, Rebuild, split_run};
+use protocol::store::{Fetch, FetchRun, MAX_RUN_BLOCKS, Priority, Rebuild, split_run};
 use protocol::{GroupId, Header, Seat, Seats, overlap};
 use tokio::time::{Instant, timeout};
 
@@ -245,14 +246,20 @@ impl Servers {
 
     /// Whole fragments of a member that lacks them, which are [alike](Rebuild::is_like): decoded, or copied from a former member.
     /// `own` has the caller's own fragment of each, verified, where it has one. `None` where too few servers can supply theirs now.
-    pub async fn rebuild(&self, run: &[Rebuild], own: Vec<Option<(Seat, Bytes)>>) -> Vec<Option<Bytes>> {
+    /// Also returns how long it is known to have waited with no source sending.
+    pub async fn rebuild(
+        &self,
+        run: &[Rebuild],
+        own: Vec<Option<(Seat, Bytes)>>,
+    ) -> (Vec<Option<Bytes>>, Duration) {
         let Some(Ok(roster)) = run.first().map(|first| self.roster(first.group)) else {
-            return vec![None; run.len()];
+            return (vec![None; run.len()], Duration::ZERO);
         };
         let whole = |(seat, sealed)| Blocks { seat, blocks: 0..u32::MAX, sealed };
         let mut at_hand = Vec::from_iter(own.into_iter().map(|own| Vec::from_iter(own.map(whole))));
-        if run.len() > 1 {
-            self.fetch_sources(&roster, run, &mut at_hand).await;
+        let mut idle = Duration::ZERO;
+        if run.len() > 1 || run[0].priority == Priority::Background && run[0].blocks() <= MAX_RUN_BLOCKS {
+            idle = self.fetch_sources(&roster, run, &mut at_hand).await;
         }
         let mut decodes = Vec::new();
         for (wanted, at_hand) in run.iter().zip(&at_hand) {
@@ -260,11 +267,17 @@ impl Servers {
                 (self.gathering(&roster, wanted, at_hand), wanted.header.stripe.all_blocks(wanted.seat));
             decodes.push(async move { Some(gathering.blocks(wanted.seat, blocks).await?.sealed) });
         }
-        join_all(decodes).await
+        (join_all(decodes).await, idle)
     }
 
     /// Asks k members for all their blocks of a run, in one message each. What that leaves missing is fetched record by record.
-    async fn fetch_sources(&self, roster: &GroupConns, run: &[Rebuild], at_hand: &mut [Vec<Blocks>]) {
+    /// Returns the part of its time in which no answer was on its way.
+    async fn fetch_sources(
+        &self,
+        roster: &GroupConns,
+        run: &[Rebuild],
+        at_hand: &mut [Vec<Blocks>],
+    ) -> Duration {
         let (code, began) = (run[0].header.stripe.code, Instant::now());
         let mut chosen: Seats = at_hand[0].iter().map(|own| own.seat).collect();
         let mut calls = FuturesUnordered::new();
@@ -295,11 +308,13 @@ impl Servers {
         let patience = |left| {
             if left < code.m() { self.hedge().max(began.elapsed()) } else { self.hedge() * LAST_WAITS * 4 }
         };
+        let mut sending = Vec::new();
         while let Ok(Some((seat, places, lengths, reply))) =
             timeout(patience(calls.len()), calls.next()).await
         {
-            for (nth, sealed) in
-                places.into_iter().zip(split_run(lengths.into_iter(), reply.unwrap_or_default()))
+            let Ok((fetched, bulk)) = reply else { continue };
+            sending.push(Duration::from_millis(fetched.paced_ms.into())..began.elapsed());
+            for (nth, sealed) in places.into_iter().zip(split_run(lengths.into_iter(), (fetched.sent, bulk)))
             {
                 let (stripe, wanted) = (&run[nth].header.stripe, run[nth].seat);
                 let sound =
@@ -312,6 +327,7 @@ impl Servers {
             }
         }
         self.abandon(calls);
+        began.elapsed().saturating_sub(covered_by(sending))
     }
 
     fn gathering<'a>(
@@ -331,4 +347,15 @@ impl Servers {
             priority: wanted.priority,
         }
     }
+}
+
+/// The time that lies in at least one of the spans.
+fn covered_by(mut spans: Vec<Range<Duration>>) -> Duration {
+    spans.sort_by_key(|span| span.start);
+    let (mut covered, mut reached) = (Duration::ZERO, Duration::ZERO);
+    for span in spans {
+        covered += span.end.saturating_sub(span.start.max(reached));
+        reached = reached.max(span.end);
+    }
+    covered
 }

@@ -24,6 +24,7 @@ mod leftovers;
 mod locks;
 mod losses;
 mod opens;
+mod pacing;
 mod permits;
 mod quotas;
 mod rebuilds;

@@ -36,6 +36,7 @@ pub fn scenario(test: impl AsyncFn(&mut Site)) {
                 pile_limit,
                 page_limit,
                 leader_trusts_clock: false,
+                grace: Tuning::default().cluster.grace,
                 engine,
                 key: key(),
             };
@@ -53,6 +54,7 @@ pub struct Site {
     pub pile_limit: usize,
     pub page_limit: usize,
     pub leader_trusts_clock: bool,
+    pub grace: Duration,
     /// Likewise, for all nodes.
     pub engine: engine::Options,
     /// For the nodes and clients that are started from now on.
@@ -84,6 +86,7 @@ impl Site {
             // These tests stage their faults by cutting single paths.
             tuning.store.relays = false;
             tuning.cluster.trusts_clock = self.leader_trusts_clock;
+            tuning.cluster.grace = self.grace;
             let (listen, meta) = (address.clone(), addresses(known));
             let config = Config {
                 dir: "/node".into(),

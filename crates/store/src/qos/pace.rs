@@ -94,9 +94,13 @@ struct Meter {
     load: Option<Load>,
     /// When the background bytes that were admitted have been paid for.
     paid: Instant,
+    /// The bytes a second at which `paid` was worked out.
+    allowed: f64,
     /// See [`Pace::transfer`].
     rested: Instant,
     known_fast_until: Instant,
+    /// When the first slow transfer ended, since the link was last known to be fast.
+    first_slow_end: Option<Instant>,
 }
 
 /// The clients' work from one lull to the next.
@@ -172,7 +176,7 @@ impl Pace {
         transfer: impl Future<Output = T>,
     ) -> T {
         let _turn = self.await_link(priority).await;
-        self.time_transfer(bytes, transfer).await
+        self.time_transfer(bytes, async { (transfer.await, Duration::ZERO) }).await
     }
 
     /// The first half of [`Self::transfer`]. Keep the result until the transfer has ended.
@@ -189,11 +193,15 @@ impl Pace {
         turn
     }
 
-    /// The second half of [`Self::transfer`].
-    pub(crate) async fn time_transfer<T>(&self, bytes: usize, transfer: impl Future<Output = T>) -> T {
+    /// The second half of [`Self::transfer`]. The transfer also says how long its sources left the link idle.
+    pub(crate) async fn time_transfer<T>(
+        &self,
+        bytes: usize,
+        transfer: impl Future<Output = (T, Duration)>,
+    ) -> T {
         let began = Instant::now();
-        let outcome = transfer.await;
-        self.meter.lock().note_transfer(Instant::now(), bytes, began.elapsed());
+        let (outcome, idle) = transfer.await;
+        self.meter.lock().note_transfer(Instant::now(), bytes, began.elapsed(), idle);
         outcome
     }
 
@@ -232,8 +240,10 @@ impl Meter {
             busy_since: None,
             load: None,
             paid: now,
+            allowed: UNDER_STEADY_LOAD.floor,
             rested: now,
             known_fast_until: now,
+            first_slow_end: None,
         }
     }
 
@@ -241,7 +251,7 @@ impl Meter {
         self.note(now, bytes.max(REQUEST_BYTES_MIN) as f64);
         self.carried += bytes.min(CARRIED_BYTES_MAX) as f64 / MEMORY;
         if self.carried >= UNDER_STEADY_LOAD.floor {
-            self.known_fast_until = now + FAST_LINK_MEMORY;
+            self.note_fast_link(now);
         }
     }
 
@@ -268,14 +278,24 @@ impl Meter {
         }
     }
 
-    /// A transfer is also slow when its sources pace it, so one on a link that has lately been fast calls for no rest.
-    fn note_transfer(&mut self, now: Instant, bytes: usize, time: Duration) {
-        let is_slow = time.as_secs_f64() > bytes as f64 / UNDER_STEADY_LOAD.floor;
-        if !is_slow && bytes >= FAST_TRANSFER_MIN {
-            self.known_fast_until = now + FAST_LINK_MEMORY;
-        } else if is_slow && time > RECHECK && now >= self.known_fast_until {
-            self.rested = now + (time * 7).min(LINK_REST_MAX);
+    /// Time in which the link was `idle` earns no rest. Not all of it is reported, so neither does a transfer on a link
+    /// that has lately been fast. Nor do those that overlap the first slow one, because one pause of a source holds them all up.
+    fn note_transfer(&mut self, now: Instant, bytes: usize, time: Duration, idle: Duration) {
+        let at_the_floor = Duration::from_secs_f64(bytes as f64 / UNDER_STEADY_LOAD.floor);
+        let on_link = time.saturating_sub(idle);
+        if time <= at_the_floor && bytes >= FAST_TRANSFER_MIN {
+            self.note_fast_link(now);
+        } else if on_link > at_the_floor.max(RECHECK) && now >= self.known_fast_until {
+            let first_slow_end = *self.first_slow_end.get_or_insert(now);
+            if now >= first_slow_end + time {
+                self.rested = now + (on_link * 7).min(LINK_REST_MAX);
+            }
         }
+    }
+
+    fn note_fast_link(&mut self, now: Instant) {
+        self.known_fast_until = now + FAST_LINK_MEMORY;
+        (self.rested, self.first_slow_end) = (now, None);
     }
 
     fn fade(&mut self, now: Instant) {
@@ -316,16 +336,19 @@ impl Meter {
     /// Admits the bytes, or says how long to wait.
     fn try_admit(&mut self, now: Instant, bytes: f64) -> Option<Duration> {
         self.note(now, 0.0);
-        if self.paid > now + LEAD {
-            return Some(self.paid - now);
-        }
         let is_endless = self.load.as_ref().is_none_or(|load| now - load.began >= LONG_CHECKPOINT);
         let steady = if is_endless { UNDER_STEADY_LOAD } else { IN_A_LONG_CHECKPOINT };
         let allowed = match self.rest_of_burst(now) {
             Some(_) => IN_A_BURST.beside(self.rate),
             None => steady.beside(self.rate).max((self.peak - HEADROOM * self.rate) / 2.0),
         };
-        self.paid = self.paid.max(now) + Duration::from_secs_f64(bytes / allowed);
+        // Bytes that are still owed are paid for at the present allowance, or a burst would hold healing back after its end.
+        let owed = self.paid.saturating_duration_since(now).mul_f64(self.allowed / allowed);
+        (self.paid, self.allowed) = (now + owed, allowed);
+        if self.paid > now + LEAD {
+            return Some(self.paid - now);
+        }
+        self.paid += Duration::from_secs_f64(bytes / allowed);
         None
     }
 }
@@ -408,6 +431,32 @@ mod tests {
         assert!(transfers_in_a_minute(0.0, 2.0).await > 115, "nobody else needs the link");
         assert!(transfers_in_a_minute(20.0, 2.0).await > 115, "the sources are slow, and not the link");
         assert!(transfers_in_a_minute(0.5, 10.0).await > 580, "the allowance is what limits these");
+    }
+
+    #[test]
+    fn one_pause_of_a_source_earns_no_rest_and_a_fast_transfer_ends_one() {
+        let (start, seconds) = (Instant::now(), Duration::from_secs);
+        let mut meter = Meter::new(start);
+        let mut rests_after = |end: u64, time: Duration| {
+            meter.note_transfer(start + seconds(end), 1 << 20, time, Duration::ZERO);
+            meter.rested > start + seconds(end)
+        };
+        assert!(!rests_after(3, seconds(3)) && !rests_after(4, seconds(3)));
+        assert!(rests_after(5, seconds(1)), "this one began after the first had ended");
+        assert!(!rests_after(6, Duration::from_millis(10)));
+        assert!(!rests_after(1000, seconds(3)), "the earlier ones are forgotten");
+    }
+
+    #[test]
+    fn bytes_admitted_in_a_burst_hold_nothing_back_after_it() {
+        let began = Instant::now();
+        let mut meter = Meter::new(began);
+        let admissions = (1..500).filter(|&tenth| {
+            let now = began + Duration::from_millis(100 * tenth);
+            meter.note(now, MIB);
+            tenth >= 450 && meter.try_admit(now, 4.0 * MIB).is_none()
+        });
+        assert!(matches!(Vec::from_iter(admissions)[..], [450, 451..460, ..]));
     }
 
     #[test]
