@@ -62,3 +62,20 @@ A decoder went on to serve such runs for nobody. It now refuses one that cannot 
 With messages delayed by up to 1 s in place of 0.6, nothing was healed in 200 s, with the rule or without. The cluster became healthy once the delay ended.
 Healing was not at fault: the wiped server never registered, with or without a peer cut off. Five of six creates also failed to end within 20 s, so the metadata service hardly commits under that delay.
 The likely cause is that a round trip then averages 1 s, while an election times out after 0.7 to 1.2 s and does not back off. Nothing was changed.
+
+## The same trap on servers that had just restarted
+
+A server that has just started knows of no fast link. Beside a trickle of reads, a rebuild of 28 MiB once took about 30 s on loopback. A trace of the pacer showed 15 to 21 rests in each of three ordinary runs.
+Sources held fetches for 0.3 to 3.5 s, most of all in the trickle's first 3 s, which count as a burst. The decoder took that for a slow link.
+
+These are bytes read over bytes rebuilt, which may be 8 at most. The machine's load differed between the real runs.
+
+| | simulated, seed 0 | real processes |
+|---|--:|--:|
+| Before | 19.7 | 4.2 to 4.8 in three runs; once 8.2 |
+| A: a burst's debt is repriced when it ends, the first slow transfers earn no rest, and a fast one ends a rest | 12.0 | 1.2 to 6.7 in six |
+| A, and any prompt source shows that the link is fast. Dropped: in a backlog no source is prompt. | 12.0 | 3.0 to 5.6 in six |
+| **A, and sources say how long they held a request, so that only time on the link earns a rest** | 2.8 (3.8 and 4.1 on seeds 1 and 2) | 2.9 to 3.4 in six |
+
+The parts of A were not measured apart, nor the last change without A. To get the sources' times, a background run of one fragment now goes by `FetchRun` too. So its decoder no longer tries the seat's former first.
+Fragments over 512 KiB, and copies from a former, still go by `Fetch`, which reports no time, so they can still earn needless rests. The links of 16 Mbit/s were not measured again.

@@ -97,3 +97,13 @@ That points to many slow calls, but does not rule out one stuck call. The test i
   - `each_server_gets_within_a_tenth_…` saw one server at 0.86. It may have been passed over as slow.
   - `a_dead_cluster_gives_an_error_…` got an `EIO` that it did not expect. Its deadline is 3 s.
 - Two of ten upgrades by `local up` did not start, at a load average over 400, a second after the old cluster had been killed. The server's log had no line from the new build, so the old process probably still counted as running.
+
+## A rebuild beside a trickle
+
+`a_trickle_of_reads_does_not_hold_back_a_rebuild` read 8.2 times what was rebuilt, where 8 is allowed. That was a fault of the product: see [healing](healing.md).
+We had guessed at a starved CPU, but five runs that shared two cores gave ratios under 1, because the reader starves too.
+
+The ratio also measures time, since the trickle reads at a fixed rate. So it is now judged on the simulated clock, with the same sizes and limit, and there it failed before the fix.
+The real processes still run the scene, as `a_rebuild_finishes_beside_a_trickle_of_reads`, for right answers only.
+
+The untraced failures above, and that of `local up`, remain. `Cluster::spawn` skips a node whose process `is_running`, which a killed one is until its last thread has gone.
