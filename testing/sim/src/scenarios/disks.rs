@@ -47,7 +47,7 @@ pub(crate) async fn spoil_four_fragments(cluster: &Cluster, workload: &Workload)
 }
 
 /// Spoils the sector that holds byte `at` of a fragment.
-fn make_unreadable(node: &Node, fragment: &[u8], at: usize) {
+pub(crate) fn make_unreadable(node: &Node, fragment: &[u8], at: usize) {
     let find = |(path, _): (String, u64)| {
         let start = node.contents(&path)?.windows(fragment.len()).position(|bytes| bytes == fragment)?;
         Some((path, start))

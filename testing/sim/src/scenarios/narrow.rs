@@ -44,6 +44,7 @@ mod tests {
     use tokio::time::{Instant, timeout};
 
     use super::*;
+    use crate::scenarios::disks::make_unreadable;
     use crate::scenarios::props::{daemon, retire, row};
     use crate::scenarios::regressions::passes;
     use crate::scenarios::serving::plan;
@@ -83,6 +84,44 @@ mod tests {
             assert_eq!(counts().await, [1, 1, 1, 1, 1, 0, 0, 0, 0, 0]);
             let report = fsck::check(&worker.client, "/", |_| {}).await.expect("the service is up");
             assert_eq!(report.problems, []);
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn the_scrubber_has_bad_sectors_in_a_narrow_record_healed() {
+        let plan = |dice: &Dice| Plan {
+            unit: 4096,
+            chunk: 1 << 19,
+            span: 1 << 19,
+            compact_after: SECOND * 3600,
+            ..plan("8+2", 10, true)(dice)
+        };
+        passes(2, plan, async |cluster, workload| {
+            let (worker, all) = write_a_file(cluster, workload).await;
+            worker.truncate(0).await.expect("all is well");
+            // The first writer's small writes stay wide, because it has made a large one.
+            let mut worker = workload.worker_on(cluster, &cluster.world.node("small")).await;
+            worker.create("a", false).await.expect("all is well");
+            worker.write(0, 12_000).await.expect("all is well");
+            sleep(SECOND * 10).await;
+            let counts = Vec::from_iter(records(cluster, &worker).await.iter().map(Vec::len));
+            assert_eq!(counts, [1, 1, 1, 1, 1, 0, 0, 0, 0, 0]);
+            let file = worker.open.as_ref().expect("it is open");
+            let piece = file.layout().pieces(0..12_000).next().expect("it has a chunk");
+            let group = worker.client.servers().group(piece.group).expect("it came with the open");
+            // Nobody reads between the rounds, and together they spoil more fragments than the code can lose.
+            for seats in [0..2, 2..4] {
+                let found = cluster.world.count_rare("unreadable fragment");
+                for seat in seats.map(layout::Seat) {
+                    let fragment = inspection::first_fragment(cluster, &group, seat, file.id(), &piece).await;
+                    make_unreadable(&all[usize::from(seat.0)], &fragment, 2000);
+                }
+                sleep(SECOND * 120).await;
+                assert!(cluster.world.count_rare("unreadable fragment") >= found + 2);
+                inspection::await_health(cluster).await?;
+            }
+            worker.read(0, 12_000).await.expect("it is healed");
             Ok(())
         });
     }
