@@ -167,3 +167,4 @@ In one trial, 17 servers at 8+2 lost nine, among them two of the core that held 
 ### A mount that never starts
 
 A script set `LD_PRELOAD` to a library that was not installed. The mount then waited for its watchdog to exit (`fuse/src/watchdog/mod.rs`), served nothing, and ignored `SIGTERM`.
+It took the loader's warning for the watchdog's last words. It now reads on until the watchdog is ready or gone.

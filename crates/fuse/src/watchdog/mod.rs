@@ -69,10 +69,12 @@ fn spawn(connection: &OwnedFd) -> io::Result<(Child, BufReader<ChildStderr>)> {
         .stdout(clone_connection(connection)?)
         .stderr(Stdio::piped())
         .spawn()?;
-    let (mut output, mut first) = (BufReader::new(child.stderr.take().expect("it is piped")), String::new());
-    output.read_line(&mut first)?;
-    if first != READY {
-        return Err(io::Error::other(format!("{}: {}", child.wait()?, first.trim())));
+    let (mut output, mut said) = (BufReader::new(child.stderr.take().expect("it is piped")), String::new());
+    // The dynamic loader may complain first, for example of a missing library in `LD_PRELOAD`.
+    while said.split_inclusive('\n').next_back() != Some(READY) {
+        if output.read_line(&mut said)? == 0 {
+            return Err(io::Error::other(format!("{}: {}", child.wait()?, said.trim())));
+        }
     }
     Ok((child, output))
 }
