@@ -24,7 +24,7 @@ async fn trickle(client: &Client) {
     loop {
         offset = (offset + 37 * READ) % (LENGTH - READ);
         let (bytes, ()) = tokio::join!(file.read(offset, READ as usize), sleep(Duration::from_millis(15)));
-        assert!(Vec::from(bytes.unwrap()) == vec![7; READ as usize]);
+        assert!(bytes.unwrap() == vec![7; READ as usize]);
     }
 }
 
