@@ -46,12 +46,9 @@ None of these requests is an RPC. "None" is answered on the thread that read the
 
 ## Old answers in the kernel
 
-The kernel forgets an inode's ACL before it sends a `GETATTR`, and not when the reply comes. In between, a slower call can put an old ACL back. This comes from reading the kernel's code; no test stages it. Two rules cover it:
-
-- A directory that has been seen with an ACL gets no lifetime for its attributes. So each check fetches the ACL after its own call began.
-- When an inode that was said to have none is first seen with one, the mount touches it from a thread of its own before it replies, which empties that cache again.
-
-What is left is `fgetxattr`, which the kernel may answer by itself, and `getxattr` of the mount's root, which follows no lookup.
+The kernel forgets an inode's ACL before it sends a `GETATTR`, and not when the reply comes. In between, a slower call could put an old ACL back.
+Two rules first covered that: no lifetime for a directory with an ACL, and a touch by the mount's own thread when an inode got its first. They left `fgetxattr` stale.
+[One rule](kernel-rights.md) has replaced them, and has newer counts.
 
 ## Checks
 

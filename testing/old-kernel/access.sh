@@ -22,11 +22,25 @@ for name in file .; do
     setfacl -n -m g:2000:rwx "/a/project/below/$name"
 done
 
+shows_acl() { checks .; }
+shows_acl || exit 1
+setfacl -b /a/project/below
+refused shows_acl
+setfacl -m g:2000:rwx /a/project/below
+shows_acl || exit 1
+
+chattr +i /a/project/below
+refused dash -c 'test -w .'
+dash -c 'test -w ./file' || exit 1
+chattr -i /a/project/below
+
 cat /confined/below/file
 refused as_user touch /confined/below/new
 exec 3</confined/below/file
 chmod 770 .
 refused cat /confined/below/file
+refused dash -c 'test -x /confined/below'
+refused dash -c 'cd /confined/below'
 [ "$(readlink /proc/self/fd/3)" = /confined/below/file ] || exit 1
 as_user cat /confined/below/file
 refused grep -E 'F_SETLEASE|no loop' /confined.log

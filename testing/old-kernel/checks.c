@@ -2,6 +2,7 @@
 //
 //   checks HERE THERE PID           HERE and THERE are two mounts of one cluster, and PID is the daemon of HERE
 //   checks HERE THERE PID syncfs    HERE is --buffered, and is killed after syncfs (or sync)
+//   checks PATH                     succeeds if PATH has an ACL, and unlike getfacl calls no stat first
 //
 // Each check runs in a child, with a time limit, on a name of its own.
 #define _GNU_SOURCE
@@ -21,6 +22,7 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #define TIME_LIMIT_SECONDS 90
@@ -389,6 +391,7 @@ static int fails(char **mounts, const char *name, void (*body)(void)) {
 int main(int count, char **words) {
     // As the program that `program_runs` starts.
     if (count == 1) return 0;
+    if (count == 2) return getxattr(words[1], "system.posix_acl_access", 0, 0) < 0;
     setbuf(stdout, 0);
     umask(0);
     here_daemon = atoi(words[3]);

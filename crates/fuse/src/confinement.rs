@@ -14,6 +14,7 @@ use protocol::FileId;
 
 use crate::Error;
 use crate::caller::last_request::{Caller, Step};
+use crate::caller::syscall::Call;
 use crate::failure::{self, Failure};
 use crate::kernel::inodes::file_of;
 use crate::ops::lookup::Found;
@@ -70,15 +71,19 @@ pub(crate) fn require_whole() -> Result<(), Refusal> {
     if top() == ROOT { Ok(()) } else { Err(Refusal::BeyondMount) }
 }
 
+pub(crate) fn squashes_root() -> bool {
+    CONFINEMENT.get().is_some_and(|it| it.squashes_root)
+}
+
 /// The user or group that this one counts as.
 pub(crate) fn squashed(id: u32) -> u32 {
-    if id == 0 && CONFINEMENT.get().is_some_and(|it| it.squashes_root) { NOBODY } else { id }
+    if id == 0 && squashes_root() { NOBODY } else { id }
 }
 
 impl Caller {
     /// Whether the kernel may take it for root, and so have checked nothing.
     pub(crate) fn may_be_squashed(&self) -> bool {
-        self.uid == NOBODY && squashed(0) == NOBODY
+        self.uid == NOBODY && squashes_root()
     }
 
     /// Whether it has just reached this node through a directory that it may not search.
@@ -102,9 +107,10 @@ impl Volume {
 
     /// Refuses a lookup. An error would make the kernel drop the name, which breaks other users' `getcwd` and detaches what
     /// is mounted there. So a name that exists is given, and the caller's next request about it fails.
-    /// That needs a caller that the mount can recognise.
-    pub(crate) fn bar(&self, caller: &Caller, found: failure::Result<Found>) -> failure::Result<Found> {
-        let found = found.ok().filter(|_| caller.thread.is_some()).ok_or(Errno::EACCES)?;
+    /// A call that would make no such request has been [refused already](crate::kernel::permissions), if the mount can see it.
+    pub(crate) async fn bar(&self, caller: &Caller, found: failure::Result<Found>) -> failure::Result<Found> {
+        let is_seen = Call::of(caller).await?.is_some();
+        let found = found.ok().filter(|_| is_seen).ok_or(Errno::EACCES)?;
         self.trails.leave(caller, Step::Barred(found.node));
         Ok(found)
     }

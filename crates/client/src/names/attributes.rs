@@ -62,9 +62,9 @@ impl Client {
         Ok(self.ask(Describe(id)).await?.attributes)
     }
 
-    /// Checks an inode's mode and ACL as they are now. Root passes without a request.
+    /// Checks an inode's mode, ACL and immutable flag as they are now. Root needs a request only to write.
     pub async fn check_access(&self, id: FileId, access: Access) -> Result<()> {
-        if !self.credentials().is_root() {
+        if !self.credentials().is_root() || access.includes(Access::WRITE) {
             self.credentials().may_access(&self.ask(Describe(id)).await?.protection(), access)?;
         }
         Ok(())

@@ -9,4 +9,5 @@ pub(crate) mod jobs;
 pub(crate) mod last_request;
 pub(crate) mod liveness;
 pub(crate) mod lock_holders;
+pub(crate) mod paths;
 pub(crate) mod syscall;

@@ -13,12 +13,14 @@ use std::path::Path;
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use client::namespace::Access;
 use fuser::Errno;
 use rustix::thread::CapabilitySet;
 
 use crate::caller::apart::run_apart;
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::last_request::{Caller, Thread};
+use crate::caller::paths::PathArgument;
 use crate::failure::Result;
 
 /// A caller may not have gone to sleep yet. It is looked at this often, and this many times.
@@ -31,6 +33,7 @@ const MAX_YIELDS: usize = 8;
 const RUNNING: &str = "running\n";
 
 /// The same on every architecture.
+const SYS_GETXATTRAT: libc::c_long = 464;
 const SYS_REMOVEXATTRAT: libc::c_long = 466;
 
 /// glibc's `rename` uses it there, and the `libc` crate has no name for it.
@@ -60,7 +63,15 @@ impl Call {
         Err(Errno::EIO.into())
     }
 
-    /// The same for the caller of a write, if that takes no waiting. Call it on a thread that reads the kernel's requests.
+    /// The same, with no other thread's help if it can. Not for a `close`, which `execve` makes under the lock below.
+    pub(crate) async fn soon(caller: &Caller) -> Result<Option<Self>> {
+        match Self::at_once(caller) {
+            Some(call) => Ok(call),
+            None => Self::of(caller).await,
+        }
+    }
+
+    /// The same for the caller of a write or a permission check, if that takes no waiting.
     ///
     /// The look needs a lock that `execve` takes only once the process's other threads have gone, and this caller cannot
     /// go until it is answered. A call that may be a 32-bit one takes a look at memory, which can block.
@@ -156,6 +167,60 @@ impl Call {
             .contains(&self.number)
     }
 
+    /// Whether the kernel may want an ACL for its own sake, and not to check a permission. Overlayfs reads one to remove it.
+    pub(crate) fn may_read_acl(&self) -> bool {
+        const X32_BIT: libc::c_long = 1 << 30;
+        [libc::SYS_getxattr, libc::SYS_lgetxattr, libc::SYS_fgetxattr, SYS_GETXATTRAT]
+            .contains(&(self.number & !X32_BIT))
+            || self.is_removal_of_xattr()
+    }
+
+    pub(crate) fn enters_directory(&self) -> bool {
+        [libc::SYS_chdir, libc::SYS_fchdir, libc::SYS_chroot].contains(&self.number)
+    }
+
+    /// What an `access` asks about. None for `F_OK`, and for any other call.
+    pub(crate) fn rights_in_question(&self) -> Option<Access> {
+        let mode = match self.number {
+            libc::SYS_faccessat | libc::SYS_faccessat2 => self.arguments[2],
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_access => self.arguments[1],
+            _ => return None,
+        };
+        let rights = [(libc::R_OK, Access::READ), (libc::W_OK, Access::WRITE), (libc::X_OK, Access::EXECUTE)];
+        rights
+            .into_iter()
+            .filter(|&(bit, _)| mode as i32 & bit != 0)
+            .map(|(_, right)| right)
+            .reduce(|a, b| a | b)
+    }
+
+    /// The path of a call that can report on a name without the service having judged it.
+    pub(crate) fn path(&self) -> Option<PathArgument> {
+        use libc::*;
+        #[allow(non_upper_case_globals, reason = "they are the kernel's names")]
+        let (start, address) = match self.number {
+            SYS_faccessat
+            | SYS_faccessat2
+            | SYS_openat
+            | SYS_openat2
+            | SYS_open_tree
+            | SYS_newfstatat
+            | SYS_statx
+            | SYS_readlinkat
+            | SYS_mkdirat
+            | SYS_name_to_handle_at => (self.descriptor(0), self.arguments[1]),
+            #[cfg(target_arch = "x86_64")]
+            SYS_access | SYS_open | SYS_stat | SYS_lstat | SYS_readlink | SYS_mkdir => {
+                (AT_FDCWD, self.arguments[0])
+            }
+            _ => return None,
+        };
+        // Only for `access` does the last link decide anything.
+        let stops = self.number == SYS_faccessat2 && self.arguments[3] as i32 & AT_SYMLINK_NOFOLLOW != 0;
+        Some(PathArgument { start, address, follows_last_link: !stops })
+    }
+
     pub(crate) fn is_rename(&self) -> bool {
         match self.number {
             libc::SYS_renameat2 => true,
@@ -202,6 +267,10 @@ fn from_i386(number: libc::c_long) -> Option<libc::c_long> {
         181 => libc::SYS_pwrite64,
         334 => libc::SYS_pwritev,
         379 => libc::SYS_pwritev2,
+        #[cfg(target_arch = "x86_64")]
+        33 => libc::SYS_access,
+        307 => libc::SYS_faccessat,
+        439 => libc::SYS_faccessat2,
         248 => libc::SYS_io_submit,
         235..=237 | SYS_REMOVEXATTRAT => libc::SYS_removexattr,
         _ => return None,

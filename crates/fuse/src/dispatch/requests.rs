@@ -114,7 +114,7 @@ impl Filesystem for Dispatcher {
             let may_search = volume.may_search(&caller, parent).await?;
             let found = volume.lookup(&caller, parent, &name).await.map(|found| volume.introduce(found, came));
             if !may_search {
-                return Ok((Duration::ZERO, volume.bar(&caller, found)?));
+                return Ok((Duration::ZERO, volume.bar(&caller, found).await?));
             }
             let found = found?;
             Ok((volume.lifetime_in_lookup(&found.attributes), found))
@@ -160,10 +160,11 @@ impl Filesystem for Dispatcher {
         device: u32, owner: Owner, _: &[SecurityContext], reply: ReplyEntry,
     ) {
         let (name, permissions) = (owned(name), permissions(mode, umask, owner));
+        let came = Instant::now();
         self.answer(("mknod", parent, request), reply, async move |volume, caller| {
             let client = volume.client_for(&caller);
             let made = client.mknod(file_of(parent), &name, kind(file_type), permissions, device);
-            Ok(volume.found(made.await?))
+            Ok(volume.introduce(volume.found(made.await?), came))
         });
     }
 
@@ -270,10 +271,11 @@ impl Filesystem for Dispatcher {
     }
 
     fn getxattr(&self, request: &Request, node: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
-        if AclKind::of_xattr(name.as_bytes()).is_some()
-            && let Some(errno) = self.volume.acl_at_once(&Caller::of(request), node)
+        if let Some(kind) = AclKind::of_xattr(name.as_bytes())
+            && let _entered = self.runtime.enter()
+            && let Some(acl) = self.volume.acl_at_once(&Caller::of(request), node, kind)
         {
-            reply.error(errno);
+            reply.send(acl.map(|acl| Xattr(acl, room)).map_err(|Failure(errno)| errno));
             return self.volume.readers.rest(request.pid());
         }
         let name = owned(name);
@@ -334,7 +336,7 @@ impl Filesystem for Dispatcher {
         // Only reads for the page cache have no owner.
         if owner.is_some() {
             let _entered = self.runtime.enter();
-            if let Some(bytes) = self.volume.files.get(file).ok().and_then(|it| it.handle.read_at_once(offset, length)) {
+            if let Some(bytes) = self.volume.read_at_once(&Caller::of(request), file, offset, length) {
                 self.volume.trails.caller(request);
                 reply.data(&bytes);
                 drop(bytes);

@@ -93,27 +93,27 @@ impl Volume {
         blocking_pool::require(caller.uid, deadline, job).await?.map_err(unreached)
     }
 
-    /// Whether a node is found in the hidden directory. A truncate by name needs no open.
+    /// Whether a node is found in the hidden directory. A truncate by name needs no open, and nor does a read of an ACL.
     pub(crate) fn has_alias(&self, node: INodeNo) -> bool {
-        self.inodes.is_open(node) || self.was_resized(node)
+        self.inodes.is_open(node) || self.has_alias_while_closed(node)
     }
 
-    fn was_resized(&self, node: INodeNo) -> bool {
-        self.inodes.size(node, |size| size.was_resized) == Some(true)
+    fn has_alias_while_closed(&self, node: INodeNo) -> bool {
+        self.inodes.size(node, |size| size.was_resized) == Some(true) || self.inodes.was_invalidated(node)
     }
 
     /// The node that this name is the alias of, even while that is not open.
     pub(crate) fn closed_alias(&self, caller: &Caller, parent: INodeNo, name: &OsStr) -> Option<INodeNo> {
         let is_own = parent == HIDDEN_DIRECTORY && caller.uid == rustix::process::geteuid().as_raw();
         let node = INodeNo(name.to_str().filter(|_| is_own)?.parse().ok()?);
-        self.was_resized(node).then_some(node)
+        self.has_alias_while_closed(node).then_some(node)
     }
 
     /// It gives true attributes. To have the kernel drop them would also drop a new mode that is on its way to another
     /// call, and [`crate::kernel::dentry::modes`] makes up for that only on open nodes.
     pub(crate) async fn look_up_closed(&self, node: INodeNo) -> Result<Found> {
         let attributes = self.client.stat(file_of(node)).await?;
-        if attributes.kind != Kind::File {
+        if attributes.kind == Kind::Directory {
             return Err(Errno::ENOENT.into());
         }
         Ok(Found { node, ..self.found(attributes) })

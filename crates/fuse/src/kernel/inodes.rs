@@ -19,7 +19,6 @@ use crate::kernel::size::refresh::Padding;
 use crate::kernel::size::rises::Rises;
 use crate::kernel::size::rollbacks::Announced;
 use crate::kernel::size::state::KernelSize;
-use crate::ops::acls::AclMemory;
 
 /// The file that a kernel inode stands for. Only the mount's hidden nodes have higher bits.
 pub(crate) fn file_of(node: INodeNo) -> FileId {
@@ -38,7 +37,8 @@ pub(crate) fn node_of(file: FileId) -> INodeNo {
 pub(crate) struct Inode {
     pub size: KernelSize,
     pub rights: Rights,
-    pub acls: AclMemory,
+    /// A FIFO, a socket or a device has only its rights followed.
+    pub is_special: bool,
     /// The sizes in the messages that are on their way to raise the kernel's.
     pub raises: Vec<Weak<u64>>,
     pub open: Option<Box<OpenInode>>,
@@ -77,7 +77,11 @@ impl Inodes {
 
     /// None unless the kernel has the node, and it is a regular file.
     pub(crate) fn if_known<T>(&self, node: INodeNo, work: impl FnOnce(&mut Inode) -> T) -> Option<T> {
-        self.0.lock().get_mut(&node).map(work)
+        self.0.lock().get_mut(&node).filter(|inode| !inode.is_special).map(work)
+    }
+
+    pub(crate) fn rights<T>(&self, node: INodeNo, work: impl FnOnce(&mut Rights) -> T) -> Option<T> {
+        self.0.lock().get_mut(&node).map(|inode| work(&mut inode.rights))
     }
 
     pub(crate) fn size<T>(&self, node: INodeNo, work: impl FnOnce(&mut KernelSize) -> T) -> Option<T> {

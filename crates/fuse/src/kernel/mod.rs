@@ -8,6 +8,7 @@ pub(crate) mod early_answers;
 pub(crate) mod file_leases;
 pub(crate) mod inodes;
 pub(crate) mod pages;
+pub(crate) mod permissions;
 pub(crate) mod recalls;
 pub(crate) mod release_barrier;
 pub(crate) mod root;

@@ -1,16 +1,27 @@
 //! ACLs, which the kernel reads and writes as two extended attributes.
 //!
-//! The kernel asks for the access ACL of every inode on a path that the caller does not own, and forgets the answer at
-//! the inode's next lookup or `GETATTR`. It has always just been given the inode's attributes, or keeps them under a lease.
-//! Those say whether there is an ACL, so the usual answer, "none", costs no message. See `journal/acls.md`.
+//! The kernel keeps each answer, "none" included, with no time-out, and shows it to `fgetxattr` without asking. So it may
+//! keep one only where it may keep the attributes, [under a lease](crate::kernel::dentry::lifetimes). Elsewhere:
+//!
+//! - A permission check of an inode with no ACL gets [`GO_BY_MODE`]. That is the usual request, for each inode on a path that
+//!   the caller does not own. It costs no message, because the kernel has just been given attributes that show there is none.
+//! - Before any other answer the mount invalidates the inode. The kernel then uses the answer once, and does not keep it.
+//!
+//! See `journal/acls.md` and `journal/kernel-rights.md`.
 
-use client::namespace::{Acl, AclKind, Acls, Attributes, ExtendedEntries};
+use std::sync::Arc;
+
+use client::namespace::{Acl, AclKind, ExtendedEntries};
 use fuser::{Errno, INodeNo};
 
 use crate::caller::last_request::{Caller, Thread};
+use crate::caller::syscall::Call;
 use crate::failure::{Failure, Result};
 use crate::kernel::inodes::file_of;
 use crate::volume::Volume;
+
+/// The kernel caches no error, and its `acl_permission_check` takes this one to mean that there is no ACL.
+const GO_BY_MODE: Errno = Errno::EAGAIN;
 
 /// From `linux/posix_acl_xattr.h` and `linux/posix_acl.h`. Each entry is a tag, rights and an id, all little-endian.
 const HEADER: [u8; 4] = 2u32.to_le_bytes();
@@ -22,63 +33,80 @@ const MASK: u16 = 0x10;
 const OTHERS: u16 = 0x20;
 const NO_ID: u32 = u32::MAX;
 
-/// What the mount remembers of an inode's ACLs, until the kernel forgets the inode.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) enum AclMemory {
-    #[default]
-    Unknown,
-    /// No attributes have shown any.
-    Absent,
-    /// The same, and the kernel has been told so.
-    ToldAbsent,
-    /// Some have. This is final, because older attributes can be noted after newer ones.
-    Seen,
-}
-
-impl AclMemory {
-    /// Returns whether the kernel must be made to forget the inode's ACLs before it gets these attributes. Their caller has
-    /// had it forget them, but a slower call may since have left "none" there.
-    pub(crate) fn note(&mut self, attributes: &Attributes) -> bool {
-        if attributes.flags.intersects(Acls::FLAGS) {
-            return std::mem::replace(self, Self::Seen) == Self::ToldAbsent;
-        }
-        if *self == Self::Unknown {
-            *self = Self::Absent;
-        }
-        false
-    }
-
-    /// Returns whether the kernel may be told that there is none.
-    fn tell_absent(&mut self) -> bool {
-        if *self == Self::Absent {
-            *self = Self::ToldAbsent;
-        }
-        *self == Self::ToldAbsent
-    }
-}
-
 impl Volume {
-    /// The answer to a question about an ACL, if it needs no message.
-    pub(crate) fn acl_at_once(&self, caller: &Caller, node: INodeNo) -> Option<Errno> {
-        let mut is_absent = false;
-        if self.directories.change(file_of(node), |known| is_absent = known.acls.tell_absent()).is_none() {
-            self.inodes.if_known(node, |inode| is_absent = inode.acls.tell_absent());
+    /// The answer to a question about an ACL, if it takes no waiting.
+    pub(crate) fn acl_at_once(
+        self: &Arc<Self>,
+        caller: &Caller,
+        node: INodeNo,
+        kind: AclKind,
+    ) -> Option<Result<Vec<u8>>> {
+        let directory = self.directories.get(file_of(node));
+        if directory.is_some_and(|known| !self.attribute_lifetime(&known.attributes).is_zero())
+            && let Some((acl, _)) = self
+                .client
+                .name_cache()
+                .leased(file_of(node), |inode| inode.acls.clone().whole(kind, inode.attributes.mode))
+        {
+            return Some(acl.as_ref().map(encode).ok_or(Errno::ENODATA.into()));
         }
-        if is_absent {
-            return Some(Errno::ENODATA);
+        let is_own = || caller.thread.is_some_and(Thread::is_ours);
+        if self.has_no_acl(node) && (is_check(kind, Call::at_once(caller).flatten()) || is_own()) {
+            return Some(Err(GO_BY_MODE.into()));
         }
-        // The mount's own walks must not wait for the cluster. The kernel does not cache this error, and root overrides it.
-        let is_own = caller.uid == 0 && caller.thread.is_some_and(Thread::is_ours);
-        is_own.then_some(Errno::EACCES)
+        // The mount's own walks must not wait for the cluster. Root overrides this error.
+        (caller.uid == 0 && is_own()).then_some(Err(Errno::EACCES.into()))
     }
 
-    /// The cache needs no confirmation, because the kernel has just been given the inode's attributes.
     pub(crate) async fn get_acl(&self, caller: &Caller, node: INodeNo, kind: AclKind) -> Result<Vec<u8>> {
-        let acl = match self.client.name_cache().describe_unconfirmed(file_of(node)) {
+        // Only a permission check has just had the cache confirmed, by asking for the inode's attributes.
+        let is_check = is_check(kind, Call::soon(caller).await.unwrap_or(None));
+        if is_check && self.has_no_acl(node) {
+            return Err(GO_BY_MODE.into());
+        }
+        let acl = match self.client.name_cache().describe_unconfirmed(file_of(node)).filter(|_| is_check) {
             Some(inode) => inode.acls.whole(kind, inode.attributes.mode),
             None => self.reader_for(caller).get_acl(file_of(node), kind).await.map_err(Failure::of_inode)?,
         };
+        if is_check && acl.is_none() {
+            return Err(GO_BY_MODE.into());
+        }
+        match self.directories.get(file_of(node)) {
+            Some(_) => self.invalidate_directory(caller, node).await?,
+            None => self.invalidate_file(caller, node).await?,
+        }
         Ok(encode(&acl.ok_or(Errno::ENODATA)?))
+    }
+
+    /// Whether no attributes that the kernel was given have shown one.
+    fn has_no_acl(&self, node: INodeNo) -> bool {
+        let of_directory = self.directories.get(file_of(node)).map(|known| known.has_had_acl);
+        of_directory.or_else(|| self.inodes.has_had_acl(node)) == Some(false)
+    }
+
+    /// An invalidation also makes the kernel drop the attributes that are on their way to other calls, which then go by the
+    /// old ones. So the kernel must first have taken any that have changed.
+    async fn invalidate_directory(&self, caller: &Caller, node: INodeNo) -> Result<()> {
+        loop {
+            let mut outcome = None;
+            let known = self.directories.change(file_of(node), |known| {
+                known.is_echoed = true;
+                if !known.has_new_rights || self.is_echoing(caller) {
+                    outcome = Some(self.void_replies(node));
+                }
+            });
+            match outcome {
+                None if known.is_some() => self.outlast_echoes(file_of(node)).await,
+                outcome => return outcome.unwrap_or_else(|| self.void_replies(node)),
+            }
+        }
+    }
+
+    /// The same for any other inode.
+    async fn invalidate_file(&self, caller: &Caller, node: INodeNo) -> Result<()> {
+        let _invalidating = self.inodes.begin_invalidation(node);
+        Box::pin(self.await_attributes_taken(caller, node, 0)).await?;
+        self.void_replies(node)
     }
 
     /// `None` removes it.
@@ -94,6 +122,11 @@ impl Volume {
         let set = || client.set_acl(file_of(node), kind, acl.clone());
         client.despite_late_closes(set).await.map_err(Failure::of_inode)
     }
+}
+
+/// Whether the kernel surely wants this ACL only to check a permission.
+fn is_check(kind: AclKind, call: Option<Call>) -> bool {
+    kind == AclKind::Access && call.is_some_and(|call| !call.may_read_acl())
 }
 
 fn encode(acl: &Acl) -> Vec<u8> {

@@ -39,6 +39,7 @@ impl Volume {
         }
         let attributes = current?;
         self.follow_move(caller, &attributes).await?;
+        self.check_for_kernel(caller, &attributes).await?;
         self.observe(&attributes);
         self.outlast_echoes(attributes.id).await;
         if let Some(handle) = handle {

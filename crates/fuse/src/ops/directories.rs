@@ -26,6 +26,7 @@ use crate::caller::descriptors::unreached;
 use crate::caller::last_request::{Caller, Thread};
 use crate::failure::{Failure, Result};
 use crate::kernel::dentry::flock_guards::{GuardThread, Way};
+use crate::kernel::dentry::modes::rights_in;
 use crate::kernel::release_barrier::OpenDirectory;
 use crate::volume::Volume;
 
@@ -242,6 +243,10 @@ impl Volume {
         Way { root: self.root.clone(), directory, up }
     }
 
+    pub(crate) fn is_echoing(&self, caller: &Caller) -> bool {
+        self.open_directories.thread.is(caller)
+    }
+
     /// The attributes for a request of the guards' thread. Any other caller's must be fetched.
     pub(crate) fn echo(&self, caller: &Caller, directory: FileId) -> Option<Attributes> {
         self.open_directories.thread.is(caller).then_some(())?;
@@ -260,12 +265,16 @@ impl Volume {
 
     /// Call it before a reply with a directory's attributes, which the kernel may drop in favour of an echo.
     pub(crate) async fn outlast_echoes(&self, directory: FileId) {
-        if self.directories.get(directory).is_some_and(|known| known.has_old_echo) {
+        if let Some(echoed) =
+            self.directories.get(directory).filter(|known| known.is_echoed && known.has_new_rights)
+        {
             let way = self.way_to(directory);
             // The kernel takes the attributes even if they forbid the open.
             let _is_forbidden =
                 self.open_directories.thread.run(move |guards| guards.reach(&way).map(drop)).await;
-            self.directories.change(directory, |known| known.has_old_echo = false);
+            self.directories.change(directory, |known| {
+                known.has_new_rights &= rights_in(&known.attributes) != rights_in(&echoed.attributes)
+            });
         }
     }
 }

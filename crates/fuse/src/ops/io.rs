@@ -181,6 +181,20 @@ impl Volume {
         Ok(read)
     }
 
+    /// The same, if read-ahead has the bytes and nothing must be waited for.
+    pub(crate) fn read_at_once(
+        &self,
+        caller: &Caller,
+        file: FileHandle,
+        offset: u64,
+        length: usize,
+    ) -> Option<Bytes> {
+        let file = self.files.get(file).ok()?;
+        let bytes = file.handle.read_at_once(offset, length)?;
+        self.jobs.count(&file.account, caller.thread, Transfers::new(Right::Read, 1, bytes.len() as u64));
+        Some(bytes)
+    }
+
     /// The same for the page cache.
     pub(crate) async fn read_for_fault(
         &self,

@@ -1,17 +1,22 @@
 //! POSIX ACLs, as programs and the usual tools see them.
 
 use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use client::namespace::{Access, Credentials};
-use harness::Cluster;
+use harness::{Cluster, Node};
 use host::Host;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
-use super::syscalls::{as_user, as_user_in, stat_at};
+use super::odd_mounts::OddMount;
+use super::syscalls::{as_user, as_user_in, stat_at, this_thread};
 use super::walks::questions_in;
 use super::{errno, launch, launch_for_users, on_both, open, opened_to_users, shell, succeed};
 use crate::fixture::{BINARY, connect};
@@ -138,4 +143,105 @@ async fn as_root_a_path_without_acls_costs_a_stranger_no_more_questions_than_its
     let (_writer, check) = (open(&there), || rustix::fs::access(&here, rustix::fs::Access::READ_OK).unwrap());
     let owners = questions_in(&cluster, |_| check()).await;
     assert!(questions_in(&cluster, |_| as_user_in(ANN, &[], check)).await <= owners);
+}
+
+/// The lengths of the access and the default ACL, which `getxattr` gives for a name.
+fn acl_lengths(getxattr: impl Fn(&str) -> rustix::io::Result<usize>) -> [rustix::io::Result<usize>; 2] {
+    ["system.posix_acl_access", "system.posix_acl_default"].map(getxattr)
+}
+
+fn acls_at(path: &Path) -> [rustix::io::Result<usize>; 2] {
+    acl_lengths(|name| rustix::fs::getxattr(path, name, &mut [0; 256]))
+}
+
+/// A descriptor, and a path through it on which the kernel looks nothing up.
+fn pin(path: &Path) -> (File, PathBuf) {
+    let file = File::options().read(true).custom_flags(libc::O_PATH).open(path).unwrap();
+    let link = format!("/proc/self/fd/{}", file.as_raw_fd());
+    (file, link.into())
+}
+
+#[test]
+fn as_root_an_acl_that_is_read_without_a_lookup_is_current() {
+    let confirming = launch_for_users();
+    let blind = OddMount::blind_without_handles(&confirming);
+    let [top, other_top] = on_both(&confirming, "");
+    for [here, there] in [new_directory("shown"), [top.clone(), other_top], [top, blind.join("")]] {
+        drop(open(&here.join("file")));
+        for name in ["file", ""] {
+            let (file, (_pin, pinned)) = (File::open(there.join(name)).unwrap(), pin(&there.join(name)));
+            let default = if name.is_empty() { "-m d:u:7:r" } else { "-m u:9:r" };
+            for change in ["-b", "-m u:7:r", "-m u:8:r", default, "-b", "-m u:7:r", "-b"] {
+                // Each of these could leave an answer in the kernel, or look like the start of a permission check.
+                as_user(ANN, || (File::open(there.join(name)).is_ok(), file.metadata().unwrap()));
+                setfacl(change, &here.join(name));
+                let by_descriptor = || acl_lengths(|name| rustix::fs::fgetxattr(&file, name, &mut [0; 256]));
+                let shown = [as_user(ANN, by_descriptor), by_descriptor(), acls_at(&pinned)];
+                assert_eq!(shown, [acls_at(&here.join(name)); 3], "{there:?} {name:?} after {change}");
+            }
+        }
+    }
+}
+
+#[test]
+fn the_kernel_of_a_paused_mount_shows_no_old_acl() {
+    let cluster = launch(&["--trust-clocks"]);
+    let [here, there] = on_both(&cluster, "d");
+    std::fs::create_dir(&here).unwrap();
+    let (_pin, pinned) = pin(&there);
+    for _ in 0..10 {
+        assert!(there.exists() && acls_at(&pinned)[0].is_err());
+    }
+    cluster.pause(Node::Mount(1)).unwrap();
+    setfacl("-m u:7:r", &here);
+    let (tell, told) = std::sync::mpsc::channel();
+    let look = std::thread::spawn(move || (tell.send(this_thread()), acls_at(&pinned)).1);
+    let shown = format!("/proc/self/task/{}/syscall", told.recv().unwrap());
+    let is_asking = || {
+        std::fs::read_to_string(&shown).is_ok_and(|it| it.starts_with(&format!("{} ", libc::SYS_getxattr)))
+    };
+    harness::wait_until("the call to wait or end", || Ok(look.is_finished() || is_asking())).unwrap();
+    cluster.resume(Node::Mount(1));
+    assert_eq!(look.join().unwrap(), acls_at(&here));
+}
+
+/// Each read of an ACL makes the kernel drop the attributes that are on their way to other calls.
+#[test]
+fn as_root_reads_of_an_acl_keep_no_new_mode_or_size_from_the_kernel() {
+    let cluster = launch_for_users();
+    let ([here, there], blind) = (on_both(&cluster, ""), OddMount::blind_without_handles(&cluster));
+    succeed(&mut shell(
+        r#"cd "$1"; touch file; mkdir directory; mkfifo fifo; chown 61001 file directory fifo"#,
+        &[&here],
+    ));
+    for there in [there, blind.join("")] {
+        for name in ["file", "directory", "fifo"] {
+            let ((_pin, pinned), is_over) = (pin(&there.join(name)), AtomicBool::new(false));
+            let is_current = |round: u64| {
+                let may_write = round.is_multiple_of(2);
+                if name == "file" {
+                    open(&here.join(name)).set_len(round).ok()?;
+                    pinned.metadata().ok()?;
+                    let kept = statx(CWD, &pinned, AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).ok()?;
+                    (kept.stx_size == round).then_some(())?;
+                }
+                rustix::fs::chmod(here.join(name), if may_write { 0o700 } else { 0o500 }.into()).ok()?;
+                let ask = || rustix::fs::access(&pinned, rustix::fs::Access::WRITE_OK).is_ok();
+                (as_user_in(ANN, &[], ask) == may_write).then_some(())
+            };
+            let first_wrong = std::thread::scope(|scope| {
+                for _ in 0..3 {
+                    scope.spawn(|| {
+                        while !is_over.load(Ordering::Relaxed) {
+                            _ = acls_at(&pinned)
+                        }
+                    });
+                }
+                let first_wrong = (1..30).find(|&round| is_current(round).is_none());
+                is_over.store(true, Ordering::Relaxed);
+                first_wrong
+            });
+            assert_eq!(first_wrong, None, "{name} in {there:?}");
+        }
+    }
 }

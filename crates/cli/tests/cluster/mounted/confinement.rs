@@ -145,3 +145,29 @@ fn as_root_a_squashed_root_has_only_nobodys_rights() {
     run_in(&mount.join(""), script);
     assert_eq!(run_in(&whole, "stat -c %u:%g:%a open/file program"), "65534:65534:644\n0:0:777\n");
 }
+
+#[test]
+fn as_root_the_calls_that_only_the_kernel_judges_take_a_squashed_root_for_nobody() {
+    let setup = "mkdir -m 700 private named; mkdir -m 744 listed; mkdir -m 777 open private/below; touch roots private/file
+        setfacl -m u:65534:rwx named; install -m 700 /dev/null secret; mkfifo -m 600 fifo; ln -s private/file link";
+    let (_, mount) = confined("judged as nobody", setup, "--root-squash --trust-clocks");
+    let script = r#"python3 - <<'END'
+import ctypes, os
+libc = ctypes.CDLL(None, use_errno=True)
+def outcomes() -> set[tuple[str, str, int]]:
+    top, room, found = os.open('.', os.O_PATH), ctypes.create_string_buffer(256), set()
+    calls = [('access', mode) for mode in range(8)] + [('open', os.O_PATH), ('open', os.O_DIRECTORY)]
+    calls += [('chdir',), ('stat', room), ('readlink', room, 256)]
+    for path in '. roots secret fifo link open named listed private private/.. private/file private/below private/no'.split():
+        for name, *rest in calls:
+            has_failed = getattr(libc, name)(path.encode(), *rest) < 0
+            found.add((path, f'{name} {rest[0] if name in ("access", "open") else ""}', has_failed and ctypes.get_errno()))
+            os.fchdir(top)
+    return found
+as_root = outcomes()
+os.setgroups([]); os.setgid(65534); os.setuid(65534)
+assert as_root == outcomes(), sorted(as_root - outcomes())
+assert {('open', 'access 7', 0), ('named', 'access 7', 0), ('listed', 'access 4', 0), ('private', 'stat ', 0)} <= as_root
+END"#;
+    run_in(&mount.join(""), script);
+}

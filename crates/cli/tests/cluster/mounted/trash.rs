@@ -106,3 +106,37 @@ fn what_root_makes_immutable_cannot_be_changed_on_any_mount() {
         "#,
     );
 }
+
+#[test]
+fn as_root_access_knows_what_is_immutable_and_statx_claims_nothing() {
+    run(
+        "access",
+        r#"
+        chmod 755 .; mkdir -m 777 d d/below; mkdir -m 700 private; install -m 666 /dev/null f; cp -p f d/inner
+        ln -s "$other/d" d/back; ln -s /proc/self/cwd d/working; ln -s /dev/null d/out
+        cd "$other/d"; stat . . >/dev/null
+        timeout 60 sh -c 'until chattr +i "$0/f" "$0/d"; do :; done' "$2"
+        python3 - "$other" <<'END'
+import ctypes, errno, os, struct, sys
+libc = ctypes.CDLL(None, use_errno=True)
+def outcome(result: int) -> int:
+    return result and ctypes.get_errno()
+top, pin = os.open('..', os.O_PATH), os.open('.', os.O_PATH)
+immutable = ['.', '../f', '../d/', 'below/..', 'back', 'working', f'/proc/self/fd/{pin}', sys.argv[1] + '/d']
+wanted = dict.fromkeys(immutable, errno.EPERM) | dict.fromkeys(['inner', 'below', 'back/inner', 'out'], 0)
+for user in 0, 61001:
+    os.setresuid(user, user, 0)
+    wanted |= {'missing': errno.ENOENT, '../private/../d': errno.EACCES if user else errno.EPERM}
+    found = {path: outcome(libc.access(path.encode(), os.W_OK)) for path in wanted}
+    assert found == wanted, found
+    assert all(os.access(path, os.R_OK) for path in immutable)
+    assert not os.access('d', os.W_OK, dir_fd=top, effective_ids=True)
+    assert os.access('d/back', os.W_OK, dir_fd=top, follow_symlinks=False)
+STATX_ATTR_IMMUTABLE, ATTRIBUTES_MASK_AT = 0x10, 56
+shown = ctypes.create_string_buffer(256)
+assert libc.statx(top, b'f', 0, 0xfff, shown) == 0
+assert not struct.unpack_from('Q', shown, ATTRIBUTES_MASK_AT)[0] & STATX_ATTR_IMMUTABLE
+END
+        "#,
+    );
+}

@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 
 use client::InodeLeases;
-use client::namespace::{Attributes, Kind, Place, Time};
+use client::namespace::{Acls, Attributes, Kind, Place, Time};
 use parking_lot::Mutex;
 use protocol::FileId;
 
 use crate::confinement::top;
-use crate::ops::acls::AclMemory;
+use crate::kernel::dentry::modes::rights_in;
 
 #[derive(Default)]
 pub(crate) struct Directories(Mutex<HashMap<FileId, Known>>);
@@ -23,12 +23,12 @@ pub(crate) struct Known {
     pub confirmed: Option<Time>,
     /// The first parent that lookups have found it in, since a walk or a rename last put it in its place.
     pub found_in: Option<FileId>,
-    /// Whether the kernel has been given `attributes` without a fetch, and whether the mode or an owner has changed
-    /// since: see [`super::flock_guards`].
+    /// Whether the kernel may drop a reply, because of an [echo](super::flock_guards) or an [ACL](crate::ops::acls).
     pub is_echoed: bool,
-    /// "It has no ACL" is an echo too.
-    pub has_old_echo: bool,
-    pub acls: AclMemory,
+    /// Whether the mode or an owner has changed since the kernel surely took them.
+    pub has_new_rights: bool,
+    /// This is final, because older attributes can be noted after newer ones.
+    pub has_had_acl: bool,
     /// How many directories may have left the mounted subdirectory since this one was last seen inside it.
     pub departures: u64,
 }
@@ -42,8 +42,8 @@ impl Known {
             confirmed,
             found_in: None,
             is_echoed: false,
-            has_old_echo: false,
-            acls: AclMemory::Unknown,
+            has_new_rights: false,
+            has_had_acl: attributes.flags.intersects(Acls::FLAGS),
             departures: 0,
         }
     }
@@ -78,10 +78,9 @@ impl Directories {
         if attributes.id == top() {
             self.0.lock().entry(top()).or_insert(Known::new(*attributes));
         }
-        let rights = |it: &Attributes| (it.mode, it.uid, it.gid);
         self.change(attributes.id, |known| {
-            known.has_old_echo |= known.is_echoed && rights(&known.attributes) != rights(attributes);
-            known.has_old_echo |= known.acls.note(attributes);
+            known.has_new_rights |= rights_in(&known.attributes) != rights_in(attributes);
+            known.has_had_acl |= attributes.flags.intersects(Acls::FLAGS);
             known.attributes = *attributes;
         });
     }

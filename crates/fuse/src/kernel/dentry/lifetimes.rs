@@ -10,7 +10,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::namespace::{Attributes, CACHE_TERM, Kind};
+use client::namespace::{Attributes, CACHE_TERM, InodeFlags, Kind};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -18,9 +18,8 @@ use protocol::FileId;
 use tokio::time::{Instant, sleep};
 
 use crate::Options;
-use crate::confinement::top;
+use crate::confinement::{squashes_root, top};
 use crate::kernel::inodes::node_of;
-use crate::ops::acls::AclMemory;
 use crate::ops::lookup::AT_LIMIT_FOR;
 use crate::volume::Volume;
 use crate::watchdog::eviction::invalidate;
@@ -129,10 +128,10 @@ impl Volume {
     fn needs_each_search(&self, directory: &Attributes) -> bool {
         let is_in_place =
             || self.directories.get(directory.id).is_some_and(|it| it.confirmed == Some(directory.ctime));
-        // A slower call can leave an old ACL beside new attributes, and the kernel would keep it for as long as those.
-        let may_have_acl = || self.directories.get(directory.id).is_some_and(|it| it.acls == AclMemory::Seen);
+        // See `crate::kernel::permissions`.
+        let may_be_misjudged = directory.flags.contains(InodeFlags::IMMUTABLE) || squashes_root();
         directory.id != top() && !is_in_place()
-            || may_have_acl()
+            || may_be_misjudged
             || self.publications.is_expected_in(directory.id)
             || self.sightings.are_fresh()
             || self.client.servers().was_any_held_back(AT_LIMIT_FOR)

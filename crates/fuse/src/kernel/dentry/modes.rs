@@ -1,12 +1,15 @@
-//! Keeps the kernel's copy of an open file's mode and owners true.
+//! Keeps the kernel's copy of a file's mode and owners true.
 //!
 //! The kernel checks each permission by that copy, after it has asked for attributes. But it drops the reply if a write or a
 //! seek has ended meanwhile. So when they have changed, the mount first has the kernel take them by a `stat` of its own.
+//!
+//! An answer about an [ACL](crate::ops::acls) invalidates the inode, which drops replies too, and even a closed file's.
+//! Around those, a new size is treated like a new mode, because opens count on the kernel having taken it.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use client::namespace::Attributes;
+use client::namespace::{Acls, Attributes, Kind};
 use fuser::INodeNo;
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use tokio::time::timeout;
@@ -25,6 +28,15 @@ pub(crate) struct Rights {
     /// How many of them it has surely taken.
     taken: u64,
     lull: Option<Arc<RwLock<()>>>,
+    /// This is final, because older attributes can be noted after newer ones.
+    has_had_acl: bool,
+    /// Whether a reply had a change that was not counted, because only an invalidation could make the kernel drop it.
+    has_uncounted_change: bool,
+    /// How many invalidations have begun, and how many had ended before a `stat` that the kernel took.
+    invalidations: u64,
+    outlasted: u64,
+    /// Lives while any is under way.
+    invalidating: Weak<()>,
 }
 
 impl Inodes {
@@ -56,22 +68,56 @@ impl Inodes {
         Some(async move { drop(timeout(LULL, lull.read_owned()).await) })
     }
 
-    /// For a reply with a file's attributes. Nothing writes to a node that is not open.
+    /// For a reply with the attributes of any inode. Nothing writes to a node that is not open.
     pub(crate) fn note_rights(&self, node: INodeNo, attributes: &Attributes) {
+        if matches!(attributes.kind, Kind::Directory | Kind::Symlink) {
+            return;
+        }
         let rights = rights_in(attributes);
         self.with(node, |inode| {
-            let has_changed = inode.rights.last.replace(rights).is_some_and(|old| old != rights);
-            if inode.acls.note(attributes) || has_changed && inode.open.is_some() {
-                inode.rights.changes += 1;
+            let (sent, is_open) = (&mut inode.rights, inode.open.is_some());
+            inode.is_special = attributes.kind != Kind::File;
+            sent.has_had_acl |= attributes.flags.intersects(Acls::FLAGS);
+            let has_new_rights = sent.last.replace(rights).is_some_and(|old| old != rights);
+            let has_changed = has_new_rights || inode.size.is_new_to_readers(attributes.size, is_open);
+            if has_new_rights && is_open || has_changed && sent.invalidations > sent.outlasted {
+                sent.changes += 1;
+            } else {
+                sent.has_uncounted_change |= has_changed;
             }
         });
     }
 
-    fn rights<T>(&self, node: INodeNo, work: impl FnOnce(&mut Rights) -> T) -> Option<T> {
-        self.if_known(node, |inode| work(&mut inode.rights))
+    pub(crate) fn has_had_acl(&self, node: INodeNo) -> Option<bool> {
+        self.rights(node, |sent| sent.has_had_acl)
+    }
+
+    /// It lasts until the result is dropped.
+    pub(crate) fn begin_invalidation(&self, node: INodeNo) -> Option<Arc<()>> {
+        self.rights(node, |sent| {
+            let token = sent.invalidating.upgrade().unwrap_or_default();
+            sent.invalidating = Arc::downgrade(&token);
+            sent.invalidations += 1;
+            sent.changes += u64::from(std::mem::take(&mut sent.has_uncounted_change));
+            token
+        })
+    }
+
+    pub(crate) fn was_invalidated(&self, node: INodeNo) -> bool {
+        self.rights(node, |sent| sent.invalidations > sent.outlasted) == Some(true)
+    }
+
+    /// How many invalidations a `stat` that begins now is sure to come after.
+    pub(crate) fn ended_invalidations(&self, node: INodeNo) -> u64 {
+        self.rights(node, |sent| if sent.invalidating.strong_count() == 0 { sent.invalidations } else { 0 })
+            .unwrap_or(0)
+    }
+
+    pub(crate) fn note_invalidations_outlasted(&self, node: INodeNo, ended: u64) {
+        self.rights(node, |sent| sent.outlasted = sent.outlasted.max(ended));
     }
 }
 
-fn rights_in(attributes: &Attributes) -> (u16, u32, u32) {
+pub(crate) fn rights_in(attributes: &Attributes) -> (u16, u32, u32) {
     (attributes.mode, attributes.uid, attributes.gid)
 }

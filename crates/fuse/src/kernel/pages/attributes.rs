@@ -32,7 +32,7 @@ impl Volume {
         node: INodeNo,
         attributes: &Attributes,
     ) -> Result<()> {
-        if attributes.kind != Kind::File {
+        if attributes.kind == Kind::Directory {
             return Ok(());
         }
         self.mappings.note_size(
@@ -41,6 +41,16 @@ impl Volume {
             self.inodes.size(node, |size| size.likely()).flatten(),
         );
         self.inodes.note_rights(node, attributes);
+        self.await_attributes_taken(caller, node, attributes.size).await
+    }
+
+    /// Has the kernel take every change that has been noted so far. A mapping needs at least `size`.
+    pub(crate) async fn await_attributes_taken(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        size: u64,
+    ) -> Result<()> {
         let pages = self.mappings.pages(node);
         let size_changes = || pages.as_ref().map_or(0, |pages| pages.state.lock().changes);
         let (size_due, rights_due) = (size_changes(), self.inodes.rights_changes(node));
@@ -60,7 +70,7 @@ impl Volume {
                 }
                 let lead = match self.try_lead_by_node(caller.uid, node).await {
                     Ok(Some(lead)) => lead,
-                    // The node has been closed, and only an open node's replies are dropped.
+                    // The node has been closed, and nothing else makes the kernel drop its replies.
                     Ok(None) => {
                         self.inodes.note_rights_taken(node, rights_due);
                         break;
@@ -74,7 +84,7 @@ impl Volume {
                     }
                 };
                 // Beside other calls the size may never stand still, but a mapping needs only that it is large enough.
-                if tries >= TRIES && has_rights() && lead.kept.size >= attributes.size {
+                if tries >= TRIES && has_rights() && lead.kept.size >= size {
                     break;
                 }
                 if tries > 0 && lull.is_none() && (tries >= TRIES || !has_rights()) {
@@ -84,6 +94,7 @@ impl Volume {
                     }
                 }
                 let (sizes, rights) = (size_changes(), self.inodes.rights_changes(node));
+                let invalidations = self.inodes.ended_invalidations(node);
                 let stat = blocking_pool::run(caller.uid, JOB_TIMEOUT, move || lead.takes_stat());
                 let taken = match &pages {
                     Some(pages) => pages.without_evictions(stat).await,
@@ -103,7 +114,11 @@ impl Volume {
                         continue;
                     }
                 };
-                if taken.rights {
+                let needs_size = self.inodes.was_invalidated(node)
+                    && self.inodes.size(node, |size| size.is_set_by_replies()) == Some(true)
+                    && (tries < TRIES || !self.inodes.is_open(node));
+                if taken.rights && (taken.size || !needs_size) {
+                    self.inodes.note_invalidations_outlasted(node, invalidations);
                     self.inodes.note_rights_taken(node, rights);
                 }
                 if let Some(pages) = pages.as_ref().filter(|_| taken.size) {

@@ -66,8 +66,8 @@ impl Volume {
         came: Instant,
         is_own: impl Fn() -> bool,
     ) -> Told {
-        let &Attributes { kind: Kind::File, size, .. } = attributes else { return Told::Truth };
         self.inodes.note_rights(node, attributes);
+        let &Attributes { kind: Kind::File, size, .. } = attributes else { return Told::Truth };
         // The kernel's size is what tells the next piece of an append from a new call.
         if self.turns.has(node) && !is_own() {
             return Told::Nothing;

@@ -127,6 +127,16 @@ impl KernelSize {
         self.classify(size) == Offset::Near && (!is_inside || self.given.contains(&size) || self.forgot_given)
     }
 
+    /// Whether a reply with this size would change the kernel's, while no write here can make the kernel drop it.
+    pub(crate) fn is_new_to_readers(&self, size: u64, is_open: bool) -> bool {
+        self.is_set_by_replies()
+            && (self.likely().is_some_and(|likely| likely != size) || self.may_be_far && !is_open)
+    }
+
+    pub(crate) fn is_set_by_replies(&self) -> bool {
+        self.writers == 0 && self.far().is_none()
+    }
+
     /// How often the mount may have changed the kernel's size.
     pub(crate) fn changes(&self) -> u64 {
         self.changes

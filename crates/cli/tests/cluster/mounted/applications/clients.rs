@@ -92,3 +92,31 @@ fn an_evicted_mount_fails_its_calls_and_its_guests_and_gives_up_its_locks_until_
     wait_until("the new mount", || Ok(fs::read(site.mount(0).join("locked")).is_ok_and(|it| it == b"saved")))
         .unwrap();
 }
+
+/// The job reads exactly as much as it writes, so the two rates can differ only by what one round moves.
+#[test]
+fn top_counts_the_reads_that_read_ahead_answers() {
+    const COPY: &str = "
+import os, sys
+source, target = os.open(sys.argv[1], os.O_RDONLY), os.open(sys.argv[2], os.O_WRONLY | os.O_CREAT)
+while True:
+    for offset in range(0, 16 << 20, 4096):
+        os.pread(source, 4096, offset)
+        if offset % (1 << 18) == 0:
+            os.pwrite(target, bytes(1 << 18), 0)";
+    let cluster = crate::mounted::launch(&["--trust-clocks"]);
+    let files = ["source", "target"].map(|name| cluster.mount_points()[0].join(name));
+    fs::write(&files[0], vec![1; 16 << 20]).unwrap();
+    let _job =
+        Running::start(Command::new("python3").env("SLURM_JOB_ID", "copy").args(["-c", COPY]).args(files));
+    let mut samples = BTreeSet::new();
+    wait_until("three samples in which the reads keep up with the writes", || {
+        let top = json(&cluster, "top --by job");
+        let jobs = top["jobs"].as_array().unwrap().iter().filter(|job| job["id"] == "copy");
+        let rates =
+            jobs.map(|job| ["read_bytes", "write_bytes"].map(|rate| job["rates"][rate].as_u64().unwrap()));
+        samples.extend(rates.filter(|&[read, written]| written > 0 && 10 * read >= 9 * written));
+        Ok(samples.len() >= 3)
+    })
+    .unwrap();
+}
