@@ -36,6 +36,24 @@ It goes name by name, because `/` and `/proc/self` must be the caller's. It take
 
 We did not fail a squashed root's lookups, because Linux 6.1 then drops the name under other users. That is done only for an untraced caller, for whom nothing else works.
 
+## Cost
+
+FUSE requests per `stat("a/b/c/d/f")` from the mount's root, on Linux 7.3 in a virtual machine. `strace` counted the daemon's reads of `/dev/fuse` over 200 calls. Times were not measured.
+
+| mount | caller | before | after |
+|---|---|--:|--:|
+| `--trust-clocks` | owner | 6 | 6 |
+| | owns nothing | 11 | 11 |
+| | the same, with ACLs | 15 | 11 |
+| no flag | owner | 11 | 11 |
+| | owns nothing, with or without ACLs | 16 | 16 |
+| `--trust-clocks --root-squash` | owns nothing | 11 | 16 |
+| | the same, with ACLs | 15 | 16 |
+
+With no lease, each of a non-owner's five requests for an ACL now also reads `/proc`.
+
+The tests caught two mistakes in the first version. `check_access` let root pass without a look at the flag. And the walk with the caller's ids could not enter `/proc/self/fd` of a process that had changed its user.
+
 ## Proof for what is left
 
 An untraced caller's `access(p, W_OK)` and its `stat(p)` send the same requests: the walk, and then a `GETATTR` with the same node, ids and flags. `fuse_permission` does not pass its mask on.
