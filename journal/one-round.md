@@ -78,7 +78,7 @@ For an offer:
 | A member declines an offer unless it has caught up, and knows no higher record, intent, cut or floor. | Among k + 1 members is one that knows each earlier write, so the offer is above them all. |
 | The range must also be vacant, or have had no arrival since the offer's **cursor** (`store/src/recent.rs`). The writer had that from the server before it last saw its caller alive. | A dead writer's offer then cannot land over a later write. |
 | A client offers only where k > m > 1, and k + 1 members have said that they are in the epoch. If no recent write has shown that, it **primes** them (`client/src/data/priming.rs`). | Otherwise a later write could get a quorum that the offer does not meet. |
-| The settler may count one tentative holder as a restarted member that lacks the record, unless it has been blank since. Before it fills an offer in, it has k + 1 members keep a fragment. | With one server lost beside restarts, every offer can then be decoded or dropped. |
+| The settler may count one tentative holder as a restarted member that lacks the record, unless it has been blank since. If m > 2, [all count](bugs/X11-offer-waits-for-two-silent-members.md) beside m - 1 lackers that have caught up. Before it fills an offer in, it has k + 1 members keep a fragment. | With one server lost beside restarts, every offer can then be decoded or dropped. |
 
 **Staged write.** A write whose offer too many decline takes two rounds under a new version, and so does an append, a `fallocate`, any write at 2+2, and one to a group with m - 1 outliers. Each round is tagged with the epoch, and waits for k + 1
 acknowledgements that include a witness set.

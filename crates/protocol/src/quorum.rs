@@ -388,12 +388,17 @@ impl Evidence {
     ///
     /// Any m + 1 members include two of k + 1 firm holders, and one loss spares one of those. They include three of k + 2
     /// holders, so only one tentative holder may count. A member that is blank may have lost the second round, and is that loss.
+    ///
+    /// But k + 2 holders include one of any m - 1 members, which would know the record if it has caught up. So if that many
+    /// lack it, only a second round can have completed it, and every tentative holder is evidence against that. For example,
+    /// at 8+3 seven hold an offer, two have declined it, and two are silent. It cannot be decoded, and need not wait for them.
     pub fn is_outvoted(&self, code: Code, heard: &[(Seat, MemberState)]) -> bool {
         let mut against: Tally = self.lackers(code, heard);
         let is_sound = |standing| standing > MemberState::Blank || sabotaged(Sabotage::OutvoteOnceBlank);
         let never_firm =
             heard.iter().filter(|&&(seat, standing)| self.never_firm.contains(seat) && is_sound(standing));
-        let counted = if sabotaged(Sabotage::OutvoteWithAll) {
+        let rules_out_one_round = code.m() > 2 && against.caught_up.len() >= code.m() - 1;
+        let counted = if rules_out_one_round || sabotaged(Sabotage::OutvoteWithAll) {
             code.n()
         } else {
             usize::from(!sabotaged(Sabotage::NeverOutvote))

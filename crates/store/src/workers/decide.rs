@@ -40,6 +40,10 @@ const POLL: Duration = Duration::from_secs(3);
 const STRAGGLERS: Duration = Duration::from_millis(300);
 /// A settler that takes longer is replaced.
 const SETTLER: Duration = Duration::from_secs(20);
+/// So is one that leaves a poll unanswered for this long, while the others answer.
+const SETTLER_SILENCE: Duration = Duration::from_secs(2);
+/// And one that fails more often than this in a row.
+const SETTLER_FAILURES_MAX: u32 = 1;
 /// Waiting readers can bring new epochs this many times as often as time alone would, and no more. Each epoch
 /// makes all the group's writers start over, and a guest can leave records unfinished on purpose.
 const HURRY: u32 = 5;
@@ -238,10 +242,13 @@ pub(super) async fn run(context: ShardContext) {
         // A page with nothing for the settler says nothing about it.
         let mut is_settler_gone = false;
         if !earlier.is_empty() {
-            settler_failures =
-                if hand_to_settler(&context, &earlier).await { 0 } else { settler_failures + 1 };
-            is_settler_gone =
-                settler_failures > 1 && (may_end_for_offender || !earlier.iter().all(is_deferred));
+            settler_failures = tokio::select! {
+                biased;
+                has_settled = hand_to_settler(&context, &earlier) => if has_settled { 0 } else { settler_failures + 1 },
+                () = settler_falls_silent(&context, &earlier[..1]) => SETTLER_FAILURES_MAX + 1,
+            };
+            is_settler_gone = settler_failures > SETTLER_FAILURES_MAX
+                && (may_end_for_offender || !earlier.iter().all(is_deferred));
         }
         context.update(|member| {
             member.demanded.retain(|it| current.contains(it) || !demanded.contains(it));
@@ -261,7 +268,8 @@ pub(super) async fn run(context: ShardContext) {
         };
         if is_settler_gone || current.iter().any(overdue) {
             let failed = |seat| !heard.contains(seat) || (is_settler_gone && seat == context.group.settler);
-            let silent = context.others().filter(|&seat| failed(seat)).collect();
+            // A member whose disk hangs has not answered its own poll either.
+            let silent = context.group.code.seats().filter(|&seat| failed(seat)).collect();
             ask_for_epoch(&context, silent, !demanded.iter().all(is_deferred)).await;
         }
         if current.iter().all(is_deferred) {
@@ -554,6 +562,21 @@ async fn hand_to_settler(context: &ShardContext, headers: &[Header]) -> bool {
         matches!(timeout(SETTLER, settle).await, Ok(Some(_)))
     };
     join_all(by_user(headers.iter()).into_values().map(hand_over)).await.contains(&true)
+}
+
+/// Resolves if the settler is frozen, or its disk hangs. Settling may take long, but answering a poll does not.
+async fn settler_falls_silent(context: &ShardContext, headers: &[Header]) {
+    let group = &context.group;
+    let call = Poll { at: group.at(), headers: headers.to_vec(), first: 0, adopts: false };
+    loop {
+        sleep(STRAGGLERS).await;
+        if timeout(SETTLER_SILENCE, context.ask(group.settler, call.clone(), Bytes::new())).await.is_err() {
+            let answers = poll(context, headers).await;
+            if answers.len() > group.code.k() && !answers.contains_key(&group.settler) {
+                return;
+            }
+        }
+    }
 }
 
 /// A new epoch fences the writers, and names a settler that is up.

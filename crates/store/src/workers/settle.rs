@@ -228,7 +228,9 @@ async fn fill_in(context: &ShardContext, finding: &Finding, heard: Seats) {
     // With no firm holder, it may be an offer of which there have never been k + 1 fragments.
     if firm.is_empty() && !header.compacted && takes_offers(code) && !sabotaged(Sabotage::FillUnstaged) {
         for seat in (heard - keepers).iter() {
-            if !may_confirm(code, keepers.len()) && send_fill(context, finding, seat, FillStep::Stage).await {
+            if !may_confirm(code, keepers.len())
+                && send_fill(context, finding, heard, seat, FillStep::Stage).await
+            {
                 tracing::debug!(rare = "staged for a fill", %seat, ?header);
                 keepers.insert(seat);
             }
@@ -239,14 +241,15 @@ async fn fill_in(context: &ShardContext, finding: &Finding, heard: Seats) {
     }
     for seat in (heard - firm).iter() {
         let step = if finding.evidence.holders.contains(seat) { FillStep::Confirm } else { FillStep::Store };
-        send_fill(context, finding, seat, step).await;
+        send_fill(context, finding, heard, seat, step).await;
     }
 }
 
-/// Returns whether the member has obeyed.
+/// Returns whether the member has obeyed. Members that were not `heard` are asked for their fragments last.
 async fn send_fill(
     context: &ShardContext,
     Finding { header, floor, .. }: &Finding,
+    heard: Seats,
     seat: Seat,
     step: FillStep,
 ) -> bool {
@@ -255,7 +258,7 @@ async fn send_fill(
         group: at.group,
         header: header.clone(),
         seat,
-        passed_over: Seats::default(),
+        passed_over: Seats::all(header.stripe.code) - heard,
         priority: Priority::Rescue,
     };
     let decoded =

@@ -488,6 +488,41 @@ mod tests {
     }
 
     #[test]
+    fn an_offer_that_cannot_be_decoded_is_dropped_while_two_members_are_silent() {
+        for code in ["4+3", "5+4"] {
+            passes(2, plan(code), async |cluster, workload| {
+                let (scene, k) = (Scene::set(cluster, workload).await, cluster.plan.code.k());
+                let silent = &scene.members[scene.members.len() - 2..];
+                silent.iter().for_each(Node::pause);
+                scene.write_and_die(k - 1).await;
+                let read = timeout(SECOND * 12, scene.other.read(0, SIZE)).await;
+                silent.iter().for_each(Node::resume);
+                demand(read == Ok(Some(())), "saved bytes wait for two silent members")
+            });
+        }
+    }
+
+    #[test]
+    fn a_settler_that_is_frozen_or_whose_disk_hangs_is_soon_replaced() {
+        let freeze = |node: &Node, begin| if begin { node.pause() } else { node.resume() };
+        for harm in [freeze, Node::set_disk_hung] {
+            passes(2, plan("4+3"), async |cluster, workload| {
+                let scene = Scene::set(cluster, workload).await;
+                let (group, victim) = (scene.group().await, &scene.members[6]);
+                let address = daemon(cluster, victim).address();
+                harm(victim, true);
+                scene.write_and_die(4).await;
+                let silent = group.code.seats().filter(|&it| group.member(it).address != address).collect();
+                let next = protocol::cluster::NewEpoch { at: group.at(), silent, blocking: false };
+                cluster.service().call(next).await.expect("it is up");
+                let read = timeout(SECOND * 5, scene.other.read(0, SIZE)).await;
+                harm(victim, false);
+                demand(read == Ok(Some(())), "a read waits for a settler that does nothing")
+            });
+        }
+    }
+
+    #[test]
     fn saved_bytes_can_be_read_after_a_power_cut_and_a_loss_however_many_took_an_offer() {
         for reached in 1..=6 {
             passes(1, plan("4+2"), async |cluster, workload| {
