@@ -94,7 +94,7 @@ impl Directory {
 
     /// Takes the mounts that have died, as at a reboot, for ones that were ended on purpose.
     pub fn forget_dead_mounts(&self) -> Result<()> {
-        let dead = self.started().into_iter().filter(|(_, process)| !process.is_running());
+        let dead = self.started().into_iter().filter(|(_, process)| !process.is_alive());
         let mounts = dead.map(|(node, _)| node).filter(|node| matches!(node, Node::Mount(_)));
         self.end(&Vec::from_iter(mounts), Signal::KILL)
     }

@@ -54,6 +54,19 @@ impl Process {
         !ended
     }
 
+    /// Whether it runs, and has neither been killed nor begun to exit. A killed process holds its files and ports
+    /// until its last thread has gone, which takes seconds if that thread is in a sync.
+    pub fn is_alive(self) -> bool {
+        !self.has_been_killed() && self.stat().is_some_and(|stat| stat.state != 'Z')
+    }
+
+    fn has_been_killed(self) -> bool {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.id)).unwrap_or_default();
+        let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
+        let pending = pending.and_then(|mask| u128::from_str_radix(mask.trim(), 16).ok());
+        pending.is_some_and(|mask| mask & 1 << (Signal::KILL.as_raw() - 1) != 0)
+    }
+
     pub fn is_paused(self) -> bool {
         self.stat().is_some_and(|stat| stat.state == 'T')
     }

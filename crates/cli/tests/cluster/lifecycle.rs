@@ -89,6 +89,25 @@ fn local_up_gets_a_mount_that_has_died_mounted_again() {
     fs::write(cluster.home(Node::Mount(0)).join("file"), "works").unwrap();
 }
 
+/// A thread that is traced outlasts its killed process until the tracer ends, as one that is in a long sync would.
+#[test]
+fn local_up_restarts_a_killed_server_that_is_still_exiting_as_root() {
+    const KILL_SLOWLY: &str = "
+import ctypes, os, sys, time
+PTRACE_SEIZE, pid = 0x4206, int(sys.argv[1])
+threads = [int(it) for it in os.listdir(f'/proc/{pid}/task')]
+assert 0 in [ctypes.CDLL(None).ptrace(PTRACE_SEIZE, it, None, None) for it in threads if it != pid]
+os.kill(pid, 9), print('killed', file=sys.stderr, flush=True), time.sleep(3)";
+    let cluster = launch(Plan::servers(4));
+    let (old, log) = (cluster.pid(Node::Store(0)).unwrap(), cluster.dir().join("killer.log"));
+    let killer =
+        Running::logging_to(Command::new("python3").args(["-c", KILL_SLOWLY, &old.to_string()]), &log);
+    wait_until("the kill", || Ok(fs::metadata(&log).unwrap().len() > 0)).unwrap();
+    succeed(command(&cluster, "local up --dir").arg(cluster.dir()));
+    assert_eq!(killer.finish().status, Some(0), "{:?}", fs::read_to_string(&log));
+    assert!(cluster.pid(Node::Store(0)).is_some_and(|new| new != old));
+}
+
 #[test]
 fn a_local_cluster_leaves_alone_the_status_port_that_the_environment_names() {
     let cluster = Cluster::scratch(BINARY, Plan::servers(4)).unwrap();

@@ -76,8 +76,11 @@ impl Cluster {
     }
 
     pub(super) fn spawn(&self, node: Node) -> Result<()> {
-        if self.pid(node).is_some() {
-            return Ok(());
+        match self.directory.process(node) {
+            Some(process) if process.is_alive() => return Ok(()),
+            // It may still be on its way out.
+            Some(_) => self.kill(node)?,
+            None => {}
         }
         let (home, log) = (self.home(node), self.directory.log(node));
         // What is mounted on a daemon's directory is its disk.
