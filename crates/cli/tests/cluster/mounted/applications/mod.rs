@@ -65,17 +65,28 @@ impl Site {
 
     /// How many bytes pass between the kernel and the mounts while `work` runs.
     fn through_mounts(&self, work: impl FnOnce()) -> u64 {
-        let count = || {
-            let pids = (0..2).map(|mount| self.cluster.pid(Node::Mount(mount)).unwrap());
-            let text: String =
-                pids.map(|pid| fs::read_to_string(format!("/proc/{pid}/io")).unwrap()).collect();
-            let lines = text.lines().filter_map(|line| line.split_once("char: "));
-            lines.map(|(_, bytes)| bytes.parse::<u64>().unwrap()).sum::<u64>()
-        };
+        let pids = [0, 1].map(|mount| self.cluster.pid(Node::Mount(mount)).unwrap());
+        let count = || pids.into_iter().map(kernel_traffic).sum::<u64>();
         let before = count();
         work();
         count() - before
     }
+}
+
+/// All that a mount has written, and what it has read on the threads that take the kernel's requests.
+///
+/// Its other threads read tables of the whole machine, such as `/proc/locks`, whose length depends on the other tests.
+fn kernel_traffic(mount: u32) -> u64 {
+    let process = PathBuf::from(format!("/proc/{mount}"));
+    let counter = |task: &Path, name: &str| -> u64 {
+        let counters = fs::read_to_string(task.join("io")).unwrap();
+        counters.lines().find_map(|line| line.strip_prefix(name)).unwrap().parse().unwrap()
+    };
+    let threads = fs::read_dir(process.join("task")).unwrap().flatten().map(|thread| thread.path());
+    let readers = threads.filter(|thread| {
+        fs::read_to_string(thread.join("comm")).is_ok_and(|name| name.starts_with("fuser-"))
+    });
+    readers.map(|thread| counter(&thread, "rchar: ")).sum::<u64>() + counter(&process, "wchar: ")
 }
 
 /// A library that was built for these tests.
