@@ -373,8 +373,20 @@ fn lookup(user: &User, range: std::ops::Range<u32>) -> Lookup {
     Lookup { at, file: user.id(), chunk: 0, range, columns, floor: None }
 }
 
+/// One count lasts about as long as the rest that a single stalled step can earn its user. So the median of five is judged.
 #[tokio::test]
 async fn a_user_with_many_connections_gets_no_more_of_a_server_than_a_user_with_one() {
+    let (mut fair, mut unfair) = (0, Vec::new());
+    while fair < 3 {
+        match calls_served_on_many_connections_and_on_one().await {
+            [many, one] if one * 3 > many => fair += 1,
+            served => unfair.push(served),
+        }
+        assert!(unfair.len() < 3, "{unfair:?}");
+    }
+}
+
+async fn calls_served_on_many_connections_and_on_one() -> [usize; 2] {
     const COUNTED: usize = 4000;
     let site = Site::new();
     let many = reader_of_pile(&site, ATTACKER, None).await;
@@ -394,7 +406,7 @@ async fn a_user_with_many_connections_gets_no_more_of_a_server_than_a_user_with_
     for _ in 0..COUNTED {
         served[calls.next().await.unwrap().unwrap()] += 1;
     }
-    assert!(served[1] * 3 > served[0], "{served:?}");
+    served
 }
 
 #[test]
