@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use harness::{Node, Plan};
 use soak::Trial;
 
@@ -92,7 +92,19 @@ fn a_server_is_lost_for_good_while_three_are_slow_and_one_is_dead_as_root() -> R
 
 /// As many servers as there are parities are slow or stopped, so each write defers fragments and still needs one of
 /// those servers. The mounts die as `fsync` returns, with what they had deferred, and a prompt server is lost with them.
+///
+/// Slow servers may happen to catch up just before the kill. Such a scene must pass too, but another is then played.
 fn lose_the_deferred_fragments(plan: Plan, slow: usize, stopped: usize) -> Result<()> {
+    for _ in 0..3 {
+        if kill_as_fsync_returns(plan.clone(), slow, stopped)? > 0 {
+            return Ok(());
+        }
+    }
+    bail!("no fragment was ever lost with the mounts")
+}
+
+/// Returns the bytes that the stragglers had to heal.
+fn kill_as_fsync_returns(plan: Plan, slow: usize, stopped: usize) -> Result<u64> {
     let mut trial = Trial::start(binary(), plan, LINKS)?;
     let (voters, others) = voters_and_others(&trial)?;
     let (lost, stragglers) = (voters[0], &others[..slow + stopped]);
@@ -126,9 +138,9 @@ fn lose_the_deferred_fragments(plan: Plan, slow: usize, stopped: usize) -> Resul
     trial.cluster.start(lost)?;
     trial.cluster.wait_healthy()?;
     let status = trial.cluster.status()?;
-    let healed = stragglers.iter().map(|&node| traffic(&trial, &status, node, "healed_bytes"));
-    ensure!(healed.sum::<u64>() > 0, "no fragment was lost with the mounts");
-    verify_without(&mut trial, [voters[1], voters[2]])
+    let healed = stragglers.iter().map(|&node| traffic(&trial, &status, node, "healed_bytes")).sum();
+    verify_without(&mut trial, [voters[1], voters[2]])?;
+    Ok(healed)
 }
 
 #[test]
