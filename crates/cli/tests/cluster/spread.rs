@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 
 use client::namespace::OpenOptions;
-use harness::{Node, Plan};
+use harness::{Node, Plan, wait_until};
 use host::Host;
+use serde_json::Value;
 
 use crate::fixture::{assert_refused, bench, command, connect, json, launch};
 
+/// A server that stalls is rightly passed over, and heals what it missed. That none is passed over without cause is judged
+/// on a simulated clock, in `node/tests/service/spread.rs`.
 #[test]
 fn each_server_gets_within_a_tenth_of_an_even_share() {
     for servers in [12, 17] {
@@ -16,9 +19,17 @@ fn each_server_gets_within_a_tenth_of_an_even_share() {
         let shares = report["checkpoint"]["servers"].as_array().unwrap();
         assert_eq!(shares.len(), servers);
         let even = report["bytes"].as_f64().unwrap() * 1.25 / servers as f64;
-        for server in shares {
-            assert!((0.9..=1.1).contains(&(server["bytes"].as_f64().unwrap() / even)), "{shares:#?}");
-        }
+        let part = |bytes: &Value| bytes.as_f64().unwrap() / even;
+        assert!(shares.iter().all(|share| part(&share["bytes"]) <= 1.1), "{shares:#?}");
+        let filled = wait_until("each server to have its share", || {
+            let status = cluster.status()?;
+            Ok(shares.iter().all(|share| {
+                let mut rows = status["servers"].as_array().unwrap().iter();
+                let row = rows.find(|row| row["address"] == share["address"]).unwrap();
+                part(&row["traffic"]["written_bytes"]) + part(&row["traffic"]["healed_bytes"]) >= 0.9
+            }))
+        });
+        assert!(filled.is_ok(), "{filled:?}: {shares:#?}");
     }
 }
 

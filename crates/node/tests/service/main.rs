@@ -33,6 +33,7 @@ mod restored_truncates;
 mod restores;
 mod same_size;
 mod site;
+mod spread;
 mod trash;
 mod truncates;
 mod usage;
