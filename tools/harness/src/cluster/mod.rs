@@ -41,12 +41,28 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// The same, with its data in memory if there is room. This is for tests with a deadline of a few seconds, which one
+    /// sync can outlast on a busy disk.
+    pub fn launch_in_memory(binary: impl AsRef<Path>, plan: Plan) -> Result<Cluster> {
+        let memory = Path::new("/dev/shm");
+        if !rustix::fs::statvfs(memory).is_ok_and(|space| space.f_bavail * space.f_frsize > 2 << 30) {
+            return Cluster::launch(binary, plan);
+        }
+        let cluster = Cluster::scratch_in(binary, memory, plan)?;
+        cluster.up()?;
+        Ok(cluster)
+    }
+
     /// A cluster with nothing running yet, in a new directory under `$TMPDIR` or `/var/tmp`. Its
     /// processes, mounts and data go when it is dropped, or when this process dies.
     pub fn scratch(binary: impl AsRef<Path>, plan: Plan) -> Result<Cluster> {
         // Not /tmp, which is often in memory.
         let parent = std::env::var_os("TMPDIR").unwrap_or_else(|| "/var/tmp".into());
-        let dir = tempfile::Builder::new().prefix("stripeline-").tempdir_in(&parent).map_err(at(parent))?;
+        Cluster::scratch_in(binary, parent.as_ref(), plan)
+    }
+
+    fn scratch_in(binary: impl AsRef<Path>, parent: &Path, plan: Plan) -> Result<Cluster> {
+        let dir = tempfile::Builder::new().prefix("stripeline-").tempdir_in(parent).map_err(at(parent))?;
         let mut cluster = Cluster::lasting(binary, dir.path(), plan)?;
         cluster.janitor = Some(Janitor::hire(&cluster.binary, &dir.keep())?);
         Ok(cluster)

@@ -10,7 +10,7 @@ use std::thread;
 use harness::Node;
 
 use super::trouble::{can_be_killed_in, freeze, peak_memory, servers, thaw};
-use super::{errno, launch, noise, on_both, open, shell};
+use super::{errno, launch, launch_in_memory, noise, on_both, open, shell};
 
 fn close(file: File) -> std::io::Result<()> {
     // SAFETY: the descriptor is ours, and is not used again.
@@ -42,7 +42,7 @@ fn the_only_opener_writes_appends_seeks_and_reads_while_the_servers_are_frozen()
 
 #[test]
 fn a_dead_cluster_fails_synchronous_writes_at_once_and_buffered_ones_at_fsync_and_close() {
-    let cluster = launch(&["--buffered", "--deadline", "2s"]);
+    let cluster = launch_in_memory(&["--buffered", "--deadline", "2s"]);
     let with_flag = |name: &str, flag| {
         let [path, _] = on_both(&cluster, name);
         File::options().write(true).create(true).custom_flags(flag).open(path).unwrap()
@@ -65,7 +65,7 @@ fn a_dead_cluster_fails_synchronous_writes_at_once_and_buffered_ones_at_fsync_an
 
 #[test]
 fn a_loss_that_only_an_exiting_process_was_told_of_is_reported_to_the_next() {
-    let cluster = launch(&["--buffered", "--deadline", "2s"]);
+    let cluster = launch_in_memory(&["--buffered", "--deadline", "2s"]);
     let [path, _] = on_both(&cluster, "file");
     // The shell never closes this descriptor. Its last write waits until its input ends.
     let script = r#"exec 3>&1 >"$1"; echo >&3; read line || :; echo lost"#;
@@ -84,7 +84,7 @@ fn a_loss_that_only_an_exiting_process_was_told_of_is_reported_to_the_next() {
 
 #[test]
 fn a_shell_that_ignores_a_loss_cannot_sync_read_or_rename_the_file() {
-    let cluster = launch(&["--buffered", "--deadline", "2s"]);
+    let cluster = launch_in_memory(&["--buffered", "--deadline", "2s"]);
     let [[new, _], [good, elsewhere]] = ["new", "good"].map(|name| on_both(&cluster, name));
     fs::write(&good, "good").unwrap();
     let script = r#"exec 3>&1; { echo >&3; read line || :; echo lost; } >"$1""#;

@@ -53,9 +53,17 @@ use rand::RngCore;
 /// Shared by the tests that break nothing.
 static HEALTHY: LazyLock<Cluster> = LazyLock::new(|| launch(&[]));
 
-fn launch(mount_flags: &[&str]) -> Cluster {
+fn plan(mount_flags: &[&str]) -> Plan {
     let mount_flags = mount_flags.iter().map(|&flag| flag.into()).collect();
-    crate::fixture::launch(Plan { mount_flags, ..Plan::servers(5).mounts(2) })
+    Plan { mount_flags, ..Plan::servers(5).mounts(2) }
+}
+
+fn launch(mount_flags: &[&str]) -> Cluster {
+    crate::fixture::launch(plan(mount_flags))
+}
+
+fn launch_in_memory(mount_flags: &[&str]) -> Cluster {
+    Cluster::launch_in_memory(crate::fixture::BINARY, plan(mount_flags)).unwrap()
 }
 
 /// A cluster whose mounts any user can reach.

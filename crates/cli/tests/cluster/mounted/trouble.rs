@@ -12,7 +12,7 @@ use std::time::Duration;
 use harness::{Cluster, Node};
 
 use super::syscalls::{this_thread, wait_until_in};
-use super::{errno, launch, noise, on_both, open, shell};
+use super::{errno, launch, launch_in_memory, noise, on_both, open, shell};
 
 pub(super) fn servers(cluster: &Cluster) -> impl Iterator<Item = Node> {
     (0..cluster.plan().servers).map(Node::Store)
@@ -41,7 +41,7 @@ pub(super) fn peak_memory(pid: u32) -> u64 {
 
 #[test]
 fn calls_fail_at_the_deadline_and_work_again_when_the_servers_return() {
-    let cluster = launch(&["--deadline", "3s"]);
+    let cluster = launch_in_memory(&["--deadline", "3s"]);
     let file = open(&on_both(&cluster, "file")[0]);
     let mut seen = [0; 4];
     file.write_all_at(b"kept", 0).unwrap();

@@ -17,12 +17,14 @@ use rustix::fs::{AtFlags, Mode, OFlags, openat, syncfs, unlinkat};
 
 use super::odd_mounts::{OddMount, without_call};
 use super::trouble::freeze;
-use super::{directories, errno, launch, launch_for_users, on_both, open, shell, succeed, syscalls};
+use super::{
+    directories, errno, launch, launch_for_users, launch_in_memory, on_both, open, shell, succeed, syscalls,
+};
 use crate::fixture::{BINARY, Running};
 
 #[test]
 fn as_root_syncfs_saves_buffered_writes_or_fails() {
-    let cluster = launch(&["--buffered", "--deadline", "3s"]);
+    let cluster = launch_in_memory(&["--buffered", "--deadline", "3s"]);
     let [here, there] = on_both(&cluster, "file");
     let mut file = open(&here);
     file.write_all(b"saved").unwrap();
@@ -82,7 +84,7 @@ fn as_root_a_mount_that_syncfs_does_not_reach_buffers_nothing_and_says_so() {
 /// `sync_file_range` promises no durability, here or anywhere. It must not weaken the calls that do.
 #[test]
 fn as_root_fsync_still_reports_a_buffered_write_that_sync_file_range_has_passed_over() {
-    let cluster = launch(&["--buffered", "--deadline", "3s"]);
+    let cluster = launch_in_memory(&["--buffered", "--deadline", "3s"]);
     let [here, there] = on_both(&cluster, "file");
     let mut file = open(&here);
     file.write_all(b"saved").unwrap();

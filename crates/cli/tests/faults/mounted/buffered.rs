@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 
 use anyhow::{Result, ensure};
-use harness::{Node, Plan, wait_until};
+use harness::{Cluster, Node, Plan, wait_until};
 use libc::{EIO, ENOSPC};
 use soak::{Hardware, Trial};
 
@@ -70,20 +70,18 @@ impl Drop for Writer {
 
 #[test]
 fn a_dead_cluster_gives_an_error_at_fsync_and_at_close() -> Result<()> {
-    let trial = Trial::idle(binary(), buffered(&[PATIENT], &["--deadline=3s"]), PLAIN)?;
+    let cluster = Cluster::launch_in_memory(binary(), buffered(&[PATIENT], &["--deadline=3s"]))?;
+    let mounts = cluster.mount_points();
     let (mut synced, mut closed) =
-        (Writer::open(&trial.dir(0).join("synced"))?, Writer::open(&trial.dir(0).join("closed"))?);
+        (Writer::open(&mounts[0].join("synced"))?, Writer::open(&mounts[0].join("closed"))?);
     assert_eq!([synced.write(CALL, 1), synced.call("sync")], [0, 0]);
 
-    trial.cluster.kill_all(trial.cluster.plan().daemons())?;
+    cluster.kill_all(cluster.plan().daemons())?;
     assert_eq!([synced.write(CALL, 2), closed.write(CALL, 3)], [0, 0], "the writes are buffered");
     assert_eq!([synced.call("sync"), synced.call("close"), closed.call("close")], [EIO; 3]);
 
-    trial.cluster.up()?;
-    ensure!(
-        fs::read(trial.dir(1).join("synced"))?.starts_with(&[1; CALL as usize]),
-        "synced bytes were lost"
-    );
+    cluster.up()?;
+    ensure!(fs::read(mounts[1].join("synced"))?.starts_with(&[1; CALL as usize]), "synced bytes were lost");
     Ok(())
 }
 

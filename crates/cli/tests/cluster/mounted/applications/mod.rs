@@ -40,9 +40,13 @@ impl Site {
     }
 
     fn with_mount_flags(flags: &[&str]) -> Site {
+        Site::on(launch(flags))
+    }
+
+    fn on(cluster: Cluster) -> Site {
         let workshop = TempDir::new().unwrap();
         fs::set_permissions(&workshop, Permissions::from_mode(0o755)).unwrap();
-        Site { cluster: launch(flags), workshop }
+        Site { cluster, workshop }
     }
 
     fn mount(&self, index: usize) -> PathBuf {

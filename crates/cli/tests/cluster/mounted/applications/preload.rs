@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use harness::Node;
 use rustix::fs::{FlockOperation, fcntl_lock};
 
-use super::super::{noise, open, succeed};
+use super::super::{launch_in_memory, noise, open, succeed};
 use super::{Site, library};
 use crate::fixture::{BINARY, assert_refused};
 
@@ -174,7 +174,7 @@ fn threads_that_share_a_position_read_each_byte_of_a_growing_file_once() {
 
 #[test]
 fn a_failed_write_never_moves_the_position_back_over_anothers_bytes() {
-    let site = Site::with_mount_flags(&["--deadline=5s"]);
+    let site = Site::on(launch_in_memory(&["--deadline=5s"]));
     let servers = (0..site.cluster.plan().servers).map(Node::Store);
     site.interrupt("failed_write", || site.cluster.kill_all(servers).unwrap());
 }
@@ -191,7 +191,7 @@ fn processes_that_share_a_position_read_each_byte_once() {
 
 #[test]
 fn claims_between_any_two_steps_of_a_failed_write_never_overlap() {
-    let site = Site::with_mount_flags(&["--deadline=5s"]);
+    let site = Site::on(launch_in_memory(&["--deadline=5s"]));
     let servers = (0..site.cluster.plan().servers).map(Node::Store);
     site.interrupt("jostled_failure", || site.cluster.kill_all(servers).unwrap());
 }

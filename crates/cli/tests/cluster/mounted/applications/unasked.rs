@@ -3,14 +3,19 @@
 use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 
-use super::super::succeed;
 use super::super::trouble::freeze;
+use super::super::{launch_in_memory, succeed};
 use super::Site;
 
 /// The call succeeds while writes can reach the disks, and fails once they cannot.
 fn assert_waits_for_buffers(call: &str) {
-    let site =
-        Site::with_mount_flags(&["--buffered", "--deadline", "3s", "--no-block-device", "--ignore-syncfs"]);
+    let site = Site::on(launch_in_memory(&[
+        "--buffered",
+        "--deadline",
+        "3s",
+        "--no-block-device",
+        "--ignore-syncfs",
+    ]));
     let mut program = site.run(site.build("cc -o program $1/syncs.c"));
     let mut program =
         program.args([call, "file"]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
