@@ -70,3 +70,13 @@ The reader wrote none of these changes.
 | Each simulation checks the usage counters before its last losses | Stricter. The cluster gets that much longer after health. |
 | `requeues.rs`, `restores.rs`, `migration.rs`, `disk_format.rs` and `old_clusters.rs` | Stricter: each gained a case or a demand. |
 | A test in `pace.rs` feeds the same client rate in pieces a tenth as large, as requests | Sound: the meter now looks at single requests. The bounds are the same. |
+
+## With paced sources and suspect sizes
+
+The reader wrote neither change.
+
+| change | verdict |
+|---|---|
+| `78d34408`: the ratio of `a_trickle_of_reads_…` moved to the simulated clock | As strict: the sizes, the grace and the limit of 8 are the same, the trickle is a little faster, and there are three seeds. They give 2.8, 3.8 and 4.1. With the old `pace.rs` they give 4.6, 6.8 and 8.4, so it fails without the fix, but on one seed and narrowly. The unit tests in `pace.rs` are the firmer guard. Real processes now only have to finish the rebuild in two minutes. |
+| `d7263193`: the promise check accepts a size that is one byte too large | Sound, and the runbook said so before. It holds only after too many old disks, for an older file, one byte past a length that the file has had, and only if that byte gives `EIO`. It is slightly wider than the manual: a write or truncate that overlaps the probe excuses any answer to it. |
+| The same: `sync_file_range` is no sync without `stripeline run` | Sound: SEMANTICS said so before, and under `stripeline run` it is judged as it was. |
