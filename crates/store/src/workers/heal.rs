@@ -225,6 +225,10 @@ async fn heal(context: &ShardContext, mut run: Vec<Rebuild>, pass: &Pass<'_>) ->
 async fn store(context: &ShardContext, rebuild: &Rebuild, fragment: Bytes) -> Option<()> {
     let (server, header, bytes) = (&context.server, &rebuild.header, fragment.len());
     server.engine.room().await;
+    // The seat's owner has returned meanwhile, so this fragment would be written only to be freed.
+    if server.is_paused(rebuild) {
+        return None;
+    }
     // Many others were on their way meanwhile.
     check_room(context, rebuild.priority, bytes as u64)?;
     if context.step(|_, shard| shard.restore(header, fragment)).ok()? {

@@ -52,6 +52,10 @@ fn node_in(cluster: &Cluster, group: &Group, seat: Seat) -> Node {
     cluster.world.node(group.member(seat).address.trim_end_matches(":1"))
 }
 
+fn set_paths_among(cluster: &Cluster, open: bool, nodes: &[Node]) {
+    (1..nodes.len()).for_each(|nth| set_paths(cluster, open, &nodes[..nth], slice::from_ref(&nodes[nth])));
+}
+
 /// The seat whose owner goes and comes back.
 const SEAT: Seat = Seat(0);
 
@@ -78,14 +82,12 @@ pub(crate) async fn two_are_lost_as_a_seat_goes_back(
     let group = group_of(cluster, &worker).await;
     let others = [1, 2, 3].map(|seat| node_in(cluster, &group, Seat(seat)));
     // The replacement hears them all, but none of them can decode a fragment for it.
-    let set_paths_among_others =
-        |open| (1..3).for_each(|nth| set_paths(cluster, open, &others[..nth], slice::from_ref(&others[nth])));
-    set_paths_among_others(false);
+    set_paths_among(cluster, false, &others);
     replace_owner(cluster, &worker, sleep(SECOND * 5)).await;
     let is_back = |it: &Group| it.member(SEAT).server == group.member(SEAT).server;
     await_group(cluster, &worker, "the seat to go back", is_back).await?;
     others[..2].iter().for_each(|node| cluster.scrap(&daemon(cluster, node)));
-    set_paths_among_others(true);
+    set_paths_among(cluster, true, &others);
     cluster.has_operator.set(true);
     Ok(())
 }
@@ -164,6 +166,23 @@ mod tests {
                 Ok(())
             });
         }
+    }
+
+    #[test]
+    fn fragments_that_are_being_decoded_when_the_owner_returns_are_not_stored() {
+        passes(4, plan("2+2", 8), async |cluster, workload| {
+            let (worker, _) = write_a_file(cluster, workload).await;
+            let (before, group) = (seating(cluster).await, group_of(cluster, &worker).await);
+            let others = [1, 2, 3].map(|seat| node_in(cluster, &group, Seat(seat)));
+            set_paths_among(cluster, false, &others);
+            replace_owner(cluster, &worker, sleep(SECOND * 5)).await;
+            demand(cluster, "the owner's registration", cluster.world.next_rare("registration")).await?;
+            set_paths_among(cluster, true, &others);
+            sleep(SECOND * 10).await;
+            await_health(cluster).await?;
+            assert_eq!((seating(cluster).await, cluster.world.count_rare("healed a fragment")), (before, 0));
+            Ok(())
+        });
     }
 
     #[test]
