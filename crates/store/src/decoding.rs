@@ -86,12 +86,12 @@ impl Server {
             Some((room, self.pace.await_link(*priority).await))
         };
         let log = |_: &_| tracing::debug!(rare = "no time to decode", %group);
-        let turn = timeout(queue_time_max, queue).await.inspect_err(log);
-        let _turn = turn.ok().flatten().ok_or(Refusal::NotReady)?;
+        let queued = timeout(queue_time_max, queue).await.inspect_err(log);
+        let (_room, turn) = queued.ok().flatten().ok_or(Refusal::NotReady)?;
         let items =
             Vec::from_iter(run.iter().map(|it| (&it.header, it.header.stripe.all_blocks(shard_id.seat))));
         let own = self.read_held(shard_id, &items).await?.into_iter().map(|own| Some((shard_id.seat, own?)));
-        Ok(self.pace.time_transfer(bytes, self.peers.rebuild(run, own.collect())).await)
+        Ok(self.pace.time_transfer(turn, bytes, self.peers.rebuild(run, own.collect())).await)
     }
 }
 

@@ -6,12 +6,13 @@
 //! more. Within that share, rescues go first.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use protocol::store::Priority;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const MIB: f64 = (1 << 20) as f64;
 /// The clients' rate is a moving mean over about this many seconds.
@@ -22,6 +23,8 @@ const QUIET: f64 = MIB;
 const PRESENT: f64 = MIB / 8.0;
 /// The longest rest after a slow transfer, which may have waited for a silent peer and not for the link.
 const LINK_REST_MAX: Duration = Duration::from_secs(8);
+/// A transfer has a slow link to itself for at most this long, because it may be waiting for a silent peer.
+const LINK_TURN_MAX: Duration = Duration::from_secs(2);
 /// A link counts as fast for this long after it has carried the allowance's floor.
 const FAST_LINK_MEMORY: Duration = Duration::from_secs(300);
 /// Fewer bytes than this can pass even a slow link in one burst.
@@ -77,9 +80,12 @@ pub(crate) struct Pace {
     /// Rescues have a line of their own.
     rescue_turn: tokio::sync::Mutex<()>,
     last_rescue: Mutex<Option<Instant>>,
-    /// Held by each transfer that has had to wait, or they would all begin when the rest ends.
+    /// Beside clients, transfers take turns on a link that is not known to be fast. Each then sees the rest that the last one earned.
     slow_link_turn: tokio::sync::Mutex<()>,
 }
+
+/// A hold on [`Pace::slow_link_turn`], if the transfer needs one.
+type LinkTurn<'a> = Option<tokio::sync::MutexGuard<'a, ()>>;
 
 struct Meter {
     /// The clients' bytes a second, as of `updated`.
@@ -89,6 +95,8 @@ struct Meter {
     peak: f64,
     updated: Instant,
     last_busy: Instant,
+    /// A [`LULL`] after the clients were last [present](Self::are_clients_present).
+    expected_until: Instant,
     /// Since then the clients have not been quiet for a whole [`INTERMISSION`], up to `last_busy`.
     busy_since: Option<Instant>,
     load: Option<Load>,
@@ -160,11 +168,12 @@ impl Pace {
         self.meter.lock().reprieve(Instant::now(), held)
     }
 
-    /// Whether clients are moving enough to fill a very slow link, and more than a trickle beside their peak.
+    /// Whether clients need the link. If it may be slow, a short pause is no sign that they have gone: all ranks may be
+    /// waiting behind a transfer to another server, and would next wait behind this one's.
     pub(crate) fn has_clients(&self) -> bool {
-        let mut meter = self.meter.lock();
-        meter.note(Instant::now(), 0.0);
-        meter.rate >= PRESENT.max(meter.peak * TRICKLE)
+        let (mut meter, now) = (self.meter.lock(), Instant::now());
+        meter.note(now, 0.0);
+        meter.are_clients_present() || !meter.is_known_fast(now) && now < meter.expected_until
     }
 
     /// Runs a transfer of so many bytes to this server. If it is slower than the allowance's floor, that floor would
@@ -175,32 +184,39 @@ impl Pace {
         bytes: usize,
         transfer: impl Future<Output = T>,
     ) -> T {
-        let _turn = self.await_link(priority).await;
-        self.time_transfer(bytes, async { (transfer.await, Duration::ZERO) }).await
+        let turn = self.await_link(priority).await;
+        self.time_transfer(turn, bytes, async { (transfer.await, Duration::ZERO) }).await
     }
 
-    /// The first half of [`Self::transfer`]. Keep the result until the transfer has ended.
-    pub(crate) async fn await_link(&self, priority: Priority) -> Option<tokio::sync::MutexGuard<'_, ()>> {
-        let must_rest = || {
+    /// The first half of [`Self::transfer`].
+    pub(crate) async fn await_link(&self, priority: Priority) -> LinkTurn<'_> {
+        let must_share = || {
             priority == Priority::Background
                 && self.has_clients()
-                && Instant::now() < self.meter.lock().rested
+                && !self.meter.lock().is_known_fast(Instant::now())
         };
-        let turn = OptionFuture::from(must_rest().then(|| self.slow_link_turn.lock())).await;
-        while must_rest() {
+        let turn = OptionFuture::from(must_share().then(|| self.slow_link_turn.lock())).await;
+        while must_share() && Instant::now() < self.meter.lock().rested {
             sleep(RECHECK).await;
         }
-        turn
+        turn.filter(|_| must_share())
     }
 
     /// The second half of [`Self::transfer`]. The transfer also says how long its sources left the link idle.
     pub(crate) async fn time_transfer<T>(
         &self,
+        mut turn: LinkTurn<'_>,
         bytes: usize,
         transfer: impl Future<Output = (T, Duration)>,
     ) -> T {
-        let began = Instant::now();
-        let (outcome, idle) = transfer.await;
+        let (began, mut transfer) = (Instant::now(), pin!(transfer));
+        let (outcome, idle) = match timeout(LINK_TURN_MAX, &mut transfer).await {
+            Ok(ended) => ended,
+            Err(_) => {
+                drop(turn.take());
+                transfer.await
+            }
+        };
         self.meter.lock().note_transfer(Instant::now(), bytes, began.elapsed(), idle);
         outcome
     }
@@ -237,6 +253,7 @@ impl Meter {
             peak: 0.0,
             updated: now,
             last_busy: now,
+            expected_until: now,
             busy_since: None,
             load: None,
             paid: now,
@@ -249,6 +266,9 @@ impl Meter {
 
     fn note_request(&mut self, now: Instant, bytes: usize) {
         self.note(now, bytes.max(REQUEST_BYTES_MIN) as f64);
+        if self.are_clients_present() {
+            self.expected_until = now + LULL;
+        }
         self.carried += bytes.min(CARRIED_BYTES_MAX) as f64 / MEMORY;
         if self.carried >= UNDER_STEADY_LOAD.floor {
             self.note_fast_link(now);
@@ -285,12 +305,21 @@ impl Meter {
         let on_link = time.saturating_sub(idle);
         if time <= at_the_floor && bytes >= FAST_TRANSFER_MIN {
             self.note_fast_link(now);
-        } else if on_link > at_the_floor.max(RECHECK) && now >= self.known_fast_until {
+        } else if on_link > at_the_floor.max(RECHECK) && !self.is_known_fast(now) {
             let first_slow_end = *self.first_slow_end.get_or_insert(now);
             if now >= first_slow_end + time {
                 self.rested = now + (on_link * 7).min(LINK_REST_MAX);
             }
         }
+    }
+
+    /// Whether clients are moving enough to fill a very slow link, and more than a trickle beside their peak.
+    fn are_clients_present(&self) -> bool {
+        self.rate >= PRESENT.max(self.peak * TRICKLE)
+    }
+
+    fn is_known_fast(&self, now: Instant) -> bool {
+        now < self.known_fast_until
     }
 
     fn note_fast_link(&mut self, now: Instant) {
@@ -431,6 +460,43 @@ mod tests {
         assert!(transfers_in_a_minute(0.0, 2.0).await > 115, "nobody else needs the link");
         assert!(transfers_in_a_minute(20.0, 2.0).await > 115, "the sources are slow, and not the link");
         assert!(transfers_in_a_minute(0.5, 10.0).await > 580, "the allowance is what limits these");
+    }
+
+    /// When each transfer began, in one minute in which four peers keep asking for transfers that take so long each. Clients move
+    /// 0.5 MiB/s, but stall for the last `stall` seconds of every ten.
+    async fn starts_of_transfers(time: Duration, stall: u32) -> Vec<Instant> {
+        let (pace, starts) = (Pace::new(), Mutex::new(Vec::new()));
+        let clients = async {
+            for tick in 0..480 {
+                (tick / 8 % 10 < 10 - stall).then(|| pace.count_client(64 << 10));
+                sleep(Duration::from_millis(125)).await;
+            }
+        };
+        let peer = async |_| {
+            loop {
+                let transfer = async {
+                    starts.lock().push(Instant::now());
+                    sleep(time).await;
+                };
+                pace.transfer(Priority::Background, 1 << 20, transfer).await;
+            }
+        };
+        tokio::select! { biased; () = clients => {}, _ = futures::future::join_all((0..4).map(peer)) => {} }
+        starts.into_inner()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn transfers_take_turns_on_a_slow_link_unless_one_hangs() {
+        let time = Duration::from_millis(500);
+        assert!(starts_of_transfers(time, 0).await.windows(2).all(|pair| pair[1] - pair[0] >= time));
+        let hanging = starts_of_transfers(Duration::from_secs(100), 0).await;
+        assert_eq!(hanging[3] - hanging[0], 3 * LINK_TURN_MAX);
+        assert!(starts_of_transfers(time / 5, 0).await.len() > 2300, "a fast link carries four at once");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_job_that_stalls_briefly_keeps_its_share_of_a_slow_link() {
+        assert!((13..=17).contains(&starts_of_transfers(Duration::from_millis(500), 2).await.len()));
     }
 
     #[test]
