@@ -1,8 +1,8 @@
 //! The shards that a server has from the earlier times that it had a seat.
 //!
 //! A server that gets its seat back begins a new shard, and learns everything from its peers as any replacement does.
-//! An earlier shard is only a source of fragments, which are the same in every epoch. Once the new shard has a record's
-//! mark, the fragment moves over in the index alone, and its bytes stay where they are.
+//! An earlier shard is only a source of fragments, which are the same in every epoch. In the step that marks a record in
+//! the new shard, its fragment moves over in the index alone. Its bytes stay where they are, and it is never queued for healing.
 
 use bytes::Bytes;
 use engine::{Blob, Tables};
@@ -28,12 +28,11 @@ pub(crate) fn earlier_fragment(
     present: ShardId,
     header: &Header,
 ) -> Result<Option<(ShardId, Blob)>> {
-    let found = find(tables, &earlier_shards(tables, present)?, header)?;
-    Ok(found.and_then(|(shard_id, kept)| Some((shard_id, kept.blob()?))))
+    Ok(find(tables, present, header)?.and_then(|(shard_id, kept)| Some((shard_id, kept.blob()?))))
 }
 
-fn find(tables: &Tables, shards: &[ShardId], header: &Header) -> Result<Option<(ShardId, Entry)>> {
-    for &shard_id in shards.iter().rev() {
+fn find(tables: &Tables, present: ShardId, header: &Header) -> Result<Option<(ShardId, Entry)>> {
+    for shard_id in earlier_shards(tables, present)?.into_iter().rev() {
         if let Some(kept) = entry(tables, shard_id, header)?.filter(|it| it.blob().is_some()) {
             return Ok(Some((shard_id, kept)));
         }
@@ -42,30 +41,21 @@ fn find(tables: &Tables, shards: &[ShardId], header: &Header) -> Result<Option<(
 }
 
 impl Shard<'_, '_> {
-    /// Takes over what the earlier shards have of these marked records. Returns those that must still be healed.
-    pub(crate) fn take_from_earlier(&mut self, wanted: Vec<Header>) -> Result<Vec<Header>> {
-        let (earlier, mut left) = (earlier_shards(self.tables, self.shard_id)?, Vec::new());
-        for header in wanted {
-            if !self.take_one(&earlier, &header)? {
-                left.push(header);
-            }
-        }
-        Ok(left)
-    }
-
+    /// Gives a record that is being marked its fragment from an earlier shard, if it has none. The caller must store the result.
     /// A damaged fragment moves too, because its sound blocks may be needed to decode it.
-    fn take_one(&mut self, earlier: &[ShardId], header: &Header) -> Result<bool> {
-        let Some((shard_id, kept)) = find(self.tables, earlier, header)? else { return Ok(false) };
-        let Some(known) = self.entry(header)?.filter(|it| it.is_marked() && it.blob().is_none()) else {
-            return Ok(false);
+    pub(super) fn take_from_earlier(&mut self, entry: Entry) -> Result<Entry> {
+        if entry.blob().is_some() {
+            return Ok(entry);
+        }
+        let Some((shard_id, kept)) = find(self.tables, self.shard_id, &entry.header)? else {
+            return Ok(entry);
         };
-        let taken = Entry { fragment: kept.fragment, damaged: kept.damaged, ..known.clone() };
+        let taken = Entry { fragment: kept.fragment, damaged: kept.damaged, ..entry };
         // Dropping a row frees its blob, so the old row is dropped as one whose blob is empty.
         let empty = Some(self.tables.append_blob(Bytes::new())?);
         let emptied = Entry { fragment: kept.fragment.and(empty), damaged: kept.damaged.and(empty), ..kept };
         Shard::new(self.tables, shard_id, self.epoch, self.tuning).replace(Some(&emptied), None)?;
-        self.replace(Some(&known), Some(&taken))?;
-        tracing::debug!(rare = "kept a fragment", ?header);
-        Ok(taken.fragment.is_some())
+        tracing::debug!(rare = "kept a fragment", header = ?taken.header);
+        Ok(taken)
     }
 }

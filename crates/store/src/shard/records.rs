@@ -332,6 +332,7 @@ impl Shard<'_, '_> {
         if let Some(staged) = &taken {
             entry = entry.with_fragment(staged.fragment);
         }
+        let mut entry = self.take_from_earlier(entry)?;
         // In another epoch, a seat that acknowledged it may have another disk.
         let holders = if header.epoch == self.epoch { holders } else { Seats::default() };
         // This member may have reclaimed the record already. If it told its peers again, and they had reclaimed it too,

@@ -39,8 +39,6 @@ const RUNS: usize = 8;
 const BYTES: usize = 4 << 20;
 /// Beside clients a run has only this many blocks, because their requests wait behind its sources on the decoder's link.
 const RUN_BLOCKS_UNDER_LOAD: usize = 32;
-/// Requests get a turn after this many fragments have moved from an earlier shard.
-const KEPT_PER_STEP: usize = 64;
 /// The bytes that it is paced as, to have the peers look up one record.
 const COST_OF_COUNTING: usize = 1024;
 /// Before going over those that could not be healed.
@@ -122,7 +120,7 @@ fn wanted(context: &ShardContext, pass: &Pass<'_>) -> impl futures::Stream<Item 
             };
             if is_caught_up(member) == was_caught_up { turns.next_page(shard, is_held) } else { Ok(None) }
         });
-        let mut rebuilds = triage(context, take_from_earlier(context, page.ok()??).await?, pass).await;
+        let mut rebuilds = triage(context, page.ok()??, pass).await;
         pass.has_met_a_rescue.fetch_or(rebuilds.iter().any(|it| it.priority == Priority::Rescue), Relaxed);
         rebuilds.retain(|it| it.priority == pass.priority);
         Some((stream::iter(runs_of(context, rebuilds)), turns))
@@ -141,20 +139,6 @@ fn runs_of(context: &ShardContext, mut page: Vec<Rebuild>) -> impl Iterator<Item
         };
         Some(page.extract_if(.., fits).take(MAX_RUN).collect())
     })
-}
-
-/// Leaves out the fragments that this server still has from an earlier time in the seat.
-async fn take_from_earlier(context: &ShardContext, headers: Vec<Header>) -> Option<Vec<Header>> {
-    let mut left = Vec::new();
-    for some in headers.chunks(KEPT_PER_STEP) {
-        context.server.engine.room().await;
-        let lacking = context.step(|_, shard| shard.take_from_earlier(some.to_vec())).ok()?;
-        if lacking.len() < some.len() {
-            yield_now().await;
-        }
-        left.extend(lacking);
-    }
-    Some(left)
 }
 
 /// Finds out who holds each record. With fewer than k fragments in sight, haste would be of no use, and
