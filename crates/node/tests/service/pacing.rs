@@ -1,4 +1,4 @@
-//! A trickle of reads does not hold a rebuild back.
+//! Background work: a trickle of reads does not hold a rebuild back, and a scrub hardly writes.
 //!
 //! The bytes that a trickle reads are a measure of time, so they can be weighed against a rebuild only on a simulated clock.
 
@@ -67,5 +67,28 @@ fn a_trickle_of_reads_does_not_hold_back_a_rebuild() {
         let healed: u64 = servers.iter().map(|server| server.traffic.healed_bytes).sum();
         println!("{} MiB were read while {} were rebuilt", read / MIB, healed / MIB);
         assert!(read < 8 * healed, "{read} bytes were read while {healed} were rebuilt");
+    });
+}
+
+#[test]
+fn a_short_scrub_of_an_idle_server_writes_nothing_to_its_log() {
+    scenario(async |site| {
+        site.cluster(4).await;
+        let client = site.client("a").await;
+        let file = client.create_path("checkpoint", OpenOptions::default()).await.unwrap();
+        file.write_all(0, &vec![7; MIB as usize]).await.unwrap();
+        drop((file, client));
+        sleep(seconds(120)).await;
+
+        let node = site.world.node("s0");
+        let log = || {
+            let files = node.files().into_iter().map(|(path, _)| path);
+            let segments = files.filter(|path| path.contains("/records/") && path.ends_with(".log"));
+            Vec::from_iter(segments.map(|path| node.contents(&path)))
+        };
+        let (before, read) = (log(), node.bytes_read());
+        sleep(seconds(70)).await;
+        assert!(node.bytes_read() >= read + MIB, "it has scrubbed twice");
+        assert!(!before.is_empty() && log() == before, "the log has grown");
     });
 }

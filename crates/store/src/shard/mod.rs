@@ -49,7 +49,7 @@ pub(crate) use reclaim::{Reclamation, next_unreclaimed};
 pub(crate) use records::Supply;
 use schema::{CHUNKS, LEDGERS, OBJECTS, POSITION, RECORDS, REGISTERED, SHARDS, ShardStats, object_key};
 pub(crate) use schema::{ChunkKey, Entry, Logged, MissingReason, RecordKey, ShardFlags, ShardId, entry};
-pub(crate) use scrub::{next_to_scrub, note_scrubbed};
+pub(crate) use scrub::{last_scrubbed, next_to_scrub, note_scrubbed};
 pub(crate) use staged::staged;
 pub(crate) use view::{Blocks, SizeBudget};
 pub(crate) use votes::CoveredPrefixes;

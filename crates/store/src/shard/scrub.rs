@@ -7,9 +7,17 @@ use engine::{Key, Tables};
 use super::schema::{RECORDS, RecordKey, SCRUBBED};
 use super::{Entry, Result};
 
-/// The next records of the pass.
-pub(crate) fn next_to_scrub(tables: &Tables, limit: usize) -> Result<Vec<(RecordKey, Entry)>> {
-    let last = tables.get(SCRUBBED, &())?.and_then(|bytes| RecordKey::decode(&mut &bytes[..]));
+/// The place that was last [noted](note_scrubbed).
+pub(crate) fn last_scrubbed(tables: &Tables) -> Result<Option<RecordKey>> {
+    Ok(tables.get(SCRUBBED, &())?.and_then(|bytes| RecordKey::decode(&mut &bytes[..])))
+}
+
+/// The records that follow `last` in a pass.
+pub(crate) fn next_to_scrub(
+    tables: &Tables,
+    last: Option<RecordKey>,
+    limit: usize,
+) -> Result<Vec<(RecordKey, Entry)>> {
     tables
         .range(RECORDS, (last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
         .take(limit)

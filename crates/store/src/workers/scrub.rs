@@ -13,8 +13,10 @@ use crate::server::Server;
 use crate::shard::{Entry, Result};
 use crate::{Tuning, shard};
 
-/// Its place is written to the disk after this many records.
+/// How many records it lists at a time.
 const PAGE: usize = 512;
+/// Its place is written to the disk at most this often, because that costs an idle server a commit and a checkpoint.
+const SAVE_PERIOD: Duration = Duration::from_secs(60);
 /// The bytes that it reads between two sleeps, and how many reads it has under way.
 const BATCH: usize = 2 << 20;
 const READS: usize = 16;
@@ -31,8 +33,9 @@ pub(super) async fn run(server: Arc<Server>) {
 
 async fn pass(server: &Server) -> Result<()> {
     let mut schedule = Schedule { due: Instant::now() };
+    let (mut last, mut saved) = (shard::last_scrubbed(&server.engine.lock())?, Instant::now());
     loop {
-        let page = shard::next_to_scrub(&server.engine.lock(), PAGE)?;
+        let page = shard::next_to_scrub(&server.engine.lock(), last, PAGE)?;
         let (mut batch, mut cost) = (Vec::new(), 0);
         for (key, Entry { header, fragment, .. }) in &page {
             let Some(fragment) = *fragment else { continue };
@@ -48,7 +51,11 @@ async fn pass(server: &Server) -> Result<()> {
             }
         }
         read(server, &mut schedule, batch, cost).await;
-        shard::note_scrubbed(&mut server.engine.lock(), page.last().map(|(key, _)| *key))?;
+        last = page.last().map(|(key, _)| *key);
+        if page.is_empty() || saved.elapsed() >= SAVE_PERIOD {
+            shard::note_scrubbed(&mut server.engine.lock(), last)?;
+            saved = Instant::now();
+        }
         if page.is_empty() {
             return Ok(());
         }
