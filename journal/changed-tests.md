@@ -80,3 +80,16 @@ The reader wrote neither change.
 | `78d34408`: the ratio of `a_trickle_of_reads_…` moved to the simulated clock | As strict: the sizes, the grace and the limit of 8 are the same, the trickle is a little faster, and there are three seeds. They give 2.8, 3.8 and 4.1. With the old `pace.rs` they give 4.6, 6.8 and 8.4, so it fails without the fix, but on one seed and narrowly. The unit tests in `pace.rs` are the firmer guard. Real processes now only have to finish the rebuild in two minutes. |
 | `d7263193`: the promise check accepts a size that is one byte too large | Sound, and the runbook said so before. It holds only after too many old disks, for an older file, one byte past a length that the file has had, and only if that byte gives `EIO`. It is slightly wider than the manual: a write or truncate that overlaps the probe excuses any answer to it. |
 | The same: `sync_file_range` is no sync without `stripeline run` | Sound: SEMANTICS said so before, and under `stripeline run` it is judged as it was. |
+
+## Tests that rested on real time
+
+The reader wrote none of these changes.
+
+| change | verdict |
+|---|---|
+| `through_mounts` counts reads only on the threads that take the kernel's requests | As strict: data reaches a mount only there, and all that it writes still counts. |
+| `a_user_with_many_connections_…` judges the median of five counts | The limit is the same. A server that is unfair only now and then would be caught less often. |
+| The loss of deferred fragments is staged up to three times | As strict: each scene is judged in full, and one must lose a fragment. |
+| `each_server_gets_within_a_tenth_…` counts healed bytes towards the lower bound | Sound, because a simulated test now has the old bounds. |
+| Tests with a deadline of 2 to 5 s keep their data in memory | Sound: they kill or freeze processes, and cut no power. |
+| W2's scene raises the floor itself, and two tests of its old advice are gone | Sound: those demanded the stuck state. |

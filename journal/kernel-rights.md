@@ -33,6 +33,7 @@ An immutable directory gets no lifetime, and nor does any on a squashing mount. 
 
 A directory gets the same request when a path merely passes through it. So if it would be refused, the mount follows the caller's path itself, and judges where that ends.
 It goes name by name, because `/` and `/proc/self` must be the caller's. It takes the caller's ids, because otherwise the errno would reveal names in private directories. As after any `setfsuid`, the daemon's core dumps then depend on `fs.suid_dumpable`.
+A review found that the first version still went through other users' links in `/proc`, since `setfsuid` leaves `CAP_SYS_PTRACE`. The walk now ends at such a link, and the kernel refuses it.
 
 We did not fail a squashed root's lookups, because Linux 6.1 then drops the name under other users. That is done only for an untraced caller, for whom nothing else works.
 
@@ -55,6 +56,8 @@ With no lease, each of a non-owner's five requests for an ACL now also reads `/p
 The tests caught two mistakes in the first version. `check_access` let root pass without a look at the flag. And the walk with the caller's ids could not enter `/proc/self/fd` of a process that had changed its user.
 
 ## Proof for what is left
+
+A second reader has checked this.
 
 An untraced caller's `access(p, W_OK)` and its `stat(p)` send the same requests: the walk, and then a `GETATTR` with the same node, ids and flags. `fuse_permission` does not pass its mask on.
 `stat(p)` must succeed with the true mode, so the mount must give the same reply to both, and `generic_permission` then decides from that reply alone.

@@ -59,7 +59,12 @@ impl PathArgument {
             if !follows || FileType::from_raw_mode(kept(&next)?.stx_mode.into()) != FileType::Symlink {
                 here = next;
             } else if !is_inside && rustix::fs::fstatfs(&here)?.f_type == rustix::fs::PROC_SUPER_MAGIC {
+                let is_own = is_home || is_root || kept(&next)?.stx_uid == user.uid;
                 is_home = name == b"self" || name == b"thread-self";
+                if !is_home && !is_own {
+                    // This thread may still look into other users' processes. The caller's own walk ends here.
+                    break;
+                }
                 here = if is_home { of_caller("")? } else { step(OFlags::empty())? };
             } else if links == LINKS_MAX {
                 return Err(Errno::LOOP.into());
@@ -92,7 +97,7 @@ fn names_backwards(path: &[u8]) -> Vec<Vec<u8>> {
 }
 
 fn kept(file: &OwnedFd) -> io::Result<rustix::fs::Statx> {
-    let wanted = StatxFlags::TYPE | StatxFlags::INO | StatxFlags::MNT_ID;
+    let wanted = StatxFlags::TYPE | StatxFlags::UID | StatxFlags::INO | StatxFlags::MNT_ID;
     Ok(rustix::fs::statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, wanted)?)
 }
 

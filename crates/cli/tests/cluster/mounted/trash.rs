@@ -114,6 +114,7 @@ fn as_root_access_knows_what_is_immutable_and_statx_claims_nothing() {
         r#"
         chmod 755 .; mkdir -m 777 d d/below; mkdir -m 700 private; install -m 666 /dev/null f; cp -p f d/inner
         ln -s "$other/d" d/back; ln -s /proc/self/cwd d/working; ln -s /dev/null d/out
+        ln -s /proc/$$/root d/roots
         cd "$other/d"; stat . . >/dev/null
         timeout 60 sh -c 'until chattr +i "$0/f" "$0/d"; do :; done' "$2"
         python3 - "$other" <<'END'
@@ -127,6 +128,7 @@ wanted = dict.fromkeys(immutable, errno.EPERM) | dict.fromkeys(['inner', 'below'
 for user in 0, 61001:
     os.setresuid(user, user, 0)
     wanted |= {'missing': errno.ENOENT, '../private/../d': errno.EACCES if user else errno.EPERM}
+    wanted['roots/missing'] = errno.EACCES if user else errno.ENOENT
     found = {path: outcome(libc.access(path.encode(), os.W_OK)) for path in wanted}
     assert found == wanted, found
     assert all(os.access(path, os.R_OK) for path in immutable)
