@@ -29,3 +29,16 @@ The tests are in `crates/node/tests/service/evictions.rs`. At least one fails wi
 the wait for the lease, and the fence. The second check of a write rests on argument alone.
 
 With six servers on one busy machine, the command took 1.5 s for a mount that answered, and 16.7 s for one that had just been stopped.
+
+## Leaders that keep dying
+
+The [promise check](promise-check.md) saw one eviction take 77 s, and ended another after 100 s, while the leader died every 9 to 15 s.
+A new leader gives every lease its full time, so no leader lived long enough to end the paused mount's. In simulation, with a leader killed every 7.5 s, the eviction had not ended after 90 s.
+
+| option | verdict |
+|---|---|
+| Commit the time of the eviction | Compares two leaders' wall clocks, and a fast one would pass locks on early. |
+| Commit every lease's silence | A renewal would have to undo that, with a commit before its reply. |
+| **Commit each second for which an evicted mount has been refused** | Nothing can undo that. It costs at most 16 commits an eviction. |
+
+A mount that is dead but not evicted still keeps its locks until some leader lasts for 17 s. Evicting it is now the way out.

@@ -256,7 +256,7 @@ impl LeaderServices {
             deposed = self.keep_names() => deposed,
             deposed = self.keep_voters(format) => deposed,
             deposed = self.keep_backups() => deposed,
-            deposed = self.mounts.run() => deposed,
+            deposed = async { self.mounts.run(self.namespace.wait().await).await } => deposed,
             never = self.summon() => Ok(never),
         }
     }

@@ -7,7 +7,7 @@
 //! | step | why |
 //! |---|---|
 //! | No storage server has a serving lease under an older [`crate::serving::PeerList`]. | The list names the evicted mounts, whose requests a server refuses. |
-//! | The mount's lease has lapsed, which passes its locks on. | A mount that is cut off relies on its buffers and caches until then. One that [says it has stopped](AcknowledgeEviction) is not waited for. |
+//! | The mount's lease has lapsed, which passes its locks on. | A mount that is cut off relies on its buffers and caches until then. One that [says it has stopped](AcknowledgeEviction) is not waited for. Successive leaders' waits add up. |
 //! | The files that it had open for writing are fenced. | A write that some servers had taken is then complete, or never will be. |
 
 use std::ops::AddAssign;

@@ -42,6 +42,8 @@ use crate::{Leader, NotLeader, cluster};
 const TICK: Duration = Duration::from_secs(1);
 /// One more than a lease lasts, for the first tick after a renewal may come at once.
 const LAPSE_TICKS: u64 = LEASE_TIME.as_secs() / TICK.as_secs() + 1;
+/// A lease has been silent for longer than this when it lapses.
+pub const LAPSE_SECONDS: u64 = LAPSE_TICKS * TICK.as_secs();
 /// How long a renewal waits for its reply. At least 2, so that a whole proof of leadership follows it.
 const RENEWAL_TICKS: u64 = 3;
 /// How long a request for doubts is held, if there are none.

@@ -16,6 +16,7 @@ use protocol::{ClientId, Timestamp};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::leases::LAPSE_SECONDS;
 use super::mounts::{self, Command};
 use super::{Service, holds, layout_of};
 use crate::{Leader, NotLeader, cluster};
@@ -152,12 +153,12 @@ impl Mounts {
     }
 
     /// Completes evictions, those of earlier leaders too, and forgets mounts that have long been silent.
-    pub async fn run(&self) -> Result<Infallible, NotLeader> {
+    pub async fn run(&self, namespace: &Service) -> Result<Infallible, NotLeader> {
         let (mut under_way, mut completions) = (BTreeSet::new(), FuturesUnordered::new());
         loop {
             for (id, mount) in self.leader.peek(mounts::all)? {
                 if self.leader.peek(|tables| mounts::is_evicted(tables, id))? {
-                    completions.extend(under_way.insert(id).then(|| self.complete(id)));
+                    completions.extend(under_way.insert(id).then(|| self.complete(id, namespace)));
                 } else if mount.lapsed.is_some_and(|lapsed| self.time_since(lapsed) > LISTED_AFTER_LAPSE) {
                     self.leader.propose(None, Command::Forget(id, mount.lease)).await?;
                 }
@@ -171,16 +172,23 @@ impl Mounts {
         }
     }
 
-    async fn complete(&self, id: ClientId) -> Result<(), NotLeader> {
+    async fn complete(&self, id: ClientId, namespace: &Service) -> Result<(), NotLeader> {
         let is_evicted = self.known.lock().entry(id).or_default().is_evicted.clone();
         is_evicted.send_replace(true);
         // Whatever its last requests have proposed is then ahead of the commands below.
         is_evicted.closed().await;
         let Some(mount) = self.leader.peek(|tables| mounts::get(tables, id))? else { return Ok(()) };
         let enter = |step| self.known.lock().entry(id).or_default().step = step;
-        self.cluster.outlast_earlier_lists().await?;
-        enter(EvictionStep::Lease);
-        self.await_lapse(mount.lease).await?;
+        let shut_out = async {
+            self.cluster.outlast_earlier_lists().await?;
+            enter(EvictionStep::Lease);
+            self.await_lapse(mount.lease).await
+        };
+        tokio::select! {
+            biased;
+            outcome = shut_out => outcome?,
+            Err(deposed) = self.count_down(id, namespace) => return Err(deposed),
+        }
         enter(EvictionStep::Writes);
         let mut groups = Vec::new();
         for file in self.leader.peek(|tables| mounts::left_open(tables, id))? {
@@ -191,6 +199,18 @@ impl Mounts {
             self.cluster.fence(&groups).await?;
         }
         self.leader.propose(None, Command::Forget(id, mount.lease)).await.map(drop)
+    }
+
+    /// Has an evicted mount's lease lapse once leaders have together refused the mount for the lease's time.
+    ///
+    /// A new leader gives every lease its full time, so a series of short-lived leaders would end none. But this lease cannot
+    /// have been renewed, so their waits add up. No two overlap, because each begins after the last was committed.
+    async fn count_down(&self, id: ClientId, namespace: &Service) -> Result<(), NotLeader> {
+        for seconds in self.leader.peek(|tables| mounts::refused_seconds(tables, id))?..LAPSE_SECONDS {
+            sleep(Duration::from_secs(1)).await;
+            self.leader.propose(None, Command::NoteRefused(id, seconds + 1)).await?;
+        }
+        self.note_stopped(id, namespace)
     }
 
     async fn await_lapse(&self, lease: LeaseId) -> Result<(), NotLeader> {

@@ -18,6 +18,8 @@ const MOUNT_OF_LEASE: Table<u64, ClientId> = Table::new(186);
 const LEFT_OPEN: Table<(u64, u64), ()> = Table::new(187);
 /// By mount: the position in the service's history at which it was evicted.
 const EVICTED: Table<u64, u64> = Table::new(188);
+/// By mount, while its eviction is under way: the seconds for which leaders have refused it, at least.
+const REFUSED_SECONDS: Table<u64, u64> = Table::new(189);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Mount {
@@ -41,6 +43,8 @@ pub enum Command {
     Evict(ClientId),
     /// Takes a mount off the list, if this lease has lapsed and is its latest.
     Forget(ClientId, LeaseId),
+    /// An evicted mount has been refused for at least so many seconds.
+    NoteRefused(ClientId, u64),
 }
 
 /// The outcome is whether the command was carried out.
@@ -60,6 +64,9 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<bool, Error> {
         Command::Evict(id) if get(tables, id)?.is_some() && !is_evicted(tables, id)? => evict(tables, id)?,
         Command::Forget(id, lease) if get(tables, id)?.is_some_and(|mount| mount.lease == lease) => {
             remove(tables, id)?;
+        }
+        Command::NoteRefused(id, seconds) if get(tables, id)?.is_some() => {
+            tables.put(REFUSED_SECONDS, &id.0, &seconds);
         }
         _ => return Ok(false),
     }
@@ -83,6 +90,7 @@ fn remove(tables: &mut Tables, id: ClientId) -> Result<Option<Mount>, Error> {
         tables.delete(LEFT_OPEN, &(id.0, file.0));
     }
     tables.delete(MOUNT_OF_LEASE, &mount.lease.0);
+    tables.delete(REFUSED_SECONDS, &id.0);
     tables.delete(MOUNTS, &id.0);
     Ok(Some(mount))
 }
@@ -120,6 +128,10 @@ pub fn left_open(tables: &Tables, id: ClientId) -> Result<Vec<FileId>, Error> {
 
 pub fn is_evicted(tables: &Tables, id: ClientId) -> Result<bool, Error> {
     Ok(tables.get(EVICTED, &id.0)?.is_some())
+}
+
+pub fn refused_seconds(tables: &Tables, id: ClientId) -> Result<u64, Error> {
+    Ok(tables.get(REFUSED_SECONDS, &id.0)?.unwrap_or(0))
 }
 
 pub fn evicted(tables: &Tables) -> Result<BTreeSet<ClientId>, Error> {

@@ -291,3 +291,26 @@ fn a_silent_mounts_write_that_too_few_servers_have_taken_is_settled_before_its_e
         assert_eq!(seen.read(0, 99).await.unwrap(), bytes);
     });
 }
+
+/// No leader lasts as long as a lease, so none would see this one lapse by itself.
+#[test]
+fn a_paused_mount_is_evicted_though_leaders_keep_dying_but_not_before_its_lease_is_over() {
+    scenario(async |site| {
+        let link = cluster(site).await;
+        let (old, other) = (mount(site, "a", Options::default()).await, site.client("b").await);
+        let (held, wanted) = (open(&old, "f").await, open(&other, "f").await);
+        held.lock(lock()).await.unwrap();
+        site.world.node("a").pause();
+        let began = Instant::now();
+        while tokio::time::timeout(LEASE_TIME / 2, evict(&link, &old)).await.is_err() {
+            assert!(began.elapsed() < 6 * LEASE_TIME, "each leader begins the wait again");
+            let leader = link.leader().unwrap().replace(":1", "");
+            site.power_off(&leader);
+            site.start(&leader).await;
+        }
+        assert!(began.elapsed() > LEASE_TIME);
+        wanted.lock(lock()).await.unwrap();
+        site.world.node("a").resume();
+        assert!(held.write(0, b"late").await.is_err());
+    });
+}
