@@ -6,7 +6,8 @@ use protocol::wire;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::network::{Attested, Body, RaftMessage, Reply};
+use crate::messages::{Body, RaftMessage};
+use crate::network::{Attested, Reply};
 use crate::read_index::Allegiance;
 use crate::summary::Summary;
 use crate::types::{Types, Vote, VoterId};

@@ -14,17 +14,17 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::addresses::AddressBook;
-use crate::leadership;
-use crate::leadership::Leadership;
+use crate::leadership::{self, Failure, Leadership};
 use crate::log::Log;
-use crate::machine::Machine;
-use crate::network::{Attested, Body, Network, RaftMessage, Reply, Silence};
+use crate::machine::{Machine, Raft};
+use crate::messages::{Body, RaftMessage};
+use crate::network::{Attested, Network, Reply};
 use crate::proof::Proof;
 use crate::read_index::Allegiance;
 use crate::snapshot::{self, Image, Snapshot, Stage};
 use crate::summary::Summary;
 use crate::tables::{ID, VOTE};
-use crate::types::{Raft, Types, Vote, VoterId};
+use crate::types::{Silence, Types, Vote, VoterId};
 use crate::validate::{check_own, is_credible};
 use crate::{Config, LastStamp, ancestry, transfer};
 
@@ -32,18 +32,6 @@ use crate::{Config, LastStamp, ancestry, transfer};
 /// time between them: about two seconds, or six heartbeats.
 const ELECTION_MILLIS: (u64, u64) = (700, 1200);
 const HEARTBEAT_MILLIS: u64 = 300;
-
-/// Why a run ended.
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum Failure {
-    #[error(transparent)]
-    Engine(#[from] engine::Error),
-    /// The engine's index failed while it was open. The next opening rebuilds the index, or says why it cannot.
-    #[error(transparent)]
-    Index(engine::Error),
-    #[error("Raft stopped: {0}")]
-    Raft(String),
-}
 
 pub(crate) struct Seat {
     pub id: VoterId,

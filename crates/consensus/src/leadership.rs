@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use engine::{Engine, Tables};
+use futures::TryFutureExt;
 use futures::future::{OptionFuture, join};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, ReadPolicy, ServerState};
@@ -20,11 +21,11 @@ use protocol::meta::RequestId;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::instance::Failure;
+use crate::machine::Raft;
 use crate::network::Network;
 use crate::read_index::{Muster, Witnesses};
 use crate::tables::{INSTALLING, TENURE};
-use crate::types::{Raft, Step, Vote};
+use crate::types::{Step, Vote};
 
 /// A leader that no majority has answered for this long has probably been replaced.
 const SILENCE: Duration = Duration::from_millis(2200);
@@ -41,6 +42,18 @@ const READ_LEASE_WAIT: Duration = Duration::from_millis(65);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("this node no longer leads")]
 pub struct NotLeader;
+
+/// Why a run ended.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Failure {
+    #[error(transparent)]
+    Engine(#[from] engine::Error),
+    /// The engine's index failed while it was open. The next opening rebuilds the index, or says why it cannot.
+    #[error(transparent)]
+    Index(engine::Error),
+    #[error("Raft stopped: {0}")]
+    Raft(String),
+}
 
 /// A cheap handle on one spell of leadership.
 #[derive(Clone)]

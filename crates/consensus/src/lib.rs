@@ -36,6 +36,7 @@ mod leadership;
 mod log;
 mod machine;
 mod membership;
+mod messages;
 mod network;
 mod proof;
 mod read_index;

@@ -15,6 +15,8 @@ use crate::tables::{APPLIED, MEMBERSHIP, TENURE};
 use crate::types::{Entry, LogId, Membership, SnapshotMeta, Step, Types};
 use crate::{Apply, ancestry, reply_cache};
 
+pub(crate) type Raft = openraft::Raft<Types, Machine>;
+
 #[derive(Clone)]
 pub(crate) struct Machine {
     engine: Engine,

@@ -30,10 +30,11 @@ use transport::{ClusterKey, Link, Message, Service};
 
 use crate::addresses::AddressBook;
 use crate::ancestry::{self, Anchor};
-use crate::proof::{self, Clearance, Doubt, Election, Proof};
+use crate::messages::{Body, RaftMessage};
+use crate::proof::{self, Doubt, Election, Proof};
 use crate::snapshot::{Image, Page, Snapshot};
 use crate::summary::Summary;
-use crate::types::{SnapshotMeta, Types, Vote, VoterId};
+use crate::types::{Silence, Types, Vote, VoterId};
 use crate::validate::{fit_to, is_reachable};
 
 /// How long a voter has to answer. This bounds no failover: it only starts a lost exchange again.
@@ -46,36 +47,6 @@ const COMMIT_NEWS_WAIT: Duration = Duration::from_millis(20);
 /// When links to more addresses than this have been kept, most are to former voters.
 const MAX_LINKS: usize = 32;
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct RaftMessage {
-    pub to: VoterId,
-    pub from: VoterId,
-    /// Where the sender is.
-    pub address: String,
-    pub body: Body,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Body {
-    Summary,
-    Append(AppendEntriesRequest<Types>),
-    PreVote(VoteRequest<Types>),
-    Vote(VoteRequest<Types>),
-    TakeOver(TransferLeaderRequest<Types>),
-    Page(Page),
-    Install {
-        transfer: u64,
-        pages: u64,
-        vote: Vote,
-        meta: SnapshotMeta,
-    },
-    Muster,
-    Headroom,
-    /// Asks for the voter's vote, whether or not it is proven.
-    Poll,
-    Clear(Clearance),
-}
-
 /// The reply to a ballot, an append or a poll, with what the caller needs to decide whether it counts.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Attested<T> {
@@ -86,29 +57,6 @@ pub(crate) struct Attested<T> {
 
 /// The encoded reply, or why there is none.
 pub(crate) type Reply = Result<Bytes, Silence>;
-
-/// Why a voter gave no reply.
-#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
-pub(crate) enum Silence {
-    #[error("no such voter is there")]
-    Stranger,
-    #[error("it has granted that ballot before")]
-    AlreadyGranted,
-    #[error("{0}")]
-    Failed(String),
-    #[error("it has restarted, and no leader has vouched for it yet")]
-    Unproven,
-    #[error("its log contradicts this one")]
-    Contradicts,
-    #[error("its disk is an old copy")]
-    OldCopy,
-}
-
-impl Silence {
-    pub fn failed(error: impl ToString) -> Self {
-        Self::Failed(error.to_string())
-    }
-}
 
 /// One voter's links to the others.
 #[derive(Clone)]

@@ -28,9 +28,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, timeout};
 
-use crate::network::{Body, Network, PATIENCE, Peer, Silence};
+use crate::messages::{Body, Clearance};
+use crate::network::{Network, PATIENCE, Peer};
 use crate::summary::Summary;
-use crate::types::{LogId, Membership, Vote, VoterId};
+use crate::types::{LogId, Membership, Silence, Vote, VoterId};
 
 /// How many old disks a sufficient set outvotes, when some voters are silent.
 const OLD_DISKS: usize = 2;
@@ -52,14 +53,6 @@ pub(crate) struct Doubt {
     pub run: u64,
     /// How long ago it restarted.
     age: Duration,
-}
-
-/// A leader's word to one run of a voter that no later leader had been elected when that run began.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Clearance {
-    run: u64,
-    /// The end of the leader's log, which is an entry of the leader's own.
-    last: LogId,
 }
 
 /// Whether this run of a voter is proven, and whom it waits for.

@@ -7,7 +7,8 @@
 //! Most voters are storage servers too. So the same messages can show that some [`Witnesses`] follow this history.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use engine::Engine;
@@ -18,7 +19,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
-use crate::network::{Body, Network};
+use crate::messages::Body;
+use crate::network::Network;
 use crate::summary::Summary;
 use crate::types::{Vote, VoterId};
 

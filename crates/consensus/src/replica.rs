@@ -24,12 +24,15 @@ use transport::{Caller, Handler, Message};
 
 use crate::addresses::AddressBook;
 use crate::disk_watchdog::DiskWatchdog;
-use crate::instance::{Failure, Seat};
-use crate::network::{RaftMessage, Reply, Silence};
-use crate::recovery::Stage;
+use crate::instance::Seat;
+use crate::leadership::Failure;
+use crate::messages::RaftMessage;
+use crate::network::Reply;
+use crate::recovery::{self, Stage};
 use crate::summary::Summary;
 use crate::tables::VOTE;
-use crate::{Config, Leadership, VoterId, may_be_seated, recovery};
+use crate::types::Silence;
+use crate::{Config, Leadership, VoterId, may_be_seated};
 
 /// The least and the greatest pause before a failed engine is opened again.
 const BACK_OFF: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(15));

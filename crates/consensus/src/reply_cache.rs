@@ -7,9 +7,8 @@ use bytes::Bytes;
 use engine::Tables;
 use protocol::meta::RequestId;
 use protocol::{Sabotage, sabotaged};
-use serde::{Deserialize, Serialize};
 
-use crate::tables::ANSWERS;
+use crate::tables::{ANSWERS, Answer};
 
 /// Minutes' worth of entries at the highest rate, so longer than any call's deadline.
 const RETENTION: u64 = 1 << 24;
@@ -17,14 +16,6 @@ const RETENTION: u64 = 1 << 24;
 const SWEEP_EVERY: u64 = 256;
 /// The clients, whose ids are random, are sliced by this many of their top bits.
 const SLICE_BITS: u32 = 14;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Answer {
-    sequence: u64,
-    /// The entry that gave it.
-    index: u64,
-    bytes: Bytes,
-}
 
 /// Runs `command`, the entry at `index`, unless `request` has been seen. A request whose slot has since been
 /// used again is a stray that nobody waits for: it does nothing, and has no answer.

@@ -14,9 +14,8 @@ use protocol::wire;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
-use crate::network::Silence;
 use crate::tables::{APPLIED, INSTALLING, MEMBERSHIP, STAGED, is_replicated, replicated};
-use crate::types::{SnapshotMeta, Types};
+use crate::types::{Silence, SnapshotMeta, Types};
 
 /// How many rows are deleted under one lock.
 const CLEAR_STEP: usize = 1024;

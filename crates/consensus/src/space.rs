@@ -10,9 +10,10 @@ use openraft::async_runtime::WatchReceiver;
 use protocol::meta::Voter;
 use tokio::time::sleep;
 
-use crate::network::Body;
+use crate::machine::Raft;
+use crate::messages::Body;
 use crate::tables::LOG;
-use crate::types::{Raft, VoterId};
+use crate::types::VoterId;
 use crate::{Leadership, Member, log};
 
 /// How long a voter has to say how much room it has. One that has been silent for longer is not asked.

@@ -6,8 +6,8 @@
 
 use bytes::Bytes;
 use engine::Table;
+use serde::{Deserialize, Serialize};
 
-use crate::reply_cache::Answer;
 use crate::types::{Entry, LogId, Membership, SnapshotMeta, Vote, VoterId};
 
 pub(crate) const ID: Table<(), VoterId> = Table::new(0);
@@ -47,3 +47,11 @@ pub(crate) const DIGESTS: Table<u64, u64> = Table::new(10);
 
 /// The tables from this one on are the state machine's, except 140.
 pub const FIRST_FREE_TABLE: u8 = 12;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Answer {
+    pub sequence: u64,
+    /// The entry that gave it.
+    pub index: u64,
+    pub bytes: Bytes,
+}

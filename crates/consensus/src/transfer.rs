@@ -9,9 +9,11 @@ use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse};
 
-use crate::network::{Body, Network};
+use crate::machine::Raft;
+use crate::messages::Body;
+use crate::network::Network;
 use crate::summary::Summary;
-use crate::types::{LogId, Raft, Types, Vote, VoterId};
+use crate::types::{LogId, Types, Vote, VoterId};
 
 /// How long a voter has to answer. Much longer, and the election would come as soon.
 const PATIENCE: Duration = Duration::from_millis(400);

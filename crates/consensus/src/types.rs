@@ -3,11 +3,11 @@
 use std::fmt;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use openraft::type_config::alias;
 use protocol::meta::{RequestId, Voter};
 use serde::{Deserialize, Serialize};
 
-use crate::machine::Machine;
 use crate::runtime::HostRuntime;
 
 /// A voter's engine, named at random when it is made. No id is ever given to a second one.
@@ -47,9 +47,31 @@ openraft::declare_raft_types!(
         AsyncRuntime = HostRuntime,
 );
 
-pub(crate) type Raft = openraft::Raft<Types, Machine>;
 pub(crate) type Entry = alias::EntryOf<Types>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type Vote = alias::VoteOf<Types>;
 pub(crate) type Membership = alias::StoredMembershipOf<Types>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+
+/// Why a voter gave no reply.
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+pub(crate) enum Silence {
+    #[error("no such voter is there")]
+    Stranger,
+    #[error("it has granted that ballot before")]
+    AlreadyGranted,
+    #[error("{0}")]
+    Failed(String),
+    #[error("it has restarted, and no leader has vouched for it yet")]
+    Unproven,
+    #[error("its log contradicts this one")]
+    Contradicts,
+    #[error("its disk is an old copy")]
+    OldCopy,
+}
+
+impl Silence {
+    pub fn failed(error: impl ToString) -> Self {
+        Self::Failed(error.to_string())
+    }
+}

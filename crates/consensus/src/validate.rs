@@ -8,7 +8,7 @@ use openraft::raft::{AppendEntriesRequest, StreamAppendError, StreamAppendResult
 use protocol::meta::Voter;
 
 use crate::log;
-use crate::network::{Body, RaftMessage};
+use crate::messages::{Body, RaftMessage};
 use crate::tables::{APPLIED, LOG, PURGED, VOTE};
 use crate::types::{Entry, LogId, SnapshotMeta, Types, Vote};
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::state::{Shared, State};
-use crate::wal::batch::Boundary;
+use crate::wal::ids::Boundary;
 
 /// The log grows at least this fast during a burst.
 const BURST_BYTES_PER_SECOND: f64 = (2 << 20) as f64;

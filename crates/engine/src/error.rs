@@ -39,7 +39,7 @@ pub enum Error {
         /// Its table.
         table: u8,
         /// What is wrong with it.
-        cause: crate::upgrade::Unconvertible,
+        cause: Unconvertible,
     },
     /// The directory has gone back in time, and is left untouched.
     #[error(transparent)]
@@ -107,4 +107,15 @@ impl Error {
 
 fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// Why a value is not what its format says it should be.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unconvertible(pub String);
+
+impl From<protocol::wire::Malformed> for Unconvertible {
+    fn from(error: protocol::wire::Malformed) -> Self {
+        Self(error.to_string())
+    }
 }

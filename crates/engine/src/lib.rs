@@ -14,6 +14,7 @@
 //! copies of its batch until it is in both files of the index, either of which repairs the other. Damage
 //! beyond that makes opening fail and say why. It never makes the engine delete anything.
 
+mod anchoring;
 mod bursts;
 mod disk;
 mod error;
@@ -38,6 +39,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use host::{Host, Task};
 
+use crate::disk::directory::{Directory, INCOMPLETE};
+use crate::state::Shared;
+use crate::upgrade::Report;
+use crate::wal::salvage::OnLoss;
+
 pub use disk::anchor::{Anchors, OldCopy};
 pub use disk::format::{DISK_VERSION, PREVIOUS_DISK_VERSION};
 pub use error::Error;
@@ -49,12 +55,8 @@ pub use raw::Frozen;
 pub use space::headroom::{Growth, Headroom};
 pub use state::Usage;
 pub use tables::{FIRST_PRIVATE_TABLE, Table, Tables, Value};
-pub use wal::batch::{Blob, Lsn};
-
-use disk::directory::{Directory, INCOMPLETE};
-use state::Shared;
-use upgrade::Report;
-use wal::salvage::OnLoss;
+pub use wal::batch::Blob;
+pub use wal::ids::Lsn;
 
 /// A handle on an open engine. Dropping the last one without [`Engine::close`] is like a crash.
 #[derive(Clone)]
@@ -117,7 +119,7 @@ impl Engine {
             checkpoint: host.spawn(index::checkpoint::run(shared.clone())),
             sweep: host.spawn(wal::gc::run(shared.clone())),
             repair: host.spawn(index::scrub::follow(shared.clone())),
-            anchor: host.spawn(disk::anchor::follow(shared.clone())),
+            anchor: host.spawn(anchoring::follow(shared.clone())),
         };
         Ok(Self { shared, workers: Arc::new(Some(workers).into()) })
     }
@@ -242,7 +244,7 @@ impl Engine {
 
     /// Keeps trying the disk, so that [`Engine::is_hung`] works while the engine is idle, and logs when that changes.
     pub async fn watch_disk(&self) -> std::convert::Infallible {
-        disk::watchdog::run(&self.shared.host, &self.shared.directory).await
+        disk::probe::run(&self.shared.host, &self.shared.directory).await
     }
 
     /// Whether some call to the disk has been under way for so long that it may never return.
@@ -298,7 +300,7 @@ impl Engine {
             self.shared.stop(Error::Closed);
             commit.await;
             repair.await;
-            disk::anchor::await_last_move(anchor).await;
+            anchoring::await_last_move(anchor).await;
             let directory = self.shared.directory.clone();
             self.shared.host.unblock(move || directory.request_full_check()).await;
         }

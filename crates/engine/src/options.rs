@@ -1,8 +1,12 @@
 //! The sizes and delays of an engine. Any of them may change from one opening to the next.
 
+use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::upgrade::Upgrade;
+use tokio::sync::watch;
+
+use crate::error::{Result, Unconvertible};
 
 const MIB: u64 = 1 << 20;
 
@@ -85,4 +89,22 @@ impl Options {
             ..Self::default()
         }
     }
+}
+
+/// Turns a row's value in the previous format into today's, or gives `None` to delete the row. Keys do not change.
+pub type Convert = fn(&[u8]) -> Result<Option<Vec<u8>>, Unconvertible>;
+
+/// The tables whose rows differ from the previous format's.
+pub type Step = &'static [(u8, Convert)];
+
+/// A sentence about each directory that is being migrated.
+pub type Progress = BTreeMap<PathBuf, String>;
+
+/// What an owner gives to have an engine of the previous format migrated. Without it, that format is refused.
+#[derive(Clone, Debug)]
+pub struct Upgrade {
+    /// How its rows change.
+    pub step: Step,
+    /// Where to report. Engines may share it.
+    pub progress: watch::Sender<Progress>,
 }

@@ -3,7 +3,7 @@
 use std::ops::RangeBounds;
 use std::sync::Arc;
 
-use crate::index::scan::Span;
+use crate::index::span::Span;
 use crate::index::tree::Snapshot;
 use crate::key::Key;
 use crate::state::Shared;

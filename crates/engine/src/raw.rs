@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use crate::error::Result;
 use crate::index::memtable::Memtable;
-use crate::index::scan::{Span, View};
+use crate::index::scan::View;
+use crate::index::span::Span;
 use crate::index::tree::Snapshot;
 use crate::key::Key;
 use crate::tables::{Table, Tables, Value};

@@ -11,21 +11,21 @@ use host::{Access, Host};
 
 use crate::disk::blocks::block_ceiling;
 use crate::disk::directory::{Directory, INCOMPLETE, INDEX_SUSPECT};
-use crate::disk::{anchor, format};
+use crate::disk::format;
 use crate::error::{Error, Result};
 use crate::index::checkpoint;
 use crate::index::memtable::Memtable;
-use crate::index::scan::Span;
+use crate::index::span::Span;
 use crate::index::writer::IndexWriter;
 use crate::options::Options;
 use crate::state::{Shared, State};
 use crate::upgrade::{self, Report};
-use crate::wal::batch::{Boundary, HEADER_BYTES, Identity};
+use crate::wal::batch::HEADER_BYTES;
 use crate::wal::commit::Writer;
 use crate::wal::gc;
+use crate::wal::ids::{Boundary, Identity};
 use crate::wal::receipts::Receipts;
-use crate::wal::replay;
-use crate::wal::replay::Replayed;
+use crate::wal::replay::{self, Replayed};
 use crate::wal::salvage::{OnLoss, set_rest_aside, write_repair};
 use crate::wal::segments::{SegmentId, Segments};
 
@@ -110,7 +110,7 @@ fn load(
     let shared =
         Shared::new(host.clone(), options.clone(), identity, directory.clone(), segments, state, writer);
     resume(&shared, end)?;
-    anchor::begin(&shared);
+    crate::anchoring::begin(&shared);
     Ok(shared)
 }
 

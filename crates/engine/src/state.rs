@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering::{self, Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
 use host::{BLOCK, Host};
@@ -22,9 +23,9 @@ use crate::index::tree::Snapshot;
 use crate::index::writer::IndexWriter;
 use crate::options::Options;
 use crate::signal::{Signal, Urgency};
-use crate::space::provision::Provision;
-use crate::wal::batch::{Batch, Blob, Boundary, Identity, Lsn};
-use crate::wal::gc::DeadRanges;
+use crate::wal::batch::{Batch, Blob};
+use crate::wal::dead_ranges::DeadRanges;
+use crate::wal::ids::{Boundary, Identity, Lsn};
 use crate::wal::segments::Segments;
 
 /// Writers wait when this many batches' or checkpoints' worth of work is outstanding.
@@ -119,6 +120,24 @@ impl State {
 
     fn unindexed_bytes(&self) -> u64 {
         self.head().logged_bytes - self.index.summary.boundary.logged_bytes
+    }
+}
+
+/// See [`crate::space::provision`].
+#[derive(Default)]
+pub(crate) struct Provision {
+    /// The room that the expected rows would take.
+    pub wanted: AtomicU64,
+    /// The part of the ballast that is for them.
+    pub held: AtomicU64,
+    /// What has been released since the disk was found short.
+    pub paid: AtomicU64,
+    pub has_begun: AtomicBool,
+}
+
+impl Provision {
+    pub(crate) fn held(&self) -> u64 {
+        self.held.load(Relaxed)
     }
 }
 

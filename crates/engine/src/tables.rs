@@ -12,13 +12,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::error::{Error, Result};
-use crate::index::memtable::RawKey;
-use crate::index::scan::{Span, View};
+use crate::index::scan::View;
+use crate::index::span::{RawKey, Span};
 use crate::key::Key;
 use crate::signal::Urgency;
 use crate::space::headroom::Growth;
 use crate::state::{Shared, State};
-use crate::wal::batch::{Blob, Change, Lsn};
+use crate::wal::batch::{Blob, Change};
+use crate::wal::ids::Lsn;
 use crate::wal::segments::Position;
 
 /// Tables from this number on are the engine's own.

@@ -18,6 +18,7 @@ use protocol::{FileId, Group, GroupId, Member};
 
 use crate::members::Members;
 use crate::names::describe;
+use crate::records::Object;
 use crate::{PAUSES, Problem, Progress, Report, screening};
 
 const GROUPS_AT_ONCE: usize = 128;
@@ -28,21 +29,6 @@ const CHUNKS_PER_REQUEST: usize = 16;
 
 /// A file, and the offset of one of its chunks.
 type Key = (FileId, u64);
-
-/// A chunk that some member has records in.
-#[derive(Clone)]
-pub struct Object {
-    pub file: FileId,
-    /// All of the chunk.
-    pub piece: Piece,
-}
-
-impl Object {
-    /// Stands for the file's path, which is sought only if the file has a problem.
-    pub fn path(&self) -> String {
-        format!("file {}", self.file)
-    }
-}
 
 /// What a pass over the groups leaves to be done.
 #[derive(Default)]

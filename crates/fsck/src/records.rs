@@ -5,14 +5,13 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use layout::Stripe;
+use layout::{Piece, Stripe};
 use protocol::quorum::{Doubt, MemberState, is_stranded};
 use protocol::resolve::{Plan, Source, resolve};
 use protocol::store::{Decide, Fetch, Found, Lookup, Priority, Refusal};
-use protocol::{Epoch, Group, Header, Holding, Ranges, Seat, Sighting};
+use protocol::{Epoch, FileId, Group, Header, Holding, Ranges, Seat, Sighting};
 
 use crate::members::Members;
-use crate::objects::Object;
 use crate::{Problem, Report};
 
 /// A restart, or a write in flight, can make a chunk look out of reach. So a problem counts only at this look.
@@ -30,6 +29,21 @@ enum Condition {
     /// Too few fragments are within reach, and servers that do not answer may have the rest.
     Unreachable,
     Lost,
+}
+
+/// A chunk that some member has records in.
+#[derive(Clone)]
+pub struct Object {
+    pub file: FileId,
+    /// All of the chunk.
+    pub piece: Piece,
+}
+
+impl Object {
+    /// Stands for the file's path, which is sought only if the file has a problem.
+    pub fn path(&self) -> String {
+        format!("file {}", self.file)
+    }
 }
 
 /// What the looks at one chunk have found so far.

@@ -5,9 +5,9 @@ use layout::Piece;
 use protocol::screening::{Screen, Screened};
 use protocol::{FileId, Group};
 
+use crate::Report;
 use crate::members::Members;
-use crate::objects::Object;
-use crate::{Report, records};
+use crate::records::{self, Object};
 
 /// Checks chunks of one group, on a storage server.
 pub struct Screener {

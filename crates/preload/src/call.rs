@@ -10,6 +10,7 @@ use bypass::{Extent, HeldSignals, LEAST_CALL, Right, Shortcut, Transfer, may_be_
 use libc::{iovec, ssize_t};
 
 use crate::position::{self, Outcome};
+use crate::sequential::At;
 
 /// A smaller write is as fast through the mount, where it can also share a record with its neighbours' writes.
 const LEAST_WRITE: usize = 64 << 10;
@@ -24,20 +25,6 @@ thread_local! {
 pub(crate) enum Memory {
     Whole(*const c_void, usize),
     Parts(*const iovec, c_int),
-}
-
-/// Where in the file.
-#[derive(Clone, Copy)]
-pub(crate) enum At {
-    Position,
-    Offset(i64),
-}
-
-impl At {
-    /// As `preadv2` takes it.
-    pub(crate) fn either(offset: i64) -> Self {
-        if offset == -1 { Self::Position } else { Self::Offset(offset) }
-    }
 }
 
 /// Makes the call and gives its result, or gives `None` and has had no effect.

@@ -19,9 +19,10 @@ use std::ffi::{c_int, c_uint, c_void};
 use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
 use bypass::Right::{Read, Write};
-use call::{At, Memory, offer};
+use call::{Memory, offer};
 use libc::{iovec, off_t, off64_t, size_t, ssize_t};
 use position::after_kernel_write;
+use sequential::At;
 
 unsafe extern "C-unwind" {
     fn pthread_testcancel();

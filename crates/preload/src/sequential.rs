@@ -6,8 +6,6 @@
 use std::cell::Cell;
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 
-use crate::call::At;
-
 /// A call of this length is as long as a block of read-ahead, and saves more by going around the kernel.
 const CALL_MAX: u64 = 4 << 20;
 /// The mount is asked once a run is this long.
@@ -25,6 +23,20 @@ struct Run {
 
 thread_local! {
     static RUN: Cell<Option<Run>> = const { Cell::new(None) };
+}
+
+/// Where in the file.
+#[derive(Clone, Copy)]
+pub(crate) enum At {
+    Position,
+    Offset(i64),
+}
+
+impl At {
+    /// As `preadv2` takes it.
+    pub(crate) fn either(offset: i64) -> Self {
+        if offset == -1 { Self::Position } else { Self::Offset(offset) }
+    }
 }
 
 /// Takes note of this thread's read, and says whether it should go through the kernel.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Timestamp;
 use crate::history::{Era, RecoveryId};
-use crate::meta::{ClusterId, Voter};
+use crate::nodes::{ClusterId, Voter};
 
 /// How recent a copy of the metadata is. The greater of two copies is the better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -1,13 +1,12 @@
 //! What storage servers and administrators ask of the metadata service.
 
-use std::ops::AddAssign;
-
-use layout::Code;
-use layout::GroupId;
+use layout::{Code, GroupId};
 use serde::{Deserialize, Serialize};
 
+pub use crate::counters::{Space, Traffic};
 use crate::history::Stamp;
-use crate::meta::AddressError;
+pub use crate::ids::TombstoneCursor;
+use crate::nodes::AddressError;
 use crate::position::{Account, Position};
 use crate::quorum::MemberState;
 use crate::room::{Deletions, GetDeletions};
@@ -241,17 +240,6 @@ pub struct GroupList {
     pub unreported: u32,
 }
 
-/// Room on a server's disk, in bytes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Space {
-    /// What the server has taken.
-    pub used: u64,
-    /// What it can still take.
-    pub free: u64,
-    /// The size of the disk.
-    pub total: u64,
-}
-
 /// A server's report. The service holds the reply for up to a second, unless it has news or wants a fresh
 /// report, so the next heartbeat should follow the reply at once.
 ///
@@ -390,50 +378,6 @@ impl SeatReport {
     }
 }
 
-/// Counts since a storage server started. Bytes are those of fragments.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Traffic {
-    /// Fragments stored for clients.
-    pub writes: u64,
-    /// Their bytes.
-    pub written_bytes: u64,
-    /// The time that they took in all, in microseconds.
-    pub write_micros: u64,
-    /// Reads served to clients.
-    pub reads: u64,
-    /// Their bytes.
-    pub read_bytes: u64,
-    /// The time that they took in all, in microseconds.
-    pub read_micros: u64,
-    /// Fragments healed.
-    pub healed: u64,
-    /// Their bytes.
-    pub healed_bytes: u64,
-    /// Fragments found damaged: a block failed its checksum, or could not be read.
-    pub rotten: u64,
-    /// Those of them that the disk could not read.
-    pub unreadable: u64,
-    /// Chunks compacted.
-    pub compactions: u64,
-}
-
-impl AddAssign for Traffic {
-    fn add_assign(&mut self, more: Self) {
-        let add = |counter: &mut u64, more| *counter = counter.saturating_add(more);
-        add(&mut self.writes, more.writes);
-        add(&mut self.written_bytes, more.written_bytes);
-        add(&mut self.write_micros, more.write_micros);
-        add(&mut self.reads, more.reads);
-        add(&mut self.read_bytes, more.read_bytes);
-        add(&mut self.read_micros, more.read_micros);
-        add(&mut self.healed, more.healed);
-        add(&mut self.healed_bytes, more.healed_bytes);
-        add(&mut self.rotten, more.rotten);
-        add(&mut self.unreadable, more.unreadable);
-        add(&mut self.compactions, more.compactions);
-    }
-}
-
 /// The reply to a heartbeat.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HeartbeatReply {
@@ -479,10 +423,6 @@ pub struct Tombstone {
     /// The last of them.
     pub last: FileId,
 }
-
-/// Counts the changes to the tombstones.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct TombstoneCursor(pub u64);
 
 /// Asks for an epoch after this one, with a settler that is up. If the group has moved on already, nothing
 /// changes. The reply is the group as it then is.

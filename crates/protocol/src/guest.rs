@@ -4,18 +4,15 @@
 //! the pass's [`Capability`] with each request. A guest may lie, so nothing that other nodes would have to act
 //! on is taken on its word: its marks need [`Receipt`]s, and its versions are bound to their headers.
 
-use std::ops::BitXor;
 use std::time::Duration;
 
 use layout::{GroupId, Layout, Placement};
 use serde::{Deserialize, Serialize};
 
 use crate::revocation::GrantId;
+pub use crate::rights::{LIFETIME, Receipt, Right};
 use crate::store::Request;
 use crate::{FencingToken, FileId, Generation, Group, Header, Timestamp, Version, WriterId, wire};
-
-/// How long a capability lasts. The clocks of a mount and a server must agree to within this.
-pub const LIFETIME: Duration = Duration::from_secs(600);
 
 /// Room for any [`Question`] or [`Told`].
 pub const LARGE_BUFFER: usize = 16_000;
@@ -25,15 +22,6 @@ pub const SMALL_BUFFER: usize = 256;
 /// `_IOWR('S', 0x51, [u8; buffer])`. It takes a [`Question`], gives a [`Told`], and returns that one's length.
 pub const fn ioctl(buffer: usize) -> u32 {
     3 << 30 | (buffer as u32) << 16 | (b'S' as u32) << 8 | 0x51
-}
-
-/// What a guest may do with a file. Either right lets it learn the size.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Right {
-    /// Read it.
-    Read,
-    /// Write it.
-    Write,
 }
 
 /// What a capability allows.
@@ -129,18 +117,6 @@ impl Need {
             (Self::Right(file, right), Some(terms)) => (terms.file, terms.right) == (file, right),
             _ => false,
         }
-    }
-}
-
-/// A member's signature on its acknowledgement to a guest. Those of several members combine into one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Receipt(pub u64);
-
-impl BitXor for Receipt {
-    type Output = Self;
-
-    fn bitxor(self, other: Self) -> Self {
-        Self(self.0 ^ other.0)
     }
 }
 

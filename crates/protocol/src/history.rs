@@ -9,7 +9,7 @@ use std::fmt;
 use layout::GroupId;
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::TombstoneCursor;
+use crate::ids::TombstoneCursor;
 use crate::{Epoch, Generation, ServerId};
 
 /// Counts the times that the service has gone back. (PostgreSQL calls this a timeline.)

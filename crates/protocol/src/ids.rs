@@ -98,3 +98,7 @@ impl FileId {
     /// Every id fits in this many bits. That leaves the rest of a FUSE node id to the mount, and suits JSON.
     pub const BITS: u32 = 52;
 }
+
+/// Counts the changes to the tombstones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TombstoneCursor(pub u64);

@@ -28,10 +28,13 @@ pub mod users;
 pub mod watch;
 pub mod wire;
 
+mod counters;
 mod group;
 mod ids;
+mod nodes;
 mod ranges;
 mod record;
+mod rights;
 mod sabotage;
 #[cfg(test)]
 mod samples;

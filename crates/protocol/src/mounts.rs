@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::guest::Right;
 use crate::namespace::LeaseId;
+use crate::rights::Right;
 use crate::{ClientId, wire};
 
 /// The most evictions that are remembered. Every storage server keeps them in memory.

@@ -5,8 +5,8 @@ use std::ops::Range;
 use layout::{GroupId, Stripe};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::guest::Receipt;
 use crate::quorum::MemberState;
+use crate::rights::Receipt;
 use crate::{Epoch, FencingToken, FileId, Generation, Seats, Timestamp, WriterId};
 
 /// Orders records: each byte of a file is the byte of the highest complete record that covers it.

@@ -12,8 +12,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::Timestamp;
-use crate::guest::LIFETIME;
 use crate::namespace::LeaseId;
+use crate::rights::LIFETIME;
 
 /// The most descriptors of one mount that have capabilities at a time. Any others go through the kernel.
 pub const MAX_GRANTS: usize = 4096;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::TombstoneCursor;
+use crate::ids::TombstoneCursor;
 use crate::namespace::trash::TrashId;
 
 /// Asks a storage server whether it has room for a fragment, or soon may.

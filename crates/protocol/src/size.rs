@@ -6,9 +6,9 @@
 use layout::{Code, Seat, Width};
 use serde::{Deserialize, Serialize};
 
-use crate::quorum::{Doubt, Verdict, serve_read, weigh};
-use crate::store::Extent;
-use crate::{Generation, Header, Timestamp, Truncation};
+use crate::extents::DataMap;
+use crate::quorum::{Doubt, MemberState, Verdict, serve_read, weigh};
+use crate::{Generation, Header, Sighting, Timestamp, Truncation};
 
 /// How far a file reaches, in one generation. Later generations outrank longer files.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,6 +52,23 @@ impl From<Outline> for Written {
     fn from(outline: Outline) -> Self {
         Self { reach: outline.reach, stamp: outline.written }
     }
+}
+
+/// One member's view of where a file ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Extent {
+    /// The member's standing.
+    pub standing: MemberState,
+    /// See [`crate::store::Found::is_unsure`].
+    pub is_unsure: bool,
+    /// What it knows for certain.
+    pub outline: Outline,
+    /// Its unmarked records that reach further.
+    pub beyond: Vec<Sighting>,
+    /// Whether a [`crate::FileEvent::WriteBarrier`] stands, so that a truncate may be about to change the size.
+    pub is_barred: bool,
+    /// The map of the whole file, for `st_blocks`, if that was asked for and takes only a few rows.
+    pub data: Option<DataMap>,
 }
 
 /// What one member, one group or all of a file's groups know for certain.

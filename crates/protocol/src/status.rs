@@ -6,7 +6,7 @@ use std::fmt;
 use layout::Code;
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::{Space, Traffic};
+use crate::counters::{Space, Traffic};
 use crate::users::LimitHit;
 use crate::{FileId, ServerId};
 
@@ -258,7 +258,7 @@ impl Status {
 
     /// Whether a storage server leads because no metadata node can. Where only four servers vote, none is meant to.
     pub fn lacks_metadata_node(&self) -> bool {
-        self.servers.iter().filter(|server| server.votes).count() > crate::meta::MIN_DOMAINS
+        self.servers.iter().filter(|server| server.votes).count() > crate::nodes::MIN_DOMAINS
             && self.servers.iter().any(|server| server.address == self.leader)
     }
 

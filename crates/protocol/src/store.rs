@@ -8,19 +8,19 @@ use std::ops::Range;
 use layout::{Code, GroupId, Seat};
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::TombstoneCursor;
-use crate::extents::{DataMap, ListData, Listed};
-use crate::guest::Receipt;
+use crate::extents::{ListData, Listed};
 use crate::history::{KeepStamp, Stamp};
+use crate::ids::TombstoneCursor;
 use crate::position::Position;
 use crate::quorum::MemberState;
+use crate::rights::Receipt;
 use crate::room::{AskRoom, Room};
 use crate::screening::{Screen, Screened};
 use crate::serving::{PeerList, ProveLease, Vouch};
+pub use crate::size::Extent;
 use crate::size::{Outline, Reach};
 use crate::users::Limit;
-use crate::watch::HolderId;
-use crate::watch::{Notice, Renew, TellWatchers, WatchedLookup, WatchedMeasure};
+use crate::watch::{HolderId, Notice, Renew, TellWatchers, Wanted};
 use crate::{
     At, Epoch, FencingToken, FileEvent, FileId, Generation, Group, Header, Holding, Mark, Seats, ServerId,
     Sighting, Truncation, Unwritten, Version,
@@ -432,6 +432,26 @@ pub struct HandOver {
     pub header: Header,
 }
 
+/// A lookup that also extends a watch over its range. It is refused unless the session stands.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WatchedLookup {
+    /// What is asked.
+    pub lookup: Lookup,
+    /// The watch.
+    pub watch: Wanted,
+}
+
+/// A measure that also watches the file's end. It is refused unless the session stands.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WatchedMeasure {
+    /// What is asked.
+    pub measure: Measure,
+    /// The watch.
+    pub watch: Wanted,
+    /// The watcher knows that the file reaches this far, and need not be told of records that reach no further.
+    pub known: Reach,
+}
+
 /// Asks how far a file reaches in each of several groups.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Measure {
@@ -457,23 +477,6 @@ pub struct Survey {
     pub file: FileId,
     /// Its groups.
     pub groups: Vec<GroupId>,
-}
-
-/// One member's view of where a file ends.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Extent {
-    /// The member's standing.
-    pub standing: MemberState,
-    /// See [`Found::is_unsure`].
-    pub is_unsure: bool,
-    /// What it knows for certain.
-    pub outline: Outline,
-    /// Its unmarked records that reach further.
-    pub beyond: Vec<Sighting>,
-    /// Whether a [`FileEvent::WriteBarrier`] stands, so that a truncate may be about to change the size.
-    pub is_barred: bool,
-    /// The map of the whole file, for `st_blocks`, if that was asked for and takes only a few rows.
-    pub data: Option<DataMap>,
 }
 
 /// Asks how far a file could reach in each of several groups, if every write that is under way took effect.

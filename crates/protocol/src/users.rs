@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::FileId;
-use crate::cluster::Traffic;
+use crate::counters::Traffic;
 
 /// The uid of root. Daemons and administrative commands also act as this user.
 pub const ROOT: u32 = 0;

@@ -20,7 +20,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::size::Reach;
-use crate::store::{Lookup, Measure};
 use crate::{At, FileId, Version, WriterId};
 
 /// How long a member keeps a session after its last renewal or lookup. The excess over [`READER_TERM`] allows for clocks
@@ -79,26 +78,6 @@ pub struct WatchId {
     pub file: FileId,
     /// Tells it from the watcher's others.
     pub serial: u64,
-}
-
-/// A lookup that also extends a watch over its range. It is refused unless the session stands.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct WatchedLookup {
-    /// What is asked.
-    pub lookup: Lookup,
-    /// The watch.
-    pub watch: Wanted,
-}
-
-/// A measure that also watches the file's end. It is refused unless the session stands.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct WatchedMeasure {
-    /// What is asked.
-    pub measure: Measure,
-    /// The watch.
-    pub watch: Wanted,
-    /// The watcher knows that the file reaches this far, and need not be told of records that reach no further.
-    pub known: Reach,
 }
 
 /// Has members tell the watchers of mapped pages of records that are already complete, and answer when they would have

@@ -18,10 +18,10 @@ use protocol::size::Reach;
 use protocol::store::{
     Announce, Answer, Chunks, Clock, Deliver, Envelope, Extent, Fetch, FindCut, FindFrontier, Follow, Found,
     Frontier, HandOver, Learn, ListChunks, Lookup, MAX_ITEMS, Marks, Measure, Noted, Poll, Polled, Priority,
-    Refusal, Release, Request, Start,
+    Refusal, Release, Request, Start, WatchedLookup, WatchedMeasure,
 };
 use protocol::users::Limit;
-use protocol::watch::{Wanted, WatchedLookup, WatchedMeasure};
+use protocol::watch::Wanted;
 use protocol::{
     At, ClientId, FileEvent, FileId, Header, Mark, Sabotage, Timestamp, Truncation, sabotaged, wire,
 };
@@ -35,8 +35,7 @@ use crate::leases::serving;
 use crate::membership::Member;
 use crate::qos::shares::Share;
 use crate::server::{Seen, Server};
-use crate::shard;
-use crate::shard::{Shard, SizeBudget};
+use crate::shard::{self, Shard, SizeBudget};
 
 /// The memory that each fragment takes in a lookup's answer, besides its bytes.
 const PART_OVERHEAD: usize = 128;

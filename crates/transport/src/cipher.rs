@@ -9,13 +9,21 @@ use std::io;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
-use crate::frame::{Protection, malformed};
+use crate::error::malformed;
 
 /// The length of an authentication tag.
 pub(crate) const TAG: usize = 16;
 /// Both ends move to the next key after this many bytes. One AES-GCM key should protect less than about 360 GiB
 /// (RFC 8446, section 5.5), and a connection can last for months.
 const BYTES_PER_KEY: u64 = 16 << 30;
+
+/// What is done to a segment. Either way, nobody can change it unnoticed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Protection {
+    Encrypted,
+    /// Sent as it is, with a tag. That is for file data alone, unless the cluster key asks for its encryption.
+    Authenticated,
+}
 
 /// The two directions of a connection.
 pub(crate) struct Ciphers {

@@ -1,5 +1,7 @@
 //! Why a call failed.
 
+use std::io;
+
 use crate::Service;
 
 /// Why a call failed. Only after [`Error::Lost`] may the request have been handled.
@@ -51,4 +53,8 @@ impl Error {
             | Self::TooLarge { address } => address,
         }
     }
+}
+
+pub(crate) fn malformed(what: &'static str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what)
 }

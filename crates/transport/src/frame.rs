@@ -12,7 +12,8 @@ use std::io;
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::Message;
-use crate::cipher::{Cipher, TAG};
+use crate::cipher::{Cipher, Protection, TAG};
+use crate::error::malformed;
 
 /// The longest head.
 pub const MAX_HEAD: usize = 4 << 20;
@@ -20,14 +21,6 @@ pub const MAX_HEAD: usize = 4 << 20;
 pub const MAX_BULK: usize = 40 << 20;
 /// The length of each segment of a head or a bulk but the last.
 pub(crate) const SEGMENT: usize = 32 << 10;
-
-/// What is done to a segment. Either way, nobody can change it unnoticed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Protection {
-    Encrypted,
-    /// Sent as it is, with a tag. That is for file data alone, unless the cluster key asks for its encryption.
-    Authenticated,
-}
 
 /// Pairs a reply with its request, on one link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,10 +110,6 @@ impl Prefix {
         let bulk = if self.bulk == 0 { Vec::new() } else { vec![head.split_off(self.head)] };
         Ok(Message { head, bulk })
     }
-}
-
-pub(crate) fn malformed(what: &'static str) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, what)
 }
 
 #[cfg(test)]

@@ -26,8 +26,7 @@ use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::{HandshakeState, types};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::cipher::{Cipher, Ciphers, TAG};
-use crate::frame::Protection;
+use crate::cipher::{Cipher, Ciphers, Protection, TAG};
 use crate::key::fill_random;
 use crate::{ClusterKey, Credential, Error, MAX_CLAIM, Service};
 

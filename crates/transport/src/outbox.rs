@@ -15,8 +15,8 @@ use bytes::{Buf, Bytes};
 use tokio::io::AsyncWrite;
 
 use crate::Message;
-use crate::cipher::Cipher;
-use crate::frame::{CallId, Prefix, Protection, SEGMENT};
+use crate::cipher::{Cipher, Protection};
+use crate::frame::{CallId, Prefix, SEGMENT};
 
 /// Segments are sealed until there is this much to write. It is a little over a power of two, as fragments are.
 const WRITE_SIZE: usize = 520 << 10;

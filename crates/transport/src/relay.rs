@@ -15,8 +15,8 @@ use host::{Host, Stream};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy_buf};
 use tokio::time::timeout;
 
-use crate::cipher::{Cipher, TAG};
-use crate::frame::{Protection, malformed};
+use crate::cipher::{Cipher, Protection, TAG};
+use crate::error::malformed;
 use crate::handshake::{self, Refusal};
 use crate::silence::{PATIENCE, TICK, no_answer};
 use crate::{Caller, Credential, Endpoint, Service};

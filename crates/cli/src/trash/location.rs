@@ -5,14 +5,13 @@
 
 use std::ffi::OsString;
 use std::io::ErrorKind;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use fuse::control::Channel;
 use rustix::fs::{CWD, Mode, OFlags, openat};
-
-use super::shown;
 
 /// As in Linux.
 const LINKS_MAX: u32 = 40;
@@ -92,4 +91,8 @@ pub fn open(directory: &Path) -> Result<Channel> {
         openat(last, ".", flags | OFlags::RDONLY, Mode::empty())
     });
     Ok(Channel::through(opened.with_context(|| format!("cannot open {}", shown(directory)))?, directory)?)
+}
+
+pub(super) fn shown(path: &Path) -> String {
+    fsck::escape(path.as_os_str().as_bytes())
 }

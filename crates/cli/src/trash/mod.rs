@@ -5,12 +5,10 @@ mod restore;
 mod search;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail, ensure};
-use humantime::format_duration;
 use protocol::namespace::Kind;
 use protocol::namespace::trash::{DiscardTrash, GetTrash, MAX_BATCH, SetTrash, TrashEntry, TrashId};
 use serde_json::{Value, json};
@@ -18,9 +16,9 @@ use serde_json::{Value, json};
 use crate::accounts::user_name;
 use crate::admin::table;
 use crate::output::emit;
+use crate::trash::location::{Location, shown};
+use crate::trash::search::{Search, keeping};
 use crate::values;
-use location::Location;
-use search::Search;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -192,19 +190,6 @@ impl Selection {
     }
 }
 
-fn keeping(time: Duration) -> String {
-    match time.is_zero() {
-        true => "keeps no deleted files".into(),
-        false => {
-            format!("keeps deleted files for {}", format_duration(time).to_string().replace("day", " day"))
-        }
-    }
-}
-
 fn entries(count: usize) -> String {
     format!("{count} {}", if count == 1 { "entry" } else { "entries" })
-}
-
-fn shown(path: &Path) -> String {
-    fsck::escape(path.as_os_str().as_bytes())
 }

@@ -13,9 +13,8 @@ use protocol::FileId;
 use protocol::namespace::trash::{GetTrash, MAX_BATCH, RestoreTrash, TrashEntry};
 use protocol::namespace::{Answer, Kind, Refusal};
 
-use super::location::{self, Location};
-use super::search::{Search, Version};
-use super::shown;
+use crate::trash::location::{self, Location, shown};
+use crate::trash::search::{Search, Version};
 
 #[derive(Default)]
 pub struct Outcome {

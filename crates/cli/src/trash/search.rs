@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use fuse::control::Channel;
+use humantime::format_duration;
 use protocol::FileId;
 use protocol::namespace::trash::{FindTrash, GetTrash, ListTrash, TrashEntry, TrashId};
 use protocol::namespace::{Kind, Time};
 
-use super::location::{self, Location};
-use super::{keeping, shown};
+use crate::trash::location::{self, Location, shown};
 
 /// One thing that has had the path.
 #[derive(Clone)]
@@ -147,6 +147,15 @@ impl Search {
                 format!("the trash has no version {number} of {path}; see `stripeline trash list`")
             }
             None => format!("the trash has nothing of yours from {path}; {directory} {}", keeping(self.keep)),
+        }
+    }
+}
+
+pub(super) fn keeping(time: Duration) -> String {
+    match time.is_zero() {
+        true => "keeps no deleted files".into(),
+        false => {
+            format!("keeps deleted files for {}", format_duration(time).to_string().replace("day", " day"))
         }
     }
 }

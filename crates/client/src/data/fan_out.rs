@@ -13,6 +13,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use layout::{Layout, Width};
 use parking_lot::Mutex;
+use protocol::extents::DataMap;
 use protocol::history::Stamp;
 use protocol::quorum::{Doubt, MemberState, Tally, serve_read};
 use protocol::size::{self, Outline, Reach};
@@ -27,7 +28,6 @@ use protocol::{
 };
 use tokio::time::{Instant, timeout};
 
-use crate::data::holes::StatCount;
 use crate::data::watches::Watching;
 use crate::data::write::BAR_GRACE;
 use crate::rpc::health::Threshold;
@@ -78,6 +78,26 @@ pub(super) trait Question: Sync {
     fn judge_all(&self, roster: &GroupConns, answers: &BTreeMap<Seat, Self::Answer>) -> Result<(), Doubt> {
         let answers: Vec<_> = answers.iter().map(|(seat, answer)| (*seat, answer)).collect();
         self.judge(&roster.group, &answers)
+    }
+}
+
+/// Adds up the maps that come with the answers to a `stat`: see [`Extent::data`].
+#[derive(Default)]
+pub(crate) struct StatCount(Mutex<BTreeMap<GroupId, u64>>);
+
+impl StatCount {
+    /// Takes answers that are enough for a read.
+    pub(super) fn note(&self, group: GroupId, answers: &[(Seat, &Extent)]) {
+        if let Some(maps) = answers.iter().map(|(_, extent)| extent.data.as_ref()).collect::<Option<Vec<_>>>()
+        {
+            self.0.lock().insert(group, DataMap::union(maps).bytes());
+        }
+    }
+
+    /// `None` unless each of these groups has been counted.
+    pub(super) fn total(self, groups: &[GroupId]) -> Option<u64> {
+        let counted = self.0.into_inner();
+        groups.iter().try_fold(0u64, |sum, group| sum.checked_add(*counted.get(group)?))
     }
 }
 

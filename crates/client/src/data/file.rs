@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use futures::future::{BoxFuture, OptionFuture, pending};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::stream::{self, FuturesUnordered};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use layout::{Layout, MAX_FILE_SIZE, Piece, Stripe, Width};
 use parking_lot::Mutex;
 use protocol::allocation::WriterReport;
@@ -23,9 +24,8 @@ use protocol::{
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use tokio::time::{Instant, timeout_at};
 
-use crate::data::holes::StatCount;
-use crate::data::read;
-use crate::data::read::{Coverage, ReadOptions};
+use crate::data::fan_out::StatCount;
+use crate::data::read::{self, Coverage, ReadOptions};
 use crate::data::read_ahead::{ReadAhead, Reader};
 use crate::data::size_query::Surveys;
 use crate::data::watches::Watching;

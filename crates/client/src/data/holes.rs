@@ -8,10 +8,9 @@ use parking_lot::Mutex;
 use protocol::allocation::HOLE_BLOCK;
 use protocol::extents::{DataMap, ListData, Listed};
 use protocol::quorum::Doubt;
-use protocol::store::Extent;
 use protocol::{At, FileId, Generation, Group, GroupId, Seat};
 
-use super::fan_out::Question;
+use crate::data::fan_out::Question;
 use crate::rpc::peer::READER;
 use crate::{File, Result, Servers};
 
@@ -175,25 +174,5 @@ impl Servers {
             }
         }
         counts
-    }
-}
-
-/// Adds up the maps that come with the answers to a `stat`: see [`Extent::data`].
-#[derive(Default)]
-pub(crate) struct StatCount(Mutex<BTreeMap<GroupId, u64>>);
-
-impl StatCount {
-    /// Takes answers that are enough for a read.
-    pub(super) fn note(&self, group: GroupId, answers: &[(Seat, &Extent)]) {
-        if let Some(maps) = answers.iter().map(|(_, extent)| extent.data.as_ref()).collect::<Option<Vec<_>>>()
-        {
-            self.0.lock().insert(group, DataMap::union(maps).bytes());
-        }
-    }
-
-    /// `None` unless each of these groups has been counted.
-    pub(super) fn total(self, groups: &[GroupId]) -> Option<u64> {
-        let counted = self.0.into_inner();
-        groups.iter().try_fold(0u64, |sum, group| sum.checked_add(*counted.get(group)?))
     }
 }

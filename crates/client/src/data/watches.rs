@@ -12,19 +12,19 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, Either, join_all};
 use parking_lot::Mutex;
 use protocol::size::Reach;
-use protocol::store::{Lookup, Measure, Refusal, Release};
-pub use protocol::watch::Cause;
+use protocol::store::{Lookup, Measure, Refusal, Release, WatchedLookup, WatchedMeasure};
 use protocol::watch::{
-    DROP_TIME_MAX, Kind, Notice, OwnWrites, RENEWAL_WAIT, Renew, WATCHER_TERM, Wanted, WatchId,
-    WatchedLookup, WatchedMeasure,
+    DROP_TIME_MAX, HolderId, Kind, Notice, OwnWrites, RENEWAL_WAIT, Renew, SERVER_TERM, WATCHER_TERM, Wanted,
+    WatchId,
 };
-use protocol::watch::{HolderId, SERVER_TERM};
 use protocol::{FileId, ServerId};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::rpc::peer::{Peer, Reply, RpcError};
 use crate::{File, Servers};
+
+pub use protocol::watch::Cause;
 
 /// Whatever keeps the bytes that are read under a [`Watch`].
 pub trait Cache: Send + Sync {

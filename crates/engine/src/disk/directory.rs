@@ -15,7 +15,6 @@ use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
 use crate::disk::blocks::block_floor;
-use crate::disk::format::Stage;
 use crate::disk::watchdog::Watchdog;
 use crate::error::{Error, Result};
 use crate::signal::Signal;
@@ -30,6 +29,18 @@ pub(crate) const INCOMPLETE: &str = "incomplete";
 const BALLAST_STEP: u64 = 64 << 10;
 /// How much of it is laid by one write.
 const BALLAST_WRITE: u64 = 16 << 20;
+
+/// How far an engine's migration has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Stage {
+    /// It has the previous version, and the build that wrote it can still open it.
+    Previous,
+    /// It has this version, which shuts that build out, but its index may have the previous one. That is noted after the identity.
+    Rewriting,
+    Current,
+    /// It is current but for its number, which [`super::format::mend`] raises before anything new is stored. A directory counts as `Current` then.
+    Unnumbered,
+}
 
 pub(crate) struct Directory {
     /// Holds the lock, until it is released.

@@ -10,11 +10,11 @@ use std::io::ErrorKind::{NotFound, PermissionDenied};
 
 use host::{Access, BLOCK};
 
-use crate::disk::directory::{BALLAST, Directory, INCOMPLETE, INDEX_SUSPECT};
+use crate::disk::directory::{BALLAST, Directory, INCOMPLETE, INDEX_SUSPECT, Stage};
 use crate::error::{Error, Result};
 use crate::index::mirror;
 use crate::key::Key;
-use crate::wal::batch::{Identity, checksum};
+use crate::wal::ids::{Identity, checksum};
 use crate::wal::receipts;
 use crate::wal::segments::SegmentId;
 
@@ -29,18 +29,6 @@ pub const DISK_VERSION: u32 = 11;
 /// The oldest version that this build opens. [`crate::upgrade`] rewrites it. Each later one has only added tables and
 /// variants to the one before, and so needs no more than the new number.
 pub const PREVIOUS_DISK_VERSION: u32 = 9;
-
-/// How far an engine's migration has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Stage {
-    /// It has the previous version, and the build that wrote it can still open it.
-    Previous,
-    /// It has this version, which shuts that build out, but its index may have the previous one. That is noted after the identity.
-    Rewriting,
-    Current,
-    /// It is current but for its number, which [`mend`] raises before anything new is stored. A directory counts as `Current` then.
-    Unnumbered,
-}
 
 /// Checks the engine's format, beginning an empty engine first if there is none.
 pub(crate) fn establish(directory: &Directory, fresh: Identity) -> Result<Identity> {

@@ -4,7 +4,6 @@
 //! [`HUNG_AFTER`]. Time spent queueing for a thread does not count, so load alone cannot make a disk look hung,
 //! however long the backlog. An idle engine makes no calls, so its owner runs a probe that makes a few.
 
-use std::convert::Infallible;
 use std::io;
 use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
@@ -13,26 +12,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use host::{Access, BLOCK, Disk, DiskFile, Host, Space};
+use host::{Access, Disk, DiskFile, Host, Space};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
-
-use crate::disk::aligned::AlignedBuffer;
-use crate::disk::directory::Directory;
-use crate::error::Result;
+use tokio::time::{Instant, timeout};
 
 /// The largest call writes one batch of 16 MiB, so a disk that manages 1 MiB a second is about the slowest that is
 /// never taken for hung. A server is replaced only if its disk then stays hung for the grace as well.
 const HUNG_AFTER: Duration = Duration::from_secs(15);
-const PROBE_PERIOD: Duration = Duration::from_secs(5);
 /// How often a change of the disk's state is looked for, to be logged.
 const LOG_PERIOD: Duration = Duration::from_secs(2);
 /// A read without a thread that takes this long is repeated on a thread. Only there can it be timed, because the
 /// age of a future also includes the time for which nobody polled it.
 const THREADLESS_READ_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// The probe's file has this name only while it is being opened.
-const PROBE_FILE: &str = "probe";
 
 /// The calls to one directory that are under way.
 pub(crate) struct Watchdog {
@@ -48,7 +39,7 @@ struct Calls {
 }
 
 /// A call is under way until this is dropped.
-struct Call<'a> {
+pub(super) struct Call<'a> {
     watchdog: &'a Watchdog,
     number: u64,
 }
@@ -75,7 +66,7 @@ impl Watchdog {
         (began.elapsed() >= HUNG_AFTER).then_some(name)
     }
 
-    fn begin(&self, name: &'static str) -> Call<'_> {
+    pub(super) fn begin(&self, name: &'static str) -> Call<'_> {
         let mut calls = self.calls.lock();
         calls.begun += 1;
         let number = calls.begun;
@@ -89,7 +80,7 @@ impl Watchdog {
     }
 
     /// Tasks read the index directly, so a hung disk can stop them all. That is why this is not a task.
-    fn log_changes(self: &Arc<Self>, host: &Host) {
+    pub(super) fn log_changes(self: &Arc<Self>, host: &Host) {
         let (watchdog, mut was_hung) = (Arc::downgrade(self), false);
         host.repeat(LOG_PERIOD, move || {
             let Some(watchdog) = watchdog.upgrade() else { return ControlFlow::Break(()) };
@@ -106,30 +97,6 @@ impl Watchdog {
             ControlFlow::Continue(())
         });
     }
-}
-
-/// Writes, syncs and reads one block every few seconds, and logs when the disk hangs and when it returns.
-pub(crate) async fn run(host: &Host, directory: &Arc<Directory>) -> Infallible {
-    directory.watchdog.log_changes(host);
-    let (prober, mut file) = (host.with_own_thread(), None);
-    loop {
-        sleep(PROBE_PERIOD).await;
-        let (job, _under_way) = (directory.clone(), directory.watchdog.begin("probe"));
-        // An error is an answer, and the engine's own calls will meet it too.
-        let probed = prober.unblock(move || probe(&job, file)).await;
-        file = probed.inspect_err(|error| tracing::debug!(%error, "could not probe the disk")).ok();
-    }
-}
-
-fn probe(directory: &Directory, file: Option<Arc<dyn DiskFile>>) -> Result<Arc<dyn DiskFile>> {
-    let file = file.map_or_else(|| directory.nameless_file(PROBE_FILE), Ok)?;
-    let mut memory = AlignedBuffer::default();
-    let block = memory.get(BLOCK);
-    block.fill(0);
-    file.write_at(0, block)?;
-    file.sync()?;
-    file.read_at(0, block)?;
-    Ok(file)
 }
 
 struct Timed<T: ?Sized> {

@@ -16,8 +16,8 @@ use crate::index::writer::IndexWriter;
 use crate::signal::Urgency;
 use crate::space::starved;
 use crate::state::Shared;
-use crate::wal::batch::Boundary;
-use crate::wal::gc::DeadRanges;
+use crate::wal::dead_ranges::DeadRanges;
+use crate::wal::ids::Boundary;
 
 /// How soon it looks again, if an old snapshot keeps the files from shrinking.
 const SHRINK_RETRY: Duration = Duration::from_secs(1);

@@ -12,17 +12,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Included, Unbounded};
 
 use parking_lot::Mutex;
-use smallvec::SmallVec;
 
-use crate::index::scan::Span;
+use crate::index::span::{RawKey, Span};
 use crate::wal::batch::{Change, take_change};
 
 /// About what an entry costs in memory, besides its bytes.
 const ENTRY_BYTES: usize = 96;
-
-/// A key. Most lie within the nodes of the tree, so that a search follows no pointer for each that it compares.
-/// A record's key has 63 bytes, and the bound just after it has one more.
-pub(crate) type RawKey = SmallVec<[u8; 64]>;
 
 /// The first and last keys of a run of hidden rows.
 pub(crate) type Run = (Vec<u8>, Vec<u8>);

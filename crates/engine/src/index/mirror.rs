@@ -10,7 +10,8 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use host::{Access, BLOCK, DiskFile};
@@ -22,7 +23,7 @@ use crate::disk::directory::Directory;
 use crate::error::{Error, Result};
 use crate::key::Key;
 use crate::signal::Signal;
-use crate::wal::batch::{Identity, checksum};
+use crate::wal::ids::{Identity, checksum};
 
 pub(crate) type Names = [&'static str; 2];
 /// Reads go to the first.

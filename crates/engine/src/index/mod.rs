@@ -13,6 +13,7 @@ pub(crate) mod mirror;
 pub(crate) mod node;
 pub(crate) mod scan;
 pub(crate) mod scrub;
+pub(crate) mod span;
 pub(crate) mod tree;
 pub(crate) mod update;
 pub(crate) mod writer;

@@ -1,105 +1,27 @@
 //! Reading through the memtables to the index. The uppermost layer that knows a key decides it.
 
 use std::cmp::Ordering;
-use std::ops::{Bound, Deref};
-use std::sync::Arc;
 
 use crate::error::Result;
-use crate::index::memtable::{Memtable, RawKey, Run};
-use crate::index::node::Node;
+use crate::index::memtable::{Memtable, Run};
+use crate::index::span::{Cursor, Direction, RawKey, Row, Slice, Span};
 use crate::index::tree::Snapshot;
 
 /// So many hidden rows in a row are worth remembering.
 const LONG_RUN: usize = 8;
-
-/// A key or a value, wherever it lies.
-pub(crate) enum Slice<'a> {
-    Memtable(&'a [u8]),
-    Key(Arc<Node>, usize),
-    Value(Arc<Node>, usize),
-}
-
-impl Deref for Slice<'_> {
-    type Target = [u8];
-
-    fn deref(&self) -> &[u8] {
-        match self {
-            Self::Memtable(bytes) => bytes,
-            Self::Key(node, nth) => node.key(*nth),
-            Self::Value(node, nth) => node.value(*nth),
-        }
-    }
-}
-
-pub(crate) type Row<'a> = (Slice<'a>, Slice<'a>);
-pub(crate) type Cursor<'a> = Box<dyn Iterator<Item = Result<Row<'a>>> + 'a>;
-
-#[derive(Clone, Copy)]
-pub(crate) enum Direction {
-    Forward,
-    Backward,
-}
-
-impl Direction {
-    pub(crate) fn step<I: DoubleEndedIterator>(self, items: &mut I) -> Option<I::Item> {
-        match self {
-            Self::Forward => items.next(),
-            Self::Backward => items.next_back(),
-        }
-    }
-
-    /// `Less` if `a` is met before `b`.
-    fn order(self, a: &[u8], b: &[u8]) -> Ordering {
-        match self {
-            Self::Forward => a.cmp(b),
-            Self::Backward => b.cmp(a),
-        }
-    }
-}
-
-/// A range of keys, from `start` up to but not including `end`.
-pub(crate) struct Span {
-    pub start: RawKey,
-    pub end: RawKey,
-}
-
-/// A `SmallVec` would clone itself byte by byte.
-impl Clone for Span {
-    fn clone(&self) -> Self {
-        Self::new(&self.start, &self.end)
-    }
-}
-
-impl Span {
-    pub(crate) fn new(start: &[u8], end: &[u8]) -> Self {
-        Self { start: RawKey::from_slice(start), end: RawKey::from_slice(end) }
-    }
-
-    pub(crate) fn bounds(&self) -> (Bound<&[u8]>, Bound<&[u8]>) {
-        (Bound::Included(&self.start[..]), Bound::Excluded(&self.end[..]))
-    }
-
-    fn contains(&self, key: &[u8]) -> bool {
-        self.start.as_slice() <= key && key < self.end.as_slice()
-    }
-
-    /// Leaves only what comes after `key` in that direction.
-    fn pass(&mut self, key: &[u8], direction: Direction) {
-        match direction {
-            Direction::Forward => {
-                self.start = RawKey::from_slice(key);
-                self.start.push(0);
-            }
-            Direction::Backward => self.end = RawKey::from_slice(key),
-        }
-    }
-}
 
 /// Up to two memtables, the newer first, and the index beneath them.
 #[derive(Clone, Copy)]
 pub(crate) struct View<'a> {
     pub memtables: [Option<&'a Memtable>; 2],
     pub index: &'a Snapshot,
+}
+
+impl Snapshot {
+    /// The rows with no memtable.
+    pub(crate) fn view(&self) -> View<'_> {
+        View { memtables: [None, None], index: self }
+    }
 }
 
 impl<'a> View<'a> {

@@ -12,9 +12,9 @@ use crate::error::{Error, Result};
 use crate::index::cache::Cache;
 use crate::index::mirror::{Extent, Mirror};
 use crate::index::node::Node;
-use crate::index::scan::{Cursor, Direction, Row, Slice, Span, View};
-use crate::wal::batch::Boundary;
-use crate::wal::gc::DeadRanges;
+use crate::index::span::{Cursor, Direction, Row, Slice, Span};
+use crate::wal::dead_ranges::DeadRanges;
+use crate::wal::ids::Boundary;
 use crate::wal::parity::Parity;
 
 /// What a checkpoint records besides the rows.
@@ -86,11 +86,6 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
-    /// The rows with no memtable.
-    pub(crate) fn view(&self) -> View<'_> {
-        View { memtables: [None, None], index: self }
-    }
-
     pub(crate) fn get(&self, key: &[u8]) -> Result<Option<Slice<'_>>> {
         let mut node = self.root.clone();
         while node.height > 0 {

@@ -12,7 +12,8 @@ use crate::index::mirror::Extent;
 use crate::index::node::{Coded, Link, Node, PAGE_WEIGHT};
 use crate::index::tree::Nodes;
 use crate::key::Key;
-use crate::wal::batch::{Change, checksum};
+use crate::wal::batch::Change;
+use crate::wal::ids::checksum;
 use crate::wal::parity::Parity;
 
 /// The rows of neighbours that all change are dealt out to pages together, up to this many bytes at a time.

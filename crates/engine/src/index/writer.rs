@@ -18,8 +18,8 @@ use crate::index::node::Node;
 use crate::index::tree::{Nodes, Snapshot, Summary};
 use crate::index::update::{Evacuation, Update};
 use crate::options::Options;
-use crate::wal::batch::{Boundary, Identity};
-use crate::wal::gc::DeadRanges;
+use crate::wal::dead_ranges::DeadRanges;
+use crate::wal::ids::{Boundary, Identity};
 
 /// The files shrink once the rows are down to this fraction of their peak.
 const SHRINKAGE: u64 = 4;

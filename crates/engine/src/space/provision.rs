@@ -3,33 +3,18 @@
 //! The *provision* is laid while the disk has ample room. Once the disk is short, it is released as the tables grow, and
 //! that growth does not count against the allowance of [`crate::Growth::Last`].
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::disk::blocks::block_floor;
 use crate::space::headroom::{Headroom, ROW_FACTOR};
-use crate::state::{Shared, State};
+use crate::state::{Provision, Shared, State};
 
 /// It takes at most one part in so many of the disk.
 const SHARE_MAX: u64 = 64;
 /// It grows only while blobs have one part in so many free, which is more than a rebuild must leave.
 const AMPLE_SHARE: u64 = 16;
 
-#[derive(Default)]
-pub(crate) struct Provision {
-    /// The room that the expected rows would take.
-    wanted: AtomicU64,
-    /// The part of the ballast that is for them.
-    held: AtomicU64,
-    /// What has been released since the disk was found short.
-    pub paid: AtomicU64,
-    has_begun: AtomicBool,
-}
-
 impl Provision {
-    pub(crate) fn held(&self) -> u64 {
-        self.held.load(Relaxed)
-    }
-
     pub(crate) fn expect(&self, shared: &Shared, row_bytes: u64) {
         self.wanted.store(whole_steps(shared, row_bytes.saturating_mul(ROW_FACTOR)), Relaxed);
     }

@@ -14,7 +14,6 @@
 
 mod format9;
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,18 +23,22 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::disk::directory::{Directory, INDEX_SUSPECT};
-use crate::disk::format::{self, Stage};
+use crate::disk::directory::{Directory, INDEX_SUSPECT, Stage};
+use crate::disk::format;
 use crate::error::{Error, Result};
 use crate::index::memtable::Memtable;
 use crate::index::mirror::{FILES, Header};
 use crate::index::node::weigh;
 use crate::index::writer::{IndexWriter, remove_drafts};
-use crate::wal::batch::{Boundary, Change, Identity};
-use crate::wal::gc::DeadRanges;
+use crate::upgrade::format9::Old;
+use crate::wal::batch::Change;
+use crate::wal::dead_ranges::DeadRanges;
+use crate::wal::ids::{Boundary, Identity};
 use crate::wal::salvage::{OnLoss, set_rest_aside, write_repair};
 use crate::{DISK_VERSION, Options, PREVIOUS_DISK_VERSION};
-use format9::Old;
+
+pub use crate::error::Unconvertible;
+pub use crate::options::{Convert, Progress, Step, Upgrade};
 
 /// The room that a migration needs even with no rows: for the `format` files, the index's root, a commit and a checkpoint.
 const FIXED_ROOM: u64 = 128 << 10;
@@ -43,23 +46,6 @@ const FIXED_ROOM: u64 = 128 << 10;
 const ROOM_PER_WEIGHT: u64 = 4;
 /// How often progress is reported.
 const REPORT_PERIOD: Duration = Duration::from_secs(1);
-
-/// Turns a row's value in the previous format into today's, or gives `None` to delete the row. Keys do not change.
-pub type Convert = fn(&[u8]) -> Result<Option<Vec<u8>>, Unconvertible>;
-
-/// The tables whose rows differ from the previous format's.
-pub type Step = &'static [(u8, Convert)];
-
-/// Why a value is not what its format says it should be.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Unconvertible(pub String);
-
-impl From<protocol::wire::Malformed> for Unconvertible {
-    fn from(error: protocol::wire::Malformed) -> Self {
-        Self(error.to_string())
-    }
-}
 
 /// The conversion for a table that no longer exists.
 pub const DROP: Convert = |_| Ok(None);
@@ -70,18 +56,6 @@ pub fn convert(step: Step, table: u8, value: &[u8]) -> Result<Option<Vec<u8>>> {
         Some((_, convert)) => convert(value).map_err(|cause| Error::Unconvertible { table, cause }),
         None => Ok(Some(value.to_vec())),
     }
-}
-
-/// A sentence about each directory that is being migrated.
-pub type Progress = BTreeMap<PathBuf, String>;
-
-/// What an owner gives to have an engine of the previous format migrated. Without it, that format is refused.
-#[derive(Clone, Debug)]
-pub struct Upgrade {
-    /// How its rows change.
-    pub step: Step,
-    /// Where to report. Engines may share it.
-    pub progress: watch::Sender<Progress>,
 }
 
 /// All the steps, unless the engine is up to date.

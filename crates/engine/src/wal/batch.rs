@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use crate::disk::blocks::{BLOCK_BYTES, block_ceiling, block_floor};
 use crate::key::Key;
 use crate::wal::buffer::BatchBuffer;
+use crate::wal::ids::{Boundary, Identity, Lsn, checksum};
 use crate::wal::parity::{Displaced, Parity};
 use crate::wal::segments::{Position, SegmentId};
 use crate::wal::stamps::{self, SECTOR};
@@ -34,10 +35,6 @@ pub(crate) const HEADER_BYTES: u64 = 73 + size_of::<Displaced>() as u64;
 const CHANGE_BYTES_EXPECTED: usize = 8 << 10;
 /// A blob is summed and copied in pieces that stay in the processor's cache meanwhile.
 const RENDER_PIECE: usize = 128 << 10;
-
-/// A point in the order of changes: the sequence number of a batch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Lsn(pub(crate) u64);
 
 /// The address of some bytes in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -72,29 +69,8 @@ impl Blob {
     }
 }
 
-/// The random number that tells one engine's files from another's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Identity(pub u64);
-
-/// The state of the log between two batches.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Boundary {
-    /// The batch before.
-    pub lsn: Lsn,
-    /// Where the batch after begins. That segment exists once the batch before is durable.
-    pub next: Position,
-    /// The length of all batches so far.
-    pub logged_bytes: u64,
-    /// The length of the blobs that are live.
-    pub live_bytes: u64,
-}
-
 /// A put, or with no value a delete.
 pub(crate) type Change<'a> = (&'a [u8], Option<&'a [u8]>);
-
-pub(crate) fn checksum(bytes: &[u8]) -> u32 {
-    crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, bytes) as u32
-}
 
 /// Where a batch lies and what its parts measure.
 #[derive(Clone, Copy)]

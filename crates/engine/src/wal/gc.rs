@@ -7,12 +7,10 @@
 //! Segments take short turns, so those with many small holes do not hold up the rest. Each turn judges afresh:
 //! by then the holes may have merged, or the whole segment be free.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use host::BLOCK;
-use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::bursts::{BurstMeter, SAMPLE_TIME, Sample};
@@ -22,40 +20,14 @@ use crate::index::scan::View;
 use crate::index::tree::Snapshot;
 use crate::state::{Shared, State};
 use crate::tables::BLOBS;
-use crate::wal::batch::Lsn;
+use crate::wal::dead_ranges::{Cause, DeadRanges, ZONE, Zones};
+use crate::wal::ids::Lsn;
 use crate::wal::segments::{Position, SegmentId, Segments};
 
-/// Litter is remembered by the zones of a segment that it begins in.
-const ZONE: u64 = 1 << 20;
 /// A turn takes no more zones once it has this many holes. Each may wait for the disk to discard its blocks.
 const HOLES_PER_TURN: usize = 64;
 
 const RECENT_SEGMENTS: u32 = 256;
-
-/// Why a zone needs sweeping.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum Cause {
-    /// Its table changes have reached the index.
-    Indexed,
-    /// A blob in it was freed.
-    Freed,
-}
-
-impl Cause {
-    /// Most batches leave a block or two of changes, and a hole for each would cost more than it saves.
-    fn least_hole(self) -> u64 {
-        match self {
-            Self::Indexed => 16 * BLOCK as u64,
-            Self::Freed => BLOCK as u64,
-        }
-    }
-}
-
-type Zones = BTreeMap<u64, Cause>;
-
-/// The parts of the log that may hold space to give back.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct DeadRanges(BTreeMap<SegmentId, Zones>);
 
 impl DeadRanges {
     /// What a checkpoint of `memtable`, which was logged in `log`, leaves behind.
@@ -78,24 +50,6 @@ impl DeadRanges {
             dead_ranges.add(blob.segment, blob.offset / ZONE, Cause::Freed);
         }
         Ok(dead_ranges)
-    }
-
-    pub(crate) fn with(mut self, other: &Self) -> Self {
-        for (&segment, zones) in &other.0 {
-            zones.iter().for_each(|(&zone, &cause)| self.add(segment, zone, cause));
-        }
-        self
-    }
-
-    /// Takes the first segment from `turn` on, going round at the end.
-    fn take_from(&mut self, turn: SegmentId) -> Option<(SegmentId, Zones)> {
-        let (&segment, _) = self.0.range(turn..).chain(&self.0).next()?;
-        self.0.remove_entry(&segment)
-    }
-
-    fn add(&mut self, segment: SegmentId, zone: u64, cause: Cause) {
-        let known = self.0.entry(segment).or_default().entry(zone).or_insert(cause);
-        *known = cause.max(*known);
     }
 }
 

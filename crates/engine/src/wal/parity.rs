@@ -8,7 +8,7 @@
 use crc_fast::{CrcAlgorithm, checksum_combine};
 use host::BLOCK;
 
-use crate::wal::batch::checksum;
+use crate::wal::ids::checksum;
 use crate::wal::stamps::{SECTOR, STAMP};
 
 /// The bytes of a batch's parity that give way to the stamps of its sectors. The batch's header has them.

@@ -20,7 +20,8 @@ use crate::disk::blocks::read_or_zeros;
 use crate::disk::directory::Directory;
 use crate::error::{Error, Result};
 use crate::key::Key;
-use crate::wal::batch::{Identity, Lsn, checksum, fill};
+use crate::wal::batch::fill;
+use crate::wal::ids::{Identity, Lsn, checksum};
 use crate::wal::segments::{Position, SegmentId};
 
 pub(crate) const FILE: &str = "receipts";

@@ -5,7 +5,7 @@
 //! blocks that are written ahead. A batch is torn only if it still shows an earlier batch's stamp, or the file ends
 //! within it. `testing/model/tears.cc` checks this rule.
 
-use crate::wal::batch::{Identity, Lsn, checksum};
+use crate::wal::ids::{Identity, Lsn, checksum};
 use crate::wal::segments::Position;
 
 /// What a disk writes whole or not at all.

@@ -12,11 +12,10 @@ use protocol::meta::{Answer, ClusterId, Verdict};
 use tokio::time::{Instant, sleep_until};
 use transport::Link;
 
+use crate::bootstrap::lobby::OFTEN;
 use crate::context::NoAnswer;
 use crate::rpc::RpcHandler;
 
-/// How often a voter greets, and any node that is out of touch with its leader.
-pub(crate) const OFTEN: Duration = Duration::from_secs(1);
 /// How often a blank node does.
 const EAGERLY: Duration = Duration::from_millis(300);
 /// How often the rest do, who may be a thousand.

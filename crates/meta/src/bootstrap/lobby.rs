@@ -12,7 +12,8 @@ use layout::Code;
 use protocol::meta::{ClusterId, Format, FormatError, FormatProgress, Greeting, MIN_DOMAINS, Voter, Waiting};
 use tokio::time::Instant;
 
-use crate::bootstrap::greeter::OFTEN;
+/// How often a voter greets, and any node that is out of touch with its leader.
+pub(crate) const OFTEN: Duration = Duration::from_secs(1);
 
 /// How long a node is remembered after it was last heard from.
 const MEMORY: Duration = Duration::from_secs(5);

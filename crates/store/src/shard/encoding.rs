@@ -5,11 +5,11 @@
 
 use engine::{Blob, Value};
 use layout::{Chunk, Code, Stripe};
-use protocol::store::{Cursor, LogEntry};
-use protocol::{Epoch, FileId, Generation, Header, Timestamp, Version, WriterId};
+use protocol::store::Cursor;
+use protocol::{Epoch, FileId, Header, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::schema::{Entry, MissingReason, RecordKey, ShardId};
+use crate::shard::schema::{Entry, MissingReason, RecordKey};
 
 /// An [`Entry`], less what its key says.
 #[derive(Serialize, Deserialize)]
@@ -75,56 +75,5 @@ impl Value<RecordKey> for Entry {
         stripe.check().ok()?;
         let header = Header { file: FileId(file), user, version, epoch, time, stripe, compacted };
         Some(Self { header, fragment, damaged, lack, logged })
-    }
-}
-
-/// An entry of the header log.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum News {
-    /// The header is in the record's own row, which lives for as long as this one.
-    Mark(MarkedRecord),
-    Other(LogEntry),
-}
-
-/// A record's key without its writer, which hardly ever tells two records apart.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct MarkedRecord {
-    start: [u8; 4],
-    counter: u64,
-    class: u8,
-    epoch: Epoch,
-    generation: Generation,
-    file: FileId,
-    chunk: u64,
-}
-
-impl From<LogEntry> for News {
-    fn from(entry: LogEntry) -> Self {
-        let LogEntry::Marked(header) = entry else { return Self::Other(entry) };
-        let Version { generation, epoch, counter, writer: _ } = header.version;
-        let (start, class) = (header.range().start.to_le_bytes(), RecordKey::class_of(&header));
-        Self::Mark(MarkedRecord {
-            start,
-            counter,
-            class,
-            epoch,
-            generation,
-            file: header.file,
-            chunk: header.chunk(),
-        })
-    }
-}
-
-impl MarkedRecord {
-    pub(super) fn keys(&self, shard_id: ShardId) -> std::ops::RangeInclusive<RecordKey> {
-        let &Self { start, counter, class, epoch, generation, file, chunk } = self;
-        let (chunk, start) = (((shard_id, file.0), chunk), u32::from_le_bytes(start));
-        let key = |writer| RecordKey {
-            chunk,
-            class,
-            start,
-            version: Version { generation, epoch, counter, writer },
-        };
-        key(WriterId(0))..=key(WriterId(u128::MAX))
     }
 }

@@ -11,12 +11,11 @@ use layout::MAX_SEATS;
 use protocol::store::{Cursor, LogEntry, RecordCursor};
 use protocol::{Epoch, FileId, Header, Seat, Seats, Version};
 
-use super::encoding::News;
-use super::schema::{
-    CURSORS, HealQueue, LEDGERS, LOG, Logged, MissingReason, RECORDS, RecordKey, STAGED, UNMARKED, WANTED,
-    log_key,
+use crate::shard::schema::{
+    CURSORS, HealQueue, LEDGERS, LOG, Logged, MissingReason, News, RECORDS, RecordKey, STAGED, UNMARKED,
+    WANTED, log_key,
 };
-use super::{Entry, Result, Shard, ShardId, is_buried, ledger};
+use crate::shard::{Entry, Result, Shard, ShardId, is_buried, ledger};
 
 /// The unmarked records of which a shard has only the header.
 pub(crate) fn inherited(tables: &Tables, shard_id: ShardId) -> Result<Vec<Entry>> {

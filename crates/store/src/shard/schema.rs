@@ -7,15 +7,14 @@ use layout::{Chunk, Code};
 use protocol::cluster::TombstoneCursor;
 use protocol::history::{ServerList, Stamp};
 use protocol::size::{Outline, Reach};
-use protocol::store::Cursor;
+use protocol::store::{Cursor, LogEntry};
 use protocol::{
     Epoch, FencingToken, FileId, Generation, Group, GroupId, Header, Seat, Seats, Truncation, Unwritten,
     Version, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
-use super::Result;
-use super::encoding::News;
+use crate::shard::Result;
 
 pub(super) const REGISTERED: Table<(), ()> = Table::new(0);
 pub(super) const SHARDS: Table<ShardId, ShardFlags> = Table::new(1);
@@ -406,4 +405,55 @@ pub(super) fn object_key(shard_id: ShardId, file: FileId) -> ObjectKey {
 /// A record in any shard, a former's too.
 pub(crate) fn entry(tables: &Tables, shard_id: ShardId, header: &Header) -> Result<Option<Entry>> {
     Ok(tables.get(RECORDS, &RecordKey::of(shard_id, header))?.filter(|entry| entry.header == *header))
+}
+
+/// An entry of the header log.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum News {
+    /// The header is in the record's own row, which lives for as long as this one.
+    Mark(MarkedRecord),
+    Other(LogEntry),
+}
+
+/// A record's key without its writer, which hardly ever tells two records apart.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct MarkedRecord {
+    start: [u8; 4],
+    counter: u64,
+    class: u8,
+    epoch: Epoch,
+    generation: Generation,
+    file: FileId,
+    chunk: u64,
+}
+
+impl From<LogEntry> for News {
+    fn from(entry: LogEntry) -> Self {
+        let LogEntry::Marked(header) = entry else { return Self::Other(entry) };
+        let Version { generation, epoch, counter, writer: _ } = header.version;
+        let (start, class) = (header.range().start.to_le_bytes(), RecordKey::class_of(&header));
+        Self::Mark(MarkedRecord {
+            start,
+            counter,
+            class,
+            epoch,
+            generation,
+            file: header.file,
+            chunk: header.chunk(),
+        })
+    }
+}
+
+impl MarkedRecord {
+    pub(super) fn keys(&self, shard_id: ShardId) -> std::ops::RangeInclusive<RecordKey> {
+        let &Self { start, counter, class, epoch, generation, file, chunk } = self;
+        let (chunk, start) = (((shard_id, file.0), chunk), u32::from_le_bytes(start));
+        let key = |writer| RecordKey {
+            chunk,
+            class,
+            start,
+            version: Version { generation, epoch, counter, writer },
+        };
+        key(WriterId(0))..=key(WriterId(u128::MAX))
+    }
 }

@@ -16,13 +16,14 @@ use futures::future::{self, BoxFuture, Join, Ready};
 use futures::stream::FuturesUnordered;
 use host::{Budget, Host, Stream};
 
-use super::accounts::Unsent;
-use super::ledger::{Admission, Ledger};
-use super::responder::{Event, Responder};
 use crate::cipher::Ciphers;
-use crate::frame::{CallId, malformed};
+use crate::error::malformed;
+use crate::frame::CallId;
 use crate::inbox::Inbox;
 use crate::outbox::Outbox;
+use crate::server::accounts::Unsent;
+use crate::server::ledger::{Admission, Ledger};
+use crate::server::responder::{Event, Responder};
 use crate::silence::{PATIENCE, Silence, Ticker};
 use crate::{Caller, Endpoint, Message, Progress};
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
 
-use super::runs::BLOCK_MAX;
+pub(super) const BLOCK_MAX: u64 = 8 << 20;
 
 const HUGE_PAGE: usize = 2 << 20;
 /// The most buffers that are kept while unused.

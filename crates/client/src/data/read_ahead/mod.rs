@@ -211,7 +211,7 @@ impl Reader {
         let (room, call) = (window.window_share() as u64 / 2, read.end - read.start);
         let ahead = sizes.ahead.min(room);
         // A power of two divides the usual chunk, which then leaves no short block at its end.
-        let length = (1 << sizes.block.min(room).max(1).ilog2()).max(call.min(runs::BLOCK_MAX));
+        let length = (1 << sizes.block.min(room).max(1).ilog2()).max(call.min(buffers::BLOCK_MAX));
         let (stride, is_strided) = (call.saturating_add(run.gap), run.gap > 0);
         // Half a block lies beyond the limit, on average.
         let lead = sizes

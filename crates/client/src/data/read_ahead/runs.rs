@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use protocol::watch::READER_TERM;
 
-use super::memory::Charge;
+use crate::data::read_ahead::buffers::BLOCK_MAX;
+use crate::data::read_ahead::memory::Charge;
 
 /// The most runs of one descriptor that are followed, for threads that share it.
 const RUNS_MAX: usize = 8;
@@ -24,7 +25,6 @@ const AHEAD_TIME: Duration = Duration::from_millis(250);
 const LOOKUP_COST: u64 = 1 << 20;
 /// The same for small records, whose bytes are dearer because each record takes its own disk reads.
 const LOOKUP_COST_FOR_SMALL_RECORDS: u64 = 32 << 10;
-pub(super) const BLOCK_MAX: u64 = 8 << 20;
 /// A run gets a window with this call at the earliest. Two adjacent reads are often a header and its body.
 const CALLS_MIN: u32 = 3;
 /// The most calls that are fetched ahead of a run that leaves gaps.

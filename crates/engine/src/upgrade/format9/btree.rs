@@ -9,12 +9,13 @@ use redb::{
     BackendError, Database, DatabaseError, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition,
 };
 
-use super::Checkpoint;
 use crate::disk::blocks::read_or_zeros;
 use crate::disk::directory::Directory;
 use crate::error::{Error, Result};
 use crate::key::Key;
-use crate::wal::batch::{Change, Identity, checksum};
+use crate::upgrade::format9::rows::Checkpoint;
+use crate::wal::batch::Change;
+use crate::wal::ids::{Identity, checksum};
 
 const FILE: &str = "index";
 const ROWS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("rows");

@@ -18,7 +18,7 @@ use crate::disk::directory::Directory;
 use crate::error::{Error, Result};
 use crate::index::memtable::Memtable;
 use crate::key::Key;
-use crate::wal::batch::{Boundary, Identity, Lsn, checksum};
+use crate::wal::ids::{Boundary, Identity, Lsn, checksum};
 use crate::wal::parity::Parity;
 use crate::wal::replay::{Repair, Replayed, pieces, report_repair};
 use crate::wal::segments::{Position, SegmentId, Segments};

@@ -9,22 +9,14 @@ mod rows;
 
 use std::sync::Arc;
 
-use serde::Deserialize;
-
 use crate::disk::directory::Directory;
 use crate::error::{Error, Result};
-use crate::wal::batch::{Boundary, Change, Identity};
-use crate::wal::gc::DeadRanges;
+use crate::upgrade::format9::btree::Btree;
+use crate::upgrade::format9::rows::{Checkpoint, Rows};
+use crate::wal::batch::Change;
+use crate::wal::ids::Identity;
 use crate::wal::replay::Replayed;
 use crate::wal::segments::Segments;
-use btree::Btree;
-use rows::Rows;
-
-#[derive(Deserialize)]
-pub(super) struct Checkpoint {
-    pub boundary: Boundary,
-    pub dead_ranges: DeadRanges,
-}
 
 enum Tables {
     Btree(Btree),

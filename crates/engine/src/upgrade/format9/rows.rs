@@ -13,18 +13,26 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use host::{Access, BLOCK, DiskFile};
+use serde::Deserialize;
 
-use super::Checkpoint;
 use crate::disk::blocks::{BLOCK_BYTES, block_ceiling, read_or_zeros};
 use crate::disk::directory::Directory;
 use crate::error::{Error, Result};
 use crate::key::Key;
-use crate::wal::batch::{Boundary, Change, Identity, checksum, take_change};
+use crate::wal::batch::{Change, take_change};
+use crate::wal::dead_ranges::DeadRanges;
+use crate::wal::ids::{Boundary, Identity, checksum};
 
 const FILE: &str = "rows";
 const LABEL: usize = 16;
 const SUM: usize = 4;
 const PART: usize = BLOCK - LABEL - SUM;
+
+#[derive(Deserialize)]
+pub(crate) struct Checkpoint {
+    pub boundary: Boundary,
+    pub dead_ranges: DeadRanges,
+}
 
 pub(super) struct Rows {
     file: Arc<dyn DiskFile>,

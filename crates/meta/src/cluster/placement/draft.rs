@@ -10,7 +10,8 @@ use layout::Seat;
 use protocol::ServerId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Appetite, Move, Seating, Site, most_in_one_domain, quota};
+use crate::cluster::placement::terms::{Appetite, Move, Seating, Site, most_in_one_domain};
+use crate::cluster::placement::weights;
 
 /// How many exchanges [`Draft::mingle`] considers for each seat.
 const EXCHANGES_PER_SEAT: usize = 40;
@@ -22,7 +23,7 @@ pub struct Draft<'a> {
     sites: &'a [Site],
     domains: Vec<usize>,
     weights: Vec<u64>,
-    /// See [`quota::roomy_fill`].
+    /// See [`weights::roomy_fill`].
     roomy_fill: u64,
     loads: Vec<usize>,
     /// How many groups each pair of sites shares.
@@ -60,7 +61,7 @@ impl<'a> Draft<'a> {
         let mut draft = Self {
             sites,
             domains: sites.iter().map(|site| by_domain[&site.domain]).collect(),
-            weights: quota::weights(sites),
+            weights: weights::weights(sites),
             roomy_fill: u64::MAX,
             loads: vec![0; sites.len()],
             shared: vec![vec![0; sites.len()]; sites.len()],
@@ -77,9 +78,9 @@ impl<'a> Draft<'a> {
 
     /// Judges the sites' room as if their data were spread over so many more seats.
     pub fn expect_seats(&mut self, more: usize) {
-        let fills = self.loads.iter().zip(&self.weights).map(|(&load, &weight)| quota::fill(load, weight));
+        let fills = self.loads.iter().zip(&self.weights).map(|(&load, &weight)| weights::fill(load, weight));
         let seats = self.loads.iter().sum::<usize>() + more;
-        self.roomy_fill = quota::roomy_fill(self.sites, seats, fills.max().unwrap_or(0));
+        self.roomy_fill = weights::roomy_fill(self.sites, seats, fills.max().unwrap_or(0));
     }
 
     pub fn group_count(&self) -> usize {
@@ -117,7 +118,7 @@ impl<'a> Draft<'a> {
 
     /// How heavily this many seats weigh on a site.
     pub fn burden_of(&self, site: usize, seats: usize) -> Burden {
-        (quota::fill(seats, self.weights[site]).max(self.roomy_fill), seats)
+        (weights::fill(seats, self.weights[site]).max(self.roomy_fill), seats)
     }
 
     /// How many groups a site already shares with the members of the other seats.
