@@ -1,27 +1,20 @@
 //! Mounts of a subdirectory, and mounts that squash root. The client library enforces `--read-only`.
 //!
 //! A process serves one mount, so both settings are the process's. They apply where a request first becomes a
-//! [`Caller`] and a node a file id, and the rest of the mount cannot forget them. See `journal/confined-mounts.md`.
+//! caller and a node a file id, and the rest of the mount cannot forget them. See `journal/confined-mounts.md`.
 
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use client::Client;
-use client::namespace::{Access, Kind, MAX_DEPTH, ROOT, Refusal};
-use fuser::{Errno, INodeNo};
+use client::namespace::{Kind, MAX_DEPTH, ROOT, Refusal};
 use protocol::FileId;
 
 use crate::Error;
-use crate::caller::last_request::{Caller, Step};
-use crate::caller::syscall::Call;
-use crate::failure::{self, Failure};
-use crate::kernel::inodes::file_of;
-use crate::ops::lookup::Found;
-use crate::volume::Volume;
 
 /// The user and group that root becomes, as on NFS.
-const NOBODY: u32 = 65_534;
+pub(crate) const NOBODY: u32 = 65_534;
 
 static CONFINEMENT: OnceLock<Confinement> = OnceLock::new();
 
@@ -80,51 +73,15 @@ pub(crate) fn squashed(id: u32) -> u32 {
     if id == 0 && squashes_root() { NOBODY } else { id }
 }
 
-impl Caller {
-    /// Whether the kernel may take it for root, and so have checked nothing.
-    pub(crate) fn may_be_squashed(&self) -> bool {
-        self.uid == NOBODY && squashes_root()
-    }
-
-    /// Whether it has just reached this node through a directory that it may not search.
-    pub(crate) fn is_barred_from(&self, node: INodeNo) -> bool {
-        matches!(self.previous, Some((Step::Barred(barred), _)) if barred == node)
-    }
-}
-
-impl Volume {
-    /// The kernel lets root search any directory, so the mount checks that for a squashed one.
-    pub(crate) async fn may_search(&self, caller: &Caller, directory: INodeNo) -> failure::Result<bool> {
-        if !caller.may_be_squashed() {
-            return Ok(true);
+/// For a directory whose id comes from a user, and not from the kernel: refuses one that is not in the mount.
+pub(crate) async fn check_inside(client: &Client, mut directory: FileId) -> client::Result<()> {
+    for _ in 0..=MAX_DEPTH {
+        if [directory, ROOT].contains(&top()) {
+            return Ok(());
+        } else if directory == ROOT {
+            break;
         }
-        match Box::pin(self.client_for(caller).check_access(file_of(directory), Access::EXECUTE)).await {
-            Ok(()) => Ok(!caller.is_barred_from(directory)),
-            Err(client::Error::Refused(Refusal::Denied)) => Ok(false),
-            Err(error) => Err(Failure::of_inode(error)),
-        }
+        directory = client.find(directory, b"..").await?.id;
     }
-
-    /// Refuses a lookup. An error would make the kernel drop the name, which breaks other users' `getcwd` and detaches what
-    /// is mounted there. So a name that exists is given, and the caller's next request about it fails.
-    /// A call that would make no such request has been [refused already](crate::kernel::permissions), if the mount can see it.
-    pub(crate) async fn bar(&self, caller: &Caller, found: failure::Result<Found>) -> failure::Result<Found> {
-        let is_seen = Call::of(caller).await?.is_some();
-        let found = found.ok().filter(|_| is_seen).ok_or(Errno::EACCES)?;
-        self.trails.leave(caller, Step::Barred(found.node));
-        Ok(found)
-    }
-
-    /// For a directory whose id comes from a user, and not from the kernel: refuses one that is not in the mount.
-    pub(crate) async fn check_inside(&self, client: &Client, mut directory: FileId) -> client::Result<()> {
-        for _ in 0..=MAX_DEPTH {
-            if [directory, ROOT].contains(&top()) {
-                return Ok(());
-            } else if directory == ROOT {
-                break;
-            }
-            directory = client.find(directory, b"..").await?.id;
-        }
-        Err(Refusal::NotFound.into())
-    }
+    Err(Refusal::NotFound.into())
 }

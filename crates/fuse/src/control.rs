@@ -4,8 +4,7 @@
 //! caller could reach and read that directory. Everything inside the request is only the caller's word. A reply that is
 //! longer than the ioctl's buffer waits in the mount, and is fetched in pieces.
 //!
-//! To add a request, list it in [`Request`] and answer it in [`Volume::serve_control`]. This file holds both ends:
-//! [`Channel`] runs in the asking process.
+//! To add a request, list it in [`Request`] and answer it in `ops/control.rs`. [`Channel`] runs in the asking process.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,24 +15,19 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::Client;
-use fuser::{Errno, INodeNo};
+use fuser::Errno;
 use parking_lot::Mutex;
-use protocol::FileId;
 use protocol::namespace::trash::{
     self, DiscardTrash, FindTrash, GetTrash, ListTrash, RestoreTrash, SetTrash,
 };
-use protocol::namespace::{Account, GetPaths, GetQuotas, GetUsage, ListQuotas, SetQuota};
+use protocol::namespace::{GetPaths, GetQuotas, GetUsage, ListQuotas, SetQuota};
 use protocol::status::{GetSummary, Status};
-use protocol::wire;
+use protocol::{FileId, wire};
 use rustix::fs::{Mode, OFlags};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::caller::last_request::Caller;
-use crate::kernel::inodes::file_of;
-use crate::volume::Volume;
-use crate::{Error, failure, striping};
+use crate::{Error, striping};
 
 /// The size of the ioctl's buffer, which limits a request. An ioctl's number has 14 bits for it.
 const BUFFER: usize = 16_000;
@@ -89,70 +83,6 @@ requests! {
     DiscardTrash(DiscardTrash) => usize,
 }
 
-impl Volume {
-    /// Encodes the reply to a request that came through `directory`. The client acts as the caller.
-    async fn serve_control(
-        &self,
-        client: Client,
-        directory: FileId,
-        request: Request,
-    ) -> client::Result<Bytes> {
-        if matches!(request, Request::GetUsage(GetUsage { from: 0, .. }) | Request::GetQuotas(_)) {
-            client.report_closes().await;
-        }
-        Ok(match request {
-            Request::GetSummary(_) => wire::encode(&client.summary().await?),
-            Request::SetQuota(mut call) => {
-                if !matches!(call.account, Account::Directory(_)) {
-                    crate::confinement::require_whole()?;
-                }
-                if let Account::Directory(id) = &mut call.account {
-                    *id = directory;
-                }
-                wire::encode(&client.ask(call).await?)
-            }
-            Request::GetQuotas(_) => wire::encode(&client.ask(GetQuotas(directory)).await?),
-            Request::ListQuotas(call) => wire::encode(&client.ask(ListQuotas { directory, ..call }).await?),
-            Request::GetUsage(call) => wire::encode(&client.ask(GetUsage { directory, ..call }).await?),
-            Request::GetPaths(call) => wire::encode(&client.ask(GetPaths { directory, ..call }).await?),
-            Request::GetTrash(_) => wire::encode(&client.ask(GetTrash { top: directory }).await?),
-            Request::SetTrash(call) => wire::encode(&client.ask(SetTrash { top: directory, ..call }).await?),
-            Request::ListTrash(call) => {
-                wire::encode(&client.ask(ListTrash { top: directory, ..call }).await?)
-            }
-            Request::FindTrash(call) => {
-                wire::encode(&client.ask(FindTrash { top: directory, ..call }).await?)
-            }
-            Request::RestoreTrash(call) => {
-                wire::encode(&client.ask(RestoreTrash { top: directory, ..call }).await?)
-            }
-            Request::DiscardTrash(call) => {
-                wire::encode(&client.ask(DiscardTrash { top: directory, ..call }).await?)
-            }
-        })
-    }
-
-    pub(crate) async fn answer_control(
-        &self,
-        caller: &Caller,
-        directory: INodeNo,
-        input: &[u8],
-    ) -> failure::Result<Vec<u8>> {
-        let piece = match postcard::from_bytes(input).map_err(|_| Errno::EPROTO)? {
-            (transport::WIRE_VERSION, Message::Ask(request)) => {
-                let reply = self.serve_control(self.client_for(caller), file_of(directory), request).await;
-                let reply: Outcome = reply.map(Vec::from).map_err(|error| error.to_string());
-                self.control_replies.begin(caller.uid, wire::encode(&reply))?
-            }
-            (transport::WIRE_VERSION, Message::Fetch(ticket)) => {
-                self.control_replies.next(caller.uid, ticket)?
-            }
-            _ => return Err(Errno::EPROTO.into()),
-        };
-        Ok(wire::encode(&piece).into())
-    }
-}
-
 /// What the command sends, after its wire version.
 #[derive(Serialize, Deserialize)]
 pub enum Message {
@@ -163,11 +93,11 @@ pub enum Message {
 }
 
 /// An encoded reply, or why there is none.
-type Outcome = Result<Vec<u8>, String>;
+pub(crate) type Outcome = Result<Vec<u8>, String>;
 
 /// A part of an encoded [`Outcome`].
 #[derive(Serialize, Deserialize)]
-struct Piece {
+pub(crate) struct Piece {
     bytes: Vec<u8>,
     /// The ticket for the rest, if there is more.
     rest: Option<u64>,
@@ -182,7 +112,7 @@ pub(crate) struct Replies {
 }
 
 impl Replies {
-    fn begin(&self, uid: u32, reply: Bytes) -> Result<Piece, Errno> {
+    pub(crate) fn begin(&self, uid: u32, reply: Bytes) -> Result<Piece, Errno> {
         if reply.len() <= PIECE {
             return Ok(Piece { bytes: reply.into(), rest: None });
         }
@@ -203,7 +133,7 @@ impl Replies {
         self.next(uid, ticket)
     }
 
-    fn next(&self, uid: u32, ticket: u64) -> Result<Piece, Errno> {
+    pub(crate) fn next(&self, uid: u32, ticket: u64) -> Result<Piece, Errno> {
         let mut unfetched = self.unfetched.lock();
         let mut rest = unfetched.remove(&(uid, ticket)).ok_or(Errno::ETIMEDOUT)?;
         let bytes = rest.split_to(PIECE.min(rest.len())).into();

@@ -3,14 +3,16 @@
 //! The kernel caches only mapped pages and directories' attributes, each under a lease. Reads and writes bypass the
 //! page cache. So a call on one mount sees every call that has returned on another.
 //!
+//! Each folder imports only from those below it in this table.
+//!
 //! | folder | job |
 //! |---|---|
 //! | `dispatch` | Hands each request to a task, which calls a method of `volume::Volume`, and turns the result into a reply. |
 //! | `ops` | The file system's operations. |
-//! | `kernel` | Makes up for what FUSE lacks: the kernel's cached `size`, each `append`, its `pages`, and its names (`dentry`). `inodes` holds each file's state. |
-//! | `caller` | What the mount finds out about the calling process, and does to it. |
-//! | `limits` | Bounds on memory and on waiting. |
 //! | `watchdog` | A second process, which empties the kernel's caches if this one is paused or killed. |
+//! | `kernel` | Makes up for what FUSE lacks: the kernel's cached `size`, each `append`, its `pages`, and its names (`dentry`). `inodes` holds each file's state. |
+//! | `limits` | Bounds on memory and on waiting. |
+//! | `caller` | What the mount finds out about the calling process, and does to it. |
 //!
 //! `striping`, `recoding` and `health` let commands that have no cluster key ask the mount, through extended attributes.
 //! `control` carries their other requests, by ioctl.
@@ -24,6 +26,7 @@ pub mod health;
 mod kernel;
 mod limits;
 mod mount;
+mod nodes;
 mod ops;
 pub mod recoding;
 pub mod striping;

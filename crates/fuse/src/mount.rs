@@ -24,6 +24,7 @@ use tokio::sync::watch;
 use crate::caller::apart::run_apart;
 use crate::caller::descriptors::Kept;
 use crate::caller::liveness::is_connected;
+use crate::caller::lock_holders::kill_lock_holder;
 use crate::confinement::{self, Subdirectory};
 use crate::dispatch::tasks::Dispatcher;
 use crate::kernel::block_device::{self, LoopDevice};
@@ -73,7 +74,8 @@ pub fn mount(
     let (name, flags) = (source_name(subdirectory), flags(options, is_read_only));
     let volume = Arc::new(Volume::new(client, mount_point.clone(), options));
     let raised = if options.keep_page_limit { None } else { RaisedLimit::try_raise() };
-    let (dispatcher, config) = (Dispatcher::new(volume.clone()), config(&name, flags, volume.readers.count));
+    let (dispatcher, config) =
+        (Dispatcher::new(volume.clone()), config(&name, flags, volume.connection.readers.count));
     let on_device = (config.acl == SessionACL::All && !options.no_block_device)
         .then(|| block_device::mount(&name, &mount_point, flags));
     let refused = |error: &_| tracing::warn!("the mount has no loop device: {error}");
@@ -89,9 +91,9 @@ pub fn mount(
         _ => failed(error),
     })?;
     drop(raised);
-    volume.kernel.get_or_init(|| session.notifier());
+    volume.connection.notifier.get_or_init(|| session.notifier());
     let connection = Arc::new(session.as_fd().try_clone_to_owned().map_err(failed)?);
-    volume.connection.get_or_init(|| connection.clone());
+    volume.connection.fuse.get_or_init(|| connection.clone());
     let gate = (!options.no_read_gate).then(fanotify::new_group);
     if let Err(error) = watchdog::start(connection.clone()) {
         // Unmounting would wait for an answer while the connection is open.
@@ -102,14 +104,14 @@ pub fn mount(
     volume.client.watch_callers(move || is_connected(&connection));
     let killer = Arc::downgrade(&volume);
     volume.client.watch_lock_holders(move |holder| {
-        let kill = killer.upgrade().map(|volume| async move { volume.kill_lock_holder(holder).await });
-        OptionFuture::from(kill).map(Option::unwrap_or_default).boxed()
+        kill_lock_holder(holder, killer.upgrade().and_then(|volume| volume.connection.device.get().copied()))
+            .boxed()
     });
     let counted = Arc::downgrade(&volume);
     volume
         .client
         .watch_jobs(move || counted.upgrade().map(|volume| volume.jobs.report()).unwrap_or_default());
-    let cacher = Arc::downgrade(&volume);
+    let cacher = Arc::downgrade(&volume.lifetimes);
     volume.client.name_cache().enable(Box::new(move |inodes| cacher.upgrade()?.drop_cached(inodes)));
     let recalled = Arc::downgrade(&volume);
     volume.client.watch_recalls(move |recall| {
@@ -118,8 +120,9 @@ pub fn mount(
     });
     let (watched, source) = (Arc::downgrade(&volume), session.as_fd().as_raw_fd());
     volume.client.watch_releases(move || {
-        let releases = OptionFuture::from(watched.upgrade().map(|volume| volume.await_releases(source)));
-        releases.map(drop).boxed()
+        let wait =
+            |volume: Arc<Volume>| volume.backlog.clone().await_releases(volume.connection.clone(), source);
+        OptionFuture::from(watched.upgrade().map(wait)).map(drop).boxed()
     });
 
     let unmounter = (!is_on_device).then(|| session.unmount_callable());
@@ -132,7 +135,7 @@ pub fn mount(
     };
     std::thread::Builder::new().name("fuse".into()).spawn(serve).map_err(failed)?;
     let device = Kept::at(directory).map_err(failed)?.device;
-    volume.device.get_or_init(|| device);
+    volume.connection.device.get_or_init(|| device);
     let superblock = match &loop_device {
         Some(loop_device) => Superblock::OnDevice(loop_device.path.clone()),
         None => Superblock::OfConnection(source),
@@ -140,19 +143,22 @@ pub fn mount(
     if flags.contains(MountFlags::RDONLY) {
         make_superblock_writable(mount_point.clone());
     }
-    volume.root.set(Place { mount_point, device, superblock, is_read_only });
-    if volume.has_shared_maps.get() == Some(&true) && rustix::process::geteuid().is_root() {
+    volume.connection.root.set(Place { mount_point, device, superblock, is_read_only });
+    if volume.connection.has_shared_maps.get() == Some(&true) && rustix::process::geteuid().is_root() {
         dirty_limit::lower(device, is_on_device);
     }
     let runtime = tokio::runtime::Handle::current();
     // These wait for the cluster. No name is found until the gate has started, so no write comes before the first has ended.
     let finish_starting = move || {
         let _in_runtime = runtime.enter();
-        volume.try_syncfs();
-        volume.start_gate(gate);
+        volume.connection.try_syncfs();
+        volume.gate.start_gate(gate);
         // This is also the first walk through the hidden directory. A later one could have to wait for the root's lock,
         // behind a call that waits for that walk.
-        volume.try_raising().inspect_err(|error| tracing::debug!("cannot try raising a size: {error}"))
+        volume
+            .connection
+            .try_raising()
+            .inspect_err(|error| tracing::debug!("cannot try raising a size: {error}"))
     };
     std::thread::Builder::new().spawn(finish_starting).map_err(failed)?;
     Ok(Mount { directory: directory.to_owned(), device, _loop_device: loop_device, unmounter, serving })

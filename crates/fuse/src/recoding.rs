@@ -20,10 +20,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
-use crate::Error;
-use crate::failure;
-use crate::kernel::inodes::file_of;
+use crate::nodes::file_of;
 use crate::striping::{self, Order};
+use crate::{Error, failure};
 
 /// With a job's number after it, this attribute holds its [`Progress`].
 pub(crate) const PROGRESS: &str = "stripeline.migration.";
@@ -88,7 +87,7 @@ impl Default for Jobs {
 impl Jobs {
     pub(crate) fn start(self: &Arc<Self>, client: Client, number: u64, order: Recode) {
         let (jobs, job, uid) = (self.clone(), Arc::<Job>::default(), client.credentials().uid);
-        // An inode number may name a lane too.
+        // The order has the kernel's inode numbers.
         let plain = |id: FileId| file_of(INodeNo(id.0));
         let names =
             order.names.into_iter().map(|place| Place { parent: plain(place.parent), ..place }).collect();

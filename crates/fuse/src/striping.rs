@@ -1,28 +1,22 @@
 //! Reading and choosing layouts through a path inside a mount, with no cluster key.
 //!
 //! Both go through one virtual extended attribute, and the service checks what it sets as it checks any change.
-//! This file holds both ends: [`get`] and [`set`] run in the asking process.
+//! [`get`] and [`set`] run in the asking process, and `ops/control.rs` answers them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-use client::Client;
-pub use client::namespace::Striping;
-use client::namespace::{Kind, OpenOptions, Permissions, ROOT};
 use layout::{Code, GroupId};
-use protocol::{FileId, ServerId};
+use protocol::ServerId;
 use rustix::fs::{Mode, XattrFlags};
 use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::caller::last_request::Caller;
-use crate::confinement::top;
-use crate::failure;
-use crate::failure::Failure;
-use crate::volume::Volume;
+
+pub use client::namespace::Striping;
 
 pub(crate) const LAYOUT: &str = "stripeline.layout";
 
@@ -137,66 +131,4 @@ pub(crate) fn explain(path: &Path, errno: Errno) -> Error {
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("plain data can be encoded")
-}
-
-impl Volume {
-    pub(crate) async fn describe_stripes(&self, client: &Client, file: FileId) -> failure::Result<Vec<u8>> {
-        let stripes = match client.get_stripes(file).await.map_err(Failure::of_inode)? {
-            client::Stripes::Directory(striping) => Stripes::Directory(striping),
-            client::Stripes::File { layout, groups, buffered, disjoint } => {
-                let members = groups.iter().flat_map(|group| &group.members);
-                let servers: BTreeMap<_, _> =
-                    members.map(|member| (member.server, member.address.clone())).collect();
-                let positions: BTreeMap<_, _> = servers.keys().copied().zip(0..).collect();
-                let seated =
-                    |group: &protocol::Group| group.members.iter().map(|it| positions[&it.server]).collect();
-                let groups = groups.iter().map(|group| (group.id, seated(group))).collect();
-                let layout::Layout { code, first_code, unit, chunk, large_chunk, .. } = layout;
-                Stripes::File(FileStripes {
-                    code,
-                    first_code,
-                    unit,
-                    chunk,
-                    large_chunk,
-                    buffered,
-                    disjoint,
-                    groups,
-                    servers,
-                })
-            }
-        };
-        Ok(encode(&stripes))
-    }
-
-    pub(crate) async fn order_stripes(
-        &self,
-        caller: &Caller,
-        directory: FileId,
-        order: &[u8],
-    ) -> failure::Result<()> {
-        let client = self.client_for(caller);
-        match postcard::from_bytes(order).map_err(|_| fuser::Errno::EINVAL)? {
-            Order::Default(striping) => Ok(client.set_default_striping(directory, striping).await?),
-            Order::Recode(job, order) => {
-                // The service checks that a file has these names. A directory is ordered with none.
-                let parents = BTreeSet::from_iter(order.names.iter().map(|place| place.parent));
-                let is_directory = top() != ROOT && client.describe(order.id).await?.kind == Kind::Directory;
-                for directory in parents.into_iter().chain(is_directory.then_some(order.id)) {
-                    self.check_inside(&client, directory).await?;
-                }
-                self.recodings.start(client, job, order);
-                Ok(())
-            }
-            Order::Create { name, mode, striping } => {
-                let permissions = Permissions {
-                    mode: mode & 0o777 | 0o666,
-                    umask: !mode & 0o777,
-                    uid: caller.uid,
-                    gid: caller.gid,
-                };
-                let options = OpenOptions { exclusive: true, striping, ..OpenOptions::default() };
-                Ok(client.create(directory, &name, permissions, options).await.map(drop)?)
-            }
-        }
-    }
 }

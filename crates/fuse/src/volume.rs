@@ -1,41 +1,32 @@
-//! What one mount knows. Its methods are in the modules that are named for their duties.
+//! One mount's parts, put together. Its methods are the operations, in [`crate::ops`].
 
-use std::os::fd::OwnedFd;
 use std::path::PathBuf;
-use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use client::{Client, PerUser};
-use fuser::Notifier;
-use rustix::fs::Dev;
 
 use crate::Options;
 use crate::caller::jobs::Jobs;
-use crate::caller::last_request::Trails;
-use crate::dispatch::readers::Readers;
-use crate::kernel::aliases::Aliases;
-use crate::kernel::append::pieces::Turns;
-use crate::kernel::append::placement::WHOLE_APPEND_MAX;
+use crate::caller::last_request::{Caller, Trails};
+use crate::kernel::append::{Appends, WHOLE_APPEND_MAX};
+use crate::kernel::connection::Connection;
 use crate::kernel::dentry::directories::Directories;
+use crate::kernel::dentry::flocks::OpenDirectories;
 use crate::kernel::dentry::lifetimes::Lifetimes;
-use crate::kernel::dentry::moves::Sightings;
+use crate::kernel::dentry::moves::Moves;
 use crate::kernel::dentry::rename_flush::Publications;
-use crate::kernel::early_answers::HeldCalls;
-use crate::kernel::inodes::Inodes;
+use crate::kernel::early_answers::EarlyAnswers;
+use crate::kernel::files::Files;
+use crate::kernel::pages::exemptions::Exemptions;
 use crate::kernel::pages::mappings::Mappings;
 use crate::kernel::pages::read_gate::Gate;
-use crate::kernel::pages::splices::HeldSplices;
+use crate::kernel::pages::splices::Splices;
 use crate::kernel::release_barrier::Backlog;
-use crate::kernel::root::Root;
-use crate::kernel::size::refresh::Raises;
 use crate::limits::budget::Budget;
 use crate::limits::kernel_queues::KernelQueues;
 use crate::limits::lookup_timeout::Patience;
-use crate::limits::page_limit::least_full_request;
+use crate::limits::parking::Parking;
 use crate::limits::recent_users::RecentUsers;
-use crate::limits::write_admission::Parking;
-use crate::ops::directories::OpenDirectories;
-use crate::ops::open::OpenFiles;
 
 /// Encoded bytes of one user's writes that have not been answered.
 const WRITE_BUDGET: usize = 72 << 20;
@@ -55,100 +46,105 @@ const WRITEBACKS: usize = 64;
 pub(crate) struct Volume {
     pub client: Client,
     pub options: Options,
-    /// Set before the first request.
-    pub kernel: OnceLock<Notifier>,
-    /// Likewise. It is for a message that the notifier cannot send.
-    pub connection: OnceLock<Arc<OwnedFd>>,
-    /// Set before the mount is reported as made.
-    pub device: OnceLock<Dev>,
-    pub root: Root,
-    /// False until a `syncfs` has arrived, because the kernel may let that succeed without the buffers.
-    pub may_buffer: AtomicBool,
-    /// Whether this kernel lets the mount raise a size. Unset until that has been tried.
-    pub stores_raise_sizes: OnceLock<bool>,
-    /// Whether this kernel lets writes to one inode overlap. Set before the first request.
-    pub has_parallel_writes: OnceLock<bool>,
-    /// Whether it allows shared mappings of the mount's files. Likewise.
-    pub has_shared_maps: OnceLock<bool>,
-    /// As it was when the mount was made.
-    pub least_full_request: usize,
-    /// The most bytes that this kernel puts in a request. Set before the first request.
-    pub full_request: OnceLock<usize>,
-    pub readers: Readers,
-    pub files: OpenFiles,
-    pub gate: Gate,
-    pub backlog: Backlog,
-    pub inodes: Inodes,
-    pub held_calls: HeldCalls,
-    pub raises: Raises,
-    pub aliases: Aliases,
-    pub turns: Turns,
-    pub directories: Directories,
-    pub sightings: Sightings,
-    pub open_directories: OpenDirectories,
-    pub held_splices: HeldSplices,
-    pub mappings: Mappings,
-    pub patience: Patience,
-    pub kernel_queues: KernelQueues,
-    pub publications: Publications,
+    pub connection: Arc<Connection>,
+    pub backlog: Arc<Backlog>,
+
+    // Regular files.
+    pub files: Arc<Files>,
+    pub appends: Appends,
+    pub early_answers: EarlyAnswers,
+    pub splices: Arc<Splices>,
+    pub gate: Arc<Gate>,
+
+    // Names.
+    pub directories: Arc<Directories>,
+    pub lifetimes: Arc<Lifetimes>,
+    pub publications: Arc<Publications>,
+    pub moves: Moves,
+    pub open_directories: Arc<OpenDirectories>,
+
+    // Callers and commands.
+    pub trails: Arc<Trails>,
+    pub jobs: Jobs,
     pub recodings: Arc<crate::recoding::Jobs>,
     pub control_replies: crate::control::Replies,
-    pub trails: Trails,
-    pub jobs: Jobs,
-    pub recent_users: RecentUsers,
-    pub lifetimes: Lifetimes,
+
+    // Limits.
+    pub recent_users: Arc<RecentUsers>,
+    pub patience: Patience,
+    pub kernel_queues: Arc<KernelQueues>,
     pub writes: Budget,
     pub reads: Budget,
     pub parked: Budget,
-    pub parking: Parking,
+    pub parking: Arc<Parking>,
     pub writebacks: PerUser,
-    pub whole_appends: Budget,
 }
 
 impl Volume {
     pub(crate) fn new(client: Client, mount_point: PathBuf, options: Options) -> Self {
+        let (connection, parking) =
+            (Arc::new(Connection::new(options)), Arc::new(Parking::outside(&mount_point)));
+        let (directories, recent_users) = (Arc::<Directories>::default(), Arc::<RecentUsers>::default());
+        let mappings =
+            Mappings::new(client.servers().watcher().clone(), !options.shared_maps, parking.clone());
+        let files = Arc::new(Files::new(client.clone(), connection.clone(), mappings));
+        let splices = Arc::new(Splices { connection: connection.clone(), held: Arc::default() });
+        let lifetimes = Arc::new(Lifetimes::new(client.clone(), connection.clone(), directories.clone()));
+        let open_directories = OpenDirectories::new(client.clone(), connection.clone(), directories.clone());
+        let publications =
+            Arc::new(Publications::new(directories.clone(), lifetimes.clone(), recent_users.clone()));
         Self {
-            mappings: Mappings::new(client.servers().watcher().clone()),
+            appends: Appends {
+                files: files.clone(),
+                whole_appends: Budget::new(WHOLE_APPEND_MAX, FULL_SHARES),
+            },
+            early_answers: EarlyAnswers::new(files.clone(), recent_users.clone()),
+            gate: Arc::new(Gate {
+                files: files.clone(),
+                splices: splices.clone(),
+                listeners: Default::default(),
+                exemptions: Arc::new(Exemptions::new(files.clone())),
+            }),
+            moves: Moves {
+                client: client.clone(),
+                root: connection.root.clone(),
+                directories: directories.clone(),
+                lifetimes: lifetimes.clone(),
+                publications: publications.clone(),
+                sightings: Default::default(),
+            },
+            open_directories: Arc::new(open_directories),
             jobs: Jobs::new(client.host().clone()),
+            trails: files.trails.clone(),
             client,
             options,
-            kernel: OnceLock::new(),
-            connection: OnceLock::new(),
-            device: OnceLock::new(),
-            root: Root::default(),
-            may_buffer: AtomicBool::new(options.ignore_syncfs),
-            stores_raise_sizes: OnceLock::new(),
-            has_parallel_writes: OnceLock::new(),
-            has_shared_maps: OnceLock::new(),
-            least_full_request: least_full_request(),
-            full_request: OnceLock::new(),
-            readers: Readers::default(),
-            files: OpenFiles::default(),
-            gate: Gate::default(),
-            raises: Raises::default(),
-            backlog: Backlog::default(),
-            inodes: Inodes::default(),
-            held_calls: HeldCalls::default(),
-            aliases: Aliases::default(),
-            turns: Turns::default(),
-            directories: Directories::default(),
-            sightings: Sightings::default(),
-            open_directories: OpenDirectories::default(),
-            held_splices: HeldSplices::default(),
-            parking: Parking::outside(&mount_point),
-            whole_appends: Budget::new(WHOLE_APPEND_MAX, FULL_SHARES),
-            patience: Patience::default(),
-            kernel_queues: KernelQueues::default(),
-            publications: Publications::default(),
+            connection,
+            files,
+            splices,
+            directories,
+            lifetimes,
+            publications,
+            recent_users,
+            parking,
+            backlog: Arc::default(),
             recodings: Arc::default(),
             control_replies: Default::default(),
-            trails: Trails::default(),
-            recent_users: RecentUsers::default(),
-            lifetimes: Lifetimes::new(options),
+            patience: Patience::default(),
+            kernel_queues: Arc::default(),
             writes: Budget::shrinking(WRITE_BUDGET, FULL_SHARES),
             reads: Budget::shrinking(READ_BUDGET, FULL_SHARES),
             writebacks: PerUser::new(WRITEBACKS),
             parked: Budget::new(PARKED_BUDGET, 2),
         }
+    }
+
+    /// The client for a request that the service judges: an open, a change, or a read of an extended attribute.
+    pub(crate) fn client_for(&self, caller: &Caller) -> Client {
+        self.client.as_user(caller.credentials())
+    }
+
+    /// The client for any other request. It counts toward the caller's share of the service, and needs no groups.
+    pub(crate) fn reader_for(&self, caller: &Caller) -> Client {
+        self.client.as_user(caller.without_groups())
     }
 }

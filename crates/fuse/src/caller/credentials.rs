@@ -3,34 +3,23 @@
 //! The kernel sends a uid and a gid with each request. The supplementary groups come from `/proc/TID/status`, which
 //! the kernel fills in without taking any lock that the caller could hold, so reading it cannot block.
 
-use client::Client;
 use client::namespace::Credentials;
 
 use crate::caller::last_request::Caller;
+use crate::caller::thread::field;
 use crate::confinement::squashed;
-use crate::volume::Volume;
-
-impl Volume {
-    /// The client for a request that the service judges: an open, a change, or a read of an extended attribute.
-    pub(crate) fn client_for(&self, caller: &Caller) -> Client {
-        self.client.as_user(caller.credentials())
-    }
-
-    /// The client for any other request. It counts toward the caller's share of the service, and needs no groups.
-    pub(crate) fn reader_for(&self, caller: &Caller) -> Client {
-        self.client.as_user(Credentials::new(caller.uid, caller.gid, []))
-    }
-}
 
 impl Caller {
+    /// For a request that the service counts toward the caller's share, and does not judge.
+    pub(crate) fn without_groups(&self) -> Credentials {
+        Credentials::new(self.uid, self.gid, [])
+    }
+
     /// A caller outside the mount's process namespace has no supplementary groups.
     pub(crate) fn credentials(&self) -> Credentials {
         let groups = self.thread.filter(|_| self.uid != 0).and_then(|thread| {
-            let status = std::fs::read(format!("/proc/{}/status", thread.0));
-            let status =
-                status.inspect_err(|error| tracing::debug!("cannot read a caller's groups: {error}"));
-            // A thread's name is in there too, and may be any bytes.
-            groups(&String::from_utf8_lossy(&status.ok()?), self.uid)
+            let unread = |error: &_| tracing::debug!("cannot read a caller's groups: {error}");
+            groups(&thread.status().inspect_err(unread).ok()?, self.uid)
         });
         Credentials::new(self.uid, self.gid, groups.into_iter().flatten().map(squashed))
     }
@@ -39,9 +28,11 @@ impl Caller {
 /// None if the thread is not `uid` just now, as when overlayfs acts on its behalf with other credentials.
 fn groups(status: &str, uid: u32) -> Option<Vec<u32>> {
     const FILE_SYSTEM_UID: usize = 3;
-    let numbers = |field: &str| {
-        let line = status.lines().find_map(|line| line.strip_prefix(field))?;
-        line.split_whitespace().map(|number| number.parse().ok()).collect::<Option<Vec<u32>>>()
+    let numbers = |name| {
+        field(status, name)?
+            .split_whitespace()
+            .map(|number| number.parse().ok())
+            .collect::<Option<Vec<u32>>>()
     };
     numbers("Groups:").filter(|_| numbers("Uid:").is_some_and(|uids| uids.get(FILE_SYSTEM_UID) == Some(&uid)))
 }

@@ -1,59 +1,38 @@
 //! Acts on a caller's descriptor or path, where FUSE has no message for what the kernel must do.
 //!
-//! The mount is then a caller of its own, so each act runs [`apart`].
+//! The mount is then a caller of its own, so each act runs [apart](super::apart).
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use fuser::{Errno, INodeNo};
 use protocol::FileId;
 use rustix::fs::{AtFlags, CWD, Dev, Mode, OFlags, ResolveFlags, StatxFlags};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags};
 
-use crate::caller::apart::{apart, finish, run_apart};
+use crate::caller::apart::run_apart;
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
-use crate::caller::last_request::{Caller, Thread};
-use crate::caller::syscall::Call;
+use crate::caller::last_request::Caller;
+use crate::caller::thread::{Thread, field};
 use crate::failure::{Failure, Result};
-use crate::kernel::aliases::Alias;
-use crate::kernel::inodes::file_of;
-use crate::kernel::root::Root;
-use crate::volume::Volume;
+use crate::nodes::file_of;
 
-/// How often the kernel's size is looked at during a `stat`.
-const GLANCE: Duration = Duration::from_micros(100);
-
-/// For a call that needs the mount to reach itself, where it cannot: see [`Root::open`].
+/// For a call that needs the mount to reach itself, where it cannot: see [`crate::kernel::root::Root::open`].
 pub(crate) const DISPLACED: Failure = Failure(Errno::ENOTCONN);
 
 /// A descriptor of a thread that is waiting for the mount. Its acts block.
 #[derive(Clone, Copy)]
 pub(crate) struct Descriptor {
     thread: Thread,
-    uid: u32,
     number: RawFd,
     /// What it led to when it was found.
     pub kept: Kept,
 }
 
-/// A way in which the mount can reach a caller's file. Its acts block.
-pub(crate) struct Lead {
-    way: Way,
-    /// The user who controls the way.
-    pub uid: u32,
-    /// What it led to when it was found.
-    pub kept: Kept,
-}
-
-enum Way {
-    Path(PathBuf),
-    Alias(Alias),
-    /// A file handle, which names a kernel inode by its node id. Only root may open one.
-    Handle(Root, INodeNo),
-}
+/// A mount's device, once that is known, and one of its files.
+pub(crate) type MountedFile = (Option<Dev>, FileId);
 
 /// What the kernel says of a file without asking its file system.
 #[derive(Clone, Copy)]
@@ -63,179 +42,36 @@ pub(crate) struct Kept {
     pub size: u64,
 }
 
-/// Which parts of a `stat` the kernel keeps.
-pub(crate) struct Taken {
-    pub size: bool,
-    /// The mode and the owners.
-    pub rights: bool,
-}
-
-impl Volume {
-    /// None unless it leads to this node's file.
-    pub(crate) async fn descriptor(
-        &self,
-        caller: &Caller,
-        number: RawFd,
-        node: INodeNo,
-    ) -> Result<Option<Descriptor>> {
-        let Some(thread) = caller.thread else { return Ok(None) };
-        let kept =
-            blocking_pool::require(caller.uid, JOB_TIMEOUT, move || Kept::behind(thread, number)).await?;
-        let kept = kept.ok().filter(|&kept| self.is_file_of(node, kept));
-        Ok(kept.map(|kept| Descriptor { thread, uid: caller.uid, number, kept }))
-    }
-
-    /// Whether the call that a thread is shown in is surely about another file, by its first argument. `io_uring` can make a
-    /// write on a thread that is on its way out of any call, and `/proc` then still shows that one.
-    pub(crate) async fn is_elsewhere(&self, caller: &Caller, call: Call, node: INodeNo) -> Result<bool> {
-        let (Some(thread), Some(_)) = (caller.thread, self.device.get()) else { return Ok(false) };
-        let look = move || Kept::behind(thread, call.descriptor(0));
-        Ok(blocking_pool::require(caller.uid, JOB_TIMEOUT, look)
-            .await?
-            .is_ok_and(|kept| !self.is_file_of(node, kept)))
-    }
-
-    /// Whether a descriptor leads to any file of this mount.
-    pub(crate) async fn is_in_mount(&self, caller: &Caller, number: RawFd) -> Result<bool> {
-        let Some(thread) = caller.thread else { return Ok(false) };
-        let kept =
-            blocking_pool::require(caller.uid, JOB_TIMEOUT, move || Kept::behind(thread, number)).await?;
-        Ok(kept.is_ok_and(|kept| self.device.get() == Some(&kept.device)))
-    }
-
-    /// Reaches a node with no help from its caller: by a handle if the mount may open one, and otherwise by its alias.
-    /// None if the node has no alias. A failure gives [`DISPLACED`] if it will last, and otherwise `EIO`.
-    pub(crate) async fn lead_by_node(&self, uid: u32, node: INodeNo) -> Result<Option<Lead>> {
-        // Passing through the mount point waits for the cluster.
-        let deadline = self.client.servers().options().deadline;
-        blocking_pool::require(uid, deadline, self.look_by_node(uid, node)).await?.map_err(unreached)
-    }
-
-    /// The same for whoever holds a lock that other users need, and so must not wait for one of this user's threads.
-    pub(crate) async fn try_lead_by_node(&self, uid: u32, node: INodeNo) -> Result<Option<Lead>> {
-        let deadline = self.client.servers().options().deadline;
-        blocking_pool::run(uid, deadline, self.look_by_node(uid, node))
-            .await
-            .ok_or(Errno::EIO)?
-            .map_err(unreached)
-    }
-
-    fn look_by_node(&self, uid: u32, node: INodeNo) -> impl FnOnce() -> io::Result<Option<Lead>> + use<> {
-        let device = self.device.get().copied();
-        let handle = rustix::process::geteuid().is_root().then(|| Way::Handle(self.root.clone(), node));
-        let alias = self.has_alias(node).then(|| Way::Alias(self.alias(node)));
-        move || {
-            for way in handle.into_iter().chain(alias) {
-                match run_apart(move || Ok(Lead { kept: Kept::at(&path_of(&way.pin()?))?, way, uid })) {
-                    Ok(lead) => {
-                        let is_ours = Some(lead.kept.device) == device && lead.kept.file == file_of(node);
-                        return Ok(is_ours.then_some(lead));
-                    }
-                    Err(error) if may_pass(&error) || error.kind() == io::ErrorKind::NotConnected => {
-                        return Err(error);
-                    }
-                    Err(error) => tracing::debug!("cannot reach a file by its node: {error}"),
-                }
-            }
-            Ok(None)
-        }
-    }
-
-    fn is_file_of(&self, node: INodeNo, kept: Kept) -> bool {
-        self.device.get() == Some(&kept.device) && kept.file == file_of(node)
-    }
-}
-
 impl Descriptor {
-    pub(crate) fn lead(self) -> Lead {
-        Lead { way: Way::Path(link(self.thread, self.number)), uid: self.uid, kept: self.kept }
+    /// None if the mount cannot see it.
+    pub(crate) async fn of(caller: &Caller, number: RawFd) -> Result<Option<Self>> {
+        let Some(thread) = caller.thread else { return Ok(None) };
+        let look = move || Some(Self { thread, number, kept: Kept::behind(thread, number).ok()? });
+        blocking_pool::require(caller.uid, JOB_TIMEOUT, look).await
+    }
+
+    pub(crate) fn path(self) -> PathBuf {
+        link(self.thread, self.number)
     }
 
     pub(crate) fn set_direct(self) -> io::Result<()> {
-        let shown = fs::read_to_string(format!("/proc/{}/fdinfo/{}", self.thread.0, self.number))?;
-        let flags =
-            shown.lines().find_map(|line| u32::from_str_radix(line.strip_prefix("flags:")?.trim(), 8).ok());
+        let shown = self.thread.fdinfo(self.number)?;
+        let flags = field(&shown, "flags:").and_then(|flags| u32::from_str_radix(flags, 8).ok());
         if flags.is_some_and(|flags| flags & OFlags::DIRECT.bits() != 0) {
             return Ok(());
         }
-        finish(apart(move || {
+        run_apart(move || {
             let file = borrow_descriptor(self.thread, self.number)?;
             Ok(rustix::fs::fcntl_setfl(&file, rustix::fs::fcntl_getfl(&file)? | OFlags::DIRECT)?)
-        })?)
-    }
-}
-
-impl Lead {
-    /// Calls `stat` until the size that the kernel keeps is no more than the file's.
-    pub(crate) fn lower_size(self) -> io::Result<()> {
-        let lower = |path: &Path| {
-            while path.metadata()?.len() < Kept::at(path)?.size {}
-            Ok(())
-        };
-        finish(apart(move || self.pinned(lower))?)
-    }
-
-    /// Has the kernel keep a size that was measured after this began. If it drops the first answer, it has just taken
-    /// another, and from then on drops all that are older than that.
-    pub(crate) fn refresh_size(self) -> io::Result<()> {
-        let refresh = |path: &Path| match path.metadata()?.len() == Kept::at(path)?.size {
-            true => Ok(()),
-            false => path.metadata().map(drop),
-        };
-        finish(apart(move || self.pinned(refresh))?)
-    }
-
-    /// Calls `stat`, and compares what it gave with what the kernel then keeps.
-    pub(crate) fn takes_stat(self) -> io::Result<Taken> {
-        let look = |path: &Path, flags| {
-            let found = rustix::fs::statx(CWD, path, flags, StatxFlags::BASIC_STATS)?;
-            io::Result::Ok((found.stx_size, (found.stx_mode, found.stx_uid, found.stx_gid)))
-        };
-        let compare = move |path: &Path| {
-            let (given, kept) = (look(path, AtFlags::empty())?, look(path, AtFlags::STATX_DONT_SYNC)?);
-            Ok(Taken { size: given.0 == kept.0, rights: given.1 == kept.1 })
-        };
-        run_apart(move || self.pinned(compare))
-    }
-
-    /// Starts a `stat`, and returns the kernel's size once that has ended or the size has changed. A `stat` that changes it
-    /// goes on to wait for the pages that are being read.
-    pub(crate) fn size_after_stat(self) -> io::Result<u64> {
-        let watch = |path: &Path| {
-            let (before, own_path, since) = (Kept::at(path)?.size, path.to_owned(), Instant::now());
-            let stat = std::thread::Builder::new().spawn(move || own_path.metadata())?;
-            while !stat.is_finished() && Kept::at(path)?.size == before && since.elapsed() < JOB_TIMEOUT {
-                std::thread::sleep(GLANCE);
-            }
-            Ok(Kept::at(path)?.size)
-        };
-        run_apart(move || self.pinned(watch))
-    }
-
-    /// Lends a path to the file. The caller could swap it for a device, which root must not open.
-    fn pinned<T>(self, act: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
-        let pin = self.way.pin()?;
-        let path = path_of(&pin);
-        let kept = Kept::at(&path)?;
-        if (kept.device, kept.file) != (self.kept.device, self.kept.file) {
-            return Err(io::Error::other("the caller's path or descriptor now leads to another file"));
-        }
-        act(&path)
-    }
-}
-
-impl Way {
-    /// Opens the file with `O_PATH`.
-    fn pin(&self) -> io::Result<OwnedFd> {
-        match self {
-            Self::Path(path) => Ok(rustix::fs::open(path, OFlags::PATH, Mode::empty())?),
-            Self::Alias(alias) => alias.pin(),
-            Self::Handle(root, node) => open_by_handle(&File::open(path_of(&root.open()?))?, *node),
-        }
+        })
     }
 }
 
 impl Kept {
+    pub(crate) fn is(self, file: MountedFile) -> bool {
+        (Some(self.device), self.file) == file
+    }
+
     pub(crate) fn behind(thread: Thread, descriptor: RawFd) -> io::Result<Self> {
         Self::at(&link(thread, descriptor))
     }
@@ -293,10 +129,7 @@ pub(crate) fn path_of(file: &OwnedFd) -> PathBuf {
 
 /// A copy of a thread's descriptor. Closing it waits for this very mount: see [`run_apart`].
 pub(crate) fn borrow_descriptor(thread: Thread, number: RawFd) -> io::Result<OwnedFd> {
-    let status = thread.status()?;
-    let process = status.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok());
-    let process = process.and_then(Pid::from_raw).ok_or(io::ErrorKind::InvalidData)?;
-    borrow_from(process, number)
+    borrow_from(thread.process()?, number)
 }
 
 /// The same for one of the daemon's.

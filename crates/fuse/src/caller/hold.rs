@@ -11,11 +11,10 @@ use std::sync::mpsc;
 
 use crate::caller::apart::apart;
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
-use crate::caller::descriptors::{Kept, borrow_descriptor};
-use crate::caller::last_request::{Caller, Thread};
+use crate::caller::descriptors::{Kept, MountedFile, borrow_descriptor};
+use crate::caller::last_request::Caller;
 use crate::caller::syscall::Call;
-use crate::ops::open::OpenFile;
-use crate::volume::Volume;
+use crate::caller::thread::Thread;
 
 /// A thread whose call has returned.
 pub(crate) struct Stopped {
@@ -23,46 +22,36 @@ pub(crate) struct Stopped {
     pub call: Call,
 }
 
-impl Volume {
-    /// Returns the caller's call, if the caller will stop. `finish` then runs [`apart`], and is given nothing if the caller has died.
-    /// It takes a call that is about this file, and that `is_such`.
-    ///
-    /// If `is_vital`, the caller is killed unless `finish` succeeds, even if the mount is killed first.
-    pub(crate) async fn hold(
-        &self,
-        (caller, file): (&Caller, &OpenFile),
-        is_such: fn(&Call) -> bool,
-        is_vital: bool,
-        finish: impl FnOnce(Option<&Stopped>) -> io::Result<()> + Send + 'static,
-    ) -> Option<Call> {
-        let (Some(thread), Ok(Some(call))) = (caller.thread, Call::of(caller).await) else { return None };
-        let wanted = (self.device.get().copied(), file.handle.id());
-        let (report, reported) = mpsc::sync_channel(1);
-        let run = move || {
-            let kept = Kept::behind(thread, call.subject())?;
-            if (Some(kept.device), kept.file) != wanted {
-                return Ok(());
-            }
-            trace(
-                libc::PTRACE_SEIZE,
-                thread,
-                0,
-                if is_vital { libc::PTRACE_O_EXITKILL as usize } else { 0 },
-            )?;
-            trace(libc::PTRACE_INTERRUPT, thread, 0, 0)?;
-            let _ = report.send(());
-            let signal = wait(thread, 0).filter(|&status| libc::WIFSTOPPED(status)).map(|status| {
-                if status >> 16 == libc::PTRACE_EVENT_STOP { 0 } else { libc::WSTOPSIG(status) }
-            });
-            let finished = finish(signal.map(|_| Stopped { thread, call }).as_ref());
-            if finished.is_ok() || !is_vital {
-                trace(libc::PTRACE_DETACH, thread, 0, signal.unwrap_or(0) as usize)?;
-            }
-            finished
-        };
-        let start = move || apart(run).is_ok() && reported.recv().is_ok();
-        (is_such(&call) && blocking_pool::run(caller.uid, JOB_TIMEOUT, start).await?).then_some(call)
-    }
+/// Returns the caller's call, if the caller will stop. `finish` then runs [`apart`], and is given nothing if the caller has died.
+/// It takes a call that is about this file, and that `is_such`.
+///
+/// If `is_vital`, the caller is killed unless `finish` succeeds, even if the mount is killed first.
+pub(crate) async fn hold(
+    (caller, file): (&Caller, MountedFile),
+    is_such: fn(&Call) -> bool,
+    is_vital: bool,
+    finish: impl FnOnce(Option<&Stopped>) -> io::Result<()> + Send + 'static,
+) -> Option<Call> {
+    let (Some(thread), Ok(Some(call))) = (caller.thread, Call::of(caller).await) else { return None };
+    let (report, reported) = mpsc::sync_channel(1);
+    let run = move || {
+        if !Kept::behind(thread, call.subject())?.is(file) {
+            return Ok(());
+        }
+        trace(libc::PTRACE_SEIZE, thread, 0, if is_vital { libc::PTRACE_O_EXITKILL as usize } else { 0 })?;
+        trace(libc::PTRACE_INTERRUPT, thread, 0, 0)?;
+        let _ = report.send(());
+        let signal = wait(thread, 0)
+            .filter(|&status| libc::WIFSTOPPED(status))
+            .map(|status| if status >> 16 == libc::PTRACE_EVENT_STOP { 0 } else { libc::WSTOPSIG(status) });
+        let finished = finish(signal.map(|_| Stopped { thread, call }).as_ref());
+        if finished.is_ok() || !is_vital {
+            trace(libc::PTRACE_DETACH, thread, 0, signal.unwrap_or(0) as usize)?;
+        }
+        finished
+    };
+    let start = move || apart(run).is_ok() && reported.recv().is_ok();
+    (is_such(&call) && blocking_pool::run(caller.uid, JOB_TIMEOUT, start).await?).then_some(call)
 }
 
 impl Stopped {

@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 use protocol::mounts::{Job, JobLoad, MAX_JOB_ID, MAX_JOBS_REPORTED, Transfers};
 
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
-use crate::caller::last_request::{Caller, Thread};
+use crate::caller::last_request::Caller;
+use crate::caller::thread::Thread;
 
 const VARIABLE: &[u8] = b"SLURM_JOB_ID=";
 /// No more of an environment is searched. It is what Linux allows a program under the usual limit on stacks.

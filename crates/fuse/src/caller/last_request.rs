@@ -4,64 +4,20 @@
 //! before. A step is remembered until that thread's very next request, and no longer.
 
 use std::collections::HashMap;
-use std::fs;
-use std::io;
 use std::time::{Duration, Instant};
 
 use fuser::{INodeNo, Request};
 use parking_lot::Mutex;
 use protocol::guest::Shift;
 
-use crate::confinement::squashed;
+use crate::caller::thread::Thread;
+use crate::confinement::{NOBODY, squashed, squashes_root};
 
 /// Steps of threads that never came back are swept out at this many.
 const SWEEP_AT: usize = 65_536;
 
 /// A step this old is no part of a system call that is still running.
 const FORGOTTEN: Duration = Duration::from_secs(10);
-
-/// A thread that makes system calls on the mount.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Thread(pub u32);
-
-impl Thread {
-    /// Whether it belongs to the mount's own process.
-    #[allow(unsafe_code, reason = "no library of ours wraps this call")]
-    pub(crate) fn is_ours(self) -> bool {
-        // SAFETY: no signal is sent. `/proc` would not do, because it may be another process namespace's.
-        unsafe { libc::syscall(libc::SYS_tgkill, std::process::id(), self.0, 0) == 0 }
-    }
-
-    /// Its `status` file. The name in it is any 15 bytes, which need not be UTF-8.
-    pub(crate) fn status(self) -> io::Result<String> {
-        fs::read(format!("/proc/{}/status", self.0))
-            .map(|status| String::from_utf8_lossy(&status).into_owned())
-    }
-
-    /// Reading it can wait for a page fault.
-    pub(crate) fn memory(self) -> Option<fs::File> {
-        fs::File::open(format!("/proc/{}/mem", self.0)).ok()
-    }
-
-    /// Whether it is past the point of running its own code again. This can block too.
-    pub(crate) fn is_exiting(self) -> bool {
-        const PF_EXITING: u64 = 4;
-        self.stat_field(6).is_none_or(|flags| flags & PF_EXITING != 0)
-    }
-
-    /// This can block too.
-    pub(crate) fn is_dumping_core(self) -> bool {
-        const PF_DUMPCORE: u64 = 0x200;
-        self.stat_field(6).is_some_and(|flags| flags & PF_DUMPCORE != 0)
-    }
-
-    /// A number from its `stat` file, counted from the field after its name.
-    fn stat_field(self, place: usize) -> Option<u64> {
-        let shown = fs::read(format!("/proc/{0}/task/{0}/stat", self.0)).ok()?;
-        let after_name = str::from_utf8(shown.rsplit(|&byte| byte == b')').next()?).ok()?;
-        after_name.split_whitespace().nth(place)?.parse().ok()
-    }
-}
 
 /// A request that gives the next one its meaning.
 #[derive(Clone, Copy)]
@@ -106,6 +62,21 @@ impl Caller {
         let judged = given.map(squashed);
         let [uid, gid] = if judged != given && thread.is_some_and(Thread::is_ours) { given } else { judged };
         Self { thread, uid, gid, previous: None }
+    }
+
+    /// Whether it is one of the mount's own threads.
+    pub(crate) fn is_ours(&self) -> bool {
+        self.thread.is_some_and(Thread::is_ours)
+    }
+
+    /// Whether the kernel may take it for root, and so have checked nothing.
+    pub(crate) fn may_be_squashed(&self) -> bool {
+        self.uid == NOBODY && squashes_root()
+    }
+
+    /// Whether it has just reached this node through a directory that it may not search.
+    pub(crate) fn is_barred_from(&self, node: INodeNo) -> bool {
+        matches!(self.previous, Some((Step::Barred(barred), _)) if barred == node)
     }
 }
 

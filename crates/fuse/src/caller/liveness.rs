@@ -12,6 +12,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, pidfd_open, test_kill_process};
 
 use crate::caller::last_request::Caller;
+use crate::caller::thread::Thread;
 
 impl Caller {
     /// A caller that the mount cannot see counts as alive. So does the kernel, which writes mapped pages back.
@@ -38,12 +39,7 @@ pub(crate) fn is_connected(connection: &OwnedFd) -> bool {
 fn process_of(thread: Pid) -> Option<OwnedFd> {
     let open = |process| pidfd_open(process, PidfdFlags::empty()).ok();
     // Only a process's first thread has the process's own id.
-    open(thread).or_else(|| {
-        let status = std::fs::read(format!("/proc/{}/status", thread.as_raw_nonzero())).ok()?;
-        let status = String::from_utf8_lossy(&status);
-        let process = status.lines().find_map(|line| line.strip_prefix("Tgid:"))?.trim().parse().ok()?;
-        open(Pid::from_raw(process)?)
-    })
+    open(thread).or_else(|| open(Thread(thread.as_raw_pid().unsigned_abs()).process().ok()?))
 }
 
 fn is_alive(thread: Pid, process: Option<&OwnedFd>) -> bool {
@@ -61,7 +57,6 @@ mod tests {
     use rustix::process::{WaitId, WaitIdOptions, waitid};
 
     use super::*;
-    use crate::caller::last_request::Thread;
 
     fn liveness_of(thread: u32) -> Liveness {
         Caller { thread: Some(Thread(thread)), uid: 0, gid: 0, previous: None }.liveness()

@@ -10,4 +10,6 @@ pub(crate) mod last_request;
 pub(crate) mod liveness;
 pub(crate) mod lock_holders;
 pub(crate) mod paths;
+pub(crate) mod signals;
 pub(crate) mod syscall;
+pub(crate) mod thread;

@@ -9,7 +9,7 @@ use rustix::fs::{AtFlags, Dev, FileType, Gid, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
 
 use crate::caller::descriptors::{Kept, path_of};
-use crate::caller::last_request::Thread;
+use crate::caller::thread::Thread;
 
 /// The kernel's limit on symbolic links in one walk.
 const LINKS_MAX: usize = 40;
@@ -84,8 +84,7 @@ impl PathArgument {
     fn read(self, thread: Thread) -> io::Result<Vec<u8>> {
         let mut path = vec![0; libc::PATH_MAX as usize];
         if self.address != 0 {
-            let _ends_with_the_mapping =
-                thread.memory().ok_or(Errno::IO)?.read_at(&mut path, self.address)?;
+            let _ends_with_the_mapping = thread.memory()?.read_at(&mut path, self.address)?;
         }
         path.truncate(path.iter().position(|&byte| byte == 0).ok_or(Errno::NAMETOOLONG)?);
         Ok(path)

@@ -19,8 +19,9 @@ use rustix::thread::CapabilitySet;
 
 use crate::caller::apart::run_apart;
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
-use crate::caller::last_request::{Caller, Thread};
+use crate::caller::last_request::Caller;
 use crate::caller::paths::PathArgument;
+use crate::caller::thread::Thread;
 use crate::failure::Result;
 
 /// A caller may not have gone to sleep yet. It is looked at this often, and this many times.
@@ -286,7 +287,7 @@ fn is_32_bit(thread: Thread, address: u64) -> Option<bool> {
     let (address, mut instruction) =
         (address.checked_sub(2).filter(|_| cfg!(target_arch = "x86_64"))?, [0; 2]);
     let read = move || {
-        File::open(format!("/proc/{}/mem", thread.0))?.read_exact_at(&mut instruction, address)?;
+        thread.memory()?.read_exact_at(&mut instruction, address)?;
         Ok(instruction)
     };
     // The program may be a file on this mount.

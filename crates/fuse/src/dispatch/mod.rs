@@ -1,7 +1,6 @@
 //! From the kernel's request to its reply.
 
 pub(crate) mod interrupts;
-pub(crate) mod readers;
 pub(crate) mod replies;
 pub(crate) mod requests;
 pub(crate) mod tasks;

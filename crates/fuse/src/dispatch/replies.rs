@@ -13,8 +13,8 @@ use fuser::{
 
 use crate::kernel::aliases::HIDDEN_DIRECTORY;
 use crate::kernel::release_barrier::OpenDirectory;
+use crate::nodes::Found;
 use crate::ops::io::Loaned;
-use crate::ops::lookup::Found;
 
 /// How long the kernel may trust a name or attributes.
 const NEVER: &Duration = &Duration::ZERO;

@@ -18,18 +18,17 @@ use crate::dispatch::replies::{Reply, Xattr};
 use crate::dispatch::tasks::Dispatcher;
 use crate::failure::Failure;
 use crate::kernel::aliases::{HIDDEN_DIRECTORY, hidden_attributes};
-use crate::kernel::append::placement::Placement;
 use crate::kernel::file_leases::is_mirror;
-use crate::kernel::inodes::file_of;
 use crate::kernel::pages::read_gate::EVENT_FILE;
 use crate::kernel::release_barrier::PROBE;
 use crate::kernel::size::state::Offset;
+use crate::kernel::write::{Placement, Write};
 use crate::limits::page_limit::{full_request, max_request};
+use crate::nodes::{Found, file_of};
 use crate::ops::flags::FlagsIoctl;
-use crate::ops::io::Write;
 use crate::ops::ioctl::Ioctl;
 use crate::ops::locks::LockRequest;
-use crate::ops::lookup::{Found, kind, permissions, rename_mode};
+use crate::ops::lookup::{kind, permissions, rename_mode};
 use crate::volume::Volume;
 
 /// Without the first two, the kernel would grant locks by itself, and they would hold on this node alone.
@@ -58,7 +57,7 @@ impl Filesystem for Dispatcher {
         let lacks = |what| io::Error::new(io::ErrorKind::Unsupported, format!("this kernel's FUSE lacks {what:?}"));
         config.add_capabilities(NEEDED).map_err(lacks)?;
         config.add_capabilities(InitFlags::FUSE_POSIX_ACL | InitFlags::FUSE_DONT_MASK).map_err(lacks)?;
-        self.volume.has_parallel_writes.get_or_init(|| config.kernel_abi() >= Version(7, 38));
+        self.volume.connection.has_parallel_writes.get_or_init(|| config.kernel_abi() >= Version(7, 38));
         // With this, an `O_TRUNC` open is one request. But only its caller's id tells it from an `ftruncate`: see `rollbacks`.
         match can_trace_everyone() {
             true => config.add_capabilities(InitFlags::FUSE_ATOMIC_O_TRUNC).map_err(lacks)?,
@@ -72,13 +71,13 @@ impl Filesystem for Dispatcher {
         // all of the mount's background requests.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         let has_shared_maps = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).is_ok();
-        if !self.volume.has_shared_maps.get_or_init(|| has_shared_maps) && self.volume.options.shared_maps {
+        if !self.volume.connection.has_shared_maps.get_or_init(|| has_shared_maps) && self.volume.options.shared_maps {
             return Err(io::Error::new(io::ErrorKind::Unsupported, "--shared-maps needs Linux 6.6 or later"));
         }
         // Only some kernels offer it, and a mount on a block device does not need it.
         let _ = config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS);
         let refused = |_| io::Error::other("the limits on requests were refused");
-        self.volume.full_request.get_or_init(full_request);
+        self.volume.connection.full_request.get_or_init(full_request);
         config.set_max_write(max_request() as u32).map_err(refused)?;
         config.set_max_background(MAX_BACKGROUND).map_err(|most| refused(most.into()))?;
         config.set_congestion_threshold(CONGESTION_THRESHOLD).map_err(|most| refused(most.into()))?;
@@ -94,25 +93,25 @@ impl Filesystem for Dispatcher {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let came = Instant::now();
-        let hidden = self.volume.look_up_hidden(&Caller::of(request), parent, name);
+        let hidden = self.volume.files.look_up_hidden(&Caller::of(request), parent, name);
         // In this order, a node that is opened or closed meanwhile is still found.
         if let Some(Err(_)) = hidden
-            && let Some(node) = self.volume.closed_alias(&Caller::of(request), parent, name)
+            && let Some(node) = self.volume.files.closed_alias(&Caller::of(request), parent, name)
         {
             return self.answer(("lookup", parent, request), reply, async move |volume, _| {
-                Ok(volume.introduce(volume.look_up_closed(node).await?, came))
+                Ok(volume.files.introduce(volume.files.look_up_closed(node).await?, came))
             });
         }
         if let Some(found) = hidden {
             return reply.send(found.map_err(|Failure(errno)| errno));
         }
-        if let Some(echo) = self.volume.echo_lookup(&Caller::of(request), &Place::new(file_of(parent), name.as_bytes())) {
+        if let Some(echo) = self.volume.open_directories.echo_lookup(&Caller::of(request), &Place::new(file_of(parent), name.as_bytes())) {
             return reply.send(echo.map(|echo| Found { node: INodeNo(echo.id.0), attributes: echo }).map_err(|Failure(errno)| errno));
         }
         let name = owned(name);
         self.answer_question(("lookup", parent, request), reply, async move |volume, caller| {
             let may_search = volume.may_search(&caller, parent).await?;
-            let found = volume.lookup(&caller, parent, &name).await.map(|found| volume.introduce(found, came));
+            let found = volume.lookup(&caller, parent, &name).await.map(|found| volume.files.introduce(found, came));
             if !may_search {
                 return Ok((Duration::ZERO, volume.bar(&caller, found).await?));
             }
@@ -123,7 +122,7 @@ impl Filesystem for Dispatcher {
 
     fn forget(&self, _: &Request, node: INodeNo, lookups: u64) {
         self.volume.directories.forget(self.volume.client.inode_leases(), file_of(node), lookups);
-        self.volume.inodes.forget(node);
+        self.volume.files.inodes.forget(node);
     }
 
     fn opendir(&self, request: &Request, node: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
@@ -164,7 +163,7 @@ impl Filesystem for Dispatcher {
         self.answer(("mknod", parent, request), reply, async move |volume, caller| {
             let client = volume.client_for(&caller);
             let made = client.mknod(file_of(parent), &name, kind(file_type), permissions, device);
-            Ok(volume.introduce(volume.found(made.await?), came))
+            Ok(volume.files.introduce(volume.found(made.await?), came))
         });
     }
 
@@ -196,13 +195,13 @@ impl Filesystem for Dispatcher {
         self.answer(("link", node, request), reply, async move |volume, caller| {
             let client = volume.client_for(&caller);
             let (file, place) = (file_of(node), Place::new(file_of(parent), &name));
-            volume.prepare(&caller, &client, &Publication::Link(file, place.clone())).await?;
+            volume.publications.prepare(&caller, &client, &Publication::Link(file, place.clone())).await?;
             let linked = client.link_prepared(file, place).await;
             if linked.as_ref().is_err_and(|error| error.errno() == libc::ENOENT) {
                 // If it is the inode that has gone, as in a `migrate`, its name may lead to another by now.
                 client.describe(file).await.map_err(crate::failure::Failure::of_inode)?;
             }
-            Ok(volume.introduce(volume.found(linked?), came))
+            Ok(volume.files.introduce(volume.found(linked?), came))
         });
     }
 
@@ -227,7 +226,7 @@ impl Filesystem for Dispatcher {
         let (name, new_name) = (owned(name), owned(new_name));
         self.answer(("rename", parent, request), reply, async move |volume, caller| {
             let (from, to) = (Place::new(file_of(parent), &name), Place::new(file_of(new_parent), &new_name));
-            volume.rename(&caller, Rename { from, to, mode: rename_mode(flags)? }).await
+            volume.publications.rename(&caller, volume.client_for(&caller), Rename { from, to, mode: rename_mode(flags)? }).await
         });
     }
 
@@ -246,16 +245,16 @@ impl Filesystem for Dispatcher {
         if node == HIDDEN_DIRECTORY {
             return reply.send(Ok(hidden_attributes()));
         }
-        if let Some(echo) = self.volume.echo(&Caller::of(request), file_of(node)) {
+        if let Some(echo) = self.volume.open_directories.echo(&Caller::of(request), file_of(node)) {
             return reply.send(Ok(echo));
         }
         let came = Instant::now();
         let work = async move |volume: Arc<Volume>, caller| {
             let attributes = volume.attributes(&caller, node, file).await?;
-            Ok((volume.attribute_lifetime(&attributes), volume.tell_size(&caller, node, attributes, came)?))
+            Ok((volume.attribute_lifetime(&attributes), volume.files.tell_size(&caller, node, attributes, came)?))
         };
         // The kernel asks about an open node also at the end of the call that has created it.
-        match self.volume.inodes.is_open(node) {
+        match self.volume.files.inodes.is_open(node) {
             true => self.answer_here(("getattr", node, request), reply, work),
             false => self.answer_question(("getattr", node, request), reply, work),
         }
@@ -276,7 +275,7 @@ impl Filesystem for Dispatcher {
             && let Some(acl) = self.volume.acl_at_once(&Caller::of(request), node, kind)
         {
             reply.send(acl.map(|acl| Xattr(acl, room)).map_err(|Failure(errno)| errno));
-            return self.volume.readers.rest(request.pid());
+            return self.volume.connection.readers.rest(request.pid());
         }
         let name = owned(name);
         self.answer_here(("getxattr", node, request), reply, async move |volume, caller| {
@@ -310,7 +309,7 @@ impl Filesystem for Dispatcher {
     fn open(&self, request: &Request, node: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         if is_mirror(&Caller::of(request), flags) || self.volume.gate.listeners.note_open(Caller::of(request).thread, node) {
             let quietly = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
-            self.volume.count_held_read(node).into_iter().for_each(|work| drop(self.runtime.spawn(work)));
+            self.volume.gate.exemptions.count_held_read(node).into_iter().for_each(|work| drop(self.runtime.spawn(work)));
             return reply.opened(EVENT_FILE, quietly);
         }
         self.answer_here(("open", node, request), reply, async move |volume, caller| volume.open(&caller, node, flags).await);
@@ -324,7 +323,7 @@ impl Filesystem for Dispatcher {
         let came = Instant::now();
         self.answer(("create", parent, request), reply, async move |volume, caller| {
             let (found, file) = volume.create(&caller, (parent, &name), permissions, flags).await?;
-            Ok((volume.introduce(found, came), file))
+            Ok((volume.files.introduce(found, came), file))
         });
     }
 
@@ -340,7 +339,7 @@ impl Filesystem for Dispatcher {
                 self.volume.trails.caller(request);
                 reply.data(&bytes);
                 drop(bytes);
-                return self.volume.readers.rest(request.pid());
+                return self.volume.connection.readers.rest(request.pid());
             }
             return self.answer_question(("read", node, request), reply, async move |volume, caller| volume.read(&caller, file, offset, length).await);
         }
@@ -354,17 +353,17 @@ impl Filesystem for Dispatcher {
         write_flags: WriteFlags, open_flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
         let (caller, placement) = (Caller::of(request), Placement::Undecided);
-        let unbuffered = if self.volume.may_buffer.load(Ordering::Relaxed) { 0 } else { libc::O_DSYNC };
+        let unbuffered = if self.volume.connection.may_buffer.load(Ordering::Relaxed) { 0 } else { libc::O_DSYNC };
         let open_flags = OpenFlags(open_flags.0 | unbuffered);
         let (length, offset_is, is_admitted) = (bytes.len(), Offset::Chosen, false);
         let write = |file| Write {
             caller, file, offset, length, write_flags, open_flags, offset_is, placement, is_admitted, seen: None,
         };
-        match self.volume.files.get(file) {
+        match self.volume.files.opens.get(file) {
             Ok(file) => self.answer_write(("write", node, request), reply, write(file), bytes),
             Err(Failure(errno)) => reply.error(errno),
         }
-        self.volume.readers.rest(request.pid());
+        self.volume.connection.readers.rest(request.pid());
     }
 
     fn lseek(
@@ -379,7 +378,7 @@ impl Filesystem for Dispatcher {
         &self, request: &Request, node: INodeNo, file: FileHandle, wanted: PollEvents, _: Option<PollNotifier>,
         reply: ReplyPoll,
     ) {
-        self.answer(("poll", node, request), reply, async move |volume, caller| volume.poll(&caller, file, wanted).await);
+        self.answer(("poll", node, request), reply, async move |volume, caller| volume.files.poll(&caller, file, wanted).await);
     }
 
     fn copy_file_range(
@@ -420,15 +419,15 @@ impl Filesystem for Dispatcher {
 
     fn fsync(&self, request: &Request, node: INodeNo, file: FileHandle, _: bool, reply: ReplyEmpty) {
         self.answer(("fsync", node, request), reply, async move |volume, caller| {
-            volume.note_fsync(&caller, node).await;
-            let file = volume.files.get(file)?;
+            volume.files.note_fsync(&caller, node).await;
+            let file = volume.files.opens.get(file)?;
             file.handle.sync().await?;
-            volume.finish_write_backs(&file).await
+            volume.files.mappings.finish_write_backs(&file).await
         });
     }
 
     fn syncfs(&self, request: &Request, node: INodeNo, reply: ReplyEmpty) {
-        self.volume.may_buffer.store(true, Ordering::Relaxed);
+        self.volume.connection.may_buffer.store(true, Ordering::Relaxed);
         self.answer(("syncfs", node, request), reply, async |volume, _| Ok(volume.client.sync_all().await?));
     }
 
@@ -443,13 +442,13 @@ impl Filesystem for Dispatcher {
         if file == EVENT_FILE {
             return reply.ok();
         }
-        self.volume.files.close(file);
-        let is_closed = || !self.volume.inodes.is_open(node);
+        self.volume.files.opens.close(file);
+        let is_closed = || !self.volume.files.inodes.is_open(node);
         if is_closed() {
             self.volume.gate.exemptions.end(node);
         }
-        self.volume.mappings.forget_if(node, is_closed);
-        self.volume.turns.end_if(node, is_closed);
+        self.volume.files.mappings.forget_if(node, is_closed);
+        self.volume.files.turns.end_if(node, is_closed);
         reply.ok();
     }
 

@@ -18,10 +18,9 @@ use crate::caller::last_request::Caller;
 use crate::dispatch::interrupts::{GiveUpOn, Interrupts};
 use crate::dispatch::replies::Reply;
 use crate::failure::{Failure, Result};
-use crate::kernel::append::placement::Placement;
-use crate::kernel::inodes::file_of;
 use crate::kernel::size::state::Offset;
-use crate::ops::io::Write;
+use crate::kernel::write::{Placement, Write};
+use crate::nodes::file_of;
 use crate::ops::locks::LockRequest;
 use crate::volume::Volume;
 
@@ -49,7 +48,7 @@ impl Dispatcher {
         F: Future<Output = Result<T>> + Send + 'static,
     {
         self.volume.client.host().detach(self.answering(asked, reply, on_death(&Caller::of(asked.2)), work));
-        self.volume.readers.rest(asked.2.pid());
+        self.volume.connection.readers.rest(asked.2.pid());
     }
 
     /// The same for work that is brief until it first waits, and often need not wait. It starts on this
@@ -84,7 +83,7 @@ impl Dispatcher {
 
     /// Answers a `close`.
     pub(crate) fn answer_flush(&self, asked: Asked, reply: ReplyEmpty, file: FileHandle, owner: LockOwner) {
-        let give_up = match (on_death(&Caller::of(asked.2)), self.volume.files.get(file)) {
+        let give_up = match (on_death(&Caller::of(asked.2)), self.volume.files.opens.get(file)) {
             (GiveUpOn::Death(thread), Ok(open)) => GiveUpOn::DeathInClose(thread, open.handle.clone()),
             (give_up, _) => give_up,
         };
@@ -97,7 +96,7 @@ impl Dispatcher {
         if answering.as_mut().now_or_never().is_none() {
             self.volume.client.host().detach(answering);
         }
-        self.volume.readers.rest(request.pid());
+        self.volume.connection.readers.rest(request.pid());
     }
 
     fn answering<T, F>(
@@ -121,7 +120,10 @@ impl Dispatcher {
         let (work, span) = (work(self.volume.clone(), caller), span(asked));
         let (volume, work, operation) = (self.volume.clone(), Box::pin(work), asked.0);
         Box::pin(async move {
-            let work = volume.within_deadline(operation, caller.thread, work).instrument(span);
+            let work = volume
+                .kernel_queues
+                .within_deadline(volume.files.deadline(), operation, caller.thread, work)
+                .instrument(span);
             let outcome = unless(
                 volume.client.identity().clone(),
                 give_up,
@@ -158,32 +160,36 @@ impl Dispatcher {
         self.volume.jobs.count(&file.account, caller.thread, Transfers::new(Right::Write, 1, length.into()));
         let end = (!write.is_of_mapped_pages()).then_some(write.offset + u64::from(length));
         if end.is_some() {
-            write.offset_is = self.volume.note_write(&write);
+            write.offset_is = self.volume.files.note_write(&write);
         }
         let (volume, node) = (self.volume.clone(), file.node());
         // Where an append lands is not known here.
-        let placement = self.volume.glance_at_placement(&write);
+        let placement = self.volume.appends.glance_at_placement(&write);
         let changed =
             end.map(|end| if placement == Placement::AtOffset { write.offset..end } else { 0..u64::MAX });
         let (offset, is_far, appended) = (write.offset, write.offset_is == Offset::Far, file);
         let conclude = move |outcome: std::result::Result<(), Errno>| {
             if let Some(end) = end.filter(|_| outcome.is_ok()) {
-                volume.note_written(node, offset, end);
+                volume.files.note_written(node, offset, end);
             }
             if is_far {
-                volume.settle_soon(caller.uid, node);
+                volume.files.settle_soon(caller.uid, node);
             }
             let has_drifted = placement != Placement::AtOffset && outcome.is_ok() && appended.drift.exists();
             let answer = move || reply.send(outcome.map(|()| length));
-            let eviction = changed.and_then(|range| volume.mappings.evict_written(file_of(node), range));
+            let eviction =
+                changed.and_then(|range| volume.files.mappings.evict_written(file_of(node), range));
             // The mount's own `stat` may be waiting for a write of mapped pages.
-            if !has_drifted && eviction.is_none() && end.and_then(|_| volume.inodes.lull(node)).is_none() {
+            if !has_drifted
+                && eviction.is_none()
+                && end.and_then(|_| volume.files.inodes.lull(node)).is_none()
+            {
                 drop(appended);
                 return answer();
             }
             tokio::spawn(async move {
                 OptionFuture::from(eviction).await;
-                OptionFuture::from(volume.inodes.lull(node)).await;
+                OptionFuture::from(volume.files.inodes.lull(node)).await;
                 if has_drifted {
                     volume.correct_position(&caller, &appended).await;
                 }
@@ -216,16 +222,21 @@ impl Dispatcher {
         };
         let (volume, stored) = (self.volume.clone(), self.volume.take_in(write.clone(), bytes));
         let (waiting, stored) = (volume.clone(), Box::pin(stored));
-        let stored = async move { waiting.within_deadline("write", caller.thread, stored).await };
+        let stored = async move {
+            waiting
+                .kernel_queues
+                .within_deadline(waiting.files.deadline(), "write", caller.thread, stored)
+                .await
+        };
         let work = unless(
             volume.client.identity().clone(),
             give_up,
             volume.client.while_watched(liveness).scope(stored),
         );
-        self.volume
-            .client
-            .host()
-            .detach(async move { volume.store_and_answer(write, work, conclude).await }.in_current_span());
+        self.volume.client.host().detach(
+            async move { volume.early_answers.store_and_answer(write, work, conclude).await }
+                .in_current_span(),
+        );
     }
 }
 

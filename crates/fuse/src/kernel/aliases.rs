@@ -6,25 +6,21 @@
 //! lock that a program can hold.
 
 use std::ffi::OsStr;
-use std::hash::{BuildHasher, RandomState};
 use std::io;
-use std::os::fd::OwnedFd;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use client::namespace::{Attributes, Kind, ROOT, Time};
 use fuser::{Errno, INodeNo};
 use protocol::FileId;
-use rustix::fs::{Mode, OFlags};
 
 use crate::caller::apart::run_apart;
 use crate::caller::blocking_pool;
-use crate::caller::descriptors::{path_of, uncovered, unreached};
+use crate::caller::descriptors::unreached;
 use crate::caller::last_request::Caller;
 use crate::failure::Result;
-use crate::kernel::inodes::file_of;
-use crate::kernel::root::Root;
-use crate::ops::lookup::Found;
-use crate::volume::Volume;
+use crate::kernel::files::Files;
+use crate::kernel::notices::NO_PAGES;
+use crate::nodes::{Found, file_of};
 
 /// It stands for the root, under another node id.
 pub(crate) const HIDDEN_DIRECTORY: INodeNo = INodeNo(1 << FileId::BITS | ROOT.0);
@@ -32,45 +28,7 @@ pub(crate) const HIDDEN_DIRECTORY: INodeNo = INodeNo(1 << FileId::BITS | ROOT.0)
 /// An empty file in the hidden directory, on which the mount tries the kernel's behaviour.
 pub(crate) const SPECIMEN: INodeNo = INodeNo(2 << FileId::BITS | ROOT.0);
 
-/// The hidden directory's name.
-pub(crate) struct Aliases(String);
-
-impl Default for Aliases {
-    fn default() -> Self {
-        let random = || RandomState::new().hash_one(());
-        Self(format!(".stripeline-{:016x}{:016x}", random(), random()))
-    }
-}
-
-/// A path to a kernel inode.
-pub(crate) struct Alias(Root, PathBuf);
-
-impl Alias {
-    /// Opens it with `O_PATH`. This waits for the mount: see [`run_apart`].
-    pub(crate) fn pin(&self) -> io::Result<OwnedFd> {
-        self.pin_below(self.0.open_writable()?)
-    }
-
-    /// The same on a mount of its own, if it can make one, so that it does not keep `umount` busy.
-    pub(crate) fn pin_uncovered(&self) -> io::Result<OwnedFd> {
-        self.pin_below(uncovered(self.0.open_writable()?))
-    }
-
-    fn pin_below(&self, root: OwnedFd) -> io::Result<OwnedFd> {
-        Ok(rustix::fs::openat(root, &self.1, OFlags::PATH | OFlags::NOFOLLOW, Mode::empty())?)
-    }
-
-    /// Lends a path that asks the mount nothing more.
-    pub(crate) fn pinned<T>(&self, act: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
-        act(&path_of(&self.pin()?))
-    }
-}
-
-impl Volume {
-    pub(crate) fn alias(&self, node: INodeNo) -> Alias {
-        Alias(self.root.clone(), Path::new(&self.aliases.0).join(node.0.to_string()))
-    }
-
+impl Files {
     /// Acts on an open node, on behalf of a caller that waits. The walk has the kernel drop all attributes that are on
     /// their way to that node, as a write does.
     pub(crate) async fn through_alias<T: Send + 'static>(
@@ -79,7 +37,7 @@ impl Volume {
         node: INodeNo,
         act: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let alias = self.alias(node);
+        let alias = self.connection.alias(node);
         self.await_alias(caller, move || run_apart(move || alias.pinned(act))).await
     }
 
@@ -89,8 +47,7 @@ impl Volume {
         caller: &Caller,
         job: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let deadline = self.client.servers().options().deadline;
-        blocking_pool::require(caller.uid, deadline, job).await?.map_err(unreached)
+        blocking_pool::require(caller.uid, self.deadline(), job).await?.map_err(unreached)
     }
 
     /// Whether a node is found in the hidden directory. A truncate by name needs no open, and nor does a read of an ACL.
@@ -116,7 +73,7 @@ impl Volume {
         if attributes.kind == Kind::Directory {
             return Err(Errno::ENOENT.into());
         }
-        Ok(Found { node, ..self.found(attributes) })
+        Ok(Found { node, attributes })
     }
 
     /// None unless the name is the hidden directory's, or is in it.
@@ -131,15 +88,19 @@ impl Volume {
             return Some(self.look_up_alias(name).filter(|_| is_own).ok_or(Errno::ENOENT.into()));
         }
         let found = || Ok(Found { node: HIDDEN_DIRECTORY, attributes: hidden_attributes() });
-        (is_own && parent == INodeNo::ROOT && name == self.aliases.0.as_str()).then(found)
+        (is_own && parent == INodeNo::ROOT && name == self.connection.hidden_name.as_str()).then(found)
     }
 
     /// The kernel is made to drop the reply's attributes, so they need not be true.
     fn look_up_alias(&self, name: &OsStr) -> Option<Found> {
-        const NO_PAGES: i64 = -1;
         let node = INodeNo(name.to_str()?.parse().ok()?);
         if node != SPECIMEN {
-            self.kernel.get().filter(|_| self.inodes.is_open(node))?.inval_inode(node, NO_PAGES, 0).ok()?;
+            self.connection
+                .notifier
+                .get()
+                .filter(|_| self.inodes.is_open(node))?
+                .inval_inode(node, NO_PAGES, 0)
+                .ok()?;
         }
         let attributes = Attributes { id: file_of(node), kind: Kind::File, mode: 0, ..hidden_attributes() };
         Some(Found { node, attributes })

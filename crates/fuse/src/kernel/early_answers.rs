@@ -22,13 +22,13 @@ use rustix::fs::SeekFrom;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
-use crate::caller::hold::Stopped;
-use crate::caller::last_request::Thread;
+use crate::caller::hold::{Stopped, hold};
 use crate::caller::syscall::Call;
-use crate::kernel::append::placement::Placement;
-use crate::limits::write_admission::SHARED_FOR;
-use crate::ops::io::Write;
-use crate::volume::Volume;
+use crate::caller::thread::Thread;
+use crate::kernel::files::Files;
+use crate::kernel::open_files::SharedPosition;
+use crate::kernel::write::{Placement, Write};
+use crate::limits::recent_users::RecentUsers;
 
 /// How many requests of one call may have been answered and not stored. A longer call keeps the lock meanwhile.
 const PIECES_AHEAD: usize = 8;
@@ -41,9 +41,12 @@ const DEATH_POLL: Duration = Duration::from_millis(100);
 
 type Outcome = Result<(), Errno>;
 
-/// The calls whose threads have been seized, and have not stopped yet.
-#[derive(Clone, Default)]
-pub(crate) struct HeldCalls(Arc<Mutex<HashMap<Thread, HeldCall>>>);
+pub(crate) struct EarlyAnswers {
+    files: Arc<Files>,
+    recent_users: Arc<RecentUsers>,
+    /// The calls whose threads have been seized, and have not stopped yet.
+    held_calls: Arc<Mutex<HashMap<Thread, HeldCall>>>,
+}
 
 struct HeldCall {
     /// The length and the outcome of each request so far.
@@ -54,13 +57,6 @@ struct HeldCall {
     /// If the call has moved its descriptor's position.
     position: Option<SharedPosition>,
 }
-
-/// The held thread that has moved an open file's position, and whether its write has failed.
-///
-/// The kernel lets another process write on from there. That write must not land first, nor at all if the position is
-/// about to be put back: either would leave zeros in a file that is written in order.
-#[derive(Clone, Default)]
-pub(crate) struct SharedPosition(Arc<Mutex<Option<(Thread, bool)>>>);
 
 impl SharedPosition {
     /// It polls, because the thread that ends a hold must wake no task.
@@ -76,12 +72,6 @@ impl SharedPosition {
     }
 }
 
-impl HeldCalls {
-    fn has(&self, thread: Thread) -> bool {
-        self.0.lock().contains_key(&thread)
-    }
-}
-
 impl HeldCall {
     fn new(position: Option<SharedPosition>) -> Self {
         Self { pieces: Vec::new(), stored: None, room: Arc::new(Semaphore::new(PIECES_AHEAD)), position }
@@ -94,15 +84,25 @@ impl Drop for HeldCall {
     }
 }
 
-impl Volume {
+impl EarlyAnswers {
+    pub(crate) fn new(files: Arc<Files>, recent_users: Arc<RecentUsers>) -> Self {
+        Self { files, recent_users, held_calls: Arc::default() }
+    }
+
+    fn is_held(&self, thread: Thread) -> bool {
+        self.held_calls.lock().contains_key(&thread)
+    }
+
     /// Whether this write keeps others waiting for the inode's lock. Pages would show its bytes too soon, as zeros.
     async fn holds_others_up(&self, write: &Write, is_slow: bool) -> bool {
         let node = write.file.node();
         let is_in_the_way = match is_slow {
-            true => self.recent_users.are_several(SHARED_FOR),
+            true => self.recent_users.share_the_mount(),
             false => {
-                let is_old = self.has_parallel_writes.get() != Some(&true);
-                self.inodes.size(node, |it| it.writers > 1 && (is_old || it.is_limited && it.is_far_wanted))
+                let is_old = self.files.connection.has_parallel_writes.get() != Some(&true);
+                self.files
+                    .inodes
+                    .size(node, |it| it.writers > 1 && (is_old || it.is_limited && it.is_far_wanted))
                     == Some(true)
             }
         };
@@ -116,7 +116,7 @@ impl Volume {
         is_in_the_way
             && !write.is_of_mapped_pages()
             && !write.may_buffer()
-            && !self.inodes.may_have_pages(node)
+            && !self.files.inodes.may_have_pages(node)
             && is_plain.await
     }
 
@@ -133,7 +133,7 @@ impl Volume {
         let (mut store, mut is_slow) = (pin!(store), false);
         let thread = loop {
             if let Some(thread) = write.caller.thread
-                && (self.held_calls.has(thread)
+                && (self.is_held(thread)
                     || self.holds_others_up(&write, is_slow).await
                         && Box::pin(self.hold_writer(&write, thread)).await)
             {
@@ -152,14 +152,15 @@ impl Volume {
     async fn hold_writer(&self, write: &Write, thread: Thread) -> bool {
         let calls = self.held_calls.clone();
         let finish = move |stopped: Option<&Stopped>| {
-            let call = calls.0.lock().remove(&thread);
+            let call = calls.lock().remove(&thread);
             stopped.zip(call).map_or(Ok(()), |(stopped, call)| finish(stopped, call))
         };
-        let held = self.hold((&write.caller, &write.file), Call::is_64_bit_write, true, finish).await;
+        let file = self.files.connection.locate(write.file.node());
+        let held = hold((&write.caller, file), Call::is_64_bit_write, true, finish).await;
         let Some(call) = held else { return false };
         let position = call.writes_at_position().then(|| write.file.position.clone());
         position.iter().for_each(|position| *position.0.lock() = Some((thread, false)));
-        self.held_calls.0.lock().insert(thread, HeldCall::new(position));
+        self.held_calls.lock().insert(thread, HeldCall::new(position));
         true
     }
 
@@ -171,7 +172,7 @@ impl Volume {
     ) {
         let ((report, reported), (pass_on, stored)) = (mpsc::channel(), oneshot::channel());
         let (earlier, room) = {
-            let mut calls = self.held_calls.0.lock();
+            let mut calls = self.held_calls.lock();
             let call = calls.entry(thread).or_insert_with(|| HeldCall::new(None));
             call.pieces.push((write.length as u64, reported));
             (call.stored.replace(stored), call.room.clone())
@@ -182,7 +183,7 @@ impl Volume {
         if OptionFuture::from(earlier).await.is_none_or(|earlier| earlier.is_ok()) {
             let outcome = store.await;
             let range = write.offset..write.offset + write.length as u64;
-            OptionFuture::from(self.mappings.evict_written(write.file.handle.id(), range)).await;
+            OptionFuture::from(self.files.mappings.evict_written(write.file.handle.id(), range)).await;
             // The caller may close the file as soon as it hears.
             drop(write);
             let _ = (outcome.map(|()| pass_on.send(())), report.send(outcome));

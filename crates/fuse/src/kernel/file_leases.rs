@@ -3,44 +3,33 @@
 //! The kernel grants them without telling the mount, and only an open for writing breaks or bars them. So the mount *mirrors*
 //! another node's writer with such an open of its own, until the file is closed here. See `journal/bugs/N4-*`.
 
-use std::fs::File;
 use std::io;
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 
 use fuser::{INodeNo, OpenFlags};
 
 use crate::caller::blocking_pool;
 use crate::caller::descriptors::path_of;
-use crate::caller::last_request::{Caller, Thread};
-use crate::kernel::dentry::flock_guards::GuardThread;
-use crate::kernel::inodes::file_of;
-use crate::volume::Volume;
+use crate::caller::last_request::Caller;
+use crate::kernel::dentry::flock_guards::Mirror;
+use crate::kernel::files::Files;
+use crate::nodes::file_of;
 
 /// No other open of the mount's has these.
 const FLAGS: i32 = libc::O_WRONLY | libc::O_DSYNC;
 
-/// The descriptor is in that thread's table, so only that thread may close it.
-pub(crate) struct Mirror(Arc<GuardThread>, Option<File>);
-
-impl Drop for Mirror {
-    fn drop(&mut self) {
-        let file = self.1.take();
-        let _has_no_thread = self.0.send(move |_| drop(file));
-    }
-}
-
 pub(crate) fn is_mirror(caller: &Caller, flags: OpenFlags) -> bool {
-    flags.0 & FLAGS == FLAGS && caller.thread.is_some_and(Thread::is_ours)
+    flags.0 & FLAGS == FLAGS && caller.is_ours()
 }
 
-impl Volume {
+impl Files {
     /// Returns once the node has no lease, and can get none.
     pub(crate) async fn mirror_writer(&self, user: u32, node: INodeNo) {
         let Some(mirror) = self.inodes.if_open(node, |inode| inode.mirror.get_or_insert_default().clone())
         else {
             return;
         };
-        let (thread, alias) = (self.open_directories.thread.clone(), self.alias(node));
+        let (thread, alias) = (self.connection.guards.clone(), self.connection.alias(node));
         let place = move || {
             let (owner, (finish, finished)) = (thread.clone(), mpsc::channel());
             let open = move || {
@@ -54,7 +43,7 @@ impl Volume {
                 .send(move |_| drop(std::thread::Builder::new().spawn(move || drop(finish.send(open())))))?;
             finished.recv().map_err(io::Error::other)?
         };
-        let placed = blocking_pool::require(user, self.client.servers().options().deadline, place);
+        let placed = blocking_pool::require(user, self.deadline(), place);
         let placed = async || placed.await.unwrap_or(Err(io::ErrorKind::TimedOut.into()));
         if let Err::<_, io::Error>(error) = mirror.get_or_try_init(placed).await
             && self.inodes.is_open(node)
@@ -67,6 +56,6 @@ impl Volume {
     pub(crate) async fn end_mirror(&self, node: INodeNo) -> io::Result<()> {
         self.client.set_written_elsewhere(file_of(node), false);
         self.inodes.if_open(node, |inode| inode.mirror.take());
-        self.open_directories.thread.run(|_| Ok(())).await
+        self.connection.guards.run(|_| Ok(())).await
     }
 }

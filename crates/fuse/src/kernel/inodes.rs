@@ -3,34 +3,22 @@
 //! A file has exactly one kernel inode, whose node id is the file's id, except that the mount's root is always node 1. So whatever hangs on that inode, such as a bind
 //! mount or the path in `/proc/PID/fd`, works with any number of writers.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
+use client::Movers;
 use fuser::INodeNo;
+use futures::FutureExt;
 use parking_lot::Mutex;
-use protocol::FileId;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, RwLock};
 
-use crate::confinement::top;
-use crate::kernel::dentry::modes::Rights;
-use crate::kernel::file_leases::Mirror;
-use crate::kernel::pages::truncates::Truncates;
-use crate::kernel::size::refresh::Padding;
+use crate::kernel::dentry::flock_guards::Mirror;
 use crate::kernel::size::rises::Rises;
-use crate::kernel::size::rollbacks::Announced;
 use crate::kernel::size::state::KernelSize;
 
-/// The file that a kernel inode stands for. Only the mount's hidden nodes have higher bits.
-pub(crate) fn file_of(node: INodeNo) -> FileId {
-    match INodeNo(node.0 & ((1 << FileId::BITS) - 1)) {
-        INodeNo::ROOT => top(),
-        INodeNo(id) => FileId(id),
-    }
-}
-
-pub(crate) fn node_of(file: FileId) -> INodeNo {
-    if file == top() { INodeNo::ROOT } else { INodeNo(file.0) }
-}
+/// An announcement that has outlasted this many sizes is withdrawn. A program's change follows at once.
+const SIZES_MAX: usize = 1024;
 
 /// One file's state. It is changed under a lock that all files share, so nothing here may wait.
 #[derive(Default)]
@@ -57,6 +45,61 @@ pub(crate) struct OpenInode {
     pub rises: Rises,
     /// None until the file is read into the page cache, which the next open empties.
     pub padding: Option<Padding>,
+}
+
+/// See [`super::dentry::modes`].
+#[derive(Default)]
+pub(crate) struct Rights {
+    /// The mode and the owners that the kernel was last sent.
+    pub(super) last: Option<(u16, u32, u32)>,
+    /// Counts the replies in which those had changed, and which the kernel may have dropped.
+    pub(super) changes: u64,
+    /// How many of them it has surely taken.
+    pub(super) taken: u64,
+    pub(super) lull: Option<Arc<RwLock<()>>>,
+    /// This is final, because older attributes can be noted after newer ones.
+    pub(super) has_had_acl: bool,
+    /// Whether a reply had a change that was not counted, because only an invalidation could make the kernel drop it.
+    pub(super) has_uncounted_change: bool,
+    /// How many invalidations have begun, and how many had ended before a `stat` that the kernel took.
+    pub(super) invalidations: u64,
+    pub(super) outlasted: u64,
+    /// Lives while any is under way.
+    pub(super) invalidating: Weak<()>,
+}
+
+/// See [`super::pages::truncates`].
+#[derive(Default)]
+pub(crate) struct Truncates {
+    /// Each that is under way has a clone.
+    pub(super) running: Truncate,
+    pub(super) announced: Option<Instant>,
+}
+
+/// Keeps faults waiting until it is dropped.
+pub(crate) type Truncate = Arc<()>;
+
+/// Where a node's page cache holds zeros, because the file ended there when it was read. They must be evicted before the
+/// size rises past them, or `sendfile` and mappings would take them for data.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Padding {
+    pub(super) are_cached: bool,
+    /// Where the zeros start.
+    pub zeros: Option<u64>,
+    /// Counts the notes, because an eviction covers only the reads that came before it.
+    pub(super) notes: u64,
+}
+
+/// A truncate that the kernel may be about to send: see [`super::size::rollbacks`].
+pub(crate) struct Announced {
+    pub(super) began: Instant,
+    pub(super) movers: Movers,
+    /// Whether the kernel is known to keep one of these sizes.
+    pub(super) is_ready: bool,
+    /// The sizes that the file has had since.
+    pub(super) measured: HashSet<u64>,
+    /// Those that the kernel has been given too, but that may be older.
+    pub others: HashSet<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -122,6 +165,62 @@ impl Inodes {
 
     fn opens(&self, node: INodeNo) -> usize {
         self.if_open(node, |open| open.opens).unwrap_or(0)
+    }
+
+    /// Takes note of a read for the page cache, and of where it ended if it was short.
+    pub(crate) fn note_pages(&self, node: INodeNo, end: Option<u64>) {
+        self.if_open(node, |open| {
+            let Padding { zeros, notes, .. } = open.padding.unwrap_or_default();
+            let zeros = zeros.into_iter().chain(end).min();
+            open.padding = Some(Padding { are_cached: true, zeros, notes: notes + 1 });
+        });
+    }
+
+    pub(crate) fn may_have_pages(&self, node: INodeNo) -> bool {
+        self.if_open(node, |open| open.padding.is_some()) == Some(true)
+    }
+
+    pub(crate) fn padding(&self, node: INodeNo) -> Padding {
+        self.if_open(node, |open| open.padding).flatten().unwrap_or_default()
+    }
+
+    /// Does nothing if a read has been noted meanwhile.
+    pub(crate) fn update_padding(&self, node: INodeNo, from: Padding, to: Padding) {
+        self.if_open(node, |open| open.padding = open.padding.map(|now| if now == from { to } else { now }));
+    }
+
+    /// For a request that holds the inode's lock. Either it is the change that was announced, or that will never come.
+    pub(crate) fn withdraw_announcement(&self, node: INodeNo) -> Option<Announced> {
+        self.if_open(node, |open| open.announced.take())?
+    }
+
+    /// The kernel drops the reply to a request that came before the announcement: see [`super::files::Files::through_alias`].
+    pub(crate) fn note_measured(&self, node: INodeNo, size: u64, came: Instant) {
+        self.announcement(node, |it| it.measured.extend((came >= it.began).then_some(size)));
+    }
+
+    /// For a message that is on its way until the result is dropped. It may arrive after an announcement has begun.
+    pub(crate) fn note_raise(&self, node: INodeNo, size: u64) -> Arc<u64> {
+        let raise = Arc::new(size);
+        self.if_known(node, |inode| {
+            inode.raises.retain(|raise| raise.strong_count() > 0);
+            inode.raises.push(Arc::downgrade(&raise));
+        });
+        self.announcement(node, |announced| announced.others.insert(size));
+        raise
+    }
+
+    /// None if the node has no announcement.
+    pub(super) fn announcement<T>(
+        &self,
+        node: INodeNo,
+        change: impl FnOnce(&mut Announced) -> T,
+    ) -> Option<T> {
+        self.if_open(node, |open| {
+            let outcome = open.announced.as_mut().map(change);
+            open.announced.take_if(|it| it.measured.len() + it.others.len() > SIZES_MAX);
+            outcome
+        })?
     }
 }
 

@@ -27,7 +27,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use crate::caller::apart::run_apart;
 use crate::caller::blocking_pool;
 use crate::caller::descriptors::path_of;
-use crate::volume::Volume;
+use crate::kernel::connection::Connection;
+use crate::kernel::root::Root;
 
 /// `_IO('S', 0x53)`, which does nothing.
 pub(crate) const PROBE: u32 = (b'S' as u32) << 8 | 0x53;
@@ -87,18 +88,16 @@ impl Backlog {
     fn probed_after(&self, date: u64) -> usize {
         self.state.lock().probed.values().filter(|&&probed| probed > date).count()
     }
-}
 
-impl Volume {
-    /// `device` is the descriptor from which they read.
-    pub(crate) async fn await_releases(self: Arc<Self>, device: RawFd) {
-        let (readers, _all) = (self.readers.count, self.readers.keep_all());
-        // The thread must not drop the last reference, because it has none of the mount's descriptors.
+    /// `device` is the descriptor from which the readers read.
+    pub(crate) async fn await_releases(self: Arc<Self>, connection: Arc<Connection>, device: RawFd) {
+        let (readers, _all) = (connection.readers.count, connection.readers.keep_all());
         let job = move || {
-            let volume = self.clone();
-            run_apart(move || volume.follow_releases(readers)).or_else(|error| {
+            // The thread must not drop the connection, because it has none of the mount's descriptors.
+            let root = connection.root.clone();
+            run_apart(move || self.follow_releases(&root, readers)).or_else(|error| {
                 tracing::debug!(%error, "cannot send requests behind the kernel's closes");
-                let connection = self.connection.get().ok_or(io::ErrorKind::NotConnected)?;
+                let connection = connection.fuse.get().ok_or(io::ErrorKind::NotConnected)?;
                 await_idle(connection, readers, device, usize::MAX)
             })
         };
@@ -107,15 +106,15 @@ impl Volume {
         }
     }
 
-    fn follow_releases(&self, readers: usize) -> io::Result<()> {
-        let top = self.root.open()?;
+    fn follow_releases(&self, root: &Root, readers: usize) -> io::Result<()> {
+        let top = root.open()?;
         let open = || File::open(path_of(&top));
-        let (root, began) = (open()?, self.backlog.state.lock().clock);
+        let (root, began) = (open()?, self.state.lock().clock);
         drop(open()?);
-        let all_read = self.backlog.await_release_after(began);
+        let all_read = self.await_release_after(began);
         loop {
             (0..readers).try_for_each(|_| probe(&root))?;
-            if self.backlog.probed_after(all_read) >= readers {
+            if self.probed_after(all_read) >= readers {
                 return Ok(());
             }
             thread::sleep(PROBE_PAUSE);

@@ -8,7 +8,7 @@
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use rustix::fs::{Dev, Mode, OFlags};
@@ -16,7 +16,7 @@ use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_string, fsmount, fsopen,
 };
 
-use crate::caller::descriptors::{Kept, borrow_own_descriptor, path_of};
+use crate::caller::descriptors::{Kept, borrow_own_descriptor, path_of, uncovered};
 
 /// It holds no descriptor, so any thread may drop it.
 #[derive(Clone, Default)]
@@ -99,5 +99,29 @@ impl Superblock {
         fsconfig_create(&context)?;
         drop(connection);
         Ok(fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?)
+    }
+}
+
+/// A path from the root to a kernel inode: see [`super::aliases`].
+pub(crate) struct Alias(pub Root, pub PathBuf);
+
+impl Alias {
+    /// Opens it with `O_PATH`. This waits for the mount: see [`crate::caller::apart`].
+    pub(crate) fn pin(&self) -> io::Result<OwnedFd> {
+        self.pin_below(self.0.open_writable()?)
+    }
+
+    /// The same on a mount of its own, if it can make one, so that it does not keep `umount` busy.
+    pub(crate) fn pin_uncovered(&self) -> io::Result<OwnedFd> {
+        self.pin_below(uncovered(self.0.open_writable()?))
+    }
+
+    fn pin_below(&self, root: OwnedFd) -> io::Result<OwnedFd> {
+        Ok(rustix::fs::openat(root, &self.1, OFlags::PATH | OFlags::NOFOLLOW, Mode::empty())?)
+    }
+
+    /// Lends a path that asks the mount nothing more.
+    pub(crate) fn pinned<T>(&self, act: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+        act(&path_of(&self.pin()?))
     }
 }

@@ -14,32 +14,37 @@ use rustix::param::page_size;
 use crate::caller::apart::run_apart;
 use crate::caller::blocking_pool::{self, OPTIONAL_JOB_TIMEOUT};
 use crate::caller::descriptors::Kept;
-use crate::caller::last_request::Thread;
 use crate::caller::syscall::Call;
+use crate::caller::thread::Thread;
 use crate::failure::Result;
-use crate::kernel::append::placement::size_limit;
+use crate::kernel::files::Files;
+use crate::kernel::write::Write;
+use crate::limits::budget::Budget;
 use crate::limits::page_limit::max_request;
-use crate::ops::io::Write;
-use crate::ops::seeks::position;
-use crate::volume::Volume;
 
-impl Volume {
+impl Files {
     /// The length of a full request, if this write is one, and a longer call than it should be joined.
     pub(crate) fn cut_at(&self, write: &Write) -> Option<usize> {
         let full = *self
+            .connection
             .full_request
             .get()
             .filter(|&&full| full < max_request() && write.length + page_size() > full)?;
         // Otherwise each piece is answered early, which matters more.
-        let keeps_lock = self.has_parallel_writes.get() == Some(&true)
+        let keeps_lock = self.connection.has_parallel_writes.get() == Some(&true)
             || self.inodes.size(write.file.node(), |size| size.writers) == Some(1);
         (keeps_lock && write.caller.thread.is_some() && !write.may_buffer() && !write.is_of_mapped_pages())
             .then_some(full)
     }
 
     /// Stores a plain write with no buffer.
-    pub(crate) async fn write_with_next_pieces(&self, write: &Write, piece: &Bytes) -> Result<()> {
-        let Some((bytes, call, _loan)) = self.with_next_pieces(write, piece).await else {
+    pub(crate) async fn write_with_next_pieces(
+        &self,
+        write: &Write,
+        piece: &Bytes,
+        budget: &Budget,
+    ) -> Result<()> {
+        let Some((bytes, call, _loan)) = self.with_next_pieces(write, piece, budget).await else {
             return Ok(write.file.handle.write_through(write.offset, piece).await?);
         };
         let (store, end) =
@@ -55,7 +60,12 @@ impl Volume {
     }
 
     /// The request's bytes and the next pieces of its call, with the loan of their memory.
-    async fn with_next_pieces(&self, write: &Write, piece: &Bytes) -> Option<(Vec<u8>, Call, Charge)> {
+    async fn with_next_pieces(
+        &self,
+        write: &Write,
+        piece: &Bytes,
+        budget: &Budget,
+    ) -> Option<(Vec<u8>, Call, Charge)> {
         let (full, thread) = (self.cut_at(write)? as u64, write.caller.thread?);
         let call = Call::of(&write.caller).await.ok()??;
         let is_simple = call.word == 8 && [libc::SYS_write, libc::SYS_pwrite64].contains(&call.number);
@@ -64,23 +74,21 @@ impl Volume {
         if !is_simple || most <= write.length as u64 {
             return None;
         }
-        let loan = self.writes.try_borrow(write.file.user, 2 * most as usize)?;
+        let loan = budget.try_borrow(write.file.user, 2 * most as usize)?;
         let (offset, piece) = (write.offset, piece.clone());
-        let file = (self.device.get().copied(), write.file.handle.id());
+        let file = self.connection.locate(write.file.node());
         let read = move || {
             let start = if call.writes_at_position() {
-                position(thread, call.descriptor(0))?
+                thread.position(call.descriptor(0))?
             } else {
                 call.argument(3)
             };
             let done = offset.checked_sub(start)?;
             // The kernel cuts a call short at 2 GiB, and at the caller's limit on the size of files.
             let length = length.min((1 << 31) - page_size() as u64).checked_sub(done)?;
-            let length = length.min(most).min(size_limit(thread).ok()?.checked_sub(offset)?);
+            let length = length.min(most).min(thread.size_limit().ok()?.checked_sub(offset)?);
             // `io_uring` can make a write on a thread that is leaving some other call.
-            Kept::behind(thread, call.descriptor(0))
-                .ok()
-                .filter(|kept| (Some(kept.device), kept.file) == file)?;
+            Kept::behind(thread, call.descriptor(0)).ok().filter(|kept| kept.is(file))?;
             let bytes = read_memory(thread, address.checked_add(done)?, length as usize)?;
             (bytes.len() > piece.len() && bytes.starts_with(&piece)).then_some(bytes)
         };

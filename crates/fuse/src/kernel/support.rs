@@ -3,12 +3,15 @@
 use std::fs::File;
 use std::io;
 use std::sync::atomic::Ordering;
+use std::sync::mpsc;
 use std::time::Duration;
 
 use crate::Error;
-use crate::caller::apart::run_apart;
-use crate::caller::descriptors::{borrow_own_descriptor, path_of};
-use crate::volume::Volume;
+use crate::caller::apart::{apart, finish, run_apart};
+use crate::caller::descriptors::{Kept, borrow_own_descriptor, path_of};
+use crate::kernel::aliases::SPECIMEN;
+use crate::kernel::connection::Connection;
+use crate::kernel::notices::grow;
 
 /// Opening the root fails while the cluster is down.
 const OPEN_RETRY: Duration = Duration::from_millis(100);
@@ -23,7 +26,7 @@ pub(crate) fn check_system_calls() -> Result<(), Error> {
     }
 }
 
-impl Volume {
+impl Connection {
     /// Calls `syncfs` on the mount, which allows buffering if the request arrives. This waits for the cluster.
     ///
     /// Before Linux 6.18, and for a mount with no block device, the kernel reports success without asking.
@@ -44,5 +47,31 @@ impl Volume {
                  root and a loop device, or give --ignore-syncfs"
             );
         }
+    }
+
+    /// Finds out whether [`grow`] works on this kernel. This waits for the cluster.
+    pub(crate) fn try_raising(&self) -> io::Result<()> {
+        let connection = self.fuse.get().ok_or(io::ErrorKind::NotConnected)?;
+        let ((pinned, is_pinned), (grown, is_grown)) = (mpsc::channel(), mpsc::channel());
+        let alias = self.alias(SPECIMEN);
+        let look = apart(move || {
+            alias.pinned(|path| {
+                pinned.send(()).map_err(io::Error::other)?;
+                is_grown.recv().map_err(io::Error::other)?;
+                Kept::at(path)
+            })
+        })?;
+        if is_pinned.recv().is_ok() {
+            grow(connection, SPECIMEN, 1)?;
+            let _ = grown.send(());
+        }
+        let has_risen = finish(look)?.size == 1;
+        if !*self.stores_raise_sizes.get_or_init(|| has_risen) {
+            tracing::error!(
+                "seeks to the end, copies and asynchronous reads will fail, because the mount cannot raise a file's size \
+                 in this kernel; use another version of Linux"
+            );
+        }
+        Ok(())
     }
 }

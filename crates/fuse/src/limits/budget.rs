@@ -11,11 +11,13 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::PerUser;
+use client::{Client, PerUser};
+use futures::FutureExt;
 use host::Charge;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
+use crate::failure::Result;
 use crate::limits::recent_users::RecentUsers;
 
 /// Users compete while two of them have loans, and for this long after two of them have borrowed.
@@ -77,6 +79,11 @@ impl Budget {
         charge
     }
 
+    /// Waits for room, until the client's deadline.
+    pub(crate) async fn borrow_in_time(&self, client: &Client, user: u32, bytes: usize) -> Result<Charge> {
+        Ok(client.servers().in_time(self.borrow(user, bytes).map(Ok)).await?)
+    }
+
     /// Waits for room, as long as the user's requests that are ahead are getting theirs.
     pub(crate) async fn borrow_unless_stuck(&self, user: u32, bytes: usize) -> Option<Charge> {
         let (_kept_in_use, queue) = self.share(user);
@@ -107,8 +114,6 @@ impl Budget {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
-
     use super::*;
 
     #[tokio::test]

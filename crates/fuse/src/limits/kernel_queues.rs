@@ -9,17 +9,16 @@
 //! A call that has only just begun was on no list, and gets all of its own.
 
 use std::collections::HashMap;
-use std::fs;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::caller::last_request::Thread;
-use crate::volume::Volume;
+use crate::caller::thread::{Thread, field, numbers};
 
 /// The threads are listed so many times in a deadline.
 const LISTS_PER_DEADLINE: u32 = 8;
@@ -56,17 +55,17 @@ struct Sleeper {
     has_asked_for_mode: bool,
 }
 
-impl Volume {
+impl KernelQueues {
     /// Does the work of a thread's request, within what is left of its call's deadline.
     pub(crate) async fn within_deadline<T>(
         self: &Arc<Self>,
+        deadline: Duration,
         operation: &str,
         thread: Option<Thread>,
         work: impl Future<Output = T>,
     ) -> T {
-        let (queues, deadline, mut work) =
-            (&self.kernel_queues, self.client.servers().options().deadline, pin!(work));
-        let left = match thread.and_then(|thread| queues.waited(thread, operation)) {
+        let mut work = pin!(work);
+        let left = match thread.and_then(|thread| self.waited(thread, operation)) {
             Some(waited) => {
                 deadline.saturating_sub(waited).max(LAST_CHANCE_MAX.min(deadline / LAST_CHANCE_PARTS))
             }
@@ -74,11 +73,9 @@ impl Volume {
         };
         let mut is_late = left < deadline;
         let outcome = loop {
-            if is_late && queues.begin_listing(deadline) {
-                let volume = self.clone();
-                drop(tokio::task::spawn_blocking(move || {
-                    volume.kernel_queues.end_listing(sleeping_threads())
-                }));
+            if is_late && self.begin_listing(deadline) {
+                let queues = self.clone();
+                drop(tokio::task::spawn_blocking(move || queues.end_listing(sleeping_threads())));
             }
             match timeout(deadline / LISTS_PER_DEADLINE, client::with_shorter_deadline(left, &mut work)).await
             {
@@ -86,12 +83,10 @@ impl Volume {
                 Err(_) => is_late = true,
             }
         };
-        thread.into_iter().for_each(|thread| queues.note_answered(thread, operation));
+        thread.into_iter().for_each(|thread| self.note_answered(thread, operation));
         outcome
     }
-}
 
-impl KernelQueues {
     /// The least time for which the thread has been in its present call, if it has been listed.
     fn waited(&self, thread: Thread, operation: &str) -> Option<Duration> {
         if !self.has_sleepers.load(Relaxed) {
@@ -160,22 +155,14 @@ impl Sleeper {
 
 /// Every thread in uninterruptible sleep, and how often it has gone to sleep. One that ends meanwhile is left out.
 fn sleeping_threads() -> Vec<(Thread, u64)> {
-    let numbers_in = |directory: String| {
-        let entries = fs::read_dir(directory).into_iter().flatten().flatten();
-        entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok())
-    };
-    let threads = numbers_in("/proc".into())
-        .flat_map(|process| numbers_in(format!("/proc/{process}/task")))
-        .map(Thread);
-    threads
-        .filter_map(|thread| {
-            sleep_of(thread).and_then(|(is_asleep, sleeps)| is_asleep.then_some((thread, sleeps)))
-        })
-        .collect()
+    let threads = numbers("/proc").flat_map(|process| numbers(&format!("/proc/{process}/task")));
+    let sleeps =
+        |thread| sleep_of(thread).and_then(|(is_asleep, sleeps)| is_asleep.then_some((thread, sleeps)));
+    threads.map(|id| Thread(id.unsigned_abs())).filter_map(sleeps).collect()
 }
 
 fn sleep_of(thread: Thread) -> Option<(bool, u64)> {
     let status = thread.status().ok()?;
-    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
-    Some((field("State:")?.starts_with('D'), field("voluntary_ctxt_switches:")?.parse().ok()?))
+    let sleeps = field(&status, "voluntary_ctxt_switches:")?.parse().ok()?;
+    Some((field(&status, "State:")?.starts_with('D'), sleeps))
 }

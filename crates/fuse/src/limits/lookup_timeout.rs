@@ -13,8 +13,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::caller::last_request::Caller;
 use crate::caller::syscall::Call;
-use crate::limits::write_admission::SHARED_FOR;
-use crate::volume::Volume;
+use crate::limits::recent_users::RecentUsers;
 
 /// More than a busy cluster takes, for work that is given up must be done again.
 const LONG: Duration = Duration::from_secs(5);
@@ -29,13 +28,11 @@ pub(crate) struct Patience {
     renames: Mutex<HashMap<u32, Instant>>,
 }
 
-impl Volume {
-    /// A user can hide a call from the mount, as a 32-bit program does. That counts as a rename if it could hold up another user.
-    pub(crate) async fn may_be_renaming(&self, caller: &Caller) -> bool {
-        match Call::of(caller).await {
-            Ok(Some(call)) => call.is_rename(),
-            Ok(None) | Err(_) => self.recent_users.are_several(SHARED_FOR),
-        }
+/// A user can hide a call from the mount, as a 32-bit program does. That counts as a rename if it could hold up another user.
+pub(crate) async fn may_be_renaming(caller: &Caller, users: &RecentUsers) -> bool {
+    match Call::of(caller).await {
+        Ok(Some(call)) => call.is_rename(),
+        Ok(None) | Err(_) => users.share_the_mount(),
     }
 }
 
@@ -43,12 +40,12 @@ impl Patience {
     /// None if `work` takes too long.
     pub(crate) async fn wait_for<T>(
         &self,
-        volume: &Volume,
+        users: &RecentUsers,
         caller: &Caller,
         work: impl Future<Output = T>,
     ) -> Option<T> {
         let mut work = pin!(work);
-        let is_renaming = || volume.may_be_renaming(caller);
+        let is_renaming = || may_be_renaming(caller, users);
         let is_recent = |ran_out: &Instant| ran_out.elapsed() < LONG;
         if self.renames.lock().get(&caller.uid).is_some_and(is_recent) && is_renaming().await {
             return work.now_or_never();

@@ -5,5 +5,5 @@ pub(crate) mod dirty_limit;
 pub(crate) mod kernel_queues;
 pub(crate) mod lookup_timeout;
 pub(crate) mod page_limit;
+pub(crate) mod parking;
 pub(crate) mod recent_users;
-pub(crate) mod write_admission;

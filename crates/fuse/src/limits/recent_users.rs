@@ -5,6 +5,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+/// The mount counts as shared for this long after a second user's request.
+const SHARED_FOR: Duration = Duration::from_secs(60);
+
 /// The last two users to make a request, the latest first, and when they did.
 #[derive(Default)]
 pub(crate) struct RecentUsers(Mutex<[Option<(u32, Instant)>; 2]>);
@@ -16,6 +19,10 @@ impl RecentUsers {
             users[1] = users[0];
         }
         users[0] = Some((user, Instant::now()));
+    }
+
+    pub(crate) fn share_the_mount(&self) -> bool {
+        self.are_several(SHARED_FOR)
     }
 
     /// Whether two users have made requests within this time.

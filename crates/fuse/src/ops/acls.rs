@@ -14,10 +14,10 @@ use std::sync::Arc;
 use client::namespace::{Acl, AclKind, ExtendedEntries};
 use fuser::{Errno, INodeNo};
 
-use crate::caller::last_request::{Caller, Thread};
+use crate::caller::last_request::Caller;
 use crate::caller::syscall::Call;
 use crate::failure::{Failure, Result};
-use crate::kernel::inodes::file_of;
+use crate::nodes::file_of;
 use crate::volume::Volume;
 
 /// The kernel caches no error, and its `acl_permission_check` takes this one to mean that there is no ACL.
@@ -50,7 +50,7 @@ impl Volume {
         {
             return Some(acl.as_ref().map(encode).ok_or(Errno::ENODATA.into()));
         }
-        let is_own = || caller.thread.is_some_and(Thread::is_ours);
+        let is_own = || caller.is_ours();
         if self.has_no_acl(node) && (is_check(kind, Call::at_once(caller).flatten()) || is_own()) {
             return Some(Err(GO_BY_MODE.into()));
         }
@@ -81,7 +81,7 @@ impl Volume {
     /// Whether no attributes that the kernel was given have shown one.
     fn has_no_acl(&self, node: INodeNo) -> bool {
         let of_directory = self.directories.get(file_of(node)).map(|known| known.has_had_acl);
-        of_directory.or_else(|| self.inodes.has_had_acl(node)) == Some(false)
+        of_directory.or_else(|| self.files.inodes.has_had_acl(node)) == Some(false)
     }
 
     /// An invalidation also makes the kernel drop the attributes that are on their way to other calls, which then go by the
@@ -91,22 +91,22 @@ impl Volume {
             let mut outcome = None;
             let known = self.directories.change(file_of(node), |known| {
                 known.is_echoed = true;
-                if !known.has_new_rights || self.is_echoing(caller) {
-                    outcome = Some(self.void_replies(node));
+                if !known.has_new_rights || self.open_directories.is_echoing(caller) {
+                    outcome = Some(self.connection.void_replies(node));
                 }
             });
             match outcome {
-                None if known.is_some() => self.outlast_echoes(file_of(node)).await,
-                outcome => return outcome.unwrap_or_else(|| self.void_replies(node)),
+                None if known.is_some() => self.open_directories.outlast_echoes(file_of(node)).await,
+                outcome => return outcome.unwrap_or_else(|| self.connection.void_replies(node)),
             }
         }
     }
 
     /// The same for any other inode.
     async fn invalidate_file(&self, caller: &Caller, node: INodeNo) -> Result<()> {
-        let _invalidating = self.inodes.begin_invalidation(node);
-        Box::pin(self.await_attributes_taken(caller, node, 0)).await?;
-        self.void_replies(node)
+        let _invalidating = self.files.inodes.begin_invalidation(node);
+        Box::pin(self.files.await_attributes_taken(caller, node, 0)).await?;
+        self.connection.void_replies(node)
     }
 
     /// `None` removes it.

@@ -6,13 +6,14 @@ use std::time::Duration;
 use client::Handle;
 use client::namespace::{Attributes, Changes, SetTime};
 use fuser::{FileHandle, INodeNo, SetAttr, TimeOrNow};
+use futures::FutureExt;
 use protocol::guest::Right;
 
 use crate::caller::last_request::{Caller, Step};
 use crate::failure::{Failure, Result};
-use crate::kernel::inodes::file_of;
 use crate::kernel::size::rollbacks::Origin;
 use crate::kernel::size::state::Holder;
+use crate::nodes::file_of;
 use crate::volume::Volume;
 
 /// A request that comes later than this after a create may be from another system call.
@@ -26,29 +27,31 @@ impl Volume {
         node: INodeNo,
         handle: Option<FileHandle>,
     ) -> Result<Attributes> {
-        self.follow_sighting(caller, file_of(node)).await;
+        self.moves.follow_sighting(caller, file_of(node)).await;
         self.publications.wait_before_locks(caller, file_of(node)).await;
         self.outlast_writes_before_rename(caller).await?;
         if handle.is_some() {
-            self.turns.end(node);
-            self.inodes.size(node, |size| size.note_lock(Some(Holder::Seek)));
+            self.files.turns.end(node);
+            self.files.inodes.size(node, |size| size.note_lock(Some(Holder::Seek)));
         }
-        let current = self.current(caller, node).await.map_err(Failure::of_inode);
-        if matches!(current, Err(Failure(fuser::Errno::ESTALE))) {
-            self.publications.note_retry_spent(caller);
-        }
-        let attributes = current?;
-        self.follow_move(caller, &attributes).await?;
+        let note_retry = |failure: &Failure| {
+            if *failure == Failure(fuser::Errno::ESTALE) {
+                self.publications.note_retry_spent(caller);
+            }
+        };
+        let attributes =
+            self.current(caller, node).await.map_err(Failure::of_inode).inspect_err(note_retry)?;
+        self.moves.follow_move(caller, &attributes).await?;
         self.check_for_kernel(caller, &attributes).await?;
         self.observe(&attributes);
-        self.outlast_echoes(attributes.id).await;
+        self.open_directories.outlast_echoes(attributes.id).await;
         if let Some(handle) = handle {
-            let file = self.files.get(handle)?;
-            self.settle_size(caller, &file, attributes.size).await?;
-            self.settle_if_blind(caller, node);
+            let file = self.files.opens.get(handle)?;
+            self.files.settle_size(caller, &file, attributes.size).await?;
+            self.files.settle_if_blind(caller, node);
         } else {
-            self.outlast_resize(caller, node, attributes.size).await?;
-            self.settle_attributes(caller, node, &attributes).await?;
+            self.files.outlast_resize(caller, node, attributes.size).await?;
+            self.files.settle_attributes(caller, node, &attributes).await.inspect_err(note_retry)?;
         }
         Ok(attributes)
     }
@@ -58,14 +61,29 @@ impl Volume {
         if let Some((Step::Created(created), when)) = caller.previous
             && created == node
             && when.elapsed() < SAME_CALL
-            && !self.inodes.is_shared(node)
-            && let Some(Some(made)) = self.inodes.if_open(node, |inode| inode.as_created.take())
+            && !self.files.inodes.is_shared(node)
+            && let Some(Some(made)) = self.files.inodes.if_open(node, |inode| inode.as_created.take())
         {
             return Ok(made);
         }
-        let is_dense = self.may_have_dirty_pages(node);
+        let is_dense = self.files.may_have_dirty_pages(node);
         let attributes = self.reader_for(caller).stat(file_of(node)).await?;
         Ok(Attributes { allocated: attributes.allocated.filter(|_| !is_dense), ..attributes })
+    }
+
+    /// How long the kernel may keep these attributes.
+    pub(crate) fn attribute_lifetime(&self, attributes: &Attributes) -> Duration {
+        let is_retry_due =
+            || self.publications.is_expected_in(attributes.id) || self.moves.sightings.are_fresh();
+        self.lifetimes.grant(attributes, is_retry_due)
+    }
+
+    /// The same in the reply to a lookup. A notification would not find an inode that is new to the kernel.
+    pub(crate) fn lifetime_in_lookup(&self, attributes: &Attributes) -> Duration {
+        match self.directories.get(attributes.id) {
+            Some(known) if known.lookups > 1 => self.attribute_lifetime(attributes),
+            _ => Duration::ZERO,
+        }
     }
 
     /// Takes note of attributes that the kernel is about to be given.
@@ -88,12 +106,12 @@ impl Volume {
         wanted: SetAttr,
         handle: Option<FileHandle>,
     ) -> Result<Attributes> {
-        let _truncate = self.continue_truncate(node).filter(|_| wanted.size.is_some());
-        let truncated = wanted.size.and(handle).map(|handle| self.files.get(handle)).transpose()?;
-        self.turns.end(node);
-        let announced = self.inodes.withdraw_announcement(node);
+        let _truncate = self.files.continue_truncate(node).filter(|_| wanted.size.is_some());
+        let truncated = wanted.size.and(handle).map(|handle| self.files.opens.get(handle)).transpose()?;
+        self.files.turns.end(node);
+        let announced = self.files.inodes.withdraw_announcement(node);
         let origin = match wanted.size.filter(|_| truncated.is_some()) {
-            Some(size) => self.origin_of_truncate(caller, node, size, announced).await?,
+            Some(size) => self.files.origin_of_truncate(caller, node, size, announced).await?,
             None => Origin::Program,
         };
         let changed = match (truncated, origin) {
@@ -115,11 +133,12 @@ impl Volume {
         };
         let mut attributes = changed.map_err(Failure::of_inode)?;
         self.observe(&attributes);
-        self.inodes.note_rights_set(node, &attributes);
-        self.inodes.if_open(node, |it| it.rises.note_fall(attributes.size));
-        let far = self.inodes.size(node, |size| size.note_changed(attributes.size, wanted.size.is_some()));
+        self.files.inodes.note_rights_set(node, &attributes);
+        self.files.inodes.if_open(node, |it| it.rises.note_fall(attributes.size));
+        let far =
+            self.files.inodes.size(node, |size| size.note_changed(attributes.size, wanted.size.is_some()));
         attributes.size = far.flatten().unwrap_or(attributes.size);
-        self.settle_if_blind(caller, node);
+        self.files.settle_if_blind(caller, node);
         Ok(attributes)
     }
 }

@@ -6,7 +6,7 @@ use linux_raw_sys::ioctl::{FS_IOC_FSGETXATTR, FS_IOC_FSSETXATTR, FS_IOC_GETFLAGS
 
 use crate::caller::last_request::Caller;
 use crate::failure::{Failure, Result};
-use crate::kernel::inodes::file_of;
+use crate::nodes::file_of;
 use crate::volume::Volume;
 
 /// An ioctl on an inode's flags. Its argument is an integer or a `struct fsxattr`. Both begin with 32 bits of flags.

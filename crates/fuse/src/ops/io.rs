@@ -4,89 +4,26 @@ use std::io::IoSlice;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use client::Buffering;
-use fuser::{Errno, FallocateFlags, FileHandle, OpenFlags, WriteFlags};
+use fuser::{Errno, FallocateFlags, FileHandle, WriteFlags};
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use host::Charge;
 use protocol::guest::Right;
 use protocol::mounts::Transfers;
-use tokio::sync::OnceCell;
 
 use crate::caller::last_request::{Caller, Step};
-use crate::caller::syscall::Call;
 use crate::failure::Result;
-use crate::kernel::append::placement::{Intent, Placement};
+use crate::kernel::append::placement::Intent;
 use crate::kernel::pages::mappings::Fault;
 use crate::kernel::size::far::file_size_limit;
-use crate::kernel::size::state::Offset;
-use crate::limits::budget::Budget;
+use crate::kernel::write::{Placement, Write, encoded_size};
 use crate::limits::page_limit::max_request;
-use crate::ops::open::{OpenFile, has};
 use crate::volume::Volume;
-
-/// A write, without its bytes.
-#[derive(Clone)]
-pub(crate) struct Write {
-    pub caller: Caller,
-    pub file: Arc<OpenFile>,
-    pub offset: u64,
-    pub length: usize,
-    pub write_flags: WriteFlags,
-    pub open_flags: OpenFlags,
-    pub offset_is: Offset,
-    pub placement: Placement,
-    /// Whether it has been counted against its file's quotas.
-    pub is_admitted: bool,
-    /// See [`Self::call`].
-    pub seen: Option<Arc<OnceCell<Option<Call>>>>,
-}
-
-impl Write {
-    /// The memory that it will hold until it is answered.
-    pub(crate) fn cost(&self) -> usize {
-        let copied = if self.placement != Placement::AtOffset || self.may_buffer() { self.length } else { 0 };
-        copied + encoded_size(&self.file, self.offset, self.length)
-    }
-
-    /// Counts it against its file's quotas, if that needs no waiting. Mapped pages are never refused, because that would lose them.
-    pub(crate) fn try_admit(&mut self) {
-        let (handle, length) = (&self.file.handle, self.length as u64);
-        if self.is_of_mapped_pages() {
-            handle.admit_anyway(length);
-        }
-        self.is_admitted = self.is_of_mapped_pages() || handle.try_admit(length);
-    }
-
-    /// Counts or refuses what [`Self::try_admit`] has left. An append may have brought the next pieces of its call along.
-    async fn admit_rest(&self, intent: &Intent) -> client::Result<()> {
-        let (offset, length) = match intent {
-            Intent::Append(append) => (None, append.bytes.len()),
-            Intent::Either | Intent::Plain => (Some(self.offset), self.length),
-        };
-        let rest = length.saturating_sub(if self.is_admitted { self.length } else { 0 });
-        self.file.handle.admit(offset, rest as u64).await
-    }
-
-    /// The kernel gives each write the descriptor's flags as they are now, with those of `pwritev2`. What it writes
-    /// back from a mapping has waited in its own cache already, and `msync` expects it to be on disk.
-    pub(crate) fn may_buffer(&self) -> bool {
-        !has(self.open_flags, libc::O_SYNC | libc::O_DSYNC | libc::O_DIRECT)
-            && !self.is_of_mapped_pages()
-            && self.file.handle.buffering() != Buffering::None
-    }
-
-    /// Such pages are the file's, and hold the stores of every process that has mapped them. The kernel does not send
-    /// them again, so the write must not depend on whichever thread has set it off.
-    pub(crate) fn is_of_mapped_pages(&self) -> bool {
-        self.write_flags.contains(WriteFlags::FUSE_WRITE_CACHE)
-    }
-}
 
 impl Volume {
     /// Puts a write in the file's buffer, if that needs no waiting. Returns whether it did.
     pub(crate) fn try_buffer(&self, write: &Write, bytes: &[u8]) -> client::Result<bool> {
-        let must_take_turn = write.placement == Placement::AtEnd && self.turns.has(write.file.node());
+        let must_take_turn = write.placement == Placement::AtEnd && self.files.turns.has(write.file.node());
         if write.placement == Placement::Undecided
             || must_take_turn
             || !write.is_admitted
@@ -116,7 +53,9 @@ impl Volume {
     ) -> BoxFuture<'static, Result<()>> {
         if write.is_of_mapped_pages() {
             let (volume, write, pages) = (self.clone(), write.clone(), Bytes::copy_from_slice(bytes));
-            return Box::pin(async move { volume.write_back(&write.file, write.offset, pages).await });
+            return Box::pin(async move {
+                volume.files.mappings.write_back(&write.file, write.offset, pages).await
+            });
         }
         let handle = &write.file.handle;
         let (drops_privileges, may_buffer) = (self.drops_privileges(write), write.may_buffer());
@@ -124,7 +63,7 @@ impl Volume {
             && !drops_privileges
             && write.is_admitted
             && !may_buffer
-            && self.cut_at(write).is_none()
+            && self.files.cut_at(write).is_none()
         {
             return handle.write_through(write.offset, bytes).map(|outcome| Ok(outcome?)).boxed();
         }
@@ -135,26 +74,28 @@ impl Volume {
             if drops_privileges {
                 handle.clear_set_id(write.caller.credentials()).await?;
             }
-            let intent = volume.intent_of(&write, &bytes).await?;
-            write.admit_rest(&intent).await?;
+            let intent = volume.appends.intent_of(&write, &bytes).await?;
+            admit_rest(&write, &intent).await?;
             // The kernel's offset for an append comes from its cached size, and is ignored.
             let append = match intent {
                 Intent::Append(append) => append,
-                Intent::Either => return volume.write_if_vacant(&write, &bytes).await,
+                Intent::Either => return volume.appends.write_if_vacant(&write, &bytes).await,
                 Intent::Plain if may_buffer => return Ok(handle.write_all(write.offset, &bytes).await?),
-                Intent::Plain => return volume.write_with_next_pieces(&write, &bytes).await,
+                Intent::Plain => {
+                    return volume.files.write_with_next_pieces(&write, &bytes, &volume.writes).await;
+                }
             };
-            let place = if may_buffer && !append.may_go_on && !volume.turns.has(write.file.node()) {
+            let place = if may_buffer && !append.may_go_on && !volume.files.turns.has(write.file.node()) {
                 handle.append(&append.bytes).await?
             } else {
-                volume.append_in_turn(&write, &append).await?
+                volume.appends.append_in_turn(&write, &append).await?
             };
             write.file.drift.note(write.offset, place, append.bytes.len());
             // The next append's position starts from the kernel's size.
             if place > write.offset && !append.may_go_on {
                 let end = place + append.bytes.len() as u64;
                 let _is_appended_anyway =
-                    volume.store_size(&write.caller, write.file.node(), end, None).await;
+                    volume.files.store_size(&write.caller, write.file.node(), end, None).await;
             }
             write.note_appended(append);
             Ok(())
@@ -169,13 +110,13 @@ impl Volume {
         offset: u64,
         length: usize,
     ) -> Result<Loaned> {
-        let file = self.files.get(file)?;
+        let file = self.files.opens.get(file)?;
         // The call is counted first, so that a program that makes only this one is looked at while it still runs.
         let count = |calls, bytes| {
             self.jobs.count(&file.account, caller.thread, Transfers::new(Right::Read, calls, bytes))
         };
         count(1, 0);
-        let loan = self.borrow_in_time(&self.reads, file.user, 2 * length).await?;
+        let loan = self.reads.borrow_in_time(&self.client, file.user, 2 * length).await?;
         let read = Loaned { parts: file.handle.read_parts(offset, length).await?, _loan: loan };
         count(0, read.len() as u64);
         Ok(read)
@@ -189,7 +130,7 @@ impl Volume {
         offset: u64,
         length: usize,
     ) -> Option<Bytes> {
-        let file = self.files.get(file).ok()?;
+        let file = self.files.opens.get(file).ok()?;
         let bytes = file.handle.read_at_once(offset, length)?;
         self.jobs.count(&file.account, caller.thread, Transfers::new(Right::Read, 1, bytes.len() as u64));
         Some(bytes)
@@ -202,21 +143,16 @@ impl Volume {
         fault: Fault,
         length: usize,
     ) -> Result<Loaned> {
-        let file = self.files.get(file)?;
+        let file = self.files.opens.get(file)?;
         let loan = loop {
-            match self.borrow_in_time(&self.reads, file.user, 2 * length).await {
+            match self.reads.borrow_in_time(&self.client, file.user, 2 * length).await {
                 Err(_) if fault.must_outwait_deadline() && self.client.identity().check().is_ok() => {}
                 loan => break loan?,
             }
         };
-        let pages = fault.read(self, &file).await?;
+        let pages = fault.read(&self.files, &file).await?;
         self.jobs.count(&file.account, None, Transfers::new(Right::Read, 1, pages.len() as u64));
         Ok(Loaned { parts: vec![pages], _loan: loan })
-    }
-
-    /// Waits for room, until the deadline.
-    pub(crate) async fn borrow_in_time(&self, budget: &Budget, user: u32, bytes: usize) -> Result<Charge> {
-        Ok(self.client.servers().in_time(budget.borrow(user, bytes).map(Ok)).await?)
     }
 
     /// Copies the first part of a range. Left to itself, the kernel would do that in writes of 64 KiB.
@@ -227,32 +163,34 @@ impl Volume {
         to: (FileHandle, u64),
         length: u64,
     ) -> Result<u64> {
-        let (source, target) = (self.files.get(from.0)?, self.files.get(to.0)?);
-        self.inodes.withdraw_announcement(target.node());
-        self.turns.end(target.node());
+        let (source, target) = (self.files.opens.get(from.0)?, self.files.opens.get(to.0)?);
+        self.files.inodes.withdraw_announcement(target.node());
+        self.files.turns.end(target.node());
         let read = self.read(caller, from.0, from.1, length.min(max_request() as u64) as usize).await?;
         if read.len() > 0 {
             self.clear_set_id_unless_root(caller, &target.handle).await?;
             target.handle.admit(Some(to.1), read.len() as u64).await?;
             let cost = encoded_size(&target, to.1, read.len());
-            let _loan = self.borrow_in_time(&self.writes, target.user, cost).await?;
+            let _loan = self.writes.borrow_in_time(&self.client, target.user, cost).await?;
             let written = target.handle.write_through(to.1, &read.parts.concat()).await;
             let range = to.1..to.1.saturating_add(read.len() as u64);
-            OptionFuture::from(self.mappings.evict_written(target.handle.id(), range)).await;
+            OptionFuture::from(self.files.mappings.evict_written(target.handle.id(), range)).await;
             written?;
             self.jobs.count(
                 &target.account,
                 caller.thread,
                 Transfers::new(Right::Write, 1, read.len() as u64),
             );
-            self.note_written(target.node(), to.1, to.1 + read.len() as u64);
+            self.files.note_written(target.node(), to.1, to.1 + read.len() as u64);
         }
         if length > max_request() as u64 {
             // The kernel's size covers the whole range, of which the last byte may not be the file's.
-            self.inodes.if_open(source.node(), |it| it.rises.note_told(caller.thread, from.1 + length - 1));
+            self.files
+                .inodes
+                .if_open(source.node(), |it| it.rises.note_told(caller.thread, from.1 + length - 1));
         } else if read.len() > 0 {
             // The kernel may have cut this range off at its own size. It would give the next one no bytes.
-            self.make_way_for_copy(caller, &source).await?;
+            self.files.make_way_for_copy(caller, &source).await?;
         }
         self.trails.leave(caller, Step::Copied);
         Ok(read.len() as u64)
@@ -266,11 +204,11 @@ impl Volume {
         range: std::ops::Range<u64>,
         mode: FallocateFlags,
     ) -> Result<()> {
-        let file = self.files.get(file)?;
+        let file = self.files.opens.get(file)?;
         let handle = &file.handle;
-        self.inodes.withdraw_announcement(file.node());
+        self.files.inodes.withdraw_announcement(file.node());
         // The kernel ignores a failure of the preparation, and an old one does not ask for it.
-        if self.inodes.size(file.node(), |size| size.must_fall() && size.is_resizing()) == Some(true) {
+        if self.files.inodes.size(file.node(), |size| size.must_fall() && size.is_resizing()) == Some(true) {
             return Err(Errno::EIO.into());
         }
         self.clear_set_id_unless_root(caller, handle).await?;
@@ -290,7 +228,7 @@ impl Volume {
             FallocateFlags::FALLOC_FL_KEEP_SIZE => Ok(()),
             _ if mode.is_empty() => {
                 handle.extend(end).await?;
-                self.inodes.size(file.node(), |size| size.note_written(0, end));
+                self.files.inodes.size(file.node(), |size| size.note_written(0, end));
                 Ok(())
             }
             _ => Err(Errno::EOPNOTSUPP.into()),
@@ -314,7 +252,12 @@ impl Loaned {
     }
 }
 
-fn encoded_size(file: &OpenFile, offset: u64, length: usize) -> usize {
-    let code = file.handle.layout().code_at(offset);
-    length * code.n() / code.k()
+/// Counts or refuses what [`Write::try_admit`] has left. An append may have brought the next pieces of its call along.
+async fn admit_rest(write: &Write, intent: &Intent) -> client::Result<()> {
+    let (offset, length) = match intent {
+        Intent::Append(append) => (None, append.bytes.len()),
+        Intent::Either | Intent::Plain => (Some(write.offset), write.length),
+    };
+    let rest = length.saturating_sub(if write.is_admitted { write.length } else { 0 });
+    write.file.handle.admit(offset, rest as u64).await
 }

@@ -11,9 +11,9 @@ use transport::Credential;
 
 use crate::caller::last_request::{Caller, Step};
 use crate::caller::lock_holders::ASK_LOST_LOCK;
-use crate::dispatch::interrupts::unless_guest_may_end;
+use crate::caller::signals::unless_guest_may_end;
 use crate::failure::Result;
-use crate::ops::open::OpenFile;
+use crate::kernel::open_files::OpenFile;
 use crate::ops::seeks::can_see_positions;
 use crate::volume::Volume;
 
@@ -53,11 +53,16 @@ impl Volume {
     pub(crate) async fn answer_guest(&self, caller: &Caller, ioctl: Ioctl) -> Result<Vec<u8>> {
         if ioctl.command == ASK_LOST_LOCK {
             return Ok(vec![
-                self.files.get(ioctl.file.ok_or(Errno::ENOTTY)?)?.handle.has_lost_guarding_lock().into(),
+                self.files
+                    .opens
+                    .get(ioctl.file.ok_or(Errno::ENOTTY)?)?
+                    .handle
+                    .has_lost_guarding_lock()
+                    .into(),
             ]);
         }
         if ioctl.command == AfterAppend::IOCTL {
-            let has_drifted = self.files.get(ioctl.file.ok_or(Errno::ENOTTY)?)?.drift.exists();
+            let has_drifted = self.files.opens.get(ioctl.file.ok_or(Errno::ENOTTY)?)?.drift.exists();
             return if has_drifted { Ok(Vec::new()) } else { Err(Errno::ENXIO.into()) };
         }
         let question = ioctl.question.ok_or(Errno::ENOTTY)?;
@@ -67,7 +72,7 @@ impl Volume {
         if matches!(question, Question::Hello | Question::SyncAll) {
             return Ok(wire::encode(&Told::<Credential>::Noted).into());
         }
-        let file = self.files.get(ioctl.file.ok_or(Errno::ENOTTY)?)?;
+        let file = self.files.opens.get(ioctl.file.ok_or(Errno::ENOTTY)?)?;
         if file.node() != ioctl.node {
             return Err(Errno::EBADF.into());
         }
@@ -81,7 +86,7 @@ impl Volume {
             }
             Question::Pass(right) | Question::Begin(Transfer { right, .. }) => {
                 self.check_right(caller, &file, right)?;
-                if right == Right::Write && self.inodes.may_have_pages(file.node()) {
+                if right == Right::Write && self.files.inodes.may_have_pages(file.node()) {
                     // Only a write of the kernel's own drops the cached pages that it makes stale.
                     return Err(Errno::EOPNOTSUPP.into());
                 }
@@ -102,9 +107,9 @@ impl Volume {
             }
             Question::Grown { last } => {
                 self.check_right(caller, &file, Right::Write)?;
-                self.raise_size(caller, file.node(), last.min(MAX_FILE_SIZE - 1) + 1).await?;
+                self.files.raise_size(caller, file.node(), last.min(MAX_FILE_SIZE - 1) + 1).await?;
                 // As after a write through the kernel, any thread may copy these bytes.
-                self.inodes.if_open(file.node(), |open| open.rises = Default::default());
+                self.files.inodes.if_open(file.node(), |open| open.rises = Default::default());
                 Told::Noted
             }
             Question::Widen(end) => {
@@ -143,8 +148,7 @@ impl Volume {
         }
         // Only the kernel keeps a mapping coherent, and asks for set-id bits to be cleared.
         let is_set_id = right == Right::Write && file.handle.must_clear_set_id(|| caller.credentials());
-        let may_be_dirty = self.mappings.has(file.node()) && self.may_be_stored_to(file.node());
-        if self.options.no_capabilities || may_be_dirty || is_set_id {
+        if self.options.no_capabilities || self.files.may_have_dirty_pages(file.node()) || is_set_id {
             Err(Errno::EOPNOTSUPP.into())
         } else {
             Ok(())

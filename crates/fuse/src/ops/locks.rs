@@ -48,8 +48,8 @@ impl LockRequest {
 impl Volume {
     /// The kernel turns `SEEK_END` into an offset by its own size. If that was far, this moves the range to the true end.
     async fn at_true_offsets(&self, mut request: LockRequest) -> Result<LockRequest> {
-        let (file, (first, last)) = (self.files.get(request.file)?, request.range.clone().into_inner());
-        if let Some(far) = self.inodes.size(file.node(), |size| size.far_origin_of(first)).flatten() {
+        let (file, (first, last)) = (self.files.opens.get(request.file)?, request.range.clone().into_inner());
+        if let Some(far) = self.files.inodes.size(file.node(), |size| size.far_origin_of(first)).flatten() {
             let size = file.handle.measure().await?.size;
             let moved = |offset: u64| (offset + size).checked_sub(far).ok_or(Errno::EINVAL);
             request.range = moved(first)?..=if last == i64::MAX as u64 { last } else { moved(last)? };
@@ -61,12 +61,12 @@ impl Volume {
     pub(crate) async fn test_lock(&self, request: LockRequest) -> Result<Option<Lock>> {
         let request = self.at_true_offsets(request).await?;
         let Some(lock) = request.lock() else { return Ok(None) };
-        Ok(self.files.get(request.file)?.handle.test_lock(lock).await?)
+        Ok(self.files.opens.get(request.file)?.handle.test_lock(lock).await?)
     }
 
     /// Closing any descriptor of a file releases all of a process's `fcntl` locks on it.
     pub(crate) async fn unlock_on_close(&self, file: FileHandle, owner: fuser::LockOwner) -> Result<()> {
-        let handle = &self.files.get(file)?.handle;
+        let handle = &self.files.opens.get(file)?.handle;
         let unlock = handle.unlock_on_close(LockFamily::Range, LockOwner(owner.0), Lock::EVERYTHING);
         let Ok(unlocked) = tokio::time::timeout(CLOSE_WAIT_MAX, unlock).await else {
             tracing::debug!(file = %handle.id(), "a close returns before its locks have been released");
@@ -77,7 +77,7 @@ impl Volume {
 
     pub(crate) async fn set_lock(&self, request: LockRequest, wait: bool) -> Result<()> {
         let request = self.at_true_offsets(request).await?;
-        let handle = &self.files.get(request.file)?.handle;
+        let handle = &self.files.opens.get(request.file)?.handle;
         Ok(match request.lock() {
             Some(lock) if wait => handle.lock(lock).await,
             Some(lock) => handle.try_lock(lock).await,

@@ -1,30 +1,21 @@
 //! Lookups, and the requests that make names.
 
-use std::time::Duration;
-
 use client::namespace::{Attributes, Inode, Kind, Permissions, Place, RenameMode, Serial};
 use fuser::{Errno, FileType, INodeNo, Mode, Owner, RenameFlags};
 
 use crate::caller::last_request::Caller;
 use crate::failure::Result;
-use crate::kernel::inodes::{file_of, node_of};
+use crate::kernel::dentry::lifetimes::AT_LIMIT_FOR;
+use crate::limits::lookup_timeout::may_be_renaming;
+use crate::nodes::{Found, file_of, node_of};
 use crate::volume::Volume;
-
-/// A user whom the servers have held back may have stuck writes for this long.
-pub(crate) const AT_LIMIT_FOR: Duration = Duration::from_secs(60);
-
-/// What a name leads to.
-pub(crate) struct Found {
-    pub node: INodeNo,
-    pub attributes: Attributes,
-}
 
 impl Volume {
     /// Measuring a file waits behind its writes, and a creating open holds its directory's lock meanwhile. So a file
     /// whose size in the kernel is far is not measured. Nor is one that cannot be measured just now: its caller asks
     /// again before it opens, and then waits with no lock held.
     pub(crate) async fn lookup(&self, caller: &Caller, parent: INodeNo, name: &[u8]) -> Result<Found> {
-        self.await_gate().await?;
+        self.gate.await_gate().await?;
         let place = Place::new(file_of(parent), name);
         self.publications.note_lookup(caller, &place);
         let mut buried = None;
@@ -36,8 +27,8 @@ impl Volume {
                 let keep = || leases.keep_place(attributes.id, &place, asked);
                 match self.directories.note(leases, &place, &attributes, keep) {
                     Some(true) => {
-                        self.sightings.note(caller, attributes);
-                        self.expire_attributes(None);
+                        self.moves.sightings.note(caller, attributes);
+                        self.lifetimes.expire_attributes(None);
                     }
                     Some(false) => {}
                     None => continue,
@@ -45,12 +36,14 @@ impl Volume {
                 return Ok(self.found(attributes));
             }
             let node = node_of(attributes.id);
-            let measured = match self.is_surely_far(node) {
+            let measured = match self.files.is_surely_far(node) {
                 true => None,
-                false => self.patience.wait_for(self, caller, self.client.measured(inode)).await,
+                false => {
+                    self.patience.wait_for(&self.recent_users, caller, self.client.measured(inode)).await
+                }
             };
             let Some(measured) = measured else {
-                let kept = self.inodes.size(node, |size| size.likely()).flatten();
+                let kept = self.files.inodes.size(node, |size| size.likely()).flatten();
                 return Ok(Found {
                     node,
                     attributes: Attributes { size: kept.unwrap_or(attributes.size), ..attributes },
@@ -90,9 +83,10 @@ impl Volume {
     /// A rename takes its files' locks while it holds the whole mount's, and a write that is stuck has its file's. So a
     /// user who is at a limit waits for their own writes first, in a request of the walk that holds no lock.
     pub(crate) async fn outlast_writes_before_rename(&self, caller: &Caller) -> Result<()> {
-        if self.client.servers().was_held_back(caller.uid, AT_LIMIT_FOR) && self.may_be_renaming(caller).await
+        if self.client.servers().was_held_back(caller.uid, AT_LIMIT_FOR)
+            && may_be_renaming(caller, &self.recent_users).await
         {
-            self.borrow_in_time(&self.writes, caller.uid, u32::MAX as usize).await?;
+            self.writes.borrow_in_time(&self.client, caller.uid, u32::MAX as usize).await?;
         }
         Ok(())
     }

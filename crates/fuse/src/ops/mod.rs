@@ -2,12 +2,16 @@
 
 pub(crate) mod acls;
 pub(crate) mod attributes;
-pub(crate) mod directories;
+pub(crate) mod control;
+pub(crate) mod faults;
 pub(crate) mod flags;
 pub(crate) mod io;
 pub(crate) mod ioctl;
 pub(crate) mod locks;
 pub(crate) mod lookup;
 pub(crate) mod open;
+pub(crate) mod permissions;
+pub(crate) mod recalls;
 pub(crate) mod seeks;
+pub(crate) mod write_admission;
 pub(crate) mod xattrs;

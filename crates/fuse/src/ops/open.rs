@@ -1,209 +1,28 @@
 //! Opening and closing files.
 
-use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use client::Handle;
 use client::namespace::{Access, Attributes, OpenOptions, Permissions};
-use client::{Handle, PerUser, Running};
 use fuser::{Errno, FileHandle, INodeNo, LockOwner, OpenAccMode, OpenFlags};
 use futures::FutureExt;
 use futures::future::OptionFuture;
-use parking_lot::RwLock;
-use protocol::guest::Right;
+use protocol::FileId;
 
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::descriptors::unreached;
-use crate::caller::jobs::Account;
 use crate::caller::last_request::{Caller, Step};
-use crate::caller::syscall::can_trace_everyone;
 use crate::failure::{Failure, Result};
-use crate::kernel::append::placement::Remainder;
-use crate::kernel::early_answers::SharedPosition;
-use crate::kernel::inodes::{Opened, file_of, node_of};
-use crate::kernel::size::state::KernelSize;
+use crate::kernel::open_files::{OpenFile, has};
+use crate::kernel::release_barrier::OpenDirectory;
+use crate::nodes::{Found, file_of, node_of};
 use crate::ops::locks::announce_close;
-use crate::ops::lookup::Found;
-use crate::ops::seeks::Drift;
 use crate::volume::Volume;
-use crate::watchdog::ledger::{self, LEDGER, Row};
-
-/// Each open file takes memory here and a row at the metadata service. A mapping keeps one open with no descriptor,
-/// so the kernel's limits do not bound them.
-const MAX_OPEN_PER_USER: usize = 1 << 17;
 
 /// An exiting process stops waiting for a buffer that has stored nothing for this long. It counts from before the wait, so
 /// a process with many files does not wait this long for each.
 pub(crate) const EXIT_STALL_MAX: Duration = Duration::from_secs(5);
-
-/// One open file description.
-pub(crate) struct OpenFile {
-    pub handle: Handle,
-    /// Who opened it. Its reads and writes are charged to that user.
-    pub user: u32,
-    pub account: Arc<Account>,
-    _slot: host::Charge,
-    _row: Row,
-    opened: Opened,
-    running: Option<Running>,
-    /// As it was opened, which is when permissions were checked.
-    flags: OpenFlags,
-    pub remainder: Remainder,
-    pub drift: Drift,
-    pub position: SharedPosition,
-    /// Whether it counts among [`KernelSize::appenders`], and among [`KernelSize::truncators`].
-    appends: AtomicBool,
-    is_truncating: AtomicBool,
-}
-
-impl Drop for OpenFile {
-    fn drop(&mut self) {
-        self.opened.inodes.size(self.node(), |size| self.note_use(size, OpenFlags(0)));
-    }
-}
-
-impl OpenFile {
-    fn new(
-        slot: Slot,
-        account: Arc<Account>,
-        handle: Handle,
-        (opened, running): (Opened, Option<Running>),
-        flags: OpenFlags,
-    ) -> Self {
-        Self {
-            handle,
-            user: slot.user,
-            account,
-            _slot: slot.permit,
-            _row: LEDGER.list(opened.node.0, ledger::Use::Open),
-            opened,
-            running,
-            flags,
-            remainder: Remainder::default(),
-            drift: Drift::default(),
-            position: SharedPosition::default(),
-            appends: AtomicBool::new(false),
-            is_truncating: AtomicBool::new(false),
-        }
-    }
-
-    pub(crate) fn is_running(&self) -> bool {
-        self.running.is_some()
-    }
-
-    pub(crate) fn node(&self) -> INodeNo {
-        self.opened.node
-    }
-
-    pub(crate) fn note_open(&self, size: &mut KernelSize, flags: OpenFlags) {
-        self.note_use(size, flags);
-        // Elsewhere the kernel sends the truncate apart.
-        if has(flags, libc::O_TRUNC) && can_trace_everyone() {
-            self.is_truncating.store(true, Ordering::Relaxed);
-            size.truncators += 1;
-            size.note_lowered(0);
-        }
-    }
-
-    /// For a request through this descriptor, which shows that the open has returned.
-    pub(crate) fn note_use(&self, size: &mut KernelSize, flags: OpenFlags) {
-        if self.is_truncating.swap(false, Ordering::Relaxed) {
-            size.truncators -= 1;
-            size.note_lowered(0);
-        }
-        let appends = has(flags, libc::O_APPEND) && self.allows(Right::Write);
-        size.appenders += usize::from(appends);
-        size.appenders -= usize::from(self.appends.swap(appends, Ordering::Relaxed));
-    }
-
-    /// False if the file cannot be measured for a reason that waiting does not cure, such as its deletion.
-    pub(crate) async fn is_only_stalled(&self) -> bool {
-        matches!(self.handle.measure().await, Err(client::Error::Unavailable) | Ok(_))
-    }
-
-    pub(crate) fn allows(&self, right: Right) -> bool {
-        matches!(
-            (self.flags.0 & libc::O_ACCMODE, right),
-            (libc::O_RDWR, _) | (libc::O_RDONLY, Right::Read) | (libc::O_WRONLY, Right::Write)
-        )
-    }
-}
-
-/// The open files, by the numbers that the kernel knows them by.
-pub(crate) struct OpenFiles {
-    files: RwLock<HashMap<FileHandle, Arc<OpenFile>>>,
-    by_node: RwLock<BTreeSet<(INodeNo, FileHandle)>>,
-    opened: AtomicU64,
-    slots: PerUser,
-}
-
-/// A user's right to open one more file.
-struct Slot {
-    user: u32,
-    permit: host::Charge,
-}
-
-impl Default for OpenFiles {
-    fn default() -> Self {
-        Self {
-            files: RwLock::default(),
-            by_node: RwLock::default(),
-            opened: AtomicU64::new(0),
-            slots: PerUser::new(MAX_OPEN_PER_USER),
-        }
-    }
-}
-
-impl OpenFiles {
-    fn reserve(&self, user: u32) -> Result<Slot> {
-        let Some(permit) = self.slots.try_acquire(user) else {
-            tracing::warn!(user, "refused an open, because the user has {MAX_OPEN_PER_USER} files open here");
-            return Err(Errno::ENFILE.into());
-        };
-        Ok(Slot { user, permit })
-    }
-
-    fn insert(&self, file: OpenFile) -> FileHandle {
-        let number = FileHandle(self.opened.fetch_add(1, Ordering::Relaxed));
-        self.by_node.write().insert((file.node(), number));
-        self.files.write().insert(number, Arc::new(file));
-        number
-    }
-
-    pub(crate) fn get(&self, number: FileHandle) -> Result<Arc<OpenFile>> {
-        self.files.read().get(&number).cloned().ok_or(Errno::EBADF.into())
-    }
-
-    /// The newest open file of a node. That of this user comes first.
-    pub(crate) fn any_of(&self, node: INodeNo, user: Option<u32>) -> Result<Arc<OpenFile>> {
-        let numbers = self.by_node.read();
-        let opens = || {
-            let of_node = numbers.range((node, FileHandle(0))..=(node, FileHandle(u64::MAX)));
-            of_node.rev().filter_map(|&(_, number)| self.get(number).ok())
-        };
-        opens()
-            .find(|file| user.is_none_or(|user| file.user == user))
-            .or_else(|| opens().next())
-            .ok_or(Errno::EBADF.into())
-    }
-
-    pub(crate) fn has_read_write(&self, node: INodeNo) -> bool {
-        let numbers = self.by_node.read();
-        let of_node = numbers.range((node, FileHandle(0))..=(node, FileHandle(u64::MAX)));
-        of_node
-            .filter_map(|&(_, number)| self.get(number).ok())
-            .any(|it| it.flags.acc_mode() == OpenAccMode::O_RDWR)
-    }
-
-    /// Closes a file, which releases the locks that were taken through it.
-    pub(crate) fn close(&self, number: FileHandle) {
-        let closed = self.files.write().remove(&number);
-        if let Some(closed) = closed {
-            self.by_node.write().remove(&(closed.node(), number));
-        }
-    }
-}
 
 impl Volume {
     pub(crate) async fn open(
@@ -212,12 +31,12 @@ impl Volume {
         node: INodeNo,
         flags: OpenFlags,
     ) -> Result<FileHandle> {
-        self.client.servers().in_time(self.mappings.outlast_withdrawals(node).map(Ok)).await?;
-        let slot = self.files.reserve(caller.uid)?;
-        let inode = self.inodes.open(node, flags.acc_mode() != OpenAccMode::O_RDONLY);
+        self.client.servers().in_time(self.files.mappings.outlast_withdrawals(node).map(Ok)).await?;
+        let slot = self.files.opens.reserve(caller.uid)?;
+        let inode = self.files.inodes.open(node, flags.acc_mode() != OpenAccMode::O_RDONLY);
         let client = self.client_for(caller);
         let file = file_of(node);
-        let truncate = has(flags, libc::O_TRUNC).then(|| Box::pin(self.begin_truncate(node)));
+        let truncate = has(flags, libc::O_TRUNC).then(|| Box::pin(self.files.begin_truncate(node)));
         let truncate = OptionFuture::from(truncate).await.transpose()?;
         let open = || async {
             if has(flags, libc::O_TRUNC) {
@@ -231,9 +50,9 @@ impl Volume {
         drop(truncate);
         let (handle, running) = opened.map_err(Failure::of_inode)?;
         if running.is_some() {
-            self.end_mirror(node).await.map_err(unreached)?;
+            self.files.end_mirror(node).await.map_err(unreached)?;
         } else if is_reader_beside_writer(&handle, flags) {
-            Box::pin(self.mirror_writer(caller.uid, node)).await;
+            Box::pin(self.files.mirror_writer(caller.uid, node)).await;
         }
         if has(flags, libc::O_TRUNC) {
             self.trails.leave(caller, Step::OpenedTruncated);
@@ -247,10 +66,24 @@ impl Volume {
         .await
     }
 
+    pub(crate) async fn open_directory(
+        &self,
+        caller: &Caller,
+        id: FileId,
+        flags: OpenFlags,
+    ) -> Result<OpenDirectory> {
+        let opened = self.backlog.open_directory();
+        if !caller.is_ours() {
+            self.open_directories.open(self.client_for(caller), opened.0, id, flags).await?;
+            self.note_access(caller, id, flags);
+        }
+        Ok(opened)
+    }
+
     /// Has an open that has succeeded set the atime, if a program has made it in order to read.
-    pub(crate) fn note_access(&self, caller: &Caller, file: protocol::FileId, flags: OpenFlags) {
+    fn note_access(&self, caller: &Caller, file: FileId, flags: OpenFlags) {
         let reads = flags.acc_mode() != OpenAccMode::O_WRONLY && !has(flags, libc::O_NOATIME | libc::O_TRUNC);
-        if reads && !self.options.no_atime && !caller.thread.is_some_and(|thread| thread.is_ours()) {
+        if reads && !self.options.no_atime && !caller.is_ours() {
             self.client.note_read(file);
         }
     }
@@ -265,7 +98,7 @@ impl Volume {
         permissions: Permissions,
         flags: OpenFlags,
     ) -> Result<(Found, FileHandle)> {
-        let slot = self.files.reserve(caller.uid)?;
+        let slot = self.files.opens.reserve(caller.uid)?;
         let (client, exclusive) = (self.client_for(caller), has(flags, libc::O_EXCL));
         let options = OpenOptions { exclusive, access: access(flags), ..OpenOptions::default() };
         let is_core = is_core_dump(caller, flags).await;
@@ -287,14 +120,14 @@ impl Volume {
         self.observe(&attributes);
         let node = node_of(attributes.id);
         self.trails.leave(caller, Step::Created(node));
-        let inode = self.inodes.open(node, flags.acc_mode() != OpenAccMode::O_RDONLY);
-        self.inodes.if_open(node, |open| open.as_created = Some(attributes));
+        let inode = self.files.inodes.open(node, flags.acc_mode() != OpenAccMode::O_RDONLY);
+        self.files.inodes.if_open(node, |open| open.as_created = Some(attributes));
         let file = OpenFile::new(slot, self.jobs.account(caller), created.handle, (inode, None), flags);
         // The kernel takes this reply's size, and does not truncate.
         let file = self.admit(caller, file, OpenFlags(flags.0 & !libc::O_TRUNC)).await?;
         if is_core {
             // Its writes come from no system call, so only a far size shows that they are not appends.
-            self.note_asynchronous_write(node);
+            self.files.note_asynchronous_write(node);
         }
         Ok((Found { node, attributes }, file))
     }
@@ -305,15 +138,15 @@ impl Volume {
         file: OpenFile,
         flags: OpenFlags,
     ) -> Result<FileHandle> {
-        self.prepare_size(caller, &file, flags).await;
-        Ok(self.files.insert(file))
+        self.files.prepare_size(caller, &file, flags).await;
+        Ok(self.files.opens.insert(file))
     }
 
     /// For each `close`. The locks are released first, because the caller may be killed while it waits for its
     /// buffered writes. They still pass on only after the writes that were made under them.
     pub(crate) async fn flush(&self, caller: &Caller, file: FileHandle, owner: LockOwner) -> Result<()> {
         let unlocked = self.unlock_on_close(file, owner).await;
-        let file = self.files.get(file)?;
+        let file = self.files.opens.get(file)?;
         let handle = &file.handle;
         announce_close(handle).await;
         let drained = tokio::select! {
@@ -321,7 +154,7 @@ impl Volume {
             drained = handle.drain() => drained.map_err(Failure::from),
             () = until_exit_is_stuck(caller, handle) => Err(Errno::EIO.into()),
         };
-        drained.and(unlocked).and(self.finish_write_backs(&file).await)
+        drained.and(unlocked).and(self.files.mappings.finish_write_backs(&file).await)
     }
 }
 
@@ -346,10 +179,6 @@ async fn is_core_dump(caller: &Caller, flags: OpenFlags) -> bool {
     blocking_pool::run(caller.uid, blocking_pool::OPTIONAL_JOB_TIMEOUT, move || thread.is_dumping_core())
         .await
         == Some(true)
-}
-
-pub(crate) fn has(flags: OpenFlags, flag: i32) -> bool {
-    flags.0 & flag != 0
 }
 
 fn is_reader_beside_writer(handle: &Handle, flags: OpenFlags) -> bool {

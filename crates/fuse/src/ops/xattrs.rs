@@ -8,9 +8,9 @@ use fuser::{Errno, INodeNo, XattrFlags};
 
 use crate::caller::last_request::{Caller, Step};
 use crate::failure::{Failure, Result};
-use crate::kernel::inodes::file_of;
 use crate::kernel::size::far::LOCK_PROBE;
 use crate::kernel::size::rollbacks::CAPABILITIES;
+use crate::nodes::file_of;
 use crate::striping;
 use crate::volume::Volume;
 
@@ -28,19 +28,19 @@ impl Volume {
             return self.get_acl(caller, node, kind).await;
         }
         if name == crate::health::HEALTH.as_bytes() {
-            return self.describe_health().await;
+            return Ok(striping::encode(&self.client.obstacle_to_writes().await?));
         }
         if name == striping::LAYOUT.as_bytes() {
             return self.describe_stripes(&self.reader_for(caller), file_of(node)).await;
         }
         if name == striping::MAY_BUFFER.as_bytes() {
-            return Ok(vec![self.may_buffer.load(std::sync::atomic::Ordering::Relaxed).into()]);
+            return Ok(vec![self.connection.may_buffer.load(std::sync::atomic::Ordering::Relaxed).into()]);
         }
         if let Some(job) = name.strip_prefix(crate::recoding::PROGRESS.as_bytes()) {
             return self.recodings.report(caller.uid, job).await;
         }
         if name == CAPABILITIES {
-            return self.probe_capabilities(caller, node, room).await;
+            return self.files.probe_capabilities(caller, node, room).await;
         }
         if let Some((step @ (Step::OpenedTruncated | Step::Probed(_) | Step::Announced(_)), _)) =
             caller.previous
@@ -89,10 +89,10 @@ impl Volume {
             return self.set_acl(caller, node, kind, None).await;
         }
         if name == LOCK_PROBE.as_bytes() {
-            self.note_lock_probe(caller, node).await?;
+            self.files.note_lock_probe(caller, node).await?;
         }
         if name == CAPABILITIES {
-            self.note_removal_of_capabilities(caller, node).await?;
+            self.files.note_removal_of_capabilities(caller, node).await?;
         }
         self.client_for(caller).remove_xattr(file_of(node), stored(name)?).await.map_err(Failure::of_inode)
     }

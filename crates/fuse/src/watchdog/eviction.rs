@@ -14,6 +14,8 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{fs, io};
 
+use crate::kernel::notices::invalidate;
+
 /// How often the evictions are looked at.
 const GLANCE: Duration = Duration::from_micros(200);
 /// Each locked page takes about two threads, until it is unlocked.
@@ -88,15 +90,6 @@ pub(super) fn evict_whole(connection: &OwnedFd, node: u64) -> io::Result<()> {
 fn evict(connection: &OwnedFd, node: u64, pages: Range<u64>) -> io::Result<()> {
     let page = rustix::param::page_size() as u64;
     invalidate(connection, node, (pages.start * page).cast_signed(), (pages.end - pages.start) * page)
-}
-
-/// Unlike `fuser`'s notifier, this reports an inode that the kernel lacks.
-pub(crate) fn invalidate(connection: &OwnedFd, node: u64, offset: i64, length: u64) -> io::Result<()> {
-    const FUSE_NOTIFY_INVAL_INODE: u32 = 2;
-    // A `fuse_out_header`, and a `fuse_notify_inval_inode_out`.
-    let header = [40, FUSE_NOTIFY_INVAL_INODE].map(u32::to_ne_bytes);
-    let rest = [0, node, offset.cast_unsigned(), length].map(u64::to_ne_bytes);
-    Ok(rustix::io::write(connection, &[header.as_flattened(), rest.as_flattened()].concat()).map(drop)?)
 }
 
 #[test]

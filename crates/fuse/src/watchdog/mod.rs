@@ -4,11 +4,10 @@
 //! call. Other nodes wait for this one only for the length of a lease. So somebody must empty the caches when a lease
 //! runs out, even if the daemon cannot.
 //!
-//! The daemon writes in the [`ledger`] which inodes are cached, and until which instant that is valid. The watchdog
+//! The daemon writes in the [ledger](crate::kernel::ledger) which inodes are cached, and until which instant that is valid. The watchdog
 //! ([`process`]) reads it. Neither ever waits for the other. See `journal/watchdog.md`.
 
 pub(crate) mod eviction;
-pub(crate) mod ledger;
 pub(crate) mod process;
 
 use std::fs::File;
@@ -20,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::caller::liveness::is_connected;
-use ledger::LEDGER;
+use crate::kernel::ledger::LEDGER;
 
 /// The first line that the watchdog prints, once no signal to the daemon's process group can reach it.
 const READY: &str = "ready\n";

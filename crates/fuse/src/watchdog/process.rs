@@ -9,19 +9,18 @@ use std::thread;
 use std::time::Duration;
 
 use fuser::INodeNo;
-use protocol::watch::SERVER_TERM;
-use protocol::watch::WATCHER_TERM;
+use protocol::watch::{SERVER_TERM, WATCHER_TERM};
 use rustix::event::{PollFd, PollFlags, poll};
 
-use super::READY;
-use super::eviction::{evict_around_locks, evict_whole};
-use super::ledger::{Shared, Use, uptime};
 use crate::caller::apart::block_signals;
 use crate::caller::liveness::is_connected;
+use crate::kernel::ledger::{Shared, Use, uptime};
+use crate::kernel::notices::grow;
 use crate::kernel::pages::fanotify;
-use crate::kernel::size::refresh::grow;
 use crate::kernel::size::state::FAR;
 use crate::limits::page_limit::max_request;
+use crate::watchdog::READY;
+use crate::watchdog::eviction::{evict_around_locks, evict_whole};
 
 /// The daemon does not wake the watchdog for a new lease, so it looks at the ledger this often.
 const LONGEST_SLEEP: Duration = Duration::from_millis(100);

@@ -13,103 +13,22 @@
 //! when it is over. So the mount leaves that size alone during a turn: it has the kernel drop replies to `stat`, and it
 //! makes raises wait. The page cache can still lower the size. A request that could then be either is refused.
 
-use std::collections::HashMap;
-
-use client::{AppendTurn, Sequel};
-use fuser::{Errno, INodeNo};
+use client::Sequel;
+use fuser::Errno;
 use futures::FutureExt;
-use parking_lot::Mutex;
 use protocol::size::Reach;
-use tokio::sync::watch;
 
 use crate::caller::descriptors::Kept;
 use crate::failure::Result;
-use crate::kernel::append::placement::Append;
-use crate::kernel::size::refresh::Raises;
-use crate::ops::io::Write;
-use crate::volume::Volume;
+use crate::kernel::append::turns::{Held, NextPiece};
+use crate::kernel::append::{Append, Appends};
+use crate::kernel::write::Write;
 
-#[derive(Default)]
-pub(crate) struct Turns {
-    /// The nodes whose locks the mount is waiting for.
-    nodes: Mutex<HashMap<INodeNo, Slot>>,
-    /// The raises of the kernel's size that began outside a turn.
-    raises: Raises,
-}
-
-#[derive(Default)]
-struct Slot {
-    /// It is taken out while it is used.
-    held: Option<Held>,
-    /// Nothing is sent. It is dropped when the turn ends.
-    end: watch::Sender<()>,
-}
-
-struct Held {
-    turn: AppendTurn,
-    /// None if the last piece was surely the last of its call.
-    next: Option<NextPiece>,
-}
-
-#[derive(Clone, Copy)]
-struct NextPiece {
-    /// The offset that the kernel will give it.
-    offset: u64,
-    /// Where it belongs.
-    place: Reach,
-    /// How often the mount had changed the kernel's size by then. None if that size was already `offset`.
-    size_changes: Option<u64>,
-}
-
-impl Turns {
-    /// While this is so, an append must not go into the file's buffer.
-    pub(crate) fn has(&self, node: INodeNo) -> bool {
-        self.nodes.lock().contains_key(&node)
-    }
-
-    /// The turn ends here, unless a thread is queued for the lock to end it later.
-    fn keep(&self, node: INodeNo, held: Held) {
-        if let Some(slot) = self.nodes.lock().get_mut(&node) {
-            slot.held = Some(held);
-        }
-    }
-
-    /// Whether this write can be a later piece of an append.
-    pub(crate) fn expects(&self, write: &Write) -> bool {
-        let nodes = self.nodes.lock();
-        let next = nodes.get(&write.file.node()).and_then(|slot| slot.held.as_ref()?.next.as_ref());
-        next.is_some_and(|next| next.offset == write.offset)
-    }
-
-    /// Waits until the node has no turn. The next one does not begin until the result is dropped.
-    pub(crate) async fn admit_raise(&self, node: INodeNo) -> watch::Sender<()> {
-        loop {
-            let mut ended = match self.nodes.lock().get(&node) {
-                Some(slot) => slot.end.subscribe(),
-                None => return self.raises.begin(node),
-            };
-            let _always_closed = ended.changed().await;
-        }
-    }
-
-    /// For a moment at which no append to this node is under way.
-    pub(crate) fn end(&self, node: INodeNo) {
-        let ended = self.nodes.lock().remove(&node);
-        drop(ended);
-    }
-
-    pub(crate) fn end_if(&self, node: INodeNo, is_closed: impl FnOnce() -> bool) {
-        let mut nodes = self.nodes.lock();
-        let ended = (nodes.contains_key(&node) && is_closed()).then(|| nodes.remove(&node));
-        drop((nodes, ended));
-    }
-}
-
-impl Volume {
+impl Appends {
     /// Appends with no buffer, in the node's turn if it has one or needs one. Returns where the bytes went.
     pub(crate) async fn append_in_turn(&self, write: &Write, append: &Append) -> Result<u64> {
         let (node, handle) = (write.file.node(), &write.file.handle);
-        if !append.may_go_on && !self.turns.has(node) {
+        if !append.may_go_on && !self.files.turns.has(node) {
             return Ok(handle.append_through(&append.bytes).await?);
         }
         let Held { mut turn, next } = self.take_turn(write, append.may_go_on).await?;
@@ -136,7 +55,7 @@ impl Volume {
         let length = append.bytes.len() as u64;
         let (offset, after) = (write.offset + length, Reach { end: place.end + length, ..place });
         let next = if append.may_go_on { Some(self.expect_piece(write, offset, after).await) } else { None };
-        self.turns.keep(node, Held { turn, next });
+        self.files.turns.keep(node, Held { turn, next });
         Ok(place.end)
     }
 
@@ -146,12 +65,12 @@ impl Volume {
         let settle = async {
             // The next call's position starts from the kernel's size.
             if place.end > offset {
-                self.store_size(&write.caller, node, place.end, None).await.ok()?;
+                self.files.store_size(&write.caller, node, place.end, None).await.ok()?;
             }
             let (changes, may_hold) =
-                self.inodes.size(node, |size| (size.changes(), size.may_hold(offset)))?;
+                self.files.inodes.size(node, |size| (size.changes(), size.may_hold(offset)))?;
             if may_hold {
-                self.void_replies(node).ok()?;
+                self.files.connection.void_replies(node).ok()?;
             }
             (!may_hold || self.kept_size(write).await.ok()? != offset).then_some(changes)
         };
@@ -162,10 +81,10 @@ impl Volume {
     /// there if both belong there. A hole will do too: appends leave none, so plain writes are filling the file, and
     /// this one replaces nothing.
     pub(crate) async fn write_if_vacant(&self, write: &Write, bytes: &[u8]) -> Result<()> {
-        let turn = self.take_turn(write, bytes.len() >= self.least_full_request).await?.turn;
+        let turn = self.take_turn(write, bytes.len() >= self.files.connection.least_full_request).await?.turn;
         let (place, turn) =
             write.file.handle.append_in_turn(turn, bytes, Sequel::IfVacant(write.offset)).await?;
-        self.turns.keep(write.file.node(), Held { turn, next: None });
+        self.files.turns.keep(write.file.node(), Held { turn, next: None });
         if place.is_none() {
             tracing::warn!(
                 "refused a write at what was just the file's end, because the mount cannot trace its caller to see whether \
@@ -180,22 +99,21 @@ impl Volume {
     /// Raises the kernel's size to the true end, so that the next write below that is known to be no append.
     pub(crate) async fn pass_old_end(&self, write: &Write) -> Result<()> {
         let (node, end) = (write.file.node(), write.file.handle.measure().await?.size);
-        self.turns.end(node);
-        self.store_size(&write.caller, node, end, None).await?;
-        self.inodes.size(node, |size| size.note_written(0, end));
+        self.files.turns.end(node);
+        self.files.store_size(&write.caller, node, end, None).await?;
+        self.files.inodes.size(node, |size| size.note_written(0, end));
         Ok(())
     }
 
     /// If the call `may_go_on`, the turn can be kept until the call is over.
     async fn take_turn(&self, write: &Write, may_go_on: bool) -> Result<Held> {
         let node = write.file.node();
-        if let Some(held) = self.turns.nodes.lock().get_mut(&node).and_then(|slot| slot.held.take()) {
+        if let Some(held) = self.files.turns.take(node) {
             return Ok(held);
         }
         if may_go_on {
-            self.queue_for_lock(&write.caller, node).await?;
-            self.turns.nodes.lock().entry(node).or_default();
-            self.client.servers().in_time(self.turns.raises.outlast(node).map(Ok)).await?;
+            self.files.queue_for_lock(&write.caller, node).await?;
+            self.files.client.servers().in_time(self.files.turns.begin(node).map(Ok)).await?;
         }
         Ok(Held { turn: write.file.handle.await_append_turn().await?, next: None })
     }
@@ -203,7 +121,7 @@ impl Volume {
     /// Whether a request at the `expected` offset is a later piece of the last call, and not the start of a new one.
     async fn is_later_piece(&self, write: &Write, expected: Option<NextPiece>) -> Result<bool> {
         let kept = self.kept_size(write).await?;
-        let changes = self.inodes.with(write.file.node(), |inode| inode.size.changes());
+        let changes = self.files.inodes.with(write.file.node(), |inode| inode.size.changes());
         if expected.and_then(|next| next.size_changes) != Some(changes) {
             tracing::warn!(
                 "refused an append or its rest, because the file's end has moved while a mapping or a splice on this node \
@@ -215,6 +133,6 @@ impl Volume {
     }
 
     pub(crate) async fn kept_size(&self, write: &Write) -> Result<u64> {
-        Ok(self.through_alias(&write.caller, write.file.node(), Kept::at).await?.size)
+        Ok(self.files.through_alias(&write.caller, write.file.node(), Kept::at).await?.size)
     }
 }

@@ -14,29 +14,23 @@
 use std::fs::File;
 use std::io;
 use std::mem::offset_of;
-use std::ops::Range;
 use std::os::fd::RawFd;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::Errno;
-use host::Charge;
-use parking_lot::Mutex;
 
 use crate::caller::apart::run_apart;
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
-use crate::caller::descriptors::Kept;
-use crate::caller::last_request::Thread;
+use crate::caller::descriptors::{Descriptor, Kept};
 use crate::caller::syscall::Call;
+use crate::caller::thread::Thread;
 use crate::failure::Result;
+use crate::kernel::append::{Append, Appends, WHOLE_APPEND_MAX};
+use crate::kernel::open_files::has;
 use crate::kernel::size::state::Offset;
-use crate::ops::io::Write;
-use crate::ops::open::has;
-use crate::volume::Volume;
-
-/// The largest call that is appended in one step.
-pub(crate) const WHOLE_APPEND_MAX: usize = 32 << 20;
+use crate::kernel::write::{Placement, Write};
 
 /// `IOCB_CMD_PWRITE` and `IOCB_CMD_PWRITEV`.
 const ASYNC_WRITE: u16 = 1;
@@ -44,42 +38,12 @@ const ASYNC_WRITEV: u16 = 8;
 /// The kernel's default limit on the asynchronous requests of all processes.
 const SUBMISSION_MAX: u64 = 1 << 16;
 
-/// Where a write's bytes go.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Placement {
-    AtOffset,
-    /// At the end, and they are all that the call has.
-    AtEnd,
-    /// It takes a longer look to tell.
-    Undecided,
-}
-
 /// What the call behind a write wants.
 pub(crate) enum Intent {
     Plain,
     Append(Append),
     /// The mount cannot tell.
     Either,
-}
-
-/// What a call appends.
-pub(crate) struct Append {
-    pub bytes: Bytes,
-    /// Whether the call may have more than these.
-    pub may_go_on: bool,
-    /// If it has later pieces: the call, and the loan of their memory.
-    joined: Option<(Call, Charge)>,
-}
-
-/// The pieces that an open file's last append has yet to acknowledge. The kernel holds the inode's lock until the last.
-#[derive(Default)]
-pub(crate) struct Remainder(Mutex<Option<Pieces>>);
-
-pub(crate) struct Pieces {
-    thread: Option<Thread>,
-    call: Call,
-    /// The offsets that the kernel will give them.
-    offsets: Range<u64>,
 }
 
 /// One write, as its caller asked for it.
@@ -135,41 +99,11 @@ impl Append {
 }
 
 impl Write {
-    /// Some if this write seems to be the next piece of an append that is already in the file.
-    pub(crate) fn take_remainder(&self) -> Option<Pieces> {
-        let pieces = self.file.remainder.0.lock().take_if(|_| !self.is_of_mapped_pages())?;
-        let is_next = (pieces.thread, pieces.offsets.start) == (self.caller.thread, self.offset);
-        (is_next && self.offset + self.length as u64 <= pieces.offsets.end).then_some(pieces)
-    }
-
-    /// Fails if the write is of another call after all, because the kernel has cut the append's own short.
-    pub(crate) async fn acknowledge(self, pieces: Pieces) -> Result<()> {
-        if Call::of(&self.caller).await? != Some(pieces.call) {
-            tracing::warn!(
-                "refused a write after an append that the kernel has reported as shorter than it was"
-            );
-            return Err(Errno::EIO.into());
-        }
-        self.expect_pieces(pieces.call, pieces.offsets.end);
-        Ok(())
-    }
-
     /// Takes note that the append which began with this write is in the file.
     pub(crate) fn note_appended(&self, append: Append) {
         if let Some((call, _loan)) = append.joined {
             self.expect_pieces(call, self.offset + append.bytes.len() as u64);
         }
-    }
-
-    /// Takes note that the call's bytes up to `end` are in the file.
-    pub(crate) fn expect_pieces(&self, call: Call, end: u64) {
-        let (thread, offsets) = (self.caller.thread, self.offset + self.length as u64..end);
-        *self.file.remainder.0.lock() = (!offsets.is_empty()).then_some(Pieces { thread, call, offsets });
-    }
-
-    /// The system call behind the write. An undecided write is looked at once, because it may then be answered early.
-    pub(crate) async fn call(&self) -> Result<Option<Call>> {
-        self.seen.clone().unwrap_or_default().get_or_try_init(|| Call::of(&self.caller)).await.copied()
     }
 
     pub(crate) fn placement_by(&self, call: Option<Call>) -> Placement {
@@ -198,13 +132,13 @@ impl Write {
     }
 }
 
-impl Volume {
+impl Appends {
     /// Decides at once in the usual cases, so that the bytes need not be copied while the mount looks.
     pub(crate) fn glance_at_placement(&self, write: &Write) -> Placement {
         if write.is_of_mapped_pages() {
             return Placement::AtOffset;
         }
-        if write.offset_is == Offset::Chosen && !write.has_append_flag() && !self.turns.expects(write) {
+        if write.offset_is == Offset::Chosen && !write.has_append_flag() && !self.files.turns.expects(write) {
             return Placement::AtOffset;
         }
         Call::at_once(&write.caller).map_or(Placement::Undecided, |call| write.placement_by(call))
@@ -221,21 +155,21 @@ impl Volume {
             return self.intent_of_unseen(write, bytes).await;
         };
         if [libc::SYS_io_submit, libc::SYS_io_uring_enter].contains(&call.number) {
-            self.note_asynchronous_write(write.file.node());
+            self.files.note_asynchronous_write(write.file.node());
         }
         let (has_flag, is_far) = (write.has_append_flag(), write.offset_is == Offset::Far);
         let mut candidates = match Asked::by(call) {
             // The usual case, in which the call and the descriptor agree on a plain write.
             Some(asked) if !asked.appends(false) && !has_flag && !is_far => return Ok(Intent::Plain),
             None if call.is_copy() && !has_flag && !is_far => return Ok(Intent::Plain),
-            Some(_) if self.is_elsewhere(&write.caller, call, write.file.node()).await? => Vec::new(),
+            Some(_) if self.is_elsewhere(write, call).await? => Vec::new(),
             Some(asked) => vec![asked],
             None if call.number == libc::SYS_io_submit => self.submitted(write, thread, call).await?,
             // The size has just become far. The program does not see this error: `io_uring` makes the write again.
             None if call.number == libc::SYS_io_uring_enter
                 && write.is_never_polled()
                 && (has_flag, write.offset_is) == (false, Offset::Near)
-                && self.is_surely_far(write.file.node()) =>
+                && self.files.is_surely_far(write.file.node()) =>
             {
                 return Err(Errno::EAGAIN.into());
             }
@@ -252,8 +186,16 @@ impl Volume {
         }
     }
 
+    /// Whether the call that a thread is shown in is surely about another file, by its first argument. `io_uring` can make a
+    /// write on a thread that is on its way out of any call, and `/proc` then still shows that one.
+    async fn is_elsewhere(&self, write: &Write, call: Call) -> Result<bool> {
+        let file @ (Some(_), _) = self.files.connection.locate(write.file.node()) else { return Ok(false) };
+        Ok(Descriptor::of(&write.caller, call.descriptor(0)).await?.is_some_and(|it| !it.kept.is(file)))
+    }
+
     async fn intent_of_unseen(&self, write: &Write, bytes: &Bytes) -> Result<Intent> {
         let (most, may_be_size) = self
+            .files
             .inodes
             .with(write.file.node(), |inode| (inode.size.most(), inode.size.may_hold(write.offset)));
         match write.offset_is {
@@ -267,7 +209,7 @@ impl Volume {
                 return Ok(Intent::Plain);
             }
             Offset::Near if may_be_size => {}
-            _ if self.turns.expects(write) || self.kept_size(write).await? == write.offset => {}
+            _ if self.files.turns.expects(write) || self.kept_size(write).await? == write.offset => {}
             // It is refused and not placed, so that no mistake here can make an append overwrite.
             _ => {
                 tracing::warn!(
@@ -281,15 +223,15 @@ impl Volume {
 
     /// An append from a call of unknown length.
     fn piece(&self, bytes: &Bytes) -> Append {
-        Append { may_go_on: bytes.len() >= self.least_full_request, ..Append::whole(bytes) }
+        Append { may_go_on: bytes.len() >= self.files.connection.least_full_request, ..Append::whole(bytes) }
     }
 
     /// The writes of an `io_submit` from which this request may come.
     async fn submitted(&self, write: &Write, thread: Thread, call: Call) -> Result<Vec<Asked>> {
         let (offset, has_append_flag) = (write.offset, write.has_append_flag());
-        let file = (self.device.get().copied(), write.file.handle.id());
+        let file = self.files.connection.locate(write.file.node());
         look(write, JOB_TIMEOUT, move || {
-            let memory = open_memory(thread)?;
+            let memory = thread.memory()?;
             let mut writes = read_submission(&memory, call);
             if writes.iter().all(|it| !it.asked.appends(has_append_flag)) {
                 return Ok(writes.into_iter().map(|it| it.asked).collect());
@@ -298,8 +240,7 @@ impl Volume {
                 let length = it.asked.memory.spans(&memory).map_or(u64::MAX, |spans| total(&spans));
                 let covers_offset = offset.checked_sub(it.offset).is_some_and(|into| into < length);
                 (covers_offset || it.asked.appends(has_append_flag))
-                    && Kept::behind(thread, it.descriptor)
-                        .is_ok_and(|kept| (Some(kept.device), kept.file) == file)
+                    && Kept::behind(thread, it.descriptor).is_ok_and(|kept| kept.is(file))
             });
             Ok(writes.into_iter().map(|it| it.asked).collect())
         })
@@ -315,21 +256,24 @@ impl Volume {
         first: &Bytes,
     ) -> Result<Append> {
         let (offset, first, piece) = (write.offset, first.clone(), self.piece(first));
-        let spans = look(write, JOB_TIMEOUT, move || asked.spans(&open_memory(thread)?)).await?;
+        let spans = look(write, JOB_TIMEOUT, move || asked.spans(&thread.memory()?)).await?;
         if total(&spans) == write.length as u64 {
             return Ok(Append::whole(&first));
         }
         if !(write.length as u64..=WHOLE_APPEND_MAX as u64).contains(&total(&spans)) {
             return Ok(piece);
         }
-        let loan = self.borrow_in_time(&self.whole_appends, write.file.user, total(&spans) as usize).await?;
+        let loan = self
+            .whole_appends
+            .borrow_in_time(&self.files.client, write.file.user, total(&spans) as usize)
+            .await?;
         let read = move || {
             // The kernel cuts the call short at the caller's limit on the size of files.
-            let length = total(&spans).min(size_limit(thread)?.saturating_sub(offset)) as usize;
+            let length = total(&spans).min(thread.size_limit()?.saturating_sub(offset)) as usize;
             if length <= first.len() {
                 return Ok(None);
             }
-            let (memory, mut bytes) = (open_memory(thread)?, vec![0; length]);
+            let (memory, mut bytes) = (thread.memory()?, vec![0; length]);
             let mut unread = &mut bytes[..];
             for span in spans {
                 let (part, later) = unread.split_at_mut(unread.len().min(span.length as usize));
@@ -340,8 +284,7 @@ impl Volume {
             Ok(bytes.starts_with(&first).then_some(bytes))
         };
         // The memory may be a mapping of a file on this mount, whose pages take as long as any read.
-        let deadline = self.client.servers().options().deadline;
-        look(write, deadline, move || {
+        look(write, self.files.deadline(), move || {
             let join =
                 |bytes: Vec<u8>| Append { bytes: bytes.into(), may_go_on: false, joined: Some((call, loan)) };
             Ok(run_apart(read)?.map_or(piece, join))
@@ -401,16 +344,6 @@ async fn look<T: Send + 'static>(
         tracing::info!("refused a write whose buffers cannot all be read: {error}");
         Errno::EFAULT.into()
     })
-}
-
-fn open_memory(thread: Thread) -> io::Result<File> {
-    File::open(format!("/proc/{}/mem", thread.0))
-}
-
-pub(crate) fn size_limit(thread: Thread) -> io::Result<u64> {
-    let limits = std::fs::read_to_string(format!("/proc/{}/limits", thread.0))?;
-    let soft = limits.lines().find_map(|line| line.strip_prefix("Max file size")?.split_whitespace().next());
-    Ok(soft.and_then(|soft| soft.parse().ok()).unwrap_or(u64::MAX))
 }
 
 fn total(spans: &[Span]) -> u64 {

@@ -1,4 +1,4 @@
-//! The mount's own `flock`s on directories, which keep programs from getting one: see [`crate::ops::directories`].
+//! The mount's own `flock`s on directories, which keep programs from getting one: see [`super::flocks`].
 //!
 //! One thread holds them all. It is [`apart`], so it has the descriptors, and others send it jobs.
 //!
@@ -22,7 +22,8 @@ use rustix::fs::{FlockOperation, flock};
 use crate::caller::apart::apart;
 use crate::caller::blocking_pool;
 use crate::caller::descriptors::{descend, open_by_handle, path_of, uncovered};
-use crate::caller::last_request::{Caller, Thread};
+use crate::caller::last_request::Caller;
+use crate::caller::thread::Thread;
 use crate::kernel::root::Root;
 
 /// How long the thread keeps the root open after its last job. That can put off the end of an unmounted file system.
@@ -98,7 +99,7 @@ impl GuardThread {
 
 impl Guards {
     fn serve(mut self, jobs: &mpsc::Receiver<Job>) {
-        self.shown.thread.get_or_init(|| Thread(rustix::thread::gettid().as_raw_pid().unsigned_abs()));
+        self.shown.thread.get_or_init(Thread::current);
         loop {
             match jobs.recv_timeout(if self.anchor.is_some() { LINGER } else { Duration::MAX }) {
                 Ok(job) => job(&mut self),
@@ -137,5 +138,16 @@ impl Guards {
         }
         *self.shown.path.lock() = way.up.iter().map(|place| place.parent).chain([way.directory]).collect();
         File::open(path_of(&descend(&uncovered(way.root.open()?), &way.up)?))
+    }
+}
+
+/// An open that [stands for another node's writer](crate::kernel::file_leases). Its descriptor is in the guard thread's table,
+/// so only that thread may close it.
+pub(crate) struct Mirror(pub Arc<GuardThread>, pub Option<File>);
+
+impl Drop for Mirror {
+    fn drop(&mut self) {
+        let file = self.1.take();
+        let _has_no_thread = self.0.send(move |_| drop(file));
     }
 }

@@ -10,6 +10,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
+use client::Client;
 use client::namespace::{Attributes, CACHE_TERM, InodeFlags, Kind};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -17,13 +18,12 @@ use parking_lot::Mutex;
 use protocol::FileId;
 use tokio::time::{Instant, sleep};
 
-use crate::Options;
 use crate::confinement::{squashes_root, top};
-use crate::kernel::inodes::node_of;
-use crate::ops::lookup::AT_LIMIT_FOR;
-use crate::volume::Volume;
-use crate::watchdog::eviction::invalidate;
-use crate::watchdog::ledger::{LEDGER, Row, Use};
+use crate::kernel::connection::Connection;
+use crate::kernel::dentry::directories::Directories;
+use crate::kernel::ledger::{LEDGER, Row, Use};
+use crate::kernel::notices::{NO_PAGES, invalidate};
+use crate::nodes::node_of;
 
 /// Lifetimes end this long before the term, which gives the watchdog time to act.
 const MARGIN: Duration = Duration::from_millis(200);
@@ -36,37 +36,41 @@ const DIRECTORIES_MAX: usize = 1024;
 /// Names the term in the ledger.
 const TERM: u64 = u64::MAX;
 
+/// A user whom the servers have held back may have stuck writes for this long.
+pub(crate) const AT_LIMIT_FOR: Duration = Duration::from_secs(60);
+
 pub(crate) struct Lifetimes {
-    /// Whether the kernel may answer by itself under a lease, which it may not if the machine can be suspended.
-    pub is_allowed: bool,
+    client: Client,
+    connection: Arc<Connection>,
+    directories: Arc<Directories>,
     /// The directories whose attributes the kernel may be keeping. None while no task reviews the term.
     given: Mutex<Option<HashMap<FileId, Row>>>,
 }
 
 impl Lifetimes {
-    pub(crate) fn new(options: Options) -> Self {
-        let can_suspend = match std::fs::read_to_string("/sys/power/state") {
-            Ok(states) => !states.trim().is_empty(),
-            Err(error) => {
-                error.kind() != ErrorKind::NotFound || !std::path::Path::new("/sys/kernel").exists()
-            }
-        };
-        Self { is_allowed: options.is_never_suspended || !can_suspend, given: Mutex::default() }
+    pub(crate) fn new(client: Client, connection: Arc<Connection>, directories: Arc<Directories>) -> Self {
+        Self { client, connection, directories, given: Mutex::default() }
     }
-}
 
-impl Volume {
     /// How long the kernel may keep these attributes. The inode is listed before its lease is checked, so a recall either
     /// finds it listed or has ended the lease.
-    pub(crate) fn attribute_lifetime(self: &Arc<Self>, attributes: &Attributes) -> Duration {
+    ///
+    /// `is_retry_due` says whether the mount must hear of the next path through the directory, to help a call's second attempt.
+    pub(crate) fn grant(
+        self: &Arc<Self>,
+        attributes: &Attributes,
+        is_retry_due: impl Fn() -> bool,
+    ) -> Duration {
         let cache = self.client.name_cache();
         let left = || match cache.leased(attributes.id, |inode| inode.attributes == *attributes) {
-            Some((true, left)) if left > TERM_LEFT_MIN && !self.needs_each_search(attributes) => {
+            Some((true, left))
+                if left > TERM_LEFT_MIN && !self.needs_each_search(attributes) && !is_retry_due() =>
+            {
                 Some(left - MARGIN)
             }
             _ => None,
         };
-        if attributes.kind != Kind::Directory || !self.lifetimes.is_allowed || left().is_none() {
+        if attributes.kind != Kind::Directory || !self.connection.may_use_leases || left().is_none() {
             return Duration::ZERO;
         }
         let begin = || {
@@ -75,16 +79,8 @@ impl Volume {
             HashMap::new()
         };
         let list = || LEDGER.list(node_of(attributes.id).0, Use::Leased);
-        self.lifetimes.given.lock().get_or_insert_with(begin).entry(attributes.id).or_insert_with(list);
+        self.given.lock().get_or_insert_with(begin).entry(attributes.id).or_insert_with(list);
         left().filter(|_| LEDGER.is_in_time()).unwrap_or_default()
-    }
-
-    /// The same in the reply to a lookup. A notification would not find an inode that is new to the kernel.
-    pub(crate) fn lifetime_in_lookup(self: &Arc<Self>, attributes: &Attributes) -> Duration {
-        match self.directories.get(attributes.id) {
-            Some(known) if known.lookups > 1 => self.attribute_lifetime(attributes),
-            _ => Duration::ZERO,
-        }
     }
 
     /// Has the kernel forget what it keeps of these inodes under the cache's leases, or of all. Returns what is left to wait for.
@@ -105,9 +101,7 @@ impl Volume {
 
     /// Returns those that the kernel should have, and has not.
     pub(crate) fn expire_attributes(&self, inodes: Option<&[FileId]>) -> Vec<FileId> {
-        const NO_PAGES: i64 = -1;
-        let (Some(given), Some(connection)) = (&mut *self.lifetimes.given.lock(), self.connection.get())
-        else {
+        let (Some(given), Some(connection)) = (&mut *self.given.lock(), self.connection.fuse.get()) else {
             return Vec::new();
         };
         let mut inodes = inodes.map_or_else(|| given.keys().copied().collect(), <[_]>::to_vec);
@@ -128,12 +122,10 @@ impl Volume {
     fn needs_each_search(&self, directory: &Attributes) -> bool {
         let is_in_place =
             || self.directories.get(directory.id).is_some_and(|it| it.confirmed == Some(directory.ctime));
-        // See `crate::kernel::permissions`.
+        // See `crate::ops::permissions`.
         let may_be_misjudged = directory.flags.contains(InodeFlags::IMMUTABLE) || squashes_root();
         directory.id != top() && !is_in_place()
             || may_be_misjudged
-            || self.publications.is_expected_in(directory.id)
-            || self.sightings.are_fresh()
             || self.client.servers().was_any_held_back(AT_LIMIT_FOR)
     }
 
@@ -147,13 +139,13 @@ impl Volume {
     async fn review_term(self: Arc<Self>) {
         loop {
             sleep(REVIEW_INTERVAL).await;
-            let count = self.lifetimes.given.lock().as_ref().map_or(0, HashMap::len);
+            let count = self.given.lock().as_ref().map_or(0, HashMap::len);
             let is_over = self.client.name_cache().term_left().is_none();
             let is_at_limit = self.client.servers().was_any_held_back(AT_LIMIT_FOR);
             if !self.tell_watchdog_of_term() || is_over || is_at_limit || count > DIRECTORIES_MAX {
                 self.expire_attributes(None);
             }
-            let mut given = self.lifetimes.given.lock();
+            let mut given = self.given.lock();
             if given
                 .take_if(|given| {
                     given.is_empty() || is_over && self.client.name_cache().term_left().is_none()

@@ -2,6 +2,7 @@
 
 pub(crate) mod directories;
 pub(crate) mod flock_guards;
+pub(crate) mod flocks;
 pub(crate) mod lifetimes;
 pub(crate) mod modes;
 pub(crate) mod moves;

@@ -6,38 +6,18 @@
 //! An answer about an [ACL](crate::ops::acls) invalidates the inode, which drops replies too, and even a closed file's.
 //! Around those, a new size is treated like a new mode, because opens count on the kernel having taken it.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use client::namespace::{Acls, Attributes, Kind};
 use fuser::INodeNo;
-use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
+use tokio::sync::OwnedRwLockWriteGuard;
 use tokio::time::timeout;
 
 use crate::kernel::inodes::Inodes;
 
 /// How long the answer to a write waits for the mount's own `stat`. One that comes sooner only has that made again.
 const LULL: Duration = Duration::from_secs(2);
-
-#[derive(Default)]
-pub(crate) struct Rights {
-    /// The mode and the owners that the kernel was last sent.
-    last: Option<(u16, u32, u32)>,
-    /// Counts the replies in which those had changed, and which the kernel may have dropped.
-    changes: u64,
-    /// How many of them it has surely taken.
-    taken: u64,
-    lull: Option<Arc<RwLock<()>>>,
-    /// This is final, because older attributes can be noted after newer ones.
-    has_had_acl: bool,
-    /// Whether a reply had a change that was not counted, because only an invalidation could make the kernel drop it.
-    has_uncounted_change: bool,
-    /// How many invalidations have begun, and how many had ended before a `stat` that the kernel took.
-    invalidations: u64,
-    outlasted: u64,
-    /// Lives while any is under way.
-    invalidating: Weak<()>,
-}
 
 impl Inodes {
     /// For a change of this mount's, whose reply the kernel always takes.

@@ -12,8 +12,10 @@
 use std::collections::HashMap;
 use std::io;
 use std::os::fd::OwnedFd;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use client::Client;
 use client::namespace::{Attributes, MAX_NAME, Place, ROOT, Recall};
 use fuser::Errno;
 use parking_lot::Mutex;
@@ -23,10 +25,14 @@ use rustix::fs::AtFlags;
 use crate::caller::apart::run_apart;
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::descriptors::{descend, uncovered};
-use crate::caller::last_request::{Caller, Thread};
-use crate::confinement::top;
+use crate::caller::last_request::Caller;
+use crate::caller::thread::Thread;
+use crate::confinement::{check_inside, top};
 use crate::failure::{Failure, Result};
-use crate::volume::Volume;
+use crate::kernel::dentry::directories::Directories;
+use crate::kernel::dentry::lifetimes::Lifetimes;
+use crate::kernel::dentry::rename_flush::Publications;
+use crate::kernel::root::Root;
 
 /// The directory may be moved again while the mount walks.
 const ATTEMPTS: usize = 5;
@@ -36,6 +42,15 @@ const RECALL_TIMEOUT: Duration = Duration::MAX;
 const OWN_RECALL_DELAY: Duration = Duration::from_millis(250);
 /// A caller that has not come back after this long is forgotten.
 const ABANDONED: Duration = Duration::from_secs(60);
+
+pub(crate) struct Moves {
+    pub client: Client,
+    pub root: Root,
+    pub directories: Arc<Directories>,
+    pub lifetimes: Arc<Lifetimes>,
+    pub publications: Arc<Publications>,
+    pub sightings: Sightings,
+}
 
 /// The moved directory that each thread's last lookup has found.
 #[derive(Default)]
@@ -56,7 +71,7 @@ impl Sightings {
     }
 }
 
-impl Volume {
+impl Moves {
     /// Call it for each `GETATTR`. One that is not about the moved directory just found may begin a second attempt.
     pub(crate) async fn follow_sighting(&self, caller: &Caller, asked: FileId) {
         let sighting = caller.thread.and_then(|thread| self.sightings.0.lock().remove(&(caller.uid, thread)));
@@ -73,7 +88,7 @@ impl Volume {
             return Ok(());
         };
         if known.departures > 0 && directory.links > 0 {
-            Box::pin(self.check_inside(&self.reader_for(caller), directory.id))
+            Box::pin(check_inside(&self.client.as_user(caller.without_groups()), directory.id))
                 .await
                 .map_err(Failure::of_inode)?;
             self.directories.change(directory.id, |now| {
@@ -82,10 +97,7 @@ impl Volume {
                 }
             });
         }
-        if known.confirmed == Some(directory.ctime)
-            || directory.links == 0
-            || caller.thread.is_some_and(Thread::is_ours)
-        {
+        if known.confirmed == Some(directory.ctime) || directory.links == 0 || caller.is_ours() {
             return Ok(());
         }
         if let Some(place) = known.confirmed.and(self.client.inode_leases().place(directory.id))
@@ -120,7 +132,7 @@ impl Volume {
         } else if top() != ROOT {
             // It may have left the mounted subdirectory, and taken others along.
             self.directories.note_departure();
-            self.expire_attributes(None);
+            self.lifetimes.expire_attributes(None);
         }
     }
 

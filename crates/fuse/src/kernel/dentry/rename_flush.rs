@@ -21,6 +21,7 @@
 //! and fails if that holds up other users for long.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use client::namespace::{Kind, Place, Refusal, Rename};
@@ -30,10 +31,12 @@ use parking_lot::Mutex;
 use protocol::FileId;
 use tokio::time::{Instant, sleep};
 
-use crate::caller::last_request::{Caller, Thread};
+use crate::caller::last_request::Caller;
+use crate::caller::thread::Thread;
 use crate::failure::{Failure, Result};
-use crate::limits::write_admission::SHARED_FOR;
-use crate::volume::Volume;
+use crate::kernel::dentry::directories::Directories;
+use crate::kernel::dentry::lifetimes::Lifetimes;
+use crate::limits::recent_users::RecentUsers;
 
 /// A thread that has not come back after this long never will.
 const ABANDONED: Duration = Duration::from_secs(3600);
@@ -47,8 +50,10 @@ const LOCKED_WAIT_SHORT: Duration = Duration::from_millis(100);
 /// How long that while is.
 const LATELY: Duration = Duration::from_secs(60);
 
-#[derive(Default)]
 pub(crate) struct Publications {
+    directories: Arc<Directories>,
+    lifetimes: Arc<Lifetimes>,
+    recent_users: Arc<RecentUsers>,
     retries: Mutex<HashMap<Thread, Retry>>,
     /// When each thread last seemed to use up its call's retry for another reason.
     spent: Mutex<HashMap<Thread, Instant>>,
@@ -77,6 +82,15 @@ enum Stage {
 }
 
 impl Publications {
+    pub(crate) fn new(
+        directories: Arc<Directories>,
+        lifetimes: Arc<Lifetimes>,
+        recent_users: Arc<RecentUsers>,
+    ) -> Self {
+        let (retries, spent, ran_out) = Default::default();
+        Self { directories, lifetimes, recent_users, retries, spent, ran_out }
+    }
+
     fn with<T>(&self, caller: &Caller, work: impl FnOnce(&mut Retry) -> Option<T>) -> Option<T> {
         let mut retries = self.retries.lock();
         work(retries.get_mut(&caller.thread?).filter(|retry| retry.client.credentials().uid == caller.uid)?)
@@ -153,20 +167,15 @@ impl Publications {
         retries.insert(thread, retry);
         true
     }
-}
 
-impl Volume {
-    pub(crate) async fn rename(&self, caller: &Caller, rename: Rename) -> Result<()> {
-        let (client, publication) = (
-            self.client_for(caller),
-            Publication::Rename(rename.from.clone(), rename.to.clone(), rename.mode),
-        );
-        let has_turn = self.publications.with(caller, |retry| Some(retry.has_turn)).unwrap_or(false);
+    pub(crate) async fn rename(&self, caller: &Caller, client: Client, rename: Rename) -> Result<()> {
+        let publication = Publication::Rename(rename.from.clone(), rename.to.clone(), rename.mode);
+        let has_turn = self.with(caller, |retry| Some(retry.has_turn)).unwrap_or(false);
         self.prepare(caller, &client, &publication).await?;
         let moved = client.rename_prepared(rename, has_turn).await;
         if matches!(moved, Err(client::Error::Refused(Refusal::Recalling))) {
-            self.publications.expect_retry(caller, &client, &publication, true);
-            self.expire_attributes(Some(&[publication.place().parent]));
+            self.expect_retry(caller, &client, &publication, true);
+            self.lifetimes.expire_attributes(Some(&[publication.place().parent]));
         }
         moved?.iter().for_each(|&(id, _)| _ = self.directories.change(id, |known| known.found_in = None));
         Ok(())
@@ -179,9 +188,9 @@ impl Volume {
         client: &Client,
         publication: &Publication,
     ) -> Result<()> {
-        let retry = caller.thread.and_then(|thread| self.publications.retries.lock().remove(&thread));
+        let retry = caller.thread.and_then(|thread| self.retries.lock().remove(&thread));
         let retry = retry.filter(|retry| retry.client.credentials().uid == caller.uid);
-        let spent = caller.thread.and_then(|thread| self.publications.spent.lock().remove(&thread));
+        let spent = caller.thread.and_then(|thread| self.spent.lock().remove(&thread));
         let has_retried = retry.is_some() || spent.is_some_and(|when| when.elapsed() < LATELY);
         if let Some(Retry { publication: prepared, outcome: Some(outcome), .. }) = &retry
             && prepared == publication
@@ -194,8 +203,8 @@ impl Volume {
         // The only retry must also serve if another node moves a directory meanwhile.
         let Place { parent, name } = publication.place();
         let needs_turn = client.find(*parent, name).await.is_ok_and(|found| found.kind == Kind::Directory);
-        if !has_retried && self.publications.expect_retry(caller, client, publication, needs_turn) {
-            self.expire_attributes(Some(&[*parent]));
+        if !has_retried && self.expect_retry(caller, client, publication, needs_turn) {
+            self.lifetimes.expire_attributes(Some(&[*parent]));
             return Err(Errno::ESTALE.into());
         }
         tokio::select! {
@@ -206,10 +215,10 @@ impl Volume {
     }
 
     async fn until_others_have_waited(&self, user: u32) {
-        let ran_out = &self.publications.ran_out;
+        let ran_out = &self.ran_out;
         let is_hurried = ran_out.lock().get(&user).is_some_and(|when| when.elapsed() < LATELY);
         sleep(if is_hurried { LOCKED_WAIT_SHORT } else { LOCKED_WAIT_LONG }).await;
-        while !self.recent_users.are_several(SHARED_FOR) {
+        while !self.recent_users.share_the_mount() {
             sleep(LOCKED_WAIT_SHORT).await;
         }
         tracing::warn!(user, "refused a rename or a link whose buffered writes are stuck; call fsync first");

@@ -16,14 +16,14 @@ use protocol::watch::WATCHER_TERM;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use super::mappings::{Mapped, PATIENCE, Pages, TRIES};
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::descriptors::DISPLACED;
-use crate::caller::last_request::{Caller, Thread};
+use crate::caller::last_request::Caller;
 use crate::failure::Result;
-use crate::volume::Volume;
+use crate::kernel::files::Files;
+use crate::kernel::pages::mappings::{Mapped, PATIENCE, Pages, TRIES};
 
-impl Volume {
+impl Files {
     /// Has the kernel take attributes that are no older than these, since it may drop the reply. It would then go by the old
     /// mode, and a mapping would give `SIGBUS` below the size that a `stat` has just reported.
     pub(crate) async fn settle_attributes(
@@ -56,7 +56,7 @@ impl Volume {
         let (size_due, rights_due) = (size_changes(), self.inodes.rights_changes(node));
         let has_size = || pages.as_ref().is_none_or(|pages| pages.state.lock().changes_taken >= size_due);
         let has_rights = || self.inodes.are_rights_taken(node, rights_due);
-        if has_size() && has_rights() || caller.thread.is_some_and(Thread::is_ours) {
+        if has_size() && has_rights() || caller.is_ours() {
             return Ok(());
         }
         let settle = async {
@@ -105,7 +105,6 @@ impl Volume {
                     Some(Ok(taken)) => taken,
                     // The file has been deleted since it was measured, so no later `stat` would succeed.
                     Some(Err(error)) if error.raw_os_error() == Some(libc::ESTALE) => {
-                        self.publications.note_retry_spent(caller);
                         return Err(fuser::Errno::ESTALE.into());
                     }
                     _ => {
@@ -132,7 +131,9 @@ impl Volume {
 
     /// For a fault that ends at `end`. If it is the node's first, this has the kernel's size follow the file's from now on.
     pub(crate) async fn begin_following(self: &Arc<Self>, node: INodeNo, end: u64) {
-        if self.mappings.pages(node).is_some_and(|pages| pages.follower.set(Arc::downgrade(self)).is_ok()) {
+        let files = Arc::downgrade(self);
+        let follower = Box::new(move || Some(files.upgrade()?.follow_end(node, 0)));
+        if self.mappings.pages(node).is_some_and(|pages| pages.follower.set(follower).is_ok()) {
             self.clone().follow_end(node, end).await;
         }
     }
@@ -144,18 +145,18 @@ impl Volume {
         tokio::spawn(async move {
             let mut waiter = Some(waiter);
             while let (Some(Mapped { watch, pages }), Ok(open)) =
-                (self.mappings.get(node), self.files.any_of(node, None))
+                (self.mappings.get(node), self.opens.any_of(node, None))
             {
                 let caller = Caller::on_account_of(open.user);
-                let (volume, waiter, _raising) = (&self, &mut waiter, self.raises.begin(node));
+                let (files, waiter, _raising) = (&self, &mut waiter, self.raises.begin(node));
                 let raise = |size| async move {
                     waiter.take_if(|_| size <= locked_below);
                     // A reply that is on its way may have been measured before the growth.
                     let turn = pages.turn.lock().await;
-                    volume.void_replies(node)?;
+                    files.connection.void_replies(node)?;
                     drop(turn);
-                    match volume.inodes.size(node, |kept| kept.may_be_below(size)) {
-                        Some(true) => volume.raise_size(&caller, node, size).await,
+                    match files.inodes.size(node, |kept| kept.may_be_below(size)) {
+                        Some(true) => files.raise_size(&caller, node, size).await,
                         _ => Ok(()),
                     }
                 };

@@ -20,21 +20,21 @@ use parking_lot::Mutex;
 use protocol::watch::Kind;
 use tokio::sync::watch;
 
-use super::fanotify;
 use crate::caller::apart::{apart_with, finish};
 use crate::caller::blocking_pool;
 use crate::caller::last_request::Caller;
 use crate::failure::Result;
-use crate::kernel::inodes::file_of;
-use crate::volume::Volume;
+use crate::kernel::files::Files;
+use crate::kernel::pages::fanotify;
+use crate::nodes::file_of;
 
 /// To hold this many reads costs about as much as to measure a wide file.
 const READS_PER_TRY: u32 = 256;
 /// An exemption keeps sessions going, so it is given up after this long in case the reader has finished.
 const LIFETIME: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
 pub(crate) struct Exemptions {
+    files: Arc<Files>,
     /// The gate's descriptor. It stays unset if the kernel may not answer by itself under a lease.
     pub group: OnceLock<RawFd>,
     nodes: Mutex<HashMap<INodeNo, Candidate>>,
@@ -56,7 +56,18 @@ struct Ender {
     beginning: tokio::sync::Mutex<()>,
 }
 
+impl Cache for Ender {
+    fn evict(self: Arc<Self>, _: std::ops::Range<u64>, _: Cause) -> BoxFuture<'static, ()> {
+        self.exemptions.end_all();
+        async move { drop(self.beginning.lock().await) }.boxed()
+    }
+}
+
 impl Exemptions {
+    pub(crate) fn new(files: Arc<Files>) -> Self {
+        Self { files, group: OnceLock::new(), nodes: Mutex::default(), endings: watch::Sender::default() }
+    }
+
     /// For a node that gets pages, or has been closed.
     pub(crate) fn end(&self, node: INodeNo) {
         if self.nodes.lock().remove(&node).is_some_and(|it| it.is_exempt) {
@@ -68,32 +79,25 @@ impl Exemptions {
         self.endings.send_modify(|count| *count += 1);
         self.group.get().copied().into_iter().for_each(fanotify::end_exemptions);
     }
-}
 
-impl Cache for Ender {
-    fn evict(self: Arc<Self>, _: std::ops::Range<u64>, _: Cause) -> BoxFuture<'static, ()> {
-        self.exemptions.end_all();
-        async move { drop(self.beginning.lock().await) }.boxed()
-    }
-}
-
-impl Volume {
     /// For each read that the gate holds. Returns work to be run, if the node deserves an exemption.
     pub(crate) fn count_held_read(self: &Arc<Self>, node: INodeNo) -> Option<BoxFuture<'static, ()>> {
-        let (&group, mut nodes) = (self.gate.exemptions.group.get()?, self.gate.exemptions.nodes.lock());
+        let (&group, mut nodes) = (self.group.get()?, self.nodes.lock());
         let candidate = nodes.entry(node).or_default();
         candidate.held_reads = candidate.held_reads.saturating_add((!candidate.is_exempt).into());
-        if candidate.held_reads < READS_PER_TRY || self.inodes.may_have_pages(node) {
+        if candidate.held_reads < READS_PER_TRY || self.files.inodes.may_have_pages(node) {
             return None;
         }
         *candidate = Candidate { held_reads: 0, is_exempt: true };
-        let (volume, endings) = (self.clone(), self.gate.exemptions.endings.subscribe());
+        let (exemptions, endings) = (self.clone(), self.endings.subscribe());
         Some(Box::pin(async move {
-            let ender =
-                Arc::new(Ender { exemptions: volume.gate.exemptions.clone(), beginning: Default::default() });
-            let watch =
-                volume.client.servers().watcher().watch(file_of(node), Kind::ToldAfterwards, ender.clone());
-            let _stays_gated = volume.exempt((group, node), (&watch, &ender), endings).await;
+            let ender = Arc::new(Ender { exemptions: exemptions.clone(), beginning: Default::default() });
+            let watch = exemptions.files.client.servers().watcher().watch(
+                file_of(node),
+                Kind::ToldAfterwards,
+                ender.clone(),
+            );
+            let _stays_gated = exemptions.exempt((group, node), (&watch, &ender), endings).await;
             ender.exemptions.end(node);
             drop(watch);
         }))
@@ -106,17 +110,17 @@ impl Volume {
         (watch, ender): (&Watch, &Ender),
         mut endings: watch::Receiver<u64>,
     ) -> Result<()> {
-        let (open, raising) = (self.files.any_of(node, None)?, self.raises.begin(node));
+        let (open, raising) = (self.files.opens.any_of(node, None)?, self.files.raises.begin(node));
         let caller = &Caller::on_account_of(open.user);
         let size = open.handle.size_under(watch).await?;
         // A reply that is on its way may have been measured before the watch began.
-        self.void_replies(node)?;
-        if self.inodes.size(node, |kept| kept.may_be_below(size)) == Some(true) {
-            self.raise_size(caller, node, size).await?;
+        self.files.connection.void_replies(node)?;
+        if self.files.inodes.size(node, |kept| kept.may_be_below(size)) == Some(true) {
+            self.files.raise_size(caller, node, size).await?;
         }
         drop((open, raising));
 
-        let (beginning, alias) = (ender.beginning.lock().await, self.alias(node));
+        let (beginning, alias) = (ender.beginning.lock().await, self.files.connection.alias(node));
         let has_ended = |endings: &watch::Receiver<u64>| endings.has_changed().unwrap_or(true);
         if !has_ended(&endings) {
             let exempt = move || alias.pinned(|path| fanotify::exempt(group, path));

@@ -9,21 +9,21 @@
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::CString;
 use std::fs::File;
-use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::path::Path;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, mpsc};
-use std::thread;
+use std::{io, thread};
 
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, FileType, StatxFlags};
 
 use crate::caller::apart::{apart_with, finish};
-use crate::caller::last_request::Thread;
 use crate::caller::syscall::Call;
-use crate::watchdog::ledger::{LEDGER, Row, Use};
+use crate::caller::thread::Thread;
+use crate::kernel::ledger::{LEDGER, Row, Use};
 
 /// How many listeners wait for events. One that has taken an event is replaced if it was the last, because its look at
 /// the caller can block (see [`crate::caller::blocking_pool`]). To block one, a user must leave a process of their own stuck.
@@ -166,7 +166,7 @@ impl Group {
     }
 
     fn listen(self: &Arc<Self>, outlets: &Outlets) {
-        let own = Thread(rustix::thread::gettid().as_raw_nonzero().get() as u32);
+        let own = Thread::current();
         outlets.listeners.0.lock().insert(own, INodeNo::ROOT);
         loop {
             // If the kernel cannot open an event's file, it refuses that read by itself.

@@ -12,10 +12,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bytes::Bytes;
 use client::{Cache, Cause, Watch, Watcher};
 use fuser::{INodeNo, Notifier};
 use futures::FutureExt;
@@ -24,18 +23,14 @@ use layout::MAX_FILE_SIZE;
 use parking_lot::Mutex;
 use protocol::FileId;
 use protocol::watch::Kind::ToldAfterwards;
-use tokio::sync::{Notify, OnceCell, oneshot};
+use tokio::sync::{Notify, OnceCell, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
-use super::runs::Runs;
-use super::twins::{TwinFile, Twins};
-use super::write_backs::WriteBacks;
-use crate::caller::descriptors::DISPLACED;
-use crate::failure::Result;
-use crate::kernel::inodes::{file_of, node_of};
-use crate::ops::open::OpenFile;
-use crate::volume::Volume;
-use crate::watchdog::ledger::{LEDGER, Row, Use};
+use crate::kernel::ledger::{LEDGER, Row, Use};
+use crate::kernel::pages::runs::Runs;
+use crate::kernel::pages::twins::{TwinFile, Twins};
+use crate::limits::parking::Parking;
+use crate::nodes::{file_of, node_of};
 
 /// How long an eviction waits for a read. If it did not, a busy writer could keep a page from ever being served.
 pub(super) const PATIENCE: Duration = Duration::from_millis(100);
@@ -49,14 +44,17 @@ pub(super) const TRIES: usize = 8;
 /// The open nodes that have been read into the page cache.
 pub(crate) struct Mappings {
     watcher: Watcher,
+    /// If not, pages are written back whole.
+    pub(super) has_twins: bool,
+    pub(super) parking: Arc<Parking>,
     pub(super) twin_file: OnceCell<Arc<TwinFile>>,
     nodes: Mutex<BTreeMap<INodeNo, Mapped>>,
 }
 
 impl Mappings {
-    pub(crate) fn new(watcher: Watcher) -> Self {
+    pub(crate) fn new(watcher: Watcher, has_twins: bool, parking: Arc<Parking>) -> Self {
         watcher.set_backstop(|session, end| LEDGER.set_end(session.0, end));
-        Self { watcher, twin_file: OnceCell::new(), nodes: Mutex::default() }
+        Self { watcher, has_twins, parking, twin_file: OnceCell::new(), nodes: Mutex::default() }
     }
 }
 
@@ -72,30 +70,33 @@ pub(super) struct Pages {
     _row: Row,
     kernel: Option<Notifier>,
     pub(super) state: Mutex<State>,
-    read_ended: Notify,
+    pub(super) read_ended: Notify,
     lapsed: Notify,
     /// Held through an eviction, so that another does not take its pages for gone.
     pub(super) turn: tokio::sync::Mutex<()>,
-    /// Held by [`Volume::settle_attributes`], so that an eviction waits for only one.
+    /// Held by [`crate::kernel::files::Files::settle_attributes`], so that an eviction waits for only one.
     pub(super) settling: tokio::sync::Mutex<()>,
-    /// Held by [`Volume::size_after_stat`]. A second `stat` could raise the size over the zeros of the first read.
+    /// Held by [`crate::kernel::files::Files::size_after_stat`]. A second `stat` could raise the size over the zeros of the first read.
     pub(super) lowering: tokio::sync::Mutex<()>,
     /// Set once the file's end is watched.
-    pub(super) follower: OnceLock<Weak<Volume>>,
+    pub(super) follower: OnceLock<Follower>,
     twins: Arc<tokio::sync::Mutex<Twins>>,
     write_backs: Arc<WriteBacks>,
 }
 
+/// Starts to raise the kernel's size to the file's. None once the mount has ended.
+type Follower = Box<dyn Fn() -> Option<BoxFuture<'static, ()>> + Send + Sync>;
+
 #[derive(Default)]
 pub(super) struct State {
     /// The kernel may have dropped some by itself.
-    served: Runs,
+    pub(super) served: Runs,
     /// Those that were evicted only because a server was out of reach, and have not been served since.
-    withdrawn: Runs,
+    pub(super) withdrawn: Runs,
     /// How many of the watchdog's evictions have been counted as withdrawals.
     watchdog_evictions: u64,
     /// The reads that are under way, by the date of their present try.
-    reads: BTreeMap<u64, Read>,
+    pub(super) reads: BTreeMap<u64, Read>,
     date: u64,
     /// Counts the replies in which the size had changed.
     pub(super) changes: u64,
@@ -103,16 +104,16 @@ pub(super) struct State {
     pub(super) changes_taken: u64,
 }
 
-struct Read {
+pub(super) struct Read {
     range: Range<u64>,
-    is_outdated: bool,
+    pub(super) is_outdated: bool,
 }
 
 /// A read for the page cache, until it is served or dropped.
 pub(crate) struct Fault {
-    mapped: Mapped,
-    range: Range<u64>,
-    date: u64,
+    pub(super) mapped: Mapped,
+    pub(super) range: Range<u64>,
+    pub(super) date: u64,
 }
 
 impl Mappings {
@@ -121,7 +122,7 @@ impl Mappings {
         self.nodes.lock().contains_key(&node)
     }
 
-    /// See [`Volume::begin_following`].
+    /// See [`crate::kernel::files::Files::begin_following`].
     pub(crate) fn is_followed(&self, node: INodeNo) -> bool {
         self.pages(node).is_some_and(|pages| pages.follower.get().is_some())
     }
@@ -215,78 +216,8 @@ impl Mappings {
     }
 }
 
-impl Fault {
-    /// A failure would end a program with `SIGBUS`. So a page that the mount has taken from it is waited for without limit.
-    pub(crate) fn must_outwait_deadline(&self) -> bool {
-        self.mapped.pages.state.lock().withdrawn.overlaps(&self.range)
-    }
-
-    /// The bytes must be given to the kernel at once.
-    pub(crate) async fn read(mut self, volume: &Volume, file: &OpenFile) -> Result<Bytes> {
-        let (Mapped { watch, pages }, range) = (self.mapped.clone(), self.range.clone());
-        let mut lowerings = 0;
-        loop {
-            while volume.must_fault_wait(pages.node) {
-                pages.state.lock().reads.entry(self.date).and_modify(|read| read.is_outdated = true);
-                sleep(PATIENCE / 20).await;
-                let mut state = pages.state.lock();
-                state.reads.remove(&self.date);
-                self.date = state.begin_read(range.clone());
-            }
-            let mut read = file
-                .handle
-                .read_watched(watch.clone(), range.start, (range.end - range.start) as usize)
-                .await;
-            let end = read.as_ref().map_or(range.end, |bytes| range.start + bytes.len() as u64);
-            let mut may_show_zeros = false;
-            if end < range.end
-                && lowerings < TRIES
-                && end < volume.inodes.with(pages.node, |it| it.size.most())
-            {
-                lowerings += 1;
-                match volume.size_after_stat(file.user, &pages, end).await {
-                    Ok(kept) => may_show_zeros = kept > Some(end),
-                    Err(DISPLACED) => return Err(DISPLACED),
-                    Err(_) => read = Err(client::Error::Unavailable),
-                }
-            }
-            if let Ok(bytes) = &read
-                && !volume.options.shared_maps
-                && volume.may_be_stored_to(pages.node)
-            {
-                volume.keep_twins(pages.node, range.start, bytes, (range.end - range.start) as usize).await?;
-                Box::pin(pages.clone().trim_twins()).await;
-            }
-            // A lapse that is overdue will soon mark this read, if it rests on that session.
-            while !LEDGER.is_in_time() {
-                sleep(PATIENCE / 10).await;
-            }
-            let mut state = pages.state.lock();
-            let is_outdated = state.reads.remove(&self.date).is_none_or(|read| read.is_outdated);
-            match read {
-                Ok(bytes) if !is_outdated && !may_show_zeros => {
-                    state.withdrawn.take(&range);
-                    state.served.add(range);
-                    return Ok(bytes);
-                }
-                Ok(_) => {}
-                Err(client::Error::Unavailable) if state.withdrawn.overlaps(&range) => {}
-                Err(error) => return Err(error.into()),
-            }
-            self.date = state.begin_read(range.clone());
-        }
-    }
-}
-
-impl Drop for Fault {
-    fn drop(&mut self) {
-        self.mapped.pages.state.lock().reads.remove(&self.date);
-        self.mapped.pages.read_ended.notify_waiters();
-    }
-}
-
 impl State {
-    fn begin_read(&mut self, range: Range<u64>) -> u64 {
+    pub(super) fn begin_read(&mut self, range: Range<u64>) -> u64 {
         self.date += 1;
         self.reads.insert(self.date, Read { range, is_outdated: false });
         self.date
@@ -301,7 +232,7 @@ impl State {
 
 impl Cache for Pages {
     fn evict(self: Arc<Self>, range: Range<u64>, cause: Cause) -> BoxFuture<'static, ()> {
-        let follow = || Some(self.follower.get()?.upgrade()?.follow_end(self.node, 0));
+        let follow = || self.follower.get()?();
         match cause {
             Cause::Growth => {
                 return self.write_backs.during(OptionFuture::from(follow()).map(drop)).map(drop).boxed();
@@ -336,7 +267,7 @@ impl Cache for Pages {
 }
 
 impl Pages {
-    async fn trim_twins(self: Arc<Self>) {
+    pub(super) async fn trim_twins(self: Arc<Self>) {
         while let Some(surplus) = { self.twins.lock().await.surplus() } {
             self.clone().evict(surplus.clone(), Cause::Write).await;
             // Another eviction may have taken pages that it has yet to write back.
@@ -413,5 +344,29 @@ impl Pages {
             let _ = finish.send(());
         };
         std::thread::Builder::new().name("evict".into()).spawn(invalidate).ok().map(|_| finished)
+    }
+}
+
+/// One node's [write-backs](super::write_backs).
+#[derive(Default)]
+pub(super) struct WriteBacks {
+    /// How many evictions are under way.
+    pub(super) evictions: watch::Sender<usize>,
+    /// How many write-backs were answered early, and the bytes that other nodes may not show yet.
+    pub(super) untold: Mutex<(u64, Runs)>,
+}
+
+impl WriteBacks {
+    /// Runs an eviction, to its end even if the result is dropped.
+    pub(super) fn during<F>(&self, eviction: F) -> tokio::task::JoinHandle<()>
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let evictions = self.evictions.clone();
+        tokio::spawn(async move {
+            evictions.send_modify(|count| *count += 1);
+            eviction.await;
+            evictions.send_modify(|count| *count -= 1);
+        })
     }
 }

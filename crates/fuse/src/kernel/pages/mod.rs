@@ -3,6 +3,7 @@
 mod attributes;
 pub(crate) mod exemptions;
 pub(crate) mod fanotify;
+pub(crate) mod faults;
 pub(crate) mod mappings;
 pub(crate) mod read_gate;
 pub(crate) mod runs;

@@ -21,17 +21,17 @@ use client::PerUser;
 use fuser::{Errno, FileHandle};
 use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Handle;
-use tokio::sync::watch;
 
 use crate::caller::apart::{apart_with, finish};
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
-use crate::caller::last_request::{Caller, Step, Thread};
+use crate::caller::last_request::{Caller, Step};
 use crate::caller::syscall::Call;
+use crate::caller::thread::Thread;
 use crate::failure::{Failure, Result};
+use crate::kernel::files::Files;
 use crate::kernel::pages::exemptions::Exemptions;
 use crate::kernel::pages::fanotify::{Group, HeldRead, Listeners};
-use crate::ops::seeks::position;
-use crate::volume::Volume;
+use crate::kernel::pages::splices::Splices;
 
 /// What the kernel is given for the file that it opens with each event.
 pub(crate) const EVENT_FILE: FileHandle = FileHandle(u64::MAX);
@@ -49,21 +49,14 @@ static HELD: LazyLock<PerUser> = LazyLock::new(|| {
     PerUser::new(descriptors.unwrap_or(u32::MAX) as usize / 4)
 });
 
-#[derive(Default)]
 pub(crate) struct Gate {
+    pub files: Arc<Files>,
+    pub splices: Arc<Splices>,
     pub listeners: Listeners,
     pub exemptions: Arc<Exemptions>,
-    /// Whether reads are held. None until that is known.
-    is_on: watch::Sender<Option<bool>>,
 }
 
 impl Gate {
-    pub(crate) fn is_on(&self) -> bool {
-        *self.is_on.borrow() == Some(true)
-    }
-}
-
-impl Volume {
     /// Starts to hold reads with this group, if there is one. This waits for the cluster.
     pub(crate) fn start_gate(self: &Arc<Self>, group: Option<io::Result<RawFd>>) {
         let refused = |error: &_| {
@@ -73,18 +66,18 @@ impl Volume {
             )
         };
         let started = group.map(|group| group.and_then(|group| self.hold_reads(group)).inspect_err(refused));
-        self.gate.is_on.send_replace(Some(matches!(started, Some(Ok(())))));
+        self.files.connection.has_gate.send_replace(Some(matches!(started, Some(Ok(())))));
     }
 
     fn hold_reads(self: &Arc<Self>, group: RawFd) -> io::Result<()> {
-        if self.client.servers().options().trusts_clocks && self.lifetimes.is_allowed {
-            self.gate.exemptions.group.get_or_init(|| group);
+        if self.files.client.servers().options().trusts_clocks && self.files.connection.may_use_leases {
+            self.exemptions.group.get_or_init(|| group);
         }
         let ((report, reported), (hold, held)) = (mpsc::channel(), mpsc::channel::<HeldRead>());
-        let (volume, runtime) = (self.clone(), Handle::current());
-        let relay = move || held.iter().for_each(|read| drop(runtime.spawn(volume.clone().decide(read))));
+        let (gate, runtime) = (self.clone(), Handle::current());
+        let relay = move || held.iter().for_each(|read| drop(runtime.spawn(gate.clone().decide(read))));
         std::thread::Builder::new().name("gate".into()).spawn(relay)?;
-        let (root, listeners) = (self.root.clone(), self.gate.listeners.clone());
+        let (root, listeners) = (self.files.connection.root.clone(), self.listeners.clone());
         let server = apart_with(group, move || {
             let group = Group::adopt(group)?;
             while let Err(error) = root.open().and_then(|top| group.watch(&top)) {
@@ -103,13 +96,13 @@ impl Volume {
 
     /// Whether a file's reads are held is settled when it is opened. So no name is found before the gate has started.
     pub(crate) async fn await_gate(&self) -> Result<()> {
-        if self.gate.is_on.borrow().is_some() {
+        if self.files.connection.has_gate.borrow().is_some() {
             return Ok(());
         }
-        let mut is_on = self.gate.is_on.subscribe();
+        let mut is_on = self.files.connection.has_gate.subscribe();
         let known =
             async { is_on.wait_for(Option::is_some).await.map(drop).map_err(|_| client::Error::Unavailable) };
-        Ok(self.client.servers().in_time(known).await?)
+        Ok(self.files.client.servers().in_time(known).await?)
     }
 
     async fn decide(self: Arc<Self>, read: HeldRead) {
@@ -121,24 +114,23 @@ impl Volume {
     async fn prepare_read(self: &Arc<Self>, read: &HeldRead) -> Result<()> {
         let owner = |thread: Thread| std::fs::metadata(format!("/proc/{}", thread.0)).ok();
         let uid = read.thread.and_then(owner).map(|process| process.uid());
-        let file = self.files.any_of(read.node, uid)?;
-        let caller =
-            &Caller { thread: read.thread, uid: uid.unwrap_or(file.user), gid: u32::MAX, previous: None };
+        let file = self.files.opens.any_of(read.node, uid)?;
+        let caller = &Caller { thread: read.thread, ..Caller::on_account_of(uid.unwrap_or(file.user)) };
         let Some(_slot) = HELD.try_acquire(caller.uid) else {
             tracing::warn!(caller.uid, "refused a read, because too many of this user's wait at the gate");
             return Err(Errno::EIO.into());
         };
         let (Some(thread), Some(call)) = (read.thread, Call::of(caller).await?) else {
-            if self.is_surely_far(read.node) {
+            if self.files.is_surely_far(read.node) {
                 return Ok(());
             }
-            self.catch_up_size(caller, &file).await?;
-            return self.evict_pages(caller, read.node).await;
+            self.files.catch_up_size(caller, &file).await?;
+            return self.files.evict_pages(caller, read.node).await;
         };
         if call.is_plain_read() {
             return Ok(());
         }
-        let (is_diverted, kept) = (self.divert_early(caller, call, read.node).await?, read.kept_size);
+        let (is_diverted, kept) = (self.splices.divert_early(caller, call, read.node).await?, read.kept_size);
         match call.number {
             libc::SYS_copy_file_range => {
                 let start =
@@ -146,21 +138,21 @@ impl Volume {
                         .await?;
                 let start = start.ok_or(Errno::EIO)?;
                 let may_be_cut_off = start >= kept
-                    || self.inodes.if_open(read.node, |it| it.rises.may_have_missed(thread, start))
+                    || self.files.inodes.if_open(read.node, |it| it.rises.may_have_missed(thread, start))
                         == Some(true);
                 if may_be_cut_off
                     && call.argument(4) > 0
-                    && let size = self.catch_up_size(caller, &file).await?
+                    && let size = self.files.catch_up_size(caller, &file).await?
                     && start < size
                 {
-                    self.inodes.if_open(read.node, |it| it.rises.note_told(caller.thread, size));
+                    self.files.inodes.if_open(read.node, |it| it.rises.note_told(caller.thread, size));
                     // Of the errors that the kernel passes on, these make the most programs go on by plain reads.
-                    let is_copying = matches!(self.trails.last(thread), Some(Step::Copied));
+                    let is_copying = matches!(self.files.trails.last(thread), Some(Step::Copied));
                     return Err(if is_copying { Errno::ETXTBSY } else { Errno::EPERM }.into());
                 }
                 // The mount gets no request at the end of a copy to another mount.
                 if is_diverted && start < kept && start.saturating_add(call.argument(4)) >= kept {
-                    self.make_way_for_copy(caller, &file).await?;
+                    self.files.make_way_for_copy(caller, &file).await?;
                 }
             }
             libc::SYS_io_submit => {
@@ -169,13 +161,13 @@ impl Volume {
                     .await?
                     .is_none_or(|start| start >= kept)
                 {
-                    self.catch_up_size(caller, &file).await?;
+                    self.files.catch_up_size(caller, &file).await?;
                 }
             }
             _ if is_diverted => {}
             _ => {
-                self.catch_up_size(caller, &file).await?;
-                self.evict_pages(caller, read.node).await?;
+                self.files.catch_up_size(caller, &file).await?;
+                self.files.evict_pages(caller, read.node).await?;
             }
         }
         Ok(())
@@ -185,8 +177,8 @@ impl Volume {
 /// This can block, as can [`furthest_read`].
 fn start_of_copy(thread: Thread, call: Call) -> Option<u64> {
     match call.argument(1) {
-        0 => position(thread, call.descriptor(0)),
-        address => word_at(&thread.memory()?, address),
+        0 => thread.position(call.descriptor(0)),
+        address => word_at(&thread.memory().ok()?, address),
     }
 }
 
@@ -194,7 +186,8 @@ fn start_of_copy(thread: Thread, call: Call) -> Option<u64> {
 fn furthest_read(thread: Thread, call: Call) -> Option<u64> {
     /// `IOCB_CMD_PREAD` and `IOCB_CMD_PREADV`.
     const READS: [u16; 2] = [0, 7];
-    let (count, memory) = (Some(call.argument(1)).filter(|&count| count <= REQUESTS_MAX)?, thread.memory()?);
+    let (count, memory) =
+        (Some(call.argument(1)).filter(|&count| count <= REQUESTS_MAX)?, thread.memory().ok()?);
     let mut furthest = None;
     for nth in 0..count {
         let request = word_at(&memory, call.argument(2).checked_add(nth * 8)?)?;

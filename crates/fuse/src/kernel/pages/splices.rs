@@ -8,84 +8,49 @@
 //! call's request for pages, and has the call start again before the program sees the error.
 
 use std::collections::HashSet;
-use std::ops::Range;
 use std::sync::Arc;
 
-use fuser::{Errno, FileHandle, INodeNo};
+use fuser::INodeNo;
 use parking_lot::Mutex;
 
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
-use crate::caller::hold::Stopped;
-use crate::caller::last_request::{Caller, Thread};
+use crate::caller::descriptors::Descriptor;
+use crate::caller::hold::{Stopped, hold};
+use crate::caller::last_request::Caller;
 use crate::caller::syscall::Call;
+use crate::caller::thread::Thread;
 use crate::failure::Result;
-use crate::kernel::size::refresh::untold;
-use crate::ops::io::Loaned;
-use crate::volume::Volume;
+use crate::kernel::connection::Connection;
+use crate::kernel::notices::untold;
+use crate::kernel::open_files::OpenFile;
 
-impl Volume {
-    /// A read for the page cache. The kernel keeps the pages locked until it is answered.
-    pub(crate) async fn read_pages(
-        self: &Arc<Self>,
-        caller: &Caller,
-        (node, file): (INodeNo, FileHandle),
-        wanted: Range<u64>,
-    ) -> Result<Loaned> {
-        let begin_fault = || self.mappings.begin_fault(self.kernel.get(), node, wanted.clone());
-        let fault = self.mappings.has(node).then(begin_fault);
-        // A size that rises beside a splice can make it give zeros. So only a read that is surely a fault starts to follow.
-        let starts_to_follow = match Call::of(caller).await? {
-            // Advice to read ahead succeeds whatever the answer.
-            Some(call) if matches!(call.number, libc::SYS_readahead | libc::SYS_fadvise64) => {
-                return Err(Errno::EOPNOTSUPP.into());
-            }
-            // A splice from some other file can fault on an argument that lies in a mapping of this one.
-            Some(call) if is_splice(&call) && self.divert(caller, call, node).await? => {
-                if self.will_restart(caller, file).await? {
-                    return Err(Errno::EIO.into());
-                }
-                false
-            }
-            // Nobody can write a program that runs.
-            _ if self.mappings.is_followed(node) || self.files.get(file)?.is_running() => false,
-            Some(_) => true,
-            None => {
-                let thread = caller.thread;
-                blocking_pool::require(caller.uid, JOB_TIMEOUT, move || thread.is_some_and(Call::is_in_none))
-                    .await?
-            }
-        };
-        self.inodes.note_pages(node, None);
-        self.gate.exemptions.end(node);
-        self.keep_near(caller.uid, node).await?;
-        let fault = fault.unwrap_or_else(begin_fault);
-        if starts_to_follow {
-            self.begin_following(node, wanted.end).await;
-        }
-        let read = self.read_for_fault(file, fault, (wanted.end - wanted.start) as usize).await?;
-        let short_end = Some(wanted.start + read.len() as u64).filter(|&end| end < wanted.end);
-        self.inodes.note_pages(node, short_end);
-        short_end.inspect(|&end| self.note_lowered_size(node, end));
-        Ok(read)
-    }
+pub(crate) struct Splices {
+    pub connection: Arc<Connection>,
+    /// The threads whose splices are about to start again.
+    pub held: Arc<Mutex<HashSet<Option<Thread>>>>,
+}
 
+impl Splices {
     /// For a call that the gate holds. Returns whether it is a splice that will now read plainly.
     pub(crate) async fn divert_early(&self, caller: &Caller, call: Call, node: INodeNo) -> Result<bool> {
-        let is_sent_whole =
-            call.number == libc::SYS_copy_file_range && self.is_in_mount(caller, call.descriptor(2)).await?;
-        Ok(is_splice(&call) && !is_sent_whole && self.divert(caller, call, node).await?)
+        let is_in_mount = |target: Descriptor| self.connection.device.get() == Some(&target.kept.device);
+        let is_sent_whole = call.number == libc::SYS_copy_file_range
+            && Descriptor::of(caller, call.descriptor(2)).await?.is_some_and(is_in_mount);
+        Ok(call.is_copy() && !is_sent_whole && self.divert(caller, call, node).await?)
     }
 
     /// Sets `O_DIRECT` on a splice's source. Returns false if that is not this node.
-    async fn divert(&self, caller: &Caller, call: Call, node: INodeNo) -> Result<bool> {
-        let Some(source) = self.descriptor(caller, call.subject(), node).await? else { return Ok(false) };
+    pub(crate) async fn divert(&self, caller: &Caller, call: Call, node: INodeNo) -> Result<bool> {
+        let Some(source) = self.connection.descriptor(caller, call.subject(), node).await? else {
+            return Ok(false);
+        };
         let diverted = blocking_pool::require(caller.uid, JOB_TIMEOUT, move || source.set_direct()).await?;
         diverted.map(|()| true).map_err(untold("to keep a splice out of the page cache"))
     }
 
     /// Has a splice start again if it fails. Returns false if its caller cannot be held, as under a debugger.
-    async fn will_restart(&self, caller: &Caller, file: FileHandle) -> Result<bool> {
-        let (thread, held, file) = (caller.thread, self.held_splices.0.clone(), self.files.get(file)?);
+    pub(crate) async fn will_restart(&self, caller: &Caller, file: &OpenFile) -> Result<bool> {
+        let (thread, held, file) = (caller.thread, self.held.clone(), self.connection.locate(file.node()));
         // The kernel asks a second time before it gives up.
         if held.lock().contains(&thread) {
             return Ok(true);
@@ -94,16 +59,7 @@ impl Volume {
             held.lock().remove(&thread);
             stopped.map_or(Ok(()), |stopped| stopped.restart_after(libc::EIO))
         };
-        let is_held = self.hold((caller, &file), is_splice, false, restart).await.is_some();
-        Ok(is_held && self.held_splices.0.lock().insert(thread))
+        let is_held = hold((caller, file), Call::is_copy, false, restart).await.is_some();
+        Ok(is_held && self.held.lock().insert(thread))
     }
-}
-
-/// The threads whose splices are about to start again.
-#[derive(Default)]
-pub(crate) struct HeldSplices(Arc<Mutex<HashSet<Option<Thread>>>>);
-
-/// A copy to another mount is made by splicing.
-fn is_splice(call: &Call) -> bool {
-    matches!(call.number, libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range)
 }

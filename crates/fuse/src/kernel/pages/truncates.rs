@@ -14,23 +14,13 @@ use fuser::INodeNo;
 use futures::FutureExt;
 
 use crate::failure::Result;
-use crate::volume::Volume;
+use crate::kernel::files::Files;
+use crate::kernel::inodes::{Truncate, Truncates};
 
 /// How long faults wait for a truncate that the kernel has announced. None comes if its caller is killed first.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// One inode's truncates.
-#[derive(Default)]
-pub(crate) struct Truncates {
-    /// Each that is under way has a clone.
-    running: Truncate,
-    announced: Option<Instant>,
-}
-
-/// Keeps faults waiting until it is dropped.
-pub(crate) type Truncate = Arc<()>;
-
-impl Volume {
+impl Files {
     /// For an `O_TRUNC` open.
     pub(crate) async fn begin_truncate(&self, node: INodeNo) -> Result<Option<Truncate>> {
         let truncate = self.inodes.if_open(node, |inode| inode.truncates.running.clone());

@@ -13,15 +13,10 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
 use rustix::fs::FallocateFlags;
 
-use super::runs::Runs;
-use crate::failure::Result;
-use crate::ops::open::OpenFile;
-use crate::volume::Volume;
+use crate::kernel::pages::runs::Runs;
 
 const SLOT: u64 = 1 << 20;
 /// A file should have no more slots than this.
@@ -48,52 +43,6 @@ struct Slot {
     place: u64,
     /// The file offsets that have a twin.
     filled: Runs,
-}
-
-impl Volume {
-    /// Whether a program may be able to store to the node's pages.
-    pub(crate) fn may_be_stored_to(&self, node: INodeNo) -> bool {
-        self.has_shared_maps.get() == Some(&true) && self.files.has_read_write(node)
-    }
-
-    /// For pages that the kernel is about to be given. It fills them up to `length` with zeros.
-    pub(super) async fn keep_twins(
-        &self,
-        node: INodeNo,
-        offset: u64,
-        bytes: &[u8],
-        length: usize,
-    ) -> Result<()> {
-        let mut pages = bytes.to_vec();
-        pages.resize(length, 0);
-        self.with_twins(node, move |twins, home| twins.set(home, offset, &pages)).await
-    }
-
-    pub(super) async fn write_differences(&self, file: &OpenFile, offset: u64, pages: Bytes) -> Result<()> {
-        let asked = pages.clone();
-        let twin = self.with_twins(file.node(), move |twins, _| twins.of(offset, &asked)).await?;
-        file.handle.write_back(offset, &pages, Some(&twin)).await?;
-        self.with_twins(file.node(), move |twins, home| twins.set(home, offset, &pages)).await
-    }
-
-    async fn with_twins<T: Send + 'static>(
-        &self,
-        node: INodeNo,
-        work: impl FnOnce(&mut Twins, &Arc<TwinFile>) -> io::Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let run = async {
-            let open = async || self.parking.park(&[]).map(|file| Arc::new(TwinFile::new(file)));
-            let home = self.mappings.twin_file.get_or_try_init(open).await?.clone();
-            let twins = self.mappings.twins(node).ok_or(io::ErrorKind::NotFound)?;
-            tokio::task::spawn_blocking(move || work(&mut twins.blocking_lock(), &home)).await?
-        };
-        run.await.map_err(|error: io::Error| {
-            tracing::warn!(
-                "a mapping has failed, because its pages cannot be kept in a temporary file: {error}"
-            );
-            Errno::EIO.into()
-        })
-    }
 }
 
 impl TwinFile {

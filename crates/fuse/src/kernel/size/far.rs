@@ -7,27 +7,33 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use client::namespace::{Attributes, Kind};
-use fuser::{Errno, INodeNo, OpenFlags};
+use fuser::{Errno, FileHandle, INodeNo, OpenFlags, PollEvents};
 use futures::FutureExt;
+use protocol::guest::Right;
 
-use super::refresh::{grow, untold};
-use super::state::{FAR, KernelSize, Offset};
 use crate::caller::apart::{apart, run_apart};
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
-use crate::caller::last_request::{Caller, Thread};
+use crate::caller::last_request::Caller;
 use crate::caller::syscall::{Call, can_probably_trace};
-use crate::failure::Result;
-use crate::kernel::inodes::file_of;
-use crate::ops::io::Write;
-use crate::ops::lookup::Found;
-use crate::ops::open::{OpenFile, has};
-use crate::volume::Volume;
+use crate::failure::{Failure, Result};
+use crate::kernel::files::Files;
+use crate::kernel::notices::{grow, untold};
+use crate::kernel::open_files::{OpenFile, has};
+use crate::kernel::size::state::{FAR, KernelSize, Offset};
+use crate::kernel::write::Write;
+use crate::nodes::{Found, file_of};
 
 /// The mount removes this attribute to get a request that holds an inode's lock. The kernel checks no permission for
 /// names in `system`.
 pub(crate) const LOCK_PROBE: &str = "system.stripeline.turn";
 
-impl Volume {
+/// How long a poll waits before it tries again to tell the kernel a size.
+const REMEASURE_DELAY: Duration = Duration::from_millis(100);
+
+const READY: PollEvents =
+    PollEvents::POLLIN.union(PollEvents::POLLRDNORM).union(PollEvents::POLLOUT).union(PollEvents::POLLWRNORM);
+
+impl Files {
     /// Before the reply to a `GETATTR`, whose request came at `came`.
     ///
     /// A `stat` is given the reply's attributes even if the kernel then drops them. So to keep the far size, the mount
@@ -39,10 +45,10 @@ impl Volume {
         mut attributes: Attributes,
         came: Instant,
     ) -> Result<Attributes> {
-        let is_own = || caller.thread.is_some_and(Thread::is_ours);
+        let is_own = || caller.is_ours();
         match self.note_reply(node, &attributes, came, is_own) {
             Told::Far(far) if is_own() => attributes.size = far,
-            Told::Far(_) | Told::Nothing => self.void_replies(node)?,
+            Told::Far(_) | Told::Nothing => self.connection.void_replies(node)?,
             Told::Truth => {}
         }
         self.inodes.if_open(node, |it| it.rises.note_told(caller.thread, attributes.size));
@@ -53,7 +59,7 @@ impl Volume {
     pub(crate) fn introduce(&self, mut found: Found, came: Instant) -> Found {
         match self.note_reply(found.node, &found.attributes, came, || false) {
             Told::Far(far) => found.attributes.size = far,
-            Told::Nothing => drop(self.void_replies(found.node)),
+            Told::Nothing => drop(self.connection.void_replies(found.node)),
             Told::Truth => {}
         }
         found
@@ -161,7 +167,7 @@ impl Volume {
     /// Before the reply to a write or a copy, which holds the inode's lock. So no seek or resize is under way.
     pub(crate) fn note_written(&self, node: INodeNo, offset: u64, end: u64) {
         let far = self.inodes.size(node, |size| (size.note_written(offset, end), size.follow()).1);
-        let Some((far, connection)) = far.flatten().zip(self.connection.get()) else { return };
+        let Some((far, connection)) = far.flatten().zip(self.connection.fuse.get()) else { return };
         if let Err(error) = grow(connection, node, far) {
             tracing::warn!("cannot raise a file's size in the kernel: {error}");
         }
@@ -169,13 +175,13 @@ impl Volume {
     }
 
     fn is_blind_to(&self, caller: &Caller) -> bool {
-        !self.gate.is_on() || !can_probably_trace(caller)
+        *self.connection.has_gate.borrow() != Some(true) || !can_probably_trace(caller)
     }
 
     /// Makes the size far if that does no harm, for a call that will go by it. Returns whether it is.
     pub(crate) async fn want_far(&self, caller: &Caller, node: INodeNo) -> bool {
         if self.start_rise(caller, node) {
-            let alias = self.alias(node);
+            let alias = self.connection.alias(node);
             let probe = move || alias.pinned(|path| Ok(rustix::fs::removexattr(path, LOCK_PROBE).ok()));
             let _already_logged = self.await_alias(caller, move || run_apart(probe)).await;
         }
@@ -227,17 +233,17 @@ impl Volume {
         if self.inodes.size(node, is_due) != Some(true) {
             return;
         }
-        let (volume, caller) = (self.clone(), Caller::on_account_of(user));
+        let (files, caller) = (self.clone(), Caller::on_account_of(user));
         tokio::spawn(async move {
-            if volume.queue_for_lock(&caller, node).await.is_err() {
-                volume.inodes.size(node, |size| size.is_lock_awaited = false);
+            if files.queue_for_lock(&caller, node).await.is_err() {
+                files.inodes.size(node, |size| size.is_lock_awaited = false);
             }
         });
     }
 
     /// Returns once a thread has reached the node. It then waits for the lock, and removes [`LOCK_PROBE`].
     pub(crate) async fn queue_for_lock(&self, caller: &Caller, node: INodeNo) -> Result<()> {
-        let alias = self.alias(node);
+        let alias = self.connection.alias(node);
         let start = move || {
             let (report, reported) = mpsc::sync_channel(1);
             let waiter = apart(move || {
@@ -268,7 +274,7 @@ impl Volume {
     /// nothing but the last page, which no program can guess and keep locked.
     fn rise(&self, node: INodeNo, size: &mut KernelSize, is_quiet: bool) {
         let Some(connection) =
-            self.connection.get().filter(|_| self.stores_raise_sizes.get() != Some(&false))
+            self.connection.fuse.get().filter(|_| self.connection.stores_raise_sizes.get() != Some(&false))
         else {
             return;
         };
@@ -292,7 +298,7 @@ impl Volume {
                 }
             };
             tokio::time::timeout(JOB_TIMEOUT, stored).await.map_err(|_| Errno::EIO)?;
-            self.void_replies(node)?;
+            self.connection.void_replies(node)?;
             loop {
                 // An open does not hold the inode's lock. So the seek or resize that needed a near size may end
                 // meanwhile, and the size rise again.
@@ -314,6 +320,55 @@ impl Volume {
             self.inodes.size(node, KernelSize::note_fallen).ok_or(Errno::ESTALE.into())
         };
         self.client.servers().in_time(fall.map(Ok).boxed()).await?
+    }
+
+    /// For a copy that may end at the kernel's size. The kernel would cut the next one to nothing.
+    pub(crate) async fn make_way_for_copy(self: &Arc<Self>, caller: &Caller, file: &OpenFile) -> Result<()> {
+        let node = file.node();
+        let Some(near) = self.inodes.size(node, |size| size.far().is_none().then(|| size.likely())).flatten()
+        else {
+            return Ok(());
+        };
+        // Until the file has been measured, another thread's copy may have been cut off anywhere.
+        self.note_rise(node, near, FAR);
+        self.want_far_source(caller, node).await;
+        let size = self.catch_up_size(caller, file).await?;
+        self.inodes.if_open(node, |it| it.rises.limit(size));
+        self.inodes.if_open(node, |it| it.rises.note_told(caller.thread, size));
+        Ok(())
+    }
+
+    /// A file is always ready. But `io_uring` polls before each read, and that is the mount's only chance to
+    /// act: the kernel answers a read that starts beyond its size by itself.
+    pub(crate) async fn poll(
+        &self,
+        caller: &Caller,
+        file: FileHandle,
+        wanted: PollEvents,
+    ) -> Result<PollEvents> {
+        let file = self.opens.get(file)?;
+        // A write through `io_uring` may have `RWF_APPEND`, and then goes to the kernel's size.
+        let may_append = wanted.contains(PollEvents::POLLOUT) && file.allows(Right::Write);
+        if (wanted.contains(PollEvents::POLLIN) && file.allows(Right::Read))
+            || (may_append && !Call::of(caller).await?.is_some_and(|call| call.is_poll()))
+        {
+            let is_plain =
+                async { Ok::<_, Failure>(Call::of(caller).await?.is_some_and(|call| call.is_poll())) };
+            if self.is_surely_far(file.node()) || !is_plain.await? && self.want_far(caller, file.node()).await
+            {
+                return Ok(READY);
+            }
+            // `io_uring` cannot be told of a failure: it would poll a few more times, and then go by the old size.
+            // So it waits until the servers answer. Any other caller is told that the file is in error.
+            while let Err(failure) = self.catch_up_size(caller, &file).await {
+                if Call::of(caller).await?.is_some_and(|call| call.is_poll()) || !file.is_only_stalled().await
+                {
+                    return Err(failure);
+                }
+                tokio::time::sleep(REMEASURE_DELAY).await;
+            }
+        }
+        Ok(READY)
     }
 }
 

@@ -11,20 +11,20 @@ use std::time::Duration;
 use fuser::INodeNo;
 use futures::FutureExt;
 
-use super::refresh::untold;
-use super::state::{Holder, KernelSize};
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
-use crate::caller::descriptors::Lead;
-use crate::caller::last_request::{Caller, Thread};
+use crate::caller::last_request::Caller;
 use crate::caller::syscall::Call;
 use crate::failure::{Failure, Result};
-use crate::kernel::inodes::file_of;
-use crate::volume::Volume;
+use crate::kernel::files::Files;
+use crate::kernel::leads::Lead;
+use crate::kernel::notices::untold;
+use crate::kernel::size::state::{Holder, KernelSize};
+use crate::nodes::file_of;
 
 /// How long a `stat` waits after a look or a refresh that has failed.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
-impl Volume {
+impl Files {
     /// For the last request before a resize, which holds the inode's lock.
     pub(crate) async fn prepare_resize(&self, caller: &Caller, node: INodeNo) -> Result<()> {
         self.turns.end(node);
@@ -33,8 +33,7 @@ impl Volume {
         }
         let resized = self.reach(caller, node).await?;
         let refresh = move || resized.refresh_size();
-        let deadline = self.client.servers().options().deadline;
-        blocking_pool::require(caller.uid, deadline, refresh).await?.map_err(|error| {
+        blocking_pool::require(caller.uid, self.deadline(), refresh).await?.map_err(|error| {
             match error.raw_os_error() {
                 Some(libc::ESTALE) => Failure(fuser::Errno::ESTALE),
                 _ => untold("a file's size before a resize")(error),
@@ -64,7 +63,8 @@ impl Volume {
             }
             self.reach(caller, node).await.map(|lead| Some((lead.kept.size, lead)))
         };
-        let measure = || async { Ok(self.reader_for(caller).stat(file_of(node)).await?.size) };
+        let measure =
+            || async { Ok(self.client.as_user(caller.without_groups()).stat(file_of(node)).await?.size) };
         let wait = refresh_until_true(size, find, refresh, measure);
         self.client.servers().in_time(wait.boxed()).await.map_err(Failure::of_inode)
     }
@@ -112,7 +112,7 @@ where
 
 /// The mount's own are the refreshes, which must not wait for each other.
 async fn may_be_programs_stat(caller: &Caller) -> Result<bool> {
-    if caller.thread.is_some_and(Thread::is_ours) {
+    if caller.is_ours() {
         return Ok(false);
     }
     Ok(Call::of(caller).await?.is_none_or(|call| call.is_stat()))

@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use crate::caller::last_request::Thread;
+use crate::caller::thread::Thread;
 use crate::kernel::pages::runs::Runs;
 
 /// With more threads than this, a node forgets what they were told.

@@ -17,9 +17,8 @@
 //! therefore waits for the changes that are under way before it measures. A mount that cannot trace everyone has the kernel
 //! send an `O_TRUNC` open's truncate apart, for otherwise the kernel would set its size unasked.
 
-use std::collections::HashSet;
 use std::path::Path;
-use std::sync::{Arc, Weak};
+use std::sync::Weak;
 use std::time::Instant;
 
 use client::Movers;
@@ -29,25 +28,13 @@ use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::descriptors::Kept;
 use crate::caller::last_request::{Caller, Step};
 use crate::caller::syscall::{Call, can_trace_everyone, is_our_proc};
+use crate::caller::thread::field;
 use crate::failure::Result;
-use crate::kernel::inodes::{Inodes, file_of};
-use crate::volume::Volume;
+use crate::kernel::files::Files;
+use crate::kernel::inodes::{Announced, Inodes};
+use crate::nodes::file_of;
 
 pub(crate) const CAPABILITIES: &[u8] = b"security.capability";
-
-/// An announcement that has outlasted this many sizes is withdrawn. A program's change follows at once.
-const SIZES_MAX: usize = 1024;
-
-pub(crate) struct Announced {
-    began: Instant,
-    movers: Movers,
-    /// Whether the kernel is known to keep one of these sizes.
-    is_ready: bool,
-    /// The sizes that the file has had since.
-    measured: HashSet<u64>,
-    /// Those that the kernel has been given too, but that may be older.
-    pub others: HashSet<u64>,
-}
 
 /// Who has asked for a truncate.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,27 +55,6 @@ impl Announced {
 }
 
 impl Inodes {
-    /// For a request that holds the inode's lock. Either it is the change that was announced, or that will never come.
-    pub(crate) fn withdraw_announcement(&self, node: INodeNo) -> Option<Announced> {
-        self.if_open(node, |open| open.announced.take())?
-    }
-
-    /// The kernel drops the reply to a request that came before the announcement: see [`Volume::through_alias`].
-    pub(crate) fn note_measured(&self, node: INodeNo, size: u64, came: Instant) {
-        self.announcement(node, |it| it.measured.extend((came >= it.began).then_some(size)));
-    }
-
-    /// For a message that is on its way until the result is dropped. It may arrive after an announcement has begun.
-    pub(crate) fn note_raise(&self, node: INodeNo, size: u64) -> Arc<u64> {
-        let raise = Arc::new(size);
-        self.if_known(node, |inode| {
-            inode.raises.retain(|raise| raise.strong_count() > 0);
-            inode.raises.push(Arc::downgrade(&raise));
-        });
-        self.announcement(node, |announced| announced.others.insert(size));
-        raise
-    }
-
     fn begin_announcement(&self, node: INodeNo, movers: Movers) {
         let (measured, others) = Default::default();
         let announced = Announced { began: Instant::now(), movers, is_ready: false, measured, others };
@@ -103,22 +69,9 @@ impl Inodes {
             }
         });
     }
-
-    /// None if the node has no announcement.
-    pub(super) fn announcement<T>(
-        &self,
-        node: INodeNo,
-        change: impl FnOnce(&mut Announced) -> T,
-    ) -> Option<T> {
-        self.if_open(node, |open| {
-            let outcome = open.announced.as_mut().map(change);
-            open.announced.take_if(|it| it.measured.len() + it.others.len() > SIZES_MAX);
-            outcome
-        })?
-    }
 }
 
-impl Volume {
+impl Files {
     /// The kernel asks only for the length. A program that is told one comes back with `room`, and finds nothing.
     pub(crate) async fn probe_capabilities(
         &self,
@@ -216,7 +169,7 @@ async fn is_removal_by_kernel(caller: &Caller) -> bool {
     // Anybody may read these, whatever Yama says, and a thread that sleeps cannot change its own.
     let effective = move || {
         let status = thread.status().ok().filter(|_| is_our_proc())?;
-        u64::from_str_radix(status.lines().find_map(|line| line.strip_prefix("CapEff:"))?.trim(), 16).ok()
+        u64::from_str_radix(field(&status, "CapEff:")?, 16).ok()
     };
     let effective = blocking_pool::run(caller.uid, JOB_TIMEOUT, effective).await.flatten();
     effective.is_some_and(|capabilities| capabilities & CAP_SETFCAP == 0)

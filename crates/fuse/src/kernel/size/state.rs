@@ -23,7 +23,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Instant;
 
-use crate::caller::last_request::Thread;
+use crate::caller::thread::Thread;
 
 /// Every far size is at least this. A file that is really so large keeps its near size.
 pub(crate) const FAR: u64 = 3 << 61;

@@ -13,27 +13,20 @@
 //! with no deadline. [`crate::limits::dirty_limit`] bounds those.
 
 use std::fs::File;
-use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use fuser::Errno;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
-use rustix::fs::{Mode, OFlags};
 use tokio::runtime::Handle;
 
 use crate::failure::Result;
-use crate::ops::io::Write;
+use crate::kernel::write::Write;
 use crate::volume::Volume;
 
 /// A parked write counts for at least this much, because it also takes one of the mount's descriptors.
 const LEAST_PARKED: usize = 1 << 20;
-/// The mount counts as shared for this long after a second user's request.
-pub(crate) const SHARED_FOR: Duration = Duration::from_secs(60);
 
 impl Volume {
     /// Returns the rest of the work. It may block, so it must not be called from a task.
@@ -54,8 +47,8 @@ impl Volume {
     fn take_in_now(self: &Arc<Self>, write: Write, bytes: &[u8]) -> BoxFuture<'static, Result<()>> {
         let (runtime, user, cost) = (Handle::current(), write.file.user, write.cost());
         let at_once = self.writes.try_borrow(user, cost);
-        let _all = at_once.is_none().then(|| self.readers.keep_all());
-        let after_waiting = || match self.recent_users.are_several(SHARED_FOR) {
+        let _all = at_once.is_none().then(|| self.connection.readers.keep_all());
+        let after_waiting = || match self.recent_users.share_the_mount() {
             true => None,
             false => runtime.block_on(self.writes.borrow_unless_stuck(user, cost)),
         };
@@ -76,10 +69,10 @@ impl Volume {
         // Any user can fill the directory. Only if there is none, which is the operator's doing, do others have to wait.
         let loan = if !has_room {
             None
-        } else if self.parking.0.is_some() || self.recent_users.are_several(SHARED_FOR) {
+        } else if self.parking.exists() || self.recent_users.share_the_mount() {
             runtime.block_on(self.writes.borrow_unless_stuck(user, cost))
         } else {
-            match runtime.block_on(self.borrow_in_time(&self.writes, user, cost)) {
+            match runtime.block_on(self.writes.borrow_in_time(&self.client, user, cost)) {
                 Ok(loan) => Some(loan),
                 Err(failure) => return ready(Err(failure)).boxed(),
             }
@@ -92,12 +85,13 @@ impl Volume {
     }
 
     async fn write_copy(self: Arc<Self>, write: Write, bytes: Vec<u8>) -> Result<()> {
-        let _loan = self.borrow_in_time(&self.writes, write.file.user, write.cost()).await?;
+        let _loan = self.writes.borrow_in_time(&self.client, write.file.user, write.cost()).await?;
         self.start_write(&write, &bytes).await
     }
 
     async fn resume(self: Arc<Self>, write: Write, parked: File) -> Result<()> {
-        let _loan = self.borrow_in_time(&self.writes, write.file.user, write.cost() + write.length).await?;
+        let _loan =
+            self.writes.borrow_in_time(&self.client, write.file.user, write.cost() + write.length).await?;
         let mut bytes = vec![0; write.length];
         let unpark = move || parked.read_exact_at(&mut bytes, 0).map(|()| bytes);
         let Ok(Ok(bytes)) = tokio::task::spawn_blocking(unpark).await else {
@@ -113,42 +107,4 @@ fn holding(
     work: BoxFuture<'static, Result<()>>,
 ) -> BoxFuture<'static, Result<()>> {
     work.inspect(|_| drop(loan)).boxed()
-}
-
-/// The directory of the nameless files. It is opened before the mount is made, because a reader that parked a write on
-/// this mount, or on one that parks its own here, would wait for itself.
-pub(crate) struct Parking(Option<OwnedFd>);
-
-impl Parking {
-    pub(crate) fn outside(mount_point: &Path) -> Self {
-        let open = |directory: &Path| {
-            let opened = rustix::fs::open(
-                directory,
-                OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC,
-                Mode::empty(),
-            )?;
-            if directory.canonicalize()?.starts_with(mount_point)
-                || rustix::fs::fstatfs(&opened)?.f_type == libc::FUSE_SUPER_MAGIC
-            {
-                return Err(io::Error::other("it is under the mount point, or on FUSE"));
-            }
-            let parking = Self(Some(opened));
-            parking.park(&[]).map(|_| parking)
-        };
-        // /tmp comes last, because it is often in memory.
-        let directories = std::env::var_os("TMPDIR").into_iter().chain(["/var/tmp".into(), "/tmp".into()]);
-        let usable = directories.map(PathBuf::from).find_map(|directory| {
-            let refused =
-                |error: &_| tracing::warn!("writes cannot wait in {}: {error}", directory.display());
-            open(&directory).inspect_err(refused).ok()
-        });
-        usable.unwrap_or(Self(None))
-    }
-
-    pub(crate) fn park(&self, bytes: &[u8]) -> io::Result<File> {
-        let directory =
-            self.0.as_ref().ok_or(io::Error::other("set TMPDIR to a local directory, and mount again"))?;
-        let file = tempfile::tempfile_in(format!("/proc/self/fd/{}", directory.as_raw_fd()))?;
-        file.write_all_at(bytes, 0).map(|()| file)
-    }
 }

@@ -23,12 +23,12 @@ use tokio::time::{sleep, timeout};
 
 use crate::caller::blocking_pool;
 use crate::caller::descriptors::unreached;
-use crate::caller::last_request::{Caller, Thread};
+use crate::caller::last_request::Caller;
 use crate::failure::{Failure, Result};
+use crate::kernel::connection::Connection;
+use crate::kernel::dentry::directories::Directories;
 use crate::kernel::dentry::flock_guards::{GuardThread, Way};
 use crate::kernel::dentry::modes::rights_in;
-use crate::kernel::release_barrier::OpenDirectory;
-use crate::volume::Volume;
 
 /// How often `/proc/locks` is read, while a directory has been open for that long.
 const WAITER_POLL: Duration = Duration::from_millis(200);
@@ -40,9 +40,10 @@ const TRY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each guard is a descriptor of the mount's.
 static GUARDS: PerUser = PerUser::new(1 << 14);
 
-#[derive(Default)]
 pub(crate) struct OpenDirectories {
-    pub thread: Arc<GuardThread>,
+    client: Client,
+    connection: Arc<Connection>,
+    directories: Arc<Directories>,
     state: Mutex<State>,
 }
 
@@ -82,24 +83,22 @@ impl Drop for Guard {
 }
 
 impl OpenDirectories {
+    pub(crate) fn new(client: Client, connection: Arc<Connection>, directories: Arc<Directories>) -> Self {
+        Self { client, connection, directories, state: Mutex::default() }
+    }
+
     pub(crate) fn close(&self, handle: FileHandle) {
         self.state.lock().opens.remove(&handle);
     }
-}
 
-impl Volume {
-    pub(crate) async fn open_directory(
-        self: Arc<Self>,
-        caller: &Caller,
+    pub(crate) async fn open(
+        self: &Arc<Self>,
+        client: Client,
+        handle: FileHandle,
         directory: FileId,
         flags: OpenFlags,
-    ) -> Result<OpenDirectory> {
-        let opened = self.backlog.open_directory();
-        if caller.thread.is_some_and(Thread::is_ours) {
-            return Ok(opened);
-        }
-        let client = self.client_for(caller);
-        let (guard, mut phase) = self.guard_of(&client, directory, opened.0.0)?;
+    ) -> Result<()> {
+        let (guard, mut phase) = self.guard_of(&client, directory, handle.0)?;
         let placing = async {
             guard
                 .placed
@@ -118,9 +117,8 @@ impl Volume {
             })
             .await;
         }
-        self.note_access(caller, directory, flags);
-        self.open_directories.state.lock().opens.insert(opened.0, (guard, phase));
-        Ok(opened)
+        self.state.lock().opens.insert(handle, (guard, phase));
+        Ok(())
     }
 
     fn guard_of(
@@ -129,11 +127,11 @@ impl Volume {
         directory: FileId,
         number: u64,
     ) -> Result<(Arc<Guard>, watch::Receiver<Phase>)> {
-        let mut state = self.open_directories.state.lock();
+        let mut state = self.state.lock();
         let guard = match state.guards.get(&directory).and_then(Weak::upgrade) {
             Some(guard) => guard,
             None => Arc::new(Guard {
-                thread: self.open_directories.thread.clone(),
+                thread: self.connection.guards.clone(),
                 number,
                 directory,
                 opener: opener.clone(),
@@ -215,9 +213,9 @@ impl Volume {
             sleep(WAITER_POLL).await;
             let is_old =
                 |guard: &Arc<Guard>| guard.placed.get().is_some_and(|when| when.elapsed() >= WAITER_POLL / 2);
-            let guard_of = |directory| self.open_directories.state.lock().guards.get(&directory)?.upgrade();
+            let guard_of = |directory| self.state.lock().guards.get(&directory)?.upgrade();
             {
-                let mut state = self.open_directories.state.lock();
+                let mut state = self.state.lock();
                 state.guards.retain(|_, guard| guard.strong_count() > 0);
                 state.is_polling = !state.guards.is_empty();
                 if !state.is_polling {
@@ -227,7 +225,7 @@ impl Volume {
                 }
             }
             let table = blocking_pool::notify(users::ROOT, || std::fs::read_to_string("/proc/locks")).await;
-            let Some((Ok(table), &device)) = table.zip(self.device.get()) else { continue };
+            let Some((Ok(table), &device)) = table.zip(self.connection.device.get()) else { continue };
             for directory in table.lines().filter_map(|line| waiter(line, device)) {
                 guard_of(directory)
                     .filter(|guard| *guard.phase.borrow() == Phase::Guarded)
@@ -240,22 +238,22 @@ impl Volume {
         let place = |id| self.client.inode_leases().place(id);
         let up =
             std::iter::successors(place(directory), |below| place(below.parent)).take(MAX_DEPTH).collect();
-        Way { root: self.root.clone(), directory, up }
+        Way { root: self.connection.root.clone(), directory, up }
     }
 
     pub(crate) fn is_echoing(&self, caller: &Caller) -> bool {
-        self.open_directories.thread.is(caller)
+        self.connection.guards.is(caller)
     }
 
     /// The attributes for a request of the guards' thread. Any other caller's must be fetched.
     pub(crate) fn echo(&self, caller: &Caller, directory: FileId) -> Option<Attributes> {
-        self.open_directories.thread.is(caller).then_some(())?;
+        self.connection.guards.is(caller).then_some(())?;
         Some(self.directories.change(directory, |known| known.is_echoed = true)?.attributes)
     }
 
     /// The same for a lookup. `EINTR` is the one error at which the kernel leaves its tree of names alone.
     pub(crate) fn echo_lookup(&self, caller: &Caller, place: &Place) -> Option<Result<Attributes>> {
-        let path = self.open_directories.thread.is(caller).then(|| self.open_directories.thread.path())?;
+        let path = self.connection.guards.is(caller).then(|| self.connection.guards.path())?;
         let found = path.into_iter().find(|&id| self.client.inode_leases().place(id).as_ref() == Some(place));
         let known = found.and_then(|id| {
             self.directories.change(id, |known| (known.lookups, known.is_echoed) = (known.lookups + 1, true))
@@ -270,8 +268,7 @@ impl Volume {
         {
             let way = self.way_to(directory);
             // The kernel takes the attributes even if they forbid the open.
-            let _is_forbidden =
-                self.open_directories.thread.run(move |guards| guards.reach(&way).map(drop)).await;
+            let _is_forbidden = self.connection.guards.run(move |guards| guards.reach(&way).map(drop)).await;
             self.directories.change(directory, |known| {
                 known.has_new_rights &= rights_in(&known.attributes) != rights_in(&echoed.attributes)
             });

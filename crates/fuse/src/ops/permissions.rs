@@ -4,16 +4,17 @@
 //! before, if the attributes have [no lifetime](super::dentry::lifetimes). An error in that reply becomes the call's.
 //! So in those two cases the mount looks at the caller's system call. See `journal/kernel-rights.md`.
 
-use client::namespace::{Access, Acls, Attributes, InodeFlags, Kind};
-use fuser::Errno;
+use client::namespace::{Access, Acls, Attributes, InodeFlags, Kind, Refusal};
+use fuser::{Errno, INodeNo};
 use protocol::FileId;
 
 use crate::caller::apart::run_apart;
 use crate::caller::blocking_pool;
-use crate::caller::last_request::{Caller, Thread};
+use crate::caller::last_request::{Caller, Step};
 use crate::caller::syscall::Call;
+use crate::caller::thread::Thread;
 use crate::failure::{Failure, Result};
-use crate::kernel::inodes::node_of;
+use crate::nodes::{Found, file_of, node_of};
 use crate::volume::Volume;
 
 impl Volume {
@@ -57,7 +58,8 @@ impl Volume {
 
     /// Fails as the call's walk should. None if it has no path that we know of, or that leads out of the mount.
     async fn target_of(&self, caller: &Caller, call: Call) -> Result<Option<FileId>> {
-        let (Some(thread), Some(path), Some(&device)) = (caller.thread, call.path(), self.device.get())
+        let (Some(thread), Some(path), Some(&device)) =
+            (caller.thread, call.path(), self.connection.device.get())
         else {
             return Ok(None);
         };
@@ -65,5 +67,27 @@ impl Volume {
         let follow = move || run_apart(move || path.follow(thread, &user, device));
         let target = blocking_pool::require(caller.uid, deadline, follow).await?.map_err(Errno::from)?;
         Ok((target.device == device).then_some(target.file))
+    }
+
+    /// The kernel lets root search any directory, so the mount checks that for a squashed one.
+    pub(crate) async fn may_search(&self, caller: &Caller, directory: INodeNo) -> Result<bool> {
+        if !caller.may_be_squashed() {
+            return Ok(true);
+        }
+        match Box::pin(self.client_for(caller).check_access(file_of(directory), Access::EXECUTE)).await {
+            Ok(()) => Ok(!caller.is_barred_from(directory)),
+            Err(client::Error::Refused(Refusal::Denied)) => Ok(false),
+            Err(error) => Err(Failure::of_inode(error)),
+        }
+    }
+
+    /// Refuses a lookup. An error would make the kernel drop the name, which breaks other users' `getcwd` and detaches what
+    /// is mounted there. So a name that exists is given, and the caller's next request about it fails.
+    /// A call that would make no such request has been [refused already](crate::ops::permissions), if the mount can see it.
+    pub(crate) async fn bar(&self, caller: &Caller, found: Result<Found>) -> Result<Found> {
+        let is_seen = Call::of(caller).await?.is_some();
+        let found = found.ok().filter(|_| is_seen).ok_or(Errno::EACCES)?;
+        self.trails.leave(caller, Step::Barred(found.node));
+        Ok(found)
     }
 }

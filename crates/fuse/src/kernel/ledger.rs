@@ -55,11 +55,11 @@ pub(crate) enum Use {
 }
 
 #[repr(C)]
-pub(super) struct Shared {
+pub(crate) struct Shared {
     /// In nanoseconds of [`uptime`], or 0 if there is no lease.
     deadline: AtomicU64,
     /// How often the watchdog has begun to evict. It writes nothing else.
-    pub(super) evictions: AtomicU64,
+    pub(crate) evictions: AtomicU64,
     rows_used: AtomicU64,
     /// A [`Use`], or 0 if the row is free, and a number.
     rows: [[AtomicU64; 2]; ROWS],
@@ -76,7 +76,7 @@ pub(crate) struct Ledger {
 pub(crate) struct Row(usize);
 
 impl Ledger {
-    pub(super) fn share(&self) -> io::Result<OwnedFd> {
+    pub(crate) fn share(&self) -> io::Result<OwnedFd> {
         self.memory.try_clone()
     }
 
@@ -124,7 +124,7 @@ impl Drop for Row {
 
 impl Shared {
     #[allow(unsafe_code, reason = "two processes share it")]
-    pub(super) fn map(memory: impl std::os::fd::AsFd) -> io::Result<&'static Self> {
+    pub(crate) fn map(memory: impl std::os::fd::AsFd) -> io::Result<&'static Self> {
         if rustix::fs::fstat(&memory)?.st_size as usize != size_of::<Self>() {
             return Err(io::Error::other("only a mount may start this command"));
         }
@@ -135,11 +135,11 @@ impl Shared {
         })
     }
 
-    pub(super) fn deadline(&self) -> Option<Duration> {
+    pub(crate) fn deadline(&self) -> Option<Duration> {
         Some(Duration::from_nanos(self.deadline.load(SeqCst))).filter(|deadline| !deadline.is_zero())
     }
 
-    pub(super) fn listed(&self, why: Use) -> BTreeSet<u64> {
+    pub(crate) fn listed(&self, why: Use) -> BTreeSet<u64> {
         let rows = self.rows[..self.rows_used.load(SeqCst) as usize].iter();
         rows.filter(|[used, _]| used.load(SeqCst) == why as u64)
             .map(|[_, number]| number.load(SeqCst))
@@ -148,6 +148,6 @@ impl Shared {
 }
 
 /// This clock counts the time in which the machine was suspended.
-pub(super) fn uptime() -> Duration {
+pub(crate) fn uptime() -> Duration {
     clock_gettime(ClockId::Boottime).try_into().expect("it is not negative")
 }

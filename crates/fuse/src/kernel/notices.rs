@@ -1,0 +1,73 @@
+//! Notifications to the kernel that `fuser` cannot send.
+
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+
+use fuser::{Errno, INodeNo};
+
+use crate::failure::Failure;
+use crate::kernel::size::state::FAR;
+
+/// The offset of an eviction that takes only the inode's attributes.
+pub(crate) const NO_PAGES: i64 = -1;
+
+/// Raises the kernel's size by a store of the file's last bytes that fails.
+///
+/// `fuse_notify_store` raises the size first, and only then copies the bytes. This store's byte is at an address that is
+/// not mapped, so the page cache stays as it was. The true byte could be in doubt, or be changed in a shared mapping.
+///
+/// The store waits for its first page, and leaves it in the cache, empty. Below a far size each thread has a secret page for
+/// that, which no program can keep locked, and which serves for the next 512 MiB.
+#[allow(unsafe_code, reason = "no slice can name memory that is not there")]
+pub(crate) fn grow(connection: &OwnedFd, node: INodeNo, size: u64) -> io::Result<()> {
+    const FUSE_NOTIFY_STORE: u32 = 4;
+    /// A `fuse_out_header`, and a `fuse_notify_store_out`.
+    #[repr(C)]
+    struct Store {
+        length: u32,
+        code: u32,
+        request: u64,
+        node: u64,
+        offset: u64,
+        bytes: u32,
+        padding: u32,
+    }
+
+    const STEP: u64 = 1 << 29;
+    thread_local!(static SECRET: u64 = RandomState::new().hash_one(()) % STEP);
+
+    let Some(last) = size.checked_sub(1) else { return Ok(()) };
+    let offset = if size < FAR { last } else { last / STEP * STEP - SECRET.with(u64::clone) };
+    let bytes = (size - offset) as u32;
+    let (length, code) = (size_of::<Store>() as u32 + bytes, FUSE_NOTIFY_STORE);
+    let mut store = Store { length, code, request: 0, node: node.0, offset, bytes, padding: 0 };
+    let parts = [
+        libc::iovec { iov_base: (&raw mut store).cast(), iov_len: size_of::<Store>() },
+        libc::iovec { iov_base: std::ptr::null_mut(), iov_len: bytes as usize },
+    ];
+    // SAFETY: only the kernel follows the pointers, and it only reads.
+    let written = unsafe { libc::writev(connection.as_raw_fd(), parts.as_ptr(), 2) };
+    match (written < 0).then(io::Error::last_os_error) {
+        // The kernel may have forgotten the node, and its size with it.
+        Some(error) if !matches!(error.raw_os_error(), Some(libc::EFAULT | libc::ENOENT)) => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// The request fails, because the kernel would go by an old size or old pages.
+pub(crate) fn untold(what: &str) -> impl FnOnce(io::Error) -> Failure {
+    move |error| {
+        tracing::warn!("a call failed, because the mount cannot tell the kernel {what}: {error}");
+        Errno::EIO.into()
+    }
+}
+
+/// Unlike `fuser`'s notifier, this reports an inode that the kernel lacks.
+pub(crate) fn invalidate(connection: &OwnedFd, node: u64, offset: i64, length: u64) -> io::Result<()> {
+    const FUSE_NOTIFY_INVAL_INODE: u32 = 2;
+    // A `fuse_out_header`, and a `fuse_notify_inval_inode_out`.
+    let header = [40, FUSE_NOTIFY_INVAL_INODE].map(u32::to_ne_bytes);
+    let rest = [0, node, offset.cast_unsigned(), length].map(u64::to_ne_bytes);
+    Ok(rustix::io::write(connection, &[header.as_flattened(), rest.as_flattened()].concat()).map(drop)?)
+}

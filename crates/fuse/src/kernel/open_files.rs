@@ -1,0 +1,232 @@
+//! The files that the kernel has open.
+
+use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use client::{Handle, PerUser, Running};
+use fuser::{Errno, FileHandle, INodeNo, OpenAccMode, OpenFlags};
+use parking_lot::{Mutex, RwLock};
+use protocol::guest::Right;
+
+use crate::caller::jobs::Account;
+use crate::caller::syscall::{Call, can_trace_everyone};
+use crate::caller::thread::Thread;
+use crate::failure::Result;
+use crate::kernel::inodes::Opened;
+use crate::kernel::ledger::{self, LEDGER, Row};
+use crate::kernel::size::state::KernelSize;
+
+/// Each open file takes memory here and a row at the metadata service. A mapping keeps one open with no descriptor,
+/// so the kernel's limits do not bound them.
+const MAX_OPEN_PER_USER: usize = 1 << 17;
+
+/// One open file description.
+pub(crate) struct OpenFile {
+    pub handle: Handle,
+    /// Who opened it. Its reads and writes are charged to that user.
+    pub user: u32,
+    pub account: Arc<Account>,
+    _slot: host::Charge,
+    _row: Row,
+    opened: Opened,
+    running: Option<Running>,
+    /// As it was opened, which is when permissions were checked.
+    flags: OpenFlags,
+    pub remainder: Remainder,
+    pub drift: Drift,
+    pub position: SharedPosition,
+    /// Whether it counts among [`KernelSize::appenders`], and among [`KernelSize::truncators`].
+    appends: AtomicBool,
+    is_truncating: AtomicBool,
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        self.opened.inodes.size(self.node(), |size| self.note_use(size, OpenFlags(0)));
+    }
+}
+
+impl OpenFile {
+    pub(crate) fn new(
+        slot: Slot,
+        account: Arc<Account>,
+        handle: Handle,
+        (opened, running): (Opened, Option<Running>),
+        flags: OpenFlags,
+    ) -> Self {
+        Self {
+            handle,
+            user: slot.user,
+            account,
+            _slot: slot.permit,
+            _row: LEDGER.list(opened.node.0, ledger::Use::Open),
+            opened,
+            running,
+            flags,
+            remainder: Remainder::default(),
+            drift: Drift::default(),
+            position: SharedPosition::default(),
+            appends: AtomicBool::new(false),
+            is_truncating: AtomicBool::new(false),
+        }
+    }
+
+    pub(crate) fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
+    pub(crate) fn node(&self) -> INodeNo {
+        self.opened.node
+    }
+
+    pub(crate) fn note_open(&self, size: &mut KernelSize, flags: OpenFlags) {
+        self.note_use(size, flags);
+        // Elsewhere the kernel sends the truncate apart.
+        if has(flags, libc::O_TRUNC) && can_trace_everyone() {
+            self.is_truncating.store(true, Ordering::Relaxed);
+            size.truncators += 1;
+            size.note_lowered(0);
+        }
+    }
+
+    /// For a request through this descriptor, which shows that the open has returned.
+    pub(crate) fn note_use(&self, size: &mut KernelSize, flags: OpenFlags) {
+        if self.is_truncating.swap(false, Ordering::Relaxed) {
+            size.truncators -= 1;
+            size.note_lowered(0);
+        }
+        let appends = has(flags, libc::O_APPEND) && self.allows(Right::Write);
+        size.appenders += usize::from(appends);
+        size.appenders -= usize::from(self.appends.swap(appends, Ordering::Relaxed));
+    }
+
+    /// False if the file cannot be measured for a reason that waiting does not cure, such as its deletion.
+    pub(crate) async fn is_only_stalled(&self) -> bool {
+        matches!(self.handle.measure().await, Err(client::Error::Unavailable) | Ok(_))
+    }
+
+    pub(crate) fn allows(&self, right: Right) -> bool {
+        matches!(
+            (self.flags.0 & libc::O_ACCMODE, right),
+            (libc::O_RDWR, _) | (libc::O_RDONLY, Right::Read) | (libc::O_WRONLY, Right::Write)
+        )
+    }
+}
+
+/// The open files, by the numbers that the kernel knows them by.
+pub(crate) struct OpenFiles {
+    files: RwLock<HashMap<FileHandle, Arc<OpenFile>>>,
+    by_node: RwLock<BTreeSet<(INodeNo, FileHandle)>>,
+    opened: AtomicU64,
+    slots: PerUser,
+}
+
+/// A user's right to open one more file.
+pub(crate) struct Slot {
+    user: u32,
+    permit: host::Charge,
+}
+
+impl Default for OpenFiles {
+    fn default() -> Self {
+        Self {
+            files: RwLock::default(),
+            by_node: RwLock::default(),
+            opened: AtomicU64::new(0),
+            slots: PerUser::new(MAX_OPEN_PER_USER),
+        }
+    }
+}
+
+impl OpenFiles {
+    pub(crate) fn reserve(&self, user: u32) -> Result<Slot> {
+        let Some(permit) = self.slots.try_acquire(user) else {
+            tracing::warn!(user, "refused an open, because the user has {MAX_OPEN_PER_USER} files open here");
+            return Err(Errno::ENFILE.into());
+        };
+        Ok(Slot { user, permit })
+    }
+
+    pub(crate) fn insert(&self, file: OpenFile) -> FileHandle {
+        let number = FileHandle(self.opened.fetch_add(1, Ordering::Relaxed));
+        self.by_node.write().insert((file.node(), number));
+        self.files.write().insert(number, Arc::new(file));
+        number
+    }
+
+    pub(crate) fn get(&self, number: FileHandle) -> Result<Arc<OpenFile>> {
+        self.files.read().get(&number).cloned().ok_or(Errno::EBADF.into())
+    }
+
+    /// The newest open file of a node. That of this user comes first.
+    pub(crate) fn any_of(&self, node: INodeNo, user: Option<u32>) -> Result<Arc<OpenFile>> {
+        let numbers = self.by_node.read();
+        let opens = || {
+            let of_node = numbers.range((node, FileHandle(0))..=(node, FileHandle(u64::MAX)));
+            of_node.rev().filter_map(|&(_, number)| self.get(number).ok())
+        };
+        opens()
+            .find(|file| user.is_none_or(|user| file.user == user))
+            .or_else(|| opens().next())
+            .ok_or(Errno::EBADF.into())
+    }
+
+    pub(crate) fn has_read_write(&self, node: INodeNo) -> bool {
+        let numbers = self.by_node.read();
+        let of_node = numbers.range((node, FileHandle(0))..=(node, FileHandle(u64::MAX)));
+        of_node
+            .filter_map(|&(_, number)| self.get(number).ok())
+            .any(|it| it.flags.acc_mode() == OpenAccMode::O_RDWR)
+    }
+
+    /// Closes a file, which releases the locks that were taken through it.
+    pub(crate) fn close(&self, number: FileHandle) {
+        let closed = self.files.write().remove(&number);
+        if let Some(closed) = closed {
+            self.by_node.write().remove(&(closed.node(), number));
+        }
+    }
+}
+
+pub(crate) fn has(flags: OpenFlags, flag: i32) -> bool {
+    flags.0 & flag != 0
+}
+
+/// Where the kernel thinks that an open file's last append ended, and where it did end. None if the two agree.
+#[derive(Default)]
+pub(crate) struct Drift(Mutex<Option<(u64, u64)>>);
+
+impl Drift {
+    /// For an append that the kernel has sent for `offset`, and that went to `place`.
+    pub(crate) fn note(&self, offset: u64, place: u64, length: usize) {
+        *self.0.lock() = (offset != place).then_some((offset + length as u64, place + length as u64));
+    }
+
+    pub(crate) fn take(&self) -> Option<(u64, u64)> {
+        self.0.lock().take()
+    }
+
+    pub(crate) fn exists(&self) -> bool {
+        self.0.lock().is_some()
+    }
+}
+
+/// The pieces that an open file's last append has yet to acknowledge. The kernel holds the inode's lock until the last.
+#[derive(Default)]
+pub(crate) struct Remainder(pub(super) Mutex<Option<Pieces>>);
+
+pub(crate) struct Pieces {
+    pub(super) thread: Option<Thread>,
+    pub(super) call: Call,
+    /// The offsets that the kernel will give them.
+    pub(super) offsets: Range<u64>,
+}
+
+/// The held thread that has moved an open file's position, and whether its write has failed.
+///
+/// The kernel lets another process write on from there. That write must not land first, nor at all if the position is
+/// about to be put back: either would leave zeros in a file that is written in order.
+#[derive(Clone, Default)]
+pub(crate) struct SharedPosition(pub(super) Arc<Mutex<Option<(Thread, bool)>>>);

@@ -1,0 +1,106 @@
+//! A write, as the kernel has sent it.
+
+use std::sync::Arc;
+
+use client::Buffering;
+use fuser::{Errno, OpenFlags, WriteFlags};
+use tokio::sync::OnceCell;
+
+use crate::caller::last_request::Caller;
+use crate::caller::syscall::Call;
+use crate::failure::Result;
+use crate::kernel::open_files::{OpenFile, Pieces, has};
+use crate::kernel::size::state::Offset;
+
+/// Where a write's bytes go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Placement {
+    AtOffset,
+    /// At the end, and they are all that the call has.
+    AtEnd,
+    /// It takes a longer look to tell.
+    Undecided,
+}
+
+/// A write, without its bytes.
+#[derive(Clone)]
+pub(crate) struct Write {
+    pub caller: Caller,
+    pub file: Arc<OpenFile>,
+    pub offset: u64,
+    pub length: usize,
+    pub write_flags: WriteFlags,
+    pub open_flags: OpenFlags,
+    pub offset_is: Offset,
+    pub placement: Placement,
+    /// Whether it has been counted against its file's quotas.
+    pub is_admitted: bool,
+    /// See [`Self::call`].
+    pub seen: Option<Arc<OnceCell<Option<Call>>>>,
+}
+
+impl Write {
+    /// The memory that it will hold until it is answered.
+    pub(crate) fn cost(&self) -> usize {
+        let copied = if self.placement != Placement::AtOffset || self.may_buffer() { self.length } else { 0 };
+        copied + encoded_size(&self.file, self.offset, self.length)
+    }
+
+    /// Counts it against its file's quotas, if that needs no waiting. Mapped pages are never refused, because that would lose them.
+    pub(crate) fn try_admit(&mut self) {
+        let (handle, length) = (&self.file.handle, self.length as u64);
+        if self.is_of_mapped_pages() {
+            handle.admit_anyway(length);
+        }
+        self.is_admitted = self.is_of_mapped_pages() || handle.try_admit(length);
+    }
+
+    /// The kernel gives each write the descriptor's flags as they are now, with those of `pwritev2`. What it writes
+    /// back from a mapping has waited in its own cache already, and `msync` expects it to be on disk.
+    pub(crate) fn may_buffer(&self) -> bool {
+        !has(self.open_flags, libc::O_SYNC | libc::O_DSYNC | libc::O_DIRECT)
+            && !self.is_of_mapped_pages()
+            && self.file.handle.buffering() != Buffering::None
+    }
+
+    /// Such pages are the file's, and hold the stores of every process that has mapped them. The kernel does not send
+    /// them again, so the write must not depend on whichever thread has set it off.
+    pub(crate) fn is_of_mapped_pages(&self) -> bool {
+        self.write_flags.contains(WriteFlags::FUSE_WRITE_CACHE)
+    }
+
+    /// The system call behind the write. An undecided write is looked at once, because it may then be answered early.
+    pub(crate) async fn call(&self) -> Result<Option<Call>> {
+        self.seen.clone().unwrap_or_default().get_or_try_init(|| Call::of(&self.caller)).await.copied()
+    }
+
+    /// Some if this write seems to be the next piece of an append that is already in the file.
+    pub(crate) fn take_remainder(&self) -> Option<Pieces> {
+        let pieces = self.file.remainder.0.lock().take_if(|_| !self.is_of_mapped_pages())?;
+        let is_next = (pieces.thread, pieces.offsets.start) == (self.caller.thread, self.offset);
+        (is_next && self.offset + self.length as u64 <= pieces.offsets.end).then_some(pieces)
+    }
+
+    /// Fails if the write is of another call after all, because the kernel has cut the append's own short.
+    pub(crate) async fn acknowledge(self, pieces: Pieces) -> Result<()> {
+        if Call::of(&self.caller).await? != Some(pieces.call) {
+            tracing::warn!(
+                "refused a write after an append that the kernel has reported as shorter than it was"
+            );
+            return Err(Errno::EIO.into());
+        }
+        self.expect_pieces(pieces.call, pieces.offsets.end);
+        Ok(())
+    }
+
+    /// Takes note that the call's bytes up to `end` are in the file.
+    pub(crate) fn expect_pieces(&self, call: Call, end: u64) {
+        let (thread, offsets) = (self.caller.thread, self.offset + self.length as u64..end);
+        *self.file.remainder.0.lock() = (!offsets.is_empty()).then_some(Pieces { thread, call, offsets });
+    }
+}
+
+pub(crate) fn encoded_size(file: &OpenFile, offset: u64, length: usize) -> usize {
+    let code = file.handle.layout().code_at(offset);
+    length * code.n() / code.k()
+}

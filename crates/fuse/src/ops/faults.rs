@@ -1,0 +1,61 @@
+//! Reads for the page cache, which come from mappings and from [splices](crate::kernel::pages::splices).
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use fuser::{Errno, FileHandle, INodeNo};
+
+use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
+use crate::caller::last_request::Caller;
+use crate::caller::syscall::Call;
+use crate::failure::Result;
+use crate::ops::io::Loaned;
+use crate::volume::Volume;
+
+impl Volume {
+    /// A read for the page cache. The kernel keeps the pages locked until it is answered.
+    pub(crate) async fn read_pages(
+        self: &Arc<Self>,
+        caller: &Caller,
+        (node, file): (INodeNo, FileHandle),
+        wanted: Range<u64>,
+    ) -> Result<Loaned> {
+        let begin_fault =
+            || self.files.mappings.begin_fault(self.connection.notifier.get(), node, wanted.clone());
+        let fault = self.files.mappings.has(node).then(begin_fault);
+        // A size that rises beside a splice can make it give zeros. So only a read that is surely a fault starts to follow.
+        let starts_to_follow = match Call::of(caller).await? {
+            // Advice to read ahead succeeds whatever the answer.
+            Some(call) if matches!(call.number, libc::SYS_readahead | libc::SYS_fadvise64) => {
+                return Err(Errno::EOPNOTSUPP.into());
+            }
+            // A splice from some other file can fault on an argument that lies in a mapping of this one.
+            Some(call) if call.is_copy() && self.splices.divert(caller, call, node).await? => {
+                if self.splices.will_restart(caller, &*self.files.opens.get(file)?).await? {
+                    return Err(Errno::EIO.into());
+                }
+                false
+            }
+            // Nobody can write a program that runs.
+            _ if self.files.mappings.is_followed(node) || self.files.opens.get(file)?.is_running() => false,
+            Some(_) => true,
+            None => {
+                let thread = caller.thread;
+                blocking_pool::require(caller.uid, JOB_TIMEOUT, move || thread.is_some_and(Call::is_in_none))
+                    .await?
+            }
+        };
+        self.files.inodes.note_pages(node, None);
+        self.gate.exemptions.end(node);
+        self.files.keep_near(caller.uid, node).await?;
+        let fault = fault.unwrap_or_else(begin_fault);
+        if starts_to_follow {
+            self.files.begin_following(node, wanted.end).await;
+        }
+        let read = self.read_for_fault(file, fault, (wanted.end - wanted.start) as usize).await?;
+        let short_end = Some(wanted.start + read.len() as u64).filter(|&end| end < wanted.end);
+        self.files.inodes.note_pages(node, short_end);
+        short_end.inspect(|&end| self.files.note_lowered_size(node, end));
+        Ok(read)
+    }
+}
