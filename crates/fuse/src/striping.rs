@@ -92,9 +92,7 @@ pub(crate) fn read_attribute<T: DeserializeOwned>(path: &Path, name: &str) -> Re
 
 /// Asks the mount whether it buffers at all. One that `syncfs` does not reach does not.
 pub fn may_buffer(path: &Path) -> Result<bool, Error> {
-    let mut value = [0];
-    rustix::fs::getxattr(path, MAY_BUFFER, &mut value[..]).map_err(|errno| explain(path, errno))?;
-    Ok(value == [1])
+    read_attribute(path, MAY_BUFFER)
 }
 
 /// Sets a directory's default, or creates an empty file with this layout.

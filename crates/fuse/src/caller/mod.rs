@@ -2,6 +2,7 @@
 
 pub(crate) mod apart;
 pub(crate) mod blocking_pool;
+pub(crate) mod buffers;
 pub(crate) mod credentials;
 pub(crate) mod descriptors;
 pub(crate) mod hold;

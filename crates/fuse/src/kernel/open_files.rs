@@ -118,10 +118,12 @@ impl OpenFile {
 /// The open files, by the numbers that the kernel knows them by.
 pub(crate) struct OpenFiles {
     files: RwLock<HashMap<FileHandle, Arc<OpenFile>>>,
-    by_node: RwLock<BTreeSet<(INodeNo, FileHandle)>>,
+    by_node: RwLock<ByNode>,
     opened: AtomicU64,
     slots: PerUser,
 }
+
+type ByNode = BTreeSet<(INodeNo, FileHandle)>;
 
 /// A user's right to open one more file.
 pub(crate) struct Slot {
@@ -163,22 +165,19 @@ impl OpenFiles {
     /// The newest open file of a node. That of this user comes first.
     pub(crate) fn any_of(&self, node: INodeNo, user: Option<u32>) -> Result<Arc<OpenFile>> {
         let numbers = self.by_node.read();
-        let opens = || {
-            let of_node = numbers.range((node, FileHandle(0))..=(node, FileHandle(u64::MAX)));
-            of_node.rev().filter_map(|&(_, number)| self.get(number).ok())
-        };
-        opens()
-            .find(|file| user.is_none_or(|user| file.user == user))
-            .or_else(|| opens().next())
-            .ok_or(Errno::EBADF.into())
+        let opens = || self.opens_in(&numbers, node);
+        let own = opens().find(|file| user.is_none_or(|user| file.user == user));
+        own.or_else(|| opens().next()).ok_or(Errno::EBADF.into())
     }
 
     pub(crate) fn has_read_write(&self, node: INodeNo) -> bool {
-        let numbers = self.by_node.read();
+        self.opens_in(&self.by_node.read(), node).any(|it| it.flags.acc_mode() == OpenAccMode::O_RDWR)
+    }
+
+    /// The newest first.
+    fn opens_in(&self, numbers: &ByNode, node: INodeNo) -> impl Iterator<Item = Arc<OpenFile>> {
         let of_node = numbers.range((node, FileHandle(0))..=(node, FileHandle(u64::MAX)));
-        of_node
-            .filter_map(|&(_, number)| self.get(number).ok())
-            .any(|it| it.flags.acc_mode() == OpenAccMode::O_RDWR)
+        of_node.rev().filter_map(|&(_, number)| self.get(number).ok())
     }
 
     /// Closes a file, which releases the locks that were taken through it.

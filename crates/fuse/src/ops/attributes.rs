@@ -43,7 +43,7 @@ impl Volume {
             self.current(caller, node).await.map_err(Failure::of_inode).inspect_err(note_retry)?;
         self.moves.follow_move(caller, &attributes).await?;
         self.check_for_kernel(caller, &attributes).await?;
-        self.observe(&attributes);
+        self.directories.observe(&attributes);
         self.open_directories.outlast_echoes(attributes.id).await;
         if let Some(handle) = handle {
             let file = self.files.opens.get(handle)?;
@@ -84,11 +84,6 @@ impl Volume {
             Some(known) if known.lookups > 1 => self.attribute_lifetime(attributes),
             _ => Duration::ZERO,
         }
-    }
-
-    /// Takes note of attributes that the kernel is about to be given.
-    pub(crate) fn observe(&self, attributes: &Attributes) {
-        self.directories.observe(attributes);
     }
 
     /// For the calls of which the kernel does not say whether their caller is privileged.
@@ -132,7 +127,7 @@ impl Volume {
             }
         };
         let mut attributes = changed.map_err(Failure::of_inode)?;
-        self.observe(&attributes);
+        self.directories.observe(&attributes);
         self.files.inodes.note_rights_set(node, &attributes);
         self.files.inodes.if_open(node, |it| it.rises.note_fall(attributes.size));
         let far =

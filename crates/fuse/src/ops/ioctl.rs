@@ -112,17 +112,14 @@ impl Volume {
                 self.files.inodes.if_open(file.node(), |open| open.rises = Default::default());
                 Told::Noted
             }
+            Question::Widen(_) | Question::Disjoint if !file.allows(Right::Write) => {
+                return Err(Errno::EBADF.into());
+            }
             Question::Widen(end) => {
-                if !file.allows(Right::Write) {
-                    return Err(Errno::EBADF.into());
-                }
                 unless_guest_may_end(caller, file.handle.widen(end)).await?;
                 Told::Noted
             }
             Question::Disjoint => {
-                if !file.allows(Right::Write) {
-                    return Err(Errno::EBADF.into());
-                }
                 file.handle.declare_disjoint().await?;
                 Told::Noted
             }

@@ -111,7 +111,7 @@ impl Volume {
 
     /// Introduces an inode to the kernel.
     pub(crate) fn found(&self, attributes: Attributes) -> Found {
-        self.observe(&attributes);
+        self.directories.observe(&attributes);
         Found { node: node_of(attributes.id), attributes }
     }
 }

@@ -58,12 +58,9 @@ impl Volume {
             self.trails.leave(caller, Step::OpenedTruncated);
         }
         self.note_access(caller, file, flags);
-        self.admit(
-            caller,
-            OpenFile::new(slot, self.jobs.account(caller), handle, (inode, running), flags),
-            flags,
-        )
-        .await
+        let file = OpenFile::new(slot, self.jobs.account(caller), handle, (inode, running), flags);
+        self.files.prepare_size(caller, &file, flags).await;
+        Ok(self.files.opens.insert(file))
     }
 
     pub(crate) async fn open_directory(
@@ -117,29 +114,20 @@ impl Volume {
             client.truncate(attributes.id, 0).await?;
             attributes.size = 0;
         }
-        self.observe(&attributes);
+        self.directories.observe(&attributes);
         let node = node_of(attributes.id);
         self.trails.leave(caller, Step::Created(node));
         let inode = self.files.inodes.open(node, flags.acc_mode() != OpenAccMode::O_RDONLY);
         self.files.inodes.if_open(node, |open| open.as_created = Some(attributes));
         let file = OpenFile::new(slot, self.jobs.account(caller), created.handle, (inode, None), flags);
         // The kernel takes this reply's size, and does not truncate.
-        let file = self.admit(caller, file, OpenFlags(flags.0 & !libc::O_TRUNC)).await?;
+        self.files.prepare_size(caller, &file, OpenFlags(flags.0 & !libc::O_TRUNC)).await;
+        let file = self.files.opens.insert(file);
         if is_core {
             // Its writes come from no system call, so only a far size shows that they are not appends.
             self.files.note_asynchronous_write(node);
         }
         Ok((Found { node, attributes }, file))
-    }
-
-    async fn admit(
-        self: &Arc<Self>,
-        caller: &Caller,
-        file: OpenFile,
-        flags: OpenFlags,
-    ) -> Result<FileHandle> {
-        self.files.prepare_size(caller, &file, flags).await;
-        Ok(self.files.opens.insert(file))
     }
 
     /// For each `close`. The locks are released first, because the caller may be killed while it waits for its

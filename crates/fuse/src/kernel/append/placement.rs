@@ -11,10 +11,7 @@
 //! are then acknowledged as they come, because they are already in the file. Where it cannot do that, it keeps other
 //! appends waiting until the call is over: see [`crate::kernel::append::pieces`].
 
-use std::fs::File;
 use std::io;
-use std::mem::offset_of;
-use std::os::fd::RawFd;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
@@ -23,6 +20,7 @@ use fuser::Errno;
 
 use crate::caller::apart::run_apart;
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
+use crate::caller::buffers::{Asked, Memory, read_submission, total};
 use crate::caller::descriptors::{Descriptor, Kept};
 use crate::caller::syscall::Call;
 use crate::caller::thread::Thread;
@@ -32,64 +30,12 @@ use crate::kernel::open_files::has;
 use crate::kernel::size::state::Offset;
 use crate::kernel::write::{Placement, Write};
 
-/// `IOCB_CMD_PWRITE` and `IOCB_CMD_PWRITEV`.
-const ASYNC_WRITE: u16 = 1;
-const ASYNC_WRITEV: u16 = 8;
-/// The kernel's default limit on the asynchronous requests of all processes.
-const SUBMISSION_MAX: u64 = 1 << 16;
-
 /// What the call behind a write wants.
 pub(crate) enum Intent {
     Plain,
     Append(Append),
     /// The mount cannot tell.
     Either,
-}
-
-/// One write, as its caller asked for it.
-#[derive(Clone, Copy)]
-struct Asked {
-    memory: Memory,
-    /// The `RWF_*` flags.
-    flags: i32,
-}
-
-#[derive(Clone, Copy)]
-enum Memory {
-    Whole(Span),
-    /// An array of `iovec`, with its number of entries as the length; and the length of each of their two fields.
-    Parts(Span, usize),
-}
-
-#[derive(Clone, Copy)]
-struct Span {
-    address: u64,
-    length: u64,
-}
-
-/// One write of an `io_submit`.
-struct Submitted {
-    asked: Asked,
-    descriptor: RawFd,
-    offset: u64,
-}
-
-impl Asked {
-    /// None unless the call is one plain write.
-    fn by(call: Call) -> Option<Self> {
-        let span = Span { address: call.argument(1), length: call.argument(2) };
-        let (memory, flags) = match call.number {
-            libc::SYS_write | libc::SYS_pwrite64 => (Memory::Whole(span), 0),
-            libc::SYS_writev | libc::SYS_pwritev => (Memory::Parts(span, call.word), 0),
-            libc::SYS_pwritev2 => (Memory::Parts(span, call.word), call.argument(5) as i32),
-            _ => return None,
-        };
-        Some(Self { memory, flags })
-    }
-
-    fn appends(&self, has_append_flag: bool) -> bool {
-        self.flags & libc::RWF_APPEND != 0 || (has_append_flag && self.flags & libc::RWF_NOAPPEND == 0)
-    }
 }
 
 impl Append {
@@ -293,47 +239,6 @@ impl Appends {
     }
 }
 
-impl Memory {
-    fn spans(self, memory: &File) -> io::Result<Vec<Span>> {
-        match self {
-            Self::Whole(span) => Ok(vec![span]),
-            Self::Parts(Span { address, length }, word) => {
-                let mut array = vec![0; length.min(libc::UIO_MAXIOV as u64) as usize * 2 * word];
-                memory.read_exact_at(&mut array, address)?;
-                let span =
-                    |entry: &[u8]| Span { address: number(&entry[..word]), length: number(&entry[word..]) };
-                Ok(array.chunks_exact(2 * word).map(span).collect())
-            }
-        }
-    }
-}
-
-/// The kernel too stops at the first request that it cannot read.
-fn read_submission(memory: &File, call: Call) -> Vec<Submitted> {
-    let pointers = Span { address: call.argument(2), length: call.argument(1) };
-    let request = |nth: u64| {
-        let (mut pointer, mut request) = (vec![0; call.word], [0; size_of::<libc::iocb>()]);
-        memory.read_exact_at(&mut pointer, pointers.address.checked_add(call.word as u64 * nth)?).ok()?;
-        memory.read_exact_at(&mut request, number(&pointer)).ok().map(|()| request)
-    };
-    let write = |request: [u8; size_of::<libc::iocb>()]| {
-        let address = word(&request, offset_of!(libc::iocb, aio_buf));
-        let span = Span { address, length: word(&request, offset_of!(libc::iocb, aio_nbytes)) };
-        let memory = match u16::from_ne_bytes(field(&request, offset_of!(libc::iocb, aio_lio_opcode))) {
-            ASYNC_WRITE => Memory::Whole(span),
-            ASYNC_WRITEV => Memory::Parts(span, call.word),
-            _ => return None,
-        };
-        let flags = i32::from_ne_bytes(field(&request, offset_of!(libc::iocb, aio_rw_flags)));
-        Some(Submitted {
-            asked: Asked { memory, flags },
-            descriptor: i32::from_ne_bytes(field(&request, offset_of!(libc::iocb, aio_fildes))),
-            offset: word(&request, offset_of!(libc::iocb, aio_offset)),
-        })
-    };
-    (0..pointers.length.min(SUBMISSION_MAX)).map_while(request).filter_map(write).collect()
-}
-
 /// Runs a job that reads the caller's memory. Nothing has been written if that fails.
 async fn look<T: Send + 'static>(
     write: &Write,
@@ -344,21 +249,4 @@ async fn look<T: Send + 'static>(
         tracing::info!("refused a write whose buffers cannot all be read: {error}");
         Errno::EFAULT.into()
     })
-}
-
-fn total(spans: &[Span]) -> u64 {
-    spans.iter().fold(0, |sum, span| sum.saturating_add(span.length))
-}
-
-/// A pointer or a length of a 32-bit or 64-bit program.
-fn number(bytes: &[u8]) -> u64 {
-    if bytes.len() == 4 { u32::from_ne_bytes(field(bytes, 0)).into() } else { word(bytes, 0) }
-}
-
-fn word(bytes: &[u8], at: usize) -> u64 {
-    u64::from_ne_bytes(field(bytes, at))
-}
-
-fn field<const LENGTH: usize>(bytes: &[u8], at: usize) -> [u8; LENGTH] {
-    std::array::from_fn(|nth| bytes[at + nth])
 }

@@ -24,6 +24,7 @@ use tokio::runtime::Handle;
 
 use crate::caller::apart::{apart_with, finish};
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
+use crate::caller::buffers::{furthest_read, start_of_copy};
 use crate::caller::last_request::{Caller, Step};
 use crate::caller::syscall::Call;
 use crate::caller::thread::Thread;
@@ -38,9 +39,6 @@ pub(crate) const EVENT_FILE: FileHandle = FileHandle(u64::MAX);
 
 /// The kernel checks permissions on the mount point first, which fails while the cluster is down.
 const WATCH_RETRY: Duration = Duration::from_millis(100);
-
-/// A longer list of asynchronous requests is not looked through, and the file is measured for each.
-const REQUESTS_MAX: u64 = 256;
 
 /// Each held read takes a descriptor, even once its caller has been killed. With none left, the kernel would refuse every
 /// read. So one user's may take only a quarter.
@@ -172,37 +170,4 @@ impl Gate {
         }
         Ok(())
     }
-}
-
-/// This can block, as can [`furthest_read`].
-fn start_of_copy(thread: Thread, call: Call) -> Option<u64> {
-    match call.argument(1) {
-        0 => thread.position(call.descriptor(0)),
-        address => word_at(&thread.memory().ok()?, address),
-    }
-}
-
-/// The highest offset of the reads in an `io_submit`. The kernel does not say which of them it is at.
-fn furthest_read(thread: Thread, call: Call) -> Option<u64> {
-    /// `IOCB_CMD_PREAD` and `IOCB_CMD_PREADV`.
-    const READS: [u16; 2] = [0, 7];
-    let (count, memory) =
-        (Some(call.argument(1)).filter(|&count| count <= REQUESTS_MAX)?, thread.memory().ok()?);
-    let mut furthest = None;
-    for nth in 0..count {
-        let request = word_at(&memory, call.argument(2).checked_add(nth * 8)?)?;
-        let field = |offset: usize| word_at(&memory, request.checked_add(offset as u64)?);
-        let [low, high, ..] = field(std::mem::offset_of!(libc::iocb, aio_lio_opcode))?.to_ne_bytes();
-        if READS.contains(&u16::from_ne_bytes([low, high])) {
-            furthest = furthest.max(Some(field(std::mem::offset_of!(libc::iocb, aio_offset))?));
-        }
-    }
-    furthest
-}
-
-fn word_at(memory: &std::fs::File, address: u64) -> Option<u64> {
-    let mut word = [0; 8];
-    std::os::unix::fs::FileExt::read_exact_at(memory, &mut word, address)
-        .ok()
-        .map(|()| u64::from_ne_bytes(word))
 }

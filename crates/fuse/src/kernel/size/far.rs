@@ -15,7 +15,7 @@ use crate::caller::apart::{apart, run_apart};
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::last_request::Caller;
 use crate::caller::syscall::{Call, can_probably_trace};
-use crate::failure::{Failure, Result};
+use crate::failure::Result;
 use crate::kernel::files::Files;
 use crate::kernel::notices::{grow, untold};
 use crate::kernel::open_files::{OpenFile, has};
@@ -347,22 +347,21 @@ impl Files {
         wanted: PollEvents,
     ) -> Result<PollEvents> {
         let file = self.opens.get(file)?;
+        let is_plain = async || Call::of(caller).await.map(|call| call.is_some_and(|call| call.is_poll()));
         // A write through `io_uring` may have `RWF_APPEND`, and then goes to the kernel's size.
         let may_append = wanted.contains(PollEvents::POLLOUT) && file.allows(Right::Write);
         if (wanted.contains(PollEvents::POLLIN) && file.allows(Right::Read))
-            || (may_append && !Call::of(caller).await?.is_some_and(|call| call.is_poll()))
+            || (may_append && !is_plain().await?)
         {
-            let is_plain =
-                async { Ok::<_, Failure>(Call::of(caller).await?.is_some_and(|call| call.is_poll())) };
-            if self.is_surely_far(file.node()) || !is_plain.await? && self.want_far(caller, file.node()).await
+            if self.is_surely_far(file.node())
+                || !is_plain().await? && self.want_far(caller, file.node()).await
             {
                 return Ok(READY);
             }
             // `io_uring` cannot be told of a failure: it would poll a few more times, and then go by the old size.
             // So it waits until the servers answer. Any other caller is told that the file is in error.
             while let Err(failure) = self.catch_up_size(caller, &file).await {
-                if Call::of(caller).await?.is_some_and(|call| call.is_poll()) || !file.is_only_stalled().await
-                {
+                if is_plain().await? || !file.is_only_stalled().await {
                     return Err(failure);
                 }
                 tokio::time::sleep(REMEASURE_DELAY).await;
