@@ -1,6 +1,9 @@
 //! The outcome of a request.
 
+use std::fmt::Display;
+
 use fuser::Errno;
+use protocol::FileId;
 
 /// Why a request failed. An application sees only the number, so the cause is logged on the way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -8,7 +11,18 @@ pub(crate) struct Failure(pub Errno);
 
 pub(crate) type Result<T> = std::result::Result<T, Failure>;
 
+/// Every warning about a call names its operation, file and user.
+pub(crate) fn span(operation: &str, file: FileId, user: Option<u32>) -> tracing::Span {
+    tracing::warn_span!("request", operation, %file, user)
+}
+
 impl Failure {
+    /// An `EIO`.
+    pub(crate) fn because(cause: impl Display) -> Self {
+        tracing::warn!("a call failed, because {cause}");
+        Self(Errno::EIO)
+    }
+
     /// For a request that names an inode. If that has gone, its name may lead to another by now, and `ESTALE`
     /// makes the kernel look again.
     pub(crate) fn of_inode(error: client::Error) -> Self {

@@ -17,7 +17,7 @@ use tracing::{Instrument, Span};
 use crate::caller::last_request::Caller;
 use crate::dispatch::interrupts::{GiveUpOn, Interrupts};
 use crate::dispatch::replies::Reply;
-use crate::failure::{Failure, Result};
+use crate::failure::{self, Failure, Result};
 use crate::kernel::size::state::Offset;
 use crate::kernel::write::{Placement, Write};
 use crate::nodes::file_of;
@@ -240,9 +240,8 @@ impl Dispatcher {
     }
 }
 
-/// Every warning about a request names its operation, file and user.
 fn span((operation, node, request): Asked) -> Span {
-    tracing::warn_span!("request", operation, file = %file_of(node), user = request.uid())
+    failure::span(operation, file_of(node), request.uid())
 }
 
 fn on_death(caller: &Caller) -> GiveUpOn {

@@ -25,6 +25,7 @@ use tokio::time::timeout;
 use crate::caller::hold::{Stopped, hold};
 use crate::caller::syscall::Call;
 use crate::caller::thread::Thread;
+use crate::failure::Failure;
 use crate::kernel::files::Files;
 use crate::kernel::open_files::SharedPosition;
 use crate::kernel::write::{Placement, Write};
@@ -65,7 +66,7 @@ impl SharedPosition {
             let mover = self.0.lock().filter(|&(thread, _)| Some(thread) != own);
             match mover {
                 None => return Ok(()),
-                Some((_, true)) => return Err(Errno::EIO),
+                Some((_, true)) => return Err(Failure::because("the write before it has failed").0),
                 Some((_, false)) => tokio::time::sleep(Duration::from_millis(1)).await,
             }
         }

@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 
-use fuser::{Errno, INodeNo};
+use fuser::INodeNo;
 
 use crate::failure::Failure;
 use crate::kernel::size::state::FAR;
@@ -57,10 +57,7 @@ pub(crate) fn grow(connection: &OwnedFd, node: INodeNo, size: u64) -> io::Result
 
 /// The request fails, because the kernel would go by an old size or old pages.
 pub(crate) fn untold(what: &str) -> impl FnOnce(io::Error) -> Failure {
-    move |error| {
-        tracing::warn!("a call failed, because the mount cannot tell the kernel {what}: {error}");
-        Errno::EIO.into()
-    }
+    move |error| Failure::because(format_args!("the mount cannot tell the kernel {what}: {error}"))
 }
 
 /// Unlike `fuser`'s notifier, this reports an inode that the kernel lacks.

@@ -12,7 +12,7 @@ use protocol::guest::Right;
 use protocol::mounts::Transfers;
 
 use crate::caller::last_request::{Caller, Step};
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::kernel::append::placement::Intent;
 use crate::kernel::pages::mappings::Fault;
 use crate::kernel::size::far::file_size_limit;
@@ -209,7 +209,7 @@ impl Volume {
         self.files.inodes.withdraw_announcement(file.node());
         // The kernel ignores a failure of the preparation, and an old one does not ask for it.
         if self.files.inodes.size(file.node(), |size| size.must_fall() && size.is_resizing()) == Some(true) {
-            return Err(Errno::EIO.into());
+            return Err(Failure::because("the kernel has not taken the file's true size"));
         }
         self.clear_set_id_unless_root(caller, handle).await?;
         let end = range.end;

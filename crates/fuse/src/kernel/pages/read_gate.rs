@@ -21,6 +21,7 @@ use client::PerUser;
 use fuser::{Errno, FileHandle};
 use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Handle;
+use tracing::Instrument;
 
 use crate::caller::apart::{apart_with, finish};
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
@@ -28,11 +29,12 @@ use crate::caller::buffers::{furthest_read, start_of_copy};
 use crate::caller::last_request::{Caller, Step};
 use crate::caller::syscall::Call;
 use crate::caller::thread::Thread;
-use crate::failure::{Failure, Result};
+use crate::failure::{self, Failure, Result};
 use crate::kernel::files::Files;
 use crate::kernel::pages::exemptions::Exemptions;
 use crate::kernel::pages::fanotify::{Group, HeldRead, Listeners};
 use crate::kernel::pages::splices::Splices;
+use crate::nodes::file_of;
 
 /// What the kernel is given for the file that it opens with each event.
 pub(crate) const EVENT_FILE: FileHandle = FileHandle(u64::MAX);
@@ -104,14 +106,15 @@ impl Gate {
     }
 
     async fn decide(self: Arc<Self>, read: HeldRead) {
-        let verdict = self.prepare_read(&read).await;
+        let owner = |thread: Thread| std::fs::metadata(format!("/proc/{}", thread.0)).ok();
+        let uid = read.thread.and_then(owner).map(|process| process.uid());
+        let span = failure::span("held read", file_of(read.node), uid);
+        let verdict = self.prepare_read(&read, uid).instrument(span).await;
         let is_refusal = |errno: &Errno| [Errno::EPERM, Errno::ETXTBSY].contains(errno);
         read.decide(verdict.map_err(|Failure(errno)| Some(errno).filter(is_refusal).unwrap_or(Errno::EIO)));
     }
 
-    async fn prepare_read(self: &Arc<Self>, read: &HeldRead) -> Result<()> {
-        let owner = |thread: Thread| std::fs::metadata(format!("/proc/{}", thread.0)).ok();
-        let uid = read.thread.and_then(owner).map(|process| process.uid());
+    async fn prepare_read(self: &Arc<Self>, read: &HeldRead, uid: Option<u32>) -> Result<()> {
         let file = self.files.opens.any_of(read.node, uid)?;
         let caller = &Caller { thread: read.thread, ..Caller::on_account_of(uid.unwrap_or(file.user)) };
         let Some(_slot) = HELD.try_acquire(caller.uid) else {
@@ -134,7 +137,8 @@ impl Gate {
                 let start =
                     blocking_pool::require(caller.uid, JOB_TIMEOUT, move || start_of_copy(thread, call))
                         .await?;
-                let start = start.ok_or(Errno::EIO)?;
+                let start =
+                    start.ok_or_else(|| Failure::because("the mount cannot see where a copy starts"))?;
                 let may_be_cut_off = start >= kept
                     || self.files.inodes.if_open(read.node, |it| it.rises.may_have_missed(thread, start))
                         == Some(true);

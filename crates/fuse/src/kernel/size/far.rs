@@ -15,7 +15,7 @@ use crate::caller::apart::{apart, run_apart};
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::last_request::Caller;
 use crate::caller::syscall::{Call, can_probably_trace};
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::kernel::files::Files;
 use crate::kernel::notices::{grow, untold};
 use crate::kernel::open_files::{OpenFile, has};
@@ -297,7 +297,8 @@ impl Files {
                     tokio::time::sleep(Duration::from_millis(1)).await;
                 }
             };
-            tokio::time::timeout(JOB_TIMEOUT, stored).await.map_err(|_| Errno::EIO)?;
+            let stuck = |_| Failure::because("a raise of the kernel's size is stuck");
+            tokio::time::timeout(JOB_TIMEOUT, stored).await.map_err(stuck)?;
             self.connection.void_replies(node)?;
             loop {
                 // An open does not hold the inode's lock. So the seek or resize that needed a near size may end
