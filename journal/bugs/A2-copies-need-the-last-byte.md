@@ -13,7 +13,7 @@ The mount raised the kernel's size by storing the file's last byte in the page c
 
 ## Fix
 
-`fuse_notify_store` raises the size before it copies the bytes. So the mount now sends a store whose one byte is at an address that is not mapped (`grow` in `fuse/src/kernel/size/refresh.rs`). It fails with `EFAULT`, and leaves
+`fuse_notify_store` raises the size before it copies the bytes. So the mount now sends a store whose one byte is at an address that is not mapped (`grow` in `fuse/src/kernel/notices.rs`). It fails with `EFAULT`, and leaves
 the size raised and the page cache as it was. No byte of the file is needed, so A1's timer is gone too. A cached last page that is padded with zeros is evicted first, where it used to be filled in.
 A poll for `io_uring` that fails now pauses before it tries again.
 

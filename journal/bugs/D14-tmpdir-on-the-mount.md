@@ -12,7 +12,7 @@ The threads that read requests park writes in temporary files. Each ended up wai
 
 ## Fix
 
-The directory is chosen and opened before the mount is made (`fuse/src/limits/write_admission.rs`). It is the first of `$TMPDIR`, `/var/tmp` and `/tmp` that takes a file, and is neither on FUSE nor under
+The directory is chosen and opened before the mount is made (`fuse/src/limits/parking.rs`). It is the first of `$TMPDIR`, `/var/tmp` and `/tmp` that takes a file, and is neither on FUSE nor under
 the mount point. So two mounts cannot park on each other either.
 
 ## Test

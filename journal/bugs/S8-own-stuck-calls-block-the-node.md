@@ -17,7 +17,7 @@ And her rename between directories waited 5 s for its file's size, while the ker
 - Asynchronous calls no longer use background requests: see [D2](D2-async-append-scrambled.md).
 - A rename's lookup waits 250 ms for a size. If that runs out, that user's renames do not wait at all for 5 s (`fuse/src/limits/lookup_timeout.rs`).
 - With `--shared-maps`, 64 stuck writes of mapped pages took the background requests too. That delayed other users' `msync`s and last closes, and so the release of their `flock`s. The kernel has one queue for both kinds of request,
-  so the mount must take in every page that is ahead of a close. It now allows 65,535 requests, which is the most that it can ask for. Only 64 of each user's writes go on at once, as before, and the rest wait in memory with no deadline (`fuse/src/limits/write_admission.rs`).
+  so the mount must take in every page that is ahead of a close. It now allows 65,535 requests, which is the most that it can ask for. Only 64 of each user's writes go on at once, as before, and the rest wait in memory with no deadline (`fuse/src/ops/write_admission.rs`).
   Root's mount also lowers the kernel's limit on its dirty pages to 128 MiB, which bounds both that memory and the number of requests (`fuse/src/limits/dirty_limit.rs`).
 
 With two of six servers stopped, a program tried to dirty 80,000 scattered pages. The kernel held it at 33,335, the mount grew from 25 to 114 MiB, and another file's `flock` passed to a second node in 2 ms.
