@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use engine::{Engine, Tables};
-use futures::TryFutureExt;
 use futures::future::{OptionFuture, join};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, ReadPolicy, ServerState};

@@ -1,6 +1,5 @@
 //! What voters say to one another.
 
-use futures::StreamExt;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use serde::{Deserialize, Serialize};
 

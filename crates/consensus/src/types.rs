@@ -3,7 +3,6 @@
 use std::fmt;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use openraft::type_config::alias;
 use protocol::meta::{RequestId, Voter};
 use serde::{Deserialize, Serialize};

@@ -9,7 +9,6 @@ use std::time::Instant;
 
 use client::Movers;
 use fuser::INodeNo;
-use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, RwLock};
 

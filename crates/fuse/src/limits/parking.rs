@@ -6,7 +6,6 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use futures::FutureExt;
 use rustix::fs::{Mode, OFlags};
 
 /// The directory of the nameless files. It is opened before the mount is made, because a reader that parked a write on

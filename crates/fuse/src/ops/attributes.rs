@@ -6,7 +6,6 @@ use std::time::Duration;
 use client::Handle;
 use client::namespace::{Attributes, Changes, SetTime};
 use fuser::{FileHandle, INodeNo, SetAttr, TimeOrNow};
-use futures::FutureExt;
 use protocol::guest::Right;
 
 use crate::caller::last_request::{Caller, Step};

@@ -4,7 +4,6 @@ use std::collections::HashMap;
 
 use client::AppendTurn;
 use fuser::INodeNo;
-use futures::FutureExt;
 use parking_lot::Mutex;
 use protocol::size::Reach;
 use tokio::sync::watch;
