@@ -29,6 +29,13 @@ const SHARED_CLUSTER_MODULES: [&str; 10] = [
     "walks",
 ];
 
+/// These tests must make many calls in a limited time, on loop devices. Each sync there is several of the disk that all tests
+/// share, so the images are kept in memory if there is room. A power cut loses the same bytes either way.
+const IMAGES_IN_MEMORY: [&str; 2] = ["a_short_storm_of_overlapping_faults", "random_faults_break_no_promise"];
+const MEMORY: &str = "/dev/shm";
+/// Each of those tests takes under 1 GiB.
+const FREE_MEMORY_MIN: u64 = 8 << 30;
+
 /// A test whose own name starts with this shows a bug that is still open. It must be marked
 /// `#[should_panic(expected = "ID: ...")]`, so it fails if the bug is gone, and if it fails for any other reason.
 const KNOWN_BUG: &str = "known_bug_";
@@ -119,6 +126,12 @@ impl Job {
         let file = File::create(log)?;
         let mut command = self.binary.command();
         command.arg(format!("--test-threads={threads}")).arg("--exact").args(&self.tests);
+        if IMAGES_IN_MEMORY.iter().any(|test| self.name.contains(test))
+            && rustix::fs::statvfs(MEMORY)
+                .is_ok_and(|space| space.f_bavail * space.f_frsize > FREE_MEMORY_MIN)
+        {
+            command.env("TMPDIR", MEMORY);
+        }
         let start = Instant::now();
         let mut child = command.stdout(file.try_clone()?).stderr(file).spawn()?;
         let pid = Pid::from_child(&child);
