@@ -106,4 +106,25 @@ We had guessed at a starved CPU, but five runs that shared two cores gave ratios
 The ratio also measures time, since the trickle reads at a fixed rate. So it is now judged on the simulated clock, with the same sizes and limit, and there it failed before the fix.
 The real processes still run the scene, as `a_rebuild_finishes_beside_a_trickle_of_reads`, for right answers only.
 
-The untraced failures above, and that of `local up`, remain. `Cluster::spawn` skips a node whose process `is_running`, which a killed one is until its last thread has gone.
+## Margins
+
+We ran 512 cluster tests and 98 fault and audit tests once, each in its own process, and the suspects repeatedly with their figures printed. The load average was 100 to 650 on 32 cores.
+Apart from the rows below, two long fault tests were cut off at 600 s, where the pool allows 1,200, and the test of `tar` failed because its source tree was being edited.
+
+| Test | Measured | Cause | Now |
+|---|---|---|---|
+| `sendfile_to_a_mount_…` | 265 to 655 kB in 4 runs, of 1,049 allowed | Our guess of a call through the kernel was wrong. A mount with an open directory reads `/proc/locks` five times a second, which was 26 kB, and the test counted that. | It counts only the reads of the threads that take requests: 60 to 62 kB in 8 runs. |
+| `a_user_with_many_connections_…` | 2 of 52 counts were beyond three to one | A count takes about 0.25 s, and the lone connection went without an answer for up to 0.57 s. That fits the rest that one stalled step earns, which we did not show. | The median of five: 15 runs of 15 pass. It fails, at 64 to one or worse, if both sides are one user. |
+| `each_server_gets_within_a_tenth_…` | 0.96 to 1.04 in 4 runs | By reading, an outlier's fragments are left to healing, so a stall lowers its share. | The lower bound counts healed bytes. A simulated twin has the old bounds. All fail if layouts leave four groups out. |
+| `synced_writes_survive_…_when_buffered_…` | 1.3 to 4.5 MB lost in 4 runs, and one of the two slow servers lost nothing in 3 | Both can catch up just before the kill. | Such a scene is judged, and another is played, up to three. |
+| Ten tests with a deadline of 2 to 5 s | With their disk frozen for 2.5 s in about every 5, 1 run of 33 failed | Healthy calls must beat the deadline too. | Their data is in `/dev/shm`. |
+| `a_short_storm_…` | It failed 5 times of 5 at a load average over 500, and passed 6 of 6 below 430 | Many slow calls, and no stuck one. Each of the stream's hundred reads took 0.2 to 0.7 s, and two steps must fit in 120 s. A server answers only after its sync, which on a loop device is several of the shared disk. | The pool keeps its images, and those of `random_faults_…`, in `/dev/shm`. 6 of 6 passed, two of them through a load of 600, where a step still took 60 s for want of CPU. |
+| `a_rebuild_gives_way_…` | Under 1 MiB in 8 runs, of 23 allowed | | Unchanged |
+| `local up` | | It skipped a killed process whose last thread had not yet gone. | It waits for that, and starts the node. The test holds a thread back by tracing it. |
+
+We chose not to count each of the stream's reads as progress. That would have passed a fault which makes every read wait for a timeout.
+
+Neither form of `a_user_with_many_connections_…` notices if the turns in `qos/shares.rs` are switched off: the old one counted about one to one in six runs. Probably the port's budget for each user is enough there.
+
+`…disjoint_buffer_that_has_lost_its_connection_…` passed 140 times of 140 in a process of its own, as the pool runs it. With its module on eight threads of one process, all eight tests hung together in one run of five.
+By reading, a child that one test starts closes the other tests' descriptors at its `exec`, and so waits for their frozen clusters. Its last failure was in such a process.
