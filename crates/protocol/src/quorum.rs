@@ -328,14 +328,19 @@ impl Evidence {
     }
 
     /// Whether no member can have taken a record beneath this compacted one. So all must know it. One that is waiting
-    /// keeps it from being absent, and so must be the only one that lacks it. But if m is 1, a record beneath it needs
-    /// every member too, and any one that holds the compaction refuses that. Likewise m holders leave too few for it.
+    /// keeps it from being absent, and so must be the only one that lacks it, unless m holders leave too few for such a record.
+    ///
+    /// If m is 1, a record beneath needs every seat, and a seat that takes it raises the floor. Only one seat can have lost that
+    /// floor, or have the record from an old disk. So if nobody knows of a higher floor, two seats that know the compaction
+    /// are enough. One that is waiting does not count, because it has not heard what its former took.
     pub fn may_fill_compaction(&self, code: Code) -> bool {
+        if stages_compactions(code) {
+            return self.holders.len() + self.inherited.len() + self.inherited_blank.len().min(1) > 1;
+        }
         let lackers = self.inherited.len() + self.inherited_blank.len() + self.inherited_waiting.len();
         let is_known_to_all = self.holders.len() + lackers == code.n();
         let leaves_too_few = self.holders.len() >= code.m().max(code.k());
-        code.m() == 1
-            || is_known_to_all && (self.inherited_waiting.is_empty() || lackers == 1 || leaves_too_few)
+        is_known_to_all && (self.inherited_waiting.is_empty() || lackers == 1 || leaves_too_few)
     }
 
     /// The evidence for [`Self::may_fill_compaction`], given the members that are entrusted with the record, if nobody knows
@@ -535,6 +540,16 @@ mod tests {
         };
         assert_eq!([may_fill("1+2", 2), may_fill("2+3", 3), may_fill("4+2", 4)], [true; 3]);
         assert_eq!([may_fill("1+2", 1), may_fill("2+3", 2), may_fill("4+2", 3)], [false; 3]);
+    }
+
+    #[test]
+    fn with_one_parity_a_compacted_record_is_filled_in_only_once_two_that_do_not_wait_know_it() {
+        let (code, mut evidence) = (Code::new(2, 1).unwrap(), Evidence::default());
+        evidence.add(Seat(0), Holding::Inherited(Waiting), false);
+        evidence.add(Seat(2), Holding::Fragment, false);
+        assert!(!evidence.may_fill_compaction(code));
+        evidence.add(Seat(1), Holding::Inherited(Joining), false);
+        assert!(evidence.may_fill_compaction(code));
     }
 
     #[test]

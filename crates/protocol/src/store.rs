@@ -726,8 +726,7 @@ pub struct Poll {
     pub headers: Vec<Header>,
     /// Which of them to examine first, modulo their number. A member may not get to them all.
     pub first: u32,
-    /// From the settler: a member that has staged one of them is to inherit its header, and so become a source. One that
-    /// has staged a compaction is to store it, which the settler has decided.
+    /// From the settler: a member that has staged one of them is to inherit its header, and so become a source.
     pub adopts: bool,
 }
 

@@ -403,7 +403,7 @@ impl Server {
         let find = |tables: &engine::Tables| match shard::entry(tables, shard_id, &fetch.header)?
             .and_then(|it| it.blob())
         {
-            None if !fetch.header.compacted => shard::staged(tables, shard_id, &fetch.header),
+            None => shard::staged(tables, shard_id, &fetch.header),
             stored => Ok(stored),
         };
         let find_anywhere = |tables: &engine::Tables| match find(tables)? {

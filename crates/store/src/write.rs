@@ -182,7 +182,7 @@ impl Server {
                     member.term.intents.note(header, self.config.tuning.pile_limit).map_err(over_limit)?;
                 }
                 self.accept_write(member, shard, write, token, false)?;
-                // The floor has risen if this member has taken a record beneath the compaction.
+                // A compactor that hears of a higher floor gives up.
                 if !header.compacted || ack.floor <= header.version {
                     shard.stage(header, fragment)?;
                 }

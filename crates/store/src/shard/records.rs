@@ -211,9 +211,6 @@ impl Shard<'_, '_> {
             return Ok(());
         }
         self.sweep_under(header)?;
-        if stages_compactions(header.stripe.code) {
-            self.free_staged_compactions_above(header)?;
-        }
         let lack = if is_offer { MissingReason::Tentative } else { MissingReason::Inherited };
         let mut entry = Entry { lack, ..known.clone().unwrap_or_else(|| bare(header)) };
         let mut taken = None;
@@ -365,8 +362,7 @@ impl Shard<'_, '_> {
     /// misses this decision may bring the record to a later settler.
     pub(crate) fn discard(&mut self, header: &Header) -> Result<()> {
         let Some(mut entry) = self.entry(header)?.filter(|entry| !entry.is_marked()) else { return Ok(()) };
-        // A former's fragment of a compaction says nothing of what this member has taken beneath it.
-        if (!header.compacted || stages_compactions(header.stripe.code) && entry.is_held())
+        if (!header.compacted || stages_compactions(header.stripe.code))
             && let Some(fragment) = entry.fragment.take()
         {
             self.keep_staged(&entry.header, fragment)?;

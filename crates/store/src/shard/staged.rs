@@ -3,20 +3,15 @@
 //! A staged fragment is only a source. No lookup, size or header log shows it, and it makes its member neither a holder
 //! of the record nor one that knows it. So it never takes effect by itself, and to lose one can cost only a wait.
 //!
-//! That of a compaction is not even a source, for its member refuses nothing beneath it. The member frees it when it takes
-//! a record there. At one parity every member must take such a record before it can be read. So if k members still have
-//! their fragments, of which one disk may be old, the compaction hides nothing, and the settler has them store it.
-//!
 //! [`WriteMode::Stage`]: protocol::store::WriteMode::Stage
 
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use engine::{Blob, Tables};
-use layout::MAX_CHUNK;
 use protocol::{Epoch, FileId, Header, Sabotage, overlap, sabotaged};
 
-use super::schema::{COMPACTIONS, RecordKey, STAGED, Staged};
+use super::schema::{RecordKey, STAGED, Staged};
 use super::{Result, Shard, ShardId};
 
 /// The staged fragment of a record in any shard, a former's too.
@@ -106,15 +101,6 @@ impl Shard<'_, '_> {
         self.free_staged(header)
     }
 
-    /// Frees the staged compactions of a record's chunk that are above it.
-    pub(super) fn free_staged_compactions_above(&mut self, header: &Header) -> Result<()> {
-        let chunk = RecordKey::of(self.shard_id, header).chunk;
-        let rows = self.tables.range(STAGED, RecordKey::near(chunk, COMPACTIONS, MAX_CHUNK, &(0..MAX_CHUNK)));
-        let rows = rows.collect::<Result<Vec<_>>>()?;
-        let mut above = rows.iter().filter(|(key, _)| key.version > header.version);
-        above.try_for_each(|(_, row)| self.abandon_staged(&row.header))
-    }
-
     /// Frees what is staged of a file's writes of this epoch and earlier ones.
     pub(crate) fn free_staged_up_to(&mut self, file: FileId, epoch: Epoch) -> Result<()> {
         let rows = self.tables.range(STAGED, RecordKey::of_files(self.shard_id, file.0..=file.0));
@@ -126,16 +112,14 @@ impl Shard<'_, '_> {
         headers.try_for_each(|header| self.abandon_staged(header))
     }
 
-    /// Inherits the header of a record that another member knows, if its fragment is staged here. A compaction is
-    /// stored instead.
+    /// Inherits the header of a record that another member knows, if its fragment is staged here.
     ///
     /// A settler may have staged the fragment on a `blank` member, whose seat may have acknowledged the record.
     pub(crate) fn adopt(&mut self, header: &Header, blank: bool) -> Result<()> {
         if self.staged(header)?.is_none() || self.is_buried(header.file)? {
             return Ok(());
         }
-        // A fill takes the staged fragment.
-        if header.compacted { self.fill(header, Bytes::new()) } else { self.inherit(header, blank) }
+        self.inherit(header, blank)
     }
 
     /// A page of the records that have a staged fragment, after one of them.

@@ -14,7 +14,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use protocol::cluster::NewEpoch;
-use protocol::quorum::{Evidence, MemberState, Tally, Verdict, is_stranded, may_confirm};
+use protocol::quorum::{Evidence, MemberState, Tally, Verdict, is_stranded, may_confirm, stages_compactions};
 use protocol::size::Reach;
 use protocol::store::{Answer, Decide, Marks, Poll, Polled, Priority, Settle, Vote, Write, WriteMode};
 use protocol::users::Limit;
@@ -108,13 +108,17 @@ impl Finding {
     pub(super) fn may_fill_compaction(&self) -> bool {
         let entrusted = if self.floor > self.header.version { Seats::default() } else { self.entrusted };
         self.evidence.of_fragments(entrusted).may_fill_compaction(self.header.stripe.code)
-            && !may_hide_a_write(&self.header, self.floor)
+            && !self.may_hide_a_write()
+    }
+
+    pub(super) fn may_hide_a_write(&self) -> bool {
+        may_hide_a_write(&self.header, self.floor)
     }
 
     /// Whether it is a compaction that would be dropped if no seat had a former.
     fn waits_for_formers_to_go(&self, heard: Seats) -> bool {
         self.verdict == Some(Verdict::Undecided)
-            && may_hide_a_write(&self.header, self.floor)
+            && self.may_hide_a_write()
             && heard.len() == self.header.stripe.code.n()
     }
 
@@ -132,10 +136,10 @@ impl Finding {
 /// Whether it is a compaction beneath which a write may have been filled in, as a higher floor shows.
 ///
 /// One of its holders may have dropped it, taken that write, and gone back to an old disk. If k > m, the other holders that
-/// a fill needs leave too few members to have completed the write.
+/// a fill needs leave too few members to have completed the write. But a staged compaction needs no other holder.
 fn may_hide_a_write(header: &Header, floor: Version) -> bool {
     let code = header.stripe.code;
-    header.compacted && floor > header.version && code.k() <= code.m()
+    header.compacted && floor > header.version && (code.k() <= code.m() || stages_compactions(code))
 }
 
 /// The page of unmarked records that is being watched. It turns, for a page can be full of records that only
@@ -693,6 +697,8 @@ mod tests {
             // A successor that was wiped does not wait, but may yet read a mark in its former's shard.
             ("1+2", &[Blank], Verdict::Undecided),
             ("2+2", &[Joining, Waiting], Verdict::Undecided),
+            // With one parity, the old disk and a former have the two fragments.
+            ("2+1", &[Joining, Waiting], Verdict::Undecided),
         ] {
             assert!(judge_compaction(code, lackers, false).may_fill_compaction());
             let finding = judge_compaction(code, lackers, true);

@@ -60,7 +60,6 @@ impl Server {
         for mut finding in open {
             match decide(&context, &finding)? {
                 Some(Decision::Fill(floor)) => {
-                    to_adopt.extend(is_staged_compaction(&finding).then(|| finding.header.clone()));
                     finding.floor = floor;
                     to_fill.push(finding);
                 }
@@ -69,7 +68,7 @@ impl Server {
                 None => {}
             }
         }
-        // The members that know these writes will bring them again. The compactions are filled in below.
+        // The members that know these records will bring them again.
         if !to_adopt.is_empty() {
             let poll = Poll { at, headers: to_adopt, first: 0, adopts: true };
             join_all(
@@ -151,9 +150,7 @@ fn decide(context: &ShardContext, finding: &Finding) -> Answer<Option<Decision>>
         None => return Ok(None),
         Some(Verdict::Absent) => Some(Decision::Drop),
         Some(_) if header.compacted && !finding.may_fill_compaction() => None,
-        Some(_) => (*may_fill
-            && (sources >= finding.header.stripe.code.k() || is_staged_compaction(finding)))
-        .then_some(Decision::Fill(finding.floor)),
+        Some(_) => (*may_fill && sources >= header.stripe.code.k()).then_some(Decision::Fill(finding.floor)),
     };
     context.step(|member, _| {
         let decisions = &mut member.term.decisions.0;
@@ -168,39 +165,20 @@ fn decide(context: &ShardContext, finding: &Finding) -> Answer<Option<Decision>>
     })
 }
 
-/// How many seats may supply a fragment. A staged one counts only if it is a write's, and its seat passes the test.
+/// How many seats may supply a fragment. A staged one counts only if its seat passes the test.
 fn count_sources(context: &ShardContext, finding: &Finding, test: impl Fn(Seat) -> bool) -> usize {
     let is_source = |&seat: &Seat| {
         finding.evidence.may_supply(seat)
             || !context.group.member(seat).formers.is_empty()
-            || finding.stagers.contains(seat) && !finding.header.compacted && test(seat)
+            || finding.stagers.contains(seat) && test(seat)
     };
     finding.header.stripe.code.seats().filter(is_source).count()
 }
 
-/// Whether it is a compaction that some members have staged, and of which k have a fragment of their own.
-///
-/// Formers do not count: one may have left before the members took a record beneath the compaction.
-fn is_staged_compaction(finding: &Finding) -> bool {
-    finding.header.compacted
-        && !finding.stagers.is_empty()
-        && count_keepers(finding) >= finding.header.stripe.code.k()
-}
-
-/// A staged compaction counts only beside a holder. Without one, the members could take a record beneath it after the poll,
-/// and a former's fragment could be enough to decode a short compaction, which would then hide that record.
-fn count_keepers(Finding { header, evidence, stagers, .. }: &Finding) -> usize {
-    if header.compacted && evidence.holders.is_empty() {
-        return 0;
-    }
-    let seats = header.stripe.code.seats();
-    seats.filter(|&seat| evidence.holders.contains(seat) || stagers.contains(seat)).count()
-}
-
-/// Whether an undecided write could be filled in, if the members that have staged it knew of it.
+/// Whether an undecided record could be filled in, if the members that have staged it knew of it.
 fn awaits_stagers(context: &ShardContext, finding: &Finding) -> bool {
     finding.verdict == Some(Verdict::Undecided)
-        && !finding.header.compacted
+        && !finding.may_hide_a_write()
         && finding.may_fill
         && !finding.stagers.is_empty()
         && count_sources(context, finding, |_| true) >= finding.header.stripe.code.k()
@@ -217,14 +195,14 @@ fn is_beyond_filling(finding: &Finding) -> bool {
 async fn fill_in(context: &ShardContext, finding: &Finding, heard: Seats) {
     let (header, code) = (&finding.header, finding.header.stripe.code);
     let heard = heard & Seats::all(code);
-    if count_keepers(finding) < code.k()
+    let mut keepers = finding.evidence.holders | finding.stagers;
+    if keepers.len() < code.k()
         && code.seats().any(|seat| header.stripe.sealed_len(seat) == 0)
         && !context.server.peers.is_kept_by_k_seats(context.group.id, header).await
     {
         return tracing::debug!(?header, "too few seats keep a fragment to fill in");
     }
     let firm = finding.evidence.holders - finding.evidence.tentative;
-    let mut keepers = finding.evidence.holders | finding.stagers;
     // With no firm holder, it may be an offer of which there have never been k + 1 fragments.
     if firm.is_empty() && !header.compacted && takes_offers(code) && !sabotaged(Sabotage::FillUnstaged) {
         for seat in (heard - keepers).iter() {
@@ -273,44 +251,4 @@ async fn send_fill(
     answer
         .inspect_err(|_| tracing::debug!(%seat, ?header, "a member has not taken a fill in time"))
         .is_ok_and(|it| it.is_some())
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use layout::{Chunk, Stripe};
-    use protocol::quorum::MemberState;
-    use protocol::store::{Polled, Vote};
-    use protocol::{Header, Holding};
-
-    use super::super::decide::judge;
-    use super::*;
-
-    /// At 2+1, a successor has inherited a compaction's header, and a blank member and one that has restarted have its
-    /// fragments. The first has only staged its own.
-    #[test]
-    fn a_staged_compaction_is_stored_only_beside_a_holder() {
-        let chunk = Chunk { start: 0, unit: 16, rotation: 0 };
-        let stripe = Stripe { code: "2+1".parse().unwrap(), chunk, range: 0..4, salt: 0 };
-        let (file, version, epoch, time) = Default::default();
-        let header = Header { file, user: 0, version, epoch, time, stripe, compacted: true };
-        let polled = |standing, holding: Option<Holding>| Polled {
-            standing,
-            votes: vec![holding.map_or(Vote::Lacks, |holding| Vote::Knows { holding, marked: false })],
-            settled: BTreeSet::new(),
-            staged: BTreeSet::from_iter(holding.is_none().then_some(version)),
-            room: u64::MAX,
-            entrusted: BTreeSet::new(),
-            floors: BTreeMap::new(),
-        };
-        for last in [None, Some(Holding::Fragment)] {
-            let successor = polled(MemberState::Waiting, Some(Holding::Inherited(MemberState::Waiting)));
-            let answers = [successor, polled(MemberState::Blank, None), polled(MemberState::Joining, last)];
-            let answers = header.stripe.code.seats().zip(answers).collect();
-            let finding = judge(header.clone(), 0, &answers, Seats::default(), true);
-            assert!(finding.verdict == Some(Verdict::Undecided) && finding.may_fill);
-            assert_eq!(is_staged_compaction(&finding), last.is_some());
-        }
-    }
 }

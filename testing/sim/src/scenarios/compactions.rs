@@ -11,6 +11,7 @@ use simhost::{Dice, Node};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Daemon, Role};
+use crate::scenarios::props::daemon;
 use crate::scenarios::regressions::passes;
 use crate::traps::{SECOND, after_intent, compacting_at_once, estrange, members_then_spares, set_paths};
 use crate::workload::{Worker, Workload};
@@ -95,6 +96,34 @@ fn with_one_parity_a_compaction_is_decided_whoever_has_its_record_and_whoever_is
             sleep(SECOND * 120).await;
             worker.read(0, 79).await.expect("what lies beneath can be read");
             inspection::await_health(cluster).await
+        });
+    }
+}
+
+/// The compactor has only staged its own fragment when it goes down. It is replaced, a holder is destroyed, and it returns.
+#[test]
+fn with_one_parity_a_compaction_is_decided_from_what_a_former_has_staged() {
+    for code in ["2+1", "4+1"] {
+        let plan = |dice: &Dice| Plan { grace: SECOND * 3, compact_after: SECOND * 5, ..plan(code, 9)(dice) };
+        passes(4, plan, async |cluster, workload| {
+            let (world, (worker, compactor)) = (&cluster.world, create_a_file(cluster, workload).await);
+            let holder = members_then_spares(cluster, &worker).into_iter().find(|it| *it != compactor.node);
+            for offset in 0..40 {
+                worker.write(offset * 2, 1).await.expect("all is well");
+            }
+            await_compactor(cluster).await;
+            world.cut(&compactor.node, &compactor.node);
+            sleep(SECOND / 10).await;
+            compactor.node.power_off();
+            world.mend(&compactor.node, &compactor.node);
+            let loss = async {
+                world.next_rare("inherited a header").await;
+                cluster.scrap(&daemon(cluster, &holder.expect("a group has several members")));
+            };
+            cluster.hold_down_while(&compactor, loss).await;
+            inspection::await_health(cluster).await?;
+            worker.read(0, 79).await.expect("one disk was lost");
+            Ok(())
         });
     }
 }
