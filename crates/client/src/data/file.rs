@@ -35,7 +35,7 @@ use crate::rpc::deadline::timeout_awake;
 use crate::rpc::peer::READER;
 use crate::rpc::round::Attempts;
 use crate::session::{Change, Gatherer};
-use crate::{Error, LayoutCheck, Result, Sequel, Servers, Turn, Watch, WriteOrder};
+use crate::{Error, LayoutCheck, Liveness, Result, Sequel, Servers, Turn, Watch, WriteOrder};
 
 /// How many chunks of one large call are under way at a time, and how many bytes at most.
 const PIPELINE: usize = 8;
@@ -632,6 +632,11 @@ impl File {
         if offset > size && offset == self.shown_size(size) { Err(Error::Suspect(size)) } else { Ok(()) }
     }
 
+    /// Whether a write must be [checked](Self::refuse_write_at_suspect_end) against the size.
+    pub(crate) fn has_suspect_end(&self) -> bool {
+        self.servers().suspects_size(&self.layout().groups, self.id(), self.learnt().0)
+    }
+
     /// Whether any of its bytes, or its size, may be [suspect](protocol::suspicion).
     pub(crate) fn may_be_suspect(&self) -> bool {
         self.is_suspect_in(Generation::default())
@@ -819,7 +824,8 @@ impl File {
         }
         let write = async {
             let _writing = OptionFuture::from(self.sole.is_none().then(|| self.shared.writing.read())).await;
-            if !draft.stripe.range.is_empty() && servers.suspects_size(&layout.groups, *id, writer.learnt().0)
+            // A buffered write has returned, so to refuse it would lose it. None is buffered while the end is suspect.
+            if !draft.stripe.range.is_empty() && self.has_suspect_end() && !Liveness::current().has_returned()
             {
                 let offset = draft.stripe.chunk.start + u64::from(draft.stripe.range.start);
                 Box::pin(self.refuse_write_at_suspect_end(offset)).await?;

@@ -152,6 +152,7 @@ pub(crate) async fn lose_a_write(cluster: &Cluster, workload: &Workload) -> Work
     let informers = [&all[..2], &[cluster.world.node("admin")]].concat();
     set_paths(cluster, false, &all[2..3], &informers);
     worker.write(0, cluster.plan.span).await.expect("one server may be silent");
+    worker.sync().await.expect("one server may be silent");
     all[..2].iter().for_each(|node| cluster.scrap(&daemon(cluster, node)));
     (0..2).for_each(|_| cluster.add(Role::Store));
     // Until the writer has given up on the third member, and on telling it of the write.
@@ -451,6 +452,25 @@ mod tests {
             assert_eq!(file.read(0, 256).await.expect("they are rewritten").len(), 256);
             accept_losses(cluster).await;
             assert_eq!(size().await, 256);
+            Ok(())
+        });
+    }
+
+    /// The second buffered write is sent while the first, which ends the file at its offset, is still on its way.
+    #[test]
+    fn a_write_at_a_suspect_end_is_refused_when_it_is_made_and_never_after_it_has_returned() {
+        let plan = |dice: &Dice| Plan { buffered: true, ..plan("1+2", 8, true)(dice) };
+        passes(2, plan, async |cluster, workload| {
+            let mut worker = lose_a_write(cluster, workload).await;
+            worker.write(0, 511).await.expect("the group has new members");
+            worker.sync().await.expect("the group has new members");
+            worker.write(511, 1).await.expect("it is at the end");
+            worker.write(512, 1).await.expect("it is at the end");
+            worker.sync().await.expect("neither leaves a gap");
+            let file = worker.open.take().expect("it is open");
+            assert!(matches!(file.write(514, b"x").await, Err(Error::Suspect(513))));
+            file.sync().await.expect("a write that was refused is no loss");
+            accept_losses(cluster).await;
             Ok(())
         });
     }
