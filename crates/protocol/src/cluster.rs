@@ -341,8 +341,8 @@ pub struct SeatReport {
     pub needs_a_member: bool,
     /// Whether one could be filled in, but for a member whose disk is full.
     pub awaits_room: bool,
-    /// A file with a compaction that can be neither filled in nor dropped while a seat has a former, and that keeps the former there.
-    pub stuck_compaction: Option<FileId>,
+    /// Whether a compaction can be neither filled in nor dropped while any seat has a former.
+    pub has_stuck_compaction: bool,
     /// Peers that did not answer its last request.
     pub silent: Seats,
 }

@@ -212,6 +212,14 @@ pub fn stages_compactions(code: Code) -> bool {
     code.m() == 1 && code.k() > 1
 }
 
+/// Whether an undecided compaction is never filled in once there is a higher floor, which a write beneath it may have raised.
+///
+/// One of its holders may have dropped it, taken that write, and gone back to an old disk. If k > m, the other holders that
+/// a fill needs leave too few members to have completed the write. But a staged compaction needs no other holder.
+pub fn floor_stops_compactions(code: Code) -> bool {
+    code.k() <= code.m() || stages_compactions(code)
+}
+
 /// How many members a read must hear: m + 1, but never all of them, so that one silent member stops no read.
 pub fn read_quorum(code: Code) -> usize {
     (code.m() + 1).min(code.n() - 1)

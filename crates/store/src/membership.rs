@@ -89,8 +89,8 @@ pub(crate) struct Member {
     /// Likewise without the word of a member that is silent, or without more room on a disk.
     pub(crate) needs_a_member: bool,
     pub(crate) awaits_room: bool,
-    /// See [`protocol::cluster::SeatReport::stuck_compaction`].
-    pub(crate) stuck_compaction: Option<protocol::FileId>,
+    /// See [`protocol::cluster::SeatReport::has_stuck_compaction`].
+    pub(crate) has_stuck_compaction: bool,
     /// Records that readers wait for. They outlast the epoch, since it takes a later one to settle them.
     pub(crate) demanded: Vec<Header>,
     /// Those of them that a question about a size waits for.
@@ -615,7 +615,7 @@ fn join(
         needs_a_former: false,
         needs_a_member: false,
         awaits_room: false,
-        stuck_compaction: None,
+        has_stuck_compaction: false,
         demanded: Vec::new(),
         demanded_for_size: BTreeSet::new(),
         unfinished: Unfinished::default(),

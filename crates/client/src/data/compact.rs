@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use futures::future::try_join_all;
 use layout::{Piece, Stripe};
+use protocol::quorum::floor_stops_compactions;
 use protocol::resolve::marked_by_all;
-use protocol::store::Lookup;
+use protocol::store::{Found, Lookup};
 use protocol::{FileId, Group, Header, Seats, Version};
 
 use crate::Servers;
@@ -22,6 +23,27 @@ impl Servers {
         matches!(attempt.await, Ok(Ok(())))
     }
 
+    /// One page of headers from each member, in the order of the seats.
+    async fn look_up_on_all(
+        &self,
+        group: &Group,
+        file: FileId,
+        piece: &Piece,
+        floor: Option<Version>,
+    ) -> Result<Vec<Found>, Stop> {
+        let (chunk, range) = (piece.chunk.start, piece.range.clone());
+        let lookup = Lookup { at: group.at(), file, chunk, range, columns: Seats::default(), floor };
+        let asked = group.code.seats().map(|seat| self.ask(group, seat, lookup.clone(), Bytes::new()));
+        let answers = try_join_all(asked).await.map_err(|_| Stop::Again)?;
+        Ok(answers.into_iter().map(|(found, _)| found).collect())
+    }
+
+    /// Whether a member has an undecided compaction there, which this compactor may have missed. It is only a hint.
+    async fn is_being_compacted(&self, group: &Group, file: FileId, piece: &Piece) -> Result<bool, Stop> {
+        let answers = self.look_up_on_all(group, file, piece, None).await?;
+        Ok(answers.iter().flat_map(|found| found.records.iter()).any(|it| it.header.compacted && !it.marked))
+    }
+
     /// Sets the floor on every member, and checks that they have all marked all that lies below it. Whatever is
     /// later found unmarked under the new record was therefore not complete.
     async fn lay_floor(
@@ -31,19 +53,10 @@ impl Servers {
         piece: &Piece,
         floor: Version,
     ) -> Result<(), Stop> {
-        let (chunk, mut range) = (piece.chunk.start, piece.range.clone());
+        let mut range = piece.range.clone();
         while !range.is_empty() {
-            let lookup = Lookup {
-                at: group.at(),
-                file,
-                chunk,
-                range: range.clone(),
-                columns: Seats::default(),
-                floor: Some(floor),
-            };
-            let asked = group.code.seats().map(|seat| self.ask(group, seat, lookup.clone(), Bytes::new()));
-            let answers = try_join_all(asked).await.map_err(|_| Stop::Again)?;
-            let answers: Vec<_> = answers.into_iter().map(|(found, _)| found).collect();
+            let rest = Piece { range: range.clone(), ..*piece };
+            let answers = self.look_up_on_all(group, file, &rest, Some(floor)).await?;
             range.start = marked_by_all(range.clone(), &answers).ok_or(Stop::Again)?;
         }
         Ok(())
@@ -51,6 +64,11 @@ impl Servers {
 
     async fn rewrite(&self, file: FileId, piece: &Piece, floor: Version) -> Result<(), Stop> {
         let roster = self.roster(piece.group)?;
+        if floor_stops_compactions(roster.group.code)
+            && self.is_being_compacted(&roster.group, file, piece).await?
+        {
+            return Err(Stop::Again);
+        }
         self.lay_floor(&roster.group, file, piece, floor).await?;
         let mut bytes = vec![0; piece.range.len()];
         let reading = Reading {

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use layout::{Code, GroupId, Seat};
+use protocol::cluster::SeatReport;
 use protocol::quorum::{MemberState, Tally, fence_quorum};
 use protocol::{At, Group, Member, Seats, ServerId};
 use tokio::time::Instant;
@@ -348,9 +349,22 @@ fn heir(survey: &ClusterSnapshot, group: &Group, seat: Seat, barred: &[ServerId]
 }
 
 /// Lets go of the formers of seats that have all that those could give.
+///
+/// A successor's undecided records usually keep its formers. But one kind of compaction is decided only after they have gone.
 fn release(survey: &ClusterSnapshot, group: &Group) -> Option<GroupChange> {
-    let done =
-        |&seat: &Seat| !group.member(seat).formers.is_empty() && survey.is_ready_for_handoff(group, seat);
+    let report = |seat| survey.report(group, seat).filter(|report| report.at == group.at());
+    let has_stuck_compaction = group.code.seats().filter_map(report).any(|it| it.has_stuck_compaction);
+    // If it was ever complete, the other seats must suffice to decode it.
+    let changing = group.members.iter().filter(|member| !member.formers.is_empty()).count();
+    let spares_compactions = changing <= group.code.m();
+    let has_all_else = |report: &SeatReport| {
+        report.standing == MemberState::CaughtUp
+            && report.lacks_only_withheld()
+            && (spares_compactions || !report.lacks_compaction)
+    };
+    let is_ready =
+        |report: &SeatReport| report.is_ready_for_handoff() || has_stuck_compaction && has_all_else(report);
+    let done = |&seat: &Seat| !group.member(seat).formers.is_empty() && report(seat).is_some_and(is_ready);
     let released: Seats = group.code.seats().filter(done).collect();
     (!released.is_empty()).then(|| GroupChange { released, ..survey.amendment(group, Vec::new()) })
 }

@@ -14,7 +14,9 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use protocol::cluster::NewEpoch;
-use protocol::quorum::{Evidence, MemberState, Tally, Verdict, is_stranded, may_confirm, stages_compactions};
+use protocol::quorum::{
+    Evidence, MemberState, Tally, Verdict, floor_stops_compactions, is_stranded, may_confirm,
+};
 use protocol::size::Reach;
 use protocol::store::{Answer, Decide, Marks, Poll, Polled, Priority, Settle, Vote, Write, WriteMode};
 use protocol::users::Limit;
@@ -134,12 +136,8 @@ impl Finding {
 }
 
 /// Whether it is a compaction beneath which a write may have been filled in, as a higher floor shows.
-///
-/// One of its holders may have dropped it, taken that write, and gone back to an old disk. If k > m, the other holders that
-/// a fill needs leave too few members to have completed the write. But a staged compaction needs no other holder.
 fn may_hide_a_write(header: &Header, floor: Version) -> bool {
-    let code = header.stripe.code;
-    header.compacted && floor > header.version && (code.k() <= code.m() || stages_compactions(code))
+    header.compacted && floor > header.version && floor_stops_compactions(header.stripe.code)
 }
 
 /// The page of unmarked records that is being watched. It turns, for a page can be full of records that only
@@ -217,11 +215,11 @@ pub(super) async fn run(context: ShardContext) {
         let old = || open.iter().filter(|finding| finding.header.epoch < context.group.epoch);
         let needs_a_member = heard.len() < context.group.code.n() && old().any(|it| it.is_in_doubt(heard));
         let awaits_room = old().any(Finding::awaits_room);
-        let stuck_compaction = old().find(|it| it.waits_for_formers_to_go(heard)).map(|it| it.header.file);
+        let has_stuck_compaction = old().any(|it| it.waits_for_formers_to_go(heard));
         context.update(|member| {
             member.needs_a_member = needs_a_member || member.needs_a_member && !is_first;
             member.awaits_room = awaits_room || member.awaits_room && !is_first;
-            member.stuck_compaction = stuck_compaction.or(member.stuck_compaction.filter(|_| !is_first));
+            member.has_stuck_compaction = has_stuck_compaction || member.has_stuck_compaction && !is_first;
             member.undecided = if is_first { undecided } else { undecided.max(member.undecided) };
             member.stranded = stranded || member.stranded && !is_first;
             member.needs_a_former = needs_a_former || member.needs_a_former && !is_first;

@@ -288,7 +288,7 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
         needs_a_former: member.needs_a_former,
         needs_a_member: member.needs_a_member,
         awaits_room: member.awaits_room,
-        stuck_compaction: member.stuck_compaction,
+        has_stuck_compaction: member.has_stuck_compaction,
         has_marked_earlier: shard::has_marked_before(tables, member.shard_id, member.group.epoch)?,
         lacks_cut: shard::lacks_cut(tables, member.shard_id),
         leans_on_formers: inherited.iter().any(leans),

@@ -11,7 +11,7 @@ use simhost::{Dice, Node};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Daemon, Role};
-use crate::scenarios::props::daemon;
+use crate::scenarios::props::{daemon, retire, row};
 use crate::scenarios::regressions::passes;
 use crate::traps::{SECOND, after_intent, compacting_at_once, estrange, members_then_spares, set_paths};
 use crate::workload::{Worker, Workload};
@@ -263,70 +263,92 @@ fn a_successor_compacts_only_once_it_takes_records() {
     });
 }
 
-/// The compactor misses its own record, and lays a higher floor at its next pass. Its seat then moves, and it is back in touch.
-async fn strand_a_compaction(cluster: &Cluster, workload: &Workload) -> Worker {
-    let (world, (worker, compactor)) = (&cluster.world, create_a_file(cluster, workload).await);
-    let (node, service) = ([compactor.node.clone()], [cluster.with_role(Role::Meta)[0].node.clone()]);
+/// The compactor misses its own record, and lives on.
+async fn miss_a_compaction(cluster: &Cluster, worker: &Worker) {
     for offset in 0..40 {
         worker.write(offset * 2, 1).await.expect("all is well");
     }
-    await_compactor(cluster).await;
-    world.cut(&node[0], &node[0]);
+    let compactor = await_compactor(cluster).await;
+    cluster.world.cut(&compactor, &compactor);
     sleep(SECOND / 10).await;
-    node[0].reset_connections(1.0);
-    world.mend(&node[0], &node[0]);
-    estrange(cluster, &node).await;
-    sleep(SECOND * 60).await;
-    set_paths(cluster, true, &node, &service);
-    sleep(SECOND * 120).await;
-    worker.read(0, 79).await.expect("what lies beneath can be read");
-    worker
+    compactor.reset_connections(1.0);
+    cluster.world.mend(&compactor, &compactor);
+}
+
+/// Lays a floor above any compaction of the file's first chunk so far, as a failed write does that is filled in beneath one.
+async fn raise_the_floor(cluster: &Cluster, worker: &Worker) {
+    let file = worker.open.as_ref().expect("it is open").file();
+    let piece = file.layout().piece_at(0);
+    let group = cluster.service().call(FetchGroups(vec![piece.group])).await.expect("it is up").remove(0);
+    let version = Version { epoch: group.epoch, counter: u64::MAX / 4, ..Version::default() };
+    let floor = (piece.group, file.id(), FileEvent::Floor { chunk: piece.chunk.start, version });
+    worker.client.servers().announce(vec![floor]).await.expect("one server may be down");
 }
 
 fn slow_to_settle(dice: &Dice) -> Plan {
     Plan { compact_after: SECOND * 5, settle_after: SECOND * 30, ..eager(dice) }
 }
 
+fn slow_to_settle_at(code: &str) -> impl Fn(&Dice) -> Plan {
+    move |dice| Plan { code: code.parse().expect("it is a code"), servers: 7, ..slow_to_settle(dice) }
+}
+
+/// W2. The compactor's seat moves before its record is decided, and then it is back in touch.
 #[test]
-#[should_panic(expected = "W2: a compaction and a former wait for each other")]
-fn known_bug_w2_a_group_heals_though_a_seat_moves_beside_a_compaction_beneath_a_raised_floor() {
-    passes(8, slow_to_settle, async |cluster, workload| {
-        strand_a_compaction(cluster, workload).await;
+fn a_group_heals_though_a_seat_moves_beside_a_compaction_beneath_a_raised_floor() {
+    let trouble = async |cluster: &Cluster, workload: &Workload| {
+        let (worker, compactor) = create_a_file(cluster, workload).await;
+        let (node, service) = ([compactor.node.clone()], [cluster.with_role(Role::Meta)[0].node.clone()]);
+        miss_a_compaction(cluster, &worker).await;
+        raise_the_floor(cluster, &worker).await;
+        estrange(cluster, &node).await;
+        sleep(SECOND * 60).await;
+        set_paths(cluster, true, &node, &service);
+        sleep(SECOND * 120).await;
+        worker.read(0, 79).await.expect("what lies beneath can be read");
         let health = inspection::status(cluster).await.expect("the service is up").health;
-        assert!(health == Health::Ok, "W2: a compaction and a former wait for each other");
+        assert!(health == Health::Ok, "a compaction and a former wait for each other");
         Ok(())
-    });
+    };
+    passes(8, slow_to_settle, trouble);
+    ["2+2", "2+1"].into_iter().for_each(|code| passes(2, slow_to_settle_at(code), trouble));
 }
 
+/// The lost server may have the compaction's only mark, so somebody must say that it is lost. That takes no force.
 #[test]
-fn overwriting_the_bytes_ends_the_wait_of_a_compaction_beneath_a_raised_floor() {
-    let staged = Cell::new(0);
-    passes(5, slow_to_settle, async |cluster, workload| {
-        let worker = strand_a_compaction(cluster, workload).await;
-        let status = inspection::status(cluster).await.expect("the service is up");
-        staged.update(|count| count + u32::from(status.health != Health::Ok));
-        worker.write(0, 79).await.expect("writes go on");
-        inspection::await_health(cluster).await?;
-        worker.read(0, 79).await.expect("all is well");
-        Ok(())
-    });
-    assert!(staged.get() > 0, "no seed stranded the compaction");
+fn removing_a_lost_former_ends_the_wait_of_a_compaction_beneath_a_raised_floor() {
+    for code in ["1+2", "2+2", "2+1"] {
+        passes(2, slow_to_settle_at(code), async |cluster, workload| {
+            let (worker, compactor) = create_a_file(cluster, workload).await;
+            miss_a_compaction(cluster, &worker).await;
+            raise_the_floor(cluster, &worker).await;
+            cluster.scrap(&compactor);
+            sleep(SECOND * 120).await;
+            let lost = row(cluster, &compactor.node).await;
+            assert!(lost.awaited, "status does not name the server at {code}");
+            assert_eq!(retire(cluster, lost.id, Retirement::Remove).await, Ok(()));
+            inspection::await_health(cluster).await?;
+            worker.read(0, 79).await.expect("one disk was lost");
+            Ok(())
+        });
+    }
 }
 
+/// It has two more passes before it is lost. A floor from either would keep the record from being filled in.
 #[test]
-fn status_names_the_file_whose_compaction_holds_a_former_and_deleting_it_ends_the_wait() {
-    let staged = Cell::new(0);
-    passes(5, slow_to_settle, async |cluster, workload| {
-        let mut worker = strand_a_compaction(cluster, workload).await;
-        let status = inspection::status(cluster).await.expect("the service is up");
-        let command = format!("`find MOUNT -inum {}`", worker.open.take().expect("it is open").id());
-        let is_named = status.findings.iter().any(|finding| finding.contains(&command));
-        assert_eq!(is_named, status.health != Health::Ok, "{:?}", status.findings);
-        staged.update(|count| count + u32::from(is_named));
-        worker.unlink("a").await.expect("all is well");
-        inspection::await_health(cluster).await
-    });
-    assert!(staged.get() > 0, "no seed stranded the compaction");
+fn a_compactor_that_has_missed_its_record_lays_no_floor_above_it() {
+    for code in ["1+2", "2+2", "2+1"] {
+        passes(2, slow_to_settle_at(code), async |cluster, workload| {
+            let (worker, compactor) = create_a_file(cluster, workload).await;
+            miss_a_compaction(cluster, &worker).await;
+            sleep(SECOND * 12).await;
+            cluster.scrap(&compactor);
+            sleep(SECOND * 30).await;
+            inspection::await_health(cluster).await?;
+            worker.read(0, 79).await.expect("one disk was lost");
+            Ok(())
+        });
+    }
 }
 
 /// The compactor stores its record on every member and marks it, but goes down before the others hear of that.
@@ -348,9 +370,7 @@ async fn leave_a_mark_on_the_compactor(cluster: &Cluster, worker: &Worker, other
 /// The compactor is replaced, removed without force, and started again. Its successor restarts, and reads its shard.
 #[test]
 fn a_removed_former_that_returns_with_the_mark_of_a_compaction_costs_no_data() {
-    let plan =
-        |dice: &Dice| Plan { code: "2+2".parse().expect("it is a code"), servers: 7, ..slow_to_settle(dice) };
-    passes(4, plan, async |cluster, workload| {
+    passes(4, slow_to_settle_at("2+2"), async |cluster, workload| {
         let (worker, former) = create_a_file(cluster, workload).await;
         let mut others = members_then_spares(cluster, &worker);
         others.truncate(cluster.plan.code.n());
@@ -364,10 +384,7 @@ fn a_removed_former_that_returns_with_the_mark_of_a_compaction_costs_no_data() {
 
         let mut successor = Vec::new();
         let removal = async {
-            // This stands for the floor of a further compaction.
-            let version = Version { epoch: group().await.epoch, counter: u64::MAX / 4, ..Version::default() };
-            let floor = (piece.group, file.id(), FileEvent::Floor { chunk: piece.chunk.start, version });
-            worker.client.servers().announce(vec![floor]).await.expect("one server may be down");
+            raise_the_floor(cluster, &worker).await;
             sleep(SECOND * 90).await;
             let member = group().await.member(seat).clone();
             assert!(!member.formers.is_empty(), "the compaction is not stranded");

@@ -128,8 +128,6 @@ pub fn of(status: &Status, survey: &ClusterSnapshot, laggards: &Laggards) -> Vec
     }
     findings.extend(stranded(survey));
     findings.extend(awaiting_room(survey));
-    findings
-        .extend(first_few(survey.roster.groups.iter().filter_map(|group| stuck_compaction(survey, group))));
     findings.extend(uncut(survey));
     findings.extend(crate::cluster::truncate::lost_bars::finding(survey));
     findings.extend(crowded_groups(survey));
@@ -253,17 +251,6 @@ fn awaiting_room(survey: &ClusterSnapshot) -> Option<String> {
             groups.len()
         )
     })
-}
-
-/// To remove the former would not end this wait, so that is not advised.
-fn stuck_compaction(survey: &ClusterSnapshot, group: &Group) -> Option<String> {
-    let inode = group.code.seats().find_map(|seat| survey.report(group, seat)?.stuck_compaction)?;
-    let former = group.members.iter().find_map(|member| member.formers.last())?;
-    Some(format!(
-        "group {} cannot let go of server {} ({}) because of an unfinished compaction in one file; no data is at risk. \
-         Find the file with `find MOUNT -inum {inode}`, and delete it, or copy it and rename the copy over it",
-        group.id, former.server, former.address
-    ))
 }
 
 fn uncut(survey: &ClusterSnapshot) -> Option<String> {

@@ -146,7 +146,7 @@ impl Cluster {
             needs_a_former: false,
             needs_a_member: false,
             awaits_room: false,
-            stuck_compaction: None,
+            has_stuck_compaction: false,
             has_marked_earlier: !self.unmarked.contains(&id),
             lacks_cut: false,
             leans_on_formers: false,
