@@ -14,6 +14,9 @@ One member still holds the dropped write, and two old disks inherit its header w
 
 None. See [old-disks.md](../old-disks.md) for the rule that would be needed.
 
+Since a fence hands on the marks, it seemed that a witness set which knows the fact, and has no mark, could drop the record. By reading, that would lose a write that had returned. A fence leaves out the marks that every peer has read past in the log,
+but the log does not send a mark to a peer that is known to hold the record. So if all n hold it, two marks can be all that there are, and two old disks take both. The rule would need each fence to send every mark of its epochs. It was not built.
+
 ## Test
 
 `known_bug_k7_…` in `sim/src/scenarios/late_calls.rs`. Ten of its 16 seeds showed the bug.

@@ -1,6 +1,6 @@
 # L52. With one parity, a compaction can wait for an operator
 
-Status: fixed
+Status: fixed. [L55](L55-former-keeps-a-staged-compaction.md) has since replaced the rule that a staged compaction is no source
 
 ## How it showed
 
