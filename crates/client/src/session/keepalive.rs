@@ -276,6 +276,13 @@ impl State {
             let locked: Vec<FileId> = locked.map(|(&id, _)| id).collect();
             locked.into_iter().map(|file| self.claim(file)).collect()
         });
-        RenewLease { lease, term: self.term, reclaim, report: Default::default(), mount: None }
+        RenewLease {
+            lease,
+            term: self.term,
+            stood_at: self.stood_at,
+            reclaim,
+            report: Default::default(),
+            mount: None,
+        }
     }
 }

@@ -22,7 +22,7 @@ use serde::Serialize;
 use tokio::sync::{Notify, oneshot};
 
 use super::cache::Caches;
-use super::fencing::Fencing;
+use super::fencing::{Announcements, Fencing};
 use super::inode_leases::InodeLeases;
 use super::leases::Leases;
 use super::measurer::Measurer;
@@ -58,6 +58,7 @@ pub struct Service {
     in_progress: PerUser,
     /// How many more changes that can take a file id may be proposed, before a new block is needed.
     ids_left: tokio::sync::Mutex<u64>,
+    announcements: Announcements,
     _measurer: Task<Result<(), NotLeader>>,
     _timekeeper: Task<Result<(), NotLeader>>,
     _reviewer: Task<Result<(), NotLeader>>,
@@ -147,6 +148,7 @@ impl Service {
             surveyor: quota::Surveyor::new(measurer),
             in_progress,
             ids_left: Default::default(),
+            announcements: Default::default(),
             _measurer,
             _timekeeper,
             _reviewer,
@@ -188,7 +190,8 @@ impl Service {
     async fn serve(&self, id: RequestId, caller: Credentials, request: Request) -> Result<Bytes, NotLeader> {
         // Root has no limit, because leases, locks and closes are sent as root, and some of those wait for long.
         let _permit = if caller.is_root() { None } else { Some(self.in_progress.acquire(caller.uid).await) };
-        let fencing = Fencing { leader: &self.leader, cluster: &self.cluster };
+        let fencing =
+            Fencing { announcements: &self.announcements, leader: &self.leader, cluster: &self.cluster };
         let knows_all_opens = self.cluster.is_sure(cluster::Doubt::Opens)?;
         let change = match request {
             Request::Find(call) => {
@@ -338,9 +341,14 @@ impl Service {
             return Ok(self.leases.renew(call).await?.map(|position| (position, Vec::new())));
         }
         self.inode_leases.note_report(lease, &report)?;
+        let new_token = self.announcements.listen(lease, call.stood_at);
         let early = async {
             if !report.is_urgent() {
-                self.inode_leases.await_recall(lease, report.heard).await;
+                tokio::select! {
+                    biased;
+                    () = self.inode_leases.await_recall(lease, report.heard) => {}
+                    () = new_token => {}
+                }
             }
             self.leases.confirm(lease).await.map(|stands| stands.ok_or(LeaseError::Lapsed))
         };

@@ -2,6 +2,8 @@
 //!
 //! A live writer is one of its lease's holds, and ends with that hold. A lapsed one stays until it is resumed or fenced.
 
+use std::collections::BTreeSet;
+
 use engine::{Error, Table, Tables};
 use protocol::allocation::{Footprint, WriterReport};
 use protocol::history::Era;
@@ -237,6 +239,11 @@ pub fn only(tables: &Tables, file: FileId) -> Result<Option<Hold>, Error> {
     let [writer] = live[..] else { return Ok(None) };
     let has_lapsed = writers(tables, file, true).next().transpose()?.is_some();
     Ok((!has_lapsed && pending_token(tables, file)?.is_none()).then_some(writer))
+}
+
+/// The leases that have a live writer of the file.
+pub fn live_leases(tables: &Tables, file: FileId) -> Result<BTreeSet<LeaseId>, Error> {
+    writers(tables, file, false).map(|writer| Ok(writer?.lease)).collect()
 }
 
 pub fn has_live_writer(tables: &Tables, file: FileId) -> Result<bool, Error> {

@@ -113,8 +113,28 @@ fn a_successor_that_opened_within_the_lease_fences_by_truncating_and_an_outage_t
 }
 
 #[test]
+fn an_outage_just_after_a_fence_stops_no_live_writer() {
+    scenario(async |site| {
+        let _old = old_job(site).await;
+        let (first, second) = (site.client("first").await, site.client("second").await);
+        let (truncater, rank) = (open(&first, false).await, open(&second, false).await);
+        let empty = Changes { size: Some(0), ..Changes::default() };
+        let fence = async {
+            // The service's history moves on, so that the token is newer than the rank's last renewal.
+            drop(open(&site.client("third").await, false).await);
+            truncater.set_attributes(empty).await.unwrap();
+        };
+        after_lapse(site, fence).await;
+        site.world.cut(&site.world.node("m0"), &site.world.node("second"));
+        site.world.cut(&site.world.node("second"), &site.world.node("m0"));
+        let write = timeout(seconds(60), rank.write(0, b"new")).await;
+        write.expect("a live writer waited for the metadata service").unwrap();
+    });
+}
+
+#[test]
 #[should_panic(expected = "Q3: a live writer waited for the metadata service")]
-fn known_bug_q3_an_outage_just_after_a_fence_stops_no_live_writer() {
+fn known_bug_q3_a_live_writer_goes_on_though_it_is_cut_off_from_the_service_during_a_fence() {
     scenario(async |site| {
         let _old = old_job(site).await;
         let (first, second) = (site.client("first").await, site.client("second").await);
@@ -122,6 +142,7 @@ fn known_bug_q3_an_outage_just_after_a_fence_stops_no_live_writer() {
         let empty = Changes { size: Some(0), ..Changes::default() };
         let fence = async {
             site.world.cut(&site.world.node("second"), &site.world.node("m0"));
+            site.world.cut(&site.world.node("m0"), &site.world.node("second"));
             // The service's history moves on, so that the token is newer than the rank's last renewal.
             drop(open(&site.client("third").await, false).await);
             truncater.set_attributes(empty).await.unwrap();

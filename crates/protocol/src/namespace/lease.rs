@@ -63,6 +63,8 @@ pub struct RenewLease {
     pub lease: LeaseId,
     /// The leader that the client believes in.
     pub term: Term,
+    /// The latest position that the client has been given. The reply comes early if a file that it writes has a later token.
+    pub stood_at: crate::FencingToken,
     /// All the client's claims, until a renewal has succeeded in this term.
     pub reclaim: Option<Vec<Claim>>,
     /// News of its leases on inodes. The reply has the recalls of those, and comes early if there are any.
