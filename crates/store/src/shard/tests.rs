@@ -530,22 +530,25 @@ fn a_member_inherits_no_write_of_a_settled_epoch_once_it_has_noted_that_it_has_n
 }
 
 #[test]
-fn a_staged_compaction_is_stored_for_the_settler_unless_a_record_has_been_filled_in_beneath_it() {
+fn a_member_that_adopts_a_staged_compaction_refuses_a_record_beneath_it_or_reports_a_higher_floor() {
     for is_filled in [false, true] {
         with_shard(|shard| {
             let (mut failed, mut compaction) = rivals();
             [failed.stripe.code, compaction.stripe.code] = ["2+1".parse().unwrap(); 2];
+            shard
+                .note(FILE, FileEvent::Floor { chunk: compaction.chunk(), version: compaction.version })
+                .unwrap();
             shard.stage(&compaction, FRAGMENT).unwrap();
             shard.free_staged_up_to(FILE, compaction.epoch).unwrap();
             if is_filled {
                 shard.fill(&failed, FRAGMENT).unwrap();
             }
             shard.adopt(&compaction, false).unwrap();
-            assert_eq!(
-                shard.entry(&compaction).unwrap().map(|it| it.is_held()),
-                (!is_filled).then_some(true)
-            );
-            assert!(shard.staged_page(None).unwrap().is_empty());
+            shard.fill(&failed, FRAGMENT).unwrap();
+            assert_eq!(knows(shard, &failed), is_filled);
+            assert_eq!(shard.floor_above(&compaction).unwrap().is_some(), is_filled);
+            assert_eq!(shard.entry(&compaction).unwrap().map(|it| it.is_held()), Some(false));
+            assert!(shard.staged(&compaction).unwrap().is_some());
         });
     }
 }
