@@ -84,3 +84,10 @@ Real clusters at 6+2 and 16+4 ran `b75c4572`, with two mounts and writes of 1 to
 - After m + 1 servers were removed by force, 38 and 30 of 249 reads gave `EIO`, none gave wrong bytes, and `fsck` named each of those files. Writes of 8 KiB over those ranges made them readable again.
 
 `salvage` and the scrubber were not tried.
+
+## Records whose marks are still on their way
+
+`writes_turn_wide_before_…` failed by one record when an unrelated change shifted its timing: 4,751,360 bytes were narrow, against a limit of 4,740,480. A server counted a narrow record only once it was marked, and writers send marks later, in batches.
+It now counts those that await their marks too. The test is unchanged.
+
+The first guess was that the free room, which is measured only at heartbeats, had gone stale. Subtracting the marked records from it gave exactly the same figure.

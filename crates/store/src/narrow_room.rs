@@ -12,6 +12,8 @@ const SHARE_OF_FREE_ROOM: u64 = 16;
 #[derive(Default)]
 pub(crate) struct NarrowRoom {
     taken: AtomicU64,
+    /// Fragments that have come since the last heartbeat, and whose marks have not. Only a mark adds to `taken`.
+    unmarked: AtomicU64,
     free: AtomicU64,
 }
 
@@ -19,11 +21,17 @@ impl NarrowRoom {
     /// Counts fragments that have come or gone. Those that go may be from before this run.
     pub(crate) fn count(&self, bytes: i64) {
         self.taken.store(self.taken.load(Relaxed).saturating_add_signed(bytes), Relaxed);
+        self.unmarked.store(self.unmarked.load(Relaxed).saturating_sub(bytes.max(0) as u64), Relaxed);
+    }
+
+    pub(crate) fn note_unmarked(&self, bytes: usize) {
+        self.unmarked.fetch_add(bytes as u64, Relaxed);
     }
 
     /// Deleted files' fragments go uncounted, so the count is also held to what the disk has.
     pub(crate) fn note_space(&self, space: Space) {
         self.free.store(space.free, Relaxed);
+        self.unmarked.store(0, Relaxed);
         self.taken.fetch_min(space.used, Relaxed);
     }
 
@@ -37,6 +45,6 @@ impl NarrowRoom {
     }
 
     pub(crate) fn is_spent(&self) -> bool {
-        self.taken.load(Relaxed) > self.free.load(Relaxed) / SHARE_OF_FREE_ROOM
+        self.taken.load(Relaxed) + self.unmarked.load(Relaxed) > self.free.load(Relaxed) / SHARE_OF_FREE_ROOM
     }
 }

@@ -118,6 +118,9 @@ impl Server {
                     return Ok(Err(Refusal::OverLimit(limit)));
                 }
             };
+            if header.stripe.code != member.group.code && ack.holds(header) {
+                self.narrow_room.note_unmarked(header.stripe.sealed_len(member.shard_id.seat));
+            }
             ack.prefers_wide = self.narrow_room.is_spent();
             ack.needs_wide = header.stripe.code != member.group.code
                 && (member.undecided > 0 || member.has_formers())
