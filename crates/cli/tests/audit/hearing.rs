@@ -63,7 +63,11 @@ impl Hearing {
             let outcome = self.await_progress().and_then(|()| faults());
             let outcome = outcome.and_then(|result| self.await_progress().map(|()| result));
             adjourned.store(true, SeqCst);
-            outcome.with_context(|| self.describe()).inspect_err(|_| self.end_the_mounts())
+            outcome.with_context(|| self.describe()).inspect_err(|error| {
+                // An actor that is reading a mapping may take this process down with its mount, and captured output with it.
+                _ = std::io::Write::write_all(&mut std::io::stderr(), format!("{error:#}\n").as_bytes());
+                self.end_the_mounts()
+            })
         });
         let result = outcome?;
         self.objections()?;
