@@ -37,4 +37,31 @@ A server that stops cleanly could note that it has no lease out, and skip the wa
 ## A return just after the grace
 
 32 servers at 16+4 held 60 MiB each. For each byte of the returning server, the disks took 1.43 and 3.3 were sent, against 2.57 and 17.5 for a loss. It registered 2.5 s after it was replaced, and had all 29 seats back 3 s later.
-How much of those writes was fragments, and how much the [new epochs](reboots.md), was not measured.
+Those writes have since been [traced](reboots.md#where-the-bytes-of-a-return-go).
+
+## After the changes to healing
+
+These are of `5d9c929e`, optimised but with assertions on, one run each, at a load average of up to 470.
+
+On the 20 servers above, 16 of 23 faults met the aim, and no byte was wrong. Those 16 include every fault of a single server: the worst checkpoint took 1.26 times the healthy one, and the longest call 2.4 s.
+Growth was not run. Each miss takes m members of a group away at once. The build before the changes ran five of the seven, and missed those too.
+
+| fault | worst over healthy | longest call, s |
+|---|--:|--:|
+| two servers down for 5 s | 1.58 | 8.2 |
+| all down for 2 s | 1.49 | 6.4 |
+| all restarted 2 s apart | 1.82 | 4.0 |
+| two disks stall for 5 s in every 7 | 2.26 | 5.5 |
+| two servers lost | 2.06 | 13.1 |
+| a mount cut off from two | 1.08 | 5.9 |
+| two cut off from all mounts | 1.51 | 6.2 |
+
+On each build, one server once dropped a mount's connection because a frame failed its authentication. No call failed. The cause was not traced.
+
+| other trial | result |
+|---|---|
+| Two servers lose their route to the mounts | The checkpoint took 6.3 s in place of 2.0, through relays, and `status` reported the broken route. |
+| Six checkpoints rotate on disks that are 84% full, and a server is lost | None failed, and the longest call took 0.6 s. |
+| Eight of 40 disks are eight times as large | 1.02 times the links' ideal. `statfs` promised 26,738 MiB, and 26,950 fit. |
+| One server of 12 is stopped for 90 s, in maintenance; then all in turn | Under 5 MiB were rebuilt. |
+| The same server, with no notice | Its 25 MiB were rebuilt once, because the grace is 60 s. |

@@ -79,3 +79,26 @@ These are bytes read over bytes rebuilt, which may be 8 at most. The machine's l
 
 The parts of A were not measured apart, nor the last change without A. To get the sources' times, a background run of one fragment now goes by `FetchRun` too. So its decoder no longer tries the seat's former first.
 Fragments over 512 KiB, and copies from a former, still go by `Fetch`, which reports no time, so they can still earn needless rests. The links of 16 Mbit/s were not measured again.
+
+## Links of 16 Mbit/s again
+
+Healing did swamp them. 16 ranks wrote 256 MiB to 20 servers at 8+2, in 10 s when healthy, while a lost server's 64 MiB were rebuilt. Each row is one run of five checkpoints (the first: eight), on a busy machine.
+Once the rebuild was over, the loss by itself cost 1.07 to 1.16.
+
+| | checkpoints over healthy | longest call, s | healing's share of the links |
+|---|--:|--:|--:|
+| Before | 1.24 to 1.74 | 5.5 | up to 21% |
+| Before, again; rebuilt after three | 1.88 to 2.13 | 5.5 | up to 31% |
+| The sources' times ignored, which undoes the last change above | 1.23 to 1.49 | 3.4 | up to 22% |
+| A: clients count as present for 3 s after they were | 1.26 to 1.69 | 4.3 | up to 21% |
+| B: one transfer at a time, once one has been slow | 1.26 to 1.79 | 4.1 | up to 23% |
+| A and B | 1.24 to 1.40 | 3.7 | up to 16% |
+| **A, and one at a time until the link is known to be fast** | 1.25 to 1.38 | 2.3 | up to 11% |
+| **The same, but a turn lasts 2 s at most** | 1.24 to 1.35 | 2.9 | up to 12% |
+| **That again, at a load average of 300** | 1.31 to 1.47 | 2.6 | up to 15% |
+
+A trace of the transfers showed two causes, both older than that change. Only a transfer that arrived during a rest waited for its turn, so several ran at once on one link.
+All ranks then waited behind that server. Within a second or two the others saw no clients, and took runs of 4 MiB without rests, behind which the ranks waited next.
+
+A turn is bounded because its transfer may be waiting for a silent peer. Beside a trickle on fast links, the simulated rebuild now reads 4.1, 4.0 and 4.3 bytes for each rebuilt, against 2.8, 3.8 and 4.1.
+The worst checkpoint is under 1.5 times the healthy one, but not under 1.3. Longer rests were not tried.

@@ -27,6 +27,39 @@ On 12 servers at 8+2 with 208 MiB each, and links of 100 Mbit/s, a return just a
 **What is left.** The returning server reads its peers' header logs, and rewrites a row for each record. That is no data, but it grows with the server and not with what it missed.
 Its fragments are not verified as they move, any more than after a restart.
 
+## Where the bytes of a return go
+
+On 32 servers at 16+4 with 60 MiB each, a return just after the grace had the disks take 1.43 bytes for each that the server held. The aim is 0.1. **It is now 0.76 to 0.98 in five runs, so the aim is still missed at this size.**
+A trace of each write, and two controls, split the 86 MiB:
+
+| | MiB | for each byte held |
+|---|--:|--:|
+| The same return with no file at all (six runs) | 37 to 46 | 0.61 to 0.77 |
+| Fragments that the successors rebuilt | 12 | 0.21 |
+| The returning server's own rows | 2 | 0.03 |
+| The rest, not split: the successors' rows and commits, and the scrubbers | about 30 | 0.5 |
+| For comparison, a restart within the grace, in which no seat moves | 18 | 0.30 |
+
+So the larger part is not data. It is about 1 MiB on each server, and 2 more on each of nine voters. Each new epoch, and each new stamp of the leader, costs every server a commit, which is 20 KiB with its end marker and receipt.
+A checkpoint of 48 KiB or more follows. The aim allows 190 KiB a server, and a plain restart takes three times that.
+
+| Change | To disk, for each byte held |
+|---|---|
+| None | 1.43, 1.44 |
+| **Fragments that are being decoded when the owner announces itself are dropped.** The pause stopped only runs that had not begun. | 0.94, 0.85 |
+| **A fragment also moves from the earlier shard in the step that marks its record.** It was first queued for healing, so its rows were written twice. | 0.81, 0.77, 0.85 |
+| **The scrubber also saves its place only once a minute.** An idle cluster wrote 2 to 6 MiB in 6 s, against 0.6 when nearly empty. | 0.94, 0.82, 0.98, 0.76, 0.92 |
+
+Only the first shows a gain beyond the noise. The machine's load average rose from 70 to over 400 during these runs. Of eight later runs that counted fragments, five rebuilt nothing, and three rebuilt 0.02 to 0.06.
+
+**A wrong guess.** With the empty cluster's cost taken off, the result should have been well under 0.1. It was 0.07, 0.13 and 0.24, and the scrubber was blamed. Without its writes, it was 0.05, 0.22 and 0.22.
+The three highest are the runs in which something was rebuilt. A size at which the fixed cost would fade, over 1 GiB a server, was not run.
+
+**Not built.** Small checkpoints could wait longer, and the log could be laid ahead only under a steady load. Together they might halve the fixed cost, but the commits alone exceed the aim, and the second would slow the first writes after each pause.
+A rebuild could also begin a few seconds late, which is only a longer grace.
+
+After a real loss, the busiest survivor had 1.33 to 1.52 times the mean CPU, and 1.40 to 1.65 times the mean bytes on its link, in six runs. The aim is under 2. An idle server scrubbed 4.2 MiB/s.
+
 ## Starting, and maintenance
 
 A start is waited for during ten graces, and only that of the first process since the last heartbeat, so a crash loop gets the usual grace. Where writes wait, it is not waited for at all, since a return is now cheap.
