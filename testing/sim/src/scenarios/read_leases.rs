@@ -336,6 +336,55 @@ mod tests {
         });
     }
 
+    /// Four ranks of five share a node. One runs ahead and so fetches bands for all four. Then a few bytes in the middle of a
+    /// band are written, by another node or by that one.
+    async fn write_into_a_band(
+        cluster: &Cluster,
+        workload: &Workload,
+        is_local: bool,
+    ) -> Result<(), Failure> {
+        let record = |rank: usize, stride: u64| (5 * stride + rank as u64) * CALL;
+        let remote = writer_of_a_new_file(cluster, workload).await;
+        let Reader { worker, machine } = Reader::new(cluster, workload, 0).await;
+        let mut ranks = [(); 4].map(|()| worker.on_same_client());
+        for rank in &mut ranks {
+            rank.create("a", false).await.expect("all is well");
+            rank.stat().await.expect("all is well");
+        }
+        let read = async |rank: usize, strides: std::ops::Range<u64>| {
+            for stride in strides {
+                ranks[rank].read(record(rank, stride), CALL).await.expect("all is well");
+            }
+        };
+        // Two reads show a rank's stride, and are too few for it to fetch ahead by itself.
+        for rank in [0, 1, 3] {
+            read(rank, 0..2).await;
+        }
+        read(2, 0..5).await;
+
+        let writer = if is_local { &ranks[2] } else { &remote };
+        writer.write(record(1, 3) + 3, 4).await.expect("all is well");
+        let machine = [machine];
+        crate::traps::set_paths(cluster, false, &machine, &servers(cluster));
+        let both_ends = tokio::time::timeout(SECOND / 2, join(read(0, 2..5), read(3, 2..5)));
+        both_ends.await.expect("the rest of the band needs no server");
+        crate::traps::set_paths(cluster, true, &machine, &servers(cluster));
+        read(1, 2..5).await;
+        Ok(())
+    }
+
+    #[test]
+    fn a_write_into_a_band_is_seen_and_leaves_the_rest_of_the_band() {
+        let plan = |dice: &Dice| Plan { shrunken: true, buffered: false, ..plan(dice) };
+        for (seed, is_local) in (0..3).flat_map(|seed| [(seed, false), (seed, true)]) {
+            let report = stage(seed, Tracing::Off, plan, async |cluster: &Cluster, workload: &Workload| {
+                write_into_a_band(cluster, workload, is_local).await
+            });
+            assert!(report.outcome.is_ok(), "seed {seed}: {}", report.outcome.as_ref().err().unwrap());
+            assert!(is_local || report.rare.contains_key(RECALLED), "seed {seed}");
+        }
+    }
+
     /// Every fourth call spans two blocks.
     #[test]
     fn an_unaligned_reader_of_large_calls_fetches_each_byte_once() {

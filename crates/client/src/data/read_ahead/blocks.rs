@@ -34,12 +34,15 @@ pub(super) struct Blocks {
 pub(super) struct Part {
     range: Range<u64>,
     block: Arc<Block>,
-    /// Whether a reader has reached its end. It is then kept only in case another wants it too.
-    is_consumed: bool,
+    /// How many of its bytes readers have yet to take. With none it is *consumed*, and is kept only in case another reader
+    /// wants it too. This is an estimate, which decides only when memory is given back.
+    unread: u64,
 }
 
 struct Block {
     start: u64,
+    /// Whether it is a [band](super::bands). Several ranks take a band's bytes in any order, so its end may be read first.
+    is_band: bool,
     /// When its lease ends, by [`host::Host::uptime`].
     expires: Duration,
     /// `None` if the fetch failed. Dropping the last clone cancels the fetch.
@@ -82,6 +85,11 @@ impl Blocks {
         start..self.parts.range(start..).next().map_or(u64::MAX, |(&next, _)| next)
     }
 
+    /// The end of the last block that starts before `offset`.
+    pub(super) fn end_before(&self, offset: u64) -> u64 {
+        self.parts.range(..offset).next_back().map_or(0, |(_, part)| part.range.end)
+    }
+
     /// The parts that make up a read, if they are all here or on their way. A read checks the leases once, as it begins,
     /// because it need only see the writes that had completed by then.
     pub(super) fn take(&mut self, read: &Range<u64>, now: Duration) -> Option<Vec<Part>> {
@@ -92,18 +100,16 @@ impl Blocks {
             parts.push(part.clone());
         }
         // Not before all are found: a read that must fetch its second part still needs its first.
-        for part in parts.iter_mut().filter(|part| part.range.end <= read.end) {
-            part.is_consumed = true;
-            self.parts.insert(part.range.start, part.clone());
+        for part in &mut parts {
+            part.count_as_read(read);
+            self.parts.get_mut(&part.range.start).expect("it has just been found").unread = part.unread;
         }
         Some(parts)
     }
 
-    /// The bytes of a read, if they need no wait, and leave some of their block unread.
-    pub(super) fn at_once(&self, read: &Range<u64>, now: Duration) -> Option<Bytes> {
-        self.part_at(read.start)
-            .filter(|part| read.end < part.range.end && !part.has_expired(now))?
-            .at_once(read)
+    /// The part that holds all of a read, if its lease still runs.
+    pub(super) fn holding(&self, read: &Range<u64>, now: Duration) -> Option<&Part> {
+        self.part_at(read.start).filter(|part| read.end <= part.range.end && !part.has_expired(now))
     }
 
     /// Drops these bytes, whether they are here or on their way.
@@ -116,7 +122,8 @@ impl Blocks {
             for rest in
                 [start..range.start, range.end..part.range.end].into_iter().filter(|it| !it.is_empty())
             {
-                self.parts.insert(rest.start, Part { range: rest, ..part.clone() });
+                let unread = part.unread.min(rest.end - rest.start);
+                self.parts.insert(rest.start, Part { range: rest, unread, ..part.clone() });
             }
         }
     }
@@ -124,7 +131,7 @@ impl Blocks {
     /// Drops the blocks whose leases have run out, and the consumed ones, except for the newest `spare` bytes of those.
     pub(super) fn tidy(&mut self, now: Duration, mut spare: u64) {
         self.parts.retain(|_, part| !part.has_expired(now));
-        let consumed = self.parts.values().filter(|part| part.is_consumed);
+        let consumed = self.parts.values().filter(|part| part.is_consumed());
         let mut consumed =
             Vec::from_iter(consumed.map(|part| (part.block.expires, part.range.start, part.range.end)));
         consumed.sort_unstable();
@@ -152,6 +159,7 @@ impl Blocks {
         watch: Arc<Watch>,
         window: &Charge,
         range: Range<u64>,
+        is_band: bool,
     ) -> Option<()> {
         let (servers, start, length) = (file.servers(), range.start, (range.end - range.start) as usize);
         let charge = window.try_add(length)?;
@@ -171,9 +179,16 @@ impl Blocks {
             let is_timed = keeper.iter().all(|it| it.is_seated(file.servers()));
             (is_whole && is_timed).then(|| Fetched { bytes: Bytes::from_owner(buffer), began })
         });
-        let block =
-            Arc::new(Block { start, expires, fetched: fetch.shared(), timekeeper, watch, _charge: charge });
-        self.parts.insert(start, Part { range, block, is_consumed: false });
+        let block = Arc::new(Block {
+            start,
+            is_band,
+            expires,
+            fetched: fetch.shared(),
+            timekeeper,
+            watch,
+            _charge: charge,
+        });
+        self.parts.insert(start, Part { range, block, unread: length as u64 });
         Some(())
     }
 
@@ -191,14 +206,32 @@ impl Blocks {
 
 impl Part {
     pub(super) fn is_consumed(&self) -> bool {
-        self.is_consumed
+        self.unread == 0
+    }
+
+    pub(super) fn is_band(&self) -> bool {
+        self.block.is_band
+    }
+
+    pub(super) fn end(&self) -> u64 {
+        self.range.end
+    }
+
+    fn count_as_read(&mut self, read: &Range<u64>) {
+        if self.is_band() {
+            let taken = self.range.end.min(read.end) - self.range.start.max(read.start);
+            self.unread = self.unread.saturating_sub(taken);
+        } else if self.range.end <= read.end {
+            self.unread = 0;
+        }
     }
 
     fn has_expired(&self, now: Duration) -> bool {
         now >= self.block.expires && !sabotaged(Sabotage::ReadAfterLease)
     }
 
-    fn at_once(&self, read: &Range<u64>) -> Option<Bytes> {
+    /// Its share of a read, if that needs no wait.
+    pub(super) fn at_once(&self, read: &Range<u64>) -> Option<Bytes> {
         Some(self.share_of(read, self.block.fetched.peek()?.as_ref().filter(|it| it.began.is_none())?))
     }
 

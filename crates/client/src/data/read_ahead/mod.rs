@@ -4,9 +4,11 @@
 //! to it. This client drops what it writes by itself. So a read from a block is never stale. A block is used for one
 //! [`READER_TERM`] at most, so a writer never waits longer for a reader that is silent.
 //!
-//! `runs` finds the patterns, and `blocks` holds the bytes. `memory` bounds the blocks of all files together, and
-//! `buffers` recycles the large ones. A `timekeeper` counts the term for a machine whose own clocks may stop.
+//! `runs` finds the patterns, `bands` joins those of neighbouring ranks, and `blocks` holds the bytes. `memory` bounds the
+//! blocks of all files together, and `buffers` recycles the large ones. A `timekeeper` counts the term for a machine whose
+//! own clocks may stop.
 
+mod bands;
 mod blocks;
 mod buffers;
 mod memory;
@@ -27,6 +29,7 @@ use protocol::watch::{Kind, READER_TERM};
 use protocol::{Sabotage, sabotaged};
 use tokio::time::sleep;
 
+use self::bands::Neighbours;
 use self::blocks::{Blocks, Miss, Part};
 pub(crate) use self::memory::Memory;
 use self::runs::{Run, Runs};
@@ -123,19 +126,32 @@ impl State {
     fn all_runs(&self) -> impl Iterator<Item = &Run> {
         self.runs.values().flat_map(Runs::iter)
     }
+
+    fn is_being_written(&self, range: &Range<u64>) -> bool {
+        self.writes.values().any(|write| write.start < range.end && range.start < write.end)
+    }
 }
 
 impl Reader {
     /// Answers a small read that lies inside a block, with no future. It declines now and then, so that [`Self::read`] can
     /// fetch further.
     pub(crate) fn read_at_once(&self, file: &File, read: &Range<u64>) -> Option<Bytes> {
-        if read.start / FETCH_STEP != read.end / FETCH_STEP {
+        if read.end - read.start >= FETCH_STEP {
             return None;
         }
-        let state = &mut *self.read_ahead.0.lock();
+        let mut state = self.read_ahead.0.lock();
         let now = file.servers().host().uptime();
-        let bytes = state.blocks.at_once(read, now)?;
-        state.runs.get_mut(&self.id)?.advance(read, now);
+        let part = state.blocks.holding(read, now)?;
+        let bytes = part.at_once(read)?;
+        if part.is_band() {
+            // Each of its records must be counted as read.
+            drop(state);
+            self.advance(file, read);
+        } else if read.end < part.end() && read.start / FETCH_STEP == read.end / FETCH_STEP {
+            state.runs.get_mut(&self.id)?.advance(read, now);
+        } else {
+            return None;
+        }
         Some(bytes)
     }
 
@@ -174,10 +190,12 @@ impl Reader {
             && state.runs.iter().filter(|(id, _)| **id != self.id).any(|(_, runs)| {
                 runs.iter().any(|run| run.has_read(read.start) && now < run.last_time + READER_TERM)
             });
-        if parts.as_ref().is_none_or(|parts| parts[0].is_consumed()) {
+        if parts.as_ref().is_none_or(|parts| parts.iter().any(Part::is_consumed)) {
             state.blocks.tidy(now, if is_shared { memory.spare() } else { 0 });
         }
-        let run = state.runs.entry(self.id).or_default().advance(read, now);
+        // Taken out for now, so that one of them can change while the other descriptors' runs are looked at.
+        let mut own_runs = state.runs.remove(&self.id).unwrap_or_default();
+        let run = own_runs.advance(read, now);
         let has_room = || read.end - read.start <= CALL_MAX.max(memory.room_for_new_window());
         if run.window.is_none() && (is_repeated || run.is_established(threshold)) && has_room() {
             run.window = Some(memory.add_window(file.user()));
@@ -187,9 +205,8 @@ impl Reader {
         if parts.is_none() {
             run.fetched_to = read.start;
         }
-        let is_written =
-            |range: &Range<u64>| state.writes.values().any(|it| it.start < range.end && range.start < it.end);
-        self.fetch_ahead(file, size, run, &mut state.blocks, is_written);
+        self.fetch_ahead(file, size, run, state);
+        state.runs.insert(self.id, own_runs);
         if parts.is_none() {
             parts = state.blocks.take(read, now);
         }
@@ -197,14 +214,7 @@ impl Reader {
     }
 
     /// Fetches what is missing of a run's last read and of the bytes ahead of it. `None` if it had to stop short.
-    fn fetch_ahead(
-        &self,
-        file: &File,
-        size: u64,
-        run: &mut Run,
-        blocks: &mut Blocks,
-        is_written: impl Fn(&Range<u64>) -> bool,
-    ) -> Option<()> {
+    fn fetch_ahead(&self, file: &File, size: u64, run: &mut Run, state: &mut State) -> Option<()> {
         let (window, sizes, read) =
             (run.window.as_ref()?, run.sizes(file.has_small_records()), run.last.clone());
         // The other half of its share is for the block that is being read.
@@ -228,6 +238,7 @@ impl Reader {
         if is_strided && run.fetched_to > read.end.midpoint(limit) {
             return Some(());
         }
+        let neighbours = Neighbours::of(run, state.all_runs(), room);
         loop {
             let mut start = run.fetched_to.max(read.start);
             if is_strided && (start - read.start) % stride >= call {
@@ -236,22 +247,28 @@ impl Reader {
             if start >= limit.min(size) {
                 return Some(());
             }
-            let gap = blocks.next_gap(start);
+            let gap = state.blocks.next_gap(start);
             if gap.start > start {
                 run.fetched_to = gap.start;
                 continue;
             }
-            let end = file
-                .layout()
-                .chunk_at(start)
-                .end
-                .min(start + if is_strided { call - (start - read.start) % stride } else { length });
-            let range = Some(start..end.min(gap.end).min(size)).filter(|range| !is_written(range))?;
-            let watch = blocks.watch().unwrap_or_else(|| {
+            let (wanted, is_band) = if is_strided {
+                let record_start = start - (start - read.start) % stride;
+                let record = record_start..record_start + call;
+                neighbours.band(&record).map_or((record, false), |band| (band, true))
+            } else {
+                (start..start + length, false)
+            };
+            // A band may begin before `start`.
+            let chunk = file.layout().chunk_at(start);
+            let start = wanted.start.max(chunk.start).max(state.blocks.end_before(start));
+            let end = wanted.end.min(chunk.end).min(gap.end).min(size);
+            let range = Some(start..end).filter(|range| !state.is_being_written(range))?;
+            let watch = state.blocks.watch().unwrap_or_else(|| {
                 let recalls = Arc::new(Recalls(Arc::downgrade(&self.read_ahead)));
                 Arc::new(file.servers().watcher().watch(file.id(), Kind::RecalledFirst, recalls))
             });
-            blocks.fetch(file, watch, window, range.clone())?;
+            state.blocks.fetch(file, watch, window, range.clone(), is_band)?;
             run.fetched_to = range.end;
         }
     }

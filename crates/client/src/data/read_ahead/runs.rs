@@ -97,16 +97,23 @@ impl Run {
         match self.gap {
             _ if read.start == self.last.end => true,
             0 => (self.last.start..self.fetched_to).contains(&read.start),
-            gap => {
-                read.start.checked_sub(gap) == Some(self.last.end)
-                    && read.end - read.start == self.last.end - self.last.start
-            }
+            gap => read.start.checked_sub(gap) == Some(self.last.end) && read.end - read.start == self.call(),
         }
+    }
+
+    /// The length of its last read.
+    pub(super) fn call(&self) -> u64 {
+        self.last.end - self.last.start
+    }
+
+    /// From the start of one read to the start of the next, if it leaves gaps.
+    pub(super) fn stride(&self) -> Option<u64> {
+        (self.gap > 0).then(|| self.gap.saturating_add(self.call()))
     }
 
     /// Whether it has gone on for long enough to deserve a window.
     pub(super) fn is_established(&self, threshold: u64) -> bool {
-        self.calls >= CALLS_MIN && self.bytes - (self.last.end - self.last.start) >= threshold
+        self.calls >= CALLS_MIN && self.bytes - self.call() >= threshold
     }
 
     /// Whether it has read this byte.
@@ -123,7 +130,7 @@ impl Run {
         let time = (self.last_time - self.began).max(Duration::from_micros(1));
         let by_pace = (self.bytes as f64 * AHEAD_TIME.div_duration_f64(time)) as u64;
         if self.gap > 0 {
-            let block = self.last.end - self.last.start;
+            let block = self.call();
             return Sizes { ahead: (STRIDES_AHEAD_MAX * block).min(self.bytes).min(by_pace), block };
         }
         let divisor = if self.first == 0 { AHEAD_DIVISOR_FROM_START } else { AHEAD_DIVISOR };
