@@ -1,6 +1,6 @@
 # Small and interleaved reads: bands, stretches and wake-ups
 
-**Bands are merged.** They cut the CPU of `packed` reads to about a quarter. The other changes showed no gain in rate, and are kept in [small-reads.patch](small-reads.patch).
+**Bands are merged.** They cut the CPU of `packed` reads to about a quarter. The other changes showed no gain in rate, and are kept in [small-reads.patch](small-reads.patch), against `7c692985`.
 
 ## The problem
 
