@@ -132,9 +132,10 @@ impl Outbox {
     }
 
     /// Leaves the buffer to the thread, and keeps a copy of what is unsent, unless that fills most of it.
+    /// If nothing is unsent it always does, however small the buffer: the next write counts on starting at zero.
     fn give_up_buffer(&mut self) {
         let unsent = &self.gathered[self.gathered_sent..];
-        if unsent.len() < self.gathered.capacity() / 4 {
+        if unsent.len() <= self.gathered.capacity() / 4 {
             let unsent = unsent.to_vec();
             (self.gathered_sent, self.gathered_listed) = (0, unsent.len());
             self.gathered.clear();
@@ -234,5 +235,74 @@ impl Outbox {
         }
         self.sealed_parts.clear();
         self.give_up_buffer();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use super::*;
+    use crate::inbox::Inbox;
+
+    /// One direction of a connection, whose socket is full after `room` bytes.
+    struct Wire {
+        outbox: Outbox,
+        inbox: Inbox,
+        room: usize,
+        in_flight: VecDeque<Message>,
+    }
+
+    impl Wire {
+        fn new(room: usize, bulk: Protection) -> Self {
+            let (writer, reader) = tokio::io::duplex(room);
+            Self {
+                outbox: Outbox::new(Box::new(writer), Cipher::new([1; 32], bulk)),
+                inbox: Inbox::new(Box::new(reader), Cipher::new([1; 32], bulk)),
+                room,
+                in_flight: VecDeque::new(),
+            }
+        }
+
+        fn send(&mut self, bulk: Bytes) {
+            let message = Message { head: "head".into(), bulk: vec![bulk] };
+            self.outbox.push(CallId(1), message.clone());
+            self.in_flight.push_back(message);
+        }
+
+        /// Writes until the socket refuses more, and then reads and checks all that it holds.
+        fn fill_and_drain(&mut self) -> io::Result<()> {
+            let context = &mut Context::from_waker(Waker::noop());
+            while self.outbox.poll_write(context)?.is_ready() {}
+            loop {
+                if let Some(prefix) = self.inbox.offered()? {
+                    self.inbox.accept(prefix);
+                }
+                if let Some((_, message)) = self.inbox.take()? {
+                    assert!(Some(message) == self.in_flight.pop_front(), "room for {}", self.room);
+                } else if self.inbox.poll_read(context)?.is_pending() {
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    /// The wires take turns, so they also hand the thread's buffers to one another in the middle of frames.
+    #[test]
+    fn frames_arrive_whole_at_whichever_byte_the_socket_fills() {
+        let bytes = Bytes::from_iter((0..4 * SHORT).map(|at| (at % 251) as u8));
+        for bulk in [Protection::Encrypted, Protection::Authenticated] {
+            let mut wires = Vec::from_iter((1..2 * SHORT).map(|room| Wire::new(room, bulk)));
+            for length in [1, SHORT + 1, SHORT, 1] {
+                wires.iter_mut().for_each(|wire| wire.send(bytes.slice(wire.room..wire.room + length)));
+                while wires.iter().any(|wire| !wire.outbox.is_empty()) {
+                    for wire in wires.iter_mut().filter(|wire| !wire.outbox.is_empty()) {
+                        wire.fill_and_drain()
+                            .unwrap_or_else(|error| panic!("{bulk:?}, room for {}: {error}", wire.room));
+                    }
+                }
+                assert!(wires.iter().all(|wire| wire.in_flight.is_empty()));
+            }
+        }
     }
 }
