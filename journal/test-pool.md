@@ -118,7 +118,7 @@ Apart from the rows below, two long fault tests were cut off at 600 s, where the
 | `each_server_gets_within_a_tenth_…` | 0.96 to 1.04 in 4 runs | By reading, an outlier's fragments are left to healing, so a stall lowers its share. | The lower bound counts healed bytes. A simulated twin has the old bounds. All fail if layouts leave four groups out. |
 | `synced_writes_survive_…_when_buffered_…` | 1.3 to 4.5 MB lost in 4 runs, and one of the two slow servers lost nothing in 3 | Both can catch up just before the kill. | Such a scene is judged, and another is played, up to three. |
 | Ten tests with a deadline of 2 to 5 s | With their disk frozen for 2.5 s in about every 5, 1 run of 33 failed | Healthy calls must beat the deadline too. | Their data is in `/dev/shm`. |
-| `a_short_storm_…` | It failed 5 times of 5 at a load average over 500, once with no message, and passed 6 of 6 below 430 | Many slow calls, and no stuck one. Each of the stream's hundred reads took 0.2 to 0.7 s, and two steps must fit in 120 s. A server answers only after its sync, which on a loop device is several of the shared disk. | The pool keeps its images, and those of `random_faults_…`, in `/dev/shm`. 6 of 6 passed, two of them through a load of 600, where a step still took 60 s for want of CPU. |
+| `a_short_storm_…` | It failed 5 times of 5 at a load average over 500, twice with no message, and passed 6 of 6 below 430 | Many slow calls, and no stuck one. Each of the stream's hundred reads took 0.2 to 0.7 s, and two steps must fit in 120 s. A server answers only after its sync, which on a loop device is several of the shared disk. | The pool keeps its images, and those of `random_faults_…`, in `/dev/shm`. 6 of 6 passed, two of them through a load of 600, where a step still took 60 s for want of CPU. |
 | `a_rebuild_gives_way_…` | Under 1 MiB in 8 runs, of 23 allowed | | Unchanged |
 | `local up` | | It skipped a killed process whose last thread had not yet gone. | It waits for that, and starts the node. The test holds a thread back by tracing it. |
 
