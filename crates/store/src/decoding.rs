@@ -91,7 +91,12 @@ impl Server {
         let items =
             Vec::from_iter(run.iter().map(|it| (&it.header, it.header.stripe.all_blocks(shard_id.seat))));
         let own = self.read_held(shard_id, &items).await?.into_iter().map(|own| Some((shard_id.seat, own?)));
-        Ok(self.pace.time_transfer(turn, bytes, self.peers.rebuild(run, own.collect())).await)
+        let transfer = async {
+            let (fragments, idle) = self.peers.rebuild(run, own.collect()).await;
+            let decoded: usize = fragments.iter().flatten().map(Bytes::len).sum();
+            (fragments, decoded * header.stripe.code.k(), idle)
+        };
+        Ok(self.pace.time_transfer(turn, transfer).await)
     }
 }
 

@@ -176,19 +176,8 @@ impl Pace {
         meter.are_clients_present() || !meter.is_known_fast(now) && now < meter.expected_until
     }
 
-    /// Runs a transfer of so many bytes to this server. If it is slower than the allowance's floor, that floor would
-    /// fill the link. The next background transfer then waits, so that clients keep seven eighths of the link's time.
-    pub(crate) async fn transfer<T>(
-        &self,
-        priority: Priority,
-        bytes: usize,
-        transfer: impl Future<Output = T>,
-    ) -> T {
-        let turn = self.await_link(priority).await;
-        self.time_transfer(turn, bytes, async { (transfer.await, Duration::ZERO) }).await
-    }
-
-    /// The first half of [`Self::transfer`].
+    /// Waits until a transfer to this server may begin. If the last was slower than the allowance's floor, that floor would
+    /// fill the link. A background transfer then waits, so that clients keep seven eighths of the link's time.
     pub(crate) async fn await_link(&self, priority: Priority) -> LinkTurn<'_> {
         let must_share = || {
             priority == Priority::Background
@@ -202,15 +191,15 @@ impl Pace {
         turn.filter(|_| must_share())
     }
 
-    /// The second half of [`Self::transfer`]. The transfer also says how long its sources left the link idle.
+    /// Runs a transfer, which also says how many bytes arrived, and how long its sources left the link idle. The bytes that
+    /// were asked for would not do: a prompt refusal would pass for a fast link.
     pub(crate) async fn time_transfer<T>(
         &self,
         mut turn: LinkTurn<'_>,
-        bytes: usize,
-        transfer: impl Future<Output = (T, Duration)>,
+        transfer: impl Future<Output = (T, usize, Duration)>,
     ) -> T {
         let (began, mut transfer) = (Instant::now(), pin!(transfer));
-        let (outcome, idle) = match timeout(LINK_TURN_MAX, &mut transfer).await {
+        let (outcome, bytes, idle) = match timeout(LINK_TURN_MAX, &mut transfer).await {
             Ok(ended) => ended,
             Err(_) => {
                 drop(turn.take());
@@ -385,6 +374,13 @@ impl Meter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl Pace {
+        async fn transfer(&self, priority: Priority, bytes: usize, transfer: impl Future<Output = ()>) {
+            let turn = self.await_link(priority).await;
+            self.time_transfer(turn, async { (transfer.await, bytes, Duration::ZERO) }).await
+        }
+    }
 
     /// The MiB admitted in the ten seconds after `start`, while clients move so many MiB in each second.
     fn admitted(clients: impl Fn(u64) -> f64, start: u64) -> f64 {

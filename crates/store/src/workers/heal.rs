@@ -188,7 +188,14 @@ async fn heal(context: &ShardContext, mut run: Vec<Rebuild>, pass: &Pass<'_>) ->
     });
     let copies = join_all(run.iter().map(|rebuild| copy(context, rebuild, pass)));
     let copies = match pass.former_answers.load(Relaxed) {
-        true => server.pace.transfer(pass.priority, bytes, copies).await,
+        true => {
+            let transfer = async {
+                let copies = copies.await;
+                let arrived = copies.iter().flatten().map(Bytes::len).sum();
+                (copies, arrived, Duration::ZERO)
+            };
+            server.pace.time_transfer(server.pace.await_link(pass.priority).await, transfer).await
+        }
         false => copies.await,
     };
     let mut left = Vec::new();

@@ -34,7 +34,11 @@ enum Decision {
 
 /// What the settler has decided in this epoch.
 #[derive(Default)]
-pub(crate) struct Decisions(BTreeMap<Version, Decision>);
+pub(crate) struct Decisions {
+    by_record: BTreeMap<Version, Decision>,
+    /// Each is held while its record is being filled in.
+    fill_turns: BTreeMap<Version, Arc<tokio::sync::Mutex<()>>>,
+}
 
 impl Server {
     pub(crate) async fn settle(self: Arc<Self>, Settle { at, mut headers }: Settle) -> Answer<()> {
@@ -45,7 +49,7 @@ impl Server {
             let (group, wakers) = (member.group.clone(), member.term.wakers.clone());
             (
                 ShardContext { server: self.clone(), group, seat: member.shard_id.seat, wakers },
-                member.term.decisions.0.len(),
+                member.term.decisions.by_record.len(),
             )
         };
         if context.seat != context.group.settler {
@@ -83,7 +87,9 @@ impl Server {
             )
             .await;
         }
-        stream::iter(&to_fill).for_each_concurrent(FILLS, |finding| fill_in(&context, finding, heard)).await;
+        stream::iter(&to_fill)
+            .for_each_concurrent(FILLS, |finding| share_fill(&context, finding, heard))
+            .await;
         let (_, unfilled) =
             count_holders(&context, to_fill.into_iter().map(|finding| finding.header).collect()).await;
         if unfilled.iter().any(is_beyond_filling) {
@@ -153,7 +159,7 @@ fn decide(context: &ShardContext, finding: &Finding) -> Answer<Option<Decision>>
         Some(_) => (*may_fill && sources >= header.stripe.code.k()).then_some(Decision::Fill(finding.floor)),
     };
     context.step(|member, _| {
-        let decisions = &mut member.term.decisions.0;
+        let decisions = &mut member.term.decisions.by_record;
         let decision = decisions.get(&header.version).copied().or(fitting);
         decisions.extend(decision.map(|decision| (header.version, decision)));
         match decision {
@@ -189,6 +195,19 @@ fn awaits_stagers(context: &ShardContext, finding: &Finding) -> bool {
 fn is_beyond_filling(finding: &Finding) -> bool {
     let is_undecodable = finding.evidence.holders.len() < finding.header.stripe.code.k();
     finding.verdict == Some(Verdict::Absent) && (is_undecodable || finding.is_settled)
+}
+
+/// Fills a record in, or else waits for the fill that is under way. Every member that knows the record brings it here,
+/// and each fragment that is decoded draws k others over this server's link.
+async fn share_fill(context: &ShardContext, finding: &Finding, heard: Seats) {
+    let version = finding.header.version;
+    let turn =
+        context.step(|member, _| Ok(member.term.decisions.fill_turns.entry(version).or_default().clone()));
+    let Ok(turn) = turn else { return };
+    match turn.try_lock() {
+        Ok(_turn) => fill_in(context, finding, heard).await,
+        Err(_) => drop(turn.lock().await),
+    }
 }
 
 /// A lock passes on once fewer than k seats keep a fragment. So k must, even of a short record that fewer could decode.

@@ -503,6 +503,21 @@ mod tests {
     }
 
     #[test]
+    fn a_settler_decodes_each_missing_fragment_once_however_many_members_ask() {
+        passes(2, plan("5+4"), async |cluster, workload| {
+            let scene = Scene::set(cluster, workload).await;
+            scene.members.iter().for_each(|member| cluster.world.cut(member, &scene.machine));
+            scene.write_and_die(6).await;
+            let (at, before) = (scene.group().await.at(), cluster.world.count_rare("decode"));
+            let next = protocol::cluster::NewEpoch { at, silent: Seats::default(), blocking: false };
+            cluster.service().call(next).await.expect("it is up");
+            sleep(SECOND * 5).await;
+            assert_eq!(cluster.world.count_rare("decode") - before, 3);
+            Ok(())
+        });
+    }
+
+    #[test]
     fn a_settler_that_is_frozen_or_whose_disk_hangs_is_soon_replaced() {
         let freeze = |node: &Node, begin| if begin { node.pause() } else { node.resume() };
         for harm in [freeze, Node::set_disk_hung] {
