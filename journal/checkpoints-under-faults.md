@@ -1,6 +1,6 @@
 # Checkpoints under faults, on capped links
 
-These are measurements of `7c692985`, one run each, on a shared machine of 32 cores. The misses have not been fixed.
+These are measurements of `7c692985`, one run each, on a shared machine of 32 cores. The misses remain, and are [traced below](#what-the-misses-wait-for).
 
 ## 64 servers
 
@@ -65,3 +65,51 @@ On each build, one server once dropped a mount's connection because a frame fail
 | Eight of 40 disks are eight times as large | 1.02 times the links' ideal. `statfs` promised 26,738 MiB, and 26,950 fit. |
 | One server of 12 is stopped for 90 s, in maintenance; then all in turn | Under 5 MiB were rebuilt. |
 | The same server, with no notice | Its 25 MiB were rebuilt once, because the grace is 60 s. |
+
+## What the misses wait for
+
+The three misses at 64 servers come again with 64 ranks on 8 mounts, and 32 servers at 16+4 on the same links. The load average was 200 to 900, so trust the bytes more than the times.
+A healthy checkpoint takes 5.8 s, in which the mounts send 500 MiB and the servers 7. These are the worst checkpoints at `156cb2c7`, of one run each:
+
+| fault | seconds | servers sent, MiB | mounts sent, MiB |
+|---|--:|--:|--:|
+| 16 servers restarted 2 s apart | 20.7 | 623 | 748 |
+| a link ten times slower | 15.0 | 390 | 501 |
+| a server frozen, and then rebuilt | 11.3 | 331 | 503 |
+
+So the faulty server is not what calls wait for: repairs fill everybody's links. The longest call is often an `open`, presumably because voters share those links. The leader never changed.
+
+**Each restart begins an epoch, and the writes under way start over.** That is the mounts' excess. Once, on a starved machine, they sent 960 MiB and one call took 27 s. To let a write go on across an epoch would change the protocol, and was not tried.
+
+**The settler fills in what those writes leave,** as rescues, which take no rests. It did so once for each member that brought it the record: 18 decodes for 3 fragments in a scene at 5+4. Requests now share a fill.
+
+**Slow links passed for fast.** A transfer was timed by the bytes that it asked for. Decodes of 1 MiB ended in 16 ms, so those bytes had not arrived, and all 32 servers came to heal without rests. Only bytes that arrive count now.
+This rule has no test of its own.
+
+Both fixes together, beside the same build without them, in three pairs of simultaneous runs with restarts. They were not timed apart.
+
+| | without | with |
+|---|--:|--:|
+| Worst checkpoint, s | 47.2, 23.4, 21.3 | 36.7, 17.9, 19.6 |
+| All five, s | 97, 67, 57 | 93, 55, 56 |
+| Longest call, s | 27.2, 12.4, 9.3 | 24.2, 7.7, 8.5 |
+| Servers sent in all five, MiB | 1,187, 1,469, 1,011 | 1,149, 987, 892 |
+
+That is a small gain, and far from the aim. With the fixes, one run each of the slow link and the frozen server had the servers send at most 96 and 111 MiB, and yet took 10.8 and 12.2 s, against 6.6 when healthy.
+That build also had assertions on, and other changes to pacing. What else those two wait for was not found.
+
+**Not kept: [thresholds scaled to a slow link](scaled-pacing.patch).** Cutting the pacer's thresholds and floors to an eighth or less gave a worst checkpoint of 13.1 s against 16.6, with 120 MiB from the servers against 406.
+But that would slow every rebuild beside a trickle. Doing so only on a link that has proved slow gave 15.8 s, before the fix for links that pass for fast. It is worth another try.
+
+## Messages that take up to 1 s
+
+In the simulator, one client created and removed a file for 200 s, while each message was delayed by a random time up to the limit. One seed:
+
+| limit | calls that ended | tenures that ended |
+|---|--:|--:|
+| 0.3 s | 242 | 0 |
+| 0.6 s | 94 | 0 |
+| 1 s | 0 | 8 |
+
+The guess was that elections never end. But seven were won, and one tenure lasted 47 s with no call ended, so a back-off would not help. By reading, openraft takes a command only while a majority has answered something sent in the last 1.2 s,
+and it has one heartbeat in flight to each voter. That time is its longest election time-out, so to raise it slows every failover by as much. To answer a heartbeat with an earlier one's reply would make reads unsafe. Nothing was changed.

@@ -61,7 +61,7 @@ At full size, requests to decode timed out 1,455 times. That run was before the 
 A decoder went on to serve such runs for nobody. It now refuses one that cannot begin within 50 s. **No gain from that was shown.** On simulated slow links it refused 9 to 13 runs and all 72 fragments were healed, but without the rule none timed out either.
 With messages delayed by up to 1 s in place of 0.6, nothing was healed in 200 s, with the rule or without. The cluster became healthy once the delay ended.
 Healing was not at fault: the wiped server never registered, with or without a peer cut off. Five of six creates also failed to end within 20 s, so the metadata service hardly commits under that delay.
-The likely cause is that a round trip then averages 1 s, while an election times out after 0.7 to 1.2 s and does not back off. Nothing was changed.
+The likely cause is that a round trip then averages 1 s, while an election times out after 0.7 to 1.2 s and does not back off. [A trace](checkpoints-under-faults.md#messages-that-take-up-to-1-s) later showed that elections are the lesser part.
 
 ## The same trap on servers that had just restarted
 
