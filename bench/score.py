@@ -11,6 +11,7 @@ with stat on another mount, read there, examined again there, and removed.
 """
 
 import argparse
+import itertools
 import json
 import multiprocessing
 import os
@@ -171,13 +172,35 @@ def names_row(mounts: list[str], ranks: int, seconds: float) -> dict[str, float]
     return rates
 
 
+def bad_servers(cluster: Cluster, overlap: int | None) -> tuple[int, ...]:
+    """Four servers, of which the worst-hit group has `overlap`. Groups differ from one cluster to the next."""
+    choices = itertools.combinations(reversed(range(cluster.servers)), 4)
+    if overlap is None:
+        return next(choices)
+    sample = Path(cluster.mounts[0], "layout")
+    sample.touch()
+    layout = json.loads(cluster.rig("call", "admin", "getstripe", sample, "--json"))
+    by_host = {server["address"].partition(":")[0]: server["id"] for server in layout["servers"]}
+    ids = [by_host[cluster.rig("call", "server_addr", server).strip()] for server in range(cluster.servers)]
+    groups = [{ids.index(member) for member in group["servers"]} for group in layout["groups"]]
+    for choice in choices:
+        if max(len(group.intersection(choice)) for group in groups) == overlap:
+            return choice
+    raise Failed(f"no four servers have an overlap of {overlap}")
+
+
+def inject_faults(cluster: Cluster, overlap: int | None) -> None:
+    dead, *slow = bad_servers(cluster, overlap)
+    cluster.rig("kill", dead)
+    for server in slow:
+        cluster.rig("call", "cap_server", SLOW_MBIT, server)
+
+
 def measure(row: str, options: argparse.Namespace) -> dict[str, float]:
     """Each row has its own cluster, so that none pays for freeing another's files."""
     with Cluster(options, options.system, options.servers, options.mounts, mbit=options.mbit) as cluster:
         if options.faults:
-            cluster.rig("kill", options.servers - 1)
-            for server in range(options.servers - 4, options.servers - 1):
-                cluster.rig("call", "cap_server", SLOW_MBIT, server)
+            inject_faults(cluster, options.overlap)
         if row in VARIABLES:
             return variables_row(cluster, options, VARIABLES[row])
         if row in DATA:
@@ -194,6 +217,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=4, help="of each timed write [4]")
     parser.add_argument("--mbit", type=int, help="cap each server's link [no cap]")
     parser.add_argument("--faults", action="store_true", help=f"kill a server, and cap three at {SLOW_MBIT} Mbit/s")
+    parser.add_argument("--overlap", type=int, choices=(3, 4), help="the most of those in one group [by chance]")
     parser.add_argument("--code", default="", help="such as 12+4 [the default code]")
     parser.add_argument("--binary", type=Path, default=HERE.parent / "target/release/stripeline", help="[%(default)s]")
     parser.add_argument("--dir", default="/var/tmp", help="where the servers keep their data [/var/tmp]")
@@ -202,6 +226,8 @@ def arguments() -> argparse.Namespace:
     options = parser.parse_intermixed_args()
     if unknown := set(options.rows) - {*ROWS, *VARIABLES}:
         parser.error(f"no such row: {', '.join(sorted(unknown))}")
+    if options.overlap and not (options.faults and options.system == "stripeline"):
+        parser.error("--overlap needs stripeline and --faults")
     return options
 
 
