@@ -31,3 +31,29 @@ handlers of a caller that does not read would have been simpler, but they may ho
 **Known limits.** New connections are tried every second during a partition. But one that is already open, and
 survives a partition of under 10 s, resumes only when TCP's own back-off next resends, which can be some seconds
 later. Callers that all freeze in the middle of large requests are dropped 64 MiB at a time, 5 s apart.
+
+## Frames that the sender damaged
+
+**The problem.** Twice in about 30 minutes of fault runs, with 20 servers on links of 48 Mbit/s, a server dropped a
+mount's connection: "a frame was damaged or forged on the way". Nothing there corrupts packets, and no call failed.
+
+**The cause** was in `Outbox::give_up_buffer`. When a socket fills, the outbox keeps a copy of what is unsent, if that is
+under a quarter of its buffer. The same test resets its offsets once all is sent. But a copy of one to three bytes has
+a quarter of zero, and `0 < 0` is false. So the old offsets were applied to the next write, which lost as many bytes
+from its start. The next tag then failed, so no wrong byte was accepted. The comparison is now `<=`.
+
+**Wrong guesses.** A first reading of that file found nothing, so we suspected its callers, the AES library's
+out-of-place seal, and the kernel's TCP under loss. The fault needs neither that seal nor a capped link, so plain TCP
+over those links was not tested.
+
+**Measured** with a throwaway test, one run each: 32 connections on one thread, over loopback with an MTU of 9,000 and
+`SO_SNDBUF` of 16 KiB. Frames had random lengths up to 256 KiB, and every byte was compared.
+
+| bulk | frames | connections dropped with `<` | with `<=` |
+|---|---|---|---|
+| encrypted | 500,000 | 23 | 0 |
+| authenticated | 500,000 | 17 | 0 |
+
+**Why no test saw it.** The socket must fill within three bytes of a write's end, and callers survive a lost connection.
+`frames_arrive_whole_at_whichever_byte_the_socket_fills` now tries every size of socket up to 2 KiB. Without the fix it
+fails at 33 bytes, with the same message.
