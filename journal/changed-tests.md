@@ -93,3 +93,6 @@ The reader wrote none of these changes.
 | `each_server_gets_within_a_tenth_…` counts healed bytes towards the lower bound | Sound, because a simulated test now has the old bounds. |
 | Tests with a deadline of 2 to 5 s keep their data in memory | Sound: they kill or freeze processes, and cut no power. |
 | W2's scene raises the floor itself, and two tests of its old advice are gone | Sound: those demanded the stuck state. |
+| The pool keeps two storms' disk images in memory | Sound: a power cut drops what the file system on the image had not synced, wherever the image lies. Syncs are faster, so the storms see less queueing. |
+| A member's test of a staged compaction follows [L55](bugs/L55-former-keeps-a-staged-compaction.md) | Sound: it demands the floor that replaced the two deleted rules. |
+| Q3's expected failure cuts the writer off both ways | Sound: that is the case which is left, and a new test demands the rest. |
