@@ -69,3 +69,10 @@ A write or a lookup first brings its file's, its chunk's and its records' nodes 
 
 Damage to both files is found when the page is used or scrubbed, and not at the start. The engine then stops, and its next opening checks everything and refuses, as it did before.
 Likewise a start checks only the last 256 segments for missing blobs, and the others while it runs.
+
+## The allocator and the cache of pages
+
+The long test of a million records allows a server 256 MiB. At `71d2526e` one peaked at 330 and 305 MiB in two runs, during the delete. Cached pages of the index had piled up in mimalloc's heaps, of which each thread has its own.
+Blocks of 4 KiB and more now come from the C library's one heap, where the bound was 64 KiB. The peak was then 219 MiB, in one run.
+
+In three pairs of runs on a busy machine, that cost 1 to 9% more CPU at `8KiB`, between 4% less and 9% more at `strided`, and nothing at `1MiB`. Giving only the index's pages to the C library was not tried.

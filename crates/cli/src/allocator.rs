@@ -15,8 +15,8 @@ use std::time::Duration;
 use host::Host;
 use mimalloc::MiMalloc;
 
-/// Blocks of this size and more hold file data, as a rule.
-const LARGE: usize = 64 << 10;
+/// Blocks of this size and more hold file data or pages of the index, as a rule.
+const LARGE: usize = 4 << 10;
 /// A larger block is mapped on its own, and so leaves no gap in the heap. The largest request, encoded at 2+2, is smaller.
 const HEAP_BLOCK_MAX: i32 = 20 << 20;
 /// Free memory is usually needed again at once. So it goes back to the kernel only this often...
