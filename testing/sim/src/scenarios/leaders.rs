@@ -35,6 +35,32 @@ fn a_leader_whose_engine_fails_names_a_successor_so_that_no_call_waits_for_an_el
     });
 }
 
+/// Each new leader waits out the dead node's cache, and then waits to tell it of the writer.
+#[test]
+fn an_open_outlasts_a_dead_node_under_two_leaders_however_short_its_deadline() {
+    let plan = |dice: &Dice| Plan { deadline: SECOND * 2, buffered: false, ..Plan::quiet(dice, "2+2", 5) };
+    passes(3, plan, async |cluster, workload| {
+        let machine = cluster.world.node("dead");
+        let mut dead = workload.worker_on(cluster, &machine).await;
+        dead.create("a", false).await.expect("all is well");
+        let (leader, mut worker) = (leader(cluster).await, workload.worker(cluster).await);
+        worker.create("b", false).await.expect("all is well");
+        machine.power_off();
+        // A leader whose disk fails names a successor at its next commit.
+        leader.fail_writes(1.0);
+        let link = worker.client.meta().clone();
+        let fail_the_successor = async {
+            sleep(SECOND * 3).await;
+            let successor = cluster.daemons().into_iter().find(|it| Some(it.address()) == link.leader());
+            successor.expect("a voter leads").node.fail_writes(1.0);
+        };
+        let (opened, ()) = futures::join!(worker.create("a", false), fail_the_successor);
+        opened.expect("one dead node must not fail the calls of others");
+        cluster.daemons().iter().for_each(|daemon| daemon.node.fail_writes(0.0));
+        Ok(())
+    });
+}
+
 #[test]
 fn a_replaced_leader_does_not_call_a_truncate_complete_that_it_never_heard_of() {
     let plan = |dice: &Dice| Plan::quiet(dice, "2+2", 5);

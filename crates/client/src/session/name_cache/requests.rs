@@ -97,12 +97,13 @@ impl Session {
             }
             // These futures are large, and an answer from the cache should not pay for them.
             if let Some(reply) =
-                Box::pin(self.link_for(request).in_time(self.ask_for_cache(caller, request))).await??
+                Box::pin(self.within_deadline(request, self.ask_for_cache(caller, request))).await??
             {
                 return Ok(reply);
             }
         }
-        Ok(Box::pin(self.link_for(request).send_as(caller, request.clone())).await?)
+        let link = self.link_for(request);
+        Ok(Box::pin(self.within_deadline(request, link.send_as(caller, request.clone()))).await??)
     }
 
     /// Lists an open for reading as on its way, or else waits a while for the one that is. The ranks of a job open the same file
@@ -117,15 +118,32 @@ impl Session {
     }
 
     /// A change outlasts a dead holder's term, however short the deadline is, because one dead node must not make the calls
-    /// of others fail.
+    /// of others fail. Each of these `leaders` begins that wait anew.
+    fn deadline_for(&self, request: &Request, leaders: u32) -> Duration {
+        let is_change = || {
+            let plan = self.name_cache.state.lock().entries.plan(request);
+            plan.is_some_and(|plan| !plan.suspended.is_empty())
+        };
+        let least = CHANGE_DEADLINE_MIN * leaders;
+        if self.deadline < least && is_change() { least } else { self.deadline }
+    }
+
+    /// For use within [`Self::within_deadline`], which may give up sooner.
     fn link_for(&self, request: &Request) -> MetaLink {
-        let plan = self.name_cache.state.lock().entries.plan(request);
-        let is_change = plan.is_some_and(|plan| !plan.suspended.is_empty());
-        self.meta.with_deadline(Some(self.deadline.max(if is_change {
-            CHANGE_DEADLINE_MIN
-        } else {
-            Duration::ZERO
-        })))
+        self.meta.with_deadline(Some(self.deadline_for(request, 2)))
+    }
+
+    /// Gives up at the request's deadline, which allows for a second leader only if there has been one.
+    async fn within_deadline<T>(&self, request: &Request, work: impl Future<Output = T>) -> Result<T> {
+        let (term, mut work) = (self.state.lock().term, Box::pin(work));
+        let first = self.deadline_for(request, 1);
+        match self.meta.with_deadline(Some(first)).in_time(&mut work).await {
+            Err(_) if self.state.lock().term > term => {
+                let rest = self.deadline_for(request, 2).saturating_sub(first);
+                Ok(self.meta.with_deadline(Some(rest)).in_time(work).await?)
+            }
+            outcome => Ok(outcome?),
+        }
     }
 
     async fn ask_for_cache(&self, caller: &Credentials, request: &Request) -> Result<Option<Bytes>> {
