@@ -361,7 +361,8 @@ impl Shared {
         if released > 0 {
             self.directory.spend_ballast(released, length)?;
         }
-        self.directory.trim_ballast(length)
+        let reserve = self.options.reserve_bytes.min(self.directory.space().total / 8);
+        self.directory.trim_ballast(length, reserve / 2)
     }
 
     pub(crate) async fn read_blob(self: &Arc<Self>, blob: Blob, range: Range<usize>) -> Result<Bytes> {

@@ -51,6 +51,8 @@ pub(crate) struct Directory {
     /// Its length, when that was last seen, and the part of it that only the log may have.
     ballast_bytes: AtomicU64,
     log_ballast_bytes: AtomicU64,
+    /// Whether the ballast has had its full length since the opening, and since a write last found no room.
+    has_laid_ballast: AtomicBool,
     stop: OnceLock<Error>,
     stopping: Signal,
     pub(crate) watchdog: Arc<Watchdog>,
@@ -74,6 +76,7 @@ impl Directory {
             ballast: Mutex::default(),
             ballast_bytes: AtomicU64::default(),
             log_ballast_bytes: AtomicU64::default(),
+            has_laid_ballast: AtomicBool::new(false),
             stop: OnceLock::new(),
             stopping: Signal::default(),
             index_failed: AtomicBool::new(false),
@@ -198,7 +201,10 @@ impl Directory {
         let mut step = BALLAST_STEP;
         loop {
             match write().map_err(Error::from) {
-                Err(Error::Full) if self.spend_ballast(step, kept)? => step *= 2,
+                Err(Error::Full) if self.spend_ballast(step, kept)? => {
+                    self.has_laid_ballast.store(false, Ordering::Relaxed);
+                    step *= 2;
+                }
                 outcome => return outcome,
             }
         }
@@ -229,12 +235,15 @@ impl Directory {
     }
 
     /// Brings the ballast to about `length`, or nearer by half of what is free.
-    pub(crate) fn trim_ballast(&self, length: u64) -> Result<()> {
+    ///
+    /// A ballast that only grows with the tables leaves `floor` bytes free, because the disk's other engines cannot spend it.
+    pub(crate) fn trim_ballast(&self, length: u64, floor: u64) -> Result<()> {
         let _changing = self.ballast.lock();
         self.measure();
         let file = self.disk()?.open(BALLAST, Access::Cached)?;
         let held = file.length()?;
-        let added = length.saturating_sub(held).min(block_floor(self.space().free / 2));
+        let floor = if self.has_laid_ballast.load(Ordering::Relaxed) { floor } else { 0 };
+        let added = length.saturating_sub(held).min(block_floor(self.space().free.saturating_sub(floor) / 2));
         if held > 2 * length {
             file.set_length(length)?;
         } else if added > 0 {
@@ -249,6 +258,7 @@ impl Directory {
             self.measure();
         }
         self.ballast_bytes.store(file.length()?, Ordering::Relaxed);
+        self.has_laid_ballast.fetch_or(held + added >= length, Ordering::Relaxed);
         Ok(())
     }
 

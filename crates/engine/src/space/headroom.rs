@@ -10,6 +10,7 @@
 //! | such rows, into pages that deleted rows have left free | half of it |
 //! | rows that the owner may put off, such as word of writes that others have stored | five eighths of it |
 //! | urgent blobs, which finish a write that was begun | half of it |
+//! | the ballast, unless it has been spent | half of it |
 //! | a copy of another engine's tables | a quarter of it |
 //! | rows that are kept only for a while | twice the largest ballast, or five eighths of the reserve if that is less |
 //! | rows that the owner refuses last of all | five eighths of it, and then they have grown by what the provision and half of the ballast would hold |
