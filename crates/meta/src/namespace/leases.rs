@@ -371,7 +371,8 @@ impl Leases {
             let unsettled = self.cluster.unsettled_files(&waiting).await?;
             let (stuck, ready): (ToFence, ToFence) =
                 waiting.iter().partition(|(file, _)| unsettled.contains(file));
-            if ready.is_empty() {
+            // If no file is stuck, the whole fence waits for something else, such as room. A second one would rewrite all its rows.
+            if ready.is_empty() || stuck.is_empty() {
                 continue;
             }
             // One of them may get stuck yet, and the next look then leaves it out.
