@@ -5,7 +5,7 @@ use std::os::fd::{OwnedFd, RawFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use client::namespace::Credentials;
-use rustix::fs::{AtFlags, Dev, FileType, Gid, Mode, OFlags, StatxFlags};
+use rustix::fs::{AtFlags, Dev, FileType, Gid, Mode, OFlags, ResolveFlags, StatxFlags};
 use rustix::io::Errno;
 
 use crate::caller::descriptors::{Kept, path_of};
@@ -48,17 +48,30 @@ impl PathArgument {
         let mut is_home = false;
         while let Some(name) = names.pop() {
             let is_inside = Kept::at(&path_of(&here))?.device == device;
-            is_home &= name != b"..";
+            if is_home && name == b".." {
+                // This is the mount's `/proc`, and what lies above it may be hidden from the caller.
+                break;
+            }
             act_as(if is_home || is_root && !is_inside { 0 } else { user.uid }, user.gid);
             if name == b".." && position(&here)? == position(&root)? {
                 continue;
             }
             let step = |flags| rustix::fs::openat(&here, &name[..], OFlags::PATH | flags, Mode::empty());
-            let next = step(OFlags::NOFOLLOW)?;
+            let is_on = |magic| !is_inside && rustix::fs::fstatfs(&here).is_ok_and(|it| it.f_type == magic);
+            let next = if is_on(libc::OVERLAYFS_SUPER_MAGIC) {
+                // The caller may be inside this very lookup, waiting for the mount as one of the overlay's layers.
+                let (flags, cached) = (OFlags::PATH | OFlags::NOFOLLOW, ResolveFlags::CACHED);
+                let Ok(next) = rustix::fs::openat2(&here, &name[..], flags, Mode::empty(), cached) else {
+                    break;
+                };
+                next
+            } else {
+                step(OFlags::NOFOLLOW)?
+            };
             let follows = self.follows_last_link || !names.is_empty() || path.ends_with(b"/");
             if !follows || FileType::from_raw_mode(kept(&next)?.stx_mode.into()) != FileType::Symlink {
                 here = next;
-            } else if !is_inside && rustix::fs::fstatfs(&here)?.f_type == rustix::fs::PROC_SUPER_MAGIC {
+            } else if is_on(rustix::fs::PROC_SUPER_MAGIC) {
                 let is_own = is_home || is_root || kept(&next)?.stx_uid == user.uid;
                 is_home = name == b"self" || name == b"thread-self";
                 if !is_home && !is_own {

@@ -142,3 +142,30 @@ END
         "#,
     );
 }
+
+#[test]
+fn as_root_access_answers_through_an_overlay_on_an_immutable_directory() {
+    run(
+        "overlay",
+        r#"
+        mkdir low scratch; touch low/f; chattr +i low
+        unshare -m sh -ec '
+            mount -t tmpfs none scratch; mkdir scratch/upper scratch/work scratch/merged
+            mount -t overlay none -o lowerdir=low,upperdir=scratch/upper,workdir=scratch/work scratch/merged
+            timeout -s KILL 100 test -w scratch/merged/f'
+        "#,
+    );
+}
+
+#[test]
+fn as_root_access_reveals_nothing_that_the_callers_mounts_hide() {
+    run(
+        "hidden",
+        r#"
+        mkdir pinned covered; touch covered/f; ln -s "/proc/self/../..$PWD/covered" pinned/out; chattr +i pinned
+        unshare -m sh -ec '
+            mount -t tmpfs none covered; mkdir -p covered/f/below
+            test -w pinned/out/f/below'
+        "#,
+    );
+}
