@@ -50,6 +50,7 @@ In `sim/src/scenarios/compactions.rs`, `a_group_heals_though_a_seat_moves_…` w
 
 In the model, `walks-released-*` let formers go beside an old disk, in 150,000 walks each. They leave out S5, which fails there with no harm: a former that has been let go, and has not heard so, can still store the last fragment in its old epoch.
 S5 then counts the compaction as complete, though no member or reader can learn that. S1, S2 and S6 hold, and `without-released-floor` shows that these walks find a hidden write.
+Nothing shows that this is the only way in which S5 fails there, so those walks are a little weaker than the others.
 
 The first version of the release also allowed for the loss of a further seat, and so never let a removed former go at 2+1.
 

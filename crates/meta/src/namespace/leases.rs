@@ -366,13 +366,14 @@ impl Leases {
     /// Fences by themselves the files that look settled, and takes them from the leases. Returns only when this node has
     /// ceased to lead.
     async fn release_settled(&self, mut waiting: ToFence, leases: &[LeaseId]) -> Result<(), NotLeader> {
+        let all = waiting.len();
         loop {
             tokio::time::sleep(PARTIAL_LAPSE_INTERVAL).await;
             let unsettled = self.cluster.unsettled_files(&waiting).await?;
             let (stuck, ready): (ToFence, ToFence) =
                 waiting.iter().partition(|(file, _)| unsettled.contains(file));
-            // If no file is stuck, the whole fence waits for something else, such as room. A second one would rewrite all its rows.
-            if ready.is_empty() || stuck.is_empty() {
+            // If all are ready, the whole fence waits for something else, such as room. A second one would rewrite all its rows.
+            if ready.is_empty() || ready.len() == all {
                 continue;
             }
             // One of them may get stuck yet, and the next look then leaves it out.
