@@ -143,6 +143,7 @@ END
     );
 }
 
+/// It takes the shell's own `test`, because the program would first look the name up with a `stat`.
 #[test]
 fn as_root_access_answers_through_an_overlay_on_an_immutable_directory() {
     run(
@@ -152,7 +153,7 @@ fn as_root_access_answers_through_an_overlay_on_an_immutable_directory() {
         unshare -m sh -ec '
             mount -t tmpfs none scratch; mkdir scratch/upper scratch/work scratch/merged
             mount -t overlay none -o lowerdir=low,upperdir=scratch/upper,workdir=scratch/work scratch/merged
-            timeout -s KILL 100 test -w scratch/merged/f'
+            timeout -s KILL 100 sh -c "test -w scratch/merged/f"'
         "#,
     );
 }
