@@ -128,3 +128,8 @@ Neither form of `a_user_with_many_connections_…` notices if the turns in `qos/
 
 `…disjoint_buffer_that_has_lost_its_connection_…` passed 140 times of 140 in a process of its own, as the pool runs it. With its module on eight threads of one process, all eight tests hung together in one run of five.
 By reading, a child that one test starts closes the other tests' descriptors at its `exec`, and so waits for their frozen clusters. Its last failure was in such a process.
+
+## A load that could not start
+
+`a_full_cluster_gives_enospc_…` failed once at `2bbb6baa`, beside the promise check and a soak, at a load average of 900. It gave up in `Trial::start`, before any disk was full.
+No call in flight was 2 s older than the newest, so that was many slow calls. The test is unchanged.
