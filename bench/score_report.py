@@ -31,7 +31,8 @@ def cells(commit: str, row: str, figure: str, clocks: str) -> list[str]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("commit", choices=sorted({run["system"] for run in RUNS if "clocks" in run}))
+    commits = {run["system"] for run in RUNS if "clocks" in run and "beside" not in run}
+    parser.add_argument("commit", choices=sorted(commits))
     commit = parser.parse_args().commit
     rows = {(run["clocks"], run["row"]): run for run in RUNS if run["system"] == commit}
     for (clocks, row), run in rows.items():
@@ -39,7 +40,7 @@ def main() -> None:
         print(f"| `{row}` |", *(f"{cell} |" for figure in figures for cell in cells(commit, row, figure, clocks)))
     systems = {"Stripeline, 16+4, encrypted": commit, "MooseFS, 2 copies": "MooseFS", "No file system, 16+4": "probe"}
     rates = {label: runs(system, "1MiB", "write") for label, system in systems.items()}
-    title = "MiB/s of 64 ranks writing one file, with 64 servers on one disk"
+    title = f"MiB/s of 64 ranks writing one file to 64 servers, at {commit}"
     if all(rates.values()):
         (HERE.parent / "docs/checkpoint.svg").write_text(charts.bars(title, rates))
 

@@ -1,6 +1,6 @@
 # Small and interleaved reads: bands, stretches and wake-ups
 
-**Bands are merged.** They cut the CPU of `packed` reads to about a quarter. The other changes showed no gain in rate, and are kept in [small-reads.patch](small-reads.patch), against `7c692985`.
+**Bands are merged.** They cut the CPU of `packed` reads to about a quarter, as [the scoreboard](scoreboard-after-bands.md) later confirmed. The other changes showed no gain in rate, and are kept in [small-reads.patch](small-reads.patch), against `7c692985`.
 
 ## The problem
 
@@ -89,6 +89,5 @@ The first version also moved a sequential reader's window on without a future. T
 
 ## What is left
 
-- Run the scoreboard's `packed` row with bands on a quiet machine.
 - Measure each of the other changes by itself on a quiet machine, and stretches with 64 servers on one disk. The simulator's disks have no `try_read`, so it would not run stretches.
 - Threads that share one descriptor form no bands with each other.
