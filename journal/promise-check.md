@@ -168,3 +168,31 @@ In one trial, 17 servers at 8+2 lost nine, among them two of the core that held 
 
 A script set `LD_PRELOAD` to a library that was not installed. The mount then waited for its watchdog to exit (`fuse/src/watchdog/mod.rs`), served nothing, and ignored `SIGTERM`.
 It took the loader's warning for the watchdog's last words. It now reads on until the watchdog is ready or gone.
+
+## With evictions that outlast their leaders
+
+P47 was traced to the lease, which each new leader began again. [That is fixed](evicting-mounts.md#leaders-that-keep-dying). The fix came from the check's side, so it had a second reader.
+
+Everything here ran at `2bbb6baa` unless another commit is named, all at once on 12 cores, at a load average of up to 700.
+Time ran out after 75 of 123 runs. Each of the 41 ended on at least one seed. `buffered` on 1312002 was stopped before its verdict.
+
+| seed | runs | held | broke |
+|---|--:|--:|---|
+| 1311001 | 19 | 17 | P19 in `all` and `buffered` |
+| 1312002 | 31 | 30 | P19 in `all` |
+| 1313003 | 25 | 20 | P19 in `all`, `buffered`, `narrow`, `preload` and `late` |
+
+No read gave a wrong byte, size or name, and `evicted` held on all three seeds. Nineteen killed processes took over 10 s to die. The eight looked at took up to 44 s, in `lookup_open`. That is D17.
+The longest is a little beyond the two deadlines that the known issues give.
+
+| other check | result |
+|---|---|
+| The scripts of earlier bugs | 125 of 133 cases passed. The same eight fail as before. D10 and D17 are known, and the corrected copies of the other six passed. |
+| Fourteen scripts for unsafe defaults, mappings, clocks, slips, binds, appends, addresses and administration | All passed, also at `156cb2c7`. That for defaults needs its three corrections. |
+| pjdfstest (`85a8aea`), 7 servers | 8,798 of 8,798, also at `156cb2c7` |
+| fsx 0.3.2: 10,000 operations each, plain, mapped, buffered and preloaded | Three passed in 1,013 to 1,172 s. The buffered one was ended at a limit of 1,200 s. To tell a hang from load its seed was repeated, and passed in 154 s. All four passed at `156cb2c7`. |
+| `soak run --for 30m`, seed 27437 | No promise was broken in the 80,081 calls of the first 28 minutes. It was killed after 32, before it had judged the rest, so it has **no final verdict.** |
+| Upgrades from `60e3e56` and `23290600`, with 4 and 12 servers, stopped or killed | Every file was there in all eight. |
+| The nine long tests, at `71d2526e`, four of them with the fix for evictions | Eight passed. That of a million records [exceeded its memory](index.md#the-allocator-and-the-cache-of-pages), and passed with the fix. The two for many open files took 64 minutes in a debug build. |
+| The README's demo and installation from a clean clone, at `71d2526e` | Both worked. |
+| The runbook, at `156cb2c7`: maintenance, a drain, new and old disks, `recover`, `salvage` and forced removals | Two steps were missing: `maintenance end --all`, and `accept-losses` after deleting the lost files. A read of a lost file was still waiting after 150 s, at a deadline of 300, and was not followed further. |
