@@ -196,3 +196,20 @@ The longest is a little beyond the two deadlines that the known issues give.
 | The nine long tests, at `71d2526e`, four of them with the fix for evictions | Eight passed. That of a million records [exceeded its memory](index.md#the-allocator-and-the-cache-of-pages), and passed with the fix. The two for many open files took 64 minutes in a debug build. |
 | The README's demo and installation from a clean clone, at `71d2526e` | Both worked. |
 | The runbook, at `156cb2c7`: maintenance, a drain, new and old disks, `recover`, `salvage` and forced removals | Two steps were missing: `maintenance end --all`, and `accept-losses` after deleting the lost files. A read of a lost file was still waiting after 150 s, at a deadline of 300, and was not followed further. |
+
+### New seeds
+
+They ran in batches of 200, in turn plain, bent, buffered, with restores, with requeues and at 8+3. Those after `7c692985` also had batches with the trash and with quotas.
+
+| commit | seeds | failed |
+|---|--:|---|
+| `7c692985` | 20,200 | Four, all fixed: 510903725 and 510917605 at 8+3, 510918310 with `--bent`, and 510919980 |
+| `156cb2c7` | 4,400 | none |
+| `474313c5` | 1,200 | 512000919 with `--restores`: [M81](bugs/M81-two-leaders-outlast-a-short-deadline.md), fixed |
+| `da4aef86` to `59f5bde6` | 2,200 | none |
+| `2bbb6baa` | 2,400 | 513002214 with `--bent`, which still fails |
+
+In that seed one of four voters is destroyed, and everything then loses power, so the service waits for `server give-up --force`. The simulated operator withholds `--force`, because another node has an old copy, which it takes for one that can be mended.
+With a trial change that lets it force, the seed passes. The operator was left as it is, since that change needs a second reader.
+
+The whole model passed at `7c692985`. Since its rules for outvoting and for compactions at one parity changed, only the short set, the new configurations and the first 32 have been run.
