@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use protocol::allocation::WriterReport;
 use protocol::history::Era;
 use protocol::namespace::{
-    Attributes, BeginWriting, Credentials, EndAndReport, EndWriting, Headrooms, Hold, HoldId, LeaseId,
-    Refusal, ResumeWriting,
+    Attributes, BeginWriting, Credentials, Describe, EndAndReport, EndWriting, Headrooms, Hold, HoldId,
+    LeaseId, Refusal, ResumeWriting,
 };
 use protocol::{FencingToken, FileId};
 
@@ -37,7 +37,7 @@ pub(super) struct Writer {
 #[derive(Default)]
 pub(super) struct Standing {
     is_fenced: AtomicBool,
-    /// Whether its last descriptor has been closed.
+    /// Whether its last descriptor has been closed, or its inode is gone.
     pub has_ended: AtomicBool,
     /// The parts of the service's history that a restore has forgotten since the writer's lease last stood. Only the
     /// storage servers know of a token from there.
@@ -106,7 +106,13 @@ impl Session {
         let era_began = FencingToken(Era::of_counter(lease.0).base());
         for page in writers.chunks(MAX_HOLDS) {
             let fenced = link.call(ResumeWriting { lease, stood_at, writers: page.to_vec() }).await??;
-            let (fenced, state) = (BTreeSet::from_iter(fenced), &mut *self.state.lock());
+            let (fenced, mut gone) = (BTreeSet::from_iter(fenced), BTreeSet::new());
+            for &(_, file) in page.iter().filter(|(earlier, _)| fenced.contains(&earlier.id)) {
+                gone.extend(
+                    matches!(link.call(Describe(file)).await, Ok(Err(Refusal::NotFound))).then_some(file),
+                );
+            }
+            let state = &mut *self.state.lock();
             for &(earlier, file) in page {
                 let Some(writer) = state.files.get_mut(&file).and_then(|open| open.writer.as_mut()) else {
                     continue;
@@ -115,8 +121,12 @@ impl Session {
                 if earlier.lease.0 < era_began.0 {
                     writer.standing.forgotten.lock().push(FencingToken(stood_at.0 + 1)..era_began);
                 }
+                if gone.contains(&file) {
+                    // Its changes then fail with ESTALE, which tells the program to look the name up again.
+                    writer.end();
+                }
                 if fenced.contains(&earlier.id) {
-                    tracing::warn!(rare = "writer fenced", %file, "another job has taken over this file; the descriptors that were open here can no longer change it");
+                    tracing::warn!(rare = "writer fenced", %file, "this file is gone, or another job has taken it over; the descriptors that were open here can no longer change it");
                     writer.standing.is_fenced.store(true, SeqCst);
                 }
             }

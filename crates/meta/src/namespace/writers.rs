@@ -111,9 +111,10 @@ pub fn resume(tables: &mut Tables, call: ResumeWriting) -> Result<FencedWriters,
             && node.as_ref().is_some_and(|node| node.attributes.mode & SET_ID_BITS != 0);
         let is_overtaken =
             token(tables, file)?.value > call.stood_at && !sabotaged(Sabotage::ResumeFencedWriter);
-        if is_overtaken || has_unknown_bits {
+        // An inode that a migration has replaced, or a restore forgotten, has no token left that would stop the writer.
+        if is_overtaken || has_unknown_bits || node.is_none() {
             fenced.push(earlier.id);
-        } else if node.is_some() {
+        } else {
             sizes::note_end(tables, file, None)?;
             allocation::note_end(tables, file, None)?;
             register(tables, file, Hold { lease: call.lease, ..earlier })?;

@@ -23,7 +23,7 @@ async fn cluster(site: &mut Site) -> MetaLink {
     link
 }
 
-async fn mount(site: &Site, host: &str, options: Options) -> Client {
+pub async fn mount(site: &Site, host: &str, options: Options) -> Client {
     let name = MountName { host: host.into(), directory: "/mnt".into() };
     let client = site.client_with(host, Options { mount: Some(name), trusts_clocks: true, ..options }).await;
     client.name_cache().enable(Box::new(|_| None));
@@ -39,7 +39,7 @@ fn lock() -> Lock {
     Lock { family, owner: LockOwner(1), mode, range: Lock::EVERYTHING, pid: 1, uid: 0 }
 }
 
-async fn evict(link: &MetaLink, mount: &Client) {
+pub async fn evict(link: &MetaLink, mount: &Client) {
     while link.call(Evict(mount.identity().id())).await.unwrap() != Eviction::Complete {}
 }
 
@@ -48,7 +48,7 @@ fn nodes(site: &Site, names: &str) -> Vec<Node> {
 }
 
 /// Holds up all that `senders` send to `receivers` while `meanwhile` runs. It arrives afterwards.
-async fn cut<T>(site: &Site, senders: &str, receivers: &str, meanwhile: impl Future<Output = T>) -> T {
+pub async fn cut<T>(site: &Site, senders: &str, receivers: &str, meanwhile: impl Future<Output = T>) -> T {
     let (senders, receivers) = (nodes(site, senders), nodes(site, receivers));
     let paths = || senders.iter().flat_map(|from| receivers.iter().map(move |to| (from, to)));
     paths().for_each(|(from, to)| site.world.cut(from, to));

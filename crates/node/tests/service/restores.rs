@@ -542,7 +542,7 @@ fn nobody_buffers_behind_the_back_of_a_paused_opener_that_a_restore_has_only_jus
     });
 }
 
-async fn download_backup(link: &MetaLink) -> Vec<u8> {
+pub async fn download_backup(link: &MetaLink) -> Vec<u8> {
     let (view, mut backup) = (link.call(protocol::backup::BeginBackup).await.unwrap(), Vec::new());
     let mut download = meta::backup::Download::new(link.clone(), &view);
     while let Some(bytes) = download.next().await.unwrap() {
@@ -551,15 +551,14 @@ async fn download_backup(link: &MetaLink) -> Vec<u8> {
     backup
 }
 
-/// Does what `stripeline recover` does with a new backup. Every old voter loses its folder.
-async fn recover_on_m0(site: &mut Site, link: &MetaLink) {
-    let backup = download_backup(link).await;
+/// Does what `stripeline recover` does with a backup. Every old voter loses its folder.
+pub async fn recover_on_m0(site: &mut Site, backup: &[u8]) {
     for name in everyone(site) {
         site.world.node(&name).restore_directory(&Default::default(), "/node/voter");
     }
     let m0 = site.world.node("m0");
     let host = m0.boot();
-    stripeline_node::recovery::install_backup(&host, "/node".as_ref(), &backup, Default::default())
+    stripeline_node::recovery::install_backup(&host, "/node".as_ref(), backup, Default::default())
         .await
         .unwrap();
     m0.kill();
@@ -570,7 +569,7 @@ async fn recover_on_m0(site: &mut Site, link: &MetaLink) {
 fn an_old_copy_of_the_recovered_voter_that_meets_none_of_its_successors_does_not_outrank_them() {
     scenario(async |site| {
         let link = site.cluster(20).await.with_deadline(None);
-        recover_on_m0(site, &link).await;
+        recover_on_m0(site, &download_backup(&link).await).await;
         let (all, lone) = (everyone(site), site.world.node("m0").snapshot());
         let identities =
             Vec::from_iter(all.iter().map(|it| site.world.node(it).contents("/node/identity").unwrap()));
@@ -701,7 +700,7 @@ fn a_restored_service_serves_names_once_most_servers_have_registered_or_been_rem
     });
 }
 
-async fn members(link: &MetaLink, group: GroupId) -> Vec<String> {
+pub async fn members(link: &MetaLink, group: GroupId) -> Vec<String> {
     let group = link.call(FetchGroups(vec![group])).await.unwrap().remove(0);
     group.members.iter().map(|member| member.address.replace(":1", "")).collect()
 }
@@ -841,7 +840,7 @@ fn the_default_code_on_twelve_servers_is_restored_beside_dead_servers_with_no_op
             if is_by_hand {
                 restore(site, &copies).await;
             } else {
-                recover_on_m0(site, &link).await;
+                recover_on_m0(site, &download_backup(&link).await).await;
                 site.start(&founders.join(" ")).await;
             }
             site.power_off("s3");
