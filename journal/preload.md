@@ -132,3 +132,7 @@ afresh each time.
 
 Before a copy, splice or `libaio` read, the library has the file measured. An `fstat` before each would send reads to the metadata service, against
 promise 6, and make every asynchronous read wait. A `poll` asks only the storage servers, and is made only if the call starts at or beyond the kept size.
+
+## Since then
+
+Each call now runs on a copy of its descriptor, and the mount knows of claims: see [deputies](deputies.md).

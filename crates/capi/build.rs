@@ -2,4 +2,5 @@
 
 fn main() {
     println!("cargo::rustc-cdylib-link-arg=-Wl,-soname,libstripeline.so,-z,nodelete");
+    println!("cargo::rustc-cdylib-link-arg={}", include!("../bypass/link_flag.rs"));
 }

@@ -1,7 +1,8 @@
 //! Recognizes a descriptor on a mount, and puts questions to the mount through it.
 
-use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::ffi::CStr;
+use std::io::{self, IoSlice};
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use layout::Layout;
@@ -9,11 +10,8 @@ use protocol::guest::{
     self, AfterAppend, LARGE_BUFFER, Question, Right, SMALL_BUFFER, Shift, Told, Transfer,
 };
 use protocol::{Group, GroupId, wire};
-use rustix::fs::{
-    AtFlags, CWD, FileType, Mode, OFlags, SeekFrom, StatxFlags, fdatasync, makedev, openat, seek, statfs,
-    statx,
-};
-use rustix::io::Errno;
+use rustix::fs::{AtFlags, CWD, FileType, SeekFrom, StatxFlags, fdatasync, makedev, seek, statfs, statx};
+use rustix::io::{Errno, ReadWriteFlags};
 use transport::Credential;
 
 use crate::Extent;
@@ -30,9 +28,19 @@ const MAJORS: [u32; 2] = [0, 7];
 /// The last device that proved to be some other file system.
 static FOREIGN: AtomicU64 = AtomicU64::new(u64::MAX);
 
+/// The longest path of the form `../../`, with its NUL.
+static WAY_UP: [u8; libc::PATH_MAX as usize] = {
+    let (mut path, mut at) = ([0; libc::PATH_MAX as usize], 0);
+    while at < path.len() - 1 {
+        path[at] = b"../"[at % 3];
+        at += 1;
+    }
+    path
+};
+
 /// An open file that may be on a mount.
 pub(crate) struct Descriptor<'a> {
-    fd: BorrowedFd<'a>,
+    pub(crate) fd: BorrowedFd<'a>,
     device: u64,
     cached_size: u64,
 }
@@ -94,24 +102,24 @@ pub fn seek_past_append(fd: BorrowedFd) -> io::Result<()> {
 /// The mount does that for each directory that a path passes through. So this walks up to the top of the mount, or to
 /// the first directory that the caller may not search.
 pub fn follow_moves() -> io::Result<()> {
-    let kept = |fd: BorrowedFd| {
-        let kept = statx(fd, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
+    // It walks by ever longer paths, because any descriptor that it opened would be one of the program's.
+    let kept = |path: &CStr| {
+        let kept = statx(CWD, path, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
         Ok::<_, Errno>(((kept.stx_dev_major, kept.stx_dev_minor), kept.stx_ino))
     };
-    let step = |from: BorrowedFd, name| openat(from, name, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
-    let Ok((device, mut below)) = kept(CWD) else { return Ok(()) };
+    let Ok((device, mut below)) = kept(c"") else { return Ok(()) };
     let mut walk = || {
         if !MAJORS.contains(&device.0) || statfs(c".")?.f_type != libc::FUSE_SUPER_MAGIC {
             return Ok(());
         }
-        let mut directory = step(CWD, c"..")?;
-        loop {
-            let (its_device, inode) = kept(directory.as_fd())?;
+        for start in (0..WAY_UP.len() - 1).step_by(3).rev() {
+            let (its_device, inode) =
+                kept(CStr::from_bytes_with_nul(&WAY_UP[start..]).map_err(|_| Errno::INVAL)?)?;
             if its_device != device || std::mem::replace(&mut below, inode) == inode {
-                return Ok(());
+                break;
             }
-            directory = step(directory.as_fd(), c"..")?;
         }
+        Ok(())
     };
     match walk() {
         Err(Errno::ACCESS) => Ok(()),
@@ -119,6 +127,26 @@ pub fn follow_moves() -> io::Result<()> {
         Err(Errno::STALE) => Err(Errno::NOENT.into()),
         outcome => Ok(outcome?),
     }
+}
+
+/// Writes an extent through the kernel, and past any buffer, so that it is on disk as after a direct write.
+///
+/// # Safety
+/// The extent's memory must be there to be read.
+pub unsafe fn write_durably(fd: BorrowedFd, extent: Extent) -> io::Result<()> {
+    let mut done = 0;
+    while done < extent.len {
+        // SAFETY: the caller's promise.
+        let rest = unsafe { std::slice::from_raw_parts(extent.base.add(done), extent.len - done) };
+        // The kernel would take the highest offset for the file position.
+        let offset = extent.offset.saturating_add(done as u64).min(u64::MAX - 1);
+        match rustix::io::pwritev2(fd, &[IoSlice::new(rest)], offset, ReadWriteFlags::DSYNC) {
+            Ok(0) => return Err(Errno::IO.into()),
+            Err(Errno::INTR) => {}
+            written => done += written?,
+        }
+    }
+    Ok(())
 }
 
 impl<'a> Descriptor<'a> {
@@ -165,11 +193,12 @@ impl<'a> Descriptor<'a> {
         Some(pass)
     }
 
-    pub(crate) fn shift(&self, from: u64, to: u64) -> bool {
+    /// Moves the file position to `to` if it is at `from`, in one step for all who share it. Returns whether it did.
+    pub(crate) fn shift(&self, proposal: fn(Shift) -> Question, from: u64, to: u64) -> bool {
         let descriptor = self.fd.as_raw_fd();
         // SAFETY: no memory is involved.
         let cue = || unsafe { libc::lseek(descriptor, Shift::CUE, libc::SEEK_DATA) };
-        self.ask(&Question::Propose(Shift { descriptor, from, to })).is_some() && cue() >= 0
+        self.ask(&proposal(Shift { descriptor, from, to })).is_some() && cue() >= 0
     }
 
     pub(crate) fn layout(&self) -> Option<Layout> {
@@ -206,31 +235,16 @@ impl<'a> Descriptor<'a> {
         Ok(self.try_ask(&Question::Widen(end)).map(drop)?)
     }
 
-    /// For a call that cannot be declined any more, because it may have claimed its range from the file position.
-    ///
-    /// # Safety
-    /// Each extent's memory must be there to be read.
-    pub(crate) unsafe fn write_through_kernel(&self, extents: &[Extent]) -> io::Result<()> {
-        for extent in extents.iter().filter(|extent| extent.len > 0) {
-            // SAFETY: the caller's promise.
-            let mut rest = unsafe { std::slice::from_raw_parts(extent.base, extent.len) };
-            while !rest.is_empty() {
-                match rustix::io::pwrite(self.fd, rest, extent.end() - rest.len() as u64)? {
-                    0 => return Err(Errno::IO.into()),
-                    written => rest = &rest[written..],
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// The same for a read. Returns where the file ends, if that cut any extent short.
+    /// Returns where the file ends, if that cut any extent short.
     ///
     /// # Safety
     /// Each extent's memory must be there to be written.
     pub(crate) unsafe fn read_through_kernel(&self, extents: &[Extent]) -> io::Result<Option<u64>> {
         let mut end = None;
         for extent in extents.iter().filter(|extent| extent.len > 0) {
+            if end.is_some_and(|end| end <= extent.offset) {
+                continue;
+            }
             // SAFETY: the caller's promise.
             let mut rest = unsafe { std::slice::from_raw_parts_mut(extent.base, extent.len) };
             while !rest.is_empty() {
@@ -262,30 +276,42 @@ impl<'a> Descriptor<'a> {
         }
     }
 
-    fn ask(&self, question: &Question) -> Option<Told<Credential>> {
+    /// Has the open file's `fsync` fail too, as after a write through the kernel.
+    pub(crate) fn note_failure(&self, extent: &Extent, error: &io::Error) {
+        let errno = error.raw_os_error().unwrap_or(libc::EIO);
+        self.tell(&Question::Failed { range: extent.offset..extent.end(), errno });
+    }
+
+    /// Only a mount that has died or been evicted does not listen, and then every later call on the file fails.
+    pub(crate) fn tell(&self, news: &Question) {
+        self.ask(news);
+    }
+
+    pub(crate) fn ask(&self, question: &Question) -> Option<Told<Credential>> {
         self.try_ask(question).ok()
     }
 
+    /// A short question with a plain answer allocates nothing, so it is safe in a signal handler.
     fn try_ask(&self, question: &Question) -> Result<Told<Credential>, Errno> {
-        let question = wire::encode(question);
-        let told = match self.ioctl(&question, SMALL_BUFFER) {
-            Err(Errno::RANGE) => self.ioctl(&question, LARGE_BUFFER),
+        let told = match self.ioctl(question, &mut [0; SMALL_BUFFER]) {
+            Err(Errno::RANGE) => self.ioctl(question, &mut vec![0; LARGE_BUFFER]),
             told => told,
         };
-        if told == Err(Errno::NOTTY) {
+        if matches!(told, Err(Errno::NOTTY)) {
             FOREIGN.store(self.device, Relaxed);
         }
-        wire::decode(&told?).map_err(|_| Errno::NOTTY)
+        told?.ok_or(Errno::NOTTY)
     }
 
-    fn ioctl(&self, question: &[u8], room: usize) -> Result<Vec<u8>, Errno> {
-        let mut buffer = vec![0; room];
-        buffer.get_mut(..question.len()).ok_or(Errno::RANGE)?.copy_from_slice(question);
+    /// `None` if the answer makes no sense.
+    fn ioctl(&self, question: &Question, buffer: &mut [u8]) -> Result<Option<Told<Credential>>, Errno> {
+        let room = buffer.len();
+        postcard::to_slice(question, buffer).map_err(|_| Errno::RANGE)?;
         // SAFETY: the buffer has the size that the command declares.
         let length =
             unsafe { libc::ioctl(self.fd.as_raw_fd(), guest::ioctl(room) as _, buffer.as_mut_ptr()) };
         let failure = |_| Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO);
-        buffer.truncate(length.try_into().map_err(failure)?);
-        Ok(buffer)
+        let told = buffer.get(..length.try_into().map_err(failure)?);
+        Ok(told.and_then(|told| wire::decode(told).ok()))
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A capability lasts for minutes, but a dead mount's locks pass on within seconds. So a call advances only while its
 //! mount has answered lately, and fails once the mount is gone. That also covers a process that was stopped: on waking
-//! it sends nothing more until it has asked the mount again.
+//! it sends nothing more until it has asked the mount again. If the mount refuses, the call ends through the kernel.
 
 use std::future::poll_fn;
 use std::io;
@@ -18,9 +18,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::lock;
 
-/// How long one answer of the mount lets a call advance. The caller's thread asks again every second.
+/// How long one answer of the mount lets a call advance. The call's deputy asks again every second.
 const ANSWER_LIFETIME: Duration = Duration::from_secs(LEASE_TIME.as_secs() / 3);
-/// The caller's thread must not wake the runtime, so the tasks look for its news this often.
+/// How often the tasks look for the deputy's news.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Tether {
@@ -40,19 +40,13 @@ impl Tether {
         Self { host: host.clone(), state: Mutex::new(State { answered, broken: None }) }
     }
 
-    /// Asks the mount something, and takes note of whether it is there.
+    /// Asks the mount for a new pass, and takes note of whether the call may go on.
     pub(crate) fn ask<T>(&self, question: impl FnOnce() -> Result<T, Errno>) {
         let asked = self.host.uptime();
         match question() {
-            Err(Errno::NOTCONN | Errno::CONNABORTED) => lock(&self.state).broken = Some(Errno::NOTCONN),
-            // Another thread has closed the descriptor, so the mount cannot be asked. A short call still ends well.
-            Err(Errno::BADF | Errno::NOTTY) if self.is_slack() == Ok(false) => {
-                lock(&self.state).broken = Some(Errno::BADF)
-            }
-            Err(Errno::BADF | Errno::NOTTY) => {}
-            Err(Errno::DQUOT) => self.cut(Errno::DQUOT),
-            // A refusal is an answer too.
-            _ => lock(&self.state).answered = asked,
+            Ok(_) => lock(&self.state).answered = asked,
+            Err(Errno::NOTCONN | Errno::CONNABORTED) => self.cut(Errno::NOTCONN),
+            Err(_) => self.cut(Errno::ACCESS),
         }
     }
 
@@ -78,7 +72,7 @@ impl Tether {
         }
     }
 
-    fn is_slack(&self) -> Result<bool, Errno> {
+    pub(crate) fn is_slack(&self) -> Result<bool, Errno> {
         let state = lock(&self.state);
         state.broken.map_or_else(|| Ok(self.host.uptime() < state.answered + ANSWER_LIFETIME), Err)
     }

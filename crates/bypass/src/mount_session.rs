@@ -1,6 +1,4 @@
 //! A process as the guest of one mount: its links to the servers, and the files that it has visited.
-//!
-//! All of this runs on the program's threads, so whatever could wake the runtime is sent into the annex.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -8,16 +6,18 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use client::{File, LayoutCheck, Options, Servers};
-use protocol::guest::Right;
+use protocol::guest::{Obstacle, Question, Right};
 use protocol::{FileId, Group};
+use rustix::io::Errno;
 use transport::Credential;
 
+use crate::deputy::Caller;
 use crate::descriptor::{Descriptor, Pass};
+use crate::lock;
 use crate::mount_liveness::Tether;
 use crate::runtime::Annex;
 use crate::tally::Tally;
 use crate::window::Window;
-use crate::{HeldSignals, lock, warn};
 
 /// The idle files that are remembered for each mount.
 const MAX_FILES: usize = 64;
@@ -57,7 +57,7 @@ impl MountSession {
         Self {
             annex,
             credential: pass.credential.clone(),
-            servers: Servers::new(&annex.host, pass.credential.clone(), options),
+            servers: Servers::new(annex.host(), pass.credential.clone(), options),
             visits: Mutex::default(),
             reach: Mutex::new(Reach::Untried),
         }
@@ -101,13 +101,11 @@ impl MountSession {
             servers: self.servers.clone(),
         });
         visit.learn(descriptor.groups(&unknown)?);
-        // Another thread may have put another file under the descriptor's number between the questions.
-        let again = descriptor.pass(terms.right).filter(|again| visit.is_for(again));
-        again.map(|_| visits.entry(terms.file).insert_entry(visit).get().clone())
+        Some(visits.entry(terms.file).insert_entry(visit).get().clone())
     }
 
     /// A write that has begun here must end here, so this is asked before the first.
-    pub(crate) fn can_reach(&self, visit: &Visit) -> bool {
+    pub(crate) fn can_reach(&self, descriptor: &Descriptor, visit: &Visit) -> bool {
         let mut reach = lock(&self.reach);
         match *reach {
             Reach::Proven => return true,
@@ -118,9 +116,7 @@ impl MountSession {
         let probe = async move { tokio::time::timeout(FIRST_ANSWER, file.measure()).await };
         let answered = matches!(visit.annex.run(|_| probe, || {}), Ok(Ok(Ok(_) | Err(client::Error::Stale))));
         if !answered && matches!(*reach, Reach::Untried) {
-            warn(
-                "the storage servers do not answer this process or take no capabilities, or their clocks are far from this node's",
-            );
+            descriptor.tell(&Question::Hindered(Obstacle::Unanswered));
         }
         *reach = if answered { Reach::Proven } else { Reach::Failed(Instant::now()) };
         answered
@@ -129,10 +125,13 @@ impl MountSession {
 
 impl Visit {
     /// Fetches from the mount what a long call needs: a new capability, and news of groups that have moved.
-    /// A lock that was taken since the call began stops new capabilities, but not the news.
     pub(crate) fn tend(&self, descriptor: &Descriptor, right: Right, tether: &Tether) {
         // The capability comes first, because the last one may have expired while the process was stopped.
-        tether.ask(|| descriptor.try_pass(right).map(|pass| self.is_for(&pass).then(|| self.renew(&pass))));
+        tether.ask(|| {
+            descriptor
+                .try_pass(right)
+                .and_then(|pass| self.is_for(&pass).then(|| self.renew(&pass)).ok_or(Errno::ACCESS))
+        });
         let deserted = self.servers.cap_cache().into_iter().flat_map(|cap_cache| cap_cache.take_deserted());
         self.learn(deserted.filter_map(|group| descriptor.deserted(group)).collect());
         descriptor.report(&self.tally);
@@ -140,10 +139,10 @@ impl Visit {
 
     /// Gets a capability that is good as far as `end`. Returns whether the mount gave one: it does
     /// not if a lock has been taken since the call began.
-    pub(crate) fn widen(&self, descriptor: &Descriptor, signals: &HeldSignals, end: u64) -> io::Result<bool> {
+    pub(crate) fn widen(&self, descriptor: &Descriptor, caller: &Caller, end: u64) -> io::Result<bool> {
         match descriptor.widen(end) {
             // The mount has given up for a signal that the program itself keeps blocked.
-            Err(error) if error.kind() == io::ErrorKind::Interrupted && !signals.is_end_due() => {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted && !caller.is_end_due() => {
                 return Ok(false);
             }
             widened => widened?,

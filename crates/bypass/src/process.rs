@@ -12,12 +12,13 @@ use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 use std::{mem, ptr};
 
+use protocol::guest::{Obstacle, Question};
 use rustix::process::{Resource, getrlimit};
 
 use crate::descriptor::{Descriptor, Pass};
 use crate::mount_session::{MountSession, Visit};
 use crate::runtime::Annex;
-use crate::{lock, uncancelled, warn};
+use crate::{lock, uncancelled};
 
 static CURRENT: AtomicPtr<Process> = AtomicPtr::new(ptr::null_mut());
 
@@ -38,7 +39,7 @@ static ON_LOAD: extern "C" fn() = {
     on_load
 };
 
-/// Beside a socket for each server: the runtime's own descriptors, and repeated attempts to reach servers that are silent.
+/// Beside a socket for each server: the runtime's own descriptors, the deputies' copies, and repeated attempts to reach servers that are silent.
 const SPARE_DESCRIPTORS: usize = 48;
 
 #[derive(Default)]
@@ -48,7 +49,9 @@ pub(crate) struct Process {
     keepers: AtomicUsize,
     annex: OnceLock<Option<Annex>>,
     stays: Mutex<Vec<Arc<MountSession>>>,
-    has_warned_of_limit: AtomicBool,
+    has_reported: AtomicBool,
+    /// How many deputies have had their calls withdrawn, and have not ended. Another would be stuck likewise.
+    pub(crate) stuck_deputies: AtomicUsize,
 }
 
 impl Process {
@@ -63,6 +66,27 @@ impl Process {
             unsafe { libc::pthread_setspecific(key, ptr::from_ref(process).cast()) };
             Some(process)
         })
+    }
+
+    /// The same if there is one already. This allocates nothing, and makes no keeper.
+    pub(crate) fn existing() -> Option<&'static Self> {
+        Self::if_ours(CURRENT.load(SeqCst))
+    }
+
+    /// Has the mount log the first obstacle that this process meets.
+    pub(crate) fn report(&self, descriptor: &Descriptor, obstacle: Obstacle) {
+        if !self.has_reported.load(SeqCst) && descriptor.ask(&Question::Hindered(obstacle)).is_some() {
+            self.has_reported.store(true, SeqCst);
+        }
+    }
+
+    /// Runs a job on a thread of the annex, or drops it if there can be none. It does not wait.
+    pub(crate) fn start_thread(&self, job: impl FnOnce() + Send + 'static) {
+        if self.stuck_deputies.load(SeqCst) == 0
+            && let Some(annex) = self.annex.get_or_init(open_annex)
+        {
+            annex.start_thread(job);
+        }
     }
 
     fn with_another_keeper() -> &'static Self {
@@ -89,19 +113,20 @@ impl Process {
 
     /// The file that a pass is for, ready for a call.
     pub(crate) fn visit(&'static self, descriptor: &Descriptor, pass: Pass) -> Option<Arc<Visit>> {
-        let annex = self.annex.get_or_init(open_annex).as_ref()?;
+        let annex = self.annex.get()?.as_ref()?;
         let stay = self.stay(annex, &pass);
-        stay.visit(descriptor, &pass).filter(|visit| self.has_enough_descriptors() && stay.can_reach(visit))
+        stay.visit(descriptor, &pass)
+            .filter(|visit| self.has_enough_descriptors(descriptor) && stay.can_reach(descriptor, visit))
     }
 
     /// The annex has a table of its own, but the program's limit. A write that lacked a socket for some of its servers would
     /// wait for them until its deadline. The program may lower the limit at any time.
-    fn has_enough_descriptors(&self) -> bool {
+    fn has_enough_descriptors(&self, descriptor: &Descriptor) -> bool {
         let servers: usize = lock(&self.stays).iter().map(|stay| stay.servers.server_count()).sum();
         let needed = (servers + SPARE_DESCRIPTORS) as u64;
         let is_enough = getrlimit(Resource::Nofile).current.is_none_or(|limit| limit >= needed);
-        if !is_enough && !self.has_warned_of_limit.swap(true, SeqCst) {
-            warn(&format!("{servers} storage servers need `ulimit -n` to be at least {needed}"));
+        if !is_enough {
+            self.report(descriptor, Obstacle::DescriptorLimit(needed));
         }
         is_enough
     }
@@ -117,7 +142,7 @@ impl Process {
     }
 
     /// The stays are dropped inside, where their sockets are.
-    fn close(&self) {
+    fn close(&'static self) {
         let Some(Some(annex)) = self.annex.get() else { return };
         self.drain();
         let stays = mem::take(&mut *lock(&self.stays));
@@ -126,7 +151,7 @@ impl Process {
     }
 
     /// Every write that has returned is safe without this. It spares the servers some healing.
-    fn drain(&self) {
+    fn drain(&'static self) {
         let (Some(Some(annex)), Ok(stays)) = (self.annex.get(), self.stays.try_lock()) else { return };
         for servers in stays.iter().map(|stay| stay.servers.clone()) {
             let _ = annex.run(|_| async move { servers.drain().await }, || {});
@@ -135,13 +160,12 @@ impl Process {
 }
 
 fn open_annex() -> Option<Annex> {
-    let annex = Annex::open().inspect_err(|error| warn(&format!("cannot start threads of its own: {error}")));
     // SAFETY: neither handler unwinds, and the library is never unloaded.
     unsafe {
         libc::pthread_atfork(None, None, Some(abandon));
         libc::atexit(at_exit);
     }
-    annex.ok()
+    Annex::open()
 }
 
 extern "C" fn abandon() {

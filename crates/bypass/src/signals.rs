@@ -43,6 +43,7 @@ pub fn deferring_handlers<T: Copy>(work: impl FnOnce() -> T) -> T {
 }
 
 /// Proof that this thread has all signals blocked. Dropping it leaves them so, for [`deferring_handlers`] to put right.
+#[derive(Clone)]
 pub struct HeldSignals {
     before: libc::sigset_t,
 }

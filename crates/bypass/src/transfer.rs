@@ -2,12 +2,16 @@
 //!
 //! Each batch is a task, so some are encoded while others are on the wire. Extents that follow one another in
 //! the file share a batch. Those that make the file longer land in order: see [`WriteOrder`].
-//! Memory beyond what a short read returns is left as it was.
+//!
+//! Memory beyond what a short read returns is left as it was. Another node may truncate the file at any time, so no size says
+//! beforehand how much that is. A batch is therefore read into memory of ours, and copied once all before it have come back full.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::{io, slice};
 
-use client::{File, Turn, WriteOrder};
+use bytes::Bytes;
+use client::{Turn, WriteOrder};
 use layout::{Layout, MAX_FILE_SIZE};
 use protocol::guest::Right;
 use protocol::mounts::Transfers;
@@ -22,6 +26,8 @@ use crate::runtime::Errand;
 const BATCH: u64 = 4 << 20;
 /// The least that a batch counts for, which bounds their number.
 const LEAST_BATCH: usize = 128 << 10;
+/// How much a read keeps from its caller until it is over. One at the file position may yet lose a race, and not count.
+const WITHHELD_MAX: usize = 64 << 20;
 
 /// A stretch of a file, and the memory that goes with it.
 #[derive(Clone, Copy, Debug)]
@@ -37,6 +43,8 @@ pub struct Extent {
 
 // SAFETY: an extent is only an address. Whoever follows it answers for the memory.
 unsafe impl Send for Extent {}
+// SAFETY: likewise.
+unsafe impl Sync for Extent {}
 
 impl Extent {
     /// Where it ends in the file.
@@ -56,8 +64,6 @@ pub(crate) struct Plan {
     tether: Arc<Tether>,
     right: Right,
     batches: Vec<Batch>,
-    /// The file is believed to be at least this long.
-    size: u64,
 }
 
 /// Extents that follow one another within one chunk. There is at least one, and none is empty.
@@ -66,67 +72,121 @@ struct Batch(Vec<Extent>);
 /// Where the file ends, if a read met that.
 type End = Option<u64>;
 
+/// What a read has found, in the order of the file.
+#[derive(Default)]
+pub(crate) struct Found {
+    pub(crate) end: End,
+    withheld: VecDeque<(Batch, Bytes)>,
+    withheld_bytes: usize,
+}
+
+impl Found {
+    /// For a read whose bytes are with its caller already.
+    pub(crate) fn until(end: End) -> Self {
+        Self { end, ..Self::default() }
+    }
+
+    /// Copies the rest of the bytes to the caller.
+    ///
+    /// # Safety
+    /// The extents' memory must still be there to be written.
+    pub(crate) unsafe fn deliver(mut self) -> End {
+        self.deliver_all_but(0);
+        self.end
+    }
+
+    fn push(&mut self, batch: Batch, bytes: Bytes) {
+        let end = self.end.unwrap_or(u64::MAX);
+        // The ranges of a list may overlap, so a later batch can begin before the end too.
+        let bytes = bytes.slice(..(bytes.len() as u64).min(end.saturating_sub(batch.offset())) as usize);
+        if bytes.len() < batch.len() {
+            self.end = Some(end.min(batch.offset() + bytes.len() as u64));
+        }
+        self.withheld_bytes += bytes.len();
+        self.withheld.push_back((batch, bytes));
+        self.deliver_all_but(WITHHELD_MAX);
+    }
+
+    fn deliver_all_but(&mut self, kept: usize) {
+        while self.withheld_bytes > kept
+            && let Some((batch, bytes)) = self.withheld.pop_front()
+        {
+            self.withheld_bytes -= bytes.len();
+            batch.fill(&bytes);
+        }
+    }
+}
+
 impl Plan {
+    /// `None` if the call goes beyond the greatest size of a file.
     pub(crate) fn new(
         visit: &Arc<Visit>,
         tether: &Arc<Tether>,
         right: Right,
         extents: &[Extent],
-        size: u64,
-    ) -> io::Result<Self> {
+    ) -> Option<Self> {
         if extents.iter().any(|extent| extent.end() > MAX_FILE_SIZE) {
-            return Err(io::Error::from_raw_os_error(libc::EINVAL));
+            return None;
         }
-        let batches = cut(visit.file.layout(), extents);
-        Ok(Self { visit: visit.clone(), tether: tether.clone(), right, batches, size })
+        let mut batches = cut(visit.file.layout(), extents);
+        if right == Right::Read {
+            batches.sort_by_key(Batch::offset);
+        }
+        Some(Self { visit: visit.clone(), tether: tether.clone(), right, batches })
     }
 
     /// Stops at the first failure.
     ///
     /// The extents' memory must last for as long as the errand does.
-    pub(crate) async fn carry_out(self, errand: Errand) -> io::Result<End> {
-        let Self { visit, tether, right, batches, size } = self;
+    pub(crate) async fn carry_out(self, errand: Errand) -> io::Result<Found> {
+        let Self { visit, tether, right, batches } = self;
         let (mut flight, mut order, count) = (Flight::default(), WriteOrder::default(), batches.len());
         for (nth, batch) in batches.into_iter().enumerate() {
             while flight.bytes >= visit.window.size() {
                 flight.land_one().await?;
             }
-            if flight.end.is_some_and(|end| end <= batch.offset()) {
+            if flight.found.end.is_some_and(|end| end <= batch.offset()) {
                 continue;
             }
             if right == Right::Write {
                 order.look(&visit.file, batch.offset(), count - nth).await;
             }
             let turn = order.next(batch.offset()..batch.end());
-            let (visit, errand, cost) = (visit.clone(), errand.clone(), batch.len().max(LEAST_BATCH));
-            let tether = tether.clone();
-            flight.bytes += cost;
+            let (visit, errand, tether) = (visit.clone(), errand.clone(), tether.clone());
+            flight.bytes += batch.cost();
             flight.tasks.spawn(async move {
-                let (_errand, began, range) = (errand, Instant::now(), batch.offset()..batch.end());
-                let end = match right {
-                    Right::Read => tether.hold(batch.read(&visit.file, size)).await?,
+                let (_errand, began) = (errand, Instant::now());
+                let read = match right {
+                    Right::Read => tether.hold(visit.file.read(batch.offset(), batch.len())).await?.map(Some),
                     Right::Write => tether.hold(batch.write(&visit, turn)).await?.map(|()| None),
                 };
-                let end = end.map_err(|error| io::Error::from_raw_os_error(error.errno()))?;
-                visit.window.note(cost, began.elapsed());
-                visit.tally.add(Transfers::new(right, 0, end.unwrap_or(range.end) - range.start));
-                Ok((cost, end))
+                let read = read.map_err(|error| io::Error::from_raw_os_error(error.errno()))?;
+                visit.window.note(batch.cost(), began.elapsed());
+                visit.tally.add(Transfers::new(
+                    right,
+                    0,
+                    read.as_ref().map_or(batch.len(), Bytes::len) as u64,
+                ));
+                Ok((nth, batch, read))
             });
         }
         while !flight.tasks.is_empty() {
             flight.land_one().await?;
         }
-        Ok(flight.end)
+        Ok(flight.found)
     }
 }
 
 /// The batches that are under way. Dropping it cancels them.
 #[derive(Default)]
 struct Flight {
-    tasks: JoinSet<io::Result<(usize, End)>>,
+    tasks: JoinSet<io::Result<(usize, Batch, Option<Bytes>)>>,
     bytes: usize,
-    /// The nearest that any batch has met.
-    end: End,
+    /// Reads that have overtaken an earlier one, by their places in the call. They count as under way.
+    early: BTreeMap<usize, (Batch, Bytes)>,
+    /// The place of the read that `found` takes next.
+    next: usize,
+    found: Found,
 }
 
 impl Flight {
@@ -134,9 +194,15 @@ impl Flight {
         let Some(Ok(done)) = self.tasks.join_next().await else {
             return Err(io::Error::from_raw_os_error(libc::EIO));
         };
-        let (cost, end) = done?;
-        self.bytes -= cost;
-        self.end = self.end.into_iter().chain(end).min();
+        match done? {
+            (nth, batch, Some(bytes)) => drop(self.early.insert(nth, (batch, bytes))),
+            (_, written, None) => self.bytes -= written.cost(),
+        }
+        while let Some((batch, bytes)) = self.early.remove(&self.next) {
+            self.next += 1;
+            self.bytes -= batch.cost();
+            self.found.push(batch, bytes);
+        }
         Ok(())
     }
 }
@@ -174,7 +240,11 @@ impl Batch {
         (self.end() - self.offset()) as usize
     }
 
-    async fn write(self, Visit { file, annex, .. }: &Visit, turn: Turn) -> client::Result<()> {
+    fn cost(&self) -> usize {
+        self.len().max(LEAST_BATCH)
+    }
+
+    async fn write(&self, Visit { file, annex, .. }: &Visit, turn: Turn) -> client::Result<()> {
         // SAFETY: the task's errand keeps the caller, whose memory this is, waiting.
         let parts =
             Vec::from_iter(self.0.iter().map(|part| unsafe { slice::from_raw_parts(part.base, part.len) }));
@@ -186,27 +256,13 @@ impl Batch {
         sent.await
     }
 
-    async fn read(self, file: &File, size: u64) -> client::Result<End> {
-        let (offset, len) = (self.offset(), self.len());
-        // SAFETY: as in `write`.
-        let mut parts = Vec::from_iter(
-            self.0.iter().map(|part| unsafe { slice::from_raw_parts_mut(part.base, part.len) }),
-        );
-        let read = match &mut parts[..] {
-            [only] if self.end() <= size => file.read_into(offset, only).await?,
-            parts => scatter(&file.read(offset, len).await?, parts),
-        };
-        Ok((read < len).then_some(offset + read as u64))
+    /// Deals the bytes of a read out to the caller's memory.
+    fn fill(&self, mut bytes: &[u8]) {
+        for part in &self.0 {
+            let (share, later) = bytes.split_at(part.len.min(bytes.len()));
+            // SAFETY: an errand keeps the caller waiting, or else the caller of `Found::deliver` answers for the memory.
+            unsafe { part.base.copy_from_nonoverlapping(share.as_ptr(), share.len()) };
+            bytes = later;
+        }
     }
-}
-
-/// Deals `bytes` out to `parts`, and returns how many there were.
-fn scatter(bytes: &[u8], parts: &mut [&mut [u8]]) -> usize {
-    let mut rest = bytes;
-    for part in parts {
-        let (share, later) = rest.split_at(part.len().min(rest.len()));
-        part[..share.len()].copy_from_slice(share);
-        rest = later;
-    }
-    bytes.len()
 }

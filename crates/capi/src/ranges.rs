@@ -6,7 +6,7 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::{io, slice};
 
-use bypass::{Extent, HeldSignals, Right, Shortcut, Transfer};
+use bypass::{Extent, HeldSignals, Right, Transfer};
 use rustix::io::Errno;
 
 /// `struct stripeline_range`.
@@ -31,22 +31,18 @@ pub(crate) unsafe fn transfer(file: &File, right: Right, ranges: &mut [Range]) -
     check(&extents)?;
     let signals = HeldSignals::hold();
     let bytes = extents.iter().map(|extent| extent.len as u64).sum();
-    if let Some(shortcut) =
-        Shortcut::new(file.as_fd(), Transfer { right, bytes, is_at_position: false }, &signals)
-    {
+    let call = Transfer { right, bytes, is_at_position: false };
+    let direct = bypass::delegate(file.as_fd(), call, &signals, |shortcut| {
         // SAFETY: the caller's promise.
-        let end = unsafe { shortcut.transfer(&extents) }?;
+        Some(unsafe { shortcut.transfer(&extents) })
+    });
+    if let Some(end) = direct.transpose()? {
         ranges.iter_mut().for_each(|range| range.done = range.extent.len_before(end));
     } else {
         signals.release();
         for range in ranges.iter_mut() {
             // SAFETY: the caller's promise.
             range.done = unsafe { through_kernel(file, right, range.extent) }?;
-        }
-        if right == Right::Write {
-            // The mount may have buffered them, and so may any other file system. A device such as `/dev/null` has no sync.
-            rustix::fs::fdatasync(file)
-                .or_else(|errno| if errno == Errno::INVAL { Ok(()) } else { Err(errno) })?;
         }
     }
     Ok(ranges.iter().map(|range| range.done as isize).sum())
@@ -63,14 +59,14 @@ fn check(extents: &[Extent]) -> io::Result<()> {
 unsafe fn through_kernel(
     file: &File,
     right: Right,
-    Extent { offset, base, len }: Extent,
+    extent @ Extent { offset, base, len }: Extent,
 ) -> io::Result<usize> {
     // SAFETY: the caller's promise.
     unsafe {
         match right {
             _ if len == 0 => Ok(0),
             Right::Read => read_fully(file, slice::from_raw_parts_mut(base, len), offset),
-            Right::Write => file.write_all_at(slice::from_raw_parts(base, len), offset).map(|()| len),
+            Right::Write => bypass::write_durably(file.as_fd(), extent).map(|()| len),
         }
     }
 }

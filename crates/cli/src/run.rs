@@ -1,6 +1,8 @@
 //! `run`: becomes a program, with the preload library in it and in all that it starts.
 
-use std::ffi::OsString;
+mod inherited;
+
+use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -8,6 +10,7 @@ use std::process::Command;
 use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
+use protocol::guest::{DISJOINT_VARIABLE, LARGE_BUFFERS_VARIABLE};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -22,6 +25,10 @@ pub struct Run {
     /// buffered on several nodes at once. Not for MPI-IO, which reads and rewrites its neighbours' bytes
     #[arg(long)]
     disjoint: bool,
+    /// Have stdio and gfortran buffer 1 MiB, which speeds up small writes. Only `fsync` may then report a failed write, and a
+    /// Fortran `READ` may give records from before another program's write
+    #[arg(long)]
+    large_buffers: bool,
     /// The program, and its arguments
     #[arg(value_name = "CMD", required = true, trailing_var_arg = true)]
     command: Vec<OsString>,
@@ -35,18 +42,19 @@ impl Run {
             preload = OsString::from_iter([others.as_os_str(), ":".as_ref(), &preload]);
         }
         let (program, arguments) = self.command.split_first().context("there is no program to run")?;
-        let disjoint =
-            self.disjoint.then_some((protocol::guest::DISJOINT_VARIABLE.to_string_lossy().into_owned(), "1"));
+        let switches = [(self.disjoint, DISJOINT_VARIABLE), (self.large_buffers, LARGE_BUFFERS_VARIABLE)];
+        let switches = switches.into_iter().filter(|&(is_on, _)| is_on);
         // AddressSanitizer refuses to start unless it is the first library loaded. The user's own options follow, and win.
         let mut sanitizer = OsString::from("verify_asan_link_order=0:");
         sanitizer.extend(env::var_os("ASAN_OPTIONS"));
         let variables = [("LD_PRELOAD", preload), ("ASAN_OPTIONS", sanitizer)];
-        let error = Command::new(program)
-            .args(arguments)
-            .envs(variables)
-            .envs(disjoint)
-            .envs(fortran_buffers())
-            .exec();
+        let mut command = Command::new(program);
+        command.args(arguments).envs(variables);
+        command.envs(switches.map(|(_, name)| (OsStr::from_bytes(name.to_bytes()), "1")));
+        if self.large_buffers {
+            command.envs(fortran_buffers());
+        }
+        let error = inherited::pass_on(&mut command).exec();
         Err(error).with_context(|| format!("cannot run {}", program.display()))
     }
 

@@ -21,6 +21,7 @@ mod caller;
 mod confinement;
 pub mod control;
 mod dispatch;
+mod failed_writes;
 mod failure;
 pub mod health;
 mod kernel;

@@ -6,14 +6,18 @@ use std::os::fd::BorrowedFd;
 use std::panic::{UnwindSafe, catch_unwind};
 use std::{io, slice};
 
-use bypass::{Extent, HeldSignals, LEAST_CALL, Right, Shortcut, Transfer, may_be_on_mount, uncancelled};
+use bypass::{Extent, HeldSignals, LEAST_CALL, Right, Transfer, delegate, may_be_on_mount, uncancelled};
 use libc::{iovec, ssize_t};
 
-use crate::position::{self, Outcome};
 use crate::sequential::At;
 
 /// A smaller write is as fast through the mount, where it can also share a record with its neighbours' writes.
 const LEAST_WRITE: usize = 64 << 10;
+/// The most that the kernel moves in one call. A program may keep the result in an `int`.
+pub(crate) const CALL_MAX: u64 = 0x7fff_f000;
+
+/// How many bytes were read or written, or `None` if the call is left to the kernel.
+pub(crate) type Outcome = Option<io::Result<usize>>;
 
 thread_local! {
     /// Set while this thread is in the shortcut, so that a call from the handler of a fault goes to the kernel.
@@ -50,14 +54,19 @@ pub(crate) unsafe fn offer(fd: c_int, right: Right, memory: Memory, at: At) -> O
     if fd < 0 || !may_be_on_mount(unsafe { BorrowedFd::borrow_raw(fd) }) {
         return None;
     }
-    let signals = HeldSignals::hold();
     // SAFETY: the caller's promise.
-    let result = attempt(|| unsafe { take_shortcut(fd, right, parts, len, at, &signals) });
+    attempt(|signals| unsafe { take_shortcut(fd, right, parts, CALL_MAX.min(len as u64), at, signals) })
+}
+
+/// Runs a call with signals and cancellation held off, and gives its outcome as C would.
+pub(crate) fn attempt(call: impl FnOnce(&HeldSignals) -> Outcome + UnwindSafe) -> Option<ssize_t> {
+    let signals = HeldSignals::hold();
+    let result = attempt_unless_busy(|| call(&signals));
     signals.release();
     result
 }
 
-fn attempt(call: impl FnOnce() -> Outcome + UnwindSafe) -> Option<ssize_t> {
+fn attempt_unless_busy(call: impl FnOnce() -> Outcome + UnwindSafe) -> Option<ssize_t> {
     if BUSY.replace(true) {
         return None;
     }
@@ -88,36 +97,37 @@ unsafe fn take_shortcut(
     fd: c_int,
     right: Right,
     parts: &[iovec],
-    len: i64,
+    len: u64,
     at: At,
     signals: &HeldSignals,
 ) -> Outcome {
     // SAFETY: it is not -1, and any other number that is not open gives errors.
     let file = unsafe { BorrowedFd::borrow_raw(fd) };
-    if right == Right::Read && crate::sequential::is_left_to_mount(file, at, len as u64) {
+    if right == Right::Read && crate::sequential::is_left_to_mount(file, at, len) {
         return None;
     }
-    let call = Transfer { right, bytes: len as u64, is_at_position: matches!(at, At::Position) };
-    let shortcut = Shortcut::new(file, call, signals)?;
+    let start = match at {
+        At::Offset(offset) => Some(offset.try_into().ok()?),
+        At::Position => None,
+    };
+    let (call, parts) = (Transfer { right, bytes: len, is_at_position: start.is_none() }, Parts(parts));
     // SAFETY: the caller's promise.
-    let transfer_at =
-        |start: i64| start.checked_add(len).map(|_| unsafe { transfer(&shortcut, parts, start) });
-    match (at, right) {
-        (At::Offset(..0), _) => None,
-        (At::Offset(offset), _) => transfer_at(offset),
-        (At::Position, Right::Read) => position::read(fd, &shortcut, transfer_at),
-        (At::Position, Right::Write) => position::write(fd, &shortcut, len, transfer_at),
-    }
+    delegate(file, call, signals, |shortcut| unsafe { shortcut.transfer_from(start, &parts.extents(len)) })
 }
 
-/// Returns how many bytes were read or written.
-unsafe fn transfer(shortcut: &Shortcut, parts: &[iovec], start: i64) -> io::Result<i64> {
-    let extents = Vec::from_iter(parts.iter().scan(start as u64, |offset, part| {
-        let extent = Extent { offset: *offset, base: part.iov_base.cast(), len: part.iov_len };
-        *offset = extent.end();
-        Some(extent)
-    }));
-    // SAFETY: the caller's promise.
-    let end = unsafe { shortcut.transfer(&extents) }?;
-    Ok(extents.iter().map(|extent| extent.len_before(end) as i64).sum())
+struct Parts<'a>(&'a [iovec]);
+
+// SAFETY: they are only addresses. Whoever follows them answers for the memory.
+unsafe impl Sync for Parts<'_> {}
+
+impl Parts<'_> {
+    /// The first `len` bytes, at offsets from 0.
+    fn extents(&self, len: u64) -> Vec<Extent> {
+        Vec::from_iter(self.0.iter().scan(0, |offset, part| {
+            let len = part.iov_len.min((len - *offset) as usize);
+            let extent = Extent { offset: *offset, base: part.iov_base.cast(), len };
+            *offset = extent.end();
+            Some(extent)
+        }))
+    }
 }

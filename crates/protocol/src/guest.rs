@@ -4,6 +4,7 @@
 //! the pass's [`Capability`] with each request. A guest may lie, so nothing that other nodes would have to act
 //! on is taken on its word: its marks need [`Receipt`]s, and its versions are bound to their headers.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use layout::{GroupId, Layout, Placement};
@@ -143,6 +144,9 @@ pub fn first_word(digest: &[u8; 32]) -> u64 {
 /// The environment variable with which `stripeline run --disjoint` has the preload library ask [`Question::Disjoint`].
 pub const DISJOINT_VARIABLE: &std::ffi::CStr = c"STRIPELINE_DISJOINT";
 
+/// The environment variable with which `stripeline run --large-buffers` has the preload library enlarge stdio's buffers.
+pub const LARGE_BUFFERS_VARIABLE: &std::ffi::CStr = c"STRIPELINE_LARGE_BUFFERS";
+
 /// A call that a guest would like to make without the kernel.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Transfer {
@@ -186,6 +190,43 @@ pub enum Question {
     ReadsAhead,
     /// The guest has moved this much since it last said so. It counts for nothing but `top --by job`.
     Transferred(crate::mounts::Transfers),
+    /// As [`Question::Propose`], for a write of the bytes that the shift passes over. The next write at the position waits
+    /// until this thread says [`Question::Release`].
+    Claim(Shift),
+    /// The claimed write needs the kernel's locks, so no other write may wait for it while holding them.
+    Yield,
+    /// The claimed write is over.
+    Release,
+    /// A write has failed, so the open file's `fsync` must fail too.
+    Failed {
+        /// What it was to write.
+        range: Range<u64>,
+        /// What its caller is told.
+        errno: i32,
+    },
+    /// The process keeps to the kernel. The mount logs that, because a guest owns no descriptor to say it on.
+    Hindered(Obstacle),
+}
+
+/// Why a process cannot go straight to the servers.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum Obstacle {
+    /// Its first request has failed.
+    #[error(
+        "the storage servers do not answer it or take no capabilities, or their clocks are far from this node's"
+    )]
+    Unanswered,
+    /// It needs this many descriptors.
+    #[error("it needs `ulimit -n` to be at least {0}")]
+    DescriptorLimit(u64),
+    /// An allocation that failed would end the program.
+    #[error("it runs under `ulimit -v` or `ulimit -d`")]
+    MemoryLimit,
+    /// No thread has taken up its call.
+    #[error(
+        "the library's threads have not started in time, or may not call `close_range` and `pidfd_getfd`"
+    )]
+    NoThread,
 }
 
 /// A move of the file position that happens in one step, or not at all.

@@ -258,7 +258,10 @@ impl Servers {
                 Err(Error::from(crate::MetaError::Evicted).into())
             }
             RpcError::Refused(Refusal::Deleted) => Err(Error::Stale.into()),
-            RpcError::Refused(Refusal::Denied | Refusal::NoLease) => Err(Error::Denied.into()),
+            // A guest renews its capability every second, so another try would find it expired too, as when clocks differ.
+            RpcError::Refused(Refusal::Denied | Refusal::NoLease | Refusal::Expired) => {
+                Err(Error::Denied.into())
+            }
             _ => Ok(()),
         }
     }

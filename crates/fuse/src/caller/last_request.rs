@@ -34,6 +34,8 @@ pub(crate) enum Step {
     Copied,
     /// A guest said what its next seek is to do.
     Proposed(Shift),
+    /// The same, for a seek that is to claim the bytes that it passes over.
+    Claimed(Shift),
     /// A squashed root was given this node by a directory that it may not search.
     Barred(INodeNo),
 }

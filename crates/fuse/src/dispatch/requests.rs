@@ -18,6 +18,7 @@ use crate::dispatch::replies::{Reply, Xattr};
 use crate::dispatch::tasks::Dispatcher;
 use crate::failure::Failure;
 use crate::kernel::aliases::{HIDDEN_DIRECTORY, hidden_attributes};
+use crate::kernel::claims::outlast_any_claim;
 use crate::kernel::file_leases::is_mirror;
 use crate::kernel::pages::read_gate::EVENT_FILE;
 use crate::kernel::release_barrier::PROBE;
@@ -250,6 +251,9 @@ impl Filesystem for Dispatcher {
         }
         let came = Instant::now();
         let work = async move |volume: Arc<Volume>, caller| {
+            if let Some(sought) = file.and_then(|file| volume.files.opens.get(file).ok()) {
+                outlast_any_claim(&volume.client, &sought).await;
+            }
             let attributes = volume.attributes(&caller, node, file).await?;
             Ok((volume.attribute_lifetime(&attributes), volume.files.tell_size(&caller, node, attributes, came)?))
         };
@@ -422,7 +426,8 @@ impl Filesystem for Dispatcher {
             volume.files.note_fsync(&caller, node).await;
             let file = volume.files.opens.get(file)?;
             file.handle.sync().await?;
-            volume.files.mappings.finish_write_backs(&file).await
+            volume.files.mappings.finish_write_backs(&file).await?;
+            Ok(volume.files.opens.failed_writes.check(&file)?)
         });
     }
 

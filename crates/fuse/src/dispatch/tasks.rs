@@ -18,6 +18,7 @@ use crate::caller::last_request::Caller;
 use crate::dispatch::interrupts::{GiveUpOn, Interrupts};
 use crate::dispatch::replies::Reply;
 use crate::failure::{self, Failure, Result};
+use crate::kernel::claims::outlast_claim;
 use crate::kernel::size::state::Offset;
 use crate::kernel::write::{Placement, Write};
 use crate::nodes::file_of;
@@ -168,7 +169,11 @@ impl Dispatcher {
         let changed =
             end.map(|end| if placement == Placement::AtOffset { write.offset..end } else { 0..u64::MAX });
         let (offset, is_far, appended) = (write.offset, write.offset_is == Offset::Far, file);
+        let target = write.target();
         let conclude = move |outcome: std::result::Result<(), Errno>| {
+            if let Some(target) = target {
+                volume.files.opens.failed_writes.note(&appended, target, outcome);
+            }
             if let Some(end) = end.filter(|_| outcome.is_ok()) {
                 volume.files.note_written(node, offset, end);
             }
@@ -209,7 +214,8 @@ impl Dispatcher {
         write.placement = placement;
         write.seen = (placement == Placement::Undecided).then(Arc::default);
         write.try_admit();
-        let buffered = self.volume.try_buffer(&write, bytes);
+        let claimed = (end.is_some() && write.file.claims.ends_at(offset)).then(|| write.file.clone());
+        let buffered = if claimed.is_some() { Ok(false) } else { self.volume.try_buffer(&write, bytes) };
         if !matches!(buffered, Ok(false)) {
             return conclude(
                 buffered.map(drop).map_err(|error| span(asked).in_scope(|| Failure::from(error).0)),
@@ -223,6 +229,9 @@ impl Dispatcher {
         let (volume, stored) = (self.volume.clone(), self.volume.take_in(write.clone(), bytes));
         let (waiting, stored) = (volume.clone(), Box::pin(stored));
         let stored = async move {
+            if let Some(file) = claimed {
+                Box::pin(outlast_claim(&waiting.client, &file, offset)).await?;
+            }
             waiting
                 .kernel_queues
                 .within_deadline(waiting.files.deadline(), "write", caller.thread, stored)

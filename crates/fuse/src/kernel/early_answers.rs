@@ -181,8 +181,12 @@ impl EarlyAnswers {
         let _room = room.acquire().await;
         answer(Ok(()));
         // A failed call has written a prefix, so no piece follows one that has failed.
-        if OptionFuture::from(earlier).await.is_none_or(|earlier| earlier.is_ok()) {
-            let outcome = store.await;
+        let may_follow = OptionFuture::from(earlier).await.is_none_or(|earlier| earlier.is_ok());
+        let outcome = if may_follow { store.await } else { Err(Errno::EIO) };
+        if let Some(target) = write.target() {
+            self.files.opens.failed_writes.note(&write.file, target, outcome);
+        }
+        if may_follow {
             let range = write.offset..write.offset + write.length as u64;
             OptionFuture::from(self.files.mappings.evict_written(write.file.handle.id(), range)).await;
             // The caller may close the file as soon as it hears.

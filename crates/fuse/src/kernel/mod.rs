@@ -3,6 +3,7 @@
 pub(crate) mod aliases;
 pub(crate) mod append;
 pub(crate) mod block_device;
+pub(crate) mod claims;
 pub(crate) mod connection;
 pub(crate) mod dentry;
 pub(crate) mod early_answers;

@@ -11,9 +11,12 @@ use parking_lot::{Mutex, RwLock};
 use protocol::guest::Right;
 
 use crate::caller::jobs::Account;
+use crate::caller::last_request::Caller;
 use crate::caller::syscall::{Call, can_trace_everyone};
 use crate::caller::thread::Thread;
+use crate::failed_writes::FailedWrites;
 use crate::failure::Result;
+use crate::kernel::claims::Claims;
 use crate::kernel::inodes::Opened;
 use crate::kernel::ledger::{self, LEDGER, Row};
 use crate::kernel::size::state::KernelSize;
@@ -27,6 +30,7 @@ pub(crate) struct OpenFile {
     pub handle: Handle,
     /// Who opened it. Its reads and writes are charged to that user.
     pub user: u32,
+    pub opener: Option<Thread>,
     pub account: Arc<Account>,
     _slot: host::Charge,
     _row: Row,
@@ -37,6 +41,7 @@ pub(crate) struct OpenFile {
     pub remainder: Remainder,
     pub drift: Drift,
     pub position: SharedPosition,
+    pub claims: Claims,
     /// Whether it counts among [`KernelSize::appenders`], and among [`KernelSize::truncators`].
     appends: AtomicBool,
     is_truncating: AtomicBool,
@@ -59,6 +64,7 @@ impl OpenFile {
         Self {
             handle,
             user: slot.user,
+            opener: slot.opener,
             account,
             _slot: slot.permit,
             _row: LEDGER.list(opened.node.0, ledger::Use::Open),
@@ -68,6 +74,7 @@ impl OpenFile {
             remainder: Remainder::default(),
             drift: Drift::default(),
             position: SharedPosition::default(),
+            claims: Claims::default(),
             appends: AtomicBool::new(false),
             is_truncating: AtomicBool::new(false),
         }
@@ -121,6 +128,7 @@ pub(crate) struct OpenFiles {
     by_node: RwLock<ByNode>,
     opened: AtomicU64,
     slots: PerUser,
+    pub failed_writes: FailedWrites,
 }
 
 type ByNode = BTreeSet<(INodeNo, FileHandle)>;
@@ -128,6 +136,7 @@ type ByNode = BTreeSet<(INodeNo, FileHandle)>;
 /// A user's right to open one more file.
 pub(crate) struct Slot {
     user: u32,
+    opener: Option<Thread>,
     permit: host::Charge,
 }
 
@@ -138,17 +147,18 @@ impl Default for OpenFiles {
             by_node: RwLock::default(),
             opened: AtomicU64::new(0),
             slots: PerUser::new(MAX_OPEN_PER_USER),
+            failed_writes: FailedWrites::default(),
         }
     }
 }
 
 impl OpenFiles {
-    pub(crate) fn reserve(&self, user: u32) -> Result<Slot> {
+    pub(crate) fn reserve(&self, &Caller { uid: user, thread: opener, .. }: &Caller) -> Result<Slot> {
         let Some(permit) = self.slots.try_acquire(user) else {
             tracing::warn!(user, "refused an open, because the user has {MAX_OPEN_PER_USER} files open here");
             return Err(Errno::ENFILE.into());
         };
-        Ok(Slot { user, permit })
+        Ok(Slot { user, opener, permit })
     }
 
     pub(crate) fn insert(&self, file: OpenFile) -> FileHandle {
@@ -229,3 +239,9 @@ pub(crate) struct Pieces {
 /// about to be put back: either would leave zeros in a file that is written in order.
 #[derive(Clone, Default)]
 pub(crate) struct SharedPosition(pub(super) Arc<Mutex<Option<(Thread, bool)>>>);
+
+impl SharedPosition {
+    pub(crate) fn is_held(&self) -> bool {
+        self.0.lock().is_some()
+    }
+}

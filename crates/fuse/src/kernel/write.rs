@@ -8,6 +8,7 @@ use tokio::sync::OnceCell;
 
 use crate::caller::last_request::Caller;
 use crate::caller::syscall::Call;
+use crate::failed_writes::Target;
 use crate::failure::Result;
 use crate::kernel::open_files::{OpenFile, Pieces, has};
 use crate::kernel::size::state::Offset;
@@ -40,6 +41,15 @@ pub(crate) struct Write {
 }
 
 impl Write {
+    /// `None` for mapped pages, whose failures the kernel itself keeps for `fsync`.
+    pub(crate) fn target(&self) -> Option<Target> {
+        let length = self.length as u64;
+        let appends = has(self.open_flags, libc::O_APPEND) || self.offset_is == Offset::Far;
+        let target =
+            if appends { Target::End(length) } else { Target::Range(self.offset..self.offset + length) };
+        (!self.is_of_mapped_pages()).then_some(target)
+    }
+
     /// The memory that it will hold until it is answered.
     pub(crate) fn cost(&self) -> usize {
         let copied = if self.placement != Placement::AtOffset || self.may_buffer() { self.length } else { 0 };

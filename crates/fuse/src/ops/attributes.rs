@@ -126,6 +126,7 @@ impl Volume {
             }
         };
         let mut attributes = changed.map_err(Failure::of_inode)?;
+        wanted.size.inspect(|&size| self.files.opens.failed_writes.note_truncated(attributes.id, size));
         self.directories.observe(&attributes);
         self.files.inodes.note_rights_set(node, &attributes);
         self.files.inodes.if_open(node, |it| it.rises.note_fall(attributes.size));

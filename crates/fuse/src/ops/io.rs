@@ -12,6 +12,7 @@ use protocol::guest::Right;
 use protocol::mounts::Transfers;
 
 use crate::caller::last_request::{Caller, Step};
+use crate::failed_writes::Target;
 use crate::failure::{Failure, Result};
 use crate::kernel::append::placement::Intent;
 use crate::kernel::pages::mappings::Fault;
@@ -169,11 +170,15 @@ impl Volume {
         let read = self.read(caller, from.0, from.1, length.min(max_request() as u64) as usize).await?;
         if read.len() > 0 {
             self.clear_set_id_unless_root(caller, &target.handle).await?;
-            target.handle.admit(Some(to.1), read.len() as u64).await?;
-            let cost = encoded_size(&target, to.1, read.len());
-            let _loan = self.writes.borrow_in_time(&self.client, target.user, cost).await?;
-            let written = target.handle.write_through(to.1, &read.parts.concat()).await;
+            let written = async {
+                target.handle.admit(Some(to.1), read.len() as u64).await?;
+                let cost = encoded_size(&target, to.1, read.len());
+                let _loan = self.writes.borrow_in_time(&self.client, target.user, cost).await?;
+                Ok(target.handle.write_through(to.1, &read.parts.concat()).await?)
+            };
+            let written = written.await.map_err(|Failure(errno)| errno);
             let range = to.1..to.1.saturating_add(read.len() as u64);
+            self.files.opens.failed_writes.note(&target, Target::Range(range.clone()), written);
             OptionFuture::from(self.files.mappings.evict_written(target.handle.id(), range)).await;
             written?;
             self.jobs.count(

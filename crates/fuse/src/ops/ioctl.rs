@@ -12,9 +12,10 @@ use transport::Credential;
 use crate::caller::last_request::{Caller, Step};
 use crate::caller::lock_holders::ASK_LOST_LOCK;
 use crate::caller::signals::unless_guest_may_end;
+use crate::failed_writes::Target;
 use crate::failure::Result;
 use crate::kernel::open_files::OpenFile;
-use crate::ops::seeks::can_see_positions;
+use crate::ops::seeks::may_shift;
 use crate::volume::Volume;
 
 /// The most groups in a page of a layout. An id takes at most five bytes.
@@ -76,8 +77,16 @@ impl Volume {
         if file.node() != ioctl.node {
             return Err(Errno::EBADF.into());
         }
+        let failed_writes = &self.files.opens.failed_writes;
         let told: Told<Credential> = match question {
-            Question::Begin(Transfer { is_at_position: true, .. }) if !can_see_positions(caller).await => {
+            Question::Begin(Transfer { right: Right::Write, .. })
+                if failed_writes.has_any(file.handle.id()) =>
+            {
+                return Err(Errno::EOPNOTSUPP.into());
+            }
+            Question::Begin(Transfer { is_at_position: true, right, .. })
+                if !may_shift(caller, &file, right).await =>
+            {
                 return Err(Errno::EOPNOTSUPP.into());
             }
             // The call's capability is being revoked, so it must go on through the kernel.
@@ -112,7 +121,9 @@ impl Volume {
                 self.files.inodes.if_open(file.node(), |open| open.rises = Default::default());
                 Told::Noted
             }
-            Question::Widen(_) | Question::Disjoint if !file.allows(Right::Write) => {
+            Question::Widen(_) | Question::Disjoint | Question::Claim(_) | Question::Failed { .. }
+                if !file.allows(Right::Write) =>
+            {
                 return Err(Errno::EBADF.into());
             }
             Question::Widen(end) => {
@@ -132,6 +143,31 @@ impl Volume {
             }
             Question::Propose(shift) => {
                 self.trails.leave(caller, Step::Proposed(shift));
+                Told::Noted
+            }
+            Question::Claim(shift) => {
+                self.trails.leave(caller, Step::Claimed(shift));
+                Told::Noted
+            }
+            Question::Yield => {
+                file.claims.yield_locks(caller.thread);
+                Told::Noted
+            }
+            Question::Release => {
+                file.claims.release(caller.thread);
+                Told::Noted
+            }
+            Question::Failed { range, errno } => {
+                // The guest must not choose what the kernel is told: after `ENOSYS` it would send nobody's `fsync` again.
+                let known = [Errno::EDQUOT, Errno::ENOSPC, Errno::EINTR, Errno::EFBIG, Errno::EINVAL];
+                let errno = known.into_iter().find(|known| known.code() == errno).unwrap_or(Errno::EIO);
+                failed_writes.note(&file, Target::Range(range), Err(errno));
+                Told::Noted
+            }
+            Question::Hindered(obstacle) => {
+                tracing::warn!(
+                    "a process's reads and writes go through the mount instead of around it, because {obstacle}"
+                );
                 Told::Noted
             }
         };

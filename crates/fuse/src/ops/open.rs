@@ -32,7 +32,7 @@ impl Volume {
         flags: OpenFlags,
     ) -> Result<FileHandle> {
         self.client.servers().in_time(self.files.mappings.outlast_withdrawals(node).map(Ok)).await?;
-        let slot = self.files.opens.reserve(caller.uid)?;
+        let slot = self.files.opens.reserve(caller)?;
         let inode = self.files.inodes.open(node, flags.acc_mode() != OpenAccMode::O_RDONLY);
         let client = self.client_for(caller);
         let file = file_of(node);
@@ -55,6 +55,7 @@ impl Volume {
             Box::pin(self.files.mirror_writer(caller.uid, node)).await;
         }
         if has(flags, libc::O_TRUNC) {
+            self.files.opens.failed_writes.note_truncated(file, 0);
             self.trails.leave(caller, Step::OpenedTruncated);
         }
         self.note_access(caller, file, flags);
@@ -95,7 +96,7 @@ impl Volume {
         permissions: Permissions,
         flags: OpenFlags,
     ) -> Result<(Found, FileHandle)> {
-        let slot = self.files.opens.reserve(caller.uid)?;
+        let slot = self.files.opens.reserve(caller)?;
         let (client, exclusive) = (self.client_for(caller), has(flags, libc::O_EXCL));
         let options = OpenOptions { exclusive, access: access(flags), ..OpenOptions::default() };
         let is_core = is_core_dump(caller, flags).await;

@@ -4,16 +4,17 @@
 //! and move the position in one step, for which there is no system call: see [`Shift`] and [`AfterAppend`].
 
 use std::fs::File;
+use std::path::Path;
 
 use client::Sought;
 use fuser::{Errno, FileHandle, Whence};
-use protocol::guest::{AfterAppend, Shift};
+use protocol::guest::{AfterAppend, Right, Shift};
 use rustix::fs::SeekFrom;
 
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT, OPTIONAL_JOB_TIMEOUT};
 use crate::caller::hold::{Stopped, hold};
 use crate::caller::last_request::{Caller, Step};
-use crate::caller::syscall::Call;
+use crate::caller::syscall::{Call, is_our_proc};
 use crate::failure::Result;
 use crate::kernel::open_files::OpenFile;
 use crate::volume::Volume;
@@ -43,10 +44,10 @@ impl Volume {
         offset: u64,
         whence: Whence,
     ) -> Result<u64> {
-        if offset == Shift::CUE as u64 {
-            return shifted(caller).await.ok_or(Errno::ENXIO.into());
-        }
         let file = self.files.opens.get(file)?;
+        if offset == Shift::CUE as u64 {
+            return shifted(caller, &file).await.ok_or(Errno::ENXIO.into());
+        }
         if offset == AfterAppend::CUE {
             return end_of_append(caller, &file).await.ok_or(Errno::ENXIO.into());
         }
@@ -70,18 +71,27 @@ impl Volume {
 }
 
 /// Where the shift that the caller has just proposed leads, if the position is where that starts.
-async fn shifted(caller: &Caller) -> Option<u64> {
-    let (Step::Proposed(shift), _) = caller.previous? else { return None };
+async fn shifted(caller: &Caller, file: &OpenFile) -> Option<u64> {
+    let (step @ (Step::Proposed(shift) | Step::Claimed(shift)), _) = caller.previous? else { return None };
     let thread = caller.thread?;
     let position =
         blocking_pool::run(caller.uid, OPTIONAL_JOB_TIMEOUT, move || thread.position(shift.descriptor));
-    (position.await?? == shift.from).then_some(shift.to)
+    let claim = || !file.position.is_held() && file.claims.claim(thread, shift.to);
+    (position.await?? == shift.from && (matches!(step, Step::Proposed(_)) || claim())).then_some(shift.to)
 }
 
-/// Not from outside the caller's process namespace, nor as another user without the right to trace.
-pub(crate) async fn can_see_positions(caller: &Caller) -> bool {
-    let Some(thread) = caller.thread else { return false };
-    let look = move || File::open(format!("/proc/{}/fdinfo", thread.0)).is_ok();
+/// Whether a guest may make a call at the file position. The mount cannot see that from outside the caller's process
+/// namespace, nor as another user without the right to trace. A write must also be able to [claim](crate::kernel::claims).
+pub(crate) async fn may_shift(caller: &Caller, file: &OpenFile, right: Right) -> bool {
+    let sibling = match right {
+        Right::Read => caller.thread,
+        Right::Write => file.opener.filter(|_| file.claims.is_available()),
+    };
+    let Some((thread, sibling)) = caller.thread.zip(sibling) else { return false };
+    let look = move || {
+        let is_same_process = Path::new(&format!("/proc/{}/task/{}", thread.0, sibling.0)).exists();
+        is_our_proc() && is_same_process && File::open(format!("/proc/{}/fdinfo", thread.0)).is_ok()
+    };
     blocking_pool::run(caller.uid, JOB_TIMEOUT, look).await == Some(true)
 }
 

@@ -37,7 +37,7 @@ struct Stalled<'a> {
 }
 
 impl<'a> Stalled<'a> {
-    /// Returns once the program waits in this system call.
+    /// Returns once a thread of the library waits in this system call.
     fn start(site: &'a Site, name: &str, system_call: libc::c_long) -> Self {
         Self::start_beside(site, servers(site), name, system_call)
     }
@@ -68,8 +68,17 @@ impl<'a> Stalled<'a> {
         // The call's first questions to the mount take only a moment, so it must be seen there repeatedly.
         let mut sightings = 0;
         let is_waiting = || {
-            let call = fs::read_to_string(format!("/proc/{}/syscall", program.id())).unwrap();
-            sightings = if call.starts_with(&format!("{system_call} ")) { sightings + 1 } else { 0 };
+            let threads = fs::read_dir(format!("/proc/{}/task", program.id())).unwrap().flatten();
+            let is_in_call = |thread: fs::DirEntry| {
+                let is_file =
+                    |link: fs::DirEntry| fs::read_link(link.path()).is_ok_and(|it| it.ends_with("file"));
+                // The library's threads have the file only while they make a call.
+                thread.file_name() != *program.id().to_string()
+                    && fs::read_dir(thread.path().join("fd")).is_ok_and(|links| links.flatten().any(is_file))
+                    && fs::read_to_string(thread.path().join("syscall"))
+                        .is_ok_and(|call| call.starts_with(&format!("{system_call} ")))
+            };
+            sightings = if threads.into_iter().any(is_in_call) { sightings + 1 } else { 0 };
             Ok(sightings == 25)
         };
         wait_until("the write to stall", is_waiting).unwrap();

@@ -2,6 +2,7 @@
 
 mod capi;
 mod clients;
+mod failed_writes;
 mod guests;
 mod interrupted;
 mod lock_files;
@@ -11,13 +12,15 @@ mod permits;
 mod preload;
 mod quotas;
 mod small_pieces;
+mod surroundings;
 mod unasked;
 mod wiretap;
 
 use std::fs::{self, Permissions};
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use harness::{Cluster, Node};
 use tempfile::TempDir;
@@ -61,9 +64,13 @@ impl Site {
 
     /// `stripeline run -- program`, in the first mount.
     fn run(&self, program: impl AsRef<Path>) -> Command {
+        self.run_with(&[], program)
+    }
+
+    fn run_with(&self, flags: &[&str], program: impl AsRef<Path>) -> Command {
         let mut command = Command::new(BINARY);
         command.env("STRIPELINE_PRELOAD", library("libstripeline_preload.so")).current_dir(self.mount(0));
-        command.args(["run", "--"]).arg(program.as_ref());
+        command.arg("run").args(flags).arg("--").arg(program.as_ref());
         command
     }
 
@@ -75,6 +82,19 @@ impl Site {
         work();
         count() - before
     }
+}
+
+/// Runs a program that says "ready" and waits for a line. It is given that after `before`, and `after` runs while it goes on.
+fn cue(program: &mut Command, before: impl FnOnce(), after: impl FnOnce(&mut dyn FnMut() -> String)) {
+    let mut program = program.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(program.stdout.take().unwrap()).lines();
+    let mut next_line = || lines.next().unwrap().unwrap();
+    assert_eq!(next_line(), "ready");
+    before();
+    writeln!(program.stdin.take().unwrap()).unwrap();
+    after(&mut next_line);
+    let status = program.wait().unwrap();
+    assert!(status.success(), "it ended with {status}");
 }
 
 /// All that a mount has written, and what it has read on the threads that take the kernel's requests.

@@ -1,15 +1,14 @@
 //! The preload library: a program cannot tell it from the kernel, and its bytes do not pass through the mount.
 
 use std::fs::{self, Permissions};
-use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::PermissionsExt;
-use std::process::{Command, Stdio};
+use std::process::Command;
 
 use harness::Node;
 use rustix::fs::{FlockOperation, fcntl_lock};
 
 use super::super::{launch_in_memory, noise, open, succeed};
-use super::{Site, library};
+use super::{Site, cue, library};
 use crate::fixture::{BINARY, assert_refused};
 
 /// Less than any one call of a scene.
@@ -26,11 +25,7 @@ impl Site {
 
     /// Plays a scene that stops half way, for `meanwhile`.
     fn interrupt(&self, name: &str, meanwhile: impl FnOnce()) {
-        let mut scene = self.scene(name).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-        assert_eq!(BufReader::new(scene.stdout.take().unwrap()).lines().next().unwrap().unwrap(), "ready");
-        meanwhile();
-        writeln!(scene.stdin.take().unwrap()).unwrap();
-        assert!(scene.wait().unwrap().success());
+        cue(&mut self.scene(name), meanwhile, |_| {});
     }
 }
 
@@ -88,7 +83,7 @@ fn a_short_read_leaves_the_rest_of_its_buffer_and_errno_alone() {
 
 #[test]
 fn threads_and_forked_children_that_share_a_position_never_overlap() {
-    play_around_the_mount("shared_position", 10 * CHATTER);
+    play("shared_position");
 }
 
 #[test]
@@ -272,7 +267,8 @@ fn as_root_a_process_that_cannot_reach_the_servers_says_so_and_uses_the_mount() 
     let bytes = noise(1 << 20);
     fs::write(site.mount(0).join("from"), &bytes).unwrap();
     let copied = site.run("unshare").args(["--net", "dd", "if=from", "of=to", "bs=64K"]).output().unwrap();
-    assert_eq!(String::from_utf8_lossy(&copied.stderr).matches("go through the mount instead").count(), 1);
+    assert!(copied.status.success());
+    assert_eq!(site.cluster.log(Node::Mount(0)).matches("the storage servers do not answer it").count(), 1);
     assert!(fs::read(site.mount(1).join("to")).unwrap() == bytes);
 }
 
@@ -305,8 +301,8 @@ fn a_program_with_too_few_descriptors_for_the_servers_writes_through_the_mount()
     for limit in 8..16 {
         let script = format!("ulimit -n {limit}; exec dd if=\"$0\" of={limit} bs=1M status=none");
         let output = site.run("sh").args(["-c", &script]).arg(&source).output().unwrap();
-        let said = String::from_utf8_lossy(&output.stderr);
-        assert!(output.status.success() && said.contains("`ulimit -n`"), "with {limit}: {said}");
+        assert!(output.status.success(), "with {limit}: {output:?}");
+        assert_eq!(site.cluster.log(Node::Mount(0)).matches("`ulimit -n`").count(), limit - 7);
         assert!(fs::read(site.mount(1).join(limit.to_string())).unwrap() == bytes);
     }
 }

@@ -19,12 +19,13 @@ enum { BLOCK = 100003, WRITERS = 4, TURNS = 25 };
 static char **arguments;
 static int file;
 
-/* The library's seeks come here, so a scene can have others use the position between any two of them. */
-static void (*after_seek)(void);
+/* The library's seeks come here, so a scene can have others use the position between any two of them. They are made
+ * on a thread that has only its own copy of the descriptor. */
+static void (*after_seek)(int fd);
 
 off_t lseek(int fd, off_t offset, int whence) {
     off_t result = syscall(SYS_lseek, fd, offset, whence);
-    if (after_seek) after_seek();
+    if (after_seek) after_seek(fd);
     return result;
 }
 
@@ -143,16 +144,16 @@ static void growing_file(void) {
 
 static _Atomic int *tally, intrusions;
 
-static ssize_t tally_next(size_t count) {
+static ssize_t tally_next(int fd, size_t count) {
     uint64_t words[count];
-    ssize_t len = read(file, words, sizeof words);
+    ssize_t len = read(fd, words, sizeof words);
     EXPECT(len >= 0 && len % 8 == 0);
     for (ssize_t word = 0; word < len / 8; word++) tally[words[word]]++;
     return len;
 }
 
-static void read_a_little_now_and_then(void) {
-    if (rand() % 3 == 0) tally_next(10), intrusions++;
+static void read_a_little_now_and_then(int fd) {
+    if (rand() % 3 == 0) tally_next(fd, 10), intrusions++;
 }
 
 static void expect_each_word_read_once(int processes) {
@@ -162,10 +163,10 @@ static void expect_each_word_read_once(int processes) {
     tally = mmap(NULL, sizeof times_read, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     for (int each = 1; each < processes; each++) {
         if (fork() != 0) continue;
-        while (tally_next(5000) > 0) continue;
+        while (tally_next(file, 5000) > 0) continue;
         exit(0);
     }
-    while (tally_next(5000) > 0) continue;
+    while (tally_next(file, 5000) > 0) continue;
     for (int each = 1; each < processes; each++) await_child();
     for (int word = 0; word < PIECES * WORDS; word++) EXPECT(tally[word] == 1);
 }
@@ -400,10 +401,14 @@ static void *write_in_vain(void *unused) {
 /* While one write is failing, the next block is claimed, as another writer's call would claim it. */
 static void failed_write(void) {
     pthread_t doomed;
+    /* After a failure, a file's writes go through the kernel. */
+    int second = open("second", O_WRONLY | O_CREAT, 0644);
+    write_next(second);
     write_next(file);
     hand_over();
     write_in_vain(NULL);
     EXPECT(lseek(file, 0, SEEK_CUR) == BLOCK);
+    file = second;
     EXPECT(pthread_create(&doomed, NULL, write_in_vain, NULL) == 0);
     while (lseek(file, 0, SEEK_CUR) == BLOCK) sched_yield();
     off_t claimed = lseek(file, BLOCK, SEEK_CUR);
@@ -411,10 +416,10 @@ static void failed_write(void) {
 }
 
 /* Other writers claim a block each, but not at once, so that the failed one has reason to give its own back. */
-static void claim_a_block(void) {
+static void claim_a_block(int fd) {
     static off_t seeks, claimed;
     if (seeks++ == 0) return;
-    off_t end = syscall(SYS_lseek, file, BLOCK, SEEK_CUR);
+    off_t end = syscall(SYS_lseek, fd, BLOCK, SEEK_CUR);
     EXPECT(end - BLOCK >= claimed);
     claimed = end, intrusions++;
 }
@@ -424,7 +429,7 @@ static void jostled_failure(void) {
     hand_over();
     after_seek = claim_a_block;
     write_in_vain(NULL);
-    claim_a_block();
+    claim_a_block(file);
     EXPECT(intrusions > 1);
 }
 

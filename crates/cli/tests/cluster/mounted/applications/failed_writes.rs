@@ -1,0 +1,132 @@
+//! A program learns that a write has failed, even if its runtime drops the error.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use harness::{Node, wait_until};
+
+use super::super::{errno, launch_in_memory, noise, open, succeed};
+use super::{Site, cue};
+use crate::fixture::json;
+
+/// A directory with a quota.
+pub(super) struct Account<'a> {
+    site: &'a Site,
+    pub path: PathBuf,
+    filler: File,
+}
+
+impl<'a> Account<'a> {
+    pub fn new(site: &'a Site) -> Self {
+        let path = site.mount(0).join("full");
+        fs::create_dir(&path).unwrap();
+        json(&site.cluster, &format!("quota set --dir {} --bytes 1GiB", path.display()));
+        Self { site, filler: open(&path.join("filler")), path }
+    }
+
+    /// Returns once the mount refuses writes.
+    pub fn fill(&self) {
+        (&self.filler).write_all(&noise(4 << 20)).unwrap();
+        self.limit("1MiB", Some(libc::EDQUOT));
+    }
+
+    fn make_room(&self) {
+        self.limit("1GiB", None);
+    }
+
+    fn limit(&self, bytes: &str, outcome: Option<i32>) {
+        json(&self.site.cluster, &format!("quota set --dir {} --bytes {bytes}", self.path.display()));
+        wait_until("the mount to hear of the limit", || {
+            Ok(errno((&self.filler).write(&[1; 8192])) == outcome)
+        })
+        .unwrap();
+    }
+}
+
+/// CN2.
+#[test]
+fn fsync_fails_until_a_failed_write_is_repeated_or_cut_off() {
+    let site = Site::new();
+    let account = Account::new(&site);
+    let [repeated, cut, emptied, copied] =
+        ["repeated", "cut", "emptied", "copied"].map(|name| open(&account.path.join(name)));
+    let mut log = File::options().append(true).create(true).open(account.path.join("log")).unwrap();
+    account.fill();
+    for file in [&repeated, &cut, &emptied] {
+        assert_eq!(errno(file.write_at(&[1; 9000], 1000)), Some(libc::EDQUOT));
+    }
+    assert_eq!(errno(log.write(b"a line\n")), Some(libc::EDQUOT));
+    assert!(rustix::fs::copy_file_range(&account.filler, Some(&mut 0), &copied, None, 9000).is_err());
+    account.make_room();
+
+    // None of these makes up for all that is missing.
+    repeated.write_all_at(&[1; 9000], 1001).unwrap();
+    cut.set_len(1001).unwrap();
+    log.write_all(b"a ").unwrap();
+    for file in [&repeated, &cut, &emptied, &copied, &log].repeat(2) {
+        assert_eq!([errno(file.sync_all()), errno(file.sync_data())], [Some(libc::EDQUOT); 2]);
+    }
+    let other = open(&account.path.join("repeated"));
+    other.sync_all().unwrap();
+
+    other.write_all_at(&[1], 1000).unwrap();
+    cut.set_len(1000).unwrap();
+    File::create(account.path.join("emptied")).unwrap();
+    rustix::fs::copy_file_range(&account.filler, Some(&mut 0), &copied, None, 9000).unwrap();
+    log.write_all(b"line\n").unwrap();
+    [repeated, cut, emptied, copied, log].iter().for_each(|file| file.sync_all().unwrap());
+}
+
+/// CN2.
+#[test]
+fn so_it_does_after_a_direct_write_has_failed() {
+    let script = r#"
+import errno, os, sys
+def fails(call, *arguments):
+    try:
+        call(*arguments)
+    except OSError as error:
+        return error.errno == errno.EIO
+file, block = os.open("file", os.O_RDWR | os.O_CREAT), b"x" * 200000
+os.write(file, block)
+print("ready", flush=True), input()
+assert fails(os.write, file, block) and fails(os.fsync, file)
+print("failed", flush=True)
+while fails(os.pwrite, file, block, 400000):
+    pass
+assert fails(os.fsync, file)
+while fails(os.write, file, block):
+    pass
+os.fsync(file)
+"#;
+    let site = Site::on(launch_in_memory(&["--deadline=5s"]));
+    let kill = || site.cluster.kill_all((0..site.cluster.plan().servers).map(Node::Store)).unwrap();
+    cue(site.run("python3").args(["-c", script]), kill, |next_line| {
+        assert_eq!(next_line(), "failed");
+        site.cluster.up().unwrap();
+    });
+    wait_until("a read", || {
+        Ok(fs::read(site.mount(1).join("file")).is_ok_and(|bytes| bytes == [b'x'; 600_000]))
+    })
+    .unwrap();
+}
+
+/// CN1.
+#[test]
+fn fwrite_reports_a_full_quota_under_run() {
+    let site = Site::new();
+    let account = Account::new(&site);
+    drop(open(&account.path.join("state")));
+    account.fill();
+    succeed(&mut site.run(site.build("cc -o program $1/buffers.c")));
+}
+
+/// CN4.
+#[test]
+fn fortran_reads_no_further_ahead_under_run() {
+    let site = Site::new();
+    fs::write(site.mount(0).join("records"), [b'o'; 800_000]).unwrap();
+    succeed(&mut site.run(site.build("gfortran -o program $1/buffers.f90")));
+}

@@ -1,0 +1,222 @@
+/* surroundings SCENE OTHER: makes large calls on a file in the working directory, in a process that is hard to live in.
+ * OTHER is that directory on another mount. With WITH_API defined the calls are the C API's, and otherwise libc's. */
+#include "expect.h"
+
+#include <dlfcn.h>
+#include <fenv.h>
+#include <pthread.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#ifdef WITH_API
+#include <stripeline.h>
+static stripeline_file *file;
+#define OPEN() EXPECT((file = stripeline_open("file", O_RDWR | O_CREAT | O_TRUNC, 0600)))
+#define WRITE(bytes, length) stripeline_pwrite(file, bytes, length, 0)
+#define READ(bytes, length) stripeline_pread(file, bytes, length, 0)
+#else
+static int file;
+#define OPEN() EXPECT((file = open("file", O_RDWR | O_CREAT | O_TRUNC, 0600)) >= 0)
+#define WRITE(bytes, length) pwrite(file, bytes, length, 0)
+#define READ(bytes, length) pread(file, bytes, length, 0)
+#endif
+
+#ifdef THREAD_LOCAL_BYTES
+__thread volatile char private_array[THREAD_LOCAL_BYTES];
+#endif
+
+static int there;
+static unsigned char found[16 * MIB];
+
+static void *write_and_read(void *unused) {
+    unsigned char *bytes = pattern(0, sizeof found);
+    OPEN();
+    EXPECT(WRITE(bytes, sizeof found) == sizeof found);
+    EXPECT(READ(found, sizeof found) == sizeof found && is_pattern(found, 0, sizeof found));
+    free(bytes);
+    return unused;
+}
+
+static void plain(void) { write_and_read(NULL); }
+
+static void small_stack(void) {
+    pthread_t thread;
+    pthread_attr_t small;
+    EXPECT(pthread_attr_init(&small) == 0 && pthread_attr_setstacksize(&small, sysconf(_SC_THREAD_STACK_MIN) + 4 * KIB) == 0);
+    EXPECT(pthread_create(&thread, &small, write_and_read, NULL) == 0 && pthread_join(thread, NULL) == 0);
+}
+
+#ifdef ON_LOAD
+__attribute__((constructor, destructor)) static void on_load(void) { ON_LOAD(); }
+#endif
+
+static void plug_in(void) {
+    void *library = dlopen(getenv("PLUG_IN"), RTLD_NOW);
+    EXPECT(library);
+    plain();
+    EXPECT(dlclose(library) == 0);
+}
+
+static void float_traps(void) {
+    feenableexcept(FE_ALL_EXCEPT);
+    plain();
+}
+
+/* The program needs most of its limit for itself. */
+static void limit_memory(int resource) {
+    EXPECT(setrlimit(resource, &(struct rlimit){160 * MIB, 160 * MIB}) == 0);
+    void *volatile model = malloc((resource == RLIMIT_AS ? 90 : 120) * MIB);
+    EXPECT(model);
+    plain();
+}
+
+static void address_limit(void) { limit_memory(RLIMIT_AS); }
+
+static void data_limit(void) { limit_memory(RLIMIT_DATA); }
+
+/* The kernel keeps the size from before the other mount's truncate. */
+static void short_read(void) {
+    plain();
+    EXPECT(ftruncate(openat(there, "file", O_WRONLY), 1000) == 0);
+    memset(found, 0xee, sizeof found);
+    EXPECT(READ(found, sizeof found) == 1000 && is_pattern(found, 0, 1000));
+    for (size_t at = 1000; at < sizeof found; at++) EXPECT(found[at] == 0xee);
+}
+
+/* A data file has descriptor 2, and the library has a reason to complain. */
+static void closed_stderr(void) {
+    EXPECT(setrlimit(RLIMIT_NOFILE, &(struct rlimit){30, 30}) == 0 && close(2) == 0 && creat("data", 0600) == 2);
+    plain();
+    EXPECT(lseek(2, 0, SEEK_END) == 0);
+}
+
+enum { BLOCK = 64 * KIB, FILES = 60 };
+static int output;
+static _Atomic long blocks, is_over;
+
+static void *write_numbered_blocks(void *unused) {
+    static long block[BLOCK / sizeof(long)];
+    for (; !is_over; blocks++) {
+        block[0] = blocks + 1;
+        EXPECT(write(output, block, BLOCK) == BLOCK);
+    }
+    return unused;
+}
+
+/* The files hold all the blocks in order, though the descriptor is pointed at the next one during a write. */
+static void rotation(void) {
+    pthread_t writer;
+    int files[FILES];
+    char name[16];
+    for (int each = 0; each < FILES; each++) sprintf(name, "%d", each), files[each] = open(name, O_RDWR | O_CREAT, 0600);
+    EXPECT((output = dup(files[0])) >= 0 && pthread_create(&writer, NULL, write_numbered_blocks, NULL) == 0);
+    for (int each = 1; each < FILES; each++) {
+        for (long goal = blocks + 2; blocks < goal;) sched_yield();
+        usleep(each * 5);
+        EXPECT(dup2(files[each], output) == output);
+    }
+    is_over = 1;
+    EXPECT(pthread_join(writer, NULL) == 0);
+    long seen = 0, number;
+    for (int each = 0; each < FILES; each++)
+        for (off_t at = 0; pread(files[each], &number, sizeof number, at) > 0; at += BLOCK) EXPECT(number == ++seen);
+    EXPECT(seen == blocks);
+}
+
+/* It returns once the test has stopped the servers, or has done something else. */
+static void write_until_cue(void) {
+    EXPECT((output = open("file", O_RDWR | O_CREAT, 0600)) >= 0 && write(output, pattern(0, MIB), MIB) == MIB);
+    EXPECT(write(1, "ready\n", 6) == 6 && getchar() == '\n');
+}
+
+static void *write_second_mib(void *unused) {
+    EXPECT(write(output, pattern(MIB, MIB), MIB) == MIB);
+    return unused;
+}
+
+static void expect_pattern(size_t size) {
+    EXPECT(syscall(SYS_read, openat(there, "file", O_RDONLY), found, sizeof found) == (ssize_t)size && is_pattern(found, 0, size));
+}
+
+static void await_claim(int fd) {
+    while (lseek(fd, 0, SEEK_CUR) == MIB) usleep(1000);
+}
+
+static void second_write(void) {
+    write_until_cue();
+    write_second_mib(NULL);
+    EXPECT(pread(output, found, sizeof found, 0) == 2 * MIB && is_pattern(found, 0, 2 * MIB));
+    expect_pattern(2 * MIB);
+}
+
+static void stall(int closes) {
+    pthread_t writer;
+    int other = creat("other", 0600);
+    write_until_cue();
+    EXPECT(pthread_create(&writer, NULL, write_second_mib, NULL) == 0);
+    await_claim(output);
+    EXPECT((!closes || dup2(other, output) == output) && write(1, "stalled\n", 8) == 8 && pthread_join(writer, NULL) == 0);
+    EXPECT(lseek(other, 0, SEEK_END) == 0);
+    expect_pattern(2 * MIB);
+}
+
+static void stalled_write(void) { stall(0); }
+
+static void closed_in_a_stall(void) { stall(1); }
+
+/* A child writes a little at the position as soon as its parent's long write has moved that. */
+static void shared_output(void) {
+    size_t length = sizeof found - MIB - KIB;
+    int status;
+    write_until_cue();
+    unsigned char *bytes = pattern(MIB, length + KIB);
+    if (fork() == 0) {
+        await_claim(output);
+        EXPECT(write(output, bytes + length, KIB) == KIB && pread(output, found, KIB, MIB + length - KIB) == KIB);
+        EXPECT(is_pattern(found, MIB + length - KIB, KIB));
+        _exit(0);
+    }
+    EXPECT(write(output, bytes, length) == (ssize_t)length && wait(&status) > 0 && status == 0);
+    expect_pattern(sizeof found);
+}
+
+/* A writer is killed in a stall, and its child writes on at their position. That may fail, but must leave no gap. */
+static void killed_writer(void) {
+    int gone[2], verdict[2];
+    char byte;
+    EXPECT(pipe(verdict) == 0);
+    if (fork() == 0) {
+        write_until_cue();
+        EXPECT(pipe(gone) == 0);
+        if (fork() != 0) write_second_mib(NULL), _exit(1);
+        await_claim(output);
+        EXPECT(close(gone[1]) == 0 && kill(getppid(), SIGKILL) == 0 && read(gone[0], &byte, 1) == 0);
+        EXPECT(write(1, "stalled\n", 8) == 8 && ftruncate(output, MIB) == 0);
+        EXPECT_ERROR(write(output, "x", 1), EIO);
+        expect_pattern(MIB);
+        _exit(write(verdict[1], "y", 1));
+    }
+    EXPECT(close(verdict[1]) == 0 && read(verdict[0], &byte, 1) == 1);
+}
+
+int main(int count, char **given) {
+    EXPECT(count == 3 && (there = open(given[2], O_PATH)) >= 0);
+#define SCENE(name) if (strcmp(given[1], #name) == 0) return name(), 0
+    SCENE(plain);
+    SCENE(small_stack);
+    SCENE(plug_in);
+    SCENE(float_traps);
+    SCENE(address_limit);
+    SCENE(data_limit);
+    SCENE(short_read);
+    SCENE(closed_stderr);
+    SCENE(rotation);
+    SCENE(second_write);
+    SCENE(stalled_write);
+    SCENE(closed_in_a_stall);
+    SCENE(shared_output);
+    SCENE(killed_writer);
+    EXPECT(!"a scene that there is");
+}

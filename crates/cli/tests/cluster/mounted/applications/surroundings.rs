@@ -1,0 +1,198 @@
+//! The direct path lives in any process, and touches nothing of the program's: the scenes of `programs/surroundings.c`.
+
+use std::fs::File;
+use std::process::Command;
+use std::time::Duration;
+
+use harness::Node;
+use protocol::guest::LIFETIME;
+
+use super::super::odd_mounts::{OddMount, without_call};
+use super::super::{open, shell, succeed};
+use super::{Site, cue, library};
+use crate::fixture::BINARY;
+
+const COMPILE: &str = "cc -O2 -pthread -Wl,-z,now -I$2/crates/capi/include $1/surroundings.c -lm -ldl";
+
+/// The compiler's flags for the C API.
+fn with_api() -> String {
+    let library = library("libstripeline.so");
+    format!("-DWITH_API '{}' -Wl,-rpath,'{}'", library.display(), library.parent().unwrap().display())
+}
+
+/// It runs under `stripeline run`, unless the flags ask for the C API. A program that hangs is killed.
+fn scene(site: &Site, name: &str, flags: &str) -> Command {
+    let mut scene = if flags.contains("WITH_API") { Command::new("timeout") } else { site.run("timeout") };
+    scene.args(["--signal=KILL", "200"]).arg(site.build(&format!("{COMPILE} {flags} -o program")));
+    scene.arg(name).arg(site.mount(1)).current_dir(site.mount(0));
+    scene
+}
+
+/// Plays a scene with the preload library and with the C API. Returns how many MiB went through the mounts.
+fn play_both_ways(name: &str, flags: &str) -> u64 {
+    let site = Site::new();
+    let play = |way: String| drop(succeed(&mut scene(&site, name, &format!("{flags} {way}"))));
+    site.through_mounts(|| [String::new(), with_api()].into_iter().for_each(play)) >> 20
+}
+
+/// Stops the servers for a scene's second write, and lets them go on after `meanwhile`.
+fn stall(site: &Site, scene: &mut Command, meanwhile: impl FnOnce()) {
+    let servers = || (0..site.cluster.plan().servers).map(Node::Store);
+    let pause = || servers().for_each(|server| site.cluster.pause(server).unwrap());
+    cue(scene, pause, |next_line| {
+        assert_eq!(next_line(), "stalled");
+        meanwhile();
+        servers().for_each(|server| site.cluster.resume(server));
+    });
+}
+
+/// A mount whose clock is as many seconds late as the file has bytes.
+fn late_mount(site: &Site) -> (OddMount, File) {
+    let clock = site.build("cc -shared -fPIC -o clock.so $1/late_clock.c").with_file_name("clock.so");
+    let lateness = clock.with_file_name("lateness");
+    let variables = format!("LATENESS='{}' LD_PRELOAD='{}'", lateness.display(), clock.display());
+    let script = format!(r#"{variables} exec "$2" mount --deadline 60s "$1""#);
+    (OddMount::start(&site.cluster, &script), open(&lateness))
+}
+
+/// CN3.
+#[test]
+fn a_write_beside_dup2_goes_wholly_to_one_file() {
+    succeed(&mut scene(&Site::new(), "rotation", ""));
+}
+
+/// CN3.
+#[test]
+fn a_stalled_write_that_falls_back_after_the_last_close_ends_on_its_own_file() {
+    let site = Site::new();
+    let (mount, lateness) = late_mount(&site);
+    stall(&site, scene(&site, "closed_in_a_stall", "").current_dir(mount.join("")), || {
+        lateness.set_len(2 * LIFETIME.as_secs()).unwrap();
+        std::thread::sleep(Duration::from_secs(3));
+        // The requests that are under way have a good capability.
+        site.cluster.kill_all((0..site.cluster.plan().servers).map(Node::Store)).unwrap();
+        site.cluster.up().unwrap();
+    });
+}
+
+/// CN5.
+#[test]
+fn a_write_at_a_shared_position_lands_only_after_the_one_before_it() {
+    cue(&mut scene(&Site::new(), "shared_output", ""), || {}, |_| {});
+}
+
+/// CN5.
+#[test]
+fn no_write_at_a_shared_position_follows_the_gap_that_a_killed_writer_has_left() {
+    let site = Site::new();
+    stall(&site, &mut scene(&site, "killed_writer", ""), || {});
+}
+
+/// CN6.
+#[test]
+fn a_short_read_leaves_the_rest_of_its_buffer_whatever_size_the_kernel_keeps() {
+    assert_eq!(play_both_ways("short_read", ""), 0);
+}
+
+/// CN7.
+#[test]
+fn no_warning_is_written_to_a_programs_descriptor() {
+    play_both_ways("closed_stderr", "");
+}
+
+/// CN8.
+#[test]
+fn a_program_may_have_much_thread_local_data() {
+    for bytes in [2_080_000, 40 << 20] {
+        assert_eq!(play_both_ways("plain", &format!("-DTHREAD_LOCAL_BYTES={bytes}")), 0);
+    }
+}
+
+/// CN9.
+#[test]
+fn a_plug_in_may_make_large_calls_as_it_loads_and_wait_for_a_thread_that_does() {
+    let site = Site::new();
+    for way in [String::new(), with_api()] {
+        for on_load in ["plain", "small_stack"] {
+            let built =
+                site.build(&format!("{COMPILE} {way} -shared -fPIC -DON_LOAD={on_load} -o plug-in.so"));
+            succeed(scene(&site, "plug_in", &way).env("PLUG_IN", built.with_file_name("plug-in.so")));
+        }
+    }
+}
+
+/// CN10.
+#[test]
+fn a_program_may_trap_every_floating_point_exception() {
+    assert_eq!(play_both_ways("float_traps", ""), 0);
+}
+
+/// CN11.
+#[test]
+fn a_program_under_a_memory_limit_keeps_all_of_it() {
+    play_both_ways("address_limit", "");
+    play_both_ways("data_limit", "");
+}
+
+/// CN12.
+#[test]
+fn a_thread_with_a_tiny_stack_may_make_large_calls() {
+    assert_eq!(play_both_ways("small_stack", ""), 0);
+}
+
+#[test]
+fn a_process_that_may_not_copy_descriptors_uses_the_mount() {
+    let site = Site::new();
+    let scene = scene(&site, "plain", "");
+    for call in [libc::SYS_pidfd_getfd, libc::SYS_close_range] {
+        let script = format!(r#"exec {} "$@""#, without_call(call, libc::EPERM));
+        succeed(site.run("sh").args(["-c", &script, "sh"]).args(scene.get_args().skip(2)));
+    }
+    assert_eq!(site.cluster.log(Node::Mount(0)).matches("`pidfd_getfd`").count(), 2);
+}
+
+/// CN13.
+#[test]
+fn a_program_starts_with_the_signals_and_descriptors_that_it_would_have_without_run() {
+    let look = "sh -c 'grep -E ^Sig[IB] /proc/self/status; ls /proc/self/fd'";
+    for prepare in [":", "trap '' PIPE; exec <&- 2>&-"] {
+        let [with, without] = [r#""$1" run --library "$2" --"#, ""].map(|run| {
+            let script = format!("{prepare}; exec {run} {look}");
+            succeed(&mut shell(&script, &[BINARY.as_ref(), &library("libstripeline_preload.so")]))
+        });
+        assert_eq!(with, without);
+    }
+}
+
+/// CN14.
+#[test]
+fn a_write_whose_capability_expires_beside_a_lock_ends_through_the_kernel() {
+    const LEFT: Duration = Duration::from_secs(8);
+    let site = Site::new();
+    let (mount, lateness) = late_mount(&site);
+    lateness.set_len((LIFETIME - LEFT).as_secs()).unwrap();
+    let lock = open(&mount.join("lock"));
+    let scene = scene(&site, "stalled_write", "");
+    // The shell tells its process id, which the program keeps.
+    let id = site.workshop.path().join("id");
+    let mut program = site.run("sh");
+    program.args(["-c", r#"echo $$ >"$0"; exec "$@""#]).arg(&id).args(scene.get_args().skip(5));
+    let signal = |name: &str| succeed(&mut shell(&format!("kill -{name} $(cat $1)"), &[&id]));
+    stall(&site, program.current_dir(mount.join("")), || {
+        signal("STOP");
+        site.cluster.kill_all((0..site.cluster.plan().servers).map(Node::Store)).unwrap();
+        site.cluster.up().unwrap();
+        lock.lock().unwrap();
+        std::thread::sleep(LEFT);
+        signal("CONT");
+    });
+}
+
+/// NE9.
+#[test]
+fn calls_go_on_through_the_kernel_when_the_nodes_clock_is_set_back() {
+    let site = Site::new();
+    let (mount, lateness) = late_mount(&site);
+    let set_back = || lateness.set_len(2 * LIFETIME.as_secs()).unwrap();
+    cue(scene(&site, "second_write", "").current_dir(mount.join("")), set_back, |_| {});
+}
