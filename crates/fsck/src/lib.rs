@@ -4,7 +4,7 @@
 //!
 //! 1. `names` walks the tree and its trash. For each batch of files, `cuts` looks for the last truncate in each of a file's groups, and
 //!    `suspects` for groups that may have lost writes.
-//! 2. `objects` lists the chunks that each group's members have, and matches them to files.
+//! 2. `objects` lists the chunks that each group's members have, and matches them to files. It does so again for those that `orphans` links.
 //! 3. `records` fetches every fragment of every live record in a chunk. It runs on the servers (`screening`), and again here
 //!    for a chunk that they are in doubt about.
 //! 4. A second walk finds the paths of the files that have problems.
@@ -69,10 +69,21 @@ pub enum Progress {
 pub async fn check(
     client: &Client,
     path: impl AsRef<[u8]>,
+    progress: impl FnMut(Progress),
+) -> Result<Report> {
+    check_inode(client, client.resolve(path.as_ref()).await?, path.as_ref(), progress).await
+}
+
+/// Checks everything at or under an inode. The report's paths begin with `path`.
+pub async fn check_inode(
+    client: &Client,
+    top: FileId,
+    path: &[u8],
     mut progress: impl FnMut(Progress),
 ) -> Result<Report> {
-    let (mut report, mut walk) = (Report::default(), Walk::begin(client, path.as_ref()).await?);
+    let (mut report, mut walk) = (Report::default(), Walk::begin(client, top, path).await?);
     let members = Members::fetch(client).await?;
+    let in_use = members.group_ids();
     // All of a subtree's files. Otherwise only those that must not be counted again under another name.
     let mut seen = BTreeSet::new();
     while let Some(mut batch) = walk.next().await? {
@@ -87,6 +98,13 @@ pub async fn check(
                 false => report.files += 1,
             }
         }
+        batch.files.retain(|_, named| {
+            let unknown = named.layout.groups.iter().find(|&&group| !members.knows(group));
+            report
+                .problems
+                .extend(unknown.map(|&group| Problem::Unchecked { path: named.path.clone(), group }));
+            unknown.is_none()
+        });
         restored::reconcile(client, &members, &mut batch, &mut report).await?;
         report.problems.extend(cuts::check(&members, &batch).await);
         report.problems.extend(suspects::check(client, &members, &batch).await);
@@ -94,17 +112,31 @@ pub async fn check(
         progress(Progress::Names((report.files + report.trashed_files) as usize));
     }
 
-    let found =
+    let mut found =
         objects::check(client, &members, Some(&seen).filter(|_| !walk.is_whole), &mut progress).await?;
     report.absorb(found.sound);
-    let has_every_group = members.unreported_groups == 0 && found.unlisted.is_empty();
+    let is_unsearched =
+        |id: &&GroupId| found.unlisted.contains(id) && !orphans::is_given_up(&members.group(**id));
+    let unsearched = members.unreported_groups as usize + in_use.iter().filter(is_unsearched).count();
+    let mut linked = BTreeSet::new();
     for (file, mut chunks) in found.orphans {
         chunks.sort_unstable();
-        orphans::link(client, &members, file, &chunks, has_every_group, &mut report).await?;
+        linked.extend(orphans::link(client, &members, file, &chunks, unsearched == 0, &mut report).await?);
+    }
+    if !linked.is_empty() {
+        let more = objects::check(client, &members, Some(&linked), &mut progress).await?;
+        report.files += linked.len() as u64;
+        report.absorb(more.sound);
+        found.doubtful.extend(more.doubtful);
+        found.misplaced.extend(more.misplaced);
+        found.unlisted.extend(more.unlisted);
+    }
+    if let Some(era) = members.unchecked_era.filter(|_| walk.is_whole) {
+        restored::conclude(client, &members, era, unsearched, &mut report).await?;
     }
     let mut problems = look_closer(client, &members, &found.doubtful, &mut report, progress).await?;
     found.misplaced.into_iter().for_each(|(file, problem)| problems.entry(file).or_default().push(problem));
-    report.problems.extend(find_paths(client, path.as_ref(), problems, &found.unlisted).await?);
+    report.problems.extend(find_paths(client, (top, path), problems, &found.unlisted).await?);
 
     if walk.is_whole {
         let usage = check_usage(client).await?;
@@ -163,11 +195,11 @@ async fn look_closer(
 /// deleted for good meanwhile has no problem. One that was renamed past the walk goes by its id.
 async fn find_paths(
     client: &Client,
-    path: &[u8],
+    (top, path): (FileId, &[u8]),
     mut by_file: BTreeMap<FileId, Vec<Problem>>,
     unlisted: &BTreeSet<GroupId>,
 ) -> Result<Vec<Problem>> {
-    let (mut walk, mut problems) = (Walk::begin(client, path).await?, Vec::new());
+    let (mut walk, mut problems) = (Walk::begin(client, top, path).await?, Vec::new());
     while !(by_file.is_empty() && unlisted.is_empty())
         && let Some(batch) = walk.next().await?
     {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use protocol::cluster::{FetchGroups, GroupList, ListGroups};
 use protocol::store::{Answer, Learn, Refusal, Request};
 use protocol::wire::Call;
-use protocol::{Group, GroupId};
+use protocol::{FileId, Generation, Group, GroupId};
 use tokio::time::{Instant, sleep, timeout};
 
 /// How long a call waits before its server is asked whether it lives, and how long the server then has to say so.
@@ -32,14 +32,21 @@ pub struct Members {
     silent: Mutex<BTreeMap<String, Instant>>,
     /// See [`GroupList::unreported`].
     pub unreported_groups: u32,
+    /// See [`GroupList::unchecked_era`].
+    pub unchecked_era: Option<protocol::history::Era>,
 }
 
 impl Members {
     pub async fn fetch(client: &Client) -> Result<Self> {
-        let GroupList { ids, unreported } = client.meta().call(ListGroups).await?;
+        let GroupList { ids, unreported, unchecked_era } = client.meta().call(ListGroups).await?;
         let (groups, silent) = Default::default();
-        let members =
-            Self { servers: client.servers().clone(), groups, silent, unreported_groups: unreported };
+        let members = Self {
+            servers: client.servers().clone(),
+            groups,
+            silent,
+            unreported_groups: unreported,
+            unchecked_era,
+        };
         members.add_unknown(client, &ids).await?;
         Ok(members)
     }
@@ -67,6 +74,7 @@ impl Members {
             groups: BTreeMap::from([(group.id, group)]).into(),
             silent: BTreeMap::from_iter(silent).into(),
             unreported_groups: 0,
+            unchecked_era: None,
         }
     }
 
@@ -99,6 +107,16 @@ impl Members {
 
     pub fn group_ids(&self) -> Vec<GroupId> {
         self.groups.lock().keys().copied().collect()
+    }
+
+    /// After a restore, a layout may name a group that has yet to be reported.
+    pub fn knows(&self, id: GroupId) -> bool {
+        self.groups.lock().contains_key(&id)
+    }
+
+    /// Whether a group may have lost a write that changed the size of a file in this generation.
+    pub fn suspects(&self, id: GroupId, file: FileId, generation: Generation) -> bool {
+        self.groups.lock()[&id].suspicion.as_ref().is_some_and(|it| it.covers_size(file, generation))
     }
 
     /// Every code that a group has.

@@ -7,7 +7,7 @@ use client::{Client, Error, Result};
 use futures::{StreamExt, stream};
 use layout::Layout;
 use protocol::namespace::trash::{FindTrash, ListTrash};
-use protocol::namespace::{Body, Contents, Describe, Inode, Kind};
+use protocol::namespace::{Body, Contents, Describe, Inode, Kind, Time};
 use protocol::{FileId, Generation};
 
 use crate::Problem;
@@ -35,6 +35,8 @@ pub struct Named {
     /// Whether it has other names, and so may be in other batches too.
     pub has_links: bool,
     pub is_trashed: bool,
+    /// When its inode last changed. In the trash, that is when it was deleted.
+    pub ctime: Time,
 }
 
 pub struct Walk<'a> {
@@ -56,9 +58,9 @@ enum Page {
 }
 
 impl<'a> Walk<'a> {
-    pub async fn begin(client: &'a Client, path: &[u8]) -> Result<Self> {
-        let top = describe(client, client.resolve(path).await?).await?.ok_or(Refusal::NotFound)?;
-        let (id, path) = (top.attributes.id, format!("/{}", escape(path).trim_matches('/')));
+    pub async fn begin(client: &'a Client, id: FileId, path: &[u8]) -> Result<Self> {
+        let top = describe(client, id).await?.ok_or(Refusal::NotFound)?;
+        let path = format!("/{}", escape(path).trim_matches('/'));
         let mut walk = Self { client, is_whole: id == ROOT, pages: Vec::new(), batch: Batch::default() };
         if top.attributes.kind == Kind::Directory {
             // This is read last, so a file that is deleted during the walk is still found.
@@ -66,6 +68,12 @@ impl<'a> Walk<'a> {
         }
         walk.add(top, path, None);
         Ok(walk)
+    }
+
+    /// Walks only the trash, of the whole file system.
+    pub fn of_trash(client: &'a Client) -> Self {
+        let pages = vec![(Page::TrashPlaces(FindTrash { top: ROOT, from: 0 }), "/".into())];
+        Self { client, is_whole: false, pages, batch: Batch::default() }
     }
 
     pub async fn next(&mut self) -> Result<Option<Batch>> {
@@ -142,7 +150,8 @@ impl<'a> Walk<'a> {
             Body::File(Contents { layout, generation, .. }) => {
                 self.batch.names.extend(place.map(|place| (attributes.id, place, path.clone())));
                 let (has_links, is_trashed) = (attributes.links > 1, attributes.is_trashed());
-                let named = Named { path, layout, generation, has_links, is_trashed };
+                let named =
+                    Named { path, layout, generation, has_links, is_trashed, ctime: attributes.ctime };
                 self.batch.files.insert(attributes.id, named);
             }
             Body::Directory(_) => self.pages.push((Page::Names(attributes.id, Cookie::START), path)),

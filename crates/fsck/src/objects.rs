@@ -174,8 +174,8 @@ impl Pass<'_> {
         }
     }
 
-    /// The next chunks of a group, in order, and where the rest begin. `None` unless a witness set answers, because only then
-    /// is every complete record's chunk listed.
+    /// The next chunks of a group, in order, and where the rest begin. `None` unless enough members answer for a read. Only then
+    /// is every complete record's chunk listed, and can a hole be read.
     async fn page(&self, group: &Group, from: Key) -> Option<(Vec<Key>, Option<Key>)> {
         let pages = join_all(group.members.iter().map(|member| self.page_of(group, member, from))).await;
         let tally: Tally = group
@@ -187,7 +187,8 @@ impl Pass<'_> {
         let next = pages.iter().flatten().filter_map(|page| page.next).min();
         let chunks = pages.into_iter().flatten().flat_map(|page| page.chunks);
         let chunks = chunks.filter(|&key| self.wants(key.0) && next.is_none_or(|next| key < next));
-        tally.has_witness_set(group.code).then(|| (Vec::from_iter(BTreeSet::from_iter(chunks)), next))
+        (tally.serves_read(group.code) && !group.unconfirmed)
+            .then(|| (Vec::from_iter(BTreeSet::from_iter(chunks)), next))
     }
 
     async fn page_of(&self, group: &Group, member: &Member, from: Key) -> Option<Chunks> {

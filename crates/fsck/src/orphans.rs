@@ -1,6 +1,6 @@
 //! Links into `lost+found` the files that are newer than the restored metadata.
 //!
-//! Servers store no layouts, so that writes pay nothing for this. A layout is worked out instead. The seed follows from
+//! Servers do not store a new file's layout, so that writes pay nothing for this. A layout is worked out instead. The seed follows from
 //! the file's id, each record's header has the unit, and the chunk size follows from the unit and the code. That leaves the
 //! code, for which each of the cluster's is tried, and the list of groups.
 //! Any list will do that puts every chunk that the servers have in the right group with the right rotation,
@@ -8,6 +8,7 @@
 //!
 //! That holds only if every group has said which chunks it has. Otherwise a chunk in a silent group would read as a
 //! hole, so the file waits for a later `fsck`, unless its first group vouches that it has all of it.
+//! A group that may have lost chunks is no better than a silent one, until an operator accepts the losses.
 
 use std::collections::BTreeSet;
 
@@ -21,7 +22,7 @@ use protocol::namespace::{LinkOrphan, PlanOrphan};
 use protocol::quorum::Tally;
 use protocol::size::Reach;
 use protocol::store::{Lookup, Measure};
-use protocol::{FileEvent, FileId, GroupId, Seats};
+use protocol::{FileEvent, FileId, Generation, Group, GroupId, Seats};
 
 use crate::members::Members;
 use crate::{Problem, Report, restored};
@@ -31,7 +32,12 @@ const LOOKUPS_AT_ONCE: usize = 32;
 /// A chunk's group, and its offset in the file.
 type Spot = (GroupId, u64);
 
-/// Links a file that has these chunks and no inode, unless it was deleted.
+/// Whether an operator has removed all of a group's servers, and accepted the loss of whatever they had.
+pub fn is_given_up(group: &Group) -> bool {
+    group.suspicion.is_none() && group.vacant_seats() == Seats::all(group.code)
+}
+
+/// Links a file that has these chunks and no inode, unless it was deleted. Gives the file back if it has.
 pub async fn link(
     client: &Client,
     members: &Members,
@@ -39,20 +45,31 @@ pub async fn link(
     chunks: &[(GroupId, u64)],
     has_every_group: bool,
     report: &mut Report,
-) -> Result<()> {
+) -> Result<Option<FileId>> {
     if client.meta().call(PlanOrphan { id: file, unit: None, code: None }).await? == Err(Refusal::Exists) {
         report.unfreed_files += 1;
-        return Ok(());
+        return Ok(None);
     }
-    let linked = match has_every_group || is_in_one_group(members, file, chunks).await {
-        true => link_whole(client, members, file, chunks).await?,
-        false => Err("part of it may be in a group that does not answer".into()),
+    let (path, is_suspect) =
+        (format!("file {file}"), |group| members.suspects(group, file, Generation::default()));
+    let may_lack_chunks = members.group_ids().into_iter().any(is_suspect);
+    let has_every_chunk = has_every_group && !may_lack_chunks
+        || !chunks.iter().any(|&(group, _)| is_suspect(group))
+            && is_in_one_group(members, file, chunks).await;
+    let linked = if has_every_chunk {
+        link_whole(client, members, file, chunks).await?
+    } else if may_lack_chunks {
+        report.problems.push(Problem::Suspect { path: path.clone() });
+        Err("its lost bytes would read as zeros; check again after `stripeline accept-losses`".into())
+    } else {
+        Err("part of it may be in a group that does not answer".into())
     };
+    let outcome = linked.is_ok().then_some(file);
     match linked {
         Ok(path) => report.linked.push(path),
-        Err(reason) => report.problems.push(Problem::Orphan { path: format!("file {file}"), reason }),
+        Err(reason) => report.problems.push(Problem::Orphan { path, reason }),
     }
-    Ok(())
+    Ok(outcome)
 }
 
 /// Returns the file's new path, or why it has none.

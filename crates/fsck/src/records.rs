@@ -151,6 +151,26 @@ struct Resolved {
     plan: Plan,
     problems: Vec<Problem>,
     undecided: Vec<Undecided>,
+    /// Whether a truncate since the group's loss has cut off all of the file beyond the plan.
+    is_cut_off: bool,
+}
+
+/// Whether any byte or hole of these pieces of a file, which are in order, may have lost a write.
+pub async fn is_any_suspect(members: &Members, file: FileId, pieces: impl Iterator<Item = Piece>) -> bool {
+    for piece in pieces {
+        let (mut left, object) = (piece.range.clone(), Object { file, piece });
+        while !left.is_empty() {
+            match look_up(members, &object, left.clone()).await {
+                None => return true,
+                Some(found) if found.problems.iter().any(|it| matches!(it, Problem::Suspect { .. })) => {
+                    return true;
+                }
+                Some(found) if found.is_cut_off => return false,
+                Some(found) => left.start = found.plan.end,
+            }
+        }
+    }
+    false
 }
 
 /// Resolves a range as a reader would, but passes over a record that a reader would have settled, or waited for in vain.
@@ -217,12 +237,14 @@ async fn look_up_in(members: &Members, group: Group, object: &Object, range: Ran
     let unwritten = unwritten.map(|span| Problem::Unwritten { path: object.path(), range: in_file(span) });
     let unwritten = Vec::from_iter(unwritten);
     problems.extend(unwritten);
+    let mut is_cut_off = false;
     if let Some(suspicion) = &group.suspicion {
-        let spans =
-            suspicion.spans((file, chunk, range.start), &plan, answers.iter().flat_map(|(_, it)| &it.cuts));
-        let mut stored = plan.sources.iter().flat_map(|source| &source.spans);
-        let is_suspect = stored.any(|stored| spans.iter().any(|span| span.contains(&stored.start)));
+        let mut cuts = answers.iter().flat_map(|(_, it)| &it.cuts);
+        let is_suspect = !suspicion.spans((file, chunk, range.start), &plan, cuts.clone()).is_empty();
         problems.extend(is_suspect.then(|| Problem::Suspect { path: object.path() }));
+        is_cut_off = cuts.any(|cut| {
+            cut.generation >= suspicion.first_generation && cut.from <= chunk + u64::from(plan.end)
+        });
     }
     let describe = |(header, may_be_filled): (Header, bool)| {
         let mut live = Ranges::new(header.range());
@@ -232,7 +254,7 @@ async fn look_up_in(members: &Members, group: Group, object: &Object, range: Ran
         Undecided { header, ranges, may_be_filled, has_lasted: false }
     };
     let undecided = passed_over.into_iter().map(describe).collect();
-    Some(Resolved { epoch: group.epoch, plan, problems, undecided })
+    Some(Resolved { epoch: group.epoch, plan, problems, undecided, is_cut_off })
 }
 
 fn count(answers: &[(Seat, Found)], header: &Header, test: fn(Holding) -> bool) -> usize {

@@ -25,6 +25,8 @@ pub struct Report {
     pub unfreed_files: u64,
     /// Where it has linked the files that are newer than the restored metadata.
     pub linked: Vec<String>,
+    /// Where it has linked the files that had left the trash since then.
+    pub rescued: Vec<String>,
     /// The names that it has removed, because their files were deleted after the restored metadata was copied.
     pub removed: Vec<String>,
     /// The addresses of servers that did not answer.
@@ -64,6 +66,10 @@ pub enum Problem {
     Unchecked { path: String, group: GroupId },
     /// A group has a chunk, at this offset, that the file's layout puts elsewhere.
     Misplaced { path: String, group: GroupId, offset: u64 },
+    /// The file was deleted before a restore brought its name back, and that could not be removed.
+    Deleted { path: String },
+    /// After a restore, so many groups have not said which files they have. The path is the root.
+    Unsearched { path: String, groups: usize },
     /// A name leads to no inode.
     Dangling { path: String },
     /// A usage counter is wrong. No data is affected, and the path is the root.
@@ -110,6 +116,8 @@ impl Problem {
         | Self::LostTruncate { path }
         | Self::Suspect { path }
         | Self::Orphan { path, .. }
+        | Self::Deleted { path }
+        | Self::Unsearched { path, .. }
         | Self::Miscounted { path, .. }
         | Self::Dangling { path }) = &mut self;
         found.clone_into(path);
@@ -128,6 +136,8 @@ impl Problem {
             Self::LostTruncate { path }
             | Self::Suspect { path }
             | Self::Orphan { path, .. }
+            | Self::Deleted { path }
+            | Self::Unsearched { path, .. }
             | Self::Miscounted { path, .. }
             | Self::Dangling { path } => (path, None, 0),
         }
@@ -179,6 +189,18 @@ impl fmt::Display for Problem {
             }
             Self::Misplaced { path, group, offset } => {
                 write!(out, "{path}: group {group} has a chunk at {offset} that the layout puts elsewhere")
+            }
+            Self::Deleted { path } => {
+                write!(
+                    out,
+                    "{path}: it was deleted before the metadata was restored; check its directory, to remove the name"
+                )
+            }
+            Self::Unsearched { path, groups } => {
+                write!(
+                    out,
+                    "{path}: {groups} groups do not answer, and may have files that are newer than the restored metadata"
+                )
             }
             Self::Miscounted { detail, .. } => write!(out, "usage: {detail}"),
             Self::Dangling { path } => write!(out, "{path}: the name leads to no inode"),

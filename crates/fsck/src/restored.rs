@@ -4,18 +4,21 @@
 //! deleted has a name again, and every use of it fails. And a truncate that was under way when the service was lost
 //! may have reached only some of its file's groups, with nobody left to finish it.
 
+use std::collections::BTreeSet;
+
 use client::{Client, Result};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::MAX_FILE_SIZE;
 use protocol::history::Era;
-use protocol::namespace::UnlinkDeleted;
+use protocol::namespace::{ConcludeCheck, Time, UnlinkDeleted};
 use protocol::store::{Answer, Found, Lookup, Refusal};
 use protocol::{FileEvent, FileId, GroupId, Seats};
 
-use crate::Report;
 use crate::members::Members;
-use crate::names::Batch;
+use crate::names::{Batch, Named, Walk, describe};
+use crate::orphans::is_given_up;
+use crate::{PAUSES, Problem, Report};
 
 const FILES_AT_ONCE: usize = 8;
 
@@ -30,31 +33,94 @@ pub async fn reconcile(
     if era == Era::default() {
         return Ok(());
     }
-    let checks = stream::iter(&batch.files).map(async |(&file, named)| {
-        let exists = spread_last_cut(client, members, file, &named.layout.groups).await?;
-        Ok::<_, client::Error>((!exists).then_some(file))
-    });
-    let deleted: Vec<_> = checks.buffered(FILES_AT_ONCE).try_collect().await?;
-    deleted.into_iter().flatten().for_each(|file| drop(batch.files.remove(&file)));
-    for (_, place, path) in batch.names.iter().filter(|(file, ..)| !batch.files.contains_key(file)) {
-        // It is refused if the name has been removed, or given to another file, since the walk.
-        if client.meta().call(UnlinkDeleted(place.clone())).await?.is_ok() {
-            report.removed.push(path.clone());
+    let ask = async || {
+        let checks = stream::iter(&batch.files).map(async |(&file, named)| {
+            let exists = spread_last_cut(client, members, file, &named.layout.groups).await?;
+            Ok::<_, client::Error>((file, exists))
+        });
+        checks.buffered(FILES_AT_ONCE).try_collect::<Vec<_>>().await
+    };
+    let mut answers = ask().await?;
+    if answers.iter().any(|(_, exists)| exists.is_none()) {
+        members.look_again_after(client, PAUSES[1], &members.group_ids()).await?;
+        answers = ask().await?;
+    }
+    // The service knows of a tombstone even if none of the file's groups answers, and refuses this for a file that has none.
+    for (file, exists) in answers.into_iter().filter(|&(_, exists)| exists != Some(true)) {
+        let mut is_unlinked = false;
+        for (_, place, path) in batch.names.iter().filter(|(other, ..)| *other == file) {
+            if client.meta().call(UnlinkDeleted(place.clone())).await?.is_ok() {
+                report.removed.push(path.clone());
+                is_unlinked = true;
+            }
+        }
+        let Some(Named { path, layout, .. }) = batch.files.remove(&file).filter(|_| !is_unlinked) else {
+            continue;
+        };
+        if exists.is_none() {
+            report.problems.push(Problem::Unchecked { path, group: layout.first_group() });
+        } else if describe(client, file).await?.is_some_and(|inode| inode.attributes.links > 0) {
+            report.problems.push(Problem::Deleted { path });
         }
     }
     Ok(())
 }
 
-/// Sends a file's last truncate to those of its groups that lack it. Returns false if the file has a tombstone.
+/// Tells the service that it may trust its tables again, unless some groups are `unsearched` or some file still lacks a name.
+pub async fn conclude(
+    client: &Client,
+    members: &Members,
+    era: Era,
+    unsearched: usize,
+    report: &mut Report,
+) -> Result<()> {
+    report
+        .problems
+        .extend((unsearched > 0).then(|| Problem::Unsearched { path: "/".into(), groups: unsearched }));
+    if report.problems.iter().any(|it| matches!(it, Problem::Orphan { .. } | Problem::Unsearched { .. })) {
+        return Ok(());
+    }
+    let (mut walk, mut written) = (Walk::of_trash(client), BTreeSet::new());
+    while let Some(batch) = walk.next().await? {
+        let checks = stream::iter(&batch.files).map(async |(&file, named)| {
+            Ok::<_, client::Error>(
+                is_written_since_deletion(client, members, file, named).await?.then_some(file),
+            )
+        });
+        written.extend(checks.buffered(FILES_AT_ONCE).try_collect::<Vec<_>>().await?.into_iter().flatten());
+    }
+    report.rescued = client.meta().call(ConcludeCheck { era, written }).await??;
+    Ok(())
+}
+
+/// This finds a file that left the trash under a release whose servers kept no [note](protocol::file_notes) of that.
+async fn is_written_since_deletion(
+    client: &Client,
+    members: &Members,
+    file: FileId,
+    named: &Named,
+) -> Result<bool> {
+    let answers = |&group: &GroupId| members.knows(group) && !is_given_up(&members.group(group));
+    match client
+        .servers()
+        .outline(file, &Vec::from_iter(named.layout.groups.iter().copied().filter(answers)))
+        .await
+    {
+        Err(client::Error::Stale) => Ok(false),
+        outline => Ok(Time::from(outline?.written) > named.ctime),
+    }
+}
+
+/// Sends a file's last truncate to those of its groups that lack it. Returns whether the file has no tombstone, if any group says.
 pub async fn spread_last_cut(
     client: &Client,
     members: &Members,
     file: FileId,
     groups: &[GroupId],
-) -> Result<bool> {
+) -> Result<Option<bool>> {
     let answers = join_all(groups.iter().map(|&group| look_at_end(members, file, group))).await;
     if answers.iter().any(|answer| matches!(answer, Err(Refusal::Deleted))) {
-        return Ok(false);
+        return Ok(Some(false));
     }
     let cuts = answers.iter().flatten().flat_map(|found| &found.cuts);
     if let Some(&last) = cuts.max_by_key(|cut| cut.generation) {
@@ -66,7 +132,7 @@ pub async fn spread_last_cut(
             .announce(behind.map(|(&group, _)| (group, file, FileEvent::Truncation(last))).collect())
             .await?;
     }
-    Ok(true)
+    Ok(answers.iter().any(Answer::is_ok).then_some(true))
 }
 
 /// Any one member's view of the end of the file, which the last cut always covers. Members pass cuts on to each other.

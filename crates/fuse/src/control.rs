@@ -68,7 +68,12 @@ macro_rules! requests {
     };
 }
 
+/// Asks for the mount's cluster, and the inode of the directory that the request comes through. `stat` gives 1 for the top of any mount.
+#[derive(Serialize, Deserialize)]
+pub struct Identify;
+
 requests! {
+    Identify(Identify) => (Option<protocol::meta::ClusterId>, FileId),
     GetSummary(GetSummary) => Status,
     SetQuota(SetQuota) => protocol::namespace::Quota,
     GetQuotas(GetQuotas) => protocol::namespace::OwnQuotas,

@@ -4,6 +4,7 @@ use layout::{Code, GroupId};
 use serde::{Deserialize, Serialize};
 
 pub use crate::counters::{Space, Traffic};
+use crate::file_notes::RemindOfFiles;
 use crate::history::Stamp;
 pub use crate::ids::TombstoneCursor;
 use crate::nodes::AddressError;
@@ -25,6 +26,7 @@ crate::calls! {
         ReportFaults => (),
         Retire => Result<(), DrainError>,
         Remind => Result<Stamp, FileId>,
+        RemindOfFiles => (),
         ListGroups => GroupList,
         SwitchCapabilities => (),
         AddCode => Result<(), CodeError>,
@@ -238,6 +240,8 @@ pub struct GroupList {
     pub ids: Vec<GroupId>,
     /// How many more were made after the service's backup, and have no member that has reported since the restore.
     pub unreported: u32,
+    /// The present era, if it began with a restore that no [check](crate::namespace::ConcludeCheck) has followed yet.
+    pub unchecked_era: Option<crate::history::Era>,
 }
 
 /// A server's report. The service holds the reply for up to a second, unless it has news or wants a fresh
@@ -262,6 +266,8 @@ pub struct Heartbeat {
     pub former_seats: Vec<At>,
     /// The tombstones that it has.
     pub tombstones: TombstoneCursor,
+    /// Those that are on its disk, and whose files no client still caches under its lease.
+    pub enforced_tombstones: TombstoneCursor,
     /// Whether it has records of deleted files or of former seats still to free.
     pub freeing: bool,
     /// What it has done in this run.

@@ -7,6 +7,7 @@ pub mod allocation;
 pub mod backup;
 pub mod cluster;
 pub mod extents;
+pub mod file_notes;
 pub mod file_time;
 pub mod guest;
 pub mod history;

@@ -9,6 +9,7 @@ use layout::{Code, GroupId, Seat};
 use serde::{Deserialize, Serialize};
 
 use crate::extents::{ListData, Listed};
+use crate::file_notes::KeepNotes;
 use crate::history::{KeepStamp, Stamp};
 use crate::ids::TombstoneCursor;
 use crate::position::Position;
@@ -59,6 +60,7 @@ crate::calls! {
         Renew => Vec<Notice>,
         Vouch => Option<PeerList>,
         KeepStamp => (),
+        KeepNotes => (),
         ListMarks => Vec<Answer<MarkPage>>,
         StoreMarks => Vec<Answer<MemberState>>,
         Prime => Primed,

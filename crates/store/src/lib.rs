@@ -146,7 +146,7 @@ impl Default for Tuning {
 /// A running storage server. Dropping it without [`Store::close`] is like a crash.
 pub struct Store {
     server: Arc<Server>,
-    _workers: [Task; 11],
+    _workers: [Task; 12],
 }
 
 impl Store {

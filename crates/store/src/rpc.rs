@@ -278,6 +278,7 @@ impl Server {
             Request::ProveLease(call) => async move { reply(self.prove_lease(call).await) }.boxed(),
             Request::AskRoom(call) => ready(reply(Ok(self.room_for(call)))).boxed(),
             Request::Vouch(call) => ready(reply(self.serving.lock().vouch(call))).boxed(),
+            Request::KeepNotes(call) => async move { reply(self.keep_notes(call).await) }.boxed(),
             Request::KeepStamp(call) => async move { reply(self.keep_stamp(call).await) }.boxed(),
             Request::Decide(call) => ready(reply(self.demand(call))).boxed(),
             Request::Follow(call) => async move { reply(self.inform(call).await) }.boxed(),

@@ -71,6 +71,7 @@ pub(crate) struct Server {
     pub(crate) rescuing: Semaphore,
     /// Wakes the worker that frees what was deleted or cut.
     pub(crate) garbage: Notify,
+    pub(crate) burials: crate::workers::Burials,
     pub(crate) room_maker: crate::workers::RoomMaker,
     /// Wakes the worker that compacts.
     pub(crate) untidy: Notify,
@@ -125,6 +126,7 @@ impl Server {
             decoding: Semaphore::new(DECODING),
             rescuing: Semaphore::new(DECODING),
             garbage: Notify::new(),
+            burials: Default::default(),
             room_maker: Default::default(),
             untidy: Notify::new(),
             appends: Mutex::default(),

@@ -122,6 +122,7 @@ fn as_store(tape: &mut Tape, request: store::Request) -> Option<Message> {
         Follow(call) => answer(tape, &call),
         ProveLease(call) => answer(tape, &call),
         Vouch(call) => answer(tape, &call),
+        KeepNotes(call) => answer(tape, &call),
         KeepStamp(call) => answer(tape, &call),
         Poll(call) => answer(tape, &call),
         Fetch(call) => Some(with_bulk(vec![blocks(&call.header, call.seat, call.blocks)?])),

@@ -1,11 +1,17 @@
 //! `fsck`: names against objects, and fragments against checksums and parity. After a restore of the metadata it
 //! also links newer files into `lost+found`, and removes the names of deleted ones.
 
+use std::io::ErrorKind::{NotFound, PermissionDenied};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use client::Client;
 use fsck::{Progress, Report};
+use fuse::control::{Channel, Identify};
+use protocol::FileId;
+use protocol::meta::ClusterId;
+use protocol::namespace::{GetPaths, ROOT};
 use serde_json::json;
 
 use super::Admin;
@@ -30,15 +36,19 @@ pub struct Fsck {
 
 impl Fsck {
     pub fn run(self) -> Result<()> {
-        let path = within_mount(&self.path).unwrap_or_else(|| self.path.clone());
-        let report = process::block_on(self.check(&path))?;
+        let report = process::block_on(self.check(&self.path))?;
         let describe = if self.usage || self.recount { usage_summary } else { summary };
         let printed = self.admin.print(|| json!(report), || describe(&report));
         ensure!(report.problems.is_empty(), "{}", advice(&report));
+        ensure!(
+            report.usage_unchecked.is_none(),
+            "run `stripeline fsck --usage` later, to check the usage counters"
+        );
         printed
     }
 
     async fn check(&self, path: &Path) -> Result<Report> {
+        let mounted = identify(path).with_context(|| format!("cannot check {path:?}"))?;
         let entrance = self.admin.access.resolve()?;
         let options = client::Options { deadline: self.admin.timeout, ..client::Options::default() };
         let client = entrance.connect(options).await?;
@@ -58,9 +68,17 @@ impl Fsck {
                 bar.set_message("counting");
                 fsck::recount(&client).await?;
             }
-            match self.usage || self.recount {
-                true => fsck::check_usage(&client).await,
-                false => fsck::check(&client, path.as_os_str().as_encoded_bytes(), show).await,
+            match mounted {
+                _ if self.usage || self.recount => Ok(fsck::check_usage(&client).await?),
+                None => Ok(fsck::check(&client, path.as_os_str().as_encoded_bytes(), show).await?),
+                Some((cluster, id)) => {
+                    let own = client.meta().directory().borrow().as_ref().map(|it| it.cluster);
+                    ensure!(
+                        cluster == own,
+                        "it is in a mount of another cluster; give that cluster's --meta and --key"
+                    );
+                    check_inode(&client, path, id, show).await
+                }
             }
         };
         let report = check.await;
@@ -69,13 +87,27 @@ impl Fsck {
     }
 }
 
-/// The part of a path that lies below its mount point, if that is one of ours.
-fn within_mount(path: &Path) -> Option<PathBuf> {
-    let path = path.canonicalize().ok()?;
-    let device = |path: &Path| path.metadata().map(|metadata| metadata.dev()).ok();
-    let root = path.ancestors().take_while(|ancestor| device(ancestor) == device(&path)).last()?;
-    fuse::striping::get(root).ok()?;
-    path.strip_prefix(root).ok().map(Path::to_owned)
+/// The cluster and the inode of a path, if it lies in one of our mounts.
+fn identify(path: &Path) -> Result<Option<(Option<ClusterId>, FileId)>> {
+    let channel = match Channel::open(path) {
+        Err(fuse::Error::Foreign(_)) => return Ok(None),
+        Err(fuse::Error::Path(_, error)) if [NotFound, PermissionDenied].contains(&error.kind()) => {
+            // It may lie in a mount all the same, and must then not be taken to start at the root.
+            let absolute = std::path::absolute(path)?;
+            let is_in_mount = absolute.ancestors().any(|above| Channel::open(above).is_ok());
+            return if is_in_mount { Err(error.into()) } else { Ok(None) };
+        }
+        opened => opened?,
+    };
+    let ((cluster, directory), metadata) = (channel.call(Identify)?, path.metadata()?);
+    Ok(Some((cluster, if metadata.is_dir() { directory } else { FileId(metadata.ino()) })))
+}
+
+/// Checks what a path in a mount leads to.
+async fn check_inode(client: &Client, path: &Path, id: FileId, show: impl FnMut(Progress)) -> Result<Report> {
+    let mut known = client.ask(GetPaths { id, directory: ROOT, from: Default::default() }).await?.paths;
+    let shown = known.pop().unwrap_or_else(|| path.as_os_str().as_encoded_bytes().into());
+    Ok(fsck::check_inode(client, id, if id == ROOT { b"/" } else { &shown }, show).await?)
 }
 
 fn usage_summary(report: &Report) -> String {
@@ -103,6 +135,9 @@ fn summary(report: &Report) -> String {
             .iter()
             .map(|path| format!("{path}: linked here, because it is newer than the restored metadata")),
     );
+    lines.extend(report.rescued.iter().map(|path| {
+        format!("{path}: linked here, because it had left the trash since the restored metadata was copied")
+    }));
     lines.push(format!("Files checked: {files}, with {} in {records} records.", bytes(report.bytes)));
     let notes = [
         (report.trashed_files, "files in the trash were checked too, and count in those bytes"),

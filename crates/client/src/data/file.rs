@@ -313,6 +313,11 @@ impl File {
         self.shared.layout_check.current_era()
     }
 
+    /// Whether the metadata has been restored since it was opened.
+    pub(crate) fn predates_restore(&self) -> bool {
+        self.shared.layout_check.predates_restore()
+    }
+
     /// The file's id.
     pub fn id(&self) -> FileId {
         self.shared.id
@@ -655,11 +660,24 @@ impl File {
 
     /// Which writes a piece's bytes are from: see [`Coverage::origins`].
     pub(crate) async fn origins(&self, piece: &Piece) -> Result<Vec<(Range<u64>, Version)>> {
+        Ok(self.read_with_origins(piece).await?.1.origins)
+    }
+
+    /// A piece's bytes, and the file offsets of its holes. It must lie within the size of a file that nobody changes.
+    pub(crate) async fn read_with_holes(&self, piece: &Piece) -> Result<(Vec<u8>, Vec<Range<u64>>)> {
+        match self.read_with_origins(piece).await? {
+            (_, Coverage { suspect: Some(span), .. }) => Err(Error::Suspect(span.start)),
+            (_, Coverage { unwritten: Some(span), .. }) => Err(Error::Unwritten(span)),
+            (bytes, coverage) => Ok((bytes, coverage.each_hole)),
+        }
+    }
+
+    async fn read_with_origins(&self, piece: &Piece) -> Result<(Vec<u8>, Coverage)> {
         let options = ReadOptions { lists_origins: true, ..ReadOptions::default() };
         let mut bytes = vec![0; piece.range.len()];
         let reading = read::read(self.servers(), self.id(), piece, options, &mut bytes);
         let coverage = READER.scope(self.user, reading).await?;
-        self.check_layout().await.map(|()| coverage.origins)
+        self.check_layout().await.map(|()| (bytes, coverage))
     }
 
     /// What the versions of its records name as their writer.

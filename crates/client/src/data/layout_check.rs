@@ -20,6 +20,7 @@ use crate::{Error, MetaLink, Result};
 /// The latest era in which an open file's layout is known to be right.
 pub struct LayoutCheck {
     era: Mutex<Era>,
+    opened_in: Era,
     /// A user's own process has none. Its write fails instead, and its next goes through its mount.
     service: Option<MetaLink>,
 }
@@ -27,12 +28,17 @@ pub struct LayoutCheck {
 impl LayoutCheck {
     /// For a layout that a mount vouched for in `era`.
     pub fn valid_in(era: Era) -> Self {
-        Self { era: Mutex::new(era), service: None }
+        Self { era: Mutex::new(era), opened_in: era, service: None }
     }
 
     /// For a layout that the service has just given.
     pub(crate) fn new(service: &MetaLink) -> Self {
-        Self { era: Mutex::new(era_of(service)), service: Some(service.clone()) }
+        Self { service: Some(service.clone()), ..Self::valid_in(era_of(service)) }
+    }
+
+    /// Whether the metadata has been restored since the file was opened.
+    pub(crate) fn predates_restore(&self) -> bool {
+        self.service.as_ref().is_some_and(|service| era_of(service) > self.opened_in)
     }
 
     /// That era, unless the service is known to be in a later one.

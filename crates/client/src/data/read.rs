@@ -60,6 +60,8 @@ pub(crate) struct Coverage {
     /// If [`ReadOptions::lists_origins`], the file offsets that came from writes, each with its write's version. A
     /// compaction's bytes are left out, because its version says nothing of when they were written.
     pub(crate) origins: Vec<(Range<u64>, Version)>,
+    /// With the same option, the file offsets of each hole, in order.
+    pub(crate) each_hole: Vec<Range<u64>>,
 }
 
 /// How a read is made.
@@ -446,6 +448,9 @@ impl Reading<'_> {
         for hole in holes.take(&(start..plan.end)) {
             out[(hole.start - start) as usize..(hole.end - start) as usize].fill(0);
             coverage.note_holes(in_file(hole.start)..in_file(hole.end));
+            coverage
+                .each_hole
+                .extend(self.options.lists_origins.then(|| in_file(hole.start)..in_file(hole.end)));
         }
         plan.unwritten
             .iter()

@@ -42,6 +42,9 @@ impl Client {
         let (mut may_wait, mut _opening) = (!access.includes(Access::WRITE), None);
         loop {
             if let Some(handle) = Handle::reopen(self, id) {
+                if handle.predates_restore() {
+                    Box::pin(self.session().retake_hold(id)).await?;
+                }
                 if !self.credentials().is_root() {
                     let inode = self.ask(Describe(id)).await?;
                     self.credentials().may_access(&inode.protection(), access)?;

@@ -1,21 +1,19 @@
 //! Copies a file into another erasure code, and has the service swap the copy in: see [`protocol::namespace::BeginRecode`].
 
-use std::ops::Range;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{TryStreamExt, stream};
+use layout::Piece;
 use protocol::namespace::{
-    BeginRecode, Body, Changes, FenceWriters, FinishRecode, Recode, Recoding, Refusal, SetTime,
+    Access, BeginRecode, Body, Changes, FenceWriters, FinishRecode, Recode, Recoding, Refusal, SetTime,
 };
 use tokio::time::{Instant, sleep};
 
 use super::Client;
-use crate::{Error, File, Handle, Result};
+use crate::{Error, File, Handle, Result, Sought};
 
 /// How many chunks of one file are on their way at once.
 const CHUNKS_AT_ONCE: usize = 4;
-/// A block of this size that holds only zeros is left as a hole.
-const BLOCK: usize = 64 << 10;
 /// The service hears of a close a moment after it has returned, so a file counts as open only once it has been so for this long.
 const CLOSE_WAIT: Duration = Duration::from_secs(1);
 
@@ -43,12 +41,15 @@ impl Client {
         // This fails if a lost write may have made the file longer. The copy would pass its size off as certain.
         source.read(attributes.size, 1).await?;
         target.extend(attributes.size).await?;
-        let spans = target.layout().pieces(0..attributes.size).map(|piece| piece.in_file());
-        let copy_one = |span: Range<u64>| async {
-            let length = span.end - span.start;
-            copy_span(&source, &target, span).await.map(|()| progress(length))
+        let (source, size) = (&source, attributes.size);
+        let pieces = stream::try_unfold(0, |offset| async move {
+            Ok(next_piece(source, offset, size).await?.map(|piece| (piece.clone(), piece.in_file().end)))
+        });
+        let copy_one = |piece: Piece| {
+            let (target, progress) = (&target, &progress);
+            async move { copy_piece(source, target, &piece).await.map(|()| progress(piece.range.len() as u64)) }
         };
-        stream::iter(spans).map(Ok).try_for_each_concurrent(CHUNKS_AT_ONCE, copy_one).await?;
+        pieces.try_for_each_concurrent(CHUNKS_AT_ONCE, copy_one).await?;
         target.sync().await?;
 
         self.set_attributes(
@@ -56,6 +57,9 @@ impl Client {
             Changes { mtime: Some(SetTime::At(attributes.mtime)), ..Changes::default() },
         )
         .await?;
+        // Another descriptor on this node could join this writer unasked, and so not wait for the original's tombstone.
+        let _held = self.open_for(copy, Access::READ).await?;
+        drop(target);
         self.ask(FinishRecode { copy, names: order.names }).await.map(|()| true)
     }
 
@@ -73,16 +77,22 @@ impl Client {
     }
 }
 
-async fn copy_span(source: &File, target: &Handle, span: Range<u64>) -> Result<()> {
-    let bytes = source.read(span.start, (span.end - span.start) as usize).await?;
-    let are_holes = Vec::from_iter(bytes.chunks(BLOCK).map(|block| block.iter().all(|&byte| byte == 0)));
-    let mut start = 0;
-    for run in are_holes.chunk_by(|one, next| one == next) {
-        let end = bytes.len().min(start + run.len() * BLOCK);
-        if !run[0] {
-            target.write_all(span.start + start as u64, &bytes[start..end]).await?;
+/// The first piece at or after `offset` that may have data, unless the rest is a hole.
+async fn next_piece(source: &File, offset: u64, size: u64) -> Result<Option<Piece>> {
+    let start = source.seek(Sought::Data, offset..size).await?;
+    Ok(source.layout().pieces(start..size).next())
+}
+
+/// Writes exactly the bytes that the original stores, so that the copy counts the same against quotas.
+async fn copy_piece(source: &File, target: &Handle, piece: &Piece) -> Result<()> {
+    let ((bytes, holes), span) = (source.read_with_holes(piece).await?, piece.in_file());
+    let mut start = span.start;
+    for hole in holes.into_iter().chain(std::iter::once(span.end..span.end)) {
+        if start < hole.start {
+            let data = &bytes[(start - span.start) as usize..(hole.start - span.start) as usize];
+            target.write_all(start, data).await?;
         }
-        start = end;
+        start = hole.end;
     }
     Ok(())
 }

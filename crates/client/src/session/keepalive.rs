@@ -103,6 +103,18 @@ impl Session {
         Ok(())
     }
 
+    /// Sees to it that an open file has its hold. One that a restore had forgotten got none with the new lease.
+    pub(crate) async fn retake_hold(&self, file: FileId) -> Result<()> {
+        loop {
+            let lease = self.in_time(self.until(|state| state.lease)).await?;
+            let holds = Vec::from_iter(self.state.lock().files.get(&file).map(|open| (open.hold, file)));
+            match self.meta.call(Retake { lease, holds }).await? {
+                Err(protocol::namespace::Refusal::Lapsed) => self.note_lapse(lease),
+                answer => return Ok(answer?),
+            }
+        }
+    }
+
     /// Takes note of a leader. From here on, grants by earlier ones are ignored.
     pub(super) fn enter(&self, term: Term) {
         let mut state = self.state.lock();

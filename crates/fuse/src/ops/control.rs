@@ -30,6 +30,9 @@ impl Volume {
             client.report_closes().await;
         }
         Ok(match request {
+            Request::Identify(_) => {
+                wire::encode(&(client.meta().directory().borrow().as_ref().map(|it| it.cluster), directory))
+            }
             Request::GetSummary(_) => wire::encode(&client.summary().await?),
             Request::SetQuota(mut call) => {
                 if !matches!(call.account, Account::Directory(_)) {

@@ -64,6 +64,12 @@ impl Service {
         if self.leader.read(|tables| is_default(tables, code)).await? {
             return Ok(Err(CodeError::IsDefault(code)));
         }
+        if self.leader.peek(exists)? && self.leader.peek(namespace::unchecked_era)?.is_some() {
+            let reason = format!(
+                "files that are newer than the restored metadata may use {code}; run `stripeline fsck` first"
+            );
+            return Ok(Err(CodeError::Impossible(reason)));
+        }
         let attempt = self.leader.host().random();
         self.propose(None, Command::NominateCode(code, attempt)).await?;
         let mut next = Some(0);

@@ -101,6 +101,7 @@ impl Service {
             Err(refusal) => return Ok(Err(refusal)),
         };
         tracing::warn!(?servers, groups = groups.len(), "an administrator accepts old disks");
+        crate::namespace::disown_old_ids(&self.leader).await?;
         self.propose(None, Command::AcceptDisks(groups.clone())).await?;
         let is_accepted = |tables: &Tables, at: &At| Ok(tables.get(ACCEPTED, &at.group.0)? > Some(at.epoch));
         let mut accepted = Vec::new();

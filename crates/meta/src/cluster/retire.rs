@@ -78,6 +78,7 @@ impl Service {
             let suspect =
                 Vec::from_iter(groups.filter(|it| may_hide_a_loss(&survey, it, *leaver)).map(|it| it.id));
             if !suspect.is_empty() {
+                crate::namespace::disown_old_ids(&self.leader).await?;
                 self.leader.propose(None, Command::Suspect(suspect)).await?;
             }
         }

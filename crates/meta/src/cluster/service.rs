@@ -158,6 +158,9 @@ impl Service {
             Request::Starting(request) => encode(&self.hear_start(request)),
             Request::Maintain(request) => encode(&self.maintain(request).await?),
             Request::Remind(request) => encode(&self.remind(request).await?),
+            Request::RemindOfFiles(request) => {
+                encode(&crate::namespace::learn_notes(&self.leader, request.0).await?)
+            }
             Request::GetDeletions(_) => encode(&self.leader.peek(super::tombstones::deletions)?),
             Request::ListGroups(_) => {
                 encode(&self.leader.read(crate::cluster::rollback::restore::list_groups).await?)

@@ -172,7 +172,9 @@ impl ClusterSnapshot {
             None => self.is_up(group.member(seat).server).then_some(MemberState::Joining),
             Some(report) => Some(report.standing),
         };
-        if group.code.seats().all(|seat| self.is_whole(group, seat) && informed(seat))
+        if group.unconfirmed {
+            Health::Unavailable
+        } else if group.code.seats().all(|seat| self.is_whole(group, seat) && informed(seat))
             && !self.lacks_cut(group)
         {
             Health::Ok

@@ -4,14 +4,14 @@
 //! file and one for each leadership that made files. Servers pull them by cursor: nothing is kept for each server, however long it is away.
 
 use engine::{Error, Tables};
-use protocol::FileId;
 use protocol::cluster::{HeartbeatReply, Tombstone, TombstoneCursor};
 use protocol::room::Deletions;
+use protocol::{FileId, GroupId, Member};
 
-use super::tables::{TOMBSTONE_LOG, TOMBSTONES};
+use super::tables::{AdminState, TOMBSTONE_LOG, TOMBSTONES};
 use crate::cluster::truncate::cuts;
-use crate::namespace;
 use crate::rollback::history;
+use crate::{NotLeader, namespace};
 
 /// The most tombstones in one reply.
 pub const PAGE: usize = 4096;
@@ -73,6 +73,31 @@ fn last_change(tables: &Tables) -> Result<u64, Error> {
 /// The cursor of a server that has every tombstone.
 pub fn latest(tables: &Tables) -> Result<TombstoneCursor, Error> {
     Ok(TombstoneCursor(history::era(tables)?.base_cursor().0 + last_change(tables)?))
+}
+
+impl super::Service {
+    /// Whether every read quorum of these groups, even after one loss, has a member that enforces the tombstones up to `cursor`.
+    pub fn are_tombstones_enforced(
+        &self,
+        groups: &[GroupId],
+        cursor: TombstoneCursor,
+    ) -> Result<bool, NotLeader> {
+        let (roster, attendance) = (self.roster()?, self.attendance.lock());
+        let refuses = |member: &&Member| {
+            roster.servers.get(&member.server).is_none_or(|server| server.duty == AdminState::Gone)
+                || attendance
+                    .pulses
+                    .get(&member.server)
+                    .is_some_and(|it| it.report.enforced_tombstones >= cursor)
+        };
+        let mut groups = groups.iter().filter_map(|&id| roster.group(id));
+        Ok(groups.all(|group| group.members.iter().filter(refuses).count() > group.code.k()))
+    }
+
+    /// Sends the servers their tombstones now, and has them report.
+    pub fn hasten_tombstones(&self) {
+        self.begin_roll_call();
+    }
 }
 
 /// What a full server must hear of before it fails a write.

@@ -131,6 +131,7 @@ impl Fencing<'_> {
 
     /// Returns once the file's token is complete, or the file is buried. The `opener` gets the token in its reply.
     async fn deliver(&self, file: FileId, opener: Option<LeaseId>) -> Result<(), NotLeader> {
+        super::replaced::await_release(self.leader, self.cluster, file).await?;
         while let Some(token) = self.leader.peek(|tables| writers::pending_token(tables, file))? {
             self.announce(file, token, opener).await?;
             let Some(layout) = self.leader.peek(|tables| layout_of(tables, file))? else { break };

@@ -14,10 +14,10 @@ use protocol::namespace::{LeaseId, ROOT, Refusal};
 use protocol::{FileId, Sabotage, sabotaged};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Stop;
 use super::schema::{self, COUNTS, Counts, INODES, LEASES, RESERVED};
-use crate::cluster;
+use super::{Change, Command, Stop};
 use crate::rollback::history;
+use crate::{Leader, NotLeader, cluster};
 
 /// A leadership's leases start in the lower half of its era's range, so that they never run out of it.
 const LEASE_START_MASK: u64 = (1 << 39) - 1;
@@ -58,6 +58,17 @@ pub fn use_block(tables: &mut Tables, first: u64) -> Result<(), Stop> {
     let after = Counts { next_inode: first, block_end: first.saturating_add(BLOCK), ..counts(tables)? };
     cluster::note_new_files(tables, after.next_inode..after.block_end)?;
     Ok(schema::count(tables, |counts| *counts = after).map(drop)?)
+}
+
+/// Sees to it that the block in the tables is this leadership's, or empty. An earlier one's may come from a backup, and have been
+/// used further since.
+pub async fn disown_old_ids(leader: &Leader) -> Result<(), NotLeader> {
+    leader.propose(None, Command::new(leader, Change::DisownOldIds)).await.map(drop)
+}
+
+pub fn disown(tables: &mut Tables) -> Result<(), Stop> {
+    let own = counts(tables)?;
+    Ok(schema::count(tables, |counts| *counts = own).map(drop)?)
 }
 
 /// The id that the next new inode will have.

@@ -36,6 +36,8 @@ mod recode;
 mod remove;
 mod rename;
 mod reopened;
+mod replaced;
+mod restored;
 mod revocations;
 mod salvage;
 mod schema;
@@ -63,9 +65,11 @@ use serde::{Deserialize, Serialize};
 
 pub use find::find_user_of;
 pub use holds::begin_era;
+pub use ids::disown_old_ids;
 pub use mount_service::Mounts;
 pub use recode::{cancel_all as cancel_recodes, orphan_copies};
 pub use reopened::reopened_after;
+pub use restored::{learn_notes, unchecked_era};
 pub use revocations::revocations;
 pub use schema::Node;
 pub use service::Service;
@@ -127,6 +131,7 @@ enum Change {
     NoSpace,
     Retake(Retake),
     LinkOrphan(protocol::namespace::LinkOrphan),
+    /// Only in logs of disk formats 9 to 11.
     UnlinkDeleted(protocol::namespace::UnlinkDeleted),
     SetUnderLock(SetUnderLock),
     Exchange(Exchange),
@@ -150,6 +155,7 @@ enum Change {
     /// A file's token is complete in all its groups.
     TokenComplete(FileId, protocol::FencingToken),
     BeginRecode(protocol::namespace::Recode),
+    /// Only in logs of disk formats 10 and 11.
     FinishRecode(protocol::namespace::FinishRecode),
     /// It has no rank if no other client knew its directories.
     Move(Rename, Option<protocol::namespace::Rank>),
@@ -172,6 +178,19 @@ enum Change {
     SweepAllocations,
     Trash(trash::Change),
     SetQuota(protocol::namespace::SetQuota),
+    /// A `FinishRecode` after which the copy's writers wait: see [`replaced`].
+    ReplaceWithCopy(protocol::namespace::FinishRecode),
+    /// Nobody can read the originals of these copies any more.
+    OriginalsGone(Vec<FileId>),
+    /// An `UnlinkDeleted` that no immutable flag stops.
+    UnlinkBuried(protocol::namespace::UnlinkDeleted),
+    /// Gives up the rest of an earlier leadership's block of file ids.
+    DisownOldIds,
+    LearnNotes(Vec<(FileId, protocol::file_notes::FileNote)>),
+    /// Moves an entry of the trash to `lost+found`.
+    Rescue(protocol::namespace::trash::TrashId),
+    /// `fsck` has compared this era's tables with the storage servers.
+    Checked(protocol::history::Era),
 }
 
 impl Change {
@@ -243,6 +262,7 @@ impl Change {
             Self::Make(_)
                 | Self::Create(_)
                 | Self::LinkOrphan(_)
+                | Self::Rescue(_)
                 | Self::BeginRecode(_)
                 | Self::OpenLockFile(_)
         )
@@ -288,7 +308,7 @@ pub fn burials_due_within(tables: &Tables) -> Result<Option<std::time::Duration>
     limbo::longest_stay(tables)
 }
 
-/// What is left of the block that new files take their ids from.
+/// What is left of the block that new files take their ids from. It is to be trusted only after [`disown_old_ids`].
 pub fn unused_file_ids(tables: &Tables) -> Result<std::ops::Range<u64>, engine::Error> {
     let counts = tables.get(schema::COUNTS, &())?.unwrap_or_default();
     Ok(counts.next_inode..counts.block_end)
@@ -387,6 +407,13 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::FinishRecode(call) => encode(recode::finish(edit, call)),
         Change::LinkOrphan(call) => encode(salvage::link(edit, call)),
         Change::UnlinkDeleted(call) => encode(salvage::unlink_deleted(edit, &call.0)),
+        Change::UnlinkBuried(call) => encode(salvage::unlink_buried(edit, &call.0)),
+        Change::ReplaceWithCopy(call) => encode(replaced::replace(edit, call)),
+        Change::OriginalsGone(copies) => encode(replaced::release(edit.tables, &copies)),
+        Change::DisownOldIds => encode(ids::disown(edit.tables)),
+        Change::LearnNotes(notes) => encode(restored::learn(edit.tables, notes)),
+        Change::Rescue(entry) => encode(salvage::rescue(edit, entry)),
+        Change::Checked(era) => encode(restored::note_checked(edit.tables, era)),
         Change::LeaveLimbo(ids) => encode(limbo::leave(edit, ids)),
     }
 }

@@ -10,7 +10,7 @@ use protocol::namespace::{
 use protocol::{FileId, Generation, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::schema::{Child, Detail, ENTRIES, LIMBO, LISTINGS, Node};
+use super::schema::{ABANDONED, Child, Detail, ENTRIES, LIMBO, LISTINGS, Node};
 use super::{Edit, Stop, attributes, entries, holds, limbo, make, remove, require, writers, xattr};
 use crate::cluster;
 use crate::rollback::history;
@@ -65,6 +65,11 @@ pub fn begin(edit: &mut Edit, Recode { id, names, code }: Recode) -> Result<Opti
     edit.tables.put(COPIES, &id.0, &copy);
     edit.tables.put(ORIGINALS, &copy.0, &(id, edition));
     Ok(Some(Recoding { original: original.report(edit.tables, edit.may_permit)?, copy }))
+}
+
+/// The file that a copy may still replace.
+pub fn original_of(tables: &Tables, copy: FileId) -> Result<FileId, Stop> {
+    Ok(tables.get(ORIGINALS, &copy.0)?.ok_or(Refusal::InUse)?.0)
 }
 
 /// The original is buried at once. So an open that has looked it up already fails with `ESTALE`, and the kernel looks again.
@@ -157,6 +162,12 @@ fn idle_edition(tables: &Tables, file: &Node) -> Result<Edition, Stop> {
         mtime,
         mtime_order,
     })
+}
+
+/// Whether a file was open when some lease lapsed, and some mount has yet to return. The tables do not say whose lease it was.
+pub fn may_be_open_on_silent_mount(tables: &Tables, file: FileId) -> Result<bool, Error> {
+    Ok(tables.get(ABANDONED, &file.0)?.is_some()
+        && super::mounts::all(tables)?.iter().any(|(_, it)| it.lapsed.is_some()))
 }
 
 /// The entries at these places, which must be all the names of the file.

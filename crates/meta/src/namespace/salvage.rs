@@ -4,12 +4,13 @@
 use engine::Tables;
 use layout::Layout;
 use protocol::FileId;
+use protocol::namespace::trash::TrashId;
 use protocol::namespace::{
     Blueprint, Credentials, Kind, LinkOrphan, Make, Permissions, Place, PlanOrphan, ROOT, Refusal, Striping,
 };
 
-use super::schema::{self, Detail, Node};
-use super::{Edit, Stop, entries, ids, make, remove, require};
+use super::schema::{self, Child, Detail, Node};
+use super::{Edit, Stop, entries, ids, make, remove, require, trash};
 use crate::cluster;
 
 const LOST_AND_FOUND: &str = "lost+found";
@@ -28,9 +29,7 @@ pub fn link(edit: &mut Edit, LinkOrphan { id, layout }: LinkOrphan) -> Result<St
     plan(edit.tables, &edit.caller, &PlanOrphan { id, unit: Some(layout.unit), code: Some(layout.code) })?;
     require(layout.check().is_ok() && cluster::groups_fit_layout(edit.tables, &layout)?, Refusal::Invalid)?;
 
-    let (parent, path) = lost_and_found(edit)?;
-    let place = Place { parent, name: id.to_string().into() };
-    require(entries::child(edit.tables, &place)?.is_none(), Refusal::Exists)?;
+    let (place, path) = free_place(edit, id)?;
     schema::count(edit.tables, |counts| counts.live_inodes += 1)?;
     // With no order of its own, the inode's mtime yields to that of the file's last write.
     let detail = Detail::File {
@@ -45,14 +44,39 @@ pub fn link(edit: &mut Edit, LinkOrphan { id, layout }: LinkOrphan) -> Result<St
     super::allocation::adopt(edit.tables, id)?;
     edit.tables.put(schema::SALVAGED, &id.0, &());
     edit.attach(&place, id, Kind::File, None)?;
-    Ok(format!("/{path}/{id}"))
+    Ok(path)
+}
+
+/// Moves an entry of the trash to `lost+found`, and returns its path. Nobody knows which name it had been given back.
+pub fn rescue(edit: &mut Edit, entry: TrashId) -> Result<String, Stop> {
+    let (place, path) = free_place(edit, trash::inode_of(edit.tables, entry)?)?;
+    trash::restore_one(edit, ROOT, entry, &place).map(|_| path)
+}
+
+/// An inode's place in `lost+found`, and the path of that.
+fn free_place(edit: &mut Edit, id: FileId) -> Result<(Place, String), Stop> {
+    let (parent, path) = lost_and_found(edit)?;
+    let place = Place { parent, name: id.to_string().into() };
+    require(entries::child(edit.tables, &place)?.is_none(), Refusal::Exists)?;
+    Ok((place, format!("/{path}/{id}")))
 }
 
 pub fn unlink_deleted(edit: &mut Edit, place: &Place) -> Result<(), Stop> {
+    buried_child(edit, place)?;
+    remove::unlink(edit, place)
+}
+
+/// The file was deleted, so whatever flag forbids that now had been cleared by then.
+pub fn unlink_buried(edit: &mut Edit, place: &Place) -> Result<(), Stop> {
+    let child = buried_child(edit, place)?;
+    remove::take_name(edit, place, child)
+}
+
+fn buried_child(edit: &Edit, place: &Place) -> Result<Child, Stop> {
     require(edit.caller.is_root(), Refusal::NotPermitted)?;
     let child = entries::child(edit.tables, place)?.ok_or(Refusal::NotFound)?;
     require(cluster::is_buried(edit.tables, child.id)?, Refusal::NotFound)?;
-    remove::unlink(edit, place)
+    Ok(child)
 }
 
 fn check_orphan(tables: &Tables, caller: &Credentials, id: FileId) -> Result<(), Stop> {

@@ -5,6 +5,8 @@
 //! Only a few requests of each user are served at once, and that user's others wait here. So however many one user
 //! sends, another's request has only a few ahead of it in the log.
 
+mod tools;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -97,6 +99,7 @@ async fn keep_time(
             cluster.await_forgotten_opens().await?;
             limbo::keep(&leader).await
         },
+        super::replaced::keep(&leader, &cluster),
         recalls.keep_tidy(),
         inode_leases.keep_tidy(),
         caches.keep_tidy()
@@ -279,10 +282,13 @@ impl Service {
             Request::PlanOrphan(call) => {
                 return self.ask(|tables| super::salvage::plan(tables, &caller, &call)).await;
             }
-            Request::BeginRecode(call) => Change::BeginRecode(call.0),
-            Request::FinishRecode(call) => Change::FinishRecode(call),
-            Request::LinkOrphan(call) => Change::LinkOrphan(call),
-            Request::UnlinkDeleted(call) => Change::UnlinkDeleted(call),
+            Request::BeginRecode(call) => return Box::pin(self.begin_recode(id, caller, call.0)).await,
+            Request::FinishRecode(call) => Change::ReplaceWithCopy(call),
+            Request::LinkOrphan(call) => return Box::pin(self.link_orphan(id, caller, call)).await,
+            Request::UnlinkDeleted(call) => Change::UnlinkBuried(call),
+            Request::ConcludeCheck(call) => {
+                return Ok(wire::encode(&Box::pin(self.conclude_check(&caller, call)).await?));
+            }
             Request::Make(call) => Change::Make(call),
             Request::Create(call) => Change::Create(call),
             Request::Link(call) => Change::Link(call),
@@ -308,12 +314,7 @@ impl Service {
             }
             Request::SetTrash(call) => Change::Trash(trash::Change::Set(call)),
             Request::DiscardTrash(call) => Change::Trash(trash::Change::Discard(call)),
-            Request::RestoreTrash(call) => {
-                for _ in call.entries.iter().take(protocol::namespace::trash::MAX_BATCH) {
-                    self.provide_an_id().await?;
-                }
-                Change::Trash(trash::Change::Restore(call))
-            }
+            Request::RestoreTrash(call) => return Box::pin(self.restore_trash(id, caller, call)).await,
             Request::SetXattr(call) => Change::SetXattr(call),
             Request::RemoveXattr(call) => Change::RemoveXattr(call),
             Request::SetAcl(call) => Change::SetAcl(call),

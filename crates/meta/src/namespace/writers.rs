@@ -184,9 +184,11 @@ pub fn complete(tables: &mut Tables, file: FileId, value: FencingToken) -> Resul
     Ok(())
 }
 
-/// Whether a lapsed writer may still be able to change the file.
+/// Whether a lapsed writer may still be able to change the file, or the original that it has replaced may still be read.
 pub fn needs_fence(tables: &Tables, file: &Node) -> Result<bool, Error> {
-    Ok(may_have_lapsed_writer(tables, file)? || pending_token(tables, file.attributes.id)?.is_some())
+    Ok(super::replaced::is_held_back(tables, file.attributes.id)?
+        || may_have_lapsed_writer(tables, file)?
+        || pending_token(tables, file.attributes.id)?.is_some())
 }
 
 /// Whether only other clients' writers keep an open by this client from fencing the file.

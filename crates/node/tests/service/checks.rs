@@ -1,8 +1,131 @@
 //! `fsck` passes only files that can be read whole, and `status` calls an outage what it is.
 
-use crate::site::Site;
+use client::namespace::Striping;
+use client::{Client, Handle, MetaLink};
+use protocol::GroupId;
+use protocol::cluster::{AcceptLosses, GetStatus, Retire, Retirement};
+use protocol::status::Health;
+use tokio::time::sleep;
+
+use crate::forgotten::{cluster, load, save, save_striped};
+use crate::restores::{download_backup, members, recover_on_m0};
+use crate::site::{Site, scenario, seconds};
+use crate::voters::{everyone, without};
 
 /// Checks the whole file system.
 pub async fn check(site: &Site) -> fsck::Report {
     fsck::check(&site.client("checker").await, "/", |_| {}).await.unwrap()
+}
+
+/// Has a write return that only three members of its group hold, and then loses those. Returns their names.
+async fn lose_a_write(site: &mut Site, link: &MetaLink, file: Handle, offset: u64) -> Vec<String> {
+    let mut lost = members(link, group_at(&file, offset)).await;
+    let survivor = lost.pop().unwrap();
+    site.power_off(&survivor);
+    file.write_all(offset, b"lost").await.unwrap();
+    site.power_off(&format!("writer {}", lost.join(" ")));
+    site.start(&survivor).await;
+    lost
+}
+
+fn group_at(file: &Handle, offset: u64) -> GroupId {
+    file.layout().piece_at(offset).group
+}
+
+async fn recover_without(site: &mut Site, backup: &[u8], lost: &[String]) {
+    recover_on_m0(site, backup).await;
+    site.start(&without(&everyone(site), &Vec::from_iter(lost.iter().map(String::as_str))).join(" ")).await;
+}
+
+async fn force_out(site: &Site, link: &MetaLink, names: &[String]) {
+    sleep(seconds(20)).await;
+    for name in names {
+        let force = Retire { server: site.nodes[name].id(), how: Retirement::ForceTrustingClocks };
+        link.call(force).await.unwrap().unwrap();
+    }
+    sleep(seconds(60)).await;
+}
+
+async fn in_one_group(client: &Client, bytes: &[u8]) -> Handle {
+    save_striped(client, "state", Striping { count: Some(1), ..Default::default() }, bytes).await
+}
+
+#[test]
+fn a_file_that_has_lost_a_whole_chunk_is_named_until_a_truncate_cuts_that_off() {
+    scenario(async |site| {
+        let link = cluster(site, 8).await;
+        let file = in_one_group(&site.client("writer").await, b"").await;
+        let (id, lost) = (file.id(), lose_a_write(site, &link, file, 0).await);
+        force_out(site, &link, &lost).await;
+        let client = site.client("user").await;
+        for (size, is_readable) in [(4, false), (0, true), (1 << 50, true)] {
+            client.truncate(id, size).await.unwrap();
+            assert_eq!(load(&client, "state").await.is_ok(), is_readable);
+            assert_eq!(check(site).await.problems.is_empty(), is_readable, "at {size} bytes");
+        }
+    });
+}
+
+/// The file has a stripe count, and loses all that it has in its second group. Nothing then shows that it ever had one.
+#[test]
+fn a_forgotten_file_that_may_have_lost_a_write_is_named_and_gives_no_zeros_until_losses_are_accepted() {
+    for has_lease_first in [true, false] {
+        scenario(async |site| {
+            let link = cluster(site, 8).await;
+            let (backup, writer) = (download_backup(&link).await, site.client("writer").await);
+            let striping = Striping { count: Some(5), ..Default::default() };
+            let file = save_striped(&writer, "state", striping, b"kept").await;
+            let (id, offset) = (file.id(), u64::from(file.layout().chunk));
+            assert_ne!(group_at(&file, 0), group_at(&file, offset));
+            let lost = lose_a_write(site, &link, file, offset).await;
+            recover_without(site, &backup, &lost).await;
+            force_out(site, &link, &lost[..1]).await;
+            if has_lease_first {
+                site.client("early").await.mkdir_path("new").await.unwrap();
+            }
+            force_out(site, &link, &lost[1..]).await;
+
+            let (client, path) = (site.client("user").await, format!("/lost+found/{id}"));
+            for _ in 0..2 {
+                let problems = check(site).await.problems;
+                assert!(problems.iter().any(|it| it.to_string().contains(&id.to_string())), "{problems:?}");
+                assert!(load(&client, &path).await.is_err());
+            }
+            link.call(AcceptLosses).await.unwrap();
+            sleep(seconds(5)).await;
+            assert_eq!(check(site).await.linked, [path]);
+        });
+    }
+}
+
+/// The backup has a block of file ids in use, from which the forgotten file then takes its own.
+#[test]
+fn a_loss_after_a_restore_exempts_no_file_id_that_the_backup_had_yet_to_use() {
+    scenario(async |site| {
+        let link = cluster(site, 8).await;
+        let writer = site.client("writer").await;
+        writer.mkdir_path("older").await.unwrap();
+        let (backup, file) = (download_backup(&link).await, in_one_group(&writer, b"kept").await);
+        let (id, group) = (file.id(), group_at(&file, 0));
+        let lost = lose_a_write(site, &link, file, 0).await;
+        recover_without(site, &backup, &lost).await;
+        force_out(site, &link, &lost).await;
+        let group = link.call(protocol::cluster::FetchGroups(vec![group])).await.unwrap().remove(0);
+        assert!(group.suspicion.unwrap().covers_size(id, Default::default()));
+    });
+}
+
+#[test]
+fn groups_that_serve_nothing_after_a_restore_are_unavailable_and_fail_the_check() {
+    scenario(async |site| {
+        let link = cluster(site, 5).await;
+        let client = site.client("user").await;
+        drop(save(&client, "state", b"saved").await);
+        recover_without(site, &download_backup(&link).await, &["s4".into()]).await;
+        sleep(seconds(30)).await;
+        assert!(load(&client, "state").await.is_err());
+        let status = link.call(GetStatus).await.unwrap();
+        assert!(status.health == Health::Unavailable && status.unavailable_groups > 0, "{:?}", status.health);
+        assert_ne!(check(site).await.problems, []);
+    });
 }

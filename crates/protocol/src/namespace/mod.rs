@@ -134,6 +134,7 @@ crate::calls! {
         BeginRecode => Answer<Option<Recoding>>,
         FinishRecode => Answer<()>,
         UnlinkDeleted => Answer<()>,
+        ConcludeCheck => Answer<Vec<String>>,
         Fence => (),
         OpenLockFile => Answer<Opened>,
         MakeLeased => Answer<Inode>,
@@ -552,3 +553,13 @@ pub struct LinkOrphan {
 /// For `fsck`: removes a name that a restore has brought back, if its file has a tombstone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UnlinkDeleted(pub Place);
+
+/// For `fsck`: says that it has compared all the restored metadata with the storage servers. Until then nothing leaves the trash
+/// unasked, and no code can be removed. The reply has the paths in `lost+found` of the files that were in the trash wrongly.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConcludeCheck {
+    /// That in which the check began.
+    pub era: crate::history::Era,
+    /// The files in the trash that were written after their deletion.
+    pub written: std::collections::BTreeSet<FileId>,
+}

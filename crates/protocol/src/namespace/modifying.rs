@@ -10,6 +10,7 @@ impl Request {
             Self::Allocate(_)
             | Self::BeginRecode(_)
             | Self::BeginWriting(_)
+            | Self::ConcludeCheck(_)
             | Self::Create(_)
             | Self::DiscardTrash(_)
             | Self::ExcludeWriters(_)

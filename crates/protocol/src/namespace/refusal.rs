@@ -89,6 +89,10 @@ pub enum Refusal {
     NotRoot,
     #[error("that applies to the whole file system, and this mount has only a subdirectory")]
     BeyondMount,
+    #[error(
+        "a silent mount may have it open; see `stripeline client list`, and `client evict` any that is dead"
+    )]
+    OpenOnSilentMount,
 }
 
 impl Refusal {
@@ -115,7 +119,7 @@ impl Refusal {
             Self::WouldBlock | Self::Buffered(_) | Self::Unbarred(_) | Self::Unfenced | Self::Raced => {
                 libc::EAGAIN
             }
-            Self::InUse | Self::OtherNames => libc::EBUSY,
+            Self::InUse | Self::OtherNames | Self::OpenOnSilentMount => libc::EBUSY,
             Self::OverQuota { .. } => libc::EDQUOT,
             Self::TextBusy => libc::ETXTBSY,
             Self::Recalling => libc::ESTALE,

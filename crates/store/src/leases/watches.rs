@@ -189,6 +189,17 @@ impl Watches {
         }
     }
 
+    /// Every file that is watched.
+    pub(crate) fn files(&self) -> std::collections::BTreeSet<FileId> {
+        self.watches.keys().map(|(watch, _)| watch.file).collect()
+    }
+
+    /// Has watchers drop all the bytes of a file that has got its tombstone.
+    pub(crate) fn tell_of_deletion(&mut self, file: FileId) -> [Told; 2] {
+        [Kind::RecalledFirst, Kind::ToldAfterwards]
+            .map(|kind| self.tell((file, kind), (0..u64::MAX, Cause::Write), None, |_| false))
+    }
+
     fn tell(
         &mut self,
         (file, kind): (FileId, Kind),

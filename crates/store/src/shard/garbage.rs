@@ -66,6 +66,7 @@ pub(crate) fn bury(tables: &mut Tables, shard_ids: &[ShardId], orders: &Heartbea
     }
     for &Tombstone { first: FileId(first), last: FileId(last) } in &orders.tombstones {
         add_run(tables, first, last)?;
+        super::history::drop_notes(tables, first..=last.max(first))?;
         for &shard_id in shard_ids {
             if tables.range(OBJECTS, (shard_id, first)..=(shard_id, last)).next().is_some() {
                 tables.put(PURGES, &(shard_id, first), &last);

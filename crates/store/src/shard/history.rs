@@ -2,11 +2,12 @@
 
 use engine::Tables;
 use protocol::cluster::Tombstone;
+use protocol::file_notes::FileNote;
 use protocol::history::{ServerList, Stamp};
 use protocol::{FileId, Group};
 
 use super::Result;
-use super::schema::{GROUPS, SERVER_LIST, STAMP, TOMBSTONES};
+use super::schema::{FILE_NOTES, GROUPS, SERVER_LIST, STAMP, TOMBSTONES};
 
 /// The latest descriptor of each group that the server is in or has left.
 pub(crate) fn descriptors(tables: &Tables) -> Result<Vec<Group>> {
@@ -45,4 +46,28 @@ pub(crate) fn keep_server_list(tables: &mut Tables, server_list: &ServerList) ->
 pub(crate) fn remembered_tombstones(tables: &Tables, from: FileId, limit: usize) -> Result<Vec<Tombstone>> {
     let rows = tables.range(TOMBSTONES, from.0..).take(limit);
     rows.map(|row| row.map(|(first, last)| Tombstone { first: FileId(first), last: FileId(last) })).collect()
+}
+
+pub(crate) fn keep_note(tables: &mut Tables, file: FileId, note: FileNote) -> Result<()> {
+    if !super::is_buried(tables, file)? {
+        let known = tables.get(FILE_NOTES, &file.0)?.unwrap_or_default();
+        tables.put(FILE_NOTES, &file.0, &known.merge(note));
+    }
+    Ok(())
+}
+
+/// Up to `limit` notes, from that of the file `from` on.
+pub(crate) fn notes(tables: &Tables, from: FileId, limit: usize) -> Result<Vec<(FileId, FileNote)>> {
+    tables
+        .range(FILE_NOTES, from.0..)
+        .take(limit)
+        .map(|row| row.map(|(file, note)| (FileId(file), note)))
+        .collect()
+}
+
+/// For a run of files that have been deleted.
+pub(super) fn drop_notes(tables: &mut Tables, files: std::ops::RangeInclusive<u64>) -> Result<()> {
+    let noted: Vec<_> = tables.range(FILE_NOTES, files).map(|row| Ok(row?.0)).collect::<Result<_>>()?;
+    noted.iter().for_each(|file| tables.delete(FILE_NOTES, file));
+    Ok(())
 }

@@ -42,7 +42,8 @@ pub(crate) use facts::lacks_cut;
 pub(crate) use garbage::{LiveFiles, bury, close, free_some, has_garbage, is_buried, tombstones};
 pub(crate) use heal_turns::HealTurns;
 pub(crate) use history::{
-    descriptors, keep_descriptor, keep_server_list, keep_stamp, remembered_tombstones, server_list, stamp,
+    descriptors, keep_descriptor, keep_note, keep_server_list, keep_stamp, notes, remembered_tombstones,
+    server_list, stamp,
 };
 pub(crate) use log::{count_unmarked, has_marked_before, inherited, inherited_blank};
 pub(crate) use reclaim::{Reclamation, next_unreclaimed};

@@ -44,6 +44,8 @@ pub(super) const PURGES: Table<ObjectKey, u64> = Table::new(13);
 
 /// Runs of deleted files: from the first to the last.
 pub(super) const TOMBSTONES: Table<u64, u64> = Table::new(14);
+/// By file: see [`protocol::file_notes`].
+pub(super) const FILE_NOTES: Table<u64, protocol::file_notes::FileNote> = Table::new(125);
 pub(super) const TOMBSTONE_CURSOR: Table<(), Tombstones> = Table::new(15);
 /// The last record that the scrubber has read in this pass.
 pub(super) const SCRUBBED: Table<(), Vec<u8>> = Table::new(16);

@@ -8,6 +8,7 @@ use engine::{Lsn, Tables};
 use futures::TryFutureExt;
 use protocol::FileId;
 use protocol::cluster::{Heartbeat, HeartbeatReply, Register, Remind, SeatReport};
+use protocol::file_notes::RemindOfFiles;
 use protocol::history::{ServerListId, Stamp};
 use tokio::time::{sleep, sleep_until, timeout};
 
@@ -22,6 +23,8 @@ const RETRY: Duration = Duration::from_secs(1);
 const REMIND_AGAIN: Duration = Duration::from_secs(4);
 /// The most runs of tombstones in one [`Remind`].
 const REMIND_PAGE: usize = 4096;
+/// The most notes in one [`RemindOfFiles`].
+const NOTES_PAGE: usize = 256;
 /// How long a heartbeat may wait for the disk. Much longer, and a slow server would be taken for a dead one.
 const DISK_PATIENCE: Duration = Duration::from_millis(500);
 /// About what a file's first cut leaves in a shard, even in one that holds none of the file.
@@ -101,7 +104,7 @@ async fn remind(server: &Server) -> Result<Option<Stamp>> {
         let seen = shard::stamp(&server.engine.lock())?;
         match (meta.call(Remind { seen, groups, tombstones, server_list }).await, next) {
             (Ok(Ok(_)), Some(next)) => from = FileId(next),
-            (Ok(Ok(stamp)), None) => return Ok(Some(stamp)),
+            (Ok(Ok(stamp)), None) => return Ok(remind_of_files(server).await?.then_some(stamp)),
             (Ok(Err(file)), _) => {
                 tracing::error!(
                     "this server stays out: it knows that the file with inode number {file} was deleted before the \
@@ -114,6 +117,20 @@ async fn remind(server: &Server) -> Result<Option<Stamp>> {
                 tracing::warn!("cannot tell the metadata service this server's groups: {error}");
                 return Ok(None);
             }
+        }
+    }
+}
+
+/// Returns whether the service has got all this server's notes.
+async fn remind_of_files(server: &Server) -> Result<bool> {
+    let (meta, mut from) = (server.config.meta.with_deadline(None), FileId(0));
+    loop {
+        let notes = shard::notes(&server.engine.lock(), from, NOTES_PAGE)?;
+        let Some(next) = notes.last().and_then(|(last, _)| last.0.checked_add(1)) else { return Ok(true) };
+        from = FileId(next);
+        if let Err(error) = meta.call(RemindOfFiles(notes)).await {
+            tracing::warn!("cannot tell the metadata service this server's notes on files: {error}");
+            return Ok(false);
         }
     }
 }
@@ -204,6 +221,7 @@ async fn obey(server: &Arc<Server>, mut orders: HeartbeatReply) -> Result<()> {
     let shard_ids = shard::shard_ids(&tables)?;
     tables.provide_for(orders.inodes.saturating_mul(shard_ids.len() as u64 * CUT_ROW_BYTES));
     shard::bury(&mut tables, &shard_ids, &orders)?;
+    server.burials.news.notify_one();
     if !orders.tombstones.is_empty() {
         server.garbage.notify_one();
     }
@@ -249,6 +267,7 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
         seats: seats.members().map(|member| seat_report(&tables, member)).collect::<Result<_>>()?,
         former_seats: seats.former_seats(),
         tombstones: shard::tombstones(&tables)?.read,
+        enforced_tombstones: *server.burials.enforced.lock(),
         freeing: is_reclaiming || shard::has_garbage(&tables),
         traffic,
         clients: server.clients.lock().take(),

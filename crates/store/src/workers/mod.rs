@@ -1,6 +1,7 @@
 //! What a server does unasked. Each worker keeps its progress in the shard, and so resumes after a restart.
 
 mod anti_entropy;
+mod burials;
 mod compact;
 mod decide;
 mod free;
@@ -23,6 +24,7 @@ use protocol::store::{Answer, Refusal, Request};
 use protocol::wire::Call;
 use protocol::{Group, Header, Seat};
 
+pub(crate) use burials::Burials;
 pub(crate) use make_room::RoomMaker;
 pub(crate) use settle::Decisions;
 
@@ -31,12 +33,13 @@ use crate::server::Server;
 use crate::shard::{Result, Shard};
 
 /// The workers that last as long as the server.
-pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 11] {
+pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 12] {
     let (host, engine) = (&server.host, server.engine.clone());
     [
         host.spawn(crate::commit_queue::run(server.clone())),
         host.spawn(crate::mark_queue::run(server.clone())),
         host.spawn(heartbeat::run(server.clone())),
+        host.spawn(burials::run(server.clone())),
         host.spawn(free::run(server.clone())),
         host.spawn(make_room::run(server.clone())),
         host.spawn(reclaim::run(server.clone())),

@@ -71,6 +71,15 @@ except BlockingIOError: print('barred')";
 }
 
 #[test]
+fn fsck_checks_what_a_path_in_a_mount_of_a_subdirectory_leads_to() {
+    let (_, mount) = confined("checked", "mkdir runs; echo >file; echo >runs/a; echo >runs/b", "");
+    for (path, files) in [("", 3), ("runs", 2), ("runs/a", 1)] {
+        let said = succeed(crate::fixture::command(&HEALTHY, "fsck").arg(mount.join(path)));
+        assert!(said.contains(&format!("Files checked: {files},")), "{path:?}: {said}");
+    }
+}
+
+#[test]
 fn a_mount_of_a_subdirectory_follows_it_and_gives_no_way_out() {
     let (whole, mount) = confined("project", "mkdir -p leaves/deep stays; touch file leaves/deep/file", "");
     let ([outside, _], top) = (directories("outside the project"), mount.join(""));

@@ -100,6 +100,10 @@ impl Service {
         status.findings.extend(findings::of_voters(&status, survey));
         status.findings.extend(findings::of_full_voters(&self.admission.short_voters()));
         status.findings.extend(self.minority_finding(survey)?);
+        status.findings.extend(self.leader.peek(crate::namespace::unchecked_era)?.map(|_| {
+            "the metadata was restored; until `stripeline fsck` has checked all of it, newer files have no names, and \
+             the trash neither expires nor makes room".into()
+        }));
         Ok(status)
     }
 }

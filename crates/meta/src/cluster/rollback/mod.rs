@@ -1,5 +1,6 @@
 //! The storage servers' part in noticing old disks.
 
+mod file_notes;
 mod opens;
 pub(crate) mod panel;
 pub(crate) mod restarts;

@@ -298,7 +298,8 @@ pub fn list_groups(tables: &Tables) -> Result<GroupList, Error> {
     let mut ids = Vec::from_iter(tables::group_ids(tables)?.into_values().flatten());
     ids.sort();
     let known = ids.len() + crate::cluster::code_removal::dissolved(tables)?.len();
-    Ok(GroupList { unreported: history::stamp(tables)?.groups.saturating_sub(known as u32), ids })
+    let unreported = history::stamp(tables)?.groups.saturating_sub(known as u32);
+    Ok(GroupList { ids, unreported, unchecked_era: namespace::unchecked_era(tables)? })
 }
 
 /// Where the storage servers were last seen.

@@ -25,7 +25,7 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         Change::Link(call) => vec![call.place.parent, call.id],
         Change::Unlink(call) => with_child(&call.0)?,
         Change::RemoveDirectory(call) => with_child(&call.0)?,
-        Change::UnlinkDeleted(call) => with_child(&call.0)?,
+        Change::UnlinkDeleted(call) | Change::UnlinkBuried(call) => with_child(&call.0)?,
         Change::Rename(call) | Change::Move(call, _) => {
             [with_child(&call.from)?, with_child(&call.to)?, vec![call.to.parent]].concat()
         }
@@ -41,10 +41,10 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         Change::BeginWriting(call) => vec![call.file],
         Change::Measured(findings) => crate::namespace::allocation::visibly_changed(tables, findings)?,
         Change::BeginRecode(call) => vec![call.id],
-        Change::FinishRecode(call) => {
+        Change::FinishRecode(call) | Change::ReplaceWithCopy(call) => {
             call.names.iter().map(with_child).collect::<Result<Vec<_>, _>>()?.concat()
         }
-        Change::LinkOrphan(_) => {
+        Change::LinkOrphan(_) | Change::Rescue(_) => {
             let directory = answer(salvage::find_lost_and_found(tables))?.ok().and_then(|(found, _)| found);
             [ROOT].into_iter().chain(directory).collect()
         }
@@ -67,6 +67,10 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         | Change::Exchange(_)
         | Change::ReserveIds(_)
         | Change::UseIds(_)
+        | Change::DisownOldIds
+        | Change::OriginalsGone(_)
+        | Change::LearnNotes(_)
+        | Change::Checked(_)
         | Change::ResumeWriting(_)
         | Change::EndWriting(_)
         | Change::FenceWriters(_)

@@ -71,8 +71,9 @@ impl Keeper {
         let has_work = |policy, ahead: Duration| {
             self.leader.peek(|tables| {
                 let clock = tables::state(tables)?.clock + millis(ahead);
-                Ok(lifetime::due(tables, policy, clock).next().is_some()
-                    || lifetime::is_spent(tables, policy)?)
+                let has_work = lifetime::due(tables, policy, clock)?.next().is_some()
+                    || lifetime::is_spent(tables, policy)?;
+                Ok(has_work && namespace::unchecked_era(tables)?.is_none())
             })
         };
         let began = Instant::now();
@@ -226,6 +227,10 @@ impl Keeper {
 
     async fn propose(&self, change: Change) -> Result<(), NotLeader> {
         self.cluster.await_forgotten_opens().await?;
+        // A restore that has come to light meanwhile ends this leadership, and voids what it had decided.
+        if self.leader.peek(crate::rollback::history::era)? != self.leader.era() {
+            return Err(NotLeader);
+        }
         self.leader
             .propose(None, Command::new(&self.leader, namespace::Change::Trash(change)))
             .await

@@ -13,7 +13,7 @@ use protocol::{FileId, Sabotage, sabotaged};
 use super::tables::{self, BY_AGE, Bin, ITEMS, Item, POLICIES, Policy, STATE, State};
 use crate::cluster;
 use crate::namespace::schema::{Detail, Node};
-use crate::namespace::{Edit, Stop, answer, promises, remove, require};
+use crate::namespace::{Edit, Stop, answer, promises, remove, require, restored};
 
 /// The most that one tick advances the clock.
 pub const STEP_MAX: Duration = Duration::from_secs(60);
@@ -126,9 +126,10 @@ pub fn due<'a>(
     tables: &'a Tables,
     (bin, policy): (Bin, Policy),
     clock: u64,
-) -> impl Iterator<Item = Result<TrashId, Error>> + 'a {
-    let rows = tables.range(BY_AGE, (bin, 0, 0)..(bin, clock.saturating_sub(millis(policy.keep)), 0));
-    rows.map(|row| row.map(|((.., id), ())| TrashId(id)))
+) -> Result<impl Iterator<Item = Result<TrashId, Error>> + 'a, Error> {
+    let before = clock.saturating_sub(millis(policy.keep));
+    let before = if before > restored::trash_restarted_at(tables)? { before } else { 0 };
+    Ok(tables.range(BY_AGE, (bin, 0, 0)..(bin, before, 0)).map(|row| row.map(|((.., id), ())| TrashId(id))))
 }
 
 /// Whether a policy is off, and has no entry left.
@@ -138,7 +139,7 @@ pub fn is_spent(tables: &Tables, (bin, policy): (Bin, Policy)) -> Result<bool, E
 
 pub fn expire(tables: &mut Tables, bin: Bin) -> Result<(), Stop> {
     let Some(policy) = tables.get(POLICIES, &bin)? else { return Ok(()) };
-    let due = due(tables, (bin, policy), tables::state(tables)?.clock).take(DROPS_MAX);
+    let due = due(tables, (bin, policy), tables::state(tables)?.clock)?.take(DROPS_MAX);
     for id in due.collect::<Result<Vec<_>, _>>()? {
         purge(tables, id)?;
     }

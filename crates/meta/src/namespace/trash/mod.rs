@@ -24,7 +24,8 @@ use serde::{Deserialize, Serialize};
 pub use keeper::Keeper;
 pub use lifetime::take_in;
 pub use listing::{find, get, list};
-pub use tables::span;
+pub use restore::restore_one;
+pub use tables::{clock, entries_from, inode_of, span};
 
 use super::{Edit, encode};
 

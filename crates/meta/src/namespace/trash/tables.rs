@@ -92,9 +92,30 @@ pub fn state(tables: &Tables) -> Result<State, Error> {
     Ok(tables.get(STATE, &())?.unwrap_or_default())
 }
 
-/// From the oldest entry to the next that will come. It is empty if the trash is.
+pub fn clock(tables: &Tables) -> Result<u64, Error> {
+    Ok(state(tables)?.clock)
+}
+
+pub fn inode_of(tables: &Tables, entry: TrashId) -> Result<FileId, Stop> {
+    Ok(Item::load(tables, entry)?.inode)
+}
+
+/// Up to `limit` entries from this one on, each with its inode.
+pub fn entries_from(tables: &Tables, first: TrashId, limit: usize) -> Result<Vec<(TrashId, FileId)>, Error> {
+    tables
+        .range(ITEMS, first.0..)
+        .take(limit)
+        .map(|row| row.map(|(id, item)| (TrashId(id), item.inode)))
+        .collect()
+}
+
+/// What may be evicted: from the oldest entry to the next that will come. It is empty if the trash is, or has been restored from a
+/// backup and may hold live files.
 pub fn span(tables: &Tables) -> Result<Range<TrashId>, Error> {
     let end = state(tables)?.last_id + 1;
+    if crate::namespace::unchecked_era(tables)?.is_some() {
+        return Ok(TrashId(end)..TrashId(end));
+    }
     let oldest = tables.range(ITEMS, ..).next().transpose()?.map_or(end, |(id, _)| id);
     Ok(TrashId(oldest)..TrashId(end))
 }

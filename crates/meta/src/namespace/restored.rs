@@ -1,0 +1,97 @@
+//! After a restore the tables are only a guess. This module corrects them by the servers' [notes](protocol::file_notes), and
+//! records whether `fsck` has compared the rest. `journal/restored-tables.md` says what each table may get wrong until then.
+
+use std::collections::BTreeSet;
+
+use engine::{Error, Table, Tables};
+use protocol::FileId;
+use protocol::file_notes::FileNote;
+use protocol::history::Era;
+use protocol::namespace::Refusal;
+use protocol::namespace::trash::TrashId;
+
+use super::schema::{Detail, INODES, REOPENED, SALVAGED};
+use super::{Change, Command, Node, Stop, require, trash};
+use crate::rollback::history;
+use crate::{Leader, NotLeader};
+
+/// The latest era whose tables `fsck` has compared with the servers, and what the trash's clock read then.
+const CHECKED: Table<(), (Era, u64)> = Table::new(126);
+/// By inode in the trash: its [`FileNote::left_trash`].
+const LEFT_TRASH: Table<u64, TrashId> = Table::new(127);
+
+/// See [`protocol::cluster::GroupList::unchecked_era`].
+pub fn unchecked_era(tables: &Tables) -> Result<Option<Era>, Error> {
+    let (checked, _) = tables.get(CHECKED, &())?.unwrap_or_default();
+    Ok(Some(history::era(tables)?).filter(|&era| era > checked))
+}
+
+/// No entry of the trash counts as older than this reading of its clock.
+pub fn trash_restarted_at(tables: &Tables) -> Result<u64, Error> {
+    Ok(tables.get(CHECKED, &())?.unwrap_or_default().1)
+}
+
+pub fn note_checked(tables: &mut Tables, era: Era) -> Result<(), Stop> {
+    require(era == history::era(tables)?, Refusal::Raced)?;
+    let clock = trash::clock(tables)?;
+    tables.put(CHECKED, &(), &(era, clock));
+    Ok(())
+}
+
+/// Whether a file had left the trash since it got this entry. `written` has those that were written after their deletion.
+pub fn had_left(
+    tables: &Tables,
+    (entry, file): (TrashId, FileId),
+    written: &BTreeSet<FileId>,
+) -> Result<bool, Error> {
+    Ok(written.contains(&file) || tables.get(LEFT_TRASH, &file.0)? >= Some(entry))
+}
+
+/// Drops the row of a file that is being buried.
+pub fn forget(tables: &mut Tables, file: FileId) -> Result<(), Error> {
+    if tables.get(LEFT_TRASH, &file.0)?.is_some() {
+        tables.delete(LEFT_TRASH, &file.0);
+    }
+    Ok(())
+}
+
+/// Commits what is new in a server's notes. Every server sends much the same.
+pub async fn learn_notes(leader: &Leader, notes: Vec<(FileId, FileNote)>) -> Result<(), NotLeader> {
+    let mut unknown = Vec::new();
+    for (file, note) in notes {
+        let note = leader.peek(|tables| news_in(tables, file, note))?;
+        unknown.extend((note != FileNote::default()).then_some((file, note)));
+    }
+    if !unknown.is_empty() {
+        leader.propose(None, Command::new(leader, Change::LearnNotes(unknown))).await?;
+    }
+    Ok(())
+}
+
+pub fn learn(tables: &mut Tables, notes: Vec<(FileId, FileNote)>) -> Result<(), Stop> {
+    for (file, note) in notes {
+        let FileNote { inferred, left_trash } = news_in(tables, file, note)?;
+        left_trash.inspect(|entry| tables.put(LEFT_TRASH, &file.0, entry));
+        let Some((era, inferred)) = inferred else { continue };
+        let mut node = Node::load(tables, file)?;
+        if let Detail::File { layout, .. } = &mut node.detail {
+            *layout = inferred;
+        }
+        node.save(tables);
+        tables.put(SALVAGED, &file.0, &());
+        tables.put(REOPENED, &file.0, &era);
+    }
+    Ok(())
+}
+
+/// The part of a note that the tables lack. A file that has been opened in the layout's era, or a later one, has that layout or
+/// one that has superseded it.
+fn news_in(tables: &Tables, file: FileId, note: FileNote) -> Result<FileNote, Error> {
+    let Some(node) = tables.get(INODES, &file.0)? else { return Ok(FileNote::default()) };
+    let (opened_in, left) = (tables.get(REOPENED, &file.0)?, tables.get(LEFT_TRASH, &file.0)?);
+    let is_possible = |layout: &layout::Layout| node.layout().is_ok() && layout.check().is_ok();
+    Ok(FileNote {
+        inferred: note.inferred.filter(|(era, layout)| opened_in < Some(*era) && is_possible(layout)),
+        left_trash: note.left_trash.filter(|&entry| node.attributes.is_trashed() && left < Some(entry)),
+    })
+}
