@@ -29,7 +29,7 @@ So leaders commit ticks of their monotonic clocks: every 30 s while any setting 
 
 ## Space
 
-Evicting at a threshold cannot keep up with a burst, and evicting only on demand makes every checkpoint wait. So both are done. A full server says `Full` only once the entries from before the refusal are gone.
+Evicting at a threshold cannot keep up with a burst, and evicting only on demand makes every checkpoint wait. So both are done, by [these rules](trash-eviction.md). A full server says `Full` only once the entries from before the refusal are gone.
 
 Three first attempts failed their tests:
 

@@ -25,7 +25,7 @@ pub fn forge_reply<'de, D: Deserializer<'de>>(letter: &[u8], source: D) -> Resul
         Body::PreVote(_) | Body::Vote(_) => VoteResponse::<Types>::deserialize(source).map(attested),
         Body::TakeOver(_) => TransferLeaderResponse::<Types>::deserialize(source).map(reply),
         Body::Muster => Allegiance::deserialize(source).map(reply),
-        Body::Headroom => <[(u64, u64); 2]>::deserialize(source).map(reply),
+        Body::Headroom => <[engine::RowRoom; 2]>::deserialize(source).map(reply),
         Body::Poll => Attested::<Option<Vote>>::deserialize(source).map(reply),
         Body::Page(_) | Body::Clear(_) => Ok(reply(())),
         Body::Install { .. } => SnapshotResponse::<Types>::deserialize(source).map(reply),

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use engine::{Engine, Tables};
+use engine::{Engine, RowRoom, Tables};
 use futures::future::join_all;
 use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
@@ -33,16 +33,15 @@ impl Leadership {
         self.engine().headroom().is_spent()
     }
 
-    /// For each voter that answers, how many more bytes of its disk the tables may take: at least, and at most. The pairs are
-    /// for rows that may be refused, and for passing ones.
-    pub async fn headroom(&self) -> Vec<(Voter, [(u64, u64); 2])> {
+    /// For each voter that answers, how many more bytes of its disk the tables may take: for rows that may be refused, and for passing ones.
+    pub async fn headroom(&self) -> Vec<(Voter, [RowRoom; 2])> {
         let answers = |member: &Member| member.votes && member.silence.is_some_and(|it| it < ANSWER_TIMEOUT);
         let ask = async |member: Member| {
             if member.leads {
                 return Some((member.node, room(self.engine())));
             }
             let peer = self.network().peer(member.id, &member.node.address);
-            let room = peer.ask(Body::Headroom, ANSWER_TIMEOUT, |_: &[(u64, u64); 2]| true).await;
+            let room = peer.ask(Body::Headroom, ANSWER_TIMEOUT, |_: &[RowRoom; 2]| true).await;
             let room =
                 room.inspect_err(|error| tracing::debug!(voter = %member.id, %error, "no word of its room"));
             Some((member.node, room.ok()?))
@@ -51,7 +50,7 @@ impl Leadership {
     }
 }
 
-pub(crate) fn room(engine: &Engine) -> [(u64, u64); 2] {
+pub(crate) fn room(engine: &Engine) -> [RowRoom; 2] {
     let headroom = engine.headroom();
     [headroom.for_rows(), headroom.for_passing_rows()]
 }

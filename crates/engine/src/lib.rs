@@ -52,7 +52,7 @@ pub use last_row::LastRow;
 pub use options::Options;
 pub use prefetch::Prefetch;
 pub use raw::Frozen;
-pub use space::headroom::{Growth, Headroom};
+pub use space::headroom::{Growth, Headroom, RowRoom};
 pub use state::Usage;
 pub use tables::{FIRST_PRIVATE_TABLE, Table, Tables, Value};
 pub use wal::batch::Blob;

@@ -270,6 +270,8 @@ pub struct Heartbeat {
     pub enforced_tombstones: TombstoneCursor,
     /// Whether it has records of deleted files or of former seats still to free.
     pub freeing: bool,
+    /// How many bytes it must free before [`Space::free`] rises above zero.
+    pub deficit: u64,
     /// What it has done in this run.
     pub traffic: Traffic,
     /// What it has done since its last heartbeat for the busiest client machines, by address.

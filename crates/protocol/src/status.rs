@@ -281,16 +281,21 @@ impl Space {
 
     /// Whether a rebuild may put so many more bytes on the disk. The last twentieth is left to applications.
     pub fn has_room_to_rebuild(&self, bytes: u64) -> bool {
-        self.leaves_one_part_in(20, bytes)
+        self.lack_to_rebuild(bytes) == 0
+    }
+
+    /// How many more bytes would have to be free for that.
+    pub fn lack_to_rebuild(&self, bytes: u64) -> u64 {
+        self.lack_to_leave_one_part_in(20, bytes)
     }
 
     /// Likewise for the records that one more loss would destroy. Those may take half of that twentieth.
     pub fn has_room_to_rescue(&self, bytes: u64) -> bool {
-        self.leaves_one_part_in(40, bytes)
+        self.lack_to_leave_one_part_in(40, bytes) == 0
     }
 
-    fn leaves_one_part_in(&self, parts: u64, bytes: u64) -> bool {
-        self.free.checked_sub(bytes).is_some_and(|left| left >= self.used.saturating_add(self.free) / parts)
+    fn lack_to_leave_one_part_in(&self, parts: u64, bytes: u64) -> u64 {
+        bytes.saturating_add(self.used.saturating_add(self.free) / parts).saturating_sub(self.free)
     }
 }
 

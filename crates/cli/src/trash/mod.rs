@@ -42,7 +42,8 @@ enum Action {
     /// Keep what is deleted or renamed over anywhere under a directory. For its owner, or root
     Set {
         dir: PathBuf,
-        /// How long, unless space runs short first. With 0 it keeps nothing, even under a directory that does
+        /// How long, unless space runs short first. With 0 it keeps nothing, even under a directory that does. What is in the trash
+        /// never gets less time
         #[arg(long, value_name = "TIME", value_parser = values::duration, required_unless_present = "off")]
         keep: Option<Duration>,
         /// Remove the directory's setting. What is in the trash stays for its time

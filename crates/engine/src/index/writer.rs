@@ -22,7 +22,7 @@ use crate::wal::dead_ranges::DeadRanges;
 use crate::wal::ids::{Boundary, Identity};
 
 /// The files shrink once the rows are down to this fraction of their peak.
-const SHRINKAGE: u64 = 4;
+pub(crate) const SHRINKAGE: u64 = 4;
 /// On a disk that is short of room, they also shrink once they have this many more free pages than used ones.
 const SLACK_PAGES: u32 = 16;
 /// After the last node has moved, one commit moves the root record, and another finds the end of the files free.

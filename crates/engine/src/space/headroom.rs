@@ -18,6 +18,7 @@
 
 use std::sync::atomic::Ordering;
 
+use crate::index::writer::SHRINKAGE;
 use crate::state::{Shared, State};
 
 /// About the most that a byte of rows takes: two in each file of the index if its pages are half full, and one in the log.
@@ -51,6 +52,44 @@ impl Growth {
                     || room.overdraft > room.overdrawn * 3 + room.pending.saturating_sub(room.reserve / 16)
             }
             Self::Last => has_room_for_owed || room.unpaid <= shared.checkpoint_ballast(state) / 2,
+        }
+    }
+}
+
+/// The room for one kind of new rows, in bytes.
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub struct RowRoom {
+    /// How much of the disk they may take, whatever the next checkpoint takes.
+    pub least: u64,
+    /// The same, if the checkpoint takes nothing.
+    pub most: u64,
+    /// How far `most` can rise if other rows are deleted, though the disk gets nothing back.
+    reusable: u64,
+    /// The pages that deleted rows have left free so far.
+    vacated: u64,
+    /// How many more rows must go before the index surely gives some of the disk back.
+    rows_to_shrink: u64,
+    /// How much the disk must get back before that gives these rows any room.
+    deficit: u64,
+}
+
+impl RowRoom {
+    /// How much the disk must get back for rows that take `cost` of it.
+    pub fn disk_to_free(&self, cost: u64) -> u64 {
+        self.deficit.saturating_add(cost.saturating_sub(self.most))
+    }
+
+    /// Whether such rows could take the pages of deleted ones.
+    pub fn can_reuse(&self, cost: u64) -> bool {
+        self.reusable >= cost
+    }
+
+    /// How many bytes of other rows must be deleted for them.
+    pub fn rows_to_delete(&self, cost: u64) -> u64 {
+        match self.can_reuse(cost) {
+            true => cost.saturating_sub(self.vacated),
+            // The index has two copies of each row.
+            false => self.rows_to_shrink.max(self.disk_to_free(cost).div_ceil(2)),
         }
     }
 }
@@ -116,19 +155,31 @@ impl Headroom {
     }
 
     /// Like [`Self::for_rows`], for rows that are kept only for a while, such as those of open files.
-    pub fn for_passing_rows(&self) -> (u64, u64) {
-        self.less_pending(self.free.saturating_sub(self.passing_floor) + self.overdraft / 4)
+    pub fn for_passing_rows(&self) -> RowRoom {
+        let most = self.free.saturating_sub(self.passing_floor) + self.overdraft / 4;
+        self.row_room(most, 0, self.passing_floor)
     }
 
-    fn less_pending(&self, most: u64) -> (u64, u64) {
-        (most.saturating_sub(self.pending), most)
+    fn row_room(&self, most: u64, reusable: u64, floor: u64) -> RowRoom {
+        RowRoom {
+            least: most.saturating_sub(self.pending),
+            most,
+            reusable,
+            vacated: self.deleted_rows,
+            rows_to_shrink: self.rows.saturating_sub((self.rows + self.deleted_rows) / SHRINKAGE),
+            deficit: floor.saturating_sub(self.free),
+        }
     }
 
-    /// How much of the disk new rows may take: at least and at most, depending on what the next checkpoint takes.
-    pub fn for_rows(&self) -> (u64, u64) {
+    /// How much of the disk new rows may take.
+    pub fn for_rows(&self) -> RowRoom {
         let above = |quarters: u64| self.free.saturating_sub(self.reserve / 4 * quarters);
-        let most = above(3).max(above(2).min(self.deleted_rows));
-        self.less_pending(most)
+        self.row_room(above(3).max(above(2).min(self.deleted_rows)), above(2), self.reserve / 4 * 3)
+    }
+
+    /// How much of the reserve is taken, as a rule by another program. The disk must get that back before any blob fits.
+    pub fn deficit(&self) -> u64 {
+        self.reserve.saturating_sub(self.free)
     }
 
     /// Whether `bytes` of rows can be staged, and then copied over the present tables.

@@ -9,6 +9,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use engine::RowRoom;
 use parking_lot::Mutex;
 use protocol::ServerId;
 use protocol::meta::MIN_DOMAINS;
@@ -60,8 +61,8 @@ struct Budget {
     finished: u64,
     /// How far `admitted` may go, for each [`Need`].
     limit: [u64; 2],
-    /// The most room that the voters may turn out to have, likewise.
-    most_room: [u64; 2],
+    /// The room of the voters that count, likewise.
+    rooms: Vec<(Voter, [RowRoom; 2])>,
     polls_begun: u64,
     polls_ended: u64,
     short: Vec<Voter>,
@@ -88,16 +89,28 @@ impl Admission {
         })
     }
 
+    /// The voters that have no room for a change, even once the earlier ones are in their indexes.
+    pub(super) fn voters_without_room(&self, cost: u64, need: Need) -> Vec<(Option<ServerId>, RowRoom)> {
+        let budget = self.budget.lock();
+        let rooms = budget.rooms.iter().map(|(voter, rooms)| (voter.server, rooms[need as usize]));
+        rooms.filter(|(_, room)| room.most < cost).collect()
+    }
+
     /// The voters that were short of room when they were last asked.
     pub fn short_voters(&self) -> Vec<Voter> {
         self.budget.lock().short.clone()
     }
 }
 
+/// The most of a voter's disk that a command of so many bytes takes.
+pub(super) fn cost_of(bytes: usize) -> u64 {
+    bytes as u64 * COPIES + OVERHEAD_BYTES
+}
+
 impl Service {
     /// Sets room aside for a command of this many bytes, if the voters have it.
     pub async fn admit(&self, bytes: usize, need: Need) -> Result<Option<Grant<'_>>, NotLeader> {
-        let (admission, cost) = (&self.admission, bytes as u64 * COPIES + OVERHEAD_BYTES);
+        let (admission, cost) = (&self.admission, cost_of(bytes));
         if let Some(grant) = admission.try_admit(cost, need) {
             return Ok(Some(grant));
         }
@@ -106,7 +119,7 @@ impl Service {
             self.poll_voters().await?;
             let grant = admission.try_admit(cost, need);
             if grant.is_some()
-                || admission.budget.lock().most_room[need as usize] < cost
+                || !admission.voters_without_room(cost, need).is_empty()
                 || Instant::now() >= deadline
             {
                 return Ok(grant);
@@ -135,17 +148,16 @@ impl Service {
             (budget.polls_begun, budget.finished)
         };
         let mut rooms = self.leader.tenure.headroom().await;
-        rooms.sort_by_key(|&(_, [(_, most), ..])| most);
+        rooms.sort_by_key(|(_, [room, _])| room.most);
         let short: Vec<_> =
-            rooms.iter().filter(|(_, [(_, most), ..])| *most < SHORT_BYTES).map(|it| it.0.clone()).collect();
+            rooms.iter().filter(|(_, [room, _])| room.most < SHORT_BYTES).map(|it| it.0.clone()).collect();
         let is_excused = match short.first().and_then(|voter| voter.server) {
             Some(server) => self.can_move_vote(&self.survey()?, server),
             None => false,
         };
-        let counted =
-            |need: usize| rooms.iter().skip(usize::from(is_excused)).map(move |(_, room)| room[need]);
-        let room = [0, 1].map(|need| counted(need).map(|it| it.0).min().unwrap_or(u64::MAX));
-        let most_room = [0, 1].map(|need| counted(need).map(|it| it.1).min().unwrap_or(u64::MAX));
+        rooms.drain(..usize::from(is_excused));
+        let room =
+            [0, 1].map(|need| rooms.iter().map(|(_, room)| room[need].least).min().unwrap_or(u64::MAX));
 
         let mut budget = self.admission.budget.lock();
         for voter in short.iter().filter(|voter| !budget.short.contains(voter)) {
@@ -155,7 +167,7 @@ impl Service {
                 "a voter has no room for more metadata"
             );
         }
-        (budget.limit, budget.most_room) = (room.map(|room| finished.saturating_add(room)), most_room);
+        (budget.limit, budget.rooms) = (room.map(|room| finished.saturating_add(room)), rooms);
         (budget.short, budget.polls_ended) = (short, number);
         Ok(())
     }

@@ -51,7 +51,7 @@ mod truncate;
 
 use std::time::Duration;
 
-pub use admission::Need;
+pub use admission::{Grant, Need};
 pub use code_removal::note_use as note_code_use;
 pub use command::{Command, apply};
 pub use layouts::{choose_layout, default_code, groups_fit_layout};
@@ -65,6 +65,7 @@ pub use rollback::server_lists::Quorum;
 pub use rollback::witnesses::{Turnout, few_of};
 pub use service::Service;
 pub use serving::renew_peer_list;
+pub use shortage::{Resource, Shortage};
 pub use suspicion::{least_generation, note_new_files, predates_suspicion};
 pub use tables::most_parity;
 pub use tombstones::{bury, has_tombstone, is_buried, latest as latest_tombstone};

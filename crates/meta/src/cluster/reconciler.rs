@@ -428,13 +428,21 @@ pub fn awaited(survey: &ClusterSnapshot) -> BTreeSet<ServerId> {
 
 /// The lost members that stay in their seats, because the servers that could follow them are too full.
 pub fn unreplaced_for_lack_of_room(survey: &ClusterSnapshot) -> BTreeSet<ServerId> {
-    let is_cramped = |&(index, seat): &(usize, Seat)| {
+    BTreeSet::from_iter(
+        blocked_successions(survey).into_iter().map(|(group, seat, _)| group.member(seat).server),
+    )
+}
+
+/// Each seat of those, with each server that could take the seat if it had room.
+pub fn blocked_successions(survey: &ClusterSnapshot) -> Vec<(&Group, Seat, ServerId)> {
+    let successions = |(index, seat): (usize, Seat)| {
         let group = &survey.roster.groups[index];
-        let mut cramped = cramped_successors(survey, group).into_iter().map(|id| &survey.roster.servers[&id]);
-        cramped.any(|it| group.seat_of(it.id).is_none() && !survey.clashes(group, seat, it))
+        let cramped = cramped_successors(survey, group).into_iter().map(|id| &survey.roster.servers[&id]);
+        let fit =
+            cramped.filter(move |it| group.seat_of(it.id).is_none() && !survey.clashes(group, seat, it));
+        fit.map(move |it| (group, seat, it.id))
     };
-    let seats = Reconciler::default().replacements(survey).unfilled.into_iter().filter(is_cramped);
-    seats.map(|(index, seat)| survey.roster.groups[index].member(seat).server).collect()
+    Reconciler::default().replacements(survey).unfilled.into_iter().flat_map(successions).collect()
 }
 
 /// The formers whose word a group needs, either to have a witness set or to decide a record.

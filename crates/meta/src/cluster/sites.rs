@@ -70,7 +70,12 @@ impl ClusterSnapshot {
 
     /// Whether a server can take in so many bytes, on top of those that it has yet to heal.
     pub fn has_room_for(&self, server: ServerId, bytes: u64) -> bool {
-        let Some(pulse) = self.live(server) else { return false };
+        let bytes = bytes.saturating_add(self.bytes_to_heal(server));
+        self.live(server).is_some_and(|pulse| pulse.report.space.has_room_to_rebuild(bytes))
+    }
+
+    /// About how much a server has yet to take in for the seats that it has.
+    pub fn bytes_to_heal(&self, server: ServerId) -> u64 {
         // A successor knows what it lacks only once it has caught up.
         let is_uncounted = |group: &&Group| {
             group.seat_of(server).is_some_and(|seat| {
@@ -79,10 +84,7 @@ impl ClusterSnapshot {
             })
         };
         let uncounted = self.roster.groups_of(server).filter(is_uncounted).map(|it| self.seat_bytes(it));
-        pulse
-            .report
-            .space
-            .has_room_to_rebuild(uncounted.chain([pulse.debt()]).fold(bytes, u64::saturating_add))
+        uncounted.fold(self.live(server).map_or(0, |pulse| pulse.debt()), u64::saturating_add)
     }
 
     /// What a server holds, in whole percents of its disk, so that the plan is not made again after each heartbeat.

@@ -39,6 +39,7 @@ mod reopened;
 mod replaced;
 mod restored;
 mod revocations;
+mod rules;
 mod salvage;
 mod schema;
 mod service;
@@ -191,6 +192,8 @@ enum Change {
     Rescue(protocol::namespace::trash::TrashId),
     /// `fsck` has compared this era's tables with the storage servers.
     Checked(protocol::history::Era),
+    /// See [`rules`].
+    AdoptRules,
 }
 
 impl Change {
@@ -372,6 +375,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::SetUnderLock(call) => encode(attributes::set_under_lock(edit, call)),
         Change::SetStriping(call) => encode(attributes::set_striping(edit, call)),
         Change::SetImmutable(call) => encode(immutable::set(edit, call)),
+        Change::AdoptRules => encode(rules::adopt(edit.tables)),
         Change::Trash(change) => trash::apply(edit, change),
         Change::SetXattr(call) => encode(xattr::set(edit, call)),
         Change::RemoveXattr(call) => encode(xattr::remove(edit, call)),

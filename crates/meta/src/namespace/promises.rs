@@ -36,6 +36,8 @@ const REVIEW_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest that a promise waits for space to be freed, and how often it looks.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(15);
 const ROOM_POLL: Duration = Duration::from_millis(250);
+/// How many calls of the same size are allowed for, beside the one that is being judged.
+const RIVALS_MAX: u64 = 1024;
 /// Every server that is up reports within this time.
 const REPORT_AGE_MAX: Duration = Duration::from_millis(1250);
 
@@ -158,7 +160,7 @@ impl Reviewer<'_> {
     pub async fn prepare(
         &self,
         call: Allocate,
-        trash: &trash::Keeper,
+        trash: &trash::Evictor,
     ) -> Result<Option<Proposal>, NotLeader> {
         let cluster::Capacity { total, free, .. } = self.cluster.capacity().await?;
         let mut proposal = Proposal { call, counted: None, free };
@@ -172,10 +174,14 @@ impl Reviewer<'_> {
             };
             timeout(REVIEW_TIMEOUT, review).await.unwrap_or(Ok(()))?;
             self.await_room(&mut proposal).await?;
-            while let shortfall @ 1.. = self.leader.peek(|tables| proposal.shortfall(tables))?
-                && trash.try_to_free(shortfall).await?
-            {
-                self.await_room(&mut proposal).await?;
+            // The trash counts as room, but gives way only to the writes. They may never come.
+            if let shortfall @ 1.. = self.leader.peek(|tables| proposal.shortfall(tables))? {
+                // The ranks of a job all ask at once, so others' promises may be committed before this one.
+                let enough = proposal
+                    .free
+                    .saturating_add(shortfall)
+                    .saturating_add(length(&range).saturating_mul(RIVALS_MAX));
+                proposal.free = proposal.free.max(trash.free_without_trash(enough).await?);
             }
         }
         let judged = self.leader.peek(|tables| proposal.judge(tables))?;

@@ -54,7 +54,7 @@ pub struct Service {
     recount_begun: Arc<Notify>,
     _counter: Task<Result<(), NotLeader>>,
     reads: super::atimes::ReadQueue,
-    trash: Arc<trash::Keeper>,
+    trash: Arc<trash::Evictor>,
     _trash_keeper: Task<Result<(), NotLeader>>,
     surveyor: Arc<quota::Surveyor>,
     in_progress: PerUser,
@@ -128,8 +128,10 @@ impl Service {
         let recount_begun = Arc::<Notify>::default();
         let _counter =
             leader.host().spawn(usage::keep_counting(leader.clone(), cluster.clone(), recount_begun.clone()));
-        let trash = Arc::new(trash::Keeper::new(leader.clone(), cluster.clone()));
-        let _trash_keeper = leader.host().spawn(trash.clone().run());
+        let trash = Arc::new(trash::Evictor::new(measurer.clone()));
+        let keeper =
+            trash::Keeper { leader: leader.clone(), cluster: cluster.clone(), evictor: trash.clone() };
+        let _trash_keeper = leader.host().spawn(keeper.run());
         let _reviewer = leader.host().spawn({
             let (leader, cluster) = (leader.clone(), cluster.clone());
             async move { Reviewer { leader: &leader, cluster: &cluster }.run().await }
@@ -310,7 +312,7 @@ impl Service {
             Request::ListTrash(call) => return self.ask(|tables| trash::list(tables, &caller, call)).await,
             Request::FindTrash(call) => return self.ask(|tables| trash::find(tables, &caller, &call)).await,
             Request::ShrinkTrash(call) => {
-                return Ok(wire::encode(&Answer::Ok(self.trash.shrink(call.0).await?)));
+                return Ok(wire::encode(&Answer::Ok(self.trash.shrink(call).await?)));
             }
             Request::SetTrash(call) => Change::Trash(trash::Change::Set(call)),
             Request::DiscardTrash(call) => Change::Trash(trash::Change::Discard(call)),
@@ -504,6 +506,7 @@ impl Service {
         change: Change,
         then: impl FnOnce(&Bytes) + Send + 'static,
     ) -> Result<Bytes, NotLeader> {
+        super::rules::ensure_adopted(&self.leader).await?;
         self.surveyor.prepare(&change).await?;
         if change.can_take_an_id() {
             self.provide_an_id().await?;
@@ -512,14 +515,14 @@ impl Service {
             self.cluster.await_first_reports().await?;
         }
         let must_ask = change.can_grow() && !sabotaged(Sabotage::GrowWithoutRoom);
-        let admit = |need| self.cluster.admit(wire::encode(&change).len(), need);
-        let mut grant = if must_ask { self.trash.yield_to(|| admit(Need::Refusable)).await? } else { None };
+        let admit = |need| self.trash.admit(wire::encode(&change).len(), need);
+        let mut grant = if must_ask { admit(Need::Refusable).await? } else { None };
         let may_grow = !must_ask || grant.is_some();
         let mut may_open = true;
         if let Some(lease) = change.opener().filter(|_| grant.is_none())
             && self.leader.peek(|tables| holds::has_holds(tables, lease, ASSURED_HOLDS))?
         {
-            grant = self.trash.yield_to(|| admit(Need::Passing)).await?;
+            grant = admit(Need::Passing).await?;
             may_open = grant.is_some();
         }
         let change = match (may_open, may_grow) {

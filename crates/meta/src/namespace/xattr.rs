@@ -75,6 +75,11 @@ pub fn remove_all(tables: &mut Tables, id: FileId) -> Result<(), engine::Error> 
     acl::forget(tables, id)
 }
 
+/// The bytes of an inode's attributes, with their names.
+pub fn total_bytes(tables: &Tables, id: FileId) -> Result<usize, engine::Error> {
+    Ok(sizes(tables, id)?.iter().map(|(name, size)| name.len() + size).sum())
+}
+
 /// Each attribute's name, and the size of its value.
 fn sizes(tables: &Tables, id: FileId) -> Result<Vec<(Vec<u8>, usize)>, engine::Error> {
     let rows = tables.range(XATTRS, (id.0, Vec::new())..(id.0 + 1, Vec::new()));

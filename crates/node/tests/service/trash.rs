@@ -101,7 +101,7 @@ fn a_write_that_cannot_fit_fails_once_the_trash_is_empty_even_beside_endless_del
 }
 
 #[test]
-fn fallocate_takes_from_the_trash_what_it_needs_and_nothing_if_it_cannot_succeed() {
+fn fallocate_counts_the_trash_as_room_and_only_the_writes_take_from_it() {
     scenario(async |site| {
         // With four servers, every file is on the fullest one, which decides what is free.
         let client = begin_on_small_disks(site, 4).await;
@@ -115,7 +115,10 @@ fn fallocate_takes_from_the_trash_what_it_needs_and_nothing_if_it_cannot_succeed
         assert!(matches!(refused, Err(Error::Refused(Refusal::DoesNotFit))));
         assert_eq!(names(&client, ROOT).await, ["1", "2", "3"]);
         client.allocate(new, 0..free + MIB as u64).await.unwrap();
-        assert_eq!(names(&client, ROOT).await, ["2", "3"]);
+        sleep(seconds(30)).await;
+        assert_eq!(names(&client, ROOT).await, ["1", "2", "3"]);
+        write(&client, "new", free as usize + MIB).await.unwrap();
+        assert!(!names(&client, ROOT).await.contains(&"1".into()));
     });
 }
 
@@ -146,6 +149,103 @@ fn one_disk_that_another_program_has_filled_does_not_empty_the_trash() {
         write(&client, "new", MIB).await.unwrap();
         sleep(seconds(120)).await;
         assert_eq!(names(&client, ROOT).await, ["old"]);
+    });
+}
+
+/// Another program fills these nodes' disks, and takes most of their reserves.
+async fn fill_from_outside(site: &Site, names: &str) {
+    for node in names.split_whitespace().map(|name| site.world.node(name)) {
+        node.set_capacity(DISK_BYTES);
+        node.set_foreign_bytes(DISK_BYTES - node.used() - site.engine.reserve_bytes / 4);
+    }
+    sleep(seconds(3)).await;
+}
+
+/// They hold far less than a disk that [`fill_from_outside`] has filled must get back.
+async fn throw_crumbs_away(client: &Client) -> Vec<String> {
+    for name in 0..8 {
+        throw_away(client, &name.to_string(), 100).await;
+    }
+    sleep(seconds(10)).await;
+    names(client, ROOT).await
+}
+
+#[test]
+fn a_new_name_that_the_trash_cannot_make_room_for_fails_and_takes_nothing() {
+    // With four servers, a full one cannot give its vote away.
+    for (servers, full) in [(5, "m0"), (4, "s0")] {
+        scenario(async |site| {
+            let client = begin(site, servers).await;
+            let kept = throw_crumbs_away(&client).await;
+            fill_from_outside(site, full).await;
+            let made = client.mkdir_path("new").await;
+            assert_eq!(names(&client, ROOT).await, kept);
+            assert!(matches!(made, Err(Error::Refused(Refusal::NoSpace))), "{made:?}");
+        });
+    }
+}
+
+#[test]
+fn calls_on_full_servers_that_the_trash_cannot_relieve_fail_and_take_nothing() {
+    scenario(async |site| {
+        let client = begin_on_small_disks(site, 5).await;
+        let file = client.create_path("new", OpenOptions::default()).await.unwrap();
+        file.write_all(0, b"first").await.unwrap();
+        let kept = throw_crumbs_away(&client).await;
+        fill_from_outside(site, "s0 s1 s2 s3 s4").await;
+        assert!(client.allocate(file.id(), 1 << 20..(1 << 20) + 100).await.is_err());
+        assert!(matches!(file.write_all(0, &[7; 1000]).await, Err(Error::Full)));
+        assert!(matches!(client.truncate(file.id(), 9000).await, Err(Error::Refused(Refusal::ServersFull))));
+        sleep(seconds(120)).await;
+        assert_eq!(names(&client, ROOT).await, kept);
+    });
+}
+
+#[test]
+fn an_open_file_stays_in_the_trash_because_it_would_give_no_room() {
+    scenario(async |site| {
+        let client = begin_on_small_disks(site, 4).await;
+        write(&client, "open", MIB).await.unwrap();
+        let _open = client.open_path("open").await.unwrap();
+        client.remove_path("open").await.unwrap();
+        throw_away(&client, "empty", 0).await;
+        throw_away(&client, "closed", MIB).await;
+        assert!(matches!(write(&client, "huge", 100 * MIB).await, Err(Error::Full)));
+        assert_eq!(names(&client, ROOT).await, ["empty", "open"]);
+    });
+}
+
+#[test]
+fn a_rebuild_takes_nothing_from_the_trash_for_a_server_that_holds_none_of_it() {
+    scenario(async |site| {
+        let client = begin_on_small_disks(site, 7).await;
+        fill_from_outside(site, "s4").await;
+        sleep(seconds(120)).await;
+        for name in ["1", "2", "3"] {
+            throw_away(&client, name, MIB).await;
+        }
+        site.power_off("s0");
+        sleep(seconds(900)).await;
+        assert_eq!(names(&client, ROOT).await, ["1", "2", "3"]);
+    });
+}
+
+#[test]
+fn a_shorter_setting_leaves_earlier_entries_their_time() {
+    scenario(async |site| {
+        let client = begin(site, 5).await;
+        for (name, time) in [("long", 200), ("none", 0), ("middle", 100), ("short", 10)] {
+            keep(&client, ROOT, Some(seconds(time))).await;
+            throw_away(&client, name, 10).await;
+        }
+        for (wait, kept) in [(20, &["long", "middle"][..]), (100, &["long"]), (100, &[])] {
+            sleep(seconds(wait)).await;
+            assert_eq!(names(&client, ROOT).await, kept);
+        }
+        throw_away(&client, "last", 10).await;
+        keep(&client, ROOT, None).await;
+        throw_away(&client, "unkept", 10).await;
+        assert_eq!(names(&client, ROOT).await, ["last"]);
     });
 }
 

@@ -117,7 +117,7 @@ crate::calls! {
         FindTrash => Answer<trash::TrashPlaces>,
         RestoreTrash => Answer<Vec<Answer<FileId>>>,
         DiscardTrash => Answer<usize>,
-        ShrinkTrash => Answer<()>,
+        ShrinkTrash => Answer<Option<trash::TrashId>>,
         Open => Answer<Opened>,
         CloseAndReport => Answer<()>,
         BeginLease => Answer<LeaseId>,

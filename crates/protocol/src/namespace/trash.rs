@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Attributes, InodeFlags, Kind, Time};
-use crate::FileId;
+use crate::{FileId, ServerId};
 
 /// The most entries that one request restores or discards. That many of the longest names fit a mount's control channel.
 pub const MAX_BATCH: usize = 56;
@@ -32,7 +32,7 @@ impl Attributes {
 pub struct SetTrash {
     /// The caller must own it.
     pub top: FileId,
-    /// It also applies to the entries that the setting has now. `None` removes the setting, and leaves those their time.
+    /// `None` removes the setting. The entries that the setting has now get a longer time, but never a shorter one.
     pub keep: Option<Duration>,
 }
 
@@ -139,7 +139,16 @@ pub struct DiscardTrash {
     pub entries: Vec<TrashId>,
 }
 
-/// A storage server has freed all that it could, and still has no room for a write. The service drops the oldest entries,
-/// unless it has done so since the server saw this one as the oldest.
+/// A storage server has freed all that it could, and still has no room for a write. The service drops the oldest entries that
+/// have bytes there, if those are enough.
+///
+/// The reply is `None` if the trash cannot give the room. Otherwise no entry before the one that it names has any left to give.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ShrinkTrash(pub TrashId);
+pub struct ShrinkTrash {
+    /// Who asks.
+    pub server: ServerId,
+    /// How many bytes it must free for the write to fit.
+    pub lack: u64,
+    /// How long ago it began to free. It has yet to see the room from a later eviction, so that one counts as the answer.
+    pub age: Duration,
+}

@@ -254,6 +254,7 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
     let is_reclaiming = server.engine.is_reclaiming();
     let (space, traffic) = (server.space(), *server.traffic.lock());
     server.narrow_room.note_space(space);
+    let deficit = server.engine.headroom().deficit();
     let seats = server.seats.lock();
     let tables = server.engine.lock();
     let heartbeat = Heartbeat {
@@ -269,6 +270,7 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
         tombstones: shard::tombstones(&tables)?.read,
         enforced_tombstones: *server.burials.enforced.lock(),
         freeing: is_reclaiming || shard::has_garbage(&tables),
+        deficit,
         traffic,
         clients: server.clients.lock().take(),
         users: server.shares.take_loads(),

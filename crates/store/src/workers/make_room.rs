@@ -68,8 +68,13 @@ pub(super) async fn run(server: Arc<Server>) {
         };
         let wanted = server.room_maker.longest_wanted.swap(0, Relaxed);
         let may_yield = !trash.is_empty() && !sabotaged(Sabotage::FailWritesBesideTrash);
-        let freed_as_of = if may_yield && (server.fits(wanted) || shrink_trash(&server, trash.start).await) {
-            let passed = awaited.take_if(|(_, end)| *end <= trash.start);
+        let oldest_of_use = match may_yield {
+            true if server.fits(wanted) => Some(trash.start),
+            true => shrink_trash(&server, wanted, began).await,
+            false => None,
+        };
+        let freed_as_of = if let Some(oldest) = oldest_of_use {
+            let passed = awaited.take_if(|(_, end)| *end <= oldest);
             awaited.get_or_insert((began, trash.end));
             passed.map(|(as_of, _)| as_of)
         } else {
@@ -83,12 +88,16 @@ pub(super) async fn run(server: Arc<Server>) {
     }
 }
 
-/// Returns whether the service has answered.
-async fn shrink_trash(server: &Server, oldest: TrashId) -> bool {
-    let answer = timeout(SHRINK_TIMEOUT, server.config.meta.call(ShrinkTrash(oldest))).await;
-    answer
-        .inspect_err(|_| tracing::warn!("writes may fail for lack of room: the trash does not shrink"))
-        .is_ok()
+/// Asks for the room for a fragment of `wanted` bytes, after the pass that `began` then. See [`ShrinkTrash`] for the result.
+async fn shrink_trash(server: &Server, wanted: u64, began: Instant) -> Option<TrashId> {
+    let lack = server.engine.headroom().deficit() + wanted.saturating_sub(server.engine.space().free).max(1);
+    let call = ShrinkTrash { server: server.config.server, lack, age: began.elapsed() };
+    let Ok(answer) = timeout(SHRINK_TIMEOUT, server.config.meta.call(call)).await else {
+        tracing::warn!("writes may fail for lack of room: the trash does not shrink");
+        return None;
+    };
+    // After an error, the next pass asks again.
+    answer.map_or(Some(TrashId::default()), |answer| answer.ok().flatten())
 }
 
 /// Returns what was in the trash at first.

@@ -92,10 +92,10 @@ pub(crate) async fn judge(cluster: &Cluster, workload: &Workload, written: Writt
                 wrong = Some("came out of the trash with other bytes");
             }
         }
+        client.ask(SetTrash { top, keep: Some(SECOND * 5) }).await?;
         for entry in named {
             client.unlink(top, &entry.name).await?;
         }
-        client.ask(SetTrash { top, keep: Some(SECOND * 5) }).await?;
         client.rmdir(ROOT, DIRECTORY.as_bytes()).await?;
         while !entries(&client, ROOT).await?.is_empty() {
             sleep(SECOND).await;
@@ -204,6 +204,8 @@ mod tests {
             assert!(!entries(&client, top).await.unwrap().iter().any(|entry| entry.id == freed.id));
             let report = fsck::check(&client, "/", |_| {}).await.unwrap();
             assert!(report.problems.is_empty() && report.linked.is_empty(), "{report:?}");
+            // The hidden entry would keep its directory in the trash for a day.
+            client.ask(DiscardTrash { top, entries: vec![freed.id] }).await.unwrap();
             judge(cluster, workload, written).await
         });
     }
@@ -249,7 +251,9 @@ mod tests {
             lost.iter().for_each(|daemon| daemon.node.resume());
 
             let top = client.resolve(DIRECTORY).await.unwrap();
-            client.ask(SetTrash { top, keep: Some(SECOND) }).await.unwrap();
+            let run = entries(&client, top).await.unwrap().remove(0);
+            let entries = vec![entries(&client, run.inode).await.unwrap()[0].id, run.id];
+            assert_eq!(client.ask(DiscardTrash { top, entries }).await.unwrap(), 2);
             Ok(())
         });
     }

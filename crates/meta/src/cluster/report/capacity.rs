@@ -14,7 +14,7 @@ use crate::cluster::tables::{Charter, Server};
 use crate::cluster::{Service, tombstones};
 
 /// About one part in so many of a disk goes on more than data and parity: on padding, checksums, the index and the ballast.
-const OVERHEAD_PARTS: u64 = 16;
+pub const OVERHEAD_PARTS: u64 = 16;
 /// A disk with less than this share free is nearly full.
 const NEARLY_FULL_SHARE: f64 = 0.1;
 
@@ -36,20 +36,12 @@ impl Service {
             free_share(survey).is_some() || survey.now - survey.started > survey.tuning.short_grace()
         };
         let survey = self.await_survey(can_tell).await?;
-        let Some(Charter { code, .. }) = survey.roster.charter else { return Ok(Capacity::default()) };
-        let share = free_share(&survey).unwrap_or(0.0);
-        let disk = |server: &Server| {
-            let size = server.capacity as f64;
-            let free = survey
-                .pulses
-                .get(&server.id)
-                .map_or(size * share, |it| size.min(it.report.space.free as f64));
-            (server.id, Disk { domain: server.domain.clone(), size, free })
-        };
-        let groups = survey.roster.groups.iter().filter(|group| group.code == code);
-        let groups = groups.map(|group| group.members.iter().map(|member| member.server).collect());
-        let capacity = capacity_of(code, &seated(&survey).map(disk).collect(), &Vec::from_iter(groups));
-        Ok(Capacity { free: capacity.free - capacity.free / OVERHEAD_PARTS, ..capacity })
+        Ok(capacity_after(&survey, |_| 0))
+    }
+
+    /// What [`Capacity::free`] would be if each server freed so many bytes.
+    pub fn free_after(&self, freed: impl Fn(ServerId) -> u64) -> Result<u64, NotLeader> {
+        Ok(capacity_after(&self.survey()?, freed).free)
     }
 
     /// Whether something has been deleted whose space is not yet in the servers' reports.
@@ -59,6 +51,22 @@ impl Service {
         Ok(deletions.more_within.is_some()
             || reports.any(|it| it.freeing || it.tombstones < deletions.latest))
     }
+}
+
+fn capacity_after(survey: &ClusterSnapshot, freed: impl Fn(ServerId) -> u64) -> Capacity {
+    let Some(Charter { code, .. }) = survey.roster.charter else { return Capacity::default() };
+    let share = free_share(survey).unwrap_or(0.0);
+    let disk = |server: &Server| {
+        let (size, freed) = (server.capacity as f64, freed(server.id));
+        let free = survey.pulses.get(&server.id).map_or(size * share, |it| {
+            size.min(it.report.space.free.saturating_add(freed.saturating_sub(it.report.deficit)) as f64)
+        });
+        (server.id, Disk { domain: server.domain.clone(), size, free })
+    };
+    let groups = survey.roster.groups.iter().filter(|group| group.code == code);
+    let groups = groups.map(|group| group.members.iter().map(|member| member.server).collect());
+    let capacity = capacity_of(code, &seated(survey).map(disk).collect(), &Vec::from_iter(groups));
+    Capacity { free: capacity.free - capacity.free / OVERHEAD_PARTS, ..capacity }
 }
 
 struct Disk {

@@ -80,6 +80,7 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         | Change::Promise(_)
         | Change::RevisePromises(_)
         | Change::Revoke(_)
+        | Change::AdoptRules
         | Change::SetQuota(_)
         | Change::NoteReads(_)
         | Change::Run(_) => Vec::new(),

@@ -60,12 +60,17 @@ fn key(account: Account) -> (u8, u64) {
     }
 }
 
+/// Whether a quota has ever been set.
+pub fn are_in_use(tables: &Tables) -> Result<bool, Error> {
+    Ok(tables.get(REVISED_AT, &())?.is_some())
+}
+
 /// Those of some accounts that have limits. In a file system that has never had a quota, it does not even list them.
 pub fn limited(
     tables: &Tables,
     accounts: impl FnOnce() -> Result<Vec<Account>, Error>,
 ) -> Result<Vec<Row>, Error> {
-    if tables.get(REVISED_AT, &())?.is_none() {
+    if !are_in_use(tables)? {
         return Ok(Vec::new());
     }
     accounts()?.into_iter().filter_map(|account| tables.get(LIMITS, &key(account)).transpose()).collect()

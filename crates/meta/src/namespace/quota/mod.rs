@@ -12,4 +12,4 @@ mod limits;
 
 pub use checks::{check_chown, check_link, check_move, check_new, note_unlink};
 pub use headroom::{Surveyor, headrooms};
-pub use limits::{copy_limits, forget, get, list, revision, set};
+pub use limits::{are_in_use, copy_limits, forget, get, list, revision, set};

@@ -10,15 +10,15 @@ use protocol::namespace::trash::{DiscardTrash, MAX_BATCH, SetTrash, TrashId};
 use protocol::namespace::{Access, InodeFlags, Kind, Place, ROOT, Refusal};
 use protocol::{FileId, Sabotage, sabotaged};
 
-use super::tables::{self, BY_AGE, Bin, ITEMS, Item, POLICIES, Policy, STATE, State};
+use super::tables::{self, BY_AGE, Bin, ITEMS, Item, POLICIES, POLICY_KEYS, Policy, STATE, State};
 use crate::cluster;
 use crate::namespace::schema::{Detail, Node};
-use crate::namespace::{Edit, Stop, answer, promises, remove, require, restored};
+use crate::namespace::{Edit, Stop, answer, promises, remove, require, restored, rules};
 
 /// The most that one tick advances the clock.
 pub const STEP_MAX: Duration = Duration::from_secs(60);
 /// The most entries that one of the leader's commands drops.
-const DROPS_MAX: usize = 256;
+pub const DROPS_MAX: usize = 256;
 
 pub fn millis(duration: Duration) -> u64 {
     u64::try_from(duration.as_millis()).unwrap_or(u64::MAX)
@@ -34,13 +34,25 @@ pub fn set(edit: &mut Edit, SetTrash { top, keep }: SetTrash) -> Result<(), Stop
     if edit.tables.range(POLICIES, ..).next().transpose()?.is_none() {
         tick(edit, Duration::ZERO)?;
     }
-    edit.tables.put(POLICIES, &bin, &Policy { keep, is_on: true });
+    let mut key = tables::policy_key(edit.tables, bin)?;
+    // The entries that are there, other users' among them, were promised the longer time.
+    if edit.tables.get(POLICIES, &key)?.is_some_and(|old| old.keep > keep) && rules::are_adopted(edit.tables)?
+    {
+        turn_off(edit.tables, bin)?;
+        key = tables::spare_policy_key(edit.tables)?;
+        edit.tables.put(POLICY_KEYS, &bin, &key);
+    }
+    edit.tables.put(POLICIES, &key, &Policy { keep, is_on: true });
     Ok(())
 }
 
 fn turn_off(tables: &mut Tables, bin: Bin) -> Result<(), Error> {
-    if let Some(policy) = tables.get(POLICIES, &bin)? {
-        tables.put(POLICIES, &bin, &Policy { is_on: false, ..policy });
+    let key = tables::policy_key(tables, bin)?;
+    if let Some(policy) = tables.get(POLICIES, &key)? {
+        tables.put(POLICIES, &key, &Policy { is_on: false, ..policy });
+    }
+    if key != bin {
+        tables.delete(POLICY_KEYS, &bin);
     }
     Ok(())
 }
@@ -48,9 +60,9 @@ fn turn_off(tables: &mut Tables, bin: Bin) -> Result<(), Error> {
 /// The policy that keeps what is deleted from a live directory, and for how long.
 pub fn policy_over(tables: &Tables, mut directory: FileId) -> Result<Option<(Bin, Duration)>, Stop> {
     loop {
-        let bin = tables::bin_of(tables, directory)?;
-        if let Some(Policy { keep, is_on: true }) = tables.get(POLICIES, &bin)? {
-            return Ok((!keep.is_zero()).then_some((bin, keep)));
+        let key = tables::policy_key(tables, tables::bin_of(tables, directory)?)?;
+        if let Some(Policy { keep, is_on: true }) = tables.get(POLICIES, &key)? {
+            return Ok((!keep.is_zero()).then_some((key, keep)));
         }
         if directory == ROOT {
             return Ok(None);
@@ -149,9 +161,19 @@ pub fn expire(tables: &mut Tables, bin: Bin) -> Result<(), Stop> {
     Ok(())
 }
 
-pub fn evict(tables: &mut Tables, end: TrashId) -> Result<(), Stop> {
-    let oldest: Vec<_> = tables.range(ITEMS, ..end.0).take(DROPS_MAX).collect::<Result<_, _>>()?;
-    oldest.into_iter().try_for_each(|(id, _)| purge(tables, TrashId(id)).map(drop))
+pub fn evict_before(tables: &mut Tables, end: TrashId) -> Result<(), Stop> {
+    let oldest = tables.range(ITEMS, ..end.0).take(DROPS_MAX).map(|row| row.map(|(id, _)| TrashId(id)));
+    let oldest = oldest.collect::<Result<_, _>>()?;
+    evict(tables, oldest)
+}
+
+pub fn evict(tables: &mut Tables, entries: Vec<TrashId>) -> Result<(), Stop> {
+    for id in entries {
+        if tables.get(ITEMS, &id.0)?.is_some() {
+            purge(tables, id)?;
+        }
+    }
+    Ok(())
 }
 
 pub fn discard(edit: &mut Edit, DiscardTrash { top, entries }: DiscardTrash) -> Result<usize, Stop> {

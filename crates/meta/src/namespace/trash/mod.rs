@@ -8,26 +8,32 @@
 //! | `lifetime` | Settings, and how an entry comes and goes. |
 //! | `listing` | What a user may see of the trash. |
 //! | `restore` | Gives an entry a name again. |
-//! | `keeper` | The leader's half: advances the clock, and decides when space is short. |
+//! | `keeper` | The leader's routine: advances the clock, and has entries expire. |
+//! | `eviction` | Decides which entries leave early when space is short. |
+//! | `weights` | What an entry would give back, and on which disks. |
 
+mod eviction;
 mod keeper;
 mod lifetime;
 mod listing;
 mod restore;
 mod tables;
+mod weights;
 
 use bytes::Bytes;
 use protocol::FileId;
 use protocol::namespace::trash::{DiscardTrash, RestoreTrash, SetTrash, TrashId};
 use serde::{Deserialize, Serialize};
 
+pub use eviction::Evictor;
 pub use keeper::Keeper;
 pub use lifetime::take_in;
 pub use listing::{find, get, list};
 pub use restore::restore_one;
-pub use tables::{clock, entries_from, inode_of, span};
+pub use tables::{clock, entries_from, inode_of, is_in_use, span};
 
-use super::{Edit, encode};
+use super::{Command, Edit, encode, rules};
+use crate::{Leader, NotLeader, cluster};
 
 /// A change to the trash, as the log holds it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,8 +45,10 @@ pub enum Change {
     Tick(std::time::Duration),
     /// Drops some entries of this bin's policy whose time is up.
     Expire(tables::Bin),
-    /// Drops some of the entries before this one, oldest first.
+    /// Drops some of the entries before this one, oldest first. Only in logs of disk format 11.
     Evict(TrashId),
+    /// Drops those of these entries that are still there.
+    EvictEach(Vec<TrashId>),
 }
 
 impl Change {
@@ -57,6 +65,18 @@ pub fn apply(edit: &mut Edit, change: Change) -> Result<Bytes, engine::Error> {
         Change::Discard(call) => encode(lifetime::discard(edit, call)),
         Change::Tick(step) => encode(lifetime::tick(edit, step)),
         Change::Expire(policy) => encode(lifetime::expire(edit.tables, policy)),
-        Change::Evict(end) => encode(lifetime::evict(edit.tables, end)),
+        Change::Evict(end) => encode(lifetime::evict_before(edit.tables, end)),
+        Change::EvictEach(entries) => encode(lifetime::evict(edit.tables, entries)),
     }
+}
+
+/// Commits a change of the leader's own.
+async fn propose(leader: &Leader, cluster: &cluster::Service, change: Change) -> Result<(), NotLeader> {
+    cluster.await_forgotten_opens().await?;
+    // A restore that has come to light meanwhile ends this leadership, and voids what it had decided.
+    if leader.peek(crate::rollback::history::era)? != leader.era() {
+        return Err(NotLeader);
+    }
+    rules::ensure_adopted(leader).await?;
+    leader.propose(None, Command::new(leader, super::Change::Trash(change))).await.map(drop)
 }

@@ -19,6 +19,7 @@ use crate::namespace::{Stop, require};
 /// directory a new id, and leaves its bin.
 pub type Bin = u64;
 
+/// By the bin of the directory that has the setting, unless `POLICY_KEYS` gives another key.
 pub const POLICIES: Table<Bin, Policy> = Table::new(170);
 /// It has no row until the first policy is set.
 pub const STATE: Table<(), State> = Table::new(171);
@@ -32,7 +33,11 @@ pub const BY_AGE: Table<(Bin, u64, u64), ()> = Table::new(174);
 const BINS: Table<u64, Bin> = Table::new(175);
 /// The reverse of `BINS`.
 const DIRECTORIES: Table<Bin, FileId> = Table::new(176);
+/// By bin, for a setting that is on and has been shortened. Its earlier entries stay under the earlier policy.
+pub const POLICY_KEYS: Table<Bin, Bin> = Table::new(142);
 
+/// No directory has this id or a higher one.
+const FIRST_SPARE_KEY: Bin = 1 << FileId::BITS;
 /// Removed directories can lie deeper than live ones, because their live parent may have been moved down since.
 const DEPTH_MAX: usize = 2 * MAX_DEPTH;
 
@@ -90,6 +95,25 @@ impl Item {
 
 pub fn state(tables: &Tables) -> Result<State, Error> {
     Ok(tables.get(STATE, &())?.unwrap_or_default())
+}
+
+/// Whether a policy has ever been set.
+pub fn is_in_use(tables: &Tables) -> Result<bool, Error> {
+    Ok(tables.get(STATE, &())?.is_some())
+}
+
+/// The key in [`POLICIES`] of a bin's present setting.
+pub fn policy_key(tables: &Tables, bin: Bin) -> Result<Bin, Error> {
+    Ok(tables.get(POLICY_KEYS, &bin)?.unwrap_or(bin))
+}
+
+/// A key that no policy has, and that is no directory's bin.
+pub fn spare_policy_key(tables: &Tables) -> Result<Bin, Error> {
+    let mut key = FIRST_SPARE_KEY + state(tables)?.last_id;
+    while tables.get(POLICIES, &key)?.is_some() {
+        key += 1;
+    }
+    Ok(key)
 }
 
 pub fn clock(tables: &Tables) -> Result<u64, Error> {

@@ -1,0 +1,31 @@
+//! Switches on the rules for the trash and for quotas that disk format 12 has added to older commands.
+//!
+//! Voters may apply one log entry under different builds, so an unlink or a link from a log of format 11 must keep its old
+//! effect. The new effects therefore depend on a row, which only a new command writes.
+
+use engine::{Error, Table, Tables};
+
+use super::{Change, Command, Stop, quota, trash};
+use crate::{Leader, NotLeader};
+
+const ADOPTED: Table<(), ()> = Table::new(141);
+
+pub fn are_adopted(tables: &Tables) -> Result<bool, Error> {
+    Ok(tables.get(ADOPTED, &())?.is_some())
+}
+
+pub fn adopt(tables: &mut Tables) -> Result<(), Stop> {
+    tables.put(ADOPTED, &(), &());
+    Ok(())
+}
+
+/// Call it before proposing a change. A file system that has never had a trash or a quota needs no such rule.
+pub async fn ensure_adopted(leader: &Leader) -> Result<(), NotLeader> {
+    let is_due = |tables: &Tables| {
+        Ok(!are_adopted(tables)? && (trash::is_in_use(tables)? || quota::are_in_use(tables)?))
+    };
+    if leader.peek(is_due)? {
+        Box::pin(leader.propose(None, Command::new(leader, Change::AdoptRules))).await?;
+    }
+    Ok(())
+}
