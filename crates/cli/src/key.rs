@@ -6,6 +6,7 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use fuse::pinned::Pinned;
 use host::Host;
 use transport::ClusterKey;
 
@@ -39,6 +40,9 @@ impl Keygen {
 /// Makes a key file.
 pub fn write(path: &Path, key: &ClusterKey) -> Result<()> {
     let name = path.display();
+    let directory = Pinned::open(&path.parent().unwrap_or(path).join("."))
+        .with_context(|| format!("cannot write the key to {name}"))?;
+    let path = directory.path().join(path.file_name().unwrap_or_default());
     let written = File::options().write(true).create_new(true).mode(0o600).open(path).and_then(|mut file| {
         writeln!(file, "{}", key.to_hex())?;
         file.sync_all()

@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
+use fuse::pinned::Pinned;
 use fuse::recoding;
 use indicatif::{BinaryBytes, ProgressBar};
 use layout::Code;
@@ -47,7 +48,7 @@ struct Tally {
 
 impl Migrate {
     pub fn run(self) -> Result<()> {
-        let top = self.path.canonicalize().with_context(|| format!("cannot find {}", self.path.display()))?;
+        let top = Pinned::open(&self.path).context("cannot find what to migrate")?.real_path()?;
         fuse::striping::get(&top)?;
         let (copied, unchanged, failed, bytes) = Default::default();
         let tally = &Tally { copied, unchanged, failed, bytes, spinner: progress::spinner("") };
@@ -88,20 +89,21 @@ impl Migrate {
         let device = top.metadata()?.dev();
         while let Some(path) = unvisited.pop() {
             let mut visit = || -> Result<()> {
-                let metadata = path.symlink_metadata()?;
+                // A user may replace a directory by a symbolic link while it waits for its turn.
+                let parent = Pinned::open(path.parent().unwrap_or(&path))?;
+                let pinned = parent.child(path.file_name().unwrap_or(".".as_ref()))?;
+                let metadata = pinned.metadata()?;
                 let order = Recode { id: FileId(metadata.ino()), names: Vec::new(), code: self.code };
                 if metadata.dev() != device {
                     return Ok(());
                 }
                 if metadata.is_dir() {
                     let changed = recoding::recode(&path, order, |_| {});
-                    for entry in path.read_dir()? {
-                        unvisited.push(entry?.path());
+                    for entry in pinned.path().read_dir()? {
+                        unvisited.push(path.join(entry?.file_name()));
                     }
                     changed?;
-                } else if let (true, Some(parent), Some(name)) =
-                    (metadata.is_file(), path.parent(), path.file_name())
-                {
+                } else if let (true, Some(name)) = (metadata.is_file(), path.file_name()) {
                     let place = Place::new(FileId(parent.metadata()?.ino()), name.as_bytes());
                     let (_, order) = linked.entry(metadata.ino()).or_insert((path.clone(), order));
                     order.names.push(place);

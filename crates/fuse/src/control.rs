@@ -27,6 +27,7 @@ use rustix::fs::{Mode, OFlags};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::pinned::Pinned;
 use crate::{Error, striping};
 
 /// The size of the ioctl's buffer, which limits a request. An ioctl's number has 14 bits for it.
@@ -156,28 +157,32 @@ pub struct Channel {
     real_path: PathBuf,
     /// As the user gave it.
     path: PathBuf,
+    stands_for_file: bool,
 }
 
 impl Channel {
     /// Opens it through a directory in a mount, which the caller must be allowed to read. For a path to anything else,
     /// it goes through the directory that holds that.
     pub fn open(path: &Path) -> Result<Self, Error> {
-        let mut real = path.canonicalize().map_err(|error| Error::Path(path.into(), error))?;
-        if !real.metadata().map_err(|error| Error::Path(path.into(), error))?.is_dir() {
-            real.pop();
+        let failed = |error| Error::Path(path.into(), error);
+        let mut pinned = Pinned::open(path)?;
+        let mut real_path = pinned.real_path().map_err(failed)?;
+        let stands_for_file = !pinned.metadata().map_err(failed)?.is_dir();
+        if stands_for_file {
+            real_path.pop();
+            pinned = Pinned::open(&real_path)?;
         }
         let explain = |errno| striping::explain(path, errno);
         let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
-        let directory = rustix::fs::open(&real, flags, Mode::empty()).map_err(explain)?;
-        Ok(Self { real_path: real, ..Self::through(directory, path)? })
-    }
-
-    /// The same, through a directory that is open already, and has this absolute path.
-    pub fn through(directory: OwnedFd, path: &Path) -> Result<Self, Error> {
-        let explain = |errno| striping::explain(path, errno);
+        let directory = rustix::fs::open(pinned.path(), flags, Mode::empty()).map_err(explain)?;
         // The ioctl's number could mean something else to another file system.
         rustix::fs::fgetxattr(&directory, striping::MAY_BUFFER, &mut [0; 1]).map_err(explain)?;
-        Ok(Self { directory, real_path: path.into(), path: path.into() })
+        Ok(Self { directory, real_path, path: path.into(), stands_for_file })
+    }
+
+    /// Whether the path was not a directory's, but that of something in [`Self::directory`].
+    pub fn stands_for_file(&self) -> bool {
+        self.stands_for_file
     }
 
     /// The absolute path of the directory that it goes through.

@@ -29,6 +29,7 @@ mod limits;
 mod mount;
 mod nodes;
 mod ops;
+pub mod pinned;
 pub mod recoding;
 pub mod striping;
 mod unmounted;

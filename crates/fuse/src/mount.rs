@@ -62,12 +62,18 @@ pub fn mount(
 ) -> Result<Mount, Error> {
     let failed = |error| Error::Mount(directory.to_owned(), error);
     support::check_system_calls()?;
+    let mount_point = crate::pinned::Pinned::open(directory)
+        .map_err(|error| match error {
+            Error::Path(_, error) => failed(error),
+            other => other,
+        })?
+        .real_path()
+        .map_err(failed)?;
     clear_dead_mounts(directory)?;
     if is_mount(directory).map_err(failed)? {
         return Err(Error::Occupied(directory.to_owned()));
     }
 
-    let mount_point = directory.canonicalize().map_err(failed)?;
     confinement::confine(subdirectory, options.root_squash);
     let is_read_only = client.servers().options().read_only;
     let options = Options { no_atime: options.no_atime || is_read_only, ..options };

@@ -21,6 +21,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use crate::nodes::file_of;
+use crate::pinned::Pinned;
 use crate::striping::{self, Order};
 use crate::{Error, failure};
 
@@ -44,7 +45,8 @@ struct Progress {
 /// it copied a file. `progress` is told each further number of bytes that is done.
 pub fn recode(directory: &Path, order: Recode, progress: impl Fn(u64)) -> Result<bool, Error> {
     let (job, mut told) = (RandomState::new().hash_one(order.id), 0);
-    match striping::send(directory, &Order::Recode(job, order)) {
+    let pinned = Pinned::open(directory)?;
+    match striping::send(&pinned, &Order::Recode(job, order)) {
         Err(Errno::TOOBIG) => {
             return Err(Error::Recode("it has too many hard links; copy it instead".into()));
         }
@@ -52,7 +54,7 @@ pub fn recode(directory: &Path, order: Recode, progress: impl Fn(u64)) -> Result
     }
     loop {
         let mut value = [0; 4096];
-        let length = match rustix::fs::getxattr(directory, format!("{PROGRESS}{job}"), &mut value) {
+        let length = match rustix::fs::getxattr(pinned.path(), format!("{PROGRESS}{job}"), &mut value) {
             Err(Errno::NODATA) => return Err(Error::Recode("this command was paused for too long".into())),
             read => read.map_err(|errno| striping::explain(directory, errno))?,
         };

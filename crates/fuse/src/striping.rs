@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+use crate::pinned::Pinned;
 
 pub use client::namespace::Striping;
 
@@ -85,8 +86,9 @@ pub fn get(path: &Path) -> Result<Stripes, Error> {
 
 /// Reads one of the mount's virtual attributes.
 pub(crate) fn read_attribute<T: DeserializeOwned>(path: &Path, name: &str) -> Result<T, Error> {
-    let mut value = vec![0; MAX_VALUE];
-    let length = rustix::fs::getxattr(path, name, &mut value[..]).map_err(|errno| explain(path, errno))?;
+    let (pinned, mut value) = (Pinned::open(path)?, vec![0; MAX_VALUE]);
+    let length =
+        rustix::fs::getxattr(pinned.path(), name, &mut value[..]).map_err(|errno| explain(path, errno))?;
     postcard::from_bytes(&value[..length]).map_err(|_| Error::Foreign(path.to_owned()))
 }
 
@@ -104,11 +106,11 @@ pub fn set(path: &Path, striping: Striping) -> Result<(), Error> {
         }
         _ => (path.to_owned(), Order::Default(striping)),
     };
-    send(&directory, &order).map_err(|errno| explain(path, errno))
+    send(&Pinned::open(&directory)?, &order).map_err(|errno| explain(path, errno))
 }
 
-pub(crate) fn send(directory: &Path, order: &Order) -> Result<(), Errno> {
-    rustix::fs::setxattr(directory, LAYOUT, &encode(order), XattrFlags::empty())
+pub(crate) fn send(directory: &Pinned, order: &Order) -> Result<(), Errno> {
+    rustix::fs::setxattr(directory.path(), LAYOUT, &encode(order), XattrFlags::empty())
 }
 
 fn umask() -> u16 {

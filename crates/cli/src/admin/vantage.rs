@@ -87,7 +87,7 @@ impl Vantage {
         Ok(Self {
             path: channel.directory().into(),
             id: ROOT,
-            stands_for_file: !path.is_dir(),
+            stands_for_file: channel.stands_for_file(),
             route: Route::Mount(channel, limit),
         })
     }

@@ -1,20 +1,15 @@
 //! Resolves a path that may no longer exist.
 //!
-//! Root follows only its own symbolic links. Otherwise a user could plant one, and have root restore the user's file into
-//! any directory.
+//! Like any [path](fuse::pinned), it leads root through no other user's symbolic link. Such a link counts as a missing name.
 
 use std::ffi::OsString;
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use fuse::control::Channel;
-use rustix::fs::{CWD, Mode, OFlags, openat};
-
-/// As in Linux.
-const LINKS_MAX: u32 = 40;
+use fuse::pinned::{LINKS_MAX, Pinned};
 
 #[derive(Clone, Default)]
 pub struct Location {
@@ -42,15 +37,17 @@ impl Location {
                 Component::ParentDir if self.missing.pop().is_none() => drop(self.directory.pop()),
                 Component::Normal(name) if !self.missing.is_empty() => self.missing.push(name.into()),
                 Component::Normal(name) => {
-                    let (next, follow) =
-                        (self.directory.join(name), follow_last || components.peek().is_some());
-                    match next.symlink_metadata() {
-                        Ok(found) if found.is_dir() => self.directory = next,
-                        Ok(found) if found.is_symlink() && follow && trusts(found.uid()) => {
-                            *links += 1;
-                            ensure!(*links <= LINKS_MAX, "too many levels of symbolic links");
-                            self.walk(&next.read_link()?, true, links)?;
-                        }
+                    let follow = follow_last || components.peek().is_some();
+                    match Pinned::open(&self.directory)?.child(name) {
+                        Ok(found) if found.metadata()?.is_dir() => self.directory.push(name),
+                        Ok(found) => match found.link_target() {
+                            Ok(Some(target)) if follow => {
+                                *links += 1;
+                                ensure!(*links <= LINKS_MAX, "too many levels of symbolic links");
+                                self.walk(&target, true, links)?;
+                            }
+                            _ => self.missing.push(name.into()),
+                        },
                         Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
                         _ => self.missing.push(name.into()),
                     }
@@ -77,20 +74,11 @@ impl Location {
     }
 }
 
-fn trusts(owner: u32) -> bool {
-    owner == 0 || !rustix::process::geteuid().is_root()
-}
-
-/// Opens the channel through a [`Location::directory`]. It fails if a symbolic link has taken the place of any part since.
+/// Opens the channel through a [`Location::directory`].
 pub fn open(directory: &Path) -> Result<Channel> {
-    let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    let opened = openat(CWD, "/", flags | OFlags::PATH, Mode::empty()).and_then(|root| {
-        let last = directory
-            .iter()
-            .try_fold(root, |at, name| openat(at, name, flags | OFlags::PATH, Mode::empty()))?;
-        openat(last, ".", flags | OFlags::RDONLY, Mode::empty())
-    });
-    Ok(Channel::through(opened.with_context(|| format!("cannot open {}", shown(directory)))?, directory)?)
+    let channel = Channel::open(directory)?;
+    ensure!(!channel.stands_for_file(), "{} is no longer a directory", shown(directory));
+    Ok(channel)
 }
 
 pub(super) fn shown(path: &Path) -> String {

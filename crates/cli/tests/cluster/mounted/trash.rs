@@ -73,6 +73,24 @@ fn a_user_picks_among_versions_and_nothing_is_overwritten_or_taken_from_others()
 }
 
 #[test]
+fn as_root_no_command_follows_another_users_link() {
+    run(
+        "links",
+        r#"
+        chmod 1777 .; mkdir -p anns/below; touch anns/f; ln -s anns roots; as 61003 ln -s anns planted
+        for command in 'quota set --files 9 --dir planted' 'quota set --files 9 --dir planted/below/' \
+            'setstripe --disjoint planted' 'setstripe planted/new' 'migrate --code 2+2 planted' 'getstripe planted/f' \
+            'usage planted' 'trash set --keep 1h planted' 'keygen planted/key'; do
+            refused "another user's symbolic link" /proc/self/fd/9 $command
+        done
+        test "$(ls anns | xargs)" = 'below f'
+        /proc/self/fd/9 setstripe roots/new; /proc/self/fd/9 getstripe "/proc/$$/cwd/roots/new"
+        as 61001 /proc/self/fd/9 getstripe planted/new
+        "#,
+    );
+}
+
+#[test]
 fn the_trash_is_outside_quotas_and_a_restore_is_within_them() {
     run(
         "quotas",
