@@ -1,6 +1,7 @@
 //! `stripeline trash`. It works through a path inside a mount, with the caller's rights and no cluster key.
 
 mod location;
+mod outcome;
 mod restore;
 mod search;
 
@@ -8,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use protocol::namespace::Kind;
 use protocol::namespace::trash::{DiscardTrash, GetTrash, MAX_BATCH, SetTrash, TrashEntry, TrashId};
 use serde_json::{Value, json};
@@ -17,6 +18,7 @@ use crate::accounts::user_name;
 use crate::admin::table;
 use crate::output::emit;
 use crate::trash::location::{Location, shown};
+use crate::trash::outcome::{Omission, Outcome, entries};
 use crate::trash::search::{Search, keeping};
 use crate::values;
 
@@ -52,7 +54,7 @@ enum Action {
     },
     /// Show what you can restore at or under a path
     List(Selection),
-    /// Bring back the newest version of a file or a tree. It overwrites nothing
+    /// Bring back the newest version of a file or a tree. It overwrites nothing, and exits with 1 if anything is left out
     Restore {
         #[command(flatten)]
         selection: Selection,
@@ -138,22 +140,20 @@ impl Trash {
     }
 
     fn restore(&self, search: &Search, to: Option<&Path>) -> Result<()> {
-        let restore::Outcome { path, restored, taken, failures } = restore::restore(search, to)?;
-        let failed = |(path, why): &(PathBuf, _)| json!({"path": shown(path), "error": format!("{why}")});
-        let stay = if taken == 0 {
-            String::new()
-        } else {
-            format!("; left {}, whose names are in use", entries(taken))
-        };
+        let Outcome { path, restored, omissions } = restore::restore(search, to)?;
+        let failed =
+            |(path, why): &(PathBuf, Omission)| json!({"path": shown(path), "error": why.to_string()});
+        let taken = omissions.iter().filter(|(_, why)| matches!(why, Omission::NameInUse)).count();
         self.print(
             || {
-                let failed = Value::from_iter(failures.iter().map(failed));
+                let failed = Value::from_iter(omissions.iter().map(failed));
                 json!({"path": shown(&path), "restored": restored, "names_in_use": taken, "failed": failed})
             },
-            || format!("restored {} at {}{stay}\n", entries(restored), shown(&path)),
+            || format!("restored {} at {}\n", entries(restored), shown(&path)),
         )?;
-        let Some((first, why)) = failures.first() else { return Ok(()) };
-        bail!("cannot restore {}: {why}; left {} in the trash", shown(first), entries(failures.len()))
+        omissions.iter().for_each(|(path, why)| eprintln!("left out {}: {why}", shown(path)));
+        ensure!(omissions.is_empty(), "{} has not come back whole; see above", shown(&path));
+        Ok(())
     }
 
     fn empty(&self, search: &Search) -> Result<()> {
@@ -189,8 +189,4 @@ impl Selection {
             other => other,
         }
     }
-}
-
-fn entries(count: usize) -> String {
-    format!("{count} {}", if count == 1 { "entry" } else { "entries" })
 }

@@ -3,6 +3,7 @@
 //! The service files entries by directory, and a path may have led through several. After `rm -r run; mkdir run`, the
 //! versions of `run/log` are those in the new `run` and those in the removed one.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
@@ -13,7 +14,7 @@ use anyhow::{Context, Result};
 use fuse::control::Channel;
 use humantime::format_duration;
 use protocol::FileId;
-use protocol::namespace::trash::{FindTrash, GetTrash, ListTrash, TrashEntry, TrashId};
+use protocol::namespace::trash::{FindTrash, GetTrash, ListTrash, Privacy, TrashEntry, TrashId, TrashPage};
 use protocol::namespace::{Kind, Time};
 
 use crate::trash::location::{self, Location, shown};
@@ -33,6 +34,8 @@ pub struct Search {
     /// The id and the setting of the location's directory.
     pub directory: FileId,
     pub keep: Duration,
+    /// Of that directory, and of those above it that the caller can read.
+    pub privacies: BTreeMap<PathBuf, Privacy>,
     /// From the oldest to the newest.
     pub versions: Vec<Version>,
     pub wanted: Option<TrashId>,
@@ -43,6 +46,7 @@ impl Search {
     pub fn new(location: Location, wanted: Option<TrashId>, since: Option<Time>) -> Result<Self> {
         let mut channel = location::open(&location.directory)?;
         let (setting, device) = (channel.call(GetTrash::default())?, location.directory.metadata()?.dev());
+        let mut privacies = BTreeMap::from([(location.directory.clone(), setting.privacy)]);
         // Each name of the path within the mount, from the last on, with the live directory that it is in.
         let (path, mut steps) = (location.path(), Vec::new());
         for (name, parent) in path.iter().rev().zip(path.ancestors().skip(1)) {
@@ -52,13 +56,16 @@ impl Search {
                     break;
                 }
                 if let Ok(higher) = location::open(parent) {
-                    (live, channel) = (Some(higher.call(GetTrash::default())?.directory), higher);
+                    let above = higher.call(GetTrash::default())?;
+                    privacies.entry(parent.into()).or_insert(above.privacy);
+                    (live, channel) = (Some(above.directory), higher);
                 }
             }
             steps.push((live, name));
         }
         let (directory, keep) = (setting.directory, setting.keep);
-        let mut search = Self { location, channel, directory, keep, versions: Vec::new(), wanted, since };
+        let mut search =
+            Self { location, channel, directory, keep, privacies, versions: Vec::new(), wanted, since };
         for (live, name) in steps.into_iter().rev() {
             search.versions = search.descend(live, name)?;
         }
@@ -86,14 +93,21 @@ impl Search {
 
     /// A directory's entries, by name and then from the oldest to the newest.
     pub fn entries(&self, directory: FileId, name: Option<&OsStr>) -> Result<Vec<TrashEntry>> {
-        let (mut entries, mut next) = (Vec::new(), Some(Default::default()));
+        Ok(self.listing(directory, name)?.entries)
+    }
+
+    /// The same, with what the listing lacks.
+    pub fn listing(&self, directory: FileId, name: Option<&OsStr>) -> Result<TrashPage> {
+        let (mut whole, mut next) = (TrashPage::default(), Some(Default::default()));
         while let Some(from) = next {
             let name = name.map(|name| name.as_bytes().into());
             let page = self.channel.call(ListTrash { directory, name, from, ..ListTrash::default() })?;
-            entries.extend(page.entries.into_iter().filter(|entry| self.since <= Some(entry.deleted)));
+            whole.entries.extend(page.entries.into_iter().filter(|entry| self.since <= Some(entry.deleted)));
+            whole.gaps.extend(page.gaps.into_iter().filter(|gap| self.since <= Some(gap.deleted)));
+            whole.withheld += page.withheld;
             next = page.next;
         }
-        Ok(entries)
+        Ok(whole)
     }
 
     /// If the path is a live directory, those at or below it that have entries, by their paths from there.
@@ -118,21 +132,28 @@ impl Search {
     /// Everything of the caller's at or under the path, by path and then from the oldest to the newest.
     pub fn all(&self) -> Result<Vec<(PathBuf, TrashEntry)>> {
         let path = self.location.path();
-        let inside = |path: &Path, directory| {
-            let entries = self.entries(directory, None)?.into_iter();
-            anyhow::Ok(Vec::from_iter(
-                entries.map(|entry| (path.join(OsStr::from_bytes(&entry.name)), entry)),
-            ))
-        };
         let mut pending =
             Vec::from_iter(self.versions.iter().map(|version| (path.clone(), version.entry.clone())));
         for (below, directory) in self.live_directories()? {
-            pending.extend(inside(&path.join(below), directory)?);
+            pending.extend(self.inside(&path.join(below), directory)?);
         }
+        self.callers_at_or_under(pending)
+    }
+
+    fn inside(&self, path: &Path, directory: FileId) -> Result<Vec<(PathBuf, TrashEntry)>> {
+        let entries = self.entries(directory, None)?.into_iter();
+        Ok(entries.map(|entry| (path.join(OsStr::from_bytes(&entry.name)), entry)).collect())
+    }
+
+    /// The same as [`Self::all`], for these entries.
+    pub fn callers_at_or_under(
+        &self,
+        mut pending: Vec<(PathBuf, TrashEntry)>,
+    ) -> Result<Vec<(PathBuf, TrashEntry)>> {
         let mut all = Vec::new();
         while let Some((path, entry)) = pending.pop() {
             if entry.kind == Kind::Directory {
-                pending.extend(inside(&path, entry.inode)?);
+                pending.extend(self.inside(&path, entry.inode)?);
             }
             all.extend(entry.is_callers.then_some((path, entry)));
         }

@@ -38,9 +38,7 @@ pub fn take_name(edit: &mut Edit, place: &Place, child: Child) -> Result<(), Sto
     if node.attributes.links == 0 && !child.is_directory() {
         limbo::enter(edit.tables, child.id);
     }
-    if node.attributes.links == 0 {
-        super::trash::take_in(edit, place, node)?;
-    }
+    super::trash::take_in(edit, place, node)?;
     if child.is_directory() {
         return bury_if_dead(edit.tables, child.id);
     }

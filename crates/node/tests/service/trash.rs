@@ -216,6 +216,26 @@ fn an_open_file_stays_in_the_trash_because_it_would_give_no_room() {
 }
 
 #[test]
+fn a_directory_remembers_what_was_evicted_from_it() {
+    scenario(async |site| {
+        let client = begin_on_small_disks(site, 4).await;
+        let directory = client.mkdir_path("run").await.unwrap();
+        for path in ["run/1", "run/1", "run/2"] {
+            throw_away(&client, path, MIB).await;
+        }
+        assert!(matches!(write(&client, "huge", 100 * MIB).await, Err(Error::Full)));
+        assert_eq!(client.ask(FindTrash { top: ROOT, from: 0 }).await.unwrap().directories[0].0, directory);
+        let gap = client
+            .ask(ListTrash { top: ROOT, directory, ..Default::default() })
+            .await
+            .unwrap()
+            .gaps
+            .remove(0);
+        assert_eq!((gap.count, gap.name, gap.is_early), (2, Some(b"2".into()), true));
+    });
+}
+
+#[test]
 fn a_rebuild_takes_nothing_from_the_trash_for_a_server_that_holds_none_of_it() {
     scenario(async |site| {
         let client = begin_on_small_disks(site, 7).await;

@@ -10,11 +10,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Attributes, InodeFlags, Kind, Time};
+use super::{Attributes, ExtendedEntries, InodeFlags, Kind, Protection, Time};
 use crate::{FileId, ServerId};
 
 /// The most entries that one request restores or discards. That many of the longest names fit a mount's control channel.
 pub const MAX_BATCH: usize = 56;
+
+/// Deletions that are no further apart than this count as parts of one removal.
+pub const SAME_REMOVAL: Duration = Duration::from_secs(60);
 
 /// Numbers the entries of the whole file system in the order of their deletion.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,12 +47,43 @@ pub struct GetTrash {
 }
 
 /// The reply to [`GetTrash`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TrashSetting {
     /// The directory that was asked about.
     pub directory: FileId,
     /// How long a file that is deleted from it now would be kept.
     pub keep: Duration,
+    /// Whom it lets in.
+    pub privacy: Privacy,
+}
+
+/// What decides who may get at the things in a directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Privacy {
+    uid: u32,
+    gid: u32,
+    mode: u16,
+    acl: Option<Box<ExtendedEntries>>,
+}
+
+impl From<Protection> for Privacy {
+    fn from(Protection { attributes: Attributes { uid, gid, mode, .. }, acls }: Protection) -> Self {
+        Self { uid, gid, mode, acl: acls.access }
+    }
+}
+
+impl Privacy {
+    /// Whether it surely lets nobody list or search the directory whom `other` kept out.
+    pub fn is_at_least(&self, other: &Self) -> bool {
+        let rights = |it: &Self| (it.mode >> 3 & 0o5, it.mode & 0o5);
+        let ((group, rest), (old_group, old_rest)) = (rights(self), rights(other));
+        let gained = match (self.gid, &self.acl) == (other.gid, &other.acl) {
+            true => group & !old_group | rest & !old_rest,
+            // Anyone may now be in either class.
+            false => (group | rest) & !(if other.acl.is_none() { old_group & old_rest } else { 0 }),
+        };
+        [other.uid, 0].contains(&self.uid) && gained == 0
+    }
 }
 
 /// Reads a page of one directory's entries, by name and then from the oldest to the newest. A directory that
@@ -73,6 +107,23 @@ pub struct TrashPage {
     pub entries: Vec<TrashEntry>,
     /// Where to go on, unless this is the end.
     pub next: Option<(Vec<u8>, TrashId)>,
+    /// How many names' newest entries it leaves out. For a directory of the caller's that the caller may not search, at most one.
+    pub withheld: usize,
+    /// What the directory has lost for good. Only a first page for all names has these.
+    pub gaps: Vec<TrashGap>,
+}
+
+/// Entries of one directory that have left the trash together, though nothing had taken their names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TrashGap {
+    /// How many.
+    pub count: u64,
+    /// The name of the last, if the caller may list the directory.
+    pub name: Option<Vec<u8>>,
+    /// When that one was deleted.
+    pub deleted: Time,
+    /// Whether they left for lack of room, and would otherwise still be there.
+    pub is_early: bool,
 }
 
 /// One deleted inode.
@@ -96,6 +147,12 @@ pub struct TrashEntry {
     pub deleted_by: u32,
     /// Whether the caller may restore it: as root, as its owner, or as the user who deleted it.
     pub is_callers: bool,
+    /// Whether a later inode has had its name, and was deleted too. That one may be hidden, or may not be in the trash.
+    pub is_superseded: bool,
+    /// Whether something has its name now.
+    pub is_name_in_use: bool,
+    /// For a directory, whom it let in.
+    pub privacy: Option<Privacy>,
 }
 
 /// Looks for the live directories, at or below `top`, that have entries.

@@ -91,6 +91,76 @@ fn as_root_no_command_follows_another_users_link() {
 }
 
 #[test]
+fn as_root_a_restore_puts_nothing_where_it_is_less_private() {
+    run(
+        "strangers",
+        r#"
+        chmod 1777 .; trash set . --keep 1d; umask 22
+        as 61001 sh -ec 'mkdir -m 700 ann; mkdir ann/run; touch ann/run/f; rm -r ann'
+        for successor in '61003 mkdir -m 700 ann' '61001 mkdir ann' '61001 mkdir -p ann/run'; do
+            as $successor; refused 'has been replaced' trash restore ann/run/f; mv ann "$(mktemp -up .)"
+        done
+        as 61001 mkdir -m 700 ann; trash restore ann/run/f
+        "#,
+    );
+}
+
+#[test]
+fn as_root_a_restore_gives_no_replaced_version_for_the_newest() {
+    run(
+        "replaced",
+        r#"
+        ann="as 61001 /proc/self/fd/9 trash"; chmod 777 .; trash set . --keep 1d
+        as 61001 sh -ec 'mkdir -m 777 run; echo old | tee run/edited run/linked; echo new >master; ln -f master run/linked'
+        as 61002 sed -i s/old/new/ run/edited; rm -r run
+        refused 'run/linked: .*newer' $ann restore run; test -z "$(ls run)"
+        refused newer $ann restore run/edited
+        as 61002 /proc/self/fd/9 trash restore run/edited; test "$(cat run/edited)" = new
+        $ann restore run/linked --version "$($ann list run/linked | awk 'NR == 2 { print $4 }')"
+        "#,
+    );
+}
+
+#[test]
+fn as_root_a_restore_names_what_it_leaves_behind() {
+    run(
+        "left",
+        r#"
+        ann="as 61001 /proc/self/fd/9 trash"; chmod 777 .; trash set . --keep 1d; umask 0
+        as 61001 mkdir run mixed; as 61002 mkdir run/out; as 61001 touch run/out/last; as 61002 touch mixed/bobs
+        rm -r run mixed
+        refused 'run/out/last: .*--to' $ann restore run; $ann restore run/out/last --to run
+        refused 'mixed: .*1 entry' $ann restore mixed
+        "#,
+    );
+}
+
+#[test]
+fn a_restore_does_not_pass_over_a_tree_whose_directory_was_made_again() {
+    run(
+        "again",
+        r#"
+        trash set . --keep 1d; mkdir run; touch run/data; rm -r run; mkdir run; touch run/lock; rm run/lock
+        refused 'run: .*--to' trash restore run
+        trash restore run --to earlier; test -e earlier/data
+        "#,
+    );
+}
+
+#[test]
+fn a_restore_says_that_a_tree_has_lost_files() {
+    run(
+        "gaps",
+        r#"
+        mkdir run; touch run/first run/second; trash set . --keep 1s; rm run/first; trash set . --keep 0
+        trash set run --keep 1d; rm -r run
+        timeout 600 sh -c 'while /proc/self/fd/9 trash list run | grep first; do sleep 0.2; done'
+        refused 'gone for good.*first' trash restore run; test -e run/second
+        "#,
+    );
+}
+
+#[test]
 fn the_trash_is_outside_quotas_and_a_restore_is_within_them() {
     run(
         "quotas",

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
 
-use super::lifetime::{self, STEP_MAX, millis};
-use super::tables::{self, Bin, POLICIES};
+use super::lifetime::{self, STEP_MAX};
+use super::tables::{self, Bin, POLICIES, millis};
 use super::{Change, Evictor, propose};
 use crate::{Leader, NotLeader, cluster, namespace};
 

@@ -10,7 +10,8 @@ use protocol::namespace::trash::{DiscardTrash, MAX_BATCH, SetTrash, TrashId};
 use protocol::namespace::{Access, InodeFlags, Kind, Place, ROOT, Refusal};
 use protocol::{FileId, Sabotage, sabotaged};
 
-use super::tables::{self, BY_AGE, Bin, ITEMS, Item, POLICIES, POLICY_KEYS, Policy, STATE, State};
+use super::gaps::{self, Cause};
+use super::tables::{self, BY_AGE, Bin, ITEMS, Item, POLICIES, POLICY_KEYS, Policy, STATE, State, millis};
 use crate::cluster;
 use crate::namespace::schema::{Detail, Node};
 use crate::namespace::{Edit, Stop, answer, promises, remove, require, restored, rules};
@@ -19,10 +20,6 @@ use crate::namespace::{Edit, Stop, answer, promises, remove, require, restored, 
 pub const STEP_MAX: Duration = Duration::from_secs(60);
 /// The most entries that one of the leader's commands drops.
 pub const DROPS_MAX: usize = 256;
-
-pub fn millis(duration: Duration) -> u64 {
-    u64::try_from(duration.as_millis()).unwrap_or(u64::MAX)
-}
 
 pub fn set(edit: &mut Edit, SetTrash { top, keep }: SetTrash) -> Result<(), Stop> {
     let node = Node::load(edit.tables, top)?;
@@ -71,10 +68,16 @@ pub fn policy_over(tables: &Tables, mut directory: FileId) -> Result<Option<(Bin
     }
 }
 
-/// Keeps an inode that has just lost its last name, if a policy asks for that.
+/// For an inode that has just lost a name: keeps it if that was its last, and a policy asks for that.
 pub fn take_in(edit: &mut Edit, place: &Place, mut node: Node) -> Result<(), Stop> {
     let Some(state) = edit.tables.get(STATE, &())? else { return Ok(()) };
-    let inode = node.attributes.id;
+    let (inode, bin) = (node.attributes.id, tables::bin_of(edit.tables, place.parent)?);
+    if rules::are_adopted(edit.tables)? {
+        tables::supersede(edit.tables, bin, &place.name)?;
+    }
+    if node.attributes.links > 0 {
+        return Ok(());
+    }
     let policy = match node.attributes.kind {
         Kind::Directory => policy_for_directory(edit.tables, inode)?,
         _ => policy_over(edit.tables, place.parent)?.map(|(policy, _)| policy),
@@ -85,7 +88,6 @@ pub fn take_in(edit: &mut Edit, place: &Place, mut node: Node) -> Result<(), Sto
         _ => return Ok(()),
     };
 
-    let bin = tables::bin_of(edit.tables, place.parent)?;
     node.attributes.flags.insert(InodeFlags::TRASHED);
     if let Detail::Directory(directory) = &mut node.detail {
         directory.parent = FileId(bin);
@@ -118,7 +120,9 @@ pub fn has_lost_bytes(tables: &Tables, node: &Node) -> Result<bool, Error> {
 
 /// For a directory that is gone for good.
 fn end_bin(tables: &mut Tables, directory: FileId) -> Result<(), Error> {
-    turn_off(tables, tables::bin_of(tables, directory)?)?;
+    let bin = tables::bin_of(tables, directory)?;
+    turn_off(tables, bin)?;
+    gaps::forget(tables, bin)?;
     tables::pass_bin_on(tables, directory, None)
 }
 
@@ -153,7 +157,7 @@ pub fn expire(tables: &mut Tables, bin: Bin) -> Result<(), Stop> {
     let Some(policy) = tables.get(POLICIES, &bin)? else { return Ok(()) };
     let due = due(tables, (bin, policy), tables::state(tables)?.clock)?.take(DROPS_MAX);
     for id in due.collect::<Result<Vec<_>, _>>()? {
-        purge(tables, id)?;
+        purge(tables, id, Some(Cause::Expiry))?;
     }
     if is_spent(tables, (bin, policy))? {
         tables.delete(POLICIES, &bin);
@@ -170,7 +174,7 @@ pub fn evict_before(tables: &mut Tables, end: TrashId) -> Result<(), Stop> {
 pub fn evict(tables: &mut Tables, entries: Vec<TrashId>) -> Result<(), Stop> {
     for id in entries {
         if tables.get(ITEMS, &id.0)?.is_some() {
-            purge(tables, id)?;
+            purge(tables, id, Some(Cause::Eviction))?;
         }
     }
     Ok(())
@@ -183,7 +187,7 @@ pub fn discard(edit: &mut Edit, DiscardTrash { top, entries }: DiscardTrash) -> 
         let directory = tables::directory_of(edit.tables, item.bin)?;
         tables::check_reach(edit.tables, &edit.caller, (top, directory), Access::EXECUTE)?;
         edit.caller.must_own(&tables::load(edit.tables, item.inode)?.attributes)?;
-        purge(edit.tables, id)
+        purge(edit.tables, id, None)
     };
     entries.into_iter().map(|id| Ok(usize::from(answer(discard(id))? == Ok(true)))).sum()
 }
@@ -191,17 +195,19 @@ pub fn discard(edit: &mut Edit, DiscardTrash { top, entries }: DiscardTrash) -> 
 /// Ends an entry, and returns true. A directory that still has entries is put off instead.
 ///
 /// A file is then like any other deleted one: it is buried once nobody has it open.
-fn purge(tables: &mut Tables, id: TrashId) -> Result<bool, Stop> {
+/// There is no `cause` if its owner has asked for this.
+fn purge(tables: &mut Tables, id: TrashId, cause: Option<Cause>) -> Result<bool, Stop> {
     let item = Item::load(tables, id)?;
     let mut node = tables::load(tables, item.inode)?;
-    item.remove(tables, id);
     if node.attributes.kind == Kind::Directory {
         if tables::first_in(tables, tables::bin_of(tables, item.inode)?)?.is_some() {
-            Item { since: tables::state(tables)?.clock + millis(STEP_MAX), ..item }.insert(tables, id);
+            item.redate(tables, id, tables::state(tables)?.clock + millis(STEP_MAX));
             return Ok(false);
         }
         end_bin(tables, item.inode)?;
     }
+    cause.map_or(Ok(()), |cause| gaps::note(tables, id, &item, cause))?;
+    item.remove(tables, id);
     node.attributes.flags.remove(InodeFlags::TRASHED);
     node.save(tables);
     remove::bury_if_dead(tables, item.inode).map(|()| true)

@@ -6,6 +6,7 @@ use protocol::namespace::trash::{
 };
 use protocol::namespace::{Access, Credentials, Kind, MAX_NAME, Refusal};
 
+use super::gaps;
 use super::lifetime::{has_lost_bytes, policy_over};
 use super::tables::{self, BY_NAME, Item};
 use crate::namespace::schema::Node;
@@ -17,7 +18,8 @@ const DIRECTORIES_PER_PAGE: usize = 128;
 
 pub fn get(tables: &Tables, call: &GetTrash) -> Result<TrashSetting, Stop> {
     let keep = policy_over(tables, call.top)?.map(|(_, keep)| keep).unwrap_or_default();
-    Ok(TrashSetting { directory: call.top, keep })
+    let privacy = Node::load(tables, call.top)?.protection(tables)?.into();
+    Ok(TrashSetting { directory: call.top, keep, privacy })
 }
 
 pub fn list(tables: &Tables, caller: &Credentials, call: ListTrash) -> Result<TrashPage, Stop> {
@@ -25,14 +27,21 @@ pub fn list(tables: &Tables, caller: &Credentials, call: ListTrash) -> Result<Tr
     let may = |top, access| {
         answer(tables::check_reach(tables, caller, (top, directory), access)).map(|it| it.is_ok())
     };
+    let (bin, first_name) = (tables::bin_of(tables, directory)?, wanted.clone().unwrap_or(from_name));
     if !may(top, Access::EXECUTE)? {
-        return Ok(TrashPage::default());
+        let is_own =
+            answer(tables::load(tables, directory))?.is_ok_and(|node| node.attributes.uid == caller.uid);
+        let has_hidden =
+            is_own && !may(directory, Access::EXECUTE)? && tables::first_in(tables, bin)?.is_some();
+        return Ok(TrashPage { withheld: has_hidden.into(), ..TrashPage::default() });
     }
     let may_read = may(directory, Access::READ)?;
-    let (bin, first_name) = (tables::bin_of(tables, directory)?, wanted.clone().unwrap_or(from_name));
     require(first_name.len() <= MAX_NAME, Refusal::NameTooLong)?;
 
     let mut page = TrashPage::default();
+    if first_name.is_empty() {
+        page.gaps = gaps::of(tables, bin, may_read)?;
+    }
     for (nth, row) in
         tables.range(BY_NAME, (bin, first_name, from_id.0)..(bin + 1, Vec::new(), 0)).enumerate()
     {
@@ -49,6 +58,7 @@ pub fn list(tables: &Tables, caller: &Credentials, call: ListTrash) -> Result<Tr
         let (inode, node) = (item.inode, tables::load(tables, item.inode)?);
         let (kind, uid, is_callers) = (node.attributes.kind, node.attributes.uid, item.is_for(caller, &node));
         let leads_on = kind == Kind::Directory && (may_read || wanted.is_some());
+        let is_superseded = item.is_superseded(tables, id)?;
         if (is_callers || leads_on) && !has_lost_bytes(tables, &node)? {
             let is_at_rest = sizes::is_at_rest(tables, inode, true)?;
             let size =
@@ -64,17 +74,27 @@ pub fn list(tables: &Tables, caller: &Credentials, call: ListTrash) -> Result<Tr
                 deleted,
                 deleted_by,
                 is_callers,
+                is_superseded,
+                is_name_in_use: item.is_name_in_use(tables)?,
+                privacy: (kind == Kind::Directory)
+                    .then(|| node.protection(tables))
+                    .transpose()?
+                    .map(Into::into),
             });
+        } else {
+            page.withheld += usize::from(!is_superseded);
         }
     }
     Ok(page)
 }
 
-/// It goes through the bins that have entries, which are far fewer than the directories of a large tree.
+/// It goes through the bins that have entries or have had some evicted, which are far fewer than the directories of a large tree.
 pub fn find(tables: &Tables, caller: &Credentials, call: &FindTrash) -> Result<TrashPlaces, Stop> {
     let (mut directories, mut from) = (Vec::new(), call.from);
     for _ in 0..DIRECTORIES_PER_PAGE {
-        let Some(((bin, ..), ())) = tables.range(BY_NAME, (from, Vec::new(), 0)..).next().transpose()? else {
+        let next =
+            tables.range(BY_NAME, (from, Vec::new(), 0)..).next().transpose()?.map(|((bin, ..), ())| bin);
+        let Some(bin) = next.into_iter().chain(gaps::next_evicted(tables, from)?).min() else {
             return Ok(TrashPlaces { directories, next: None });
         };
         from = bin + 1;

@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `tables` | The rows, and the walk up through live and removed directories. |
 //! | `lifetime` | Settings, and how an entry comes and goes. |
+//! | `gaps` | What each directory has lost for good. |
 //! | `listing` | What a user may see of the trash. |
 //! | `restore` | Gives an entry a name again. |
 //! | `keeper` | The leader's routine: advances the clock, and has entries expire. |
@@ -13,6 +14,7 @@
 //! | `weights` | What an entry would give back, and on which disks. |
 
 mod eviction;
+mod gaps;
 mod keeper;
 mod lifetime;
 mod listing;

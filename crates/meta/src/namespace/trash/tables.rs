@@ -12,7 +12,7 @@ use protocol::namespace::{Access, Credentials, MAX_DEPTH, ROOT, Refusal};
 use protocol::{FileId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::namespace::schema::{INODES, Node};
+use crate::namespace::schema::{ENTRIES, INODES, Node};
 use crate::namespace::{Stop, require};
 
 /// What a directory's entries and its policy are filed under: the id that it was first made with. A restore gives the
@@ -35,6 +35,8 @@ const BINS: Table<u64, Bin> = Table::new(175);
 const DIRECTORIES: Table<Bin, FileId> = Table::new(176);
 /// By bin, for a setting that is on and has been shortened. Its earlier entries stay under the earlier policy.
 pub const POLICY_KEYS: Table<Bin, Bin> = Table::new(142);
+/// By [`TrashId`]: the entries whose names a later inode has had and lost.
+const SUPERSEDED: Table<u64, ()> = Table::new(143);
 
 /// No directory has this id or a higher one.
 const FIRST_SPARE_KEY: Bin = 1 << FileId::BITS;
@@ -85,12 +87,55 @@ impl Item {
         tables.delete(ITEMS, &id.0);
         tables.delete(BY_NAME, &(self.bin, self.name.clone(), id.0));
         tables.delete(BY_AGE, &(self.policy, self.since, id.0));
+        tables.delete(SUPERSEDED, &id.0);
+    }
+
+    /// Has its age count from another reading of the clock.
+    pub fn redate(self, tables: &mut Tables, id: TrashId, since: u64) {
+        tables.delete(BY_AGE, &(self.policy, self.since, id.0));
+        Self { since, ..self }.insert(tables, id);
+    }
+
+    /// Whether a later inode has had its name and lost it. Entries of disk format 11 have no mark for that.
+    pub fn is_superseded(&self, tables: &Tables, id: TrashId) -> Result<bool, Error> {
+        Ok(tables.get(SUPERSEDED, &id.0)?.is_some()
+            || versions(tables, self.bin, &self.name, id.0 + 1).next().transpose()?.is_some())
+    }
+
+    /// Whether something has its name now.
+    pub fn is_name_in_use(&self, tables: &Tables) -> Result<bool, Error> {
+        Ok(tables.get(ENTRIES, &(directory_of(tables, self.bin)?.0, self.name.clone()))?.is_some())
     }
 
     /// Whoever deleted another's file could have renamed it instead, so gains nothing by restoring it.
     pub fn is_for(&self, caller: &Credentials, node: &Node) -> bool {
         caller.is_root() || [node.attributes.uid, self.deleted_by].contains(&caller.uid)
     }
+}
+
+/// The entries of one name, from the id `first` on.
+fn versions<'a>(
+    tables: &'a Tables,
+    bin: Bin,
+    name: &[u8],
+    first: u64,
+) -> impl DoubleEndedIterator<Item = Result<u64, Error>> + use<'a> {
+    let rows = tables.range(BY_NAME, (bin, name.to_vec(), first)..=(bin, name.to_vec(), u64::MAX));
+    rows.map(|row| row.map(|((.., id), ())| id))
+}
+
+/// Marks the newest entry of a name, because a later inode has just lost that name. Each earlier one was marked in its turn.
+pub fn supersede(tables: &mut Tables, bin: Bin, name: &[u8]) -> Result<(), Error> {
+    let newest = versions(tables, bin, name, 0).next_back().transpose()?;
+    if let Some(newest) = newest {
+        tables.put(SUPERSEDED, &newest, &());
+    }
+    Ok(())
+}
+
+/// In the unit of [`State::clock`].
+pub fn millis(duration: Duration) -> u64 {
+    u64::try_from(duration.as_millis()).unwrap_or(u64::MAX)
 }
 
 pub fn state(tables: &Tables) -> Result<State, Error> {
