@@ -22,6 +22,12 @@ impl Client {
         &self.session().inode_leases
     }
 
+    /// Whether another client may have moved a directory whose place this one holds, without its having followed yet. That is so
+    /// from the end of the lease, as after a pause, until all places have been claimed again and their recalls acted on.
+    pub fn may_have_missed_moves(&self) -> bool {
+        self.session().may_have_missed_moves()
+    }
+
     /// None between a lapse and the next lease. What is kept meanwhile is claimed under that one.
     pub(super) fn holder(&self) -> Option<Holder> {
         self.inode_leases().is_watched().then_some(())?;

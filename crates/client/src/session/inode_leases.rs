@@ -44,6 +44,8 @@ struct State {
     acting: BTreeSet<(Subject, Serial, RecallId)>,
     acknowledged: BTreeSet<RecallId>,
     heard: RecallId,
+    /// Whether this leader has had all the claims, and has since answered with no recall left to send.
+    is_caught_up: bool,
 }
 
 impl State {
@@ -124,6 +126,14 @@ impl InodeLeases {
         self.state.lock().places.get(&directory).cloned()
     }
 
+    /// Whether the places have been claimed under this lease, and every move that has been reported has been followed.
+    pub(super) fn has_followed_moves(&self, lease: LeaseId) -> bool {
+        let state = self.state.lock();
+        state.is_caught_up
+            && state.leader.is_some_and(|(claimed_under, _)| claimed_under == lease)
+            && !state.acting.iter().any(|(subject, ..)| matches!(subject, Subject::Place(_)))
+    }
+
     /// Gives a lease back, with the next renewal.
     pub fn release_place(&self, directory: FileId) {
         let mut state = self.state.lock();
@@ -145,7 +155,7 @@ impl InodeLeases {
         if state.leader.replace((lease, term)) != Some((lease, term)) {
             state.leader_since = state.tick();
             state.unclaimed = state.places.keys().copied().collect();
-            (state.acknowledged, state.heard) = Default::default();
+            (state.acknowledged, state.heard, state.is_caught_up) = Default::default();
         }
         let claims = state.unclaimed.iter().take(LeaseReport::PAGE);
         let claims = Vec::from_iter(claims.map(|&directory| (directory, state.certain_place(directory))));
@@ -189,6 +199,8 @@ impl InodeLeases {
                 state.released.remove(subject);
             }
         }
+        state.is_caught_up |=
+            report.has_claimed_all && report.serial > state.leader_since && recalls.is_empty();
         for recall in recalls {
             let Recall { id, subject, .. } = recall;
             state.heard = state.heard.max(id);

@@ -42,6 +42,12 @@ impl Session {
         self.lease_vouched_within(state, LEASE_TIME)
     }
 
+    /// See [`crate::Client::may_have_missed_moves`].
+    pub fn may_have_missed_moves(&self) -> bool {
+        let lease = self.unexpired_lease(&self.state.lock());
+        !lease.is_some_and(|lease| self.inode_leases.has_followed_moves(lease))
+    }
+
     /// The lease, if by both clocks it stood no longer ago than this.
     pub(super) fn lease_vouched_within(&self, state: &State, age: Duration) -> Option<LeaseId> {
         let Moment { monotonic, uptime, .. } = state.vouched;

@@ -108,6 +108,22 @@ fn a_mount_of_a_subdirectory_follows_it_and_gives_no_way_out() {
 }
 
 #[test]
+fn a_mount_of_a_subdirectory_that_wakes_reaches_nothing_that_has_left_meanwhile() {
+    let (whole, mount) = confined("sleeper", "mkdir -p leaves/deep stays; touch leaves/deep/file", "");
+    let [outside, _] = directories("outside the sleeper");
+    let [deep, stays] = ["leaves/deep", "stays"].map(|name| File::open(mount.join(name)).unwrap());
+    let (moved, call) = mount.while_paused(|| {
+        let moved = fs::rename(whole.join("leaves"), outside.join("left"));
+        let call = std::thread::spawn(move || errno(stat_at(&deep, c"file")));
+        // The call should be the first that the mount hears. It must fail in any case.
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        (moved, call)
+    });
+    moved.unwrap();
+    assert_eq!([call.join().unwrap(), errno(stat_at(&stays, c"."))], [Some(libc::ESTALE), None]);
+}
+
+#[test]
 fn as_root_the_mount_helper_and_the_config_file_confine_a_mount() {
     let ([whole, _], home) = (directories("from-fstab"), tempfile::tempdir().unwrap());
     run_in(&whole, "chmod 755 .; echo open >file; install -m 600 /dev/null secret");

@@ -63,6 +63,15 @@ impl OddMount {
         outcome
     }
 
+    /// Stops the daemon for the length of `work`.
+    pub fn while_paused<T>(&self, work: impl FnOnce() -> T) -> T {
+        let signal = |name| super::succeed(&mut shell(&format!("kill -{name} {}", self.process.id()), &[]));
+        signal("STOP");
+        let outcome = work();
+        signal("CONT");
+        outcome
+    }
+
     /// The daemon of a [blind](Self::blind) mount.
     pub fn blind_daemon(&self) -> u32 {
         let children = format!("/proc/{0}/task/{0}/children", self.process.id());

@@ -87,7 +87,10 @@ impl Moves {
         let Some(known) = self.directories.get(directory.id).filter(|_| directory.id != top()) else {
             return Ok(());
         };
-        if known.departures > 0 && directory.links > 0 {
+        // The move of an ancestor changes nothing in this directory's attributes.
+        let may_have_left =
+            known.departures > 0 || top() != ROOT && !caller.is_ours() && self.client.may_have_missed_moves();
+        if may_have_left && directory.links > 0 {
             Box::pin(check_inside(&self.client.as_user(caller.without_groups()), directory.id))
                 .await
                 .map_err(Failure::of_inode)?;
