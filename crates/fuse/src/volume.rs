@@ -11,6 +11,7 @@ use crate::caller::last_request::{Caller, Trails};
 use crate::kernel::append::{Appends, WHOLE_APPEND_MAX};
 use crate::kernel::connection::Connection;
 use crate::kernel::dentry::directories::Directories;
+use crate::kernel::dentry::double_lookups::DoubleLookups;
 use crate::kernel::dentry::flocks::OpenDirectories;
 use crate::kernel::dentry::lifetimes::Lifetimes;
 use crate::kernel::dentry::moves::Moves;
@@ -60,7 +61,8 @@ pub(crate) struct Volume {
     pub directories: Arc<Directories>,
     pub lifetimes: Arc<Lifetimes>,
     pub publications: Arc<Publications>,
-    pub moves: Moves,
+    pub moves: Arc<Moves>,
+    pub double_lookups: DoubleLookups,
     pub open_directories: Arc<OpenDirectories>,
 
     // Callers and commands.
@@ -93,6 +95,14 @@ impl Volume {
         let open_directories = OpenDirectories::new(client.clone(), connection.clone(), directories.clone());
         let publications =
             Arc::new(Publications::new(directories.clone(), lifetimes.clone(), recent_users.clone()));
+        let moves = Arc::new(Moves {
+            client: client.clone(),
+            root: connection.root.clone(),
+            directories: directories.clone(),
+            lifetimes: lifetimes.clone(),
+            publications: publications.clone(),
+            sightings: Default::default(),
+        });
         Self {
             appends: Appends {
                 files: files.clone(),
@@ -105,14 +115,8 @@ impl Volume {
                 listeners: Default::default(),
                 exemptions: Arc::new(Exemptions::new(files.clone())),
             }),
-            moves: Moves {
-                client: client.clone(),
-                root: connection.root.clone(),
-                directories: directories.clone(),
-                lifetimes: lifetimes.clone(),
-                publications: publications.clone(),
-                sightings: Default::default(),
-            },
+            double_lookups: DoubleLookups::new(files.trails.clone(), moves.clone()),
+            moves,
             open_directories: Arc::new(open_directories),
             jobs: Jobs::new(client.host().clone()),
             trails: files.trails.clone(),

@@ -6,8 +6,10 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
+use client::namespace::Time;
 use fuser::{INodeNo, Request};
 use parking_lot::Mutex;
+use protocol::FileId;
 use protocol::guest::Shift;
 
 use crate::caller::thread::Thread;
@@ -38,6 +40,17 @@ pub(crate) enum Step {
     Claimed(Shift),
     /// A squashed root was given this node by a directory that it may not search.
     Barred(INodeNo),
+    /// See [`crate::kernel::dentry::double_lookups`].
+    LookedUp(LookedUp),
+}
+
+/// The files that a thread's last two names have led to, each with its ctime.
+#[derive(Clone, Copy)]
+pub(crate) struct LookedUp {
+    /// A hash of the last name and its directory.
+    pub place: u64,
+    pub found: Option<(FileId, Time)>,
+    pub before: Option<(FileId, Time)>,
 }
 
 /// Who sent a request.

@@ -193,6 +193,7 @@ impl Filesystem for Dispatcher {
 
     fn link(&self, request: &Request, node: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (name, came) = (owned(name), Instant::now());
+        self.volume.double_lookups.note_locked(&[file_of(parent)]);
         self.answer(("link", node, request), reply, async move |volume, caller| {
             let client = volume.client_for(&caller);
             let (file, place) = (file_of(node), Place::new(file_of(parent), &name));
@@ -225,6 +226,7 @@ impl Filesystem for Dispatcher {
         flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty,
     ) {
         let (name, new_name) = (owned(name), owned(new_name));
+        self.volume.double_lookups.note_locked(&[parent, new_parent].map(file_of));
         self.answer(("rename", parent, request), reply, async move |volume, caller| {
             let (from, to) = (Place::new(file_of(parent), &name), Place::new(file_of(new_parent), &new_name));
             volume.publications.rename(&caller, volume.client_for(&caller), Rename { from, to, mode: rename_mode(flags)? }).await
@@ -464,7 +466,7 @@ impl Filesystem for Dispatcher {
         kind: LockType, reply: ReplyLock,
     ) {
         let lock = LockRequest { file, family: LockFamily::Range, owner, kind, range: first..=last, pid: 0 };
-        self.answer(("getlk", node, request), reply, async move |volume, _| volume.test_lock(lock).await);
+        self.answer(("getlk", node, request), reply, async move |volume, caller| volume.test_lock(&caller, lock).await);
     }
 
     fn setlk(

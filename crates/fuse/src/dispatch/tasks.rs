@@ -138,14 +138,17 @@ impl Dispatcher {
     /// Answers a request to lock or unlock. A wait for a lock ends at any signal, as POSIX requires.
     pub(crate) fn answer_lock(&self, asked: Asked, reply: ReplyEmpty, lock: LockRequest, wait: bool) {
         if !wait || lock.kind == LockType::Unlock {
-            return self.answer(asked, reply, async move |volume, _| volume.set_lock(lock, false).await);
+            return self.answer(asked, reply, async move |volume, caller| {
+                volume.set_lock(&caller, lock, false).await
+            });
         }
         let give_up = GiveUpOn::Signal(self.interrupts.listen(asked.2.request_id()));
-        let volume = self.volume.clone();
+        let (volume, caller) = (self.volume.clone(), Caller::of(asked.2));
         self.volume.client.host().detach(
             async move {
                 reply.send(
-                    unless(volume.client.identity().clone(), give_up, volume.set_lock(lock, true)).await,
+                    unless(volume.client.identity().clone(), give_up, volume.set_lock(&caller, lock, true))
+                        .await,
                 )
             }
             .instrument(span(asked)),

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use client::Handle;
 use client::namespace::{Lock, LockFamily, LockMode, LockOwner};
-use fuser::{Errno, FileHandle, LockType};
+use fuser::{FileHandle, LockType};
 
+use crate::caller::last_request::Caller;
 use crate::failure::Result;
 use crate::volume::Volume;
 
@@ -46,20 +47,17 @@ impl LockRequest {
 }
 
 impl Volume {
-    /// The kernel turns `SEEK_END` into an offset by its own size. If that was far, this moves the range to the true end.
-    async fn at_true_offsets(&self, mut request: LockRequest) -> Result<LockRequest> {
-        let (file, (first, last)) = (self.files.opens.get(request.file)?, request.range.clone().into_inner());
-        if let Some(far) = self.files.inodes.size(file.node(), |size| size.far_origin_of(first)).flatten() {
-            let size = file.handle.measure().await?.size;
-            let moved = |offset: u64| (offset + size).checked_sub(far).ok_or(Errno::EINVAL);
-            request.range = moved(first)?..=if last == i64::MAX as u64 { last } else { moved(last)? };
+    async fn at_true_offsets(&self, caller: &Caller, mut request: LockRequest) -> Result<LockRequest> {
+        if request.family == LockFamily::Range {
+            let (file, is_unlock) = (self.files.opens.get(request.file)?, request.kind == LockType::Unlock);
+            request.range = self.files.true_range(caller, &file, request.range, is_unlock).await?;
         }
         Ok(request)
     }
 
     /// Finds a lock that is in the way.
-    pub(crate) async fn test_lock(&self, request: LockRequest) -> Result<Option<Lock>> {
-        let request = self.at_true_offsets(request).await?;
+    pub(crate) async fn test_lock(&self, caller: &Caller, request: LockRequest) -> Result<Option<Lock>> {
+        let request = self.at_true_offsets(caller, request).await?;
         let Some(lock) = request.lock() else { return Ok(None) };
         Ok(self.files.opens.get(request.file)?.handle.test_lock(lock).await?)
     }
@@ -75,8 +73,8 @@ impl Volume {
         Ok(unlocked?)
     }
 
-    pub(crate) async fn set_lock(&self, request: LockRequest, wait: bool) -> Result<()> {
-        let request = self.at_true_offsets(request).await?;
+    pub(crate) async fn set_lock(&self, caller: &Caller, request: LockRequest, wait: bool) -> Result<()> {
+        let request = self.at_true_offsets(caller, request).await?;
         let handle = &self.files.opens.get(request.file)?.handle;
         Ok(match request.lock() {
             Some(lock) if wait => handle.lock(lock).await,

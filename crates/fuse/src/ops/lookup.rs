@@ -20,8 +20,14 @@ impl Volume {
         self.publications.note_lookup(caller, &place);
         let mut buried = None;
         loop {
-            let (inode, asked) = self.find(caller, &place, buried.is_none()).await?;
+            let found = self.find(caller, &place, buried.is_none()).await;
+            let file = found.as_ref().ok().map(|(inode, _)| &inode.attributes);
+            let stand_in = self.double_lookups.check(caller, &place, file).await?;
+            let (inode, asked) = found?;
             let attributes = inode.attributes;
+            if let Some(node) = stand_in {
+                return Ok(Found { node, attributes });
+            }
             if attributes.kind == Kind::Directory {
                 let leases = self.client.inode_leases();
                 let keep = || leases.keep_place(attributes.id, &place, asked);

@@ -10,6 +10,7 @@ use std::thread;
 use harness::Node;
 use libc::{F_GETLK, F_OFD_SETLKW, F_RDLCK, F_SETLK, F_UNLCK, F_WRLCK};
 
+use super::odd_mounts::OddMount;
 use super::syscalls::{lock, wait_until_in};
 use super::{HEALTHY, errno, files, launch, on_both, open, shell, succeed};
 
@@ -69,6 +70,53 @@ fcntl.lockf(own, fcntl.LOCK_UN)
 fcntl.lockf(own, fcntl.LOCK_EX, 0, -40, os.SEEK_END); obstacle()"#;
     let shown = succeed(Command::new("python3").args(["-c", script]).args([here, there]));
     assert_eq!(shown, "170 10\n170 5\n160 0\n");
+}
+
+/// Before each request, the other mount changes the size. Prints the refusals, and where each lock lies.
+fn lock_from_a_moved_end(here: &Path, there: &Path, flags: i32) -> String {
+    let script = r#"
+import errno, fcntl, os, struct, sys
+other = os.open(sys.argv[2], os.O_RDWR | os.O_CREAT)
+os.ftruncate(other, 100)
+own = os.open(sys.argv[1], os.O_RDWR | int(sys.argv[3]))
+def ask(file, command, kind, whence, start, length):
+    try:
+        return struct.unpack("hhqqi4x", fcntl.fcntl(file, command, struct.pack("hhqqi4x", kind, whence, start, length, 0)))[2:4]
+    except OSError as error:
+        print(errno.errorcode[error.errno], end=" ")
+def at_end(size, command, kind, start, length):
+    os.ftruncate(other, size)
+    return ask(own, command, kind, os.SEEK_END, start, length) or ask(own, command, kind, os.SEEK_END, start, length)
+for size, command, kind, start, length in [
+    (200, fcntl.F_SETLK, fcntl.F_WRLCK, -10, 10), (195, fcntl.F_SETLK, fcntl.F_RDLCK, -15, -5), (50, fcntl.F_OFD_SETLKW, fcntl.F_WRLCK, 0, 7)]:
+    fcntl.lockf(own, fcntl.LOCK_UN)
+    at_end(size, command, kind, start, length)
+    print(*ask(other, fcntl.F_OFD_GETLK, fcntl.F_WRLCK, 0, 0, 0))
+fcntl.lockf(other, fcntl.LOCK_EX, 3, 300)
+print(*at_end(300, fcntl.F_GETLK, fcntl.F_WRLCK, 0, 1))"#;
+    succeed(Command::new("python3").args(["-c", script]).args([here, there]).arg(flags.to_string()))
+}
+
+const AT_TRUE_ENDS: &str = "190 10\n175 5\n50 7\n300 3\n";
+
+/// KE8.
+#[test]
+fn a_range_is_counted_from_the_true_end_after_another_mount_has_moved_that() {
+    for flags in [0, libc::O_APPEND] {
+        let [here, there] = on_both(&HEALTHY, &format!("moved-end-{flags}"));
+        assert_eq!(lock_from_a_moved_end(&here, &there, flags), AT_TRUE_ENDS);
+    }
+}
+
+/// KE8.
+#[test]
+fn as_root_so_it_is_for_an_untraced_caller_or_else_it_is_refused_once() {
+    let cluster = launch(&[]);
+    let blind = OddMount::blind(&cluster);
+    let lock = |name, flags| lock_from_a_moved_end(&blind.join(name), &on_both(&cluster, name)[1], flags);
+    assert_eq!(lock("plain", 0), AT_TRUE_ENDS);
+    let refused = String::from_iter(AT_TRUE_ENDS.lines().map(|line| format!("ENOLCK {line}\n")));
+    assert_eq!(lock("log", libc::O_APPEND), refused);
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod atimes;
 mod buffers;
 mod coherence;
 mod confinement;
+mod contended_renames;
 mod directory_locks;
 mod endings;
 mod file_leases;

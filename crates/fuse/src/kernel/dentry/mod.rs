@@ -1,6 +1,7 @@
 //! The kernel's names and modes.
 
 pub(crate) mod directories;
+pub(crate) mod double_lookups;
 pub(crate) mod flock_guards;
 pub(crate) mod flocks;
 pub(crate) mod lifetimes;

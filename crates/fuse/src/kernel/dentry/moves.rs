@@ -25,7 +25,7 @@ use rustix::fs::AtFlags;
 use crate::caller::apart::run_apart;
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::descriptors::{descend, uncovered};
-use crate::caller::last_request::Caller;
+use crate::caller::last_request::{Caller, LookedUp, Step};
 use crate::caller::thread::Thread;
 use crate::confinement::{check_inside, top};
 use crate::failure::{Failure, Result};
@@ -109,8 +109,16 @@ impl Moves {
         {
             return Ok(());
         }
-        // The caller itself may hold the locks that the kernel needs, so the wait must be short.
-        Box::pin(self.walk_to(caller.uid, directory, None, JOB_TIMEOUT)).await
+        // A rename asks about its source once it has looked up both names, and then holds the locks that the walk needs.
+        if let Some((Step::LookedUp(LookedUp { before: Some((source, _)), .. }), _)) = caller.previous
+            && source == directory.id
+        {
+            return Ok(());
+        }
+        // Any other caller may hold them too. So the wait is short, and then the kernel is made to let go and try again.
+        let began = Instant::now();
+        let walked = Box::pin(self.walk_to(caller.uid, directory, None, JOB_TIMEOUT)).await;
+        walked.map_err(|failure| if began.elapsed() < JOB_TIMEOUT { failure } else { Errno::ESTALE.into() })
     }
 
     /// Acts on the recall of a directory's place.
@@ -137,6 +145,27 @@ impl Moves {
             self.directories.note_departure();
             self.lifetimes.expire_attributes(None);
         }
+    }
+
+    /// Takes a directory's lock for an instant, on a thread that calls `before` and `after` around that. Returns false if the
+    /// directory is no longer on this mount.
+    pub(crate) async fn take_lock_of(
+        &self,
+        (uid, directory): (u32, FileId),
+        before: impl FnOnce() + Send + 'static,
+        after: impl FnOnce() + Send + 'static,
+    ) -> bool {
+        let take = |reached| {
+            before();
+            outlast_lookups(reached);
+            after();
+        };
+        match self.client.way_up(top(), directory, None).await {
+            Ok(Some(way)) => drop(self.walk(uid, JOB_TIMEOUT, way, take).await),
+            Err(error) if matches!(error.errno(), libc::ENOENT | libc::ESTALE) => return false,
+            Ok(None) | Err(_) => {}
+        }
+        true
     }
 
     async fn walk_to(
@@ -171,7 +200,7 @@ impl Moves {
         uid: u32,
         limit: Duration,
         way: Vec<Place>,
-        at_end: fn(OwnedFd),
+        at_end: impl FnOnce(OwnedFd) + Send + 'static,
     ) -> Result<io::Result<()>> {
         let root = self.root.clone();
         let walk = move || descend(&uncovered(root.open_writable()?), &way).map(at_end);

@@ -1,6 +1,7 @@
 //! The kernel's cached file size. [`state`] has the rules.
 
 pub(crate) mod far;
+pub(crate) mod lock_ranges;
 pub(crate) mod raises;
 pub(crate) mod refresh;
 pub(crate) mod resizes;

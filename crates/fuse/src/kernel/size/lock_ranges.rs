@@ -1,0 +1,112 @@
+//! Puts a lock that counts from `SEEK_END` at the file's true end.
+//!
+//! The kernel turns such a range into offsets by the size that it keeps, and the request does not say that it has. If that size is
+//! far, the offsets show it. Otherwise the mount reads the caller's `struct flock`. If it cannot, and the kernel's size is out of
+//! date, it refuses the lock and corrects that size, so that the call succeeds when it is repeated.
+
+use std::io;
+use std::mem::offset_of;
+use std::ops::RangeInclusive;
+use std::os::unix::fs::FileExt;
+
+use fuser::Errno;
+
+use crate::caller::apart::run_apart;
+use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
+use crate::caller::last_request::Caller;
+use crate::caller::syscall::Call;
+use crate::failure::Result;
+use crate::kernel::files::Files;
+use crate::kernel::open_files::OpenFile;
+use crate::kernel::size::far::LOCK_PROBE;
+
+/// The last byte of a range that has no end.
+const ENDLESS: u64 = i64::MAX as u64;
+
+/// What a caller has counted a range from.
+enum Origin {
+    /// The range starts this far after the end of the file.
+    End(i64),
+    Elsewhere,
+    Unknown,
+}
+
+impl Files {
+    /// The range that the caller of a request about a lock has meant. An unlock is never refused.
+    pub(crate) async fn true_range(
+        &self,
+        caller: &Caller,
+        file: &OpenFile,
+        range: RangeInclusive<u64>,
+        is_unlock: bool,
+    ) -> Result<RangeInclusive<u64>> {
+        let (first, last) = range.clone().into_inner();
+        let origin = match self.inodes.size(file.node(), |size| size.far_origin_of(first)).flatten() {
+            Some(far) => Origin::End(first.wrapping_sub(far).cast_signed()),
+            None => origin_in_call(caller).await?,
+        };
+        match origin {
+            Origin::End(distance) => {
+                let start =
+                    file.handle.measure().await?.size.checked_add_signed(distance).ok_or(Errno::EINVAL)?;
+                let end = if last == ENDLESS { last.max(start) } else { start.saturating_add(last - first) };
+                if end <= ENDLESS { Ok(start..=end) } else { Err(Errno::EOVERFLOW.into()) }
+            }
+            Origin::Unknown if !is_unlock && range != (0..=ENDLESS) => {
+                Box::pin(self.refuse_if_in_doubt(caller, file, first, last)).await.map(|()| range)
+            }
+            Origin::Unknown | Origin::Elsewhere => Ok(range),
+        }
+    }
+
+    async fn refuse_if_in_doubt(
+        &self,
+        caller: &Caller,
+        file: &OpenFile,
+        first: u64,
+        last: u64,
+    ) -> Result<()> {
+        let node = file.node();
+        let kept = || self.inodes.size(node, |size| size.likely()).flatten().unwrap_or(0);
+        // For such callers the size is otherwise far, except under `ulimit -f`. MPI-IO must work there too, and repeats no lock.
+        if self.inodes.size(node, |size| size.appenders) == Some(0) && !self.inodes.may_have_pages(node) {
+            return Ok(());
+        }
+        let (before, size) = (kept(), file.handle.measure().await?.size);
+        let is_header = first == 0 && last + 1 < before;
+        let covers_either_meaning = last == ENDLESS && size > before;
+        if size == before || is_header || covers_either_meaning {
+            return Ok(());
+        }
+        // This node's own writes may have changed the size meanwhile. They are over once the inode's lock has been free.
+        self.through_alias(caller, node, |path| Ok(rustix::fs::removexattr(path, LOCK_PROBE).ok())).await?;
+        if (before.min(kept())..=before.max(kept())).contains(&size) {
+            return Ok(());
+        }
+        self.through_alias(caller, node, |path| std::fs::metadata(path)).await?;
+        tracing::warn!(
+            "refused a lock that may count from an old end of the file, because its caller cannot be traced; repeat it"
+        );
+        Err(Errno::ENOLCK.into())
+    }
+}
+
+async fn origin_in_call(caller: &Caller) -> Result<Origin> {
+    let call = Call::of(caller).await?.filter(|call| call.number == libc::SYS_fcntl);
+    let Some((thread, call)) = caller.thread.zip(call) else { return Ok(Origin::Unknown) };
+    let read = move || -> io::Result<Origin> {
+        let (memory, mut whence, mut start, mut length) = (thread.memory()?, [0; 2], [0; 8], [0; 8]);
+        let field = |offset: usize| call.argument(2).saturating_add(offset as u64);
+        memory.read_exact_at(&mut whence, field(offset_of!(libc::flock, l_whence)))?;
+        memory.read_exact_at(&mut start, field(offset_of!(libc::flock, l_start)))?;
+        memory.read_exact_at(&mut length, field(offset_of!(libc::flock, l_len)))?;
+        // A negative length counts back from the start.
+        let distance = i64::from_ne_bytes(start).saturating_add(i64::from_ne_bytes(length).min(0));
+        let is_from_end = i32::from(i16::from_ne_bytes(whence)) == libc::SEEK_END;
+        Ok(if is_from_end { Origin::End(distance) } else { Origin::Elsewhere })
+    };
+    // The memory may be a mapping of a file on this mount.
+    Ok(blocking_pool::require(caller.uid, JOB_TIMEOUT, move || run_apart(read))
+        .await?
+        .unwrap_or(Origin::Unknown))
+}
