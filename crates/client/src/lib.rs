@@ -40,4 +40,6 @@ pub use rpc::cap_cache::CapCache;
 pub use rpc::deadline::with_shorter_deadline;
 pub use rpc::peer::RpcError;
 pub use rpc::servers::{Contact, Options, Servers};
-pub use session::{AppendTurn, Buffering, Handle, InodeLeases, LockHolder, NameCache, Running, Sequel};
+pub use session::{
+    Admitted, AppendTurn, Buffering, Handle, InodeLeases, LockHolder, NameCache, Running, Sequel,
+};

@@ -54,6 +54,7 @@ pub use name_cache::NameCache;
 pub(crate) use permits::Granted;
 use permits::{FilePermit, Permits};
 pub use programs::Running;
+pub use quota::Admitted;
 use validity::Moment;
 
 use crate::{File, Liveness, MetaLink, PerUser, Result, Servers};

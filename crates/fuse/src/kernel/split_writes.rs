@@ -44,7 +44,7 @@ impl Files {
         piece: &Bytes,
         budget: &Budget,
     ) -> Result<()> {
-        let Some((bytes, call, _loan)) = self.with_next_pieces(write, piece, budget).await else {
+        let Some((bytes, call, _loan, _admitted)) = self.with_next_pieces(write, piece, budget).await else {
             return Ok(write.file.handle.write_through(write.offset, piece).await?);
         };
         let (store, end) =
@@ -59,13 +59,13 @@ impl Files {
         Ok(())
     }
 
-    /// The request's bytes and the next pieces of its call, with the loan of their memory.
+    /// The request's bytes and the next pieces of its call, with the loan of their memory and their room under quotas.
     async fn with_next_pieces(
         &self,
         write: &Write,
         piece: &Bytes,
         budget: &Budget,
-    ) -> Option<(Vec<u8>, Call, Charge)> {
+    ) -> Option<(Vec<u8>, Call, Charge, client::Admitted)> {
         let (full, thread) = (self.cut_at(write)? as u64, write.caller.thread?);
         let call = Call::of(&write.caller).await.ok()??;
         let is_simple = call.word == 8 && [libc::SYS_write, libc::SYS_pwrite64].contains(&call.number);
@@ -95,7 +95,7 @@ impl Files {
         // The memory may be a mapping of a file on this mount.
         let apart = move || run_apart(move || io::Result::Ok(read())).ok()?;
         let bytes = blocking_pool::run(write.caller.uid, OPTIONAL_JOB_TIMEOUT, apart).await??;
-        write.file.handle.try_admit((bytes.len() - write.length) as u64).then_some((bytes, call, loan))
+        write.file.handle.try_admit((bytes.len() - write.length) as u64).map(|room| (bytes, call, loan, room))
     }
 }
 

@@ -34,8 +34,8 @@ pub(crate) struct Write {
     pub open_flags: OpenFlags,
     pub offset_is: Offset,
     pub placement: Placement,
-    /// Whether it has been counted against its file's quotas.
-    pub is_admitted: bool,
+    /// Its room under its file's quotas, once it has that.
+    pub admitted: Option<Arc<client::Admitted>>,
     /// See [`Self::call`].
     pub seen: Option<Arc<OnceCell<Option<Call>>>>,
 }
@@ -59,10 +59,12 @@ impl Write {
     /// Counts it against its file's quotas, if that needs no waiting. Mapped pages are never refused, because that would lose them.
     pub(crate) fn try_admit(&mut self) {
         let (handle, length) = (&self.file.handle, self.length as u64);
-        if self.is_of_mapped_pages() {
-            handle.admit_anyway(length);
-        }
-        self.is_admitted = self.is_of_mapped_pages() || handle.try_admit(length);
+        let admitted = if self.is_of_mapped_pages() {
+            Some(handle.admit_anyway(length))
+        } else {
+            handle.try_admit(length)
+        };
+        self.admitted = admitted.map(Arc::new);
     }
 
     /// The kernel gives each write the descriptor's flags as they are now, with those of `pwritev2`. What it writes

@@ -27,7 +27,7 @@ impl Volume {
         let must_take_turn = write.placement == Placement::AtEnd && self.files.turns.has(write.file.node());
         if write.placement == Placement::Undecided
             || must_take_turn
-            || !write.is_admitted
+            || write.admitted.is_none()
             || !write.may_buffer()
             || self.drops_privileges(write)
         {
@@ -62,7 +62,7 @@ impl Volume {
         let (drops_privileges, may_buffer) = (self.drops_privileges(write), write.may_buffer());
         if write.placement == Placement::AtOffset
             && !drops_privileges
-            && write.is_admitted
+            && write.admitted.is_some()
             && !may_buffer
             && self.files.cut_at(write).is_none()
         {
@@ -76,7 +76,7 @@ impl Volume {
                 handle.clear_set_id(write.caller.credentials()).await?;
             }
             let intent = volume.appends.intent_of(&write, &bytes).await?;
-            admit_rest(&write, &intent).await?;
+            let _admitted = admit_rest(&write, &intent).await?;
             // The kernel's offset for an append comes from its cached size, and is ignored.
             let append = match intent {
                 Intent::Append(append) => append,
@@ -171,7 +171,7 @@ impl Volume {
         if read.len() > 0 {
             self.clear_set_id_unless_root(caller, &target.handle).await?;
             let written = async {
-                target.handle.admit(Some(to.1), read.len() as u64).await?;
+                let _admitted = target.handle.admit(Some(to.1), read.len() as u64).await?;
                 let cost = encoded_size(&target, to.1, read.len());
                 let _loan = self.writes.borrow_in_time(&self.client, target.user, cost).await?;
                 Ok(target.handle.write_through(to.1, &read.parts.concat()).await?)
@@ -258,11 +258,11 @@ impl Loaned {
 }
 
 /// Counts or refuses what [`Write::try_admit`] has left. An append may have brought the next pieces of its call along.
-async fn admit_rest(write: &Write, intent: &Intent) -> client::Result<()> {
+async fn admit_rest(write: &Write, intent: &Intent) -> client::Result<client::Admitted> {
     let (offset, length) = match intent {
         Intent::Append(append) => (None, append.bytes.len()),
         Intent::Either | Intent::Plain => (Some(write.offset), write.length),
     };
-    let rest = length.saturating_sub(if write.is_admitted { write.length } else { 0 });
+    let rest = length.saturating_sub(if write.admitted.is_some() { write.length } else { 0 });
     write.file.handle.admit(offset, rest as u64).await
 }

@@ -384,6 +384,9 @@ impl Service {
         call: Move,
     ) -> Result<Answer<Moved>, NotLeader> {
         let Move { rename, mover, has_turn } = call;
+        if let Err(refusal) = Box::pin(self.surveyor.prepare_trees(&rename)).await? {
+            return Ok(Err(refusal));
+        }
         let directories =
             self.leader.peek(|tables| answer(rename::directories(tables, &rename)))?.unwrap_or_default();
         let subjects = directories.iter().map(|&(directory, _)| Subject::Place(directory)).collect();

@@ -140,6 +140,93 @@ fn closing_a_file_that_was_deleted_long_ago_makes_room_at_once() {
 }
 
 #[test]
+fn a_write_counts_though_its_file_is_measured_before_it_lands() {
+    scenario(async |site| {
+        let ((client, _), mut open) = (limited(site, 20, 0).await, Vec::new());
+        for nth in 0..12 {
+            let file = create(&client, &format!("d/{nth}")).await.unwrap();
+            let Ok(_admitted) = file.admit(Some(0), 5 * PIECE).await else { break };
+            sleep(seconds(4)).await;
+            file.write(0, &[7; 5 * PIECE as usize]).await.unwrap();
+            open.push(file);
+        }
+        assert_eq!(open.len(), 4);
+    });
+}
+
+#[test]
+fn writes_in_flight_together_share_what_is_left() {
+    scenario(async |site| {
+        let (client, _) = limited(site, 20, 0).await;
+        let file = &create(&client, "d/f").await.unwrap();
+        let writes = (0..40).map(|nth| async move {
+            let _admitted = file.admit(Some(nth * PIECE), PIECE).await.ok()?;
+            sleep(seconds(1)).await;
+            file.write(nth * PIECE, &[7; PIECE as usize]).await.ok()
+        });
+        assert_eq!(futures::future::join_all(writes).await.into_iter().flatten().count(), 20);
+    });
+}
+
+#[test]
+fn a_files_names_stay_on_one_side_of_a_limited_directorys_edge() {
+    scenario(async |site| {
+        let (client, d) = limited(site, 20, 20).await;
+        let crosses = |error: Option<Error>| matches!(error, Some(Error::Refused(it)) if it.errno() == 18);
+        let rename = async |from, name: &str, to| {
+            client.rename(from, name.as_bytes(), to, name.as_bytes(), RenameMode::Replace).await.err()
+        };
+        let deep = client.mkdir_path("run/deep").await.unwrap();
+        let file = create(&client, "f").await.unwrap().id();
+        assert!(crosses(client.link(file, d, b"f").await.err()));
+        client.link(file, deep, b"f").await.unwrap();
+        assert!(crosses(rename(ROOT, "f", d).await) && crosses(rename(ROOT, "run", d).await));
+
+        let run = client.resolve("run").await.unwrap();
+        assert!(rename(ROOT, "f", run).await.is_none() && rename(ROOT, "run", d).await.is_none());
+        client.link(file, d, b"g").await.unwrap();
+        assert!(crosses(client.link(file, ROOT, b"g").await.err()) && crosses(rename(d, "run", ROOT).await));
+    });
+}
+
+#[test]
+fn an_open_file_is_measured_by_whichever_way_it_enters_a_quota() {
+    use client::namespace::trash::{RestoreTrash, SetTrash, TrashId};
+    for way in ["restore", "exchange", "tree"] {
+        scenario(async |site| {
+            let (client, d) = limited(site, 5, 0).await;
+            client.ask(SetTrash { top: ROOT, keep: Some(seconds(1000)) }).await.unwrap();
+            let run = client.mkdir_path("run").await.unwrap();
+            create(&client, "d/small").await.unwrap();
+            let file = create(&client, "run/f").await.unwrap();
+            write(&file, 0..10).await;
+            let entered = match way {
+                "exchange" => client.rename(d, b"small", run, b"f", RenameMode::Exchange).await.map(drop),
+                "tree" => client.rename(ROOT, b"run", d, b"run", RenameMode::Replace).await.map(drop),
+                _ => {
+                    client.remove_path("run/f").await.unwrap();
+                    let call = RestoreTrash { top: ROOT, into: d, entries: vec![(TrashId(1), b"f".into())] };
+                    client.ask(call).await.unwrap().remove(0).map(drop).map_err(Error::from)
+                }
+            };
+            assert!(is_over(entered), "{way}");
+        });
+    }
+}
+
+#[test]
+fn room_that_a_truncate_frees_in_a_sparse_file_can_be_used_at_once_on_any_node() {
+    scenario(async |site| {
+        let ((client, _), other) = (limited(site, 20, 0).await, site.client("b").await);
+        let slab = create(&client, "d/slab").await.unwrap();
+        assert_eq!(write(&slab, 1000..1020).await, 20);
+        sleep(seconds(10)).await;
+        client.truncate(slab.id(), 1005 * PIECE).await.unwrap();
+        assert_eq!(write_file(&other, "d/new", 5).await, 5);
+    });
+}
+
+#[test]
 fn small_files_in_a_row_are_stopped_too() {
     scenario(async |site| {
         let ((client, _), mut written) = (limited(site, 20, 0).await, 0);

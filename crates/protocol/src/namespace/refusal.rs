@@ -93,6 +93,8 @@ pub enum Refusal {
         "a silent mount may have it open; see `stripeline client list`, and `client evict` any that is dead"
     )]
     OpenOnSilentMount,
+    #[error("a file's hard links cannot lie on both sides of a directory that has a quota")]
+    LinkAcrossQuota,
 }
 
 impl Refusal {
@@ -120,6 +122,7 @@ impl Refusal {
                 libc::EAGAIN
             }
             Self::InUse | Self::OtherNames | Self::OpenOnSilentMount => libc::EBUSY,
+            Self::LinkAcrossQuota => libc::EXDEV,
             Self::OverQuota { .. } => libc::EDQUOT,
             Self::TextBusy => libc::ETXTBSY,
             Self::Recalling => libc::ESTALE,

@@ -117,7 +117,7 @@ impl Job {
             None => open.insert(client.create_path(path, OpenOptions::default()).await?),
         };
         if !*is_admitted {
-            file.admit(Some(nth * PIECE), PIECE).await?;
+            let _admitted = file.admit(Some(nth * PIECE), PIECE).await?;
             self.admitted.update(|bytes| bytes + PIECE);
             *is_admitted = true;
         }
@@ -209,7 +209,7 @@ pub(crate) async fn fill_in_a_rush(cluster: &Cluster, workload: &Workload) -> Re
         for nth in 0..10 {
             let path = format!("job/{lane}-{nth}");
             let file = job.clients[0].create_path(&path, OpenOptions::default()).await?;
-            let pieces = if file.try_admit(PIECES * PIECE) { PIECES } else { 0 };
+            let pieces = if file.try_admit(PIECES * PIECE).is_some() { PIECES } else { 0 };
             job.admitted.update(|bytes| bytes + pieces * PIECE);
             file.write(0, &Vec::from_iter((0..pieces).flat_map(piece))).await?;
             job.saved.borrow_mut().insert(path, pieces);

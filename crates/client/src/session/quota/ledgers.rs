@@ -38,6 +38,8 @@ struct LimitedFile {
     has_guest: bool,
     /// The serial of its last write or change of limits, until the service has answered for that.
     due: Option<u64>,
+    /// The bytes of the writes that have been admitted and have not returned. A measurement may overtake them.
+    in_flight: u64,
 }
 
 struct Ledger {
@@ -58,6 +60,7 @@ pub struct Inquiry {
     pub files: Vec<FileId>,
     is_exact: bool,
     serial: u64,
+    /// Without the writes in flight, which the figures may lack.
     counted: BTreeMap<Account, u64>,
 }
 
@@ -70,7 +73,7 @@ impl Ledger {
 
 impl LimitedFile {
     fn is_due(&self) -> bool {
-        self.due.is_some() || self.has_guest
+        self.due.is_some() || self.has_guest || self.in_flight > 0
     }
 }
 
@@ -127,6 +130,18 @@ impl Ledgers {
         for account in &file.accounts {
             self.ledgers.entry(*account).and_modify(|it| it.counted = it.counted.saturating_add(bytes));
         }
+    }
+
+    /// For a write that has just been counted. Returns whether its file is followed, and so needs [`Self::land`].
+    pub fn launch(&mut self, file: FileId, bytes: u64) -> bool {
+        self.files.get_mut(&file).map(|file| file.in_flight = file.in_flight.saturating_add(bytes)).is_some()
+    }
+
+    /// For a write that has returned, or has been put in a buffer.
+    pub fn land(&mut self, file: FileId, bytes: u64) {
+        // The file may have been under no limit in between, and forgotten.
+        self.files.entry(file).and_modify(|file| file.in_flight = file.in_flight.saturating_sub(bytes));
+        self.count(file, 0);
     }
 
     /// A guest's call takes seconds to stop, so one that is large beside the headroom is left to the kernel, which cuts it into pieces.
@@ -204,11 +219,18 @@ impl Ledgers {
     }
 
     fn inquire_about(&self, is_exact: bool, is_wanted: impl Fn(FileId, &LimitedFile) -> bool) -> Inquiry {
+        let mut counted =
+            BTreeMap::from_iter(self.ledgers.iter().map(|(&account, it)| (account, it.counted)));
+        for file in self.files.values() {
+            for account in &file.accounts {
+                counted.entry(*account).and_modify(|bytes| *bytes = bytes.saturating_sub(file.in_flight));
+            }
+        }
         Inquiry {
             files: self.files.iter().filter(|&(&id, file)| is_wanted(id, file)).map(|(&id, _)| id).collect(),
             is_exact,
             serial: self.serial,
-            counted: self.ledgers.iter().map(|(&account, ledger)| (account, ledger.counted)).collect(),
+            counted,
         }
     }
 

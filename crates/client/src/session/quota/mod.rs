@@ -6,6 +6,7 @@
 
 mod ledgers;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ const REPORT_DELAY: Duration = Duration::from_secs(1);
 const FIGURE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The first pause of a call that waits for the close of a deleted file.
 const FREEING_PAUSE_MIN: Duration = Duration::from_millis(5);
+/// The longest pause of a write that waits for others to land.
+const LANDING_PAUSE_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Quotas {
@@ -36,6 +39,18 @@ pub(super) struct Quotas {
     ledgers: Mutex<Ledgers>,
     due: Notify,
     urgent: Notify,
+}
+
+/// Room that a write has been given under its file's quotas. Keep it until the write has returned.
+#[derive(Default)]
+pub struct Admitted(Option<(Arc<Session>, FileId, u64)>);
+
+impl Drop for Admitted {
+    fn drop(&mut self) {
+        if let Some((session, file, bytes)) = &self.0 {
+            session.quotas.change(|ledgers| ledgers.land(*file, *bytes));
+        }
+    }
 }
 
 impl Quotas {
@@ -77,8 +92,18 @@ impl Quotas {
 
 impl Handle {
     /// Counts a write against the file's quotas, if it is known to fit. Otherwise it needs [`Self::admit`].
-    pub fn try_admit(&self, bytes: u64) -> bool {
-        self.0.watch.session.quotas.count(self.id(), |ledgers| ledgers.try_count(self.id(), bytes))
+    pub fn try_admit(&self, bytes: u64) -> Option<Admitted> {
+        self.admit_if(bytes, |ledgers| ledgers.try_count(self.id(), bytes))
+    }
+
+    fn admit_if(&self, bytes: u64, count: impl FnOnce(&mut Ledgers) -> bool) -> Option<Admitted> {
+        let (session, file, mut is_followed) = (&self.0.watch.session, self.id(), false);
+        let is_admitted = session.quotas.count(file, |ledgers| {
+            let is_counted = count(ledgers);
+            is_followed = is_counted && ledgers.launch(file, bytes);
+            is_counted
+        });
+        is_admitted.then(|| Admitted(is_followed.then(|| (session.clone(), file, bytes))))
     }
 
     /// The same for a process that will write with a capability. That is revoked once a quota is used up.
@@ -87,38 +112,48 @@ impl Handle {
     }
 
     /// Counts a write that cannot be refused.
-    pub fn admit_anyway(&self, bytes: u64) {
-        self.0.watch.session.quotas.count(self.id(), |ledgers| {
+    pub fn admit_anyway(&self, bytes: u64) -> Admitted {
+        let count = |ledgers: &mut Ledgers| {
             ledgers.count(self.id(), bytes);
             true
-        });
+        };
+        self.admit_if(bytes, count).unwrap_or_default()
     }
 
     /// Counts a write against the file's quotas, or refuses it. With no offset it is an append. The methods that write check
     /// no quota by themselves.
-    pub async fn admit(&self, offset: Option<u64>, bytes: u64) -> Result<()> {
-        if bytes > 0 && !self.try_admit(bytes) {
-            self.admit_anyway(Box::pin(self.growth_that_fits(offset, bytes)).await?);
+    pub async fn admit(&self, offset: Option<u64>, bytes: u64) -> Result<Admitted> {
+        match if bytes == 0 { Some(Admitted::default()) } else { self.try_admit(bytes) } {
+            Some(admitted) => Ok(admitted),
+            None => Box::pin(self.admit_growth(offset, bytes)).await,
         }
-        Ok(())
     }
 
-    /// At least the bytes that a write adds to its accounts, if those have room for them.
-    async fn growth_that_fits(&self, offset: Option<u64>, bytes: u64) -> Result<u64> {
+    /// Counts at least the bytes that a write adds to its accounts, if those have room for them.
+    async fn admit_growth(&self, offset: Option<u64>, bytes: u64) -> Result<Admitted> {
+        let began = Instant::now();
         let (session, mut refused_since) = (&self.0.watch.session, None);
         let figure = || session.quotas.ledgers.lock().figure(self.id());
         // So a program that rewrites its files in a full account does not ask the service each time.
         if figure().bytes < bytes && self.holes_in(offset, bytes).await? == 0 {
-            return Ok(0);
+            return Ok(self.admit_anyway(0));
         }
         loop {
             let is_answered = session.fetch_exact_figures(self.id()).await;
             let Headroom { bytes: left, is_freeing } = figure();
-            let growth = if bytes <= left { bytes } else { self.holes_in(offset, bytes).await? };
-            if growth <= left {
-                return Ok(growth);
+            if let Some(admitted) = self.try_admit(bytes) {
+                return Ok(admitted);
             }
-            if !(is_answered && session.await_freeing(&mut refused_since, is_freeing).await) {
+            let growth = self.holes_in(offset, bytes).await?;
+            if growth <= left {
+                if let Some(admitted) = self.try_admit(growth) {
+                    return Ok(admitted);
+                } else if growth == 0 || began.elapsed() >= FIGURE_TIMEOUT {
+                    return Ok(self.admit_anyway(growth));
+                }
+                // Writes in flight have taken the room. They may be overwrites, or in the figure already, so this one waits.
+                sleep(began.elapsed().clamp(FREEING_PAUSE_MIN, LANDING_PAUSE_MAX)).await;
+            } else if !(is_answered && session.await_freeing(&mut refused_since, is_freeing).await) {
                 return Err(Refusal::OverQuota { is_freeing }.into());
             }
         }

@@ -7,6 +7,7 @@ use engine::{Error, Tables};
 use protocol::FileId;
 use protocol::namespace::{Account, Amount, Kind, Refusal};
 
+use super::edges;
 use super::limits::{self, Row, limited};
 use crate::namespace::schema::Node;
 use crate::namespace::{Edit, Stop, holds, usage, writers};
@@ -31,9 +32,10 @@ pub fn check_chown(edit: &mut Edit, node: &Node, (uid, gid): (u32, u32)) -> Resu
     announce(edit.tables, id, &gainers)
 }
 
-/// For a new name in `parent`. The file must fit there, because it will count there once its other names are gone.
+/// For a new name in `parent`. A file that does not fit there is refused for that, because a copy would not fit either.
 pub fn check_link(edit: &mut Edit, id: FileId, parent: FileId) -> Result<(), Stop> {
-    check_move(edit, id, (None, parent), None)
+    check_move(edit, id, (None, parent), None)?;
+    edges::check_link(edit.tables, id, parent)
 }
 
 /// For an inode that goes from one directory to another, in which another inode may lose its name in exchange.
@@ -49,6 +51,7 @@ pub fn check_move(
         let (bytes, files) = (gain.bytes.saturating_sub(loss.bytes), gain.files.saturating_sub(loss.files));
         check(edit, row, Amount { bytes, files })?;
     }
+    from.map_or(Ok(()), |from| edges::check_move(edit.tables, id, from, to))?;
     announce(edit.tables, id, &gainers)
 }
 

@@ -10,23 +10,26 @@ use std::time::Duration;
 
 use engine::{Error, Tables};
 use parking_lot::Mutex;
-use protocol::namespace::{Account, GetHeadroom, Headroom, Headrooms, SetAttributes};
+use protocol::namespace::{Account, Answer, GetHeadroom, Headroom, Headrooms, Rename};
 use protocol::{FileId, Sabotage, Timestamp, sabotaged};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::checks::entered;
-use super::limits::{limited, revision};
+use super::arrivals;
+use super::edges::TreeSearch;
+use super::limits::{are_in_use, limited, revision};
 use crate::NotLeader;
 use crate::namespace::measurer::Measurer;
-use crate::namespace::{Change, allocation, answer, entries, usage};
+use crate::namespace::{Change, allocation, answer, usage};
 
 /// Unless a request is urgent, an account's rounds are this many times as far apart as they are long, within these bounds.
 const INTERVAL_FACTOR: u32 = 10;
 const INTERVAL_MIN: Duration = Duration::from_secs(1);
 const INTERVAL_MAX: Duration = Duration::from_secs(3);
-/// How long a chown, a link or a rename waits for its file to be measured. It then goes by the last figure.
-const MEASURE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a chown, a link, a rename or a restore waits for its files to be measured. It then goes by the last figures.
+const MEASURE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The measurer comes to a truncated file by itself within this time, even if the file stays open.
+const CUT_MEMORY: Duration = Duration::from_secs(90);
 
 /// The limits on these files' bytes, by the counters as they are.
 pub fn headrooms(tables: &Tables, files: &[FileId], now: Timestamp) -> Result<Headrooms, Error> {
@@ -47,6 +50,8 @@ pub struct Surveyor {
     measurer: Arc<Measurer>,
     /// The next round of each account that has a task.
     rounds: Mutex<BTreeMap<Account, Round>>,
+    /// The limited files that have lately been truncated, and when. One with holes is charged too much until it is measured.
+    cut: Mutex<BTreeMap<(Account, FileId), Instant>>,
 }
 
 #[derive(Default)]
@@ -59,14 +64,20 @@ struct Round {
 
 impl Surveyor {
     pub fn new(measurer: Arc<Measurer>) -> Arc<Self> {
-        Arc::new(Self { measurer, rounds: Mutex::default() })
+        Arc::new(Self { measurer, rounds: Mutex::default(), cut: Mutex::default() })
     }
 
     pub async fn answer(self: &Arc<Self>, mut call: GetHeadroom) -> Result<Headrooms, NotLeader> {
         call.files.truncate(GetHeadroom::MAX_FILES);
         let (leader, mut ends) = (&self.measurer.leader, Vec::new());
         let read = |tables: &Tables| headrooms(tables, &call.files, leader.now());
-        for (file, accounts) in leader.peek(read)?.files {
+        let found = leader.peek(read)?;
+        for (account, file) in
+            self.overcharged(found.accounts.into_keys().filter(|_| call.is_urgent).collect()).await?
+        {
+            ends.push(self.join_round(account, file, true));
+        }
+        for (file, accounts) in found.files {
             if leader.peek(|tables| allocation::is_unmeasured(tables, file))?
                 && !sabotaged(Sabotage::HeadroomUnmeasured)
             {
@@ -79,12 +90,85 @@ impl Surveyor {
         leader.read(read).await
     }
 
-    /// Measures a file that a change would bring under a limit on bytes. Its writer may have closed it only just now.
-    pub async fn prepare(&self, change: &Change) -> Result<(), NotLeader> {
-        let Some(file) = self.measurer.leader.peek(|tables| arriving_file(tables, change))? else {
+    /// Call it before any change. It measures the files that the change would bring under a limit on bytes, because they may be
+    /// open, or only just closed.
+    pub async fn prepare(self: &Arc<Self>, change: &Change) -> Result<(), NotLeader> {
+        let leader = &self.measurer.leader;
+        if !leader.peek(are_in_use)? {
             return Ok(());
+        }
+        change.truncated_file().map_or(Ok(()), |file| self.note_cut(file))?;
+        let (mut files, mut accounts) = (Vec::new(), BTreeSet::new());
+        for (file, mut gainers) in leader.peek(|tables| arrivals::of(tables, change))? {
+            gainers.retain(|row| row.limits.bytes.is_some());
+            if !gainers.is_empty() && leader.peek(|tables| allocation::is_unmeasured(tables, file))? {
+                files.push(file);
+            }
+            accounts.extend(gainers.iter().map(|row| row.account));
+        }
+        files.extend(Box::pin(self.overcharged(accounts)).await?.into_iter().map(|(_, file)| file));
+        self.measure_briefly(&files).await
+    }
+
+    /// Call it before a rename. It measures the files of a tree that would cross a limited directory's edge, or refuses the tree.
+    pub async fn prepare_trees(&self, call: &Rename) -> Result<Answer<()>, NotLeader> {
+        let leader = &self.measurer.leader;
+        for top in leader.peek(|tables| arrivals::crossing_trees(tables, call))? {
+            let mut search = TreeSearch::new(top);
+            loop {
+                match leader.peek(|tables| answer(search.advance(tables)))? {
+                    Ok(true) => tokio::task::yield_now().await,
+                    Ok(false) => break,
+                    Err(refusal) => return Ok(Err(refusal)),
+                }
+            }
+            self.measure_briefly(&search.unmeasured).await?;
+        }
+        Ok(Ok(()))
+    }
+
+    async fn measure_briefly(&self, files: &[FileId]) -> Result<(), NotLeader> {
+        timeout(MEASURE_TIMEOUT, Box::pin(self.measurer.measure_now(files))).await.unwrap_or(Ok(()))
+    }
+
+    fn note_cut(self: &Arc<Self>, file: FileId) -> Result<(), NotLeader> {
+        let (leader, now) = (&self.measurer.leader, Instant::now());
+        // A file that is charged only for bytes without holes is charged rightly after any truncate.
+        if leader.peek(|tables| {
+            Ok(allocation::charged(tables, file)? <= allocation::bounds(tables, file)?.solid)
+        })? {
+            return Ok(());
+        }
+        for row in leader.peek(|tables| limited(tables, || usage::accounts_of(tables, file)))? {
+            let (surveyor, key) = (self.clone(), (row.account, file));
+            self.cut.lock().insert(key, now);
+            leader.host().detach(async move {
+                sleep(CUT_MEMORY).await;
+                let mut cut = surveyor.cut.lock();
+                if cut.get(&key) == Some(&now) {
+                    cut.remove(&key);
+                }
+            });
+        }
+        Ok(())
+    }
+
+    /// The files of these accounts that may be charged for bytes which have been cut off. It waits a little for their truncates
+    /// to reach the servers, because a measurement is void until then.
+    async fn overcharged(&self, accounts: BTreeSet<Account>) -> Result<Vec<(Account, FileId)>, NotLeader> {
+        let of = |account| {
+            Vec::from_iter(
+                self.cut.lock().range((account, FileId(0))..=(account, FileId(u64::MAX))).map(|it| *it.0),
+            )
         };
-        timeout(MEASURE_TIMEOUT, Box::pin(self.measurer.measure_now(&[file]))).await.unwrap_or(Ok(()))
+        let (mut found, deadline) = (Vec::new(), Instant::now() + INTERVAL_MIN);
+        for (account, file) in Vec::from_iter(accounts.into_iter().flat_map(of)) {
+            if self.measurer.leader.peek(|tables| allocation::is_unmeasured(tables, file))? {
+                timeout_at(deadline, self.measurer.cluster.await_truncate(file)).await.unwrap_or(Ok(()))?;
+                found.push((account, file));
+            }
+        }
+        Ok(found)
     }
 
     fn join_round(self: &Arc<Self>, account: Account, file: FileId, is_urgent: bool) -> watch::Receiver<()> {
@@ -118,21 +202,4 @@ impl Surveyor {
         let round = rounds.remove(&account).filter(|round| !round.files.is_empty())?;
         Some((round, rounds.entry(account).or_default().urgent.clone()))
     }
-}
-
-fn arriving_file(tables: &Tables, change: &Change) -> Result<Option<FileId>, Error> {
-    let (file, gainers) = match change {
-        Change::Link(call) => (call.id, entered(tables, call.id, None, call.place.parent)?),
-        Change::Move(call, _) if call.from.parent != call.to.parent => {
-            let Ok(Some(child)) = answer(entries::child(tables, &call.from))? else { return Ok(None) };
-            (child.id, entered(tables, child.id, Some(call.from.parent), call.to.parent)?)
-        }
-        Change::SetAttributes(SetAttributes { id, changes, .. }) => {
-            let owners = [changes.uid.map(Account::User), changes.gid.map(Account::Group)];
-            (*id, limited(tables, || Ok(owners.into_iter().flatten().collect()))?)
-        }
-        _ => return Ok(None),
-    };
-    let is_limited = gainers.iter().any(|row| row.limits.bytes.is_some());
-    Ok((is_limited && allocation::is_unmeasured(tables, file)?).then_some(file))
 }

@@ -4,9 +4,13 @@
 //! |---|---|
 //! | `limits` | The rows, and the requests that set and show them. |
 //! | `checks` | Refuses a new inode, a chown, a link or a rename that does not fit. |
+//! | `edges` | Keeps a file's hard links under the same limits. |
+//! | `arrivals` | Has the files measured that a change brings under a limit. |
 //! | `headroom` | Tells writers how many bytes are left, and has their files measured for that. |
 
+mod arrivals;
 mod checks;
+mod edges;
 mod headroom;
 mod limits;
 

@@ -35,7 +35,7 @@ pub fn restore_one(edit: &mut Edit, top: FileId, id: TrashId, place: &Place) -> 
     let Attributes { uid, gid, .. } = node.attributes;
     match holds::is_held(edit.tables, item.inode)? {
         // Its owner and group are charged for it already.
-        true => quota::check_link(edit, item.inode, place.parent)?,
+        true => quota::check_move(edit, item.inode, (None, place.parent), None)?,
         false => {
             quota::check_new(edit, place.parent, (uid, gid), allocation::charged(edit.tables, item.inode)?)?
         }
