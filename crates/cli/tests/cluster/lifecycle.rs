@@ -29,6 +29,16 @@ fn the_demo_kills_a_server_checks_every_byte_and_cleans_up() {
     assert!(entries(dir.path()).is_empty());
 }
 
+fn descendants(ancestor: &str) -> Vec<String> {
+    let child = |process: std::path::PathBuf| {
+        let stat = fs::read_to_string(process.join("status")).ok()?;
+        let field = |name| stat.lines().find_map(|line| Some(line.strip_prefix(name)?.trim().to_owned()));
+        field("Pid:").filter(|_| field("PPid:").as_deref() == Some(ancestor))
+    };
+    let children = entries("/proc".as_ref()).into_iter().filter_map(child);
+    children.flat_map(|child| [descendants(&child), vec![child]].concat()).collect()
+}
+
 #[test]
 fn a_demo_that_is_killed_leaves_no_process_and_no_data() {
     let dir = tempfile::tempdir().unwrap();
@@ -40,9 +50,10 @@ fn a_demo_that_is_killed_leaves_no_process_and_no_data() {
     );
     let formatted = || entries(dir.path()).iter().any(|cluster| cluster.join("formatted").exists());
     wait_until("the demo's cluster", || Ok(formatted())).unwrap();
+    // Reading a stranger's command line can hang, if that process is stuck in a page fault.
+    let family = descendants(&demo.id().to_string());
     let daemons = || {
-        let commands =
-            entries("/proc".as_ref()).into_iter().flat_map(|pid| fs::read_to_string(pid.join("cmdline")));
+        let commands = family.iter().flat_map(|pid| fs::read_to_string(format!("/proc/{pid}/cmdline")));
         commands
             .filter(|command| command.contains(dir.path().to_str().unwrap()) && command.contains("--listen"))
             .count()
