@@ -122,7 +122,9 @@ fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        std::process::abort();
+        if !host::expendable::is_running() {
+            std::process::abort();
+        }
     }));
 }
 

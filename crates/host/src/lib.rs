@@ -6,6 +6,7 @@
 mod budget;
 mod disk;
 mod elastic;
+pub mod expendable;
 mod hypervisor;
 mod real;
 mod resolver;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{Shared, join, join_all};
-use host::Task;
+use host::{Task, expendable};
 use protocol::watch::READER_TERM;
 use protocol::{GroupId, Sabotage, sabotaged};
 use tokio::time::timeout;
@@ -170,7 +170,7 @@ impl Blocks {
         };
         let expires = servers.host().uptime() + READER_TERM;
         let (file, keeper) = (file.without_descriptor().watched(watch.clone()), timekeeper.clone());
-        let fetch = servers.host().spawn(async move {
+        let fetch = Box::pin(async move {
             let began =
                 if let Some(keeper) = &keeper { Some(Box::pin(keeper.lately()).await?) } else { None };
             let is_whole = timeout(FETCH_TIME_MAX, file.read_block(start..range.end, &mut buffer)).await;
@@ -179,6 +179,7 @@ impl Blocks {
             let is_timed = keeper.iter().all(|it| it.is_seated(file.servers()));
             (is_whole && is_timed).then(|| Fetched { bytes: Bytes::from_owner(buffer), began })
         });
+        let fetch = servers.host().spawn(expendable::run(fetch).map(Option::flatten));
         let block = Arc::new(Block {
             start,
             is_band,

@@ -4,13 +4,14 @@
 //! may still hold an earlier block, so its user must overwrite all of it.
 //!
 //! A run's blocks grow, and are cut short at the edges of chunks, so their lengths vary. Each map therefore has addresses for
-//! the longest block, and takes memory only as far as it has been used.
+//! [`BLOCK_MAX`] bytes at least, and takes memory only as far as it has been used.
 
 use std::sync::Arc;
 
 use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
 
+/// The longest block of a sequential run. A strided run fetches whole records, which only the chunk's end cuts short.
 pub(super) const BLOCK_MAX: u64 = 8 << 20;
 
 const HUGE_PAGE: usize = 2 << 20;
@@ -62,8 +63,8 @@ impl Buffers {
 
     fn take_spare(&self, capacity: usize) -> Option<Map> {
         let Pool { spares, slack } = &mut *self.0.lock();
-        let usable =
-            spares.iter().enumerate().filter(|(_, map)| *slack + map.resident <= capacity + SLACK_MAX);
+        let fits = |map: &Map| capacity <= map.bytes.len() && *slack + map.resident <= capacity + SLACK_MAX;
+        let usable = spares.iter().enumerate().filter(|(_, map)| fits(map));
         let new_memory = |map: &Map| capacity.saturating_sub(map.resident);
         let (nth, _) = usable.rev().min_by_key(|(_, map)| (new_memory(map), map.resident))?;
         let mut map = spares.remove(nth);
@@ -135,6 +136,14 @@ mod tests {
         many.iter_mut().for_each(|buffer| buffer.as_mut()[0] = 1);
         drop(many);
         assert_eq!(pool.0.lock().spares.len(), SPARES_MAX);
+    }
+
+    #[test]
+    fn a_block_as_long_as_a_chunk_passes_over_a_shorter_spare() {
+        let pool = Arc::new(Buffers::default());
+        for length in [BLOCK_MAX as usize, BLOCK_MAX as usize + 8, layout::MAX_CHUNK as usize, 3 << 20] {
+            assert_eq!(pool.take(length).as_mut().len(), length);
+        }
     }
 
     #[test]

@@ -23,7 +23,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
-use host::Task;
+use host::{Task, expendable};
 use parking_lot::Mutex;
 use protocol::watch::{Kind, READER_TERM};
 use protocol::{Sabotage, sabotaged};
@@ -176,6 +176,14 @@ impl Reader {
 
     /// Adds a read to its run, and fetches ahead of that. Returns the blocks of the read.
     fn advance(&self, file: &File, read: &Range<u64>) -> Option<Vec<Part>> {
+        expendable::call(|| self.follow_run(file, read)).unwrap_or_else(|| {
+            let state = &mut *self.read_ahead.0.lock();
+            (state.runs, state.blocks) = Default::default();
+            None
+        })
+    }
+
+    fn follow_run(&self, file: &File, read: &Range<u64>) -> Option<Vec<Part>> {
         let (threshold, memory) =
             (file.servers().options().read_ahead_after?, file.servers().read_ahead_memory());
         if read.is_empty() {
