@@ -11,7 +11,7 @@ A last batch that is beyond repair is dropped only if one of these holds:
 
 - It still shows the stamp of an earlier batch.
 - Its file ends within it.
-- It needed a receipt, and has none. It needs one if it lengthens its file, unless the file system stores data before length. That is taken to hold for direct writes on XFS, and on ext4 with a journal.
+- It needed a receipt, and has none. It needs one if it lengthens its file, unless the file system stores data before length. That is taken to hold for direct writes on XFS, and on ext4 with `data=ordered` ([PW4](bugs/PW4-async-commits-blank-every-server.md)).
 
 Each receipt says how far the log is exempt, so recovery goes by what the writer knew, and not by the file system that it now finds.
 

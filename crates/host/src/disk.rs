@@ -37,8 +37,19 @@ pub trait Disk: Send + Sync {
     fn is_displaced(&self) -> bool {
         false
     }
-    /// Opens a file, making it if need be.
-    fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>>;
+    /// Opens a file, making it if need be. It survives a power cut once [`Self::sync`] has made its name durable.
+    ///
+    /// Syncing a directory need not store its files' inodes. On ext4 without a journal, `e2fsck` clears the name of a file
+    /// that was never synced itself. Any empty file is synced, because the run that made it may have been killed first.
+    fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>> {
+        let file = self.open_unsynced(name, access)?;
+        if file.length()? == 0 {
+            file.sync()?;
+        }
+        Ok(file)
+    }
+    /// Like [`Self::open`], for a file whose existence proves nothing.
+    fn open_unsynced(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>>;
     /// The names of the files and symbolic links, sorted.
     fn list(&self) -> io::Result<Vec<String>>;
     /// Renames a file in one step, replacing any other.

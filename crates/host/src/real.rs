@@ -336,7 +336,7 @@ impl Disk for Directory {
             && fs::read_dir(&self.path).is_ok_and(|mut entries| entries.next().is_some())
     }
 
-    fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>> {
+    fn open_unsynced(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>> {
         let file =
             self.open_or_make(name, OFlags::RDWR, || self.open_at(name, OFlags::RDWR | OFlags::CREATE))?;
         // A file system that refuses direct I/O is used through the cache.
@@ -437,19 +437,19 @@ impl DiskFile for OpenFile {
     }
 
     /// XFS and ext4 lengthen a file only once a direct write has completed, and their journals flush the disk's cache before
-    /// they commit that. ext4 can be made without a journal.
+    /// they commit that. For ext4 it depends on the options: see [`orders_data_before_commits`].
     fn stores_data_before_length(&self) -> bool {
         const XFS: rustix::fs::FsWord = 0x5846_5342;
-        let is_journaled_ext4 = || {
+        let is_ordered_ext4 = || {
             let device = self.file.metadata()?.dev();
             let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
             let link = fs::read_link(format!("/sys/dev/block/{major}:{minor}"))?;
-            let task =
-                Path::new("/sys/fs/ext4").join(link.file_name().unwrap_or_default()).join("journal_task");
-            fs::read_to_string(task).map(|task| task.trim() != "<none>")
+            let options =
+                Path::new("/proc/fs/ext4").join(link.file_name().unwrap_or_default()).join("options");
+            fs::read_to_string(options).map(|options| orders_data_before_commits(&options))
         };
         let is_xfs = rustix::fs::fstatfs(&*self.file).is_ok_and(|stats| stats.f_type == XFS);
-        self.direct && (is_xfs || is_journaled_ext4().unwrap_or(false))
+        self.direct && (is_xfs || is_ordered_ext4().unwrap_or(false))
     }
 
     fn born(&self) -> Option<u64> {
@@ -462,9 +462,45 @@ impl DiskFile for OpenFile {
     }
 }
 
+/// Whether an ext4 with these options, one on each line, flushes a file's data before it commits the file's length.
+///
+/// Only the default mode is trusted. With no journal there is no `data=` line, and `journal_async_commit`, which lets a commit
+/// overtake the flush, cannot be combined with this mode.
+fn orders_data_before_commits(options: &str) -> bool {
+    ["data=ordered", "barrier"].iter().all(|wanted| options.lines().any(|option| option == *wanted))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Each `mount` is in a namespace of its own, which ends with the shell when its input is closed.
+    #[tokio::test]
+    async fn as_root_only_ext4_in_its_default_mode_is_trusted_to_store_data_before_length() {
+        use std::io::BufRead;
+        use std::process::{Command, Stdio};
+
+        let script = r#"truncate -s 32M image; mkfs.ext4 -q -O "$1" image; mkdir top
+            mount -o "loop,$2" image top; echo ready; read -r _"#;
+        for (features, options, is_trusted) in [
+            ("has_journal", "defaults", true),
+            ("^has_journal", "defaults", false),
+            ("has_journal", "data=writeback,journal_async_commit", false),
+            ("has_journal", "nobarrier", false),
+        ] {
+            let scratch = tempfile::tempdir().unwrap();
+            let mut shell = Command::new("unshare");
+            shell.args(["--mount", "sh", "-ec", script, "sh", features, options]).current_dir(&scratch);
+            let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+            let said = io::BufReader::new(shell.stdout.take().unwrap()).lines().next();
+            assert_eq!(said.unwrap().unwrap(), "ready");
+            let disk =
+                Computer::new().open_disk(format!("/proc/{}/cwd/top/node", shell.id()).as_ref()).unwrap();
+            let verdict = disk.open("log", Access::Direct).unwrap().stores_data_before_length();
+            shell.wait().unwrap();
+            assert_eq!(verdict, is_trusted, "{features}, {options}");
+        }
+    }
 
     #[tokio::test]
     async fn a_caller_that_resets_before_it_is_accepted_is_no_failure_of_the_port() {

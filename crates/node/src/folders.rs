@@ -215,8 +215,8 @@ impl Disk for Contents {
         self.0.folder(name)
     }
 
-    fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>> {
-        self.0.open(name, access)
+    fn open_unsynced(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>> {
+        self.0.open_unsynced(name, access)
     }
 
     fn list(&self) -> io::Result<Vec<String>> {

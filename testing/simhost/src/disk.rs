@@ -48,7 +48,7 @@ impl Disk for Directory {
         open(self.process.clone(), &self.path.join(name))
     }
 
-    fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>> {
+    fn open_unsynced(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>> {
         let mut drive = self.process.change_disk()?;
         if let Some(code) = drive.open_error {
             return Err(io::Error::from_raw_os_error(code));

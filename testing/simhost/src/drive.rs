@@ -1,7 +1,7 @@
 //! One machine's disk: directories of files, a capacity, and what a power loss does to names.
 //!
 //! Changes to a directory's names reach the disk in order, but only its own sync says how many have:
-//! syncing a file does not make its name durable.
+//! syncing a file does not make its name durable. Nor does syncing a name save a file that was never synced itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -39,6 +39,7 @@ impl Image {
         for Directory { names, former } in self.directories.values_mut() {
             former.push(names.clone());
             *names = dice.pick(&std::mem::take(former));
+            names.retain(|_, inode| self.files[inode].has_been_synced || dice.chance(0.5));
         }
         self.forget_nameless(&BTreeMap::new());
         self.files.values_mut().for_each(|file| file.tear(dice));

@@ -27,6 +27,7 @@ pub(crate) struct File {
     /// What each changed block has held since the last sync, oldest first. `None` is a hole.
     former: BTreeMap<u64, Vec<Option<Block>>>,
     synced_length: u64,
+    pub(crate) has_been_synced: bool,
     pub(crate) is_ordered: bool,
     /// Blocks with a bad sector. Each stays bad until it is overwritten whole, or freed.
     unreadable: BTreeSet<u64>,
@@ -119,6 +120,7 @@ impl File {
     pub(crate) fn sync(&mut self) {
         self.former.clear();
         self.synced_length = self.length;
+        self.has_been_synced = true;
     }
 
     /// Settles every change that was not synced, one way or the other.

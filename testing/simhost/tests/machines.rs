@@ -17,7 +17,7 @@ fn outcomes<T: Ord>(scenario: impl AsyncFn(World) -> T) -> BTreeSet<T> {
 /// Syncs a file of ones, then overwrites it with twos and syncs again.
 fn overwrite(host: &Host) -> std::io::Result<()> {
     let disk = host.open_disk(Path::new("d"))?;
-    let file = disk.open("f", Access::Cached)?;
+    let file = disk.open_unsynced("f", Access::Cached)?;
     file.write_at(0, &[1; 1024])?;
     file.sync()?;
     disk.sync()?;
@@ -51,6 +51,24 @@ fn power_loss_keeps_loses_or_tears_what_was_not_synced() {
 #[test]
 fn power_loss_can_lose_a_synced_file_whose_name_was_not() {
     assert_eq!(left_by_stopping(3, Stop::PowerOff), [(0, 0), (1, 1)].into());
+}
+
+#[test]
+fn power_loss_can_lose_an_empty_file_whose_name_alone_was_synced() {
+    for (is_synced, possible) in [(false, BTreeSet::from([0, 1])), (true, [1].into())] {
+        let files_left = outcomes(async |world| {
+            let node = world.node("a");
+            let disk = node.boot().open_disk(Path::new("d")).unwrap();
+            disk.open_unsynced("f", Access::Cached).unwrap();
+            if is_synced {
+                disk.open("f", Access::Cached).unwrap();
+            }
+            disk.sync().unwrap();
+            node.power_off();
+            node.boot().open_disk(Path::new("d")).unwrap().list().unwrap().len()
+        });
+        assert_eq!(files_left, possible);
+    }
 }
 
 #[test]

@@ -122,7 +122,7 @@ impl Directory {
     /// A scratch file that is removed at once, and so lasts only as long as its handle.
     pub(crate) fn nameless_file(&self, name: &str) -> Result<Arc<dyn DiskFile>> {
         let disk = self.disk()?;
-        let file = disk.open(name, Access::Direct)?;
+        let file = disk.open_unsynced(name, Access::Direct)?;
         disk.remove(name)?;
         Ok(file)
     }
@@ -213,7 +213,7 @@ impl Directory {
     /// The length of the ballast.
     pub(crate) fn measure_ballast(&self) -> Result<u64> {
         match self.ballast_held() {
-            0 => Ok(self.disk()?.open(BALLAST, Access::Cached)?.length()?),
+            0 => Ok(self.disk()?.open_unsynced(BALLAST, Access::Cached)?.length()?),
             known => Ok(known),
         }
     }
@@ -221,7 +221,7 @@ impl Directory {
     /// Returns whether there was any to spend.
     pub(crate) fn spend_ballast(&self, bytes: u64, kept: u64) -> Result<bool> {
         let _changing = self.ballast.lock();
-        let file = self.disk()?.open(BALLAST, Access::Cached)?;
+        let file = self.disk()?.open_unsynced(BALLAST, Access::Cached)?;
         let held = file.length()?;
         let left = held.saturating_sub(bytes).max(kept);
         if left < held {
@@ -240,7 +240,7 @@ impl Directory {
     pub(crate) fn trim_ballast(&self, length: u64, floor: u64) -> Result<()> {
         let _changing = self.ballast.lock();
         self.measure();
-        let file = self.disk()?.open(BALLAST, Access::Cached)?;
+        let file = self.disk()?.open_unsynced(BALLAST, Access::Cached)?;
         let held = file.length()?;
         let floor = if self.has_laid_ballast.load(Ordering::Relaxed) { floor } else { 0 };
         let added = length.saturating_sub(held).min(block_floor(self.space().free.saturating_sub(floor) / 2));

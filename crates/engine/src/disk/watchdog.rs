@@ -109,8 +109,8 @@ impl Disk for Timed<dyn Disk> {
         Ok(self.watchdog.wrap(self.watchdog.time("directory open", || self.inner.folder(name))?))
     }
 
-    fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>> {
-        let inner = self.watchdog.time("file open", || self.inner.open(name, access))?;
+    fn open_unsynced(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>> {
+        let inner = self.watchdog.time("file open", || self.inner.open_unsynced(name, access))?;
         Ok(Arc::new(Timed { inner, watchdog: self.watchdog.clone() }))
     }
 
