@@ -57,11 +57,18 @@ pub struct Measure {
     pub written: Timestamp,
     /// At least the bytes that are not in holes, if that is known.
     pub allocated: Option<u64>,
+    /// The last truncate that the servers knew of, if they were asked.
+    pub generation: Generation,
 }
 
 impl From<Outline> for Measure {
     fn from(outline: Outline) -> Self {
-        Self { size: outline.reach.end, written: outline.written, allocated: None }
+        Self {
+            size: outline.reach.end,
+            written: outline.written,
+            allocated: None,
+            generation: outline.reach.generation,
+        }
     }
 }
 
@@ -585,7 +592,7 @@ impl File {
     async fn read_from_servers(&self, offset: u64, out: &mut [u8]) -> Result<usize> {
         let mut end = offset.saturating_add(out.len() as u64).min(MAX_FILE_SIZE).max(offset);
         let mut known = *self.shared.reach.lock();
-        let mut attempts = Attempts::default();
+        let (mut attempts, mut has_measured) = (Attempts::default(), false);
         loop {
             let len = (end - offset) as usize;
             let survey = self.survey().shared();
@@ -593,12 +600,12 @@ impl File {
             // A read that runs past the end of a small file will need its size, so it asks for both at once.
             let overruns = (1..end).contains(&known.end) && self.shared.width.seen() == Width::First;
             let coverage = if overruns { alongside(reading, survey.clone()).await? } else { reading.await? };
-            if coverage.is_inside(known) {
+            if coverage.is_inside(known) || has_measured && coverage.is_still_inside(known) {
                 self.refuse_suspect(&coverage, offset..end, out.len(), known)?;
                 return coverage.unwritten.map_or(Ok(len), |span| Err(Error::Unwritten(span)));
             }
             attempts.pause(&self.shared.servers).await;
-            known = survey.await?.reach;
+            (known, has_measured) = (survey.await?.reach, true);
             end = known.end.clamp(offset, end);
             if coverage.reaches(known) || sabotaged(Sabotage::SizeAfterLookup) {
                 self.refuse_suspect(&coverage, offset..end, out.len(), known)?;

@@ -44,6 +44,8 @@ pub(crate) struct Coverage {
     pub(crate) oldest_generation: Option<Generation>,
     /// The generation of the newest cut that covers the first byte of some piece.
     pub(crate) cut_off_in: Generation,
+    /// The generation of the newest cut that covers any byte.
+    pub(crate) cut_into_in: Generation,
     /// From the first hole's file offset to the last one's end. Holes were filled with zeros.
     pub(crate) holes: Option<Range<u64>>,
     /// The file offsets of the first of those holes that must not be given for zeros: see [`protocol::Unwritten`].
@@ -83,6 +85,7 @@ impl Coverage {
         self.records += other.records;
         self.kinds.include(other.kinds);
         self.cut_off_in = self.cut_off_in.max(other.cut_off_in);
+        self.cut_into_in = self.cut_into_in.max(other.cut_into_in);
         other.holes.into_iter().for_each(|holes| self.note_holes(holes));
         other.unwritten.into_iter().for_each(|span| self.note_unwritten(span));
         other.suspect.into_iter().for_each(|span| self.note_suspect(span));
@@ -102,6 +105,12 @@ impl Coverage {
     /// could fill one and a later write extend the file, both between the lookup and the size.
     pub(crate) fn is_inside(&self, known: Reach) -> bool {
         self.holes.as_ref().is_none_or(|holes| holes.end <= known.end && self.generation <= known.generation)
+    }
+
+    /// The same for a size that was measured during this read. A later truncate that ends beyond the range has changed nothing
+    /// in it, so a file that keeps being lengthened can be read.
+    pub(crate) fn is_still_inside(&self, measured: Reach) -> bool {
+        self.cut_into_in <= measured.generation && self.holes.iter().all(|holes| holes.end <= measured.end)
     }
 
     fn note_holes(&mut self, more: Range<u64>) {
@@ -212,8 +221,12 @@ impl Reading<'_> {
                 .for_each(|it| coverage.note_suspect(chunk + u64::from(it.start)..chunk + u64::from(it.end)));
         }
         let first_byte = self.piece.in_file().start;
-        let cuts = answers.values().flat_map(|(found, _)| &found.cuts).filter(|cut| cut.from <= first_byte);
-        coverage.cut_off_in = cuts.map(|cut| cut.generation).fold(coverage.cut_off_in, Generation::max);
+        for cut in answers.values().flat_map(|(found, _)| &found.cuts) {
+            coverage.cut_into_in = coverage.cut_into_in.max(cut.generation);
+            if cut.from <= first_byte {
+                coverage.cut_off_in = coverage.cut_off_in.max(cut.generation);
+            }
+        }
         Ok(plan.end)
     }
 

@@ -53,7 +53,7 @@ impl Client {
     /// An inode's attributes.
     pub async fn stat(&self, id: FileId) -> Result<Attributes> {
         let (inode, measure) = self.inspect(id).await?;
-        Ok(self.combine(&inode, measure))
+        self.reconcile(&inode, measure).await
     }
 
     /// An inode's attributes, without asking any storage server. A regular file has a size of zero, and times
@@ -135,19 +135,19 @@ impl Client {
         let change = self.send_change(under_lock, change, through);
         if let Some(file) = open.filter(|_| known.is_none() && before.is_none() && changes.size.is_none()) {
             let ((inode, _), measure) = futures::try_join!(change, self.session().measure(&file))?;
-            return Ok(self.combine(&inode, Some(measure)));
+            return self.reconcile(&inode, Some(measure)).await;
         }
         let (inode, _recall) = change.await?;
         if changes.size.is_some() {
             self.await_cut(&inode).await?;
         }
         let Some(size) = changes.size.or(before.map(|measure| measure.size)) else {
-            return Ok(self.combine(&inode, self.measure_unless_known(&inode, known).await?));
+            return self.reconcile(&inode, self.measure_unless_known(&inode, known).await?).await;
         };
         if let (Some(file), Body::File(contents)) = (self.session().file(id), &inode.body) {
             file.learn(contents.generation, contents.mtime_order);
         }
-        Ok(self.combine(&inode, Some(Measure { size, written, allocated: None })))
+        Ok(self.combine(&inode, Some(Measure { size, written, ..Measure::default() })))
     }
 
     /// Sends a change that adds a set-id bit: see [`ExcludeWriters`].
@@ -251,7 +251,7 @@ impl Client {
 
     /// The attributes of an inode that has just been fetched.
     pub async fn measured(&self, inode: Inode) -> Result<Attributes> {
-        Ok(self.combine(&inode, self.measure(&inode).await?))
+        self.reconcile(&inode, self.measure(&inode).await?).await
     }
 
     /// A lock need only wait for the commit of a truncate, because the service makes the next holder wait for its cut.
@@ -317,7 +317,7 @@ impl Client {
 
     fn note_written(&self, id: FileId, Written { reach, stamp }: Written, allocated: Option<u64>) -> Measure {
         self.servers().rewinds().note(id, reach.generation, stamp, self.servers().now());
-        Measure { size: reach.end, written: stamp, allocated }
+        Measure { size: reach.end, written: stamp, allocated, ..Measure::default() }
     }
 
     async fn measure(&self, inode: &Inode) -> Result<Option<Measure>> {
@@ -331,9 +331,20 @@ impl Client {
         Ok(Some(Measure { allocated: measure.allocated.or(ceiling), ..measure }))
     }
 
+    /// A truncate ends the stamps of earlier writes, and dates the inode instead. So an inode from before a truncate that the
+    /// measure has seen would show a time from before those writes, and is fetched again.
+    async fn reconcile(&self, inode: &Inode, measure: Option<Measure>) -> Result<Attributes> {
+        match (&inode.body, measure) {
+            (Body::File(contents), Some(Measure { generation, .. })) if generation > contents.generation => {
+                Ok(self.combine(&Box::pin(self.ask(Describe(inode.attributes.id))).await?, measure))
+            }
+            _ => Ok(self.combine(inode, measure)),
+        }
+    }
+
     fn combine(&self, inode: &Inode, measure: Option<Measure>) -> Attributes {
         match (&inode.body, measure) {
-            (Body::File(contents), Some(Measure { size, written, allocated })) => {
+            (Body::File(contents), Some(Measure { size, written, allocated, .. })) => {
                 let with_own_writes = contents.only_writer.and_then(|writer| {
                     let own = self.session().bytes_written_by(inode.attributes.id, writer)?;
                     contents.allocation.ceiling?.checked_add(own)

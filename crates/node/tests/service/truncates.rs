@@ -147,3 +147,45 @@ fn thousands_of_truncates_that_wait_for_one_group_hold_up_no_other_file() {
         timeout(seconds(2), client.truncate(narrow.id(), 1)).await.expect("it was held up").unwrap();
     });
 }
+
+#[test]
+fn a_stat_that_meets_a_truncate_shows_no_mtime_from_before_the_last_write() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let (writer, reader) = (site.client("a").await, site.client("b").await);
+        let file = create(&writer, "f").await;
+        sleep(seconds(60)).await;
+        file.write_all(0, b"new").await.unwrap();
+        let written = reader.stat(file.id()).await.unwrap().mtime;
+        let inode = reader.meta().call(protocol::namespace::Describe(file.id())).await.unwrap().unwrap();
+        writer.truncate(file.id(), 9).await.unwrap();
+        let shown = reader.measured(inode).await.unwrap();
+        assert!(shown.size == 9 && shown.mtime >= written, "{shown:?}");
+    });
+}
+
+#[test]
+fn holes_are_read_while_another_node_keeps_lengthening_the_file() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let (writer, reader) = (site.client("a").await, site.client("b").await);
+        let file = create(&writer, "f").await;
+        file.write_all(7, b"end").await.unwrap();
+        let far = reader.open_path("f").await.unwrap();
+        site.world.node("b").set_link_latency(Some(Latency { usual: 300, slow_share: 0.0, slow: 0 }));
+        let lengthen = async {
+            for size in 11..400 {
+                writer.truncate(file.id(), size).await.unwrap();
+            }
+        };
+        let read = async {
+            sleep(seconds(1) / 2).await;
+            far.read(0, 10).await.unwrap()
+        };
+        tokio::select! {
+            biased;
+            () = lengthen => panic!("the read waited for the last truncate"),
+            bytes = read => assert_eq!(bytes, &b"\0\0\0\0\0\0\0end"[..]),
+        }
+    });
+}
