@@ -73,7 +73,7 @@ fn writers_that_keep_being_killed_under_locks_bring_few_new_epochs_and_their_loc
         for file in 0..20 {
             handles.push(client.create_path(&format!("f{file}"), OpenOptions::default()).await.unwrap());
         }
-        let group = handles[0].layout().groups[0];
+        let group = handles[0].layout().piece_at(0).group;
         let epoch = async || link.call(FetchGroups(vec![group])).await.unwrap()[0].epoch.0;
         let (before, began) = (epoch().await, Instant::now());
         let keep_dying = async |handle: &Handle| {
