@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::cluster::FetchGroups;
+use protocol::meta::padding;
 use protocol::status::Health;
-use protocol::store::ReadClock;
+use protocol::store::Echo;
 use tokio::time::timeout;
 
 use crate::{Client, Result};
@@ -29,15 +30,17 @@ impl Client {
         let members = groups.iter().flat_map(|group| &group.members);
         let addresses = BTreeMap::from_iter(members.map(|member| (member.server, member.address.as_str())));
         let probes = addresses.iter().map(|(&server, address)| async move {
-            let answer = timeout(PROBE_TIMEOUT, self.servers().contact(server, address).ask(ReadClock)).await;
+            let answer =
+                timeout(PROBE_TIMEOUT, self.servers().contact(server, address).ask(Echo(padding()))).await;
             (!matches!(answer, Ok(Ok(_)))).then_some(server)
         });
         let silent = BTreeSet::from_iter(join_all(probes).await.into_iter().flatten());
         Ok(groups.iter().find_map(|group| {
             let missing = group.members.iter().filter(|member| silent.contains(&member.server));
             let missing = Vec::from_iter(missing.map(|member| member.address.as_str()));
-            (missing.len() >= group.code.m())
-                .then(|| format!("this node cannot reach {}", missing.join(", ")))
+            (missing.len() >= group.code.m()).then(|| {
+                format!("this node cannot reach {}; check its routes, firewall and MTU", missing.join(", "))
+            })
         }))
     }
 }

@@ -126,7 +126,7 @@ impl Leadership {
     }
 
     /// The other voter that is best placed to take over, if any has just answered.
-    pub(crate) fn heir(&self) -> Option<Member> {
+    pub fn heir(&self) -> Option<Member> {
         let others = self.members().into_iter().filter(|member| member.votes && !member.leads);
         let awake = others.filter(|member| member.silence.is_some_and(|silence| silence < AWAKE));
         awake.min_by_key(|member| member.lag.unwrap_or(u64::MAX))

@@ -36,6 +36,8 @@ use crate::{Config, Leadership, VoterId, may_be_seated};
 
 /// The least and the greatest pause before a failed engine is opened again.
 const BACK_OFF: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(15));
+/// How long a leader's word that it has a quorum without this node is believed.
+const REPLACEMENT_PERMIT_LIFE: Duration = Duration::from_secs(3);
 /// How long a leader that is stopping waits for another to take over.
 const HAND_OVER: Duration = Duration::from_millis(500);
 /// How often the whole engine is read and checked.
@@ -53,6 +55,8 @@ struct Shared {
     wish: watch::Sender<Wish>,
     seat: watch::Sender<Option<Arc<Seat>>>,
     tenure: watch::Sender<Option<Leadership>>,
+    /// Until when a damaged voter may be set aside.
+    replaceable_until: watch::Sender<Instant>,
     pulse: DiskWatchdog,
     addresses: AddressBook,
     /// Why the voter failed, until its engine is open again.
@@ -95,6 +99,7 @@ impl Replica {
             wish: watch::Sender::new(Wish::Resume),
             seat: watch::Sender::new(None),
             tenure: watch::Sender::new(None),
+            replaceable_until: watch::Sender::new(Instant::now()),
             pulse: DiskWatchdog::default(),
             addresses: AddressBook::default(),
             fault: watch::Sender::new(None),
@@ -115,6 +120,12 @@ impl Replica {
     /// The id of this node's voter, which is made if there is none. It waits while the disk is failing.
     pub async fn enlist(&self) -> VoterId {
         self.shared.occupied().await.id
+    }
+
+    /// Lets [`Self::enlist`] set a damaged voter aside, for a few seconds. The caller must know that the service has a quorum
+    /// without this node, because the damage may be a passing error, and a voter that was set aside never returns.
+    pub fn permit_replacement(&self) {
+        self.shared.replaceable_until.send_replace(Instant::now() + REPLACEMENT_PERMIT_LIFE);
     }
 
     /// Whether this node's voter has ever voted or followed a leader.
@@ -335,8 +346,13 @@ impl Shared {
                 self.pulse.stumble();
             }
             pause = if began.elapsed() > BACK_OFF.1 { BACK_OFF.0 } else { BACK_OFF.1.min(pause * 2) };
-            let ends_pause = |wish| wish == Wish::Stop || is_damaged && wish == Wish::Enlist;
-            if timeout(pause, self.wished(ends_pause)).await == Ok(Wish::Enlist) {
+            let mut permits = self.replaceable_until.subscribe();
+            let is_replaced = tokio::select! {
+                biased;
+                _ = timeout(pause, self.wished(|wish| wish == Wish::Stop)) => false,
+                _ = permits.wait_for(|&until| Instant::now() < until), if is_damaged => true,
+            };
+            if is_replaced {
                 self.set_aside("damaged").await;
                 tracing::debug!(rare = "damaged voter set aside");
             }

@@ -14,10 +14,10 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// How long a closing engine waits for its anchor's disk.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Anchors an engine that has just opened. If it was old, that must be on its disk already, because this ends the evidence.
+/// Anchors an engine that has just opened.
 pub(crate) fn begin(shared: &Shared) {
     let Some(anchors) = &shared.options.anchors else { return };
-    if let Err(error) = anchors.set(shared.identity, shared.committed().lsn) {
+    if let Err(error) = anchors.begin(&shared.directory, shared.identity, shared.committed().lsn) {
         tracing::warn!(%error, "cannot write the anchor, so an old copy of this disk may go unnoticed");
     } else if let Err(error) = mark_birth(&shared.directory) {
         tracing::warn!(%error, "cannot write the birthmark");

@@ -80,9 +80,14 @@ impl Engine {
     }
 
     /// Like [`Engine::open`], but if a batch is damaged beyond repair, opens with the changes before it. The rest of the
-    /// log is kept in other files. It also opens an [old copy](Anchors). The owner must then ask [`Engine::is_incomplete`].
+    /// log is kept in other files. It also opens a copy that is behind its [anchor](Anchors). The owner must then ask [`Engine::is_incomplete`].
     pub async fn salvage(host: &Host, path: &Path, options: Options) -> Result<Self, Error> {
         Self::start(host, path, options, OnLoss::Salvage).await
+    }
+
+    /// Like [`Engine::salvage`], but takes a copy that has no anchor for old, which cannot be undone.
+    pub async fn salvage_unanchored(host: &Host, path: &Path, options: Options) -> Result<Self, Error> {
+        Self::start(host, path, options, OnLoss::SalvageUnanchored).await
     }
 
     /// Whether durable changes were lost, at this opening or any other since [`Engine::accept_loss`].

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use host::{Access, Host};
 
+use crate::disk::anchor::OldCopy;
 use crate::disk::blocks::block_ceiling;
 use crate::disk::directory::{Directory, INCOMPLETE, INDEX_SUSPECT};
 use crate::disk::format;
@@ -90,7 +91,7 @@ fn load(
     let old_copy = options.anchors.as_ref().and_then(|anchors| anchors.judge(directory, identity, end.lsn));
     if let Some(old_copy) = old_copy.filter(|_| !is_next_lost) {
         tracing::warn!(rare = "old copy noticed", "the directory has gone back in time: {old_copy}");
-        if on_loss == OnLoss::Refuse {
+        if on_loss == OnLoss::Refuse || on_loss == OnLoss::Salvage && old_copy == OldCopy::Unanchored {
             return Err(old_copy.into());
         }
         directory.file(INCOMPLETE, Access::Cached)?;

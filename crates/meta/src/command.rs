@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::bootstrap::format;
 use crate::namespace::mounts;
 use crate::rollback::history;
-use crate::{cluster, namespace};
+use crate::{cluster, namespace, silences};
 
 /// One module's commands.
 pub trait Proposal: Into<Command> {
@@ -55,4 +55,5 @@ commands! {
     Namespace(namespace),
     History(history),
     Mounts(mounts),
+    Silences(silences),
 }

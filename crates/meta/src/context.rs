@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 use transport::{ClusterKey, Link, Message, Service};
 
 /// How long another node has to answer.
-const PATIENCE: Duration = Duration::from_secs(3);
+pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The most users whose requests are counted.
 const MAX_COUNTED_USERS: usize = 4096;
@@ -32,7 +32,7 @@ pub(crate) struct Context {
     /// The namespace requests among them, by uid.
     pub requests_by_user: Mutex<BTreeMap<u32, u64>>,
     pub started: Instant,
-    pub clock: protocol::file_time::Clock,
+    pub clock: crate::cluster::LeaderClock,
     /// Raised when this node's lone voter, as the leader, finds that it is an old copy.
     pub outgrown: Notify,
 }
@@ -81,18 +81,18 @@ impl Context {
 
     /// Asks one node, which need not lead.
     pub async fn ask(&self, link: &Link, question: Question) -> Result<Answer, NoAnswer> {
-        ask(link, Ask { knows: self.directory().as_ref().map(Directory::edition), seen: None, question })
-            .await
+        let knows = self.directory().as_ref().map(Directory::edition);
+        ask(link, Ask { knows, seen: None, question }, ANSWER_TIMEOUT).await
     }
 }
 
-/// Sends one request, and waits a short while for the answer.
-pub(crate) async fn ask(link: &Link, ask: Ask) -> Result<Answer, NoAnswer> {
+/// Sends one request, and waits this long for the answer.
+pub(crate) async fn ask(link: &Link, ask: Ask, limit: Duration) -> Result<Answer, NoAnswer> {
     let silent = |reason: &dyn std::fmt::Display| {
         tracing::debug!(address = link.address(), %reason, "a node gave no answer");
         NoAnswer::Silent
     };
-    match timeout(PATIENCE, link.call(Message::new(wire::encode(&ask)))).await {
+    match timeout(limit, link.call(Message::new(wire::encode(&ask)))).await {
         Ok(Ok(reply)) => wire::decode(&reply.head).map_err(|error| silent(&error)),
         Ok(Err(error)) if error.is_permanent() => Err(NoAnswer::Refused(error)),
         Ok(Err(error)) => Err(silent(&error)),

@@ -20,7 +20,7 @@ use crate::{Proposal, voters};
 #[derive(Clone)]
 pub struct Leader {
     pub(crate) tenure: Leadership,
-    context: Arc<Context>,
+    pub(crate) context: Arc<Context>,
     cluster: ClusterId,
     /// As of the start of the tenure.
     present: Present,
@@ -160,14 +160,9 @@ impl Leader {
         &self.context.host
     }
 
-    /// The file system's clock, as this node has it.
-    pub fn clock(&self) -> &protocol::file_time::Clock {
-        &self.context.clock
-    }
-
-    /// The time by that clock.
+    /// The time by the file system's clock, as this node has it.
     pub fn now(&self) -> protocol::Timestamp {
-        self.clock().now(self.host().wall_nanos())
+        self.context.clock.now(self.host())
     }
 
     /// See [`Context::next_second`].

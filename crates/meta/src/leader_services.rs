@@ -23,7 +23,7 @@ use crate::bootstrap::format::Charter;
 use crate::context::Context;
 use crate::rollback::history;
 use crate::rollback::witnesses::Witnesses;
-use crate::voters::{MemberState, Volunteers, VoterReconciler};
+use crate::voters::{MemberState, Volunteers, VoterReconciler, yield_when_unreachable};
 use crate::{Leader, NotLeader, cluster, namespace};
 
 /// How often the leader greets the servers that are silent.
@@ -258,6 +258,7 @@ impl LeaderServices {
             deposed = self.keep_backups() => deposed,
             deposed = async { self.mounts.run(self.namespace.wait().await).await } => deposed,
             never = self.summon() => Ok(never),
+            never = yield_when_unreachable(&self.leader, &self.cluster) => Ok(never),
         }
     }
 

@@ -19,9 +19,11 @@ mod duties;
 mod leader;
 mod leader_services;
 mod namespace;
+mod probes;
 mod rollback;
 mod rpc;
 mod service;
+mod silences;
 pub mod upgrade;
 mod voters;
 

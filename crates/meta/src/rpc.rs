@@ -119,13 +119,25 @@ impl RpcHandler {
         let mut stamp = None;
         let reply = match question {
             Question::Locate | Question::Call(..) if order.is_gt() => None,
-            Question::Enlist | Question::Renew { .. } | Question::KeepBackup if order.is_ne() => None,
+            Question::Enlist | Question::EnlistAnew | Question::Renew { .. } | Question::KeepBackup
+                if order.is_ne() =>
+            {
+                None
+            }
             Question::Locate => self.office().map(|_| (Verdict::Leading, Bytes::new())),
             Question::Greet(greeting) => self.greet(greeting),
             Question::Identify => Some((Verdict::Answered, wire::encode(&self.context.process))),
             Question::Enlist if own.is_some() => self.enlist().await,
             Question::Enlist if knows.is_none() => self.enlist_for_format().await,
-            Question::Enlist => None,
+            Question::EnlistAnew if own.is_some() => {
+                self.replica.permit_replacement();
+                self.enlist().await
+            }
+            Question::Enlist | Question::EnlistAnew => None,
+            Question::Echo(bytes) => Some((Verdict::Answered, bytes)),
+            Question::Probe(address) => {
+                Some((Verdict::Answered, wire::encode(&self.context.probe(&address).await)))
+            }
             Question::Renew { voter, has_diverged } => self.renew(VoterId(voter), has_diverged).await,
             Question::GiveUp(voters) => {
                 tracing::warn!(?voters, "an operator has given up these voters");
@@ -212,6 +224,7 @@ impl RpcHandler {
 
     /// A blank node can be one of the first voters of a new cluster, unless it has a log.
     async fn enlist_for_format(&self) -> Option<Reply> {
+        self.replica.permit_replacement();
         let reply = self.enlist().await;
         match self.replica.membership_version() {
             Some(_) => Some((Verdict::Rejected(self.holds_a_log()), Bytes::new())),
@@ -292,6 +305,7 @@ impl RpcHandler {
     /// Begins the log with four voters: this node and three storage servers. A cluster never begins as one voter,
     /// because a copy of that voter's disk would be a quorum by itself, whenever it was put back.
     async fn seat_first_voters(&self) -> Result<(), String> {
+        self.replica.permit_replacement();
         let mut voters = BTreeMap::from([(self.replica.enlist().await, self.context.node.clone())]);
         match self.replica.membership_version() {
             Some(0) => return Ok(()),

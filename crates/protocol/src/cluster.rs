@@ -124,6 +124,16 @@ pub enum MaintenanceError {
         /// How many there are.
         all: usize,
     },
+    /// Too few servers would be left to renew the [serving leases](crate::serving).
+    #[error(
+        "that would stop all reads and writes: they need half of the {all} storage servers, and only {left} would be left; stop fewer servers at a time"
+    )]
+    WouldStopLeases {
+        /// How many would be left.
+        left: usize,
+        /// How many there are.
+        all: usize,
+    },
 }
 
 /// The reply to a [`Register`].

@@ -125,6 +125,18 @@ pub enum Question {
     },
     /// To stop waiting for the voters with these ids, which an operator says are lost. The reply is empty.
     GiveUp(Vec<u64>),
+    /// Like `Enlist`, from a leader that has just shown that it has a quorum without this node. Only then may the node set a
+    /// damaged voter aside.
+    EnlistAnew,
+    /// To send these bytes back. See [`padding`].
+    Echo(Bytes),
+    /// Whether the node at this address echoes [`padding`] over a new connection. The reply is a `bool`.
+    Probe(String),
+}
+
+/// Enough bytes to fill a jumbo frame. A route with a wrong MTU passes handshakes and heartbeats, but neither these nor fragments.
+pub fn padding() -> Bytes {
+    Bytes::from_static(&[0; 10_000])
 }
 
 /// Where a voter has lately been heard from. Nodes pass this on, so that voters which have moved find one another.

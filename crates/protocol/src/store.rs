@@ -53,6 +53,7 @@ crate::calls! {
         Deliver => Vec<Answer<Noted>>,
         FindCut => Vec<Answer<Option<Truncation>>>,
         ReadClock => Clock,
+        Echo => bytes::Bytes,
         HandOver => bool,
         FindFrontier => Vec<Answer<Frontier>>,
         WatchedLookup => Found,
@@ -357,6 +358,10 @@ pub struct Release(pub HolderId);
 /// Asks the time, for a reader that cannot trust its own clock to count its read leases.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadClock;
+
+/// Asks for these bytes back, to test a route. See [`crate::meta::padding`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Echo(pub bytes::Bytes);
 
 /// A server's clock. Two readings can be compared only if they have the same `boot`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -143,6 +143,9 @@ impl Default for Tuning {
     }
 }
 
+/// How long a server that cannot open without the service's word waits for it, at each attempt.
+const STATUS_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+
 /// A running storage server. Dropping it without [`Store::close`] is like a crash.
 pub struct Store {
     server: Arc<Server>,
@@ -152,7 +155,7 @@ pub struct Store {
 impl Store {
     /// Opens the records, and starts to register. Records that cannot be trusted are refused, and left as they are.
     pub async fn open(host: &Host, config: Config) -> Result<Self, Error> {
-        let engine = Engine::salvage(host, &config.dir, config.tuning.engine.clone()).await?;
+        let engine = open_engine(host, &config).await?;
         let loaded = record_any_loss(&engine).await.and_then(|()| Server::new(host, config, engine.clone()));
         if loaded.is_err() {
             close(&engine).await;
@@ -192,6 +195,20 @@ pub fn peers(tables: &engine::Tables) -> Result<Vec<String>, Error> {
         .flat_map(|group| group.members)
         .map(|member| member.address)
         .collect())
+}
+
+/// A directory that was copied without its anchor may be old, or may be all that is left of a cluster that has moved. To distrust
+/// it is final, so that is done only if the cluster serves without it. Otherwise it waits for its anchor.
+async fn open_engine(host: &Host, config: &Config) -> Result<Engine, Error> {
+    let opened = Engine::salvage(host, &config.dir, config.tuning.engine.clone()).await;
+    if let Err(Error::OldCopy(engine::OldCopy::Unanchored)) = opened
+        && let Ok(status) =
+            config.meta.with_deadline(Some(STATUS_TIMEOUT)).call(protocol::cluster::GetStatus).await
+        && status.health != protocol::status::Health::Unavailable
+    {
+        return Engine::salvage_unanchored(host, &config.dir, config.tuning.engine.clone()).await;
+    }
+    opened
 }
 
 /// A server that has lost changes still serves the fragments that it has, but must not deny those that it lacks.

@@ -247,6 +247,7 @@ impl Server {
                 self.watches.lock().release(holder);
                 ready(reply(Ok(()))).boxed()
             }
+            Request::Echo(call) => ready(reply(Ok(call.0))).boxed(),
             Request::ReadClock(_) => {
                 let micros = self.host.uptime().as_micros() as u64;
                 ready(reply(Ok(Clock { boot: self.boot, micros, wall: Timestamp(self.host.wall_nanos()) })))

@@ -28,7 +28,7 @@ pub use handshake::WIRE_VERSION;
 pub use key::{BadKey, ClusterKey, Credential, MAX_CLAIM};
 pub use link::{Link, Pending, Relays, ReplySink, Ticket};
 pub use relay::TunnelPermit;
-pub use server::{Caller, Endpoint, Handler, Limit, Progress, Reservation, Responder, serve};
+pub use server::{Caller, Endpoint, Handler, Handshakes, Limit, Progress, Reservation, Responder, serve};
 
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

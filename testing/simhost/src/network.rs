@@ -3,7 +3,7 @@
 //! It behaves as TCP does for a program. A lost packet is a long delay, a cut path is silence, a closed
 //! port refuses, and a machine without power says nothing until it is back to reset the connection.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::io;
 use std::sync::{Arc, Weak};
@@ -22,6 +22,8 @@ use crate::process::Process;
 use crate::{Dice, Latency};
 
 const BACKLOG: usize = 4096;
+/// The longest write that crosses a narrow path.
+const NARROW_MTU: usize = 1500;
 
 /// A machine's place on the network.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +42,8 @@ struct State {
     ports: BTreeMap<(Station, String), (Arc<Process>, mpsc::Sender<Stream>)>,
     /// How many times over each path is cut.
     cuts: BTreeMap<(Station, Station), u32>,
+    /// The paths that lose large packets.
+    narrow: BTreeSet<(Station, Station)>,
     /// Those who wait for a path to be mended.
     held: Vec<Waker>,
     wires: Vec<Weak<Wire>>,
@@ -47,6 +51,7 @@ struct State {
 
 struct Link {
     powered: bool,
+    is_firewalled: bool,
     latency: Option<Latency>,
 }
 
@@ -58,7 +63,7 @@ impl Network {
     pub(crate) fn attach(&self, name: &str) -> Station {
         let mut state = self.state.lock();
         let station = Station(state.links.len());
-        state.links.push(Link { powered: true, latency: None });
+        state.links.push(Link { powered: true, is_firewalled: false, latency: None });
         state.names.insert(name.to_owned(), vec![station]);
         station
     }
@@ -95,9 +100,31 @@ impl Network {
         state.held.drain(..).for_each(Waker::wake);
     }
 
-    pub(crate) fn poll_path(&self, context: &mut Context<'_>, from: Station, to: Station) -> Poll<()> {
+    pub(crate) fn set_firewalled(&self, station: Station, is_firewalled: bool) {
         let mut state = self.state.lock();
-        if !state.cuts.contains_key(&(from, to)) {
+        state.links[station.0].is_firewalled = is_firewalled;
+        state.held.drain(..).for_each(Waker::wake);
+    }
+
+    pub(crate) fn set_narrow(&self, one: Station, other: Station, is_narrow: bool) {
+        let mut state = self.state.lock();
+        for path in [(one, other), (other, one)] {
+            _ = if is_narrow { state.narrow.insert(path) } else { state.narrow.remove(&path) };
+        }
+        state.held.drain(..).for_each(Waker::wake);
+    }
+
+    /// Waits until `length` bytes can go along a path, on a connection that `server` has accepted.
+    pub(crate) fn poll_path(
+        &self,
+        context: &mut Context<'_>,
+        path: (Station, Station),
+        server: Station,
+        length: usize,
+    ) -> Poll<()> {
+        let mut state = self.state.lock();
+        let is_too_long = length > NARROW_MTU && state.narrow.contains(&path);
+        if !state.cuts.contains_key(&path) && !state.links[server.0].is_firewalled && !is_too_long {
             return Poll::Ready(());
         }
         state.held.push(context.waker().clone());
@@ -142,9 +169,9 @@ impl Network {
         let name = address.split_once(':').map_or(&*address, |(name, _)| name);
         let from = caller.node.station();
         let to = self.state.lock().resolve(from, name).ok_or(io::ErrorKind::HostUnreachable)?;
-        for (from, to) in [(from, to), (to, from)] {
-            sleep(self.delay(from, to)).await;
-            poll_fn(|context| self.poll_path(context, from, to)).await;
+        for path in [(from, to), (to, from)] {
+            sleep(self.delay(path.0, path.1)).await;
+            poll_fn(|context| self.poll_path(context, path, to, 0)).await;
         }
         if !self.is_powered(to) {
             std::future::pending::<()>().await;
@@ -172,6 +199,7 @@ impl State {
             links: Vec::new(),
             ports: BTreeMap::new(),
             cuts: BTreeMap::new(),
+            narrow: BTreeSet::new(),
             held: Vec::new(),
             wires: Vec::new(),
         }

@@ -119,7 +119,8 @@ impl AsyncRead for Reader {
             ready!(timer.get_or_insert_with(|| Box::pin(sleep_until(*arrival))).as_mut().poll(context));
         }
         *timer = None;
-        ready!(wire.network().poll_path(context, wire.station(*sender), wire.station(1 - *sender)));
+        let path = (wire.station(*sender), wire.station(1 - *sender));
+        ready!(wire.network().poll_path(context, path, wire.station(1), bytes.len()));
         let taken = bytes.len().min(buffer.remaining());
         buffer.put_slice(&bytes[..taken]);
         bytes.advance(taken);

@@ -137,6 +137,16 @@ impl World {
         self.network.cut(from.station(), to.station());
     }
 
+    /// Holds up the connections that others make or have made to a machine, and none that it makes itself.
+    pub fn set_firewalled(&self, node: &Node, is_firewalled: bool) {
+        node.network().set_firewalled(node.station(), is_firewalled);
+    }
+
+    /// Has the route between two machines lose large packets, as with a wrong MTU. A connection stalls at its first long write.
+    pub fn set_narrow(&self, one: &Node, other: &Node, is_narrow: bool) {
+        one.network().set_narrow(one.station(), other.station(), is_narrow);
+    }
+
     /// Undoes one [`Self::cut`]. What was held up arrives, as TCP would resend it.
     pub fn mend(&self, from: &Node, to: &Node) {
         self.network.mend(from.station(), to.station());

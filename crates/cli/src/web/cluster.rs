@@ -51,8 +51,8 @@ fn add_servers(metrics: &mut Metrics, servers: &[ServerStatus]) {
         };
         metrics.gauges(name, help, servers.iter().map(|server| (labels(server), value(server))));
     };
-    each("server_down", "1 if it has seats and does not answer", |server| {
-        (server.state == ServerState::Down).into()
+    each("server_down", "1 if it has seats and does not answer, or runs but cannot be reached", |server| {
+        matches!(server.state, ServerState::Down | ServerState::Unreachable).into()
     });
     each("server_replaced", "1 if others have its seats", |server| {
         (server.state == ServerState::Replaced).into()

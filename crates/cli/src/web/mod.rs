@@ -21,8 +21,9 @@ use protocol::cluster::GetStatus;
 use protocol::status::Status;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
+use transport::Handshakes;
 
 use self::metrics::Metrics;
 use crate::{admin, values};
@@ -92,18 +93,24 @@ impl Port {
     }
 }
 
+/// With too many connections, the machine that has the most loses its oldest. So idle ones cannot keep a scraper out.
 async fn accept(listener: TcpListener, site: Arc<Site>) {
-    let slots = Arc::new(Semaphore::new(MOST_CONNECTIONS));
-    while let Ok(slot) = slots.clone().acquire_owned().await {
-        let Ok((stream, _)) = listener.accept().await else {
+    let connections = Handshakes::new(MOST_CONNECTIONS);
+    loop {
+        let Ok((stream, peer)) = listener.accept().await else {
             sleep(Duration::from_secs(1)).await;
             continue;
         };
-        let site = site.clone();
+        let (site, (entry, pushed_out)) = (site.clone(), connections.add(&peer.to_string()));
         tokio::spawn(async move {
-            site.converse(stream).await;
-            drop(slot);
+            tokio::select! {
+                biased;
+                () = site.converse(stream) => drop(entry),
+                _ = pushed_out => {}
+            }
         });
+        // Lets those that were pushed out close, so that a flood cannot use up the daemon's descriptors.
+        tokio::task::yield_now().await;
     }
 }
 

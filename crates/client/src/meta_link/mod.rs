@@ -6,10 +6,10 @@
 
 mod format;
 mod inspect;
+mod neighbours;
 mod search;
 mod slots;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +28,7 @@ use tokio::time::{Instant, sleep};
 use transport::{Credential, Link, Message, Relays};
 
 pub use inspect::{GiveUpError, Inspection, Outage, RISK_OF_GIVING_UP, VoterState};
+use neighbours::Neighbours;
 use search::{Leader, Map};
 use slots::Slots;
 
@@ -89,8 +90,7 @@ struct Shared {
     stamp: Mutex<Option<Stamp>>,
     /// See [`Ask::seen`].
     seen: Mutex<Option<Stamp>>,
-    /// See [`MetaLink::peers`].
-    peers: Mutex<BTreeSet<String>>,
+    neighbours: Arc<Neighbours>,
     /// Held by whoever is looking for the leader, so that one search serves every call.
     searching: tokio::sync::Mutex<()>,
 }
@@ -98,7 +98,7 @@ struct Shared {
 impl MetaLink {
     /// A link that starts from the addresses of any nodes, and learns the rest.
     pub fn new(host: &Host, addresses: Vec<String>, credential: impl Into<Credential>) -> Self {
-        let id = protocol::ClientId(host.random());
+        let (id, directory) = (protocol::ClientId(host.random()), watch::Sender::new(None));
         let shared = Shared {
             host: host.clone(),
             credential: credential.into(),
@@ -106,10 +106,10 @@ impl MetaLink {
             identity: Identity::new(id),
             in_flight: PerUser::new(MAX_REQUESTS_PER_USER),
             map: Mutex::new(Map::new(addresses)),
-            directory: watch::Sender::new(None),
+            neighbours: Arc::new(Neighbours::new(directory.subscribe())),
+            directory,
             stamp: Mutex::default(),
             seen: Mutex::default(),
-            peers: Mutex::default(),
             searching: tokio::sync::Mutex::new(()),
         };
         Self { shared: Arc::new(shared), deadline: Some(DEADLINE), is_read_only: false }
@@ -228,17 +228,17 @@ impl MetaLink {
     /// Names a way to list the storage servers, which are asked for the leader when no other known node answers.
     /// They also relay to a voter that this node has no route to.
     pub(crate) fn fall_back_on(&self, servers: Relays) {
-        *self.shared.map.lock().servers.lock() = servers;
+        *self.shared.neighbours.connected.lock() = servers;
     }
 
     /// The servers that this node's storage server has shared a group with. They lead `stripeline recover` to the rest.
     pub fn peers(&self) -> Vec<String> {
-        self.shared.peers.lock().iter().cloned().collect()
+        self.shared.neighbours.peers.lock().iter().cloned().collect()
     }
 
     /// Adds a group's members to [`Self::peers`].
     pub fn note_peers(&self, group: &protocol::Group) {
-        self.shared.peers.lock().extend(group.members.iter().map(|member| member.address.clone()));
+        self.shared.neighbours.peers.lock().extend(group.members.iter().map(|member| member.address.clone()));
     }
 
     /// The address of the node that has answered as the leader in the last few seconds.

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use protocol::meta::{ClusterId, Directory, Question, Verdict};
 use tokio::time::{Instant, sleep, timeout};
 use transport::{Link, Relays, Service};
@@ -37,9 +36,10 @@ pub(super) struct Map {
     seeds: Vec<String>,
     /// The best directory heard of while the link has none of its own.
     rumour: Option<Directory>,
-    /// Lists the storage servers that the link's owner knows. The first links are made before that is set.
-    pub servers: Arc<Mutex<Relays>>,
     pub leader: Option<Leader>,
+    /// The last node that led, once a call to it has failed. Its link is used again, because a link learns from its stalls that
+    /// the route loses large packets.
+    former: Option<Leader>,
     /// Why there is none, for messages.
     pub trouble: String,
 }
@@ -47,7 +47,7 @@ pub(super) struct Map {
 impl Map {
     pub fn new(seeds: Vec<String>) -> Self {
         let trouble = format!("no answer from {}", seeds.join(", "));
-        Self { seeds, rumour: None, servers: Arc::new(Mutex::new(Arc::new(Vec::new))), leader: None, trouble }
+        Self { seeds, rumour: None, leader: None, former: None, trouble }
     }
 
     pub fn hear_of(&mut self, directory: Directory) {
@@ -68,7 +68,9 @@ impl Map {
     }
 
     pub fn forget(&mut self, leader: &Leader) {
-        self.leader.take_if(|current| current.address == leader.address);
+        if let Some(former) = self.leader.take_if(|current| current.address == leader.address) {
+            self.former = Some(former);
+        }
     }
 }
 
@@ -126,7 +128,9 @@ impl Shared {
             let leads = findings.values().filter_map(named).chain(self.last_resorts(&findings));
             for address in self.places().into_iter().chain(leads) {
                 if probed.len() < MAX_PROBES && probed.insert(address.clone()) {
-                    probes.push(self.probe(Probe { link: self.link(&address), address, delay }));
+                    let former = self.map.lock().former.take_if(|it| *it.address == address);
+                    let link = former.map_or_else(|| self.link(&address), |it| it.link);
+                    probes.push(self.probe(Probe { link, address, delay }));
                 }
             }
             delay = Duration::ZERO;
@@ -134,6 +138,7 @@ impl Shared {
                 sleep(PAUSES.1).await;
                 continue;
             };
+            self.neighbours.note_probe(&probe.address, finding.is_ok() && !probe.link.is_relayed());
             if finding.is_err() {
                 probe.link = self.link(&probe.address);
             }
@@ -159,8 +164,8 @@ impl Shared {
     }
 
     pub(super) fn link(&self, address: &str) -> Link {
-        let servers = self.map.lock().servers.clone();
-        let relays: Relays = Arc::new(move || servers.lock()());
+        let (neighbours, target) = (self.neighbours.clone(), address.to_owned());
+        let relays: Relays = Arc::new(move || neighbours.relays_to(&target));
         Link::with_relays(&self.host, address, Service::Meta, self.credential.clone(), Some(relays))
     }
 
@@ -173,13 +178,15 @@ impl Shared {
     }
 
     /// The storage servers, once no node of this cluster has answered at any other place. The voters may all have
-    /// moved, and any node can say where to.
+    /// moved, and any node can say where to. An answer through a relay does not count, because a relay to the leader is still to be found.
     fn last_resorts(&self, findings: &BTreeMap<String, Finding>) -> Vec<String> {
         let is_dead_end = |place: &String| {
-            matches!(findings.get(place), Some(Err(_) | Ok(Verdict::Blank { .. } | Verdict::Foreign(_))))
+            findings.get(place).is_some_and(|finding| {
+                matches!(finding, Ok(Verdict::Blank { .. } | Verdict::Foreign(_)))
+                    || !self.neighbours.is_near(place)
+            })
         };
-        let servers = self.map.lock().servers.clone();
-        if self.places().iter().all(is_dead_end) { servers.lock()() } else { Vec::new() }
+        if self.places().iter().all(is_dead_end) { self.neighbours.all() } else { Vec::new() }
     }
 
     pub(super) fn cluster_heard_of(&self) -> Option<ClusterId> {

@@ -7,9 +7,14 @@
 //! | anchor | birthmark | the engine is |
 //! |---|---|---|
 //! | ahead of the log | any | old |
+//! | not ahead, but a scar is, and the directory has no note of that | any | old |
 //! | not ahead | any | current, even if it has been copied to a larger disk |
 //! | missing | another file's | taken for old, because nothing shows when the copy was made |
 //! | missing | its own, missing, or the file system has no such times | current, as after an upgrade or on a reinstalled machine |
+//!
+//! An old copy that goes on moves the anchor back, and leaves a *scar* where the anchor was, with a note of that scar in its own
+//! directory. Say that the anchor is at Wednesday, Monday's copy is started, and then Tuesday's is put back. Tuesday's is ahead of
+//! the anchor, but behind a scar that it has no note of.
 //!
 //! An anchor follows the log in the background, and never leads it. So nothing waits for it, and neither a power cut nor
 //! an anchor that cannot be written makes a sound engine look old. A rename cannot be torn, and needs no room.
@@ -25,6 +30,7 @@ use crate::error::Result;
 use crate::wal::ids::{Identity, Lsn};
 
 pub(crate) const BIRTHMARK: &str = "born-";
+pub(crate) const SCAR_NOTE: &str = "went-back-from-";
 
 /// A directory of anchors, which should be on another disk than their engines.
 ///
@@ -45,34 +51,51 @@ pub enum OldCopy {
     #[error("it is an old copy, since its anchor shows {0} later commits")]
     Behind(u64),
     /// It has been copied, and has no anchor.
-    #[error("it may be an old copy, since it has been copied and its anchor has not")]
+    #[error(
+        "it may be an old copy, since it has been copied and its anchor has not; copy the anchors too, or delete its file `born-*` if it is current"
+    )]
     Unanchored,
 }
 
 impl Anchors {
     /// Judges an engine whose log ends at `end`. It changes nothing. What cannot be read is no evidence.
     pub(crate) fn judge(&self, directory: &Directory, identity: Identity, end: Lsn) -> Option<OldCopy> {
-        let found =
-            self.find(identity).inspect_err(|error| tracing::warn!(%error, "cannot read the anchor")).ok()?;
-        let verdict = match found.iter().max() {
-            Some(&anchor) => (anchor > end.0).then(|| OldCopy::Behind(anchor - end.0)),
-            None => is_copy(directory)
-                .inspect_err(|error| tracing::warn!(%error, "cannot read the birthmark"))
-                .ok()?
-                .then_some(OldCopy::Unanchored),
-        };
+        let furthest = self.furthest(directory, identity);
+        let verdict =
+            match furthest.inspect_err(|error| tracing::warn!(%error, "cannot read the anchor")).ok()? {
+                Some(anchor) => (anchor > end.0).then(|| OldCopy::Behind(anchor - end.0)),
+                None => is_copy(directory)
+                    .inspect_err(|error| tracing::warn!(%error, "cannot read the birthmark"))
+                    .ok()?
+                    .then_some(OldCopy::Unanchored),
+            };
         verdict.filter(|_| !sabotaged(Sabotage::IgnoreAnchor))
     }
 
-    /// The positions that an engine's anchors name. It has several only if someone has copied one directory over another.
-    fn find(&self, identity: Identity) -> io::Result<Vec<u64>> {
-        let prefix = prefix(identity);
-        Ok(self.0.list()?.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok()).collect())
+    /// How far the log of a current directory must reach.
+    fn furthest(&self, directory: &Directory, identity: Identity) -> Result<Option<u64>> {
+        let (names, noted) = (self.0.list()?, positions(&directory.list()?, SCAR_NOTE));
+        let scars = positions(&names, &scar_prefix(identity)).into_iter().filter(|at| !noted.contains(at));
+        Ok(scars.chain(positions(&names, &prefix(identity))).max())
     }
 
-    /// Moves the anchor, durably.
+    /// Anchors an engine that has just opened, whose log ends at `end`. If it has gone back, that must be on its disk already.
+    pub(crate) fn begin(&self, directory: &Directory, identity: Identity, end: Lsn) -> Result<()> {
+        let (names, scar) = (self.0.list()?, scar_prefix(identity));
+        let all = [positions(&names, &prefix(identity)), positions(&names, &scar)].concat();
+        for ahead in all.into_iter().filter(|&at| at > end.0) {
+            self.0.open(&format!("{scar}{ahead}"), Access::Cached)?;
+            self.0.sync()?;
+            directory.file(&format!("{SCAR_NOTE}{ahead}"), Access::Cached)?;
+            directory.sync()?;
+        }
+        Ok(self.set(identity, end)?)
+    }
+
+    /// Moves the anchor, durably. An engine has several only if someone has copied one directory over another.
     pub(crate) fn set(&self, identity: Identity, lsn: Lsn) -> io::Result<()> {
-        let (mut old, name) = (self.find(identity)?, |at: u64| format!("{}{at}", prefix(identity)));
+        let (mut old, name) =
+            (positions(&self.0.list()?, &prefix(identity)), |at: u64| format!("{}{at}", prefix(identity)));
         if !old.contains(&lsn.0) {
             match old.pop() {
                 Some(at) => self.0.rename(&name(at), &name(lsn.0))?,
@@ -86,6 +109,15 @@ impl Anchors {
 
 fn prefix(identity: Identity) -> String {
     format!("anchor-{:016x}-at-", identity.0)
+}
+
+fn scar_prefix(identity: Identity) -> String {
+    format!("scar-{:016x}-at-", identity.0)
+}
+
+/// The log positions in the names that have this prefix.
+fn positions(names: &[String], prefix: &str) -> Vec<u64> {
+    names.iter().filter_map(|name| name.strip_prefix(prefix)?.parse().ok()).collect()
 }
 
 /// Whether a birthmark names another time than its own.

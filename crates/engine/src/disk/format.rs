@@ -149,6 +149,7 @@ fn is_ours(name: &str) -> bool {
     [FORMAT, SPARE, DRAFT, BALLAST, INDEX_SUSPECT, receipts::FILE, INCOMPLETE].contains(&name)
         || [mirror::FILES, mirror::DRAFTS].as_flattened().contains(&name)
         || name.starts_with(super::anchor::BIRTHMARK)
+        || name.starts_with(super::anchor::SCAR_NOTE)
         || SegmentId::from_name(name).is_some()
 }
 

@@ -69,8 +69,13 @@ pub(crate) fn replay(
         }
         (end, repair) = (outline.end(), repaired.or(repair));
     }
-    log.check_readable_from(end.next)?;
     let is_next_lost = log.last_begun > end.next;
+    // A batch overwrites the end marker before it, and reaches into the next block. No damage undoes the first.
+    let has_marker =
+        last_header.as_ref().is_some_and(|it| it.is_end_marker() && it.outline.start.next == end.next);
+    if is_next_lost || !has_marker && !log.shows_earlier_stamp(end)? {
+        log.check_readable_from(end.next)?;
+    }
     if is_next_lost && last_header.as_ref().is_some_and(|header| header.indexed > end.lsn) {
         let problem = "the files `index` and `rows` are older than the log, and the changes between are gone";
         return Err(Error::Corrupt(problem.into()));
@@ -78,8 +83,6 @@ pub(crate) fn replay(
     if is_next_lost && segments.length(end.next.segment)? <= block_ceiling(end.next.offset) {
         return Err(end.next.segment.corrupt("is cut short"));
     }
-    // A batch overwrites the end marker before it, and reaches into the next block. No damage undoes the first.
-    let has_marker = last_header.is_some_and(|it| it.is_end_marker() && it.outline.start.next == end.next);
     let is_next_rotten = !is_next_lost && !has_marker && !log.is_torn(end)?;
     Ok(Replayed { changes, end, is_next_lost, is_next_rotten, repair })
 }
@@ -102,6 +105,7 @@ impl Log<'_> {
     }
 
     /// One unreadable block cannot hide a batch. More could, and may be readable later, so the log is left as it is.
+    /// It need not be if a marker or a stamp shows that the next batch was never durable.
     fn check_readable_from(&self, end: Position) -> Result<()> {
         let count = self.unreadable.borrow().range(end.segment.at(block_floor(end.offset))..).count();
         if count > 1 {
@@ -175,18 +179,26 @@ impl Log<'_> {
 
     /// Whether it is certain that the batch after `start`, if any was begun, was never reported durable.
     fn is_torn(&self, start: Boundary) -> Result<bool> {
-        let (segment, lsn) = (start.next.segment, Lsn(start.lsn.0 + 1));
-        let length = self.segments.length(segment)?;
-        // Without a header, only the first two blocks are known to be the batch's own.
-        let least_end = block_ceiling(Outline::empty(start).second_header().end);
-        let end = self.header_after(start, length)?.map_or(least_end, |header| header.outline.parity().end);
-        let is_unwritten = || {
-            let sectors = self.read(segment, start.next.offset..end)?;
-            Result::<_>::Ok(stamps::any_is_before(&sectors, self.identity, start.next, lsn))
-        };
+        let (segment, end) = (start.next.segment, self.end_of_batch_after(start)?);
         let needs_receipt =
             segment.at(end) > self.receipt.exempt_until || sabotaged(Sabotage::TrustLazyReceipts);
-        Ok(self.receipt.lsn < lsn && (needs_receipt || length < end || is_unwritten()?))
+        let is_cut_short = self.segments.length(segment)? < end;
+        Ok(self.receipt.lsn <= start.lsn && (needs_receipt || is_cut_short)
+            || self.shows_earlier_stamp(start)?)
+    }
+
+    /// Whether the batch after `start` has no receipt, and a sector that it never overwrote.
+    fn shows_earlier_stamp(&self, start: Boundary) -> Result<bool> {
+        let lsn = Lsn(start.lsn.0 + 1);
+        let sectors = self.read(start.next.segment, start.next.offset..self.end_of_batch_after(start)?)?;
+        Ok(self.receipt.lsn < lsn && stamps::any_is_before(&sectors, self.identity, start.next, lsn))
+    }
+
+    /// Without a header, only the first two blocks are known to be the batch's own.
+    fn end_of_batch_after(&self, start: Boundary) -> Result<u64> {
+        let least_end = block_ceiling(Outline::empty(start).second_header().end);
+        let header = self.header_after(start, self.segments.length(start.next.segment)?)?;
+        Ok(header.map_or(least_end, |header| header.outline.parity().end))
     }
 
     /// Any copy of the next batch's header. The last begins a block, but only a header says which.

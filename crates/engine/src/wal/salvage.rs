@@ -14,8 +14,10 @@ use crate::wal::segments::{Position, Segments};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum OnLoss {
     Refuse,
-    /// Open with the batches before it, and set the rest of the log aside.
+    /// Open with the batches before it, and set the rest of the log aside. Refuse a copy with no anchor, which may have lost nothing.
     Salvage,
+    /// The same, but take such a copy for old.
+    SalvageUnanchored,
 }
 
 impl Replayed {
@@ -27,7 +29,7 @@ impl Replayed {
             return Err(segment.corrupt(&format!("has lost the batch at offset {offset}")));
         }
         // An owner that cannot go on from a loss takes this for a disk that has gone back, which it allows for at any start.
-        Ok(self.is_next_lost || self.is_next_rotten && on_loss == OnLoss::Salvage)
+        Ok(self.is_next_lost || self.is_next_rotten && on_loss != OnLoss::Refuse)
     }
 }
 

@@ -116,3 +116,14 @@ fn power_may_be_lost_anywhere_in_a_run_of_small_batches() {
         });
     }
 }
+
+#[test]
+fn unreadable_blocks_ahead_of_the_log_do_not_keep_it_from_opening() {
+    simulate(0, async |node| {
+        blocks_after(&node, 20, 1000).await;
+        for block in [23, 24] {
+            assert!(node.make_unreadable(&format!("{DIRECTORY}/{SEGMENT}"), block * BLOCK as u64));
+        }
+        assert_eq!(count(&node).await.unwrap(), 20);
+    });
+}

@@ -4,6 +4,9 @@
 //! That needs no cluster, and comes before the node votes. But it misses an original that is stopped just then, and
 //! a node cannot tell whether others reach it. So the leader also asks, whenever a storage server registers.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use host::Host;
 use protocol::ServerId;
 use protocol::meta::{AddressError, Ask, Process, Question, Verdict};
@@ -12,11 +15,17 @@ use transport::{ClusterKey, Link, Service};
 
 use crate::context;
 
+/// How long a server that registers has to answer. A link takes 3 s to turn to a relay.
+const RELAYED_ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// The process that answers at `address`, if any does.
 async fn identify(host: &Host, key: &ClusterKey, address: &str) -> Option<Process> {
-    let link = Link::new(host, address, Service::Meta, key.clone().into());
-    let answer =
-        context::ask(&link, Ask { knows: None, seen: None, question: Question::Identify }).await.ok()?;
+    identify_over(&Link::new(host, address, Service::Meta, key.clone().into()), context::ANSWER_TIMEOUT).await
+}
+
+async fn identify_over(link: &Link, limit: Duration) -> Option<Process> {
+    let ask = Ask { knows: None, seen: None, question: Question::Identify };
+    let answer = context::ask(link, ask, limit).await.ok()?;
     wire::decode(&answer.reply).ok().filter(|_| answer.verdict == Verdict::Answered)
 }
 
@@ -45,14 +54,18 @@ pub async fn check_vacant(
 }
 
 /// The leader's check of a process that registers. `previous` is the address at which its node last registered.
+/// The servers at `relays` may carry the question, because a server that only the leader cannot reach can still serve.
 pub(crate) async fn check_registration(
     host: &Host,
     key: &ClusterKey,
     process: Process,
     address: &str,
     previous: &str,
+    relays: Vec<String>,
 ) -> Result<(), AddressError> {
-    match identify(host, key, address).await {
+    let relays = Arc::new(move || relays.clone());
+    let link = Link::with_relays(host, address, Service::Meta, key.clone().into(), Some(relays));
+    match identify_over(&link, RELAYED_ANSWER_TIMEOUT).await {
         Some(found) if found == process => {}
         Some(other) => return Err(conflict(process.node, other, address)),
         None => return Err(AddressError::Unreachable { address: address.into() }),

@@ -37,6 +37,8 @@ pub struct Attendance {
     /// When each server last said that its disk hangs, unless it has since said otherwise.
     pub hung: BTreeMap<ServerId, Instant>,
     pub starts: BTreeMap<ServerId, super::maintenance::Start>,
+    /// The servers that [cannot be reached](super::reachability), and when each last sent a heartbeat all the same.
+    unreachable: BTreeMap<ServerId, Instant>,
     exchanges: BTreeMap<ServerId, Exchange>,
     /// Counts roll calls, from a random number, so that an answer to another leader's is not taken for one.
     roll: u64,
@@ -61,6 +63,10 @@ impl Attendance {
             exchange.answered = exchange.called;
         }
         self.starts.remove(&report.server);
+        if let Some(heard) = self.unreachable.get_mut(&report.server) {
+            *heard = now;
+            return false;
+        }
         if report.disk_hung {
             // Its pulse is left to age, so that it goes down and is replaced exactly as a dead server is.
             if self.hung.insert(report.server, now).is_none() {
@@ -79,8 +85,23 @@ impl Attendance {
         news
     }
 
+    /// Takes in the verdict of a probe, and says whether it is news. A server that has fallen silent is simply down.
+    pub fn note_probe(&mut self, server: ServerId, is_reachable: bool, now: Instant) -> bool {
+        if is_reachable {
+            return self.unreachable.remove(&server).is_some();
+        }
+        self.pulses.get(&server).is_some_and(|pulse| now - pulse.heard < HOLD * 2)
+            && self.unreachable.insert(server, now).is_none()
+    }
+
+    /// The servers that send heartbeats, but cannot be reached.
+    pub fn unreachable(&self) -> Vec<ServerId> {
+        self.unreachable.keys().copied().collect()
+    }
+
     /// Forgets the servers that the roster has forgotten.
     pub fn prune(&mut self, roster: &ClusterMap) {
+        self.unreachable.retain(|_, heard| heard.elapsed() < HOLD * 5);
         self.pulses.retain(|id, pulse| pulse.starting || roster.servers.contains_key(id));
         self.hung.retain(|id, _| roster.servers.contains_key(id));
         self.starts.retain(|id, _| roster.servers.contains_key(id));
@@ -132,6 +153,7 @@ impl Service {
         {
             let mut attendance = self.attendance.lock();
             let report = Arc::new(Heartbeat { server, boot, space, ..Heartbeat::default() });
+            attendance.note_probe(server, true, Instant::now());
             attendance.hear(report, Instant::now(), &self.tuning);
             attendance.pulses.entry(server).and_modify(|pulse| pulse.starting = true);
         }
@@ -157,8 +179,10 @@ impl Service {
         let (roster, address) = (self.roster()?, &request.address);
         let previous = roster.servers.get(&request.server).map_or(address, |known| &known.address);
         let process = Process { node: request.server, id: request.process };
+        let relays = self.survey()?.serving().map(|server| server.address.clone()).collect();
         let checked =
-            check_registration(self.leader.host(), self.leader.key(), process, address, previous).await;
+            check_registration(self.leader.host(), self.leader.key(), process, address, previous, relays)
+                .await;
         self.chronicle.lock().refused.note(request, &checked);
         Ok(checked)
     }

@@ -95,11 +95,16 @@ pub fn check(
         }
     }
     let (left, all) = (voters.iter().filter(|voter| voter.is_none_or(stays)).count(), voters.len());
-    if left * 2 > all || is_only_extended {
-        Ok(())
-    } else {
-        Err(MaintenanceError::WouldStopVoters { left, all })
+    if left * 2 <= all && !is_only_extended {
+        return Err(MaintenanceError::WouldStopVoters { left, all });
     }
+    let witnesses = &survey.roster.witness_addresses;
+    let staying = survey.roster.servers.values().filter(|it| stays(it.id) && witnesses.contains(&it.address));
+    let (left, all) = (staying.count(), witnesses.len());
+    if left * 2 < all && !is_only_extended {
+        return Err(MaintenanceError::WouldStopLeases { left, all });
+    }
+    Ok(())
 }
 
 impl Service {

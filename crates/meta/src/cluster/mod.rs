@@ -30,6 +30,7 @@ mod map;
 mod old_disks;
 mod placement;
 mod positions;
+mod reachability;
 mod reconciler;
 mod report;
 mod retire;
@@ -51,6 +52,7 @@ mod truncate;
 
 use std::time::Duration;
 
+pub use clock::LeaderClock;
 pub use admission::{Grant, Need};
 pub use code_removal::note_use as note_code_use;
 pub use command::{Command, apply};

@@ -16,7 +16,7 @@ use protocol::meta::RequestId;
 use protocol::status::awaited_advice;
 use protocol::wire::encode;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::admission::Admission;
 use super::command::{GroupChange, UNKNOWN_ADDRESS};
@@ -28,6 +28,7 @@ use crate::cluster::reconciler::Reconciler;
 use crate::cluster::report::status::Chronicle;
 use crate::cluster::snapshot::ClusterSnapshot;
 use crate::cluster::truncate::delivery;
+use crate::silences::Silences;
 use crate::{Candidate, Leader, MemberState, NotLeader};
 
 /// The reconciler looks at the cluster at least this often, and when reports change, but not without a rest.
@@ -41,7 +42,8 @@ pub struct Service {
     pub(super) leader: Leader,
     pub(super) tuning: Tuning,
     pub(super) servers: Servers,
-    started: Instant,
+    pub(super) started: Instant,
+    silences: Silences<ServerId>,
     roster: Mutex<Arc<ClusterMap>>,
     pub(super) admission: Admission,
     pub(super) attendance: Mutex<Attendance>,
@@ -83,6 +85,7 @@ impl Service {
         Ok(Arc::new(Self {
             roster: Mutex::new(Arc::new(leader.peek(ClusterMap::load)?)),
             servers: Servers::new(leader.host(), leader.key().clone().into(), options),
+            silences: Silences::of_servers(&leader)?,
             leader,
             tuning,
             started: Instant::now(),
@@ -117,6 +120,8 @@ impl Service {
         _ = futures::try_join!(
             self.keep_house(),
             self.keep_clock(),
+            self.probe_servers(),
+            self.keep_silences(),
             self.back_leases(),
             self.keep_peer_list(),
             self.deliver_cuts(),
@@ -230,6 +235,21 @@ impl Service {
         }
     }
 
+    /// Commits how far the grace of each server that is down has run. That is not the server's fault if most are silent.
+    async fn keep_silences(&self) -> Result<(), NotLeader> {
+        loop {
+            sleep_until(self.leader.next_second() + self.tuning.patience()).await;
+            let survey = self.survey()?;
+            let is_missed =
+                |id: &ServerId| survey.roster.is_seated(*id) && survey.is_overdue(*id, Duration::ZERO);
+            let missed =
+                survey.roster.servers.keys().copied().filter(is_missed).filter(|_| self.hears_servers());
+            let seconds =
+                missed.map(|id| (id, survey.silence(id).min(self.tuning.grace).as_secs())).collect();
+            self.silences.commit(|| seconds).await?;
+        }
+    }
+
     /// Commits a change, and tells the servers.
     pub(super) async fn propose(&self, id: Option<RequestId>, command: Command) -> Result<(), NotLeader> {
         let summons = self.summons.clone();
@@ -258,6 +278,8 @@ impl Service {
             roster,
             pulses,
             absent: Vec::new(),
+            unreachable: self.attendance.lock().unreachable(),
+            earlier_silences: self.silences.inherited().clone(),
             hung,
             starts,
             refuses_force: false,

@@ -32,6 +32,9 @@ const COUNT_PERIOD: Duration = Duration::from_millis(100);
 /// How long the servers have to take in a list without the leaver, before a forced removal is refused.
 const EXCLUSION_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// On a sound network a round is backed within [`ROUND_REST`] and two heartbeats.
+const ROUND_OVERDUE: Duration = Duration::from_secs(3);
+
 /// Each server's present run, and its address.
 type Runs = BTreeMap<ServerId, (Boot, String)>;
 
@@ -74,6 +77,8 @@ pub struct Leases {
     is_only_list: bool,
     round: u64,
     backed: u64,
+    /// When that round was backed.
+    backed_at: Option<tokio::time::Instant>,
     /// When this leader's own lease ends, by [`host::Host::uptime`]. See [`crate::rollback::witnesses`].
     own_until: Duration,
     /// The round that a server which is short of its lease waits for.
@@ -142,6 +147,11 @@ impl Service {
         self.leader.host().uptime() < self.leases.lock().own_until
     }
 
+    /// Whether half of the servers' heartbeats arrive. If not, calls may not be reaching this node, so nobody's silence proves anything.
+    pub fn hears_servers(&self) -> bool {
+        self.leases.lock().backed_at.unwrap_or(self.started).elapsed() < ROUND_OVERDUE
+    }
+
     /// See [`super::Tuning::trusts_clock`].
     pub fn trusts_clock(&self) -> bool {
         self.tuning.trusts_clock
@@ -171,7 +181,10 @@ impl Service {
                 sleep(if is_urgent() { URGENT_COUNT_PERIOD } else { COUNT_PERIOD }).await;
             }
             let was_urgent = is_urgent();
-            self.leases.lock().backed = round;
+            {
+                let mut leases = self.leases.lock();
+                (leases.backed, leases.backed_at) = (round, Some(tokio::time::Instant::now()));
+            }
             self.renew_own_lease(began);
             if was_urgent {
                 self.summons.send_replace(());

@@ -24,6 +24,10 @@ pub struct ClusterSnapshot {
     pub pulses: BTreeMap<ServerId, ServerHealth>,
     /// Servers that count as down, though they were heard from lately, as they missed a roll call.
     pub absent: Vec<ServerId>,
+    /// Likewise, as they [cannot be reached](super::reachability).
+    pub unreachable: Vec<ServerId>,
+    /// For how many seconds each server had been [silent](crate::silences) when this leader took over.
+    pub earlier_silences: BTreeMap<ServerId, u64>,
     /// When each server last said that its disk hangs.
     pub hung: BTreeMap<ServerId, Instant>,
     pub starts: BTreeMap<ServerId, super::maintenance::Start>,
@@ -38,15 +42,22 @@ pub struct ClusterSnapshot {
 }
 
 impl ClusterSnapshot {
-    /// How long this leader has not heard from a server.
+    /// How long no leader has heard from a server. Earlier leaders' time counts once it has had a while to find this one.
     pub fn silence(&self, server: ServerId) -> Duration {
-        self.now - self.pulses.get(&server).map_or(self.started, |pulse| pulse.heard)
+        if let Some(pulse) = self.pulses.get(&server) {
+            return self.now - pulse.heard;
+        }
+        let tenure = self.now - self.started;
+        let earlier = self.earlier_silences.get(&server).filter(|_| tenure > self.tuning.patience());
+        tenure + Duration::from_secs(earlier.copied().unwrap_or(0))
     }
 
     /// A server's pulse, if it is up.
     pub fn live(&self, server: ServerId) -> Option<&ServerHealth> {
         let (known, pulse) = (self.roster.servers.get(&server)?, self.pulses.get(&server)?);
-        let answers = self.silence(server) <= self.tuning.patience() && !self.absent.contains(&server);
+        let answers = self.silence(server) <= self.tuning.patience()
+            && !self.absent.contains(&server)
+            && !self.unreachable.contains(&server);
         let is_current =
             pulse.report.boot == known.boot && known.duty != AdminState::Gone && !known.is_displaced();
         (answers && is_current).then_some(pulse)

@@ -1,7 +1,8 @@
 //! The leader's half of leases: how long each has been silent, and the locks that are held under them.
 //!
 //! Time is counted in ticks, each at least a second long and each ending with proof that this node still leads.
-//! So a leader that was paused or cut off blames no client for it, and one proof serves all renewals.
+//! So a leader that was paused or cut off blames no client for it, and one proof serves all renewals. Nor does a tick count
+//! against a lease while the storage servers are not heard either. The count [outlives the leader](crate::silences).
 //!
 //! A silent lease lapses in four steps, in this order: it is revoked, so that it gets no more holds or permits; every file that
 //! it may have locked or buffered is fenced and has its records settled; the lease's end is committed; and its locks go to
@@ -37,6 +38,7 @@ use tokio::sync::watch;
 use super::locks::{Decision, FileLocks};
 use super::schema::{Detail, INODES};
 use super::{Change, Command, holds, permits, writers};
+use crate::silences::Silences;
 use crate::{Leader, NotLeader, cluster};
 
 const TICK: Duration = Duration::from_secs(1);
@@ -46,6 +48,11 @@ const LAPSE_TICKS: u64 = LEASE_TIME.as_secs() / TICK.as_secs() + 1;
 pub const LAPSE_SECONDS: u64 = LAPSE_TICKS * TICK.as_secs();
 /// How long a renewal waits for its reply. At least 2, so that a whole proof of leadership follows it.
 const RENEWAL_TICKS: u64 = 3;
+/// A lease that has been silent for longer than a renewal waits has its silence committed, as has one that has not found a new
+/// leader in this time.
+const UNHEARD_TICKS: u64 = 2;
+/// However long a lease has been silent, its client has longer than this to find a new leader.
+const SEARCH_TICKS: u64 = 4;
 /// How long a request for doubts is held, if there are none.
 const DOUBTS_WAIT: Duration = Duration::from_secs(3);
 /// A lapse that has taken this long looks for files that can go ahead of the rest, and so on at this interval.
@@ -58,14 +65,14 @@ pub struct Leases {
     leader: Leader,
     cluster: Arc<cluster::Service>,
     ticks: watch::Sender<u64>,
+    silences: Silences<LeaseId>,
     /// Taken before the tables, never after.
     memory: Mutex<Memory>,
 }
 
 #[derive(Default)]
 struct Memory {
-    /// The tick in which each lease was last heard from.
-    heard: BTreeMap<LeaseId, u64>,
+    silences: BTreeMap<LeaseId, Silence>,
     lapsing: BTreeSet<LeaseId>,
     /// The leases that lapse at the next tick, because their clients have given them up.
     given_up: BTreeSet<LeaseId>,
@@ -74,14 +81,29 @@ struct Memory {
     doubts: BTreeMap<LeaseId, watch::Sender<BTreeSet<FileId>>>,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Silence {
+    ticks: u64,
+    /// Whether this leader has heard from the lease at all.
+    was_heard: bool,
+}
+
+impl Silence {
+    const JUST_HEARD: Self = Self { ticks: 0, was_heard: true };
+}
+
 impl Leases {
     pub fn new(leader: Leader, cluster: Arc<cluster::Service>) -> Result<Self, NotLeader> {
         let mut memory = Memory::default();
         for (file, lease) in leader.peek(holds::all)? {
             memory.files.entry(file).or_default().await_claim(lease);
         }
-        let ticks = watch::Sender::new(0);
-        Ok(Self { leader, cluster, ticks, memory: Mutex::new(memory) })
+        let (ticks, silences) = (watch::Sender::new(0), Silences::of_leases(&leader)?);
+        // A restore may have forgotten that a lease was heard again.
+        for (&lease, &ticks) in silences.inherited().iter().filter(|it| leader.era().contains(it.0.0)) {
+            memory.silences.insert(lease, Silence { ticks, was_heard: false });
+        }
+        Ok(Self { leader, cluster, ticks, silences, memory: Mutex::new(memory) })
     }
 
     pub async fn renew(&self, call: RenewLease) -> Result<Result<FencingToken, LeaseError>, NotLeader> {
@@ -89,7 +111,7 @@ impl Leases {
         let mut ticks = self.ticks.subscribe();
         let now = *ticks.borrow();
         let admitted = self.admit(lease, term, |memory, tables| {
-            memory.heard.insert(lease, now);
+            memory.silences.insert(lease, Silence::JUST_HEARD);
             let Some(claims) = reclaim else { return Ok(Ok(())) };
             for claim in claims {
                 if holds::is_held_by(tables, claim.file, lease)? {
@@ -102,6 +124,7 @@ impl Leases {
         if let Err(setback) = admitted.await? {
             return Ok(Err(setback));
         }
+        self.withdraw_silence(lease).await?;
         ticks.wait_for(|&tick| tick >= now + RENEWAL_TICKS).await.map_err(|_| NotLeader)?;
         Ok(self.position_of(lease)?.ok_or(LeaseError::Lapsed))
     }
@@ -215,12 +238,24 @@ impl Leases {
 
     /// Whether a lease stands. If so it has its full time again, as after a renewal.
     pub async fn prolong(&self, lease: LeaseId) -> Result<bool, NotLeader> {
-        let now = *self.ticks.borrow();
         let admitted = self.admit(lease, Term(self.leader.term()), |memory, _| {
-            memory.heard.insert(lease, now);
+            memory.silences.insert(lease, Silence::JUST_HEARD);
             Ok(Ok(()))
         });
-        Ok(admitted.await?.is_ok())
+        let stands = admitted.await?.is_ok();
+        if stands {
+            self.withdraw_silence(lease).await?;
+        }
+        Ok(stands)
+    }
+
+    /// Returns once no later leader can count the time before a lease was last heard from.
+    async fn withdraw_silence(&self, lease: LeaseId) -> Result<(), NotLeader> {
+        if self.silences.may_list(lease) { self.commit_silences().await } else { Ok(()) }
+    }
+
+    async fn commit_silences(&self) -> Result<(), NotLeader> {
+        self.silences.commit(|| self.memory.lock().unusual_silences()).await
     }
 
     /// The same, with proof that no later leader had begun to end the lease.
@@ -239,7 +274,7 @@ impl Leases {
     /// Gives up the locks of a lease whose end has been committed.
     pub fn forget(&self, lease: LeaseId) {
         let mut memory = self.memory.lock();
-        memory.heard.remove(&lease);
+        memory.silences.remove(&lease);
         memory.lapsing.remove(&lease);
         memory.doubts.remove(&lease);
         memory.files.values_mut().for_each(|locks| locks.forget(lease));
@@ -267,6 +302,17 @@ impl Leases {
 
     /// Counts ticks and ends silent leases, for as long as this node leads.
     pub async fn keep_time(&self) -> Result<(), NotLeader> {
+        let commit_each_tick = async {
+            let mut ticks = self.ticks.subscribe();
+            while ticks.changed().await.is_ok() {
+                self.commit_silences().await?;
+            }
+            Ok(())
+        };
+        futures::try_join!(self.end_silent_leases(), commit_each_tick).map(drop)
+    }
+
+    async fn end_silent_leases(&self) -> Result<(), NotLeader> {
         let mut lapses = FuturesUnordered::new();
         let mut tick = Box::pin(self.tick());
         loop {
@@ -316,11 +362,11 @@ impl Leases {
         tokio::time::sleep(TICK).await;
         self.leader.confirm().await?;
         self.ticks.send_modify(|tick| *tick += 1);
-        let now = *self.ticks.borrow();
+        let counts = self.cluster.hears_servers();
         let mut memory = self.memory.lock();
         self.leader.peek(|tables| {
             memory.tick_files(tables)?;
-            let silent = memory.newly_silent(holds::leases(tables)?, now);
+            let silent = memory.newly_silent(holds::leases(tables)?, counts);
             silent.iter().for_each(|&lease| memory.stop_granting(lease));
             Ok(silent)
         })
@@ -452,15 +498,24 @@ impl Memory {
         files.iter().copied().filter(guards).collect()
     }
 
-    /// A lease that is new to this leader starts with its full time.
-    fn newly_silent(&mut self, leases: Vec<LeaseId>, now: u64) -> Vec<LeaseId> {
-        let heard = |lease| (lease, self.heard.get(&lease).copied().unwrap_or(now));
-        self.heard = leases.into_iter().map(heard).collect();
+    /// The silences that are longer than a live client's.
+    fn unusual_silences(&self) -> BTreeMap<LeaseId, u64> {
+        let is_unusual =
+            |it: &Silence| it.ticks > RENEWAL_TICKS || !it.was_heard && it.ticks >= UNHEARD_TICKS;
+        let unusual = self.silences.iter().filter(|(_, silence)| is_unusual(silence));
+        unusual.map(|(&lease, silence)| (lease, silence.ticks.min(LAPSE_TICKS - SEARCH_TICKS))).collect()
+    }
+
+    /// Adds a tick to each silence, if it `counts`. A lease with no silence on record starts with its full time.
+    fn newly_silent(&mut self, leases: Vec<LeaseId>, counts: bool) -> Vec<LeaseId> {
+        let lengthen = |old: &Silence| Silence { ticks: old.ticks + u64::from(counts), ..*old };
+        let silence = |lease| (lease, self.silences.get(&lease).map(lengthen).unwrap_or_default());
+        self.silences = leases.into_iter().map(silence).collect();
         let given_up = std::mem::take(&mut self.given_up);
         let silent = self
-            .heard
+            .silences
             .iter()
-            .filter(|&(lease, &heard)| now > heard + LAPSE_TICKS || given_up.contains(lease));
+            .filter(|&(lease, silence)| silence.ticks > LAPSE_TICKS || given_up.contains(lease));
         silent.map(|(&lease, _)| lease).filter(|lease| !self.lapsing.contains(lease)).collect()
     }
 

@@ -4,6 +4,7 @@
 //! the voters change only when every newcomer has caught up and most of the new set answers.
 
 mod choice;
+mod fitness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,11 +16,12 @@ use parking_lot::Mutex;
 use protocol::meta::{MIN_DOMAINS, Question, Verdict, Voter};
 use protocol::wire;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Leader, NotLeader, cluster};
 use choice::Field;
 pub use choice::{Candidate, MemberState};
+pub(crate) use fitness::yield_when_unreachable;
 
 /// How long a voter may be silent before its seat is offered to another. A restart takes less.
 const GRACE: Duration = Duration::from_secs(10);
@@ -151,7 +153,12 @@ impl VoterReconciler {
     /// Has each node start a voter, or name the one it has, and admits those that are new or have moved.
     /// Returns whether any was.
     async fn recruit(&mut self, nodes: Vec<&Voter>, members: &[Member]) -> Result<bool, NotLeader> {
-        let recruits = join_all(nodes.iter().map(|node| self.ask_for_voter(node, Question::Enlist))).await;
+        if nodes.is_empty() {
+            return Ok(false);
+        }
+        let question =
+            if self.has_quorum_without(&nodes).await? { Question::EnlistAnew } else { Question::Enlist };
+        let recruits = join_all(nodes.iter().map(|node| self.ask_for_voter(node, question.clone()))).await;
         // A group never shrinks to one voter. So a lone leader that does not know such a voter is the one that is out of date.
         let is_later = |it: &Recruit| {
             it.has_seen_growth && !members.iter().any(|member| member.id == it.id && !member.has_diverged)
@@ -177,6 +184,16 @@ impl VoterReconciler {
             }
         }
         Ok(admitted)
+    }
+
+    /// Whether the voters on other nodes than these are a majority now. If not, a new voter could never be seated, and the only
+    /// way back to a quorum is for a voter that looks damaged to recover.
+    async fn has_quorum_without(&self, nodes: &[&Voter]) -> Result<bool, NotLeader> {
+        let Ok(confirmed) = timeout(FRESH, self.leader.tenure.confirm()).await else { return Ok(false) };
+        confirmed?;
+        let voters = Vec::from_iter(self.leader.tenure.members().into_iter().filter(|it| it.votes));
+        let others = voters.iter().filter(|it| is_fresh(it) && !nodes.contains(&&it.node));
+        Ok(others.count() * 2 > voters.len())
     }
 
     /// A voter that has left the members never returns. Its vote might outrank this leader's, and its log might be from
@@ -244,6 +261,7 @@ impl VoterReconciler {
     /// so they are kept a few seconds apart.
     async fn defer(&mut self, members: &[Member], volunteers: &[Voter]) {
         if let Some(successor) = successor(members, volunteers).filter(|_| self.began.elapsed() >= GRACE / 5)
+            && fitness::can_be_called(&self.leader, &successor.node.address).await
             && self.leader.tenure.syncs_promptly(successor.id).await
         {
             tracing::info!(

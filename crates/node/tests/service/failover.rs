@@ -349,3 +349,32 @@ fn a_new_leader_does_not_call_the_disks_full_before_it_has_heard_of_them() {
         assert!(after > before / 10 * 9, "{after} bytes are free, and {before} were");
     });
 }
+
+#[test]
+fn passing_read_errors_on_half_of_the_voters_cost_no_voter() {
+    scenario(async |site| {
+        let link = site.cluster(4).await;
+        sleep(seconds(10)).await;
+        make(&link, 0).await;
+        let follows = |name: &String| link.leader() != Some(format!("{name}:1"));
+        let pair = Vec::from_iter(voters(&link).await.into_iter().filter(follows).take(2));
+        site.power_off(&pair.join(" "));
+        let machines = Vec::from_iter(pair.iter().map(|name| site.world.node(name)));
+        let sound = Vec::from_iter(machines.iter().map(simhost::Node::snapshot));
+        for machine in &machines {
+            assert!(
+                ["format", "format.spare"]
+                    .iter()
+                    .all(|it| machine.make_unreadable(&format!("/node/voter/{it}"), 0))
+            );
+        }
+        site.start(&pair.join(" ")).await;
+        sleep(seconds(8)).await;
+        for (machine, sound) in machines.iter().zip(&sound) {
+            assert!(machine.files().iter().all(|(path, _)| !path.contains("damaged-")));
+            machine.restore_directory_alone(sound, "/node/voter");
+        }
+        site.start(&pair.join(" ")).await;
+        assert_eq!(count(&link).await, 1);
+    });
+}

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "the functions that tests share fail as tests do")]
 
 mod addresses;
+mod anchors;
 mod atimes;
 mod backups;
 mod buffered_truncates;
@@ -26,6 +27,7 @@ mod leftovers;
 mod locks;
 mod losses;
 mod migrations;
+mod networks;
 mod opens;
 mod pacing;
 mod permits;

@@ -36,6 +36,7 @@ pub fn scenario(test: impl AsyncFn(&mut Site)) {
                 pile_limit,
                 page_limit,
                 leader_trusts_clock: false,
+                relays: false,
                 grace: Tuning::default().cluster.grace,
                 engine,
                 key: key(),
@@ -54,6 +55,8 @@ pub struct Site {
     pub pile_limit: usize,
     pub page_limit: usize,
     pub leader_trusts_clock: bool,
+    /// Off unless a test sets it, because most stage their faults by cutting single paths.
+    pub relays: bool,
     pub grace: Duration,
     /// Likewise, for all nodes.
     pub engine: engine::Options,
@@ -83,8 +86,7 @@ impl Site {
             tuning.store.engine = self.engine.clone();
             tuning.store.pile_limit = self.pile_limit;
             tuning.store.page_limit = self.page_limit;
-            // These tests stage their faults by cutting single paths.
-            tuning.store.relays = false;
+            tuning.store.relays = self.relays;
             tuning.cluster.trusts_clock = self.leader_trusts_clock;
             tuning.cluster.grace = self.grace;
             let (listen, meta) = (address.clone(), addresses(known));

@@ -53,6 +53,7 @@ impl Dialer {
             };
             queue.lock().back_off = None;
             let is_relayed = matches!(route, Route::Relayed(_));
+            queue.lock().is_relayed = is_relayed;
             let (Route::Direct(channel) | Route::Relayed(channel)) = route;
             let mut connection = Connection::new(&self.host, channel.0, channel.1, queue);
             let ended = match is_relayed {

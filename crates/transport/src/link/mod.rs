@@ -68,6 +68,7 @@ struct Queue {
     waker: Option<Waker>,
     /// Until then, calls fail at once, as the last attempt to connect did.
     back_off: Option<(Instant, Error)>,
+    is_relayed: bool,
     has_stopped: bool,
 }
 
@@ -102,6 +103,11 @@ impl Link {
             _task: host.spawn(dialer.run(Served(queue.clone()))),
             queue,
         }))
+    }
+
+    /// Whether its latest connection goes through a relay.
+    pub fn is_relayed(&self) -> bool {
+        self.0.queue.lock().is_relayed
     }
 
     /// The node that it calls.

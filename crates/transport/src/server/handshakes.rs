@@ -25,7 +25,8 @@ enum Identity {
     Unknown,
 }
 
-pub(super) struct Handshakes {
+/// The connections of one port whose callers have yet to show a key.
+pub struct Handshakes {
     limit: usize,
     table: Mutex<Table>,
 }
@@ -39,19 +40,20 @@ struct Table {
 }
 
 /// One connection's entry, which is removed when this is dropped.
-pub(super) struct Entry {
+pub struct Entry {
     handshakes: Arc<Handshakes>,
     source: Source,
     arrival: u64,
 }
 
 impl Handshakes {
-    pub(super) fn new(limit: usize) -> Arc<Self> {
+    /// A table with room for so many.
+    pub fn new(limit: usize) -> Arc<Self> {
         Arc::new(Self { limit, table: Mutex::default() })
     }
 
     /// Adds a connection from `HOST:PORT`. The receiver resolves if it is pushed out.
-    pub(super) fn add(self: &Arc<Self>, peer: &str) -> (Entry, oneshot::Receiver<()>) {
+    pub fn add(self: &Arc<Self>, peer: &str) -> (Entry, oneshot::Receiver<()>) {
         let machine = peer.rsplit_once(':').map_or(peer, |(host, _)| host).to_owned();
         let source = Source { machine, identity: Identity::Unknown };
         let (sender, evicted) = oneshot::channel();

@@ -107,6 +107,19 @@ fn daemons_serve_their_own_metrics_and_all_that_the_alert_rules_use() {
 }
 
 #[test]
+fn idle_connections_do_not_keep_a_scraper_waiting_for_their_end() {
+    let cluster = launch(Plan::servers(4));
+    let (_store, http) = restart_with_http(&cluster, Node::Store(3));
+    let idle = Vec::from_iter((0..96).map(|_| std::net::TcpStream::connect(&http).unwrap()));
+    assert!(request(&http, "GET /metrics").starts_with("HTTP/1.1 200"));
+    let is_open = |stream: &std::net::TcpStream| {
+        stream.set_nonblocking(true).unwrap();
+        stream.peek(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+    };
+    assert!(!is_open(&idle[0]) && is_open(&idle[70]));
+}
+
+#[test]
 fn a_browser_shows_the_health_and_the_server_that_is_down() {
     let cluster = launch(with_grace(5, "1h"));
     let (_store, http) = restart_with_http(&cluster, Node::Store(4));

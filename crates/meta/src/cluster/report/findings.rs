@@ -198,7 +198,7 @@ pub fn of_voters(status: &Status, survey: &ClusterSnapshot) -> Option<String> {
 }
 
 const UNREACHABLE: &str =
-    "sends heartbeats, but no other server can reach it; check its address and firewall";
+    "sends heartbeats, but no other server can reach it; check its address, firewall and MTU";
 /// Why creates fail with ENOSPC.
 pub fn of_full_voters(full: &[protocol::meta::Voter]) -> Option<String> {
     let addresses: Vec<&str> = full.iter().map(|voter| &*voter.address).collect();

@@ -208,6 +208,7 @@ fn state(survey: &ClusterSnapshot, server: &Server, votes: bool) -> ServerState 
     let seats = || roster.groups_of(id).filter_map(|group| Some((group, group.seat_of(id)?)));
     match (survey.is_up(id), server.duty) {
         (_, AdminState::Drain) if !roster.needs(id) && !votes => ServerState::Drained,
+        _ if survey.unreachable.contains(&id) => ServerState::Unreachable,
         (false, _) if roster.is_seated(id) => ServerState::Down,
         (false, _) => ServerState::Replaced,
         _ if is_unreachable(survey, id) => ServerState::Unreachable,

@@ -53,6 +53,20 @@ async fn a_planned_stop_must_leave_a_majority_of_the_voters() {
     assert_eq!(refusal, Err(MaintenanceError::WouldStopVoters { left: 2, all: 4 }));
 }
 
+/// One host's eleven disks are stopped already. Neither a group nor the voters would miss one more server.
+#[tokio::test]
+async fn a_planned_stop_must_leave_half_of_the_servers() {
+    let cluster = Cluster::formatted(12).await;
+    let (mut survey, stopping) = (cluster.survey(), [ServerId(0)].into());
+    let mut roster = Arc::into_inner(cluster.roster()).unwrap();
+    Arc::make_mut(&mut roster.witness_addresses).extend((0..11).map(|disk| format!("stopped:{disk}")));
+    survey.roster = Arc::new(roster);
+    assert_eq!(
+        check(&survey, &stopping, &[None; 4]),
+        Err(MaintenanceError::WouldStopLeases { left: 11, all: 23 })
+    );
+}
+
 #[tokio::test]
 async fn a_rebuild_pauses_only_for_an_owner_that_can_have_its_seat_back_at_once() {
     let mut cluster = Cluster::formatted(14).await;

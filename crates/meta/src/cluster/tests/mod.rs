@@ -179,6 +179,8 @@ impl Cluster {
             roster,
             pulses,
             absent: Vec::new(),
+            unreachable: self.attendance.unreachable(),
+            earlier_silences: Default::default(),
             hung: self.attendance.hung.clone(),
             refuses_force: false,
             starts: self.attendance.starts.clone(),
