@@ -10,11 +10,11 @@ The metadata node lost its routes to 18 of 24 servers, kept the lead, and served
 
 ## Cause
 
-It needs half of the servers' heartbeats, and those had no relays.
+It needs half of the servers' heartbeats, and seven servers' answers to its polls. Neither had relays.
 
 ## Fix
 
-That of [NE5](NE5-servers-never-relay-to-the-leader.md). The heartbeats come through the voters, which a leader reaches by definition.
+That of [NE5](NE5-servers-never-relay-to-the-leader.md). The heartbeats, and now the polls too, go through the voters, which a leader reaches by definition.
 
 ## Test
 

@@ -52,8 +52,8 @@ mod truncate;
 
 use std::time::Duration;
 
-pub use clock::LeaderClock;
 pub use admission::{Grant, Need};
+pub use clock::LeaderClock;
 pub use code_removal::note_use as note_code_use;
 pub use command::{Command, apply};
 pub use layouts::{choose_layout, default_code, groups_fit_layout};

@@ -30,7 +30,7 @@ use protocol::status::{Health, Status};
 use protocol::{ServerId, wire};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::sleep;
-use transport::Link;
+use transport::{Link, Service};
 
 use crate::cluster::{Motion, Panel, Polled};
 use crate::context::Context;
@@ -187,8 +187,14 @@ impl Witnesses {
 impl Motion for Witnesses {
     type Link = Link;
 
+    /// The voters relay, because a leader can reach most of those.
     fn connect(&self, _: ServerId, address: &str) -> Link {
-        self.context.link_to(address)
+        let leader = self.leader.clone();
+        let relays = Arc::new(move || {
+            leader.voters().into_iter().filter(|it| it.server.is_some()).map(|it| it.address).collect()
+        });
+        let Context { host, key, .. } = &*self.context;
+        Link::with_relays(host, address, Service::Meta, key.clone().into(), Some(relays))
     }
 
     fn needed(&self, all: usize) -> usize {

@@ -150,8 +150,8 @@ fn a_route_to_the_leader_that_loses_large_packets_is_relayed() {
 fn servers_with_no_route_to_the_leader_stay_up_and_can_restart_even_if_they_are_most() {
     scenario(async |site| {
         let link = cluster(site, 16).await;
-        let far = non_voters(&link, 16).await;
-        assert!(far.len() > 8);
+        let near = &voters(&link).await[..6];
+        let far = Vec::from_iter(names(0..16).into_iter().filter(|name| !near.contains(name)));
         sever(site, "m0", &far);
         sleep(seconds(30)).await;
         make(&link, 0).await;
