@@ -42,7 +42,29 @@ A write carries two more bytes, and a member looks up one more row, in a table t
 
 There is one new message outside a lapse. If a node has a file open only to read, its first open for writing commits once, and so does that writer's last close if the reader stays.
 
+## Silent writers, and the old job's other calls
+
+This entry used to end with two limits: a successor that opens within the lease, and an old job that opens the file again or renames over it. Its proof assumed that no call may wait or be refused. They became EX1 and EX2.
+
+**The roll call.** An open for writing or a truncate waits for a renewal from each other writer, or for its lapse. A challenge with a number would prove no more, since a node can be cut off just after any answer.
+With n nodes opening at once, one call each would be n²/2 renewals. So a call starts after n × 250 µs, and any renewal serves all who wait for that node.
+
+**Who is a successor?** None of these was timed. They were judged by the cases that they get wrong.
+
+| rule | verdict |
+|---|---|
+| Refuse an old session every change after a lapse, as CephFS does | Kills a job for one pause. |
+| Refuse it whatever another node took in the gap or later | A paused rank could not open the checkpoint that rank 0 made meanwhile. An old login shell could never again delete another node's output. |
+| Go by the Slurm job alone | Protects nothing without Slurm. A launcher that copies its environment also gives a second launch the first one's ids. |
+| Go by the taker's age alone | A standby worker that was running already would be overwritten. |
+| **Job and age together, and an old taker's file may be joined but not discarded** | Chosen. `takeovers.rs` has the table. |
+
+The sleeper is known by its session, because a script's `mv` is a new process. Each inode keeps up to six takeovers, and a rename hands them on, so that the successor's next checkpoints are covered too.
+A first version made the row longer at each truncate, and stopped a full metadata node in `emptying_thousands_of_files_…`. While a voter is short of room, takeovers are now merged instead.
+
 ## What is left
 
-The old job can open the file again, or rename it. And a successor that opens within the lease looks exactly like one more rank: the service gets the same requests at the same times from a job
-whose paused rank must carry on. So any rule that fences in one case fences in the other.
+- A node that returns before its lapse is a live writer, and its descriptors go on.
+- Outside Slurm, a successor that was running before the silence began looks like a rank. The old job may open its file without `O_TRUNC` and write it.
+- Outside Slurm, a rank that is the only one to have the file open when it is paused looks like an old job. The next rank's open waits for its lapse, and fences it.
+- A file that the successor makes under a new name after the old node is back is covered only if the successor's process or session began in the gap, or Slurm counts the restart.

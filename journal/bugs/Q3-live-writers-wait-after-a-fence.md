@@ -1,6 +1,6 @@
 # Q3. Live writers wait for the metadata service just after a fence
 
-Status: partly fixed. It costs time, and no answer is wrong
+Status: fixed
 
 ## How it showed
 
@@ -17,16 +17,12 @@ Before the token goes to any storage server, the leader answers the renewals of 
 
 No rule of fencing has changed: the early answer is an ordinary renewal.
 
-## What is left
-
-The leader waits for half a second at most. A writer that is paused or cut off from the service for that long, but keeps its lease, must still reach the service before it writes again.
-
-To wait until each writer has answered or lapsed would close that. But the nodes of a job seldom die at the same moment, so it would hold many requeues up for most of a lease. That was not built.
+The leader at first waited half a second at most. It now waits until each writer has answered or lapsed, as [EX1](EX1-early-successor-is-overwritten.md) needs anyway.
 
 ## Test
 
-`an_outage_just_after_a_fence_stops_no_live_writer` in `node/tests/service/requeues.rs`. `known_bug_q3_…` has what is left. It now cuts the writer off in both directions, because a one-way cut can let the early answer through.
+`an_outage_just_after_a_fence_stops_no_live_writer` in `node/tests/service/requeues.rs`. The test after it cuts the writer off during the fence.
 
 ## Cost
 
-A field in `RenewLease`. A fence costs each other live writer one more renewal, and takes half a second longer if one of them is silent.
+A field in `RenewLease`. A fence costs each other live writer one more renewal, and waits for the lease of one that is silent.

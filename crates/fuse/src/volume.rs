@@ -16,6 +16,7 @@ use crate::kernel::dentry::flocks::OpenDirectories;
 use crate::kernel::dentry::lifetimes::Lifetimes;
 use crate::kernel::dentry::moves::Moves;
 use crate::kernel::dentry::rename_flush::Publications;
+use crate::kernel::dentry::victims::Victims;
 use crate::kernel::early_answers::EarlyAnswers;
 use crate::kernel::files::Files;
 use crate::kernel::pages::exemptions::Exemptions;
@@ -67,6 +68,7 @@ pub(crate) struct Volume {
 
     // Callers and commands.
     pub trails: Arc<Trails>,
+    pub victims: Victims,
     pub jobs: Jobs,
     pub recodings: Arc<crate::recoding::Jobs>,
     pub control_replies: crate::control::Replies,
@@ -120,6 +122,7 @@ impl Volume {
             open_directories: Arc::new(open_directories),
             jobs: Jobs::new(client.host().clone()),
             trails: files.trails.clone(),
+            victims: Victims::default(),
             client,
             options,
             connection,

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::bootstrap::format;
-use crate::namespace::mounts;
+use crate::namespace::{authored, mounts};
 use crate::rollback::history;
 use crate::{cluster, namespace, silences};
 
@@ -56,4 +56,5 @@ commands! {
     History(history),
     Mounts(mounts),
     Silences(silences),
+    Authored(authored),
 }

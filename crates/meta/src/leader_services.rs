@@ -168,7 +168,7 @@ impl LeaderServices {
                 self.count(request.name());
                 self.cluster.handle(id, request).await
             }
-            Request::Namespace(caller, mut request) => {
+            Request::Namespace(caller, mut request, origin) => {
                 if let protocol::namespace::Request::RenewLease(call) = &mut request
                     && let Some(report) = call.mount.take()
                 {
@@ -176,6 +176,7 @@ impl LeaderServices {
                 }
                 self.count(request.counted_name());
                 self.context.count_user(caller.uid);
+                let asker = namespace::Asker { id, caller, origin, arrived: self.leader.now() };
                 if !self.is_formatted() {
                     drop(self.formatted.subscribe().wait_for(|formatted| *formatted).await);
                 }
@@ -183,7 +184,7 @@ impl LeaderServices {
                 let namespace = self.namespace.wait().await;
                 // Its answer tells the client nothing, so it does not matter which history gives it.
                 if matches!(request, protocol::namespace::Request::CloseAndReport(_)) {
-                    return namespace.handle(id, caller, request).await;
+                    return namespace.handle(asker, request).await;
                 }
                 let began = Instant::now();
                 let confirmation = match &request {
@@ -192,7 +193,7 @@ impl LeaderServices {
                     }
                     _ => self.witnesses.confirm().right_future(),
                 };
-                let (reply, ()) = try_join(namespace.handle(id, caller, request), confirmation).await?;
+                let (reply, ()) = try_join(namespace.handle(asker, request), confirmation).await?;
                 self.witnesses.outgrow().await?;
                 // A lock may be granted long after it was asked for.
                 if began.elapsed() > LONG_WAIT {

@@ -86,7 +86,11 @@ fn waits_for_others(ask: &Ask) -> bool {
         ask.question,
         Question::Call(
             _,
-            Request::Namespace(_, RenewLease(_) | Declare(_) | Fence(_) | AwaitNotices(_) | AwaitDoubts(_))
+            Request::Namespace(
+                _,
+                RenewLease(_) | Declare(_) | Fence(_) | AwaitNotices(_) | AwaitDoubts(_),
+                _
+            )
         )
     )
 }
@@ -103,7 +107,9 @@ impl RpcHandler {
     }
 
     async fn answer(&self, ask: Result<Ask, String>) -> Answer {
-        let refusal = |verdict| Answer { directory: None, stamp: None, verdict, reply: Bytes::new() };
+        let now = || self.context.clock.now(&self.context.host);
+        let refusal =
+            |verdict| Answer { directory: None, stamp: None, time: now(), verdict, reply: Bytes::new() };
         let Ask { knows, seen, question } = match ask {
             Ok(ask) => ask,
             Err(reason) => return refusal(Verdict::Rejected(reason)),
@@ -166,7 +172,7 @@ impl RpcHandler {
         let (verdict, reply) = reply.unwrap_or_else(|| (self.redirect(), Bytes::new()));
         let is_news = |own: &&Directory| knows.is_none_or(|theirs| theirs.is_before(own.edition()));
         let directory = directory.borrow().as_ref().filter(is_news).cloned();
-        Answer { directory, stamp, verdict, reply }
+        Answer { directory, stamp, time: now(), verdict, reply }
     }
 
     fn office(&self) -> Option<Arc<LeaderServices>> {

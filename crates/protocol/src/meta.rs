@@ -198,8 +198,8 @@ pub enum Request {
     Service(ServiceRequest),
     /// About servers and groups.
     Cluster(cluster::Request),
-    /// About names, leases and locks, with the user who asks.
-    Namespace(namespace::Credentials, namespace::Request),
+    /// About names, leases and locks, with the user who asks. A change that a client makes for a caller has an origin.
+    Namespace(namespace::Credentials, namespace::Request, Option<namespace::Origin>),
 }
 
 impl From<ServiceRequest> for Request {
@@ -216,7 +216,7 @@ impl From<cluster::Request> for Request {
 
 impl From<namespace::Request> for Request {
     fn from(request: namespace::Request) -> Self {
-        Self::Namespace(namespace::Credentials::ROOT, request)
+        Self::Namespace(namespace::Credentials::ROOT, request, None)
     }
 }
 
@@ -227,6 +227,8 @@ pub struct Answer {
     pub directory: Option<Directory>,
     /// Where the service was in its history, if it has answered a request about names.
     pub stamp: Option<crate::history::Stamp>,
+    /// The file system's time, as the node has it.
+    pub time: crate::Timestamp,
     /// What became of the question.
     pub verdict: Verdict,
     /// The encoded reply, if the verdict says that one follows.

@@ -162,7 +162,7 @@ fn as_service(tape: &mut Tape, ask: Ask) -> Option<Message> {
     let reply = match ask.question {
         _ if tape.byte() > 248 => return forged::<meta::Answer>(tape).map(Message::new),
         Question::Call(_, meta::Request::Cluster(request)) => about_groups(tape, request)?,
-        Question::Call(_, meta::Request::Namespace(_, request)) => about_names(tape, request)?,
+        Question::Call(_, meta::Request::Namespace(_, request, _)) => about_names(tape, request)?,
         _ => Bytes::new(),
     };
     let voters = vec![meta::Voter { address: address(NAMES[0]), server: None }];
@@ -176,6 +176,7 @@ fn as_service(tape: &mut Tape, ask: Ask) -> Option<Message> {
     Some(Message::new(wire::encode(&meta::Answer {
         directory,
         stamp: None,
+        time: Default::default(),
         verdict: Verdict::Leading,
         reply,
     })))

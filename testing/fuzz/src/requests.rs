@@ -87,7 +87,10 @@ pub(crate) fn to_the_service(tape: &mut Tape) {
                 _ if tape.is_spent() => break,
                 0 => tape.forge().map(|ask| (tape.below(NAMES.len()), ask)),
                 1..4 => tape.forge().map(meta::Request::Cluster).map(call),
-                4 => tape.forge().map(|(user, request)| meta::Request::Namespace(user, request)).map(call),
+                4 => tape
+                    .forge()
+                    .map(|(user, request, origin)| meta::Request::Namespace(user, request, origin))
+                    .map(call),
                 _ => tape.forge::<protocol::namespace::Request>().map(Into::into).map(call),
             };
             if let Some((node, ask)) = ask {

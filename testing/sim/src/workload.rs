@@ -279,7 +279,7 @@ pub(crate) struct Worker {
     /// When the call that opened it began.
     opened: Duration,
     /// What it is opened for. Only buffered files are ever opened just to write.
-    access: Access,
+    pub(crate) access: Access,
     /// Whether the files that it creates are never confined to one group.
     pub(crate) stripes_widely: bool,
     /// Whether the descriptor that is open has been declared disjoint.

@@ -20,7 +20,7 @@ use protocol::history::Stamp;
 use protocol::meta::{
     Answer, Ask, Directory, Edition, FormatError, Question, Request, ServiceRequest, Verdict,
 };
-use protocol::namespace::{self, Credentials, MAX_REQUESTS_PER_USER};
+use protocol::namespace::{self, Credentials, MAX_REQUESTS_PER_USER, Origin, Point};
 use protocol::wire::{self, Call};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
@@ -91,6 +91,8 @@ struct Shared {
     /// See [`Ask::seen`].
     seen: Mutex<Option<Stamp>>,
     neighbours: Arc<Neighbours>,
+    /// The leader's time in the last reply about names.
+    time: Mutex<protocol::Timestamp>,
     /// Held by whoever is looking for the leader, so that one search serves every call.
     searching: tokio::sync::Mutex<()>,
 }
@@ -110,6 +112,7 @@ impl MetaLink {
             directory,
             stamp: Mutex::default(),
             seen: Mutex::default(),
+            time: Mutex::default(),
             searching: tokio::sync::Mutex::new(()),
         };
         Self { shared: Arc::new(shared), deadline: Some(DEADLINE), is_read_only: false }
@@ -153,7 +156,7 @@ impl MetaLink {
         caller: &Credentials,
         call: C,
     ) -> Result<C::Reply, MetaError> {
-        self.request(Request::Namespace(caller.clone(), call.into())).await
+        self.request(Request::Namespace(caller.clone(), call.into(), None)).await
     }
 
     async fn request<T: DeserializeOwned>(&self, request: Request) -> Result<T, MetaError> {
@@ -165,12 +168,13 @@ impl MetaLink {
         &self,
         caller: &Credentials,
         request: namespace::Request,
+        origin: Option<Origin>,
     ) -> Result<Bytes, MetaError> {
-        self.send(Request::Namespace(caller.clone(), request)).await
+        self.send(Request::Namespace(caller.clone(), request, origin)).await
     }
 
     async fn send(&self, request: Request) -> Result<Bytes, MetaError> {
-        if let Request::Namespace(_, request) = &request
+        if let Request::Namespace(_, request, _) = &request
             && let Some(refusal) = self.refusal_of(request)
         {
             return Ok(refusal);
@@ -180,7 +184,7 @@ impl MetaLink {
         }
         let delivery = async {
             let _permit = match &request {
-                Request::Namespace(caller, _) if !caller.is_root() => {
+                Request::Namespace(caller, ..) if !caller.is_root() => {
                     Some(self.shared.in_flight.acquire(caller.uid).await)
                 }
                 _ => None,
@@ -218,6 +222,13 @@ impl MetaLink {
     /// The last stamp that this node's storage server was given. The node shows it to a new leader.
     pub fn stamp(&self) -> Option<Stamp> {
         *self.shared.stamp.lock()
+    }
+
+    /// The latest moment of the service's history that this link has heard of.
+    pub(crate) fn last_heard(&self) -> Point {
+        let position =
+            self.shared.seen.lock().map_or(0, |stamp| stamp.era.base().saturating_add(stamp.position));
+        Point { position: protocol::FencingToken(position), time: *self.shared.time.lock() }
     }
 
     /// Sets [`Self::stamp`].
@@ -334,11 +345,12 @@ impl Shared {
         let seen = *self.seen.lock();
         let head = wire::encode(&Ask { knows: self.edition(), seen, question });
         let message = link.call(Message::new(head)).await?;
-        let Answer { directory, stamp, verdict, reply } = match wire::decode(&message.head) {
+        let Answer { directory, stamp, time, verdict, reply } = match wire::decode(&message.head) {
             Ok(answer) => answer,
             Err(error) => return Ok((Verdict::Rejected(error.to_string()), Bytes::new())),
         };
         if let Some(new) = stamp {
+            *self.time.lock() = time;
             // Another leader's stamp takes the place of one that it has been shown, and of no other.
             let mut own = self.seen.lock();
             if own.is_none_or(

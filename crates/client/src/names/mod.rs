@@ -23,7 +23,7 @@ use futures::future::BoxFuture;
 use host::{Host, Task};
 use parking_lot::Mutex;
 use protocol::mounts::JobLoad;
-use protocol::namespace::{Answer, Credentials, Refusal, Request};
+use protocol::namespace::{Answer, Credentials, Place, Refusal, Request};
 use protocol::status::{GetSummary, Status};
 use protocol::wire::Call;
 use protocol::{ClientId, FileId};
@@ -43,7 +43,7 @@ const SUMMARY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A cheap handle on a file system. Its lease lasts for as long as any clone or open file does.
 #[derive(Clone)]
-pub struct Client(Arc<Shared>, Arc<Credentials>);
+pub struct Client(Arc<Shared>, Arc<Credentials>, Option<Arc<(Place, FileId)>>);
 
 struct Shared {
     host: Host,
@@ -89,12 +89,18 @@ impl Client {
                 summaries: Paced::new(SUMMARY_INTERVAL),
             }),
             Arc::default(),
+            None,
         ))
     }
 
     /// The same client, with the same lease and open files, acting for this user.
     pub fn as_user(&self, credentials: Credentials) -> Self {
-        Self(self.0.clone(), Arc::new(credentials))
+        Self(self.0.clone(), Arc::new(credentials), None)
+    }
+
+    /// The same view, for a change that is to delete this directory at this place. It is refused if the directory is elsewhere.
+    pub fn dooming(self, directory: Option<(Place, FileId)>) -> Self {
+        Self(self.0, self.1, directory.map(Arc::new))
     }
 
     /// The user that this view acts for.
@@ -193,8 +199,8 @@ impl Client {
         call: impl Call<Request = Request, Reply = Answer<T>>,
     ) -> Result<T> {
         let locks_under = self.0.session.locks_under(self.1.uid);
-        let answer =
-            self.0.session.call(&Credentials { locks_under, ..self.credentials().clone() }, call).await?;
+        let caller = Credentials { locks_under, ..self.credentials().clone() };
+        let answer = self.0.session.call_dooming(&caller, call.into(), self.2.as_deref()).await?;
         if matches!(answer, Err(Refusal::LockLost)) {
             self.0.session.note_stopped(self.1.uid);
         }

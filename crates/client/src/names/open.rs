@@ -50,6 +50,9 @@ impl Client {
                     self.credentials().may_access(&inode.protection(), access)?;
                     handle.note_inode(&inode);
                 }
+                if access.includes(Access::WRITE) && Box::pin(self.session().has_caller_slept()).await {
+                    Box::pin(handle.become_writer(true)).await?;
+                }
                 return ready_for(handle, access).await;
             }
             let committed = match self.open_on_spare_hold(id, access).await? {
@@ -291,7 +294,7 @@ impl Client {
 /// The last step of every open.
 async fn ready_for(handle: Handle, access: Access) -> Result<Handle> {
     if access.includes(Access::WRITE) {
-        handle.become_writer().await?;
+        handle.become_writer(false).await?;
     }
     handle.declare_access(access).await.map(|()| handle)
 }

@@ -87,20 +87,31 @@ impl Client {
         let &Truncate { id, size, through } = truncate;
         let open_for_writing = matches!(through, Through::Descriptor(_));
         let meta = self.meta().with_deadline(Some(self.servers().options().deadline + BAR_REQUEST_HOLD));
-        let mut shortens_by = None;
+        let (mut shortens_by, mut has_fenced) = (None, false);
         loop {
             Liveness::check()?;
             let (caller, lease) = (self.credentials().clone(), self.session().lease().await?);
             if let Through::Descriptor(handle) = through {
                 handle.check_not_fenced().await?;
             }
-            let call =
-                RaiseBar { id, size, caller, open_for_writing, lease: Some(lease), missed, shortens_by };
+            let call = RaiseBar {
+                id,
+                size,
+                caller,
+                open_for_writing,
+                lease: Some(lease),
+                missed,
+                has_fenced,
+                shortens_by,
+            };
             match meta.call(call).await? {
                 Ok(Some(bar)) => return Ok(bar),
                 Ok(None) => {}
                 Err(Refusal::Lapsed) => self.session().note_lapse(lease),
-                Err(Refusal::Unfenced) => self.meta().with_deadline(None).call(FenceWriters(id)).await??,
+                Err(Refusal::Unfenced) => {
+                    self.meta().with_deadline(None).call(FenceWriters(id)).await??;
+                    has_fenced = true;
+                }
                 Err(Refusal::ServersFull) if shortens_by.is_none() => {
                     shortens_by = Some(self.shortens_by(id, size).await?.ok_or(Refusal::ServersFull)?);
                 }

@@ -7,7 +7,8 @@ use std::sync::{Arc, OnceLock};
 use futures::future::BoxFuture;
 use protocol::guest::{Capability, LIFETIME, Pass, Right, Terms};
 use protocol::namespace::{
-    Attributes, Body, Changes, Contents, Credentials, Fence, Headrooms, Inode, LeaseId, Refusal, SetTime,
+    Attributes, Body, Changes, Contents, Credentials, Fence, FenceWriters, Headrooms, Inode, LeaseId,
+    Refusal, SetTime,
 };
 use protocol::users::ROOT;
 use protocol::{FencingToken, FileId, Timestamp, wire};
@@ -71,7 +72,7 @@ impl Handle {
     }
 
     /// The same for a truncate that may be nobody's wish. It makes no cut, for even one at the file's end would take an
-    /// append that is under way. It sets the time, and makes the other changes.
+    /// append that is under way. It fences lapsed writers, sets the time, and makes the other changes.
     ///
     /// The file must have had that size since `movers` was found, and the truncate counts as made back then. But with
     /// [`Movers::Any`] that could be before a write which was over when it began. So such writes are then fenced, and it
@@ -82,6 +83,9 @@ impl Handle {
         changes: Changes,
         movers: Movers,
     ) -> Result<Attributes> {
+        let session = &self.0.watch.session;
+        self.check_not_fenced().await?;
+        Box::pin(session.despite_a_lapse(session.patient.call(FenceWriters(self.id())))).await???;
         if movers == Movers::Any {
             let fence = Fence { file: self.id(), groups: self.layout().groups.clone() };
             let fencing = async { Ok(self.0.watch.session.patient.call(fence).await?) };

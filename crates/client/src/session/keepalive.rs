@@ -98,6 +98,7 @@ impl Session {
         self.resume_writers(link, lease).await?;
         self.introduce(link, lease).await?;
         let state = &mut *self.state.lock();
+        self.end_gap(state);
         state.lease = Some(lease);
         self.note_vouched(state, lease, sent);
         Ok(())

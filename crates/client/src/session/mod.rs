@@ -19,6 +19,7 @@ mod locks;
 mod lost_writes;
 mod mount;
 mod name_cache;
+mod origin;
 mod permits;
 mod programs;
 mod quota;
@@ -51,6 +52,7 @@ pub use handle::Handle;
 pub use inode_leases::InodeLeases;
 use lock_table::Holdings;
 pub use name_cache::NameCache;
+pub use origin::on_behalf_of;
 pub(crate) use permits::Granted;
 use permits::{FilePermit, Permits};
 pub use programs::Running;
@@ -127,6 +129,7 @@ struct State {
     is_ending: bool,
     permits: Permits,
     evictions: Evictions,
+    gaps: origin::Gaps,
     grants: grants::Grants,
     spares: spare_holds::SpareHolds,
 }
@@ -197,6 +200,7 @@ impl Session {
             is_ending: false,
             permits: Permits::default(),
             evictions: Evictions::default(),
+            gaps: Default::default(),
             grants: grants::Grants::default(),
             spares: Default::default(),
         };

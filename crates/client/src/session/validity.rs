@@ -80,6 +80,7 @@ impl Session {
 
     /// The service has vouched for `lease`, in reply to a request that was `sent` then.
     pub(super) fn note_vouched(&self, state: &mut State, lease: LeaseId, sent: Moment) {
+        self.note_contact(state, lease);
         let order = |moment: Moment| (moment.monotonic, moment.epochs_learnt);
         if state.lease == Some(lease) && order(sent) >= order(state.vouched) {
             state.vouched = sent;

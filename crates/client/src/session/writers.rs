@@ -214,15 +214,16 @@ let end = EndAndReport(EndWriting { file, writer: Hold { lease, id }, written },
 }
 
 impl Handle {
-    /// Makes this descriptor one of its file's writer, and registers that first if need be.
-    pub(crate) async fn become_writer(&self) -> Result<()> {
+    /// Makes this descriptor one of its file's writer, and registers that first if need be. With `must_ask` it asks the
+    /// service even if there is a writer to join, so that the service can refuse this caller.
+    pub(crate) async fn become_writer(&self, mut must_ask: bool) -> Result<()> {
         let (session, file) = (&self.0.watch.session, self.id());
         // A new descriptor must not join a writer that has been fenced unawares.
         let earlier = session.state.lock().live_writer(file).map(|writer| writer.standing.clone());
         if let Some(earlier) = earlier {
             let _now_known = earlier.check(self.forgotten_token(&earlier).await?);
         }
-        while !self.join_writer(&mut session.state.lock()) {
+        while std::mem::take(&mut must_ask) || !self.join_writer(&mut session.state.lock()) {
             let mut reservation = session.reserve_hold().await?;
             let writer = reservation.hold;
             match session.call(&Credentials::ROOT, BeginWriting { file, writer }).await? {

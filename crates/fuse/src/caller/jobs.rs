@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read};
+use std::io::Read;
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
@@ -18,7 +18,7 @@ use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::last_request::Caller;
 use crate::caller::thread::Thread;
 
-const VARIABLE: &[u8] = b"SLURM_JOB_ID=";
+pub(crate) const JOB_ID: &str = "SLURM_JOB_ID";
 /// No more of an environment is searched. It is what Linux allows a program under the usual limit on stacks.
 const MAX_ENVIRONMENT: u64 = 2 << 20;
 /// Rates are taken over at least this long.
@@ -118,19 +118,34 @@ impl Ledger {
     }
 }
 
-/// This can wait for a page fault.
 fn job_of(thread: Thread) -> Option<Vec<u8>> {
-    job_in(File::open(format!("/proc/{}/environ", thread.0)).ok()?)
+    job_in(&environment_of(thread)?)
 }
 
-fn job_in(environment: impl Read) -> Option<Vec<u8>> {
-    let mut entries = BufReader::new(environment.take(MAX_ENVIRONMENT)).split(0).map_while(Result::ok);
-    entries.find_map(|entry| Some(entry.strip_prefix(VARIABLE)?.iter().copied().take(MAX_JOB_ID).collect()))
+fn job_in(environment: &[u8]) -> Option<Vec<u8>> {
+    Some(variable_in(environment, JOB_ID)?.iter().copied().take(MAX_JOB_ID).collect())
+}
+
+/// This can wait for a page fault.
+pub(crate) fn environment_of(thread: Thread) -> Option<Vec<u8>> {
+    let mut environment = Vec::new();
+    File::open(format!("/proc/{}/environ", thread.0))
+        .ok()?
+        .take(MAX_ENVIRONMENT)
+        .read_to_end(&mut environment)
+        .ok()?;
+    Some(environment)
+}
+
+pub(crate) fn variable_in<'a>(environment: &'a [u8], name: &str) -> Option<&'a [u8]> {
+    environment
+        .split(|&byte| byte == 0)
+        .find_map(|entry| entry.strip_prefix(name.as_bytes())?.strip_prefix(b"="))
 }
 
 #[test]
 fn only_the_whole_variable_names_the_job_and_a_long_id_is_cut() {
     assert_eq!(job_in(&b"OLD_SLURM_JOB_ID=1\0X=SLURM_JOB_ID=2\0SLURM_JOB_ID=3\xff\0"[..]).unwrap(), b"3\xff");
     assert_eq!(job_in(&b"SLURM_JOB_IDS=1\0"[..]), None);
-    assert_eq!(job_in(VARIABLE.chain(std::io::repeat(b'7'))).unwrap(), [b'7'; MAX_JOB_ID]);
+    assert_eq!(job_in(format!("{JOB_ID}={}", "7".repeat(1000)).as_bytes()).unwrap(), [b'7'; MAX_JOB_ID]);
 }

@@ -11,6 +11,7 @@ pub(crate) mod last_request;
 pub(crate) mod liveness;
 pub(crate) mod lock_holders;
 pub(crate) mod paths;
+pub(crate) mod process;
 pub(crate) mod signals;
 pub(crate) mod syscall;
 pub(crate) mod thread;

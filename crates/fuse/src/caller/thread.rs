@@ -21,6 +21,12 @@ impl Thread {
         unsafe { libc::syscall(libc::SYS_tgkill, std::process::id(), self.0, 0) == 0 }
     }
 
+    /// Whether its id is in use. This cannot block.
+    pub(crate) fn exists(self) -> bool {
+        let id = self.0.try_into().ok().and_then(Pid::from_raw);
+        id.is_some_and(|id| rustix::process::test_kill_process(id) != Err(rustix::io::Errno::SRCH))
+    }
+
     /// Its `status` file. The name in it is any 15 bytes, which need not be UTF-8.
     pub(crate) fn status(self) -> io::Result<String> {
         fs::read(format!("/proc/{}/status", self.0))
@@ -67,7 +73,7 @@ impl Thread {
     }
 
     /// A number from its `stat` file, counted from the field after its name.
-    fn stat_field(self, place: usize) -> Option<u64> {
+    pub(crate) fn stat_field(self, place: usize) -> Option<u64> {
         let shown = fs::read(format!("/proc/{0}/task/{0}/stat", self.0)).ok()?;
         let after_name = str::from_utf8(shown.rsplit(|&byte| byte == b')').next()?).ok()?;
         after_name.split_whitespace().nth(place)?.parse().ok()

@@ -113,6 +113,8 @@ impl Filesystem for Dispatcher {
         self.answer_question(("lookup", parent, request), reply, async move |volume, caller| {
             let may_search = volume.may_search(&caller, parent).await?;
             let found = volume.lookup(&caller, parent, &name).await.map(|found| volume.files.introduce(found, came));
+            let attributes = found.as_ref().ok().map(|found| &found.attributes);
+            volume.victims.note(&volume.directories, &caller, Place::new(file_of(parent), &name), attributes);
             if !may_search {
                 return Ok((Duration::ZERO, volume.bar(&caller, found).await?));
             }
@@ -217,7 +219,8 @@ impl Filesystem for Dispatcher {
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = owned(name);
         self.answer(("rmdir", parent, request), reply, async move |volume, caller| {
-            Ok(volume.client_for(&caller).rmdir(file_of(parent), &name).await?)
+            let victim = volume.victims.at(&caller, &Place::new(file_of(parent), &name));
+            Ok(volume.client_for(&caller).dooming(victim).rmdir(file_of(parent), &name).await?)
         });
     }
 
@@ -229,7 +232,8 @@ impl Filesystem for Dispatcher {
         self.volume.double_lookups.note_locked(&[parent, new_parent].map(file_of));
         self.answer(("rename", parent, request), reply, async move |volume, caller| {
             let (from, to) = (Place::new(file_of(parent), &name), Place::new(file_of(new_parent), &new_name));
-            volume.publications.rename(&caller, volume.client_for(&caller), Rename { from, to, mode: rename_mode(flags)? }).await
+            let client = volume.client_for(&caller).dooming(volume.victims.at(&caller, &to).filter(|_| flags.is_empty()));
+            volume.publications.rename(&caller, client, Rename { from, to, mode: rename_mode(flags)? }).await
         });
     }
 

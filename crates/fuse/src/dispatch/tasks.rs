@@ -128,7 +128,7 @@ impl Dispatcher {
             let outcome = unless(
                 volume.client.identity().clone(),
                 give_up,
-                volume.client.while_watched(caller.liveness()).scope(work),
+                volume.client.while_watched(caller.liveness()).scope(caller.sign(work)),
             )
             .await;
             reply.send(outcome);

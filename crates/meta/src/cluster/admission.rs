@@ -108,6 +108,11 @@ pub(super) fn cost_of(bytes: usize) -> u64 {
 }
 
 impl Service {
+    /// Whether no voter was short of room when they were last asked.
+    pub fn have_voters_room(&self) -> bool {
+        self.admission.short_voters().is_empty()
+    }
+
     /// Sets room aside for a command of this many bytes, if the voters have it.
     pub async fn admit(&self, bytes: usize, need: Need) -> Result<Option<Grant<'_>>, NotLeader> {
         let (admission, cost) = (&self.admission, cost_of(bytes));

@@ -94,6 +94,9 @@ pub fn check_bar(tables: &Tables, call: &RaiseBar) -> Result<Vec<GroupId>, Stop>
     permits::check_truncate(tables, call.id, call.lease)?;
     // The fence comes before the bar, so that nothing of a lapsed writer lands after the cut.
     require(!writers::needs_fence(tables, &node)?, Refusal::Unfenced)?;
+    if let Some(lease) = call.lease.filter(|_| !call.has_fenced) {
+        require(!writers::has_other_live_writer(tables, call.id, lease)?, Refusal::Unfenced)?;
+    }
     Ok(layout.groups_within(sizes::least_width(tables, call.id, layout)?.max(layout.width_for(call.size))))
 }
 

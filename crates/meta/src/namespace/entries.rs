@@ -22,6 +22,11 @@ pub fn child(tables: &Tables, place: &Place) -> Result<Option<Child>, Stop> {
     Ok(child)
 }
 
+/// The inode at a place, if there is such a place and it is taken.
+pub fn id_at(tables: &Tables, place: &Place) -> Result<Option<FileId>, engine::Error> {
+    Ok(super::answer(child(tables, place))?.ok().flatten().map(|it| it.id))
+}
+
 /// The directories that a new subdirectory of `parent` would lie in, from `parent` up, without the root.
 ///
 /// Refuses if it, or the `height` levels below it, would be deeper than [`MAX_DEPTH`]. That also bounds this walk.

@@ -3,6 +3,10 @@
 //! No background job does that. Every open for writing and every truncate waits for a pending token, and whoever waits
 //! delivers it. So a new leader needs to remember nothing.
 //!
+//! Nobody takes a file over from a writer that is merely silent, because that would then never be fenced. An open for writing or a
+//! truncate first *calls the roll*: it waits until each of the file's writers has sent a renewal, or has lapsed. The leader brings
+//! that about by answering the last renewal early. One renewal serves all the calls that wait for that client.
+//!
 //! The file's live writers hear first that they have outlasted the token. One that met it on a storage server would have to
 //! ask the service, which may be down by then.
 
@@ -11,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use protocol::meta::RequestId;
 use protocol::namespace::{Answer, Attributes, BeginWriting, ExcludeWriters, Headrooms, LeaseId};
@@ -19,6 +23,7 @@ use protocol::{FencingToken, FileId, Sabotage, sabotaged, wire};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{sleep, timeout};
 
+use super::takeovers::{self, Actor};
 use super::{Change, Command, layout_of, sizes, writers};
 use crate::{Leader, NotLeader, cluster};
 
@@ -26,10 +31,15 @@ use crate::{Leader, NotLeader, cluster};
 /// and an open that they would keep from fencing the file waits until they have been heard.
 const CLOSE_ALLOWANCE: Duration = Duration::from_millis(500);
 
-/// A writer that counts as live may have died seconds ago, so a fence waits only this long to tell it of a token.
-const ANNOUNCEMENT_WAIT_MAX: Duration = Duration::from_millis(500);
+/// An open waits this long for a roll call. The rest of the wait is left to a [`BeginWriting`], which uses up no user's share.
+const ROLL_CALL_WAIT_IN_OPEN: Duration = Duration::from_millis(500);
+/// A roll call starts after this long for each writer, so that ranks which open a file together share their renewals. However
+/// many they are, they cause about 4,000 renewals a second at most.
+const ROLL_CALL_DELAY_PER_WRITER: Duration = Duration::from_micros(250);
+/// How often a wait for a silent writer looks whether that has ended.
+const WRITER_POLL: Duration = Duration::from_millis(250);
 
-/// Has live writers renew their leases early, which takes them past a new token.
+/// Has live writers renew their leases early, which shows that they live and takes them past a new token.
 #[derive(Default)]
 pub struct Announcements {
     listeners: Entries<LeaseId, watch::Sender<Listener>>,
@@ -43,14 +53,30 @@ struct Listener {
     wanted: FencingToken,
     /// The highest position that it has said it knows.
     stood_at: FencingToken,
+    /// How many of its renewals have arrived.
+    renewals: u64,
+    /// Whether a roll call waits for the next.
+    is_called: bool,
 }
 
 impl Announcements {
     /// Takes note of a renewal. The future is ready once that should be answered early.
     pub fn listen(&self, lease: LeaseId, stood_at: FencingToken) -> impl Future<Output = ()> {
         let listener = Shared::get(&self.listeners, lease);
-        listener.value.send_modify(|it| it.stood_at = it.stood_at.max(stood_at));
-        async move { listener.until(|it| it.wanted > stood_at).await }
+        listener.value.send_modify(|it| {
+            (it.stood_at, it.renewals, it.is_called) = (it.stood_at.max(stood_at), it.renewals + 1, false);
+        });
+        async move { listener.until(|it| it.wanted > stood_at || it.is_called).await }
+    }
+
+    /// Waits for the client's next renewal, and asks for one if none has come after `delay`.
+    async fn hear(&self, lease: LeaseId, delay: Duration) {
+        let listener = Shared::get(&self.listeners, lease);
+        let before = listener.value.borrow().renewals;
+        if timeout(delay, listener.until(|it| it.renewals > before)).await.is_err() {
+            listener.value.send_modify(|it| it.is_called |= it.renewals == before);
+            listener.until(|it| it.renewals > before).await;
+        }
     }
 
     async fn tell(&self, lease: LeaseId, token: FencingToken) {
@@ -103,11 +129,62 @@ pub struct Fencing<'a> {
 }
 
 impl Fencing<'_> {
+    /// Whether an open can make its hold a writer, because all of the file's other writers have answered promptly.
+    pub async fn may_write_at_once(
+        &self,
+        file: FileId,
+        opener: LeaseId,
+        actor: Option<Actor>,
+    ) -> Result<bool, NotLeader> {
+        let called = timeout(ROLL_CALL_WAIT_IN_OPEN, self.call_roll(file, Some(opener), actor)).await;
+        Ok(called.ok().transpose()?.is_some())
+    }
+
+    /// A rank that joins the others of its job takes nothing over, and so waits for nobody.
+    async fn call_roll(
+        &self,
+        file: FileId,
+        caller: Option<LeaseId>,
+        actor: Option<Actor>,
+    ) -> Result<(), NotLeader> {
+        if let Some(actor) = actor
+            && self.leader.peek(|tables| takeovers::is_owned_by_step(tables, file, &actor))?
+        {
+            return Ok(());
+        }
+        let hear = |lease, writers| self.announcements.hear(lease, ROLL_CALL_DELAY_PER_WRITER * writers);
+        self.with_each_writer(file, caller, hear).await
+    }
+
+    /// Runs `wait` for each lease that writes the file, until it ends or the lease no longer does. `wait` also gets their number.
+    async fn with_each_writer<F: Future<Output = ()>>(
+        &self,
+        file: FileId,
+        except: Option<LeaseId>,
+        wait: impl Fn(LeaseId, u32) -> F,
+    ) -> Result<(), NotLeader> {
+        let mut leases = self.leader.peek(|tables| writers::live_leases(tables, file))?;
+        leases.retain(|&lease| Some(lease) != except);
+        let waits = Vec::from_iter(leases.iter().map(|&lease| {
+            let mut wait = Box::pin(wait(lease, leases.len() as u32));
+            async move {
+                while timeout(WRITER_POLL, &mut wait).await.is_err()
+                    && self.leader.peek(|tables| writers::is_written_under(tables, file, lease))?
+                {
+                }
+                Ok(())
+            }
+        }));
+        try_join_all(waits).await.map(drop)
+    }
+
     pub async fn begin_writing(
         &self,
         commit: impl Future<Output = Result<Bytes, NotLeader>>,
         BeginWriting { file, writer }: BeginWriting,
+        actor: Option<Actor>,
     ) -> Result<Bytes, NotLeader> {
+        self.call_roll(file, Some(writer.lease), actor).await?;
         if self.leader.peek(|tables| writers::is_spared_by_others(tables, file, writer.lease))? {
             sleep(CLOSE_ALLOWANCE).await;
         }
@@ -119,6 +196,7 @@ impl Fencing<'_> {
     }
 
     pub async fn fence_writers(&self, id: RequestId, file: FileId) -> Result<Bytes, NotLeader> {
+        self.call_roll(file, None, None).await?;
         let outcome = self.propose(Some(id), Change::FenceWriters(file)).await?;
         self.deliver(file, None).await.map(|()| outcome)
     }
@@ -152,15 +230,8 @@ impl Fencing<'_> {
         token: FencingToken,
         opener: Option<LeaseId>,
     ) -> Result<(), NotLeader> {
-        let announce = async || {
-            let mut leases = self.leader.peek(|tables| writers::live_leases(tables, file))?;
-            leases.retain(|&lease| Some(lease) != opener);
-            let told = join_all(leases.into_iter().map(|lease| self.announcements.tell(lease, token)));
-            if timeout(ANNOUNCEMENT_WAIT_MAX, told).await.is_err() {
-                tracing::debug!(%file, %token, "a live writer has not heard of a fence in time");
-            }
-            Ok(())
-        };
+        let announce =
+            || self.with_each_writer(file, opener, |lease, _| self.announcements.tell(lease, token));
         let once = Shared::get(&self.announcements.tokens, (file, token));
         once.value.get_or_try_init(announce).await.copied()
     }

@@ -9,10 +9,12 @@ mod acl;
 mod allocation;
 mod atimes;
 mod attributes;
+pub mod authored;
 mod cache;
 mod entries;
 mod fencing;
 mod find;
+mod footprint;
 mod holds;
 mod ids;
 mod immutable;
@@ -26,6 +28,7 @@ mod make;
 mod measurer;
 mod mount_service;
 pub mod mounts;
+mod order;
 mod paths;
 mod permits;
 mod programs;
@@ -45,6 +48,7 @@ mod schema;
 mod service;
 mod sizes;
 mod stored_attributes;
+mod takeovers;
 #[cfg(test)]
 mod tests;
 mod trash;
@@ -73,7 +77,7 @@ pub use reopened::reopened_after;
 pub use restored::{learn_notes, unchecked_era};
 pub use revocations::revocations;
 pub use schema::Node;
-pub use service::Service;
+pub use service::{Asker, Service};
 pub use trash::span as trash_span;
 
 /// A change to the namespace, as the log holds it.
@@ -162,7 +166,7 @@ enum Change {
     Move(Rename, Option<protocol::namespace::Rank>),
     /// Stands for a move that was not admitted. Like `NoSpace`, it is for a retry of one that has been committed.
     Recalling,
-    /// Likewise, for a change that has waited too long for caches.
+    /// Likewise, for a change that may be late: see `order`.
     Raced,
     OpenLockFile(protocol::namespace::OpenLockFile),
     Promise(promises::Proposal),
@@ -194,6 +198,8 @@ enum Change {
     Checked(protocol::history::Era),
     /// See [`rules`].
     AdoptRules,
+    /// A `BeginWriting` that fences nobody, because the file's lapsed writers are paused ranks of the opener's own job.
+    JoinWriting(protocol::namespace::BeginWriting),
 }
 
 impl Change {
@@ -394,7 +400,8 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::BuryAbandoned(file, lapsing) => encode(holds::bury_abandoned(edit, file, &lapsing)),
         Change::ReserveIds(draw) => encode(ids::reserve(edit.tables, draw)),
         Change::UseIds(first) => encode(ids::use_block(edit.tables, first)),
-        Change::BeginWriting(call) => encode(writers::begin(edit.tables, call, edit.now)),
+        Change::BeginWriting(call) => encode(writers::begin(edit.tables, call, edit.now, false)),
+        Change::JoinWriting(call) => encode(writers::begin(edit.tables, call, edit.now, true)),
         Change::EndWriting(call) => encode(writers::end(edit.tables, call, None)),
         Change::EndAndReport(call) => encode(writers::end(edit.tables, call.0, call.1)),
         Change::ResumeWriting(call) => encode(writers::resume(edit.tables, call)),

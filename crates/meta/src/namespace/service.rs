@@ -16,22 +16,25 @@ use host::Task;
 use protocol::meta::RequestId;
 use protocol::namespace::{
     Answer, AppendTurnId, BeginLease, CacheErrand, Capacity, Credentials, Exchange, Fence, Inode, LeaseError,
-    MAX_REQUESTS_PER_USER, MakeLeased, Move, Moved, Place, RaiseBar, Recall, Refusal, RenewLease, Request,
-    Retake, Subject, Term, WriteBarrier,
+    MAX_REQUESTS_PER_USER, MakeLeased, Move, Moved, Origin, Place, RaiseBar, Recall, Refusal, RenewLease,
+    Request, Retake, Subject, Term, WriteBarrier,
 };
 use protocol::{FileId, Sabotage, sabotaged, wire};
 use serde::Serialize;
 use tokio::sync::{Notify, oneshot};
 
+use super::authored::Signature;
 use super::cache::Caches;
 use super::fencing::{Announcements, Fencing};
 use super::inode_leases::InodeLeases;
 use super::leases::Leases;
 use super::measurer::Measurer;
+use super::order::Order;
 use super::promises::{self, Reviewer};
 use super::quota;
 use super::recalls::Recalls;
 use super::schema::COUNTS;
+use super::takeovers::Actor;
 use super::trash;
 use super::unwritten::Sharing;
 use super::usage::{self, Step};
@@ -50,6 +53,7 @@ pub struct Service {
     recalls: Arc<Recalls>,
     inode_leases: Arc<InodeLeases>,
     caches: Arc<Caches>,
+    order: Arc<Order>,
     audits: usage::Audits,
     recount_begun: Arc<Notify>,
     _counter: Task<Result<(), NotLeader>>,
@@ -64,6 +68,21 @@ pub struct Service {
     _measurer: Task<Result<(), NotLeader>>,
     _timekeeper: Task<Result<(), NotLeader>>,
     _reviewer: Task<Result<(), NotLeader>>,
+}
+
+/// Who has sent a request.
+pub struct Asker {
+    pub id: RequestId,
+    pub caller: Credentials,
+    pub origin: Option<Origin>,
+    pub arrived: protocol::Timestamp,
+}
+
+impl Asker {
+    fn signature(&self, has_room: bool) -> Option<Signature> {
+        let protocol::namespace::Author { lease, process, gaps, doomed } = self.origin.clone()?.author;
+        Some(Signature { lease, actor: Actor::new(process, self.arrived), gaps, doomed, has_room })
+    }
 }
 
 impl Command {
@@ -138,6 +157,7 @@ impl Service {
         });
         let in_progress = PerUser::new(MAX_REQUESTS_PER_USER);
         Ok(Arc::new(Self {
+            order: Arc::new(Order::new(leader.clone())?),
             leader,
             cluster,
             leases,
@@ -176,23 +196,21 @@ impl Service {
     }
 
     /// Serves a request, and encodes the reply.
-    pub async fn handle(
-        self: &Arc<Self>,
-        id: RequestId,
-        caller: Credentials,
-        request: Request,
-    ) -> Result<Bytes, NotLeader> {
-        let Request::Cached(call) = request else { return self.serve(id, caller, request).await };
+    pub async fn handle(self: &Arc<Self>, asker: Asker, request: Request) -> Result<Bytes, NotLeader> {
+        let id = asker.id;
+        let Request::Cached(call) = request else { return self.serve(asker, request).await };
         let inner = match &call.errand {
             CacheErrand::Serve(encoded) => wire::decode(encoded).ok(),
             CacheErrand::Confirm | CacheErrand::AwaitRecalls => None,
         };
-        let inner = inner.map(|request| Box::pin(self.serve(id, caller, request)));
+        let inner = inner.map(|request| Box::pin(self.serve(asker, request)));
         let knows_all_opens = self.cluster.is_sure(cluster::Doubt::Opens)?;
         Ok(wire::encode(&self.caches.serve(id, call, knows_all_opens, inner).await?))
     }
 
-    async fn serve(&self, id: RequestId, caller: Credentials, request: Request) -> Result<Bytes, NotLeader> {
+    async fn serve(&self, asker: Asker, request: Request) -> Result<Bytes, NotLeader> {
+        let (id, caller) = (asker.id, asker.caller.clone());
+        let actor = asker.origin.as_ref().map(|it| Actor::new(it.author.process, asker.arrived));
         // Root has no limit, because leases, locks and closes are sent as root, and some of those wait for long.
         let _permit = if caller.is_root() { None } else { Some(self.in_progress.acquire(caller.uid).await) };
         let fencing =
@@ -256,11 +274,12 @@ impl Service {
             Request::AwaitNotices(call) => {
                 return Ok(wire::encode(&self.recalls.await_notices(call, &self.cluster).await?));
             }
-            Request::Exchange(call) => return self.exchange(id, caller, call).await,
+            Request::Exchange(call) => return self.exchange(asker, call).await,
             Request::BeginWriting(call) => {
                 let (file, writer) = (call.file, Some(call.writer.lease));
-                let commit = self.commit(id, Credentials::ROOT, Change::BeginWriting(call.clone()));
-                let outcome = fencing.begin_writing(commit, call).await?;
+                let commit = self
+                    .commit(Asker { caller: Credentials::ROOT, ..asker }, Change::BeginWriting(call.clone()));
+                let outcome = fencing.begin_writing(commit, call, actor).await?;
                 self.inode_leases.recall_unwritten(file, writer, false)?;
                 return self.inode_leases.await_unwritten(file, writer).await.map(|()| outcome);
             }
@@ -284,20 +303,30 @@ impl Service {
             Request::PlanOrphan(call) => {
                 return self.ask(|tables| super::salvage::plan(tables, &caller, &call)).await;
             }
-            Request::BeginRecode(call) => return Box::pin(self.begin_recode(id, caller, call.0)).await,
+            Request::BeginRecode(call) => return Box::pin(self.begin_recode(asker, call.0)).await,
             Request::FinishRecode(call) => Change::ReplaceWithCopy(call),
-            Request::LinkOrphan(call) => return Box::pin(self.link_orphan(id, caller, call)).await,
+            Request::LinkOrphan(call) => return Box::pin(self.link_orphan(asker, call)).await,
             Request::UnlinkDeleted(call) => Change::UnlinkBuried(call),
             Request::ConcludeCheck(call) => {
                 return Ok(wire::encode(&Box::pin(self.conclude_check(&caller, call)).await?));
             }
             Request::Make(call) => Change::Make(call),
-            Request::Create(call) => Change::Create(call),
+            Request::Create(mut call) => {
+                if call.intent.is_writer
+                    && !call.options.exclusive
+                    && !call.options.truncate
+                    && let Some(file) =
+                        self.leader.peek(|tables| super::entries::id_at(tables, &call.place))?
+                {
+                    call.intent.is_writer = fencing.may_write_at_once(file, call.hold.lease, actor).await?;
+                }
+                Change::Create(call)
+            }
             Request::Link(call) => Change::Link(call),
             Request::Unlink(call) => Change::Unlink(call),
             Request::RemoveDirectory(call) => Change::RemoveDirectory(call),
-            Request::Move(call) => return Ok(wire::encode(&self.rename(id, caller, call).await?)),
-            Request::MakeLeased(call) => return self.make_leased(id, caller, call).await,
+            Request::Move(call) => return Ok(wire::encode(&self.rename(asker, call).await?)),
+            Request::MakeLeased(call) => return self.make_leased(asker, call).await,
             Request::AwaitAcknowledgements(call) => {
                 return Ok(wire::encode(&self.inode_leases.await_acknowledgements(call).await?));
             }
@@ -316,11 +345,17 @@ impl Service {
             }
             Request::SetTrash(call) => Change::Trash(trash::Change::Set(call)),
             Request::DiscardTrash(call) => Change::Trash(trash::Change::Discard(call)),
-            Request::RestoreTrash(call) => return Box::pin(self.restore_trash(id, caller, call)).await,
+            Request::RestoreTrash(call) => return Box::pin(self.restore_trash(asker, call)).await,
             Request::SetXattr(call) => Change::SetXattr(call),
             Request::RemoveXattr(call) => Change::RemoveXattr(call),
             Request::SetAcl(call) => Change::SetAcl(call),
-            Request::Open(call) => Change::Open(call),
+            Request::Open(mut call) => {
+                if call.intent.is_writer && !call.truncate {
+                    call.intent.is_writer =
+                        fencing.may_write_at_once(call.id, call.hold.lease, actor).await?;
+                }
+                Change::Open(call)
+            }
             Request::CloseAndReport(call) => Change::CloseAndReport(call),
             Request::BeginLease(call) => Change::BeginLease(call),
             Request::Retake(call) => {
@@ -331,7 +366,7 @@ impl Service {
                 Change::Retake(call)
             }
         };
-        self.commit(id, caller, change).await
+        self.commit(asker, change).await
     }
 
     /// Renews a lease. The reply comes early if it has recalls to carry, or the client is waiting to report more.
@@ -344,13 +379,13 @@ impl Service {
             return Ok(self.leases.renew(call).await?.map(|position| (position, Vec::new())));
         }
         self.inode_leases.note_report(lease, &report)?;
-        let new_token = self.announcements.listen(lease, call.stood_at);
+        let roll_call = self.announcements.listen(lease, call.stood_at);
         let early = async {
             if !report.is_urgent() {
                 tokio::select! {
                     biased;
                     () = self.inode_leases.await_recall(lease, report.heard) => {}
-                    () = new_token => {}
+                    () = roll_call => {}
                 }
             }
             self.leases.confirm(lease).await.map(|stands| stands.ok_or(LeaseError::Lapsed))
@@ -363,26 +398,16 @@ impl Service {
         Ok(renewed.map(|position| (position, self.inode_leases.recalls_after(lease, report.heard))))
     }
 
-    async fn make_leased(
-        &self,
-        id: RequestId,
-        caller: Credentials,
-        call: MakeLeased,
-    ) -> Result<Bytes, NotLeader> {
+    async fn make_leased(&self, asker: Asker, call: MakeLeased) -> Result<Bytes, NotLeader> {
         let (MakeLeased(make, holder), place) = (call.clone(), call.0.place);
-        let outcome = self.commit(id, caller, Change::Make(make)).await?;
+        let outcome = self.commit(asker, Change::Make(make)).await?;
         if let Ok(Answer::<Inode>::Ok(made)) = wire::decode(&outcome) {
             self.inode_leases.claim(holder, made.attributes.id, Some(&place))?;
         }
         Ok(outcome)
     }
 
-    async fn rename(
-        &self,
-        id: RequestId,
-        caller: Credentials,
-        call: Move,
-    ) -> Result<Answer<Moved>, NotLeader> {
+    async fn rename(&self, asker: Asker, call: Move) -> Result<Answer<Moved>, NotLeader> {
         let Move { rename, mover, has_turn } = call;
         if let Err(refusal) = Box::pin(self.surveyor.prepare_trees(&rename)).await? {
             return Ok(Err(refusal));
@@ -403,7 +428,7 @@ impl Service {
             drop(admission);
             let _caller_is_gone = reply.send(moved);
         };
-        self.commit_then(id, caller, change, recall).await?;
+        self.commit_then(asker, change, recall).await?;
         replied.await.map_err(|_| NotLeader)
     }
 
@@ -431,9 +456,9 @@ impl Service {
     }
 
     /// The reply waits for the file's truncate, because the holder of an exclusive permit believes that it knows the size.
-    async fn exchange(&self, id: RequestId, caller: Credentials, call: Exchange) -> Result<Bytes, NotLeader> {
+    async fn exchange(&self, asker: Asker, call: Exchange) -> Result<Bytes, NotLeader> {
         let (file, wants_permit) = (call.file, call.usage.wanted.is_some());
-        let outcome = self.commit(id, caller, Change::Exchange(call)).await?;
+        let outcome = self.commit(asker, Change::Exchange(call)).await?;
         match wants_permit {
             true => self.cluster.await_truncate(file).await?,
             false => self.cluster.await_cuts(file).await?,
@@ -488,13 +513,13 @@ impl Service {
         Ok(wire::encode(&self.leader.read(|tables| answer(question(tables))).await?))
     }
 
-    async fn commit(&self, id: RequestId, caller: Credentials, change: Change) -> Result<Bytes, NotLeader> {
+    async fn commit(&self, asker: Asker, change: Change) -> Result<Bytes, NotLeader> {
         let Some(sharing) = Sharing::of(&change) else {
-            return self.commit_then(id, caller, change, |_| ()).await;
+            return self.commit_then(asker, change, |_| ()).await;
         };
         let (leases, (tell, told)) = (self.inode_leases.clone(), oneshot::channel());
         let recall = move |outcome: &Bytes| _ = tell.send(sharing.recall(&leases, outcome));
-        let outcome = self.commit_then(id, caller, change, recall).await?;
+        let outcome = self.commit_then(asker, change, recall).await?;
         if let Some((file, writer)) = told.await.map_err(|_| NotLeader)?? {
             self.inode_leases.await_unwritten(file, writer).await?;
         }
@@ -504,8 +529,7 @@ impl Service {
     /// The same, with one more duty.
     async fn commit_then(
         &self,
-        id: RequestId,
-        caller: Credentials,
+        asker: Asker,
         change: Change,
         then: impl FnOnce(&Bytes) + Send + 'static,
     ) -> Result<Bytes, NotLeader> {
@@ -533,15 +557,20 @@ impl Service {
             (true, false) => change.without_room(),
             (true, true) => change,
         };
+        let (ticket, may_be_late) = self.order.admit(&change, asker.origin.as_ref()).await?;
+        let change = if may_be_late { Change::Raced } else { change };
+        let (signature, Asker { id, caller, origin, .. }) =
+            (asker.signature(self.cluster.have_voters_room()), asker);
         let (can_open, stake) = (change.can_open(), change.stake_test());
         let may_permit = self.cluster.is_sure(cluster::Doubt::Opens)?;
         let duty = self.duty_after(&change);
         let command = Command { caller, may_grow, may_permit, ..Command::new(&self.leader, change) };
-        let duties = |outcome: &Bytes| {
+        let duties = move |outcome: &Bytes| {
+            ticket.conclude(outcome, origin.as_ref());
             duty();
             then(outcome);
         };
-        let outcome = self.caches.propose_then(Some(id), command, duties).await?;
+        let outcome = self.caches.propose_signed(Some(id), command, signature, duties).await?;
         drop(grant);
         if can_open {
             // Of a forgotten open and a later one, either may have the permit.

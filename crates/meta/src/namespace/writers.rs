@@ -53,18 +53,21 @@ pub fn open(
     Ok(Some(token(tables, file.attributes.id)?.value))
 }
 
-/// Returns the file's token, which may be pending.
+/// Returns the file's token, which may be pending. An opener that `joins` its own job's ranks spares those that have lapsed.
 pub fn begin(
     tables: &mut Tables,
     BeginWriting { file, writer }: BeginWriting,
     now: protocol::Timestamp,
+    joins: bool,
 ) -> Result<(FencingToken, Attributes, Headrooms), Stop> {
     holds::check(tables, writer)?;
     let node = Node::load(tables, file)?;
     node.layout()?;
     node.attributes.require_mutable()?;
     super::programs::check_change(tables, file)?;
-    if !has_other_live_writer(tables, file, writer.lease)? || sabotaged(Sabotage::FenceBesideLiveWriter) {
+    let spares =
+        joins && !may_be_forgotten(tables, &node)? || has_other_live_writer(tables, file, writer.lease)?;
+    if !spares || sabotaged(Sabotage::FenceBesideLiveWriter) {
         fence(tables, file)?;
     }
     register(tables, file, writer)?;
@@ -168,6 +171,11 @@ fn renew_token(tables: &mut Tables, file: FileId, is_exclusive: bool) -> Result<
     let value = position(tables)?;
     tables.put(TOKENS, &file.0, &Token { value, is_pending: true, is_exclusive });
     Ok(value)
+}
+
+/// The position at which the file was last fenced.
+pub fn fenced_at(tables: &Tables, file: FileId) -> Result<FencingToken, Error> {
+    Ok(token(tables, file)?.value)
 }
 
 /// The file's token, unless it is complete.

@@ -95,8 +95,16 @@ fn a_buffered_append_leaves_no_hole_if_this_clients_dead_truncate_arrives_after_
                 false => None,
             };
             let caller = Credentials::ROOT;
-            let raise =
-                RaiseBar { id, size: 0, caller, open_for_writing: true, lease, missed: 0, shortens_by: None };
+            let raise = RaiseBar {
+                id,
+                size: 0,
+                caller,
+                open_for_writing: true,
+                lease,
+                missed: 0,
+                has_fenced: true,
+                shortens_by: None,
+            };
             let bar: Option<WriteBarrier> = client.meta().call(raise).await.unwrap().unwrap();
             let arrive_late = async {
                 sleep(seconds(1) / 4).await;

@@ -139,7 +139,7 @@ fn a_dead_write_does_not_replace_a_later_append_that_raced_with_a_truncate() {
         let servers = SERVERS.map(|name| site.world.node(name));
         site.world.node("b").set_link_latency(Some(Latency { usual: 30, slow_share: 0.0, slow: 0 }));
         let mut raced = 0;
-        for millis in (0..400).step_by(20) {
+        for millis in (0..800u64).step_by(20) {
             scene.empty(0).await.unwrap();
             scene.dying.write(0, OLD).await.unwrap();
             scene.machine.set_clock_error(3_600_000 * (millis as i64 + 1));
@@ -153,16 +153,20 @@ fn a_dead_write_does_not_replace_a_later_append_that_raced_with_a_truncate() {
             assert!(join(write, hold_up_record).await.0.is_err());
 
             let truncate = async {
-                sleep(seconds(millis) / 1000).await;
+                sleep(seconds(millis.saturating_sub(400)) / 1000).await;
                 truncater.truncate(scene.dying.id(), 40).await.unwrap();
             };
-            let offset = join(scene.next.append(b"line"), truncate).await.0.unwrap();
+            let append = async {
+                sleep(seconds(400u64.saturating_sub(millis)) / 1000).await;
+                scene.next.append(b"line").await
+            };
+            let offset = join(append, truncate).await.0.unwrap();
             servers.iter().for_each(|server| site.world.mend(&scene.machine, server));
             sleep(seconds(5)).await;
             assert_eq!(scene.next.read(offset, 4).await.unwrap(), "line", "after {millis} ms");
             raced += usize::from(offset == end);
         }
-        assert!((1..20).contains(&raced), "the truncate must come before some appends, and after others");
+        assert!((1..40).contains(&raced), "the truncate must come before some appends, and after others");
     });
 }
 

@@ -179,7 +179,8 @@ fn a_user_who_has_lost_a_lock_file_changes_nothing_until_it_is_closed() {
             assert_eq!(open(&b, "data").await.read(0, 100).await.unwrap(), "fresh");
 
             drop(lock);
-            data.write(0, b"again").await.unwrap();
+            assert!(matches!(data.write(0, b"stale").await, Err(client::Error::Fenced)));
+            open(&a, "data").await.write(0, b"again").await.unwrap();
             open(&a, "new").await;
         });
     }

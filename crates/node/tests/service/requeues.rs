@@ -15,7 +15,7 @@ use crate::voters::await_health;
 
 const DAEMONS: &str = "m0 s0 s1 s2 s3 s4";
 
-fn daemons(site: &Site) -> Vec<Node> {
+pub fn daemons(site: &Site) -> Vec<Node> {
     DAEMONS.split(' ').map(|name| site.world.node(name)).collect()
 }
 
@@ -133,8 +133,7 @@ fn an_outage_just_after_a_fence_stops_no_live_writer() {
 }
 
 #[test]
-#[should_panic(expected = "Q3: a live writer waited for the metadata service")]
-fn known_bug_q3_a_live_writer_goes_on_though_it_is_cut_off_from_the_service_during_a_fence() {
+fn a_live_writer_goes_on_though_it_is_cut_off_from_the_service_during_a_fence() {
     scenario(async |site| {
         let _old = old_job(site).await;
         let (first, second) = (site.client("first").await, site.client("second").await);
@@ -147,9 +146,18 @@ fn known_bug_q3_a_live_writer_goes_on_though_it_is_cut_off_from_the_service_duri
             drop(open(&site.client("third").await, false).await);
             truncater.set_attributes(empty).await.unwrap();
         };
-        after_lapse(site, fence).await;
+        // If the fence waits for it, the rank gets through until the fence is over.
+        let links =
+            [("second", "m0"), ("m0", "second")].map(|(a, b)| (site.world.node(a), site.world.node(b)));
+        let mend = async {
+            sleep(seconds(3)).await;
+            links.iter().for_each(|(from, to)| site.world.mend(from, to));
+            std::future::pending::<()>().await
+        };
+        after_lapse(site, futures::future::select(pin!(fence), pin!(mend))).await;
+        links.iter().for_each(|(from, to)| site.world.cut(from, to));
         let write = timeout(seconds(1), rank.write(0, b"new")).await;
-        write.expect("Q3: a live writer waited for the metadata service").unwrap();
+        write.expect("a live writer waited for the metadata service").unwrap();
     });
 }
 
@@ -294,4 +302,35 @@ fn a_restore_that_forgets_the_writer_or_its_fence_does_not_revive_it() {
             new.write(0, b"new").await.unwrap();
         });
     }
+}
+
+#[test]
+fn a_successor_that_comes_before_the_lapse_waits_for_it_and_fences() {
+    for truncate in [false, true] {
+        scenario(async |site| {
+            let (_client, old) = old_job(site).await;
+            let next = site.client("next").await;
+            let requeue = async {
+                sleep(seconds(1)).await;
+                open(&next, truncate).await.write(0, b"new").await.unwrap();
+                sleep(LEASE_TIME * 2).await;
+            };
+            site.world.node("old").freeze(requeue).await;
+            assert_fenced(&old).await;
+        });
+    }
+}
+
+#[test]
+fn a_truncate_that_keeps_the_size_and_makes_no_cut_fences_too() {
+    scenario(async |site| {
+        let (_client, old) = old_job(site).await;
+        let next = site.client("next").await;
+        let new = open(&next, false).await;
+        let same = Changes { size: Some(new.measure().await.unwrap().size), ..Changes::default() };
+        let truncate =
+            new.set_attributes_at_same_size(next.credentials().clone(), same, client::Movers::Live);
+        after_lapse(site, truncate).await.unwrap();
+        assert_fenced(&old).await;
+    });
 }

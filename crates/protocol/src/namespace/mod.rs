@@ -13,6 +13,7 @@ mod inode_lease;
 mod lease;
 mod lock;
 mod modifying;
+mod origin;
 mod permission;
 mod permit;
 mod quota;
@@ -47,6 +48,7 @@ pub use lock::{
     AppendTurnId, AwaitDoubts, AwaitVerdict, Claim, Declare, Doubt, Fence, Lock, LockFamily, LockMode,
     LockOwner, OpenLockFile, Patience, Ticket, Verdict, Wish,
 };
+pub use origin::{Author, JobRun, Origin, Point, Process};
 pub use permission::{Access, Credentials, MAX_GROUPS, MODE_BITS, Protection, SET_ID_BITS};
 pub use permit::{
     AwaitNotices, AwaitRecall, DateLoss, Exchange, Grant, Intent, Notices, Permit, PermitId, Usage,
@@ -413,6 +415,8 @@ pub struct RaiseBar {
     pub lease: Option<LeaseId>,
     /// How many bars this call has had that were lifted before it could use them. Each makes the next stand longer.
     pub missed: u8,
+    /// Whether this call has sent a [`FenceWriters`]. It must, if the file has another client's writer.
+    pub has_fenced: bool,
     /// By how much the client has found the file to be longer than this, if it is neither shorter nor empty. Full servers go by that.
     pub shortens_by: Option<u64>,
 }

@@ -95,6 +95,14 @@ pub enum Refusal {
     OpenOnSilentMount,
     #[error("a file's hard links cannot lie on both sides of a directory that has a quota")]
     LinkAcrossQuota,
+    #[error("this client's lease has lapsed, and it must take a new one first")]
+    UnknownGap,
+    #[error(
+        "another job took it over while this node was out of reach; change it from a new session, as with `setsid`"
+    )]
+    TakenOver,
+    #[error("another node has moved the directory during the call")]
+    Displaced,
 }
 
 impl Refusal {
@@ -125,9 +133,9 @@ impl Refusal {
             Self::LinkAcrossQuota => libc::EXDEV,
             Self::OverQuota { .. } => libc::EDQUOT,
             Self::TextBusy => libc::ETXTBSY,
-            Self::Recalling => libc::ESTALE,
+            Self::Recalling | Self::Displaced => libc::ESTALE,
             Self::TooManyLocks => libc::ENOLCK,
-            Self::Lapsed | Self::LockLost | Self::Forgotten => libc::EIO,
+            Self::Lapsed | Self::LockLost | Self::Forgotten | Self::UnknownGap | Self::TakenOver => libc::EIO,
         }
     }
 }

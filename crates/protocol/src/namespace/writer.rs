@@ -9,6 +9,8 @@
 //! no other client's writer live. That call waits until the token is complete in all the file's groups, whose members refuse
 //! every write that carries a lower one.
 //!
+//! A writer that is silent may be about to lapse. So such a call first waits until each has been heard from, or has lapsed.
+//!
 //! A token is a position in the service's history, and each renewal of a lease tells its client the present position. A client
 //! may use any token up to the last position at which its lease stood. So the live ranks of a job go on without asking the
 //! service. A client that takes a new lease first asks which of its writers were fenced in its absence.
@@ -82,7 +84,8 @@ pub struct ResumeWriting {
 /// What [`ResumeWriting`] returns.
 pub type FencedWriters = Vec<HoldId>;
 
-/// Fences a file's lapsed writers, ahead of a truncate. The reply comes once the token is complete.
+/// Waits until each of a file's writers has been heard or has lapsed, and fences the lapsed ones, ahead of a truncate.
+/// The reply comes once the token is complete.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FenceWriters(pub FileId);
 

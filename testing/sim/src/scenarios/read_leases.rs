@@ -37,6 +37,12 @@ impl Reader {
         Self { worker: workload.worker_on(cluster, &machine).await, machine }
     }
 
+    /// An open for writing would wait for the readers that have been paused with the file open.
+    fn read_only(mut self) -> Self {
+        self.worker.access = client::namespace::Access::READ;
+        self
+    }
+
     async fn read_ahead(&mut self) {
         self.worker.create("a", false).await.expect("all is well");
         self.worker.stat().await.expect("all is well");
@@ -125,7 +131,7 @@ pub(crate) async fn replacement(cluster: &Cluster, workload: &Workload) -> Resul
 pub(crate) async fn reader_during_a_recall(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     let writer = writer_of_a_new_file(cluster, workload).await;
     let (mut first, mut second) =
-        (Reader::new(cluster, workload, 0).await, Reader::new(cluster, workload, 1).await);
+        (Reader::new(cluster, workload, 0).await, Reader::new(cluster, workload, 1).await.read_only());
     first.read_ahead().await;
     first.machine.pause();
     let read = async {
@@ -145,7 +151,7 @@ async fn one_reader_after_another(cluster: &Cluster, workload: &Workload) -> Res
     let mut readers = Vec::new();
     let read = async {
         for number in 0..8 {
-            let mut reader = Reader::new(cluster, workload, number).await;
+            let mut reader = Reader::new(cluster, workload, number).await.read_only();
             reader.read_ahead().await;
             reader.machine.pause();
             readers.push(reader);

@@ -8,7 +8,7 @@ use futures::FutureExt;
 use protocol::FileId;
 use protocol::namespace::{
     Answer, CACHE_TERM_AT_LEADER, CacheErrand, Cached, CachedReply, Credentials, Describe, Find, Inode,
-    LeaseError, Place, Refusal, Request, Serial, UNWRITTEN_TIMEOUT,
+    LeaseError, Origin, Place, Refusal, Request, Serial, UNWRITTEN_TIMEOUT,
 };
 use protocol::wire::{self, Call};
 use serde::de::DeserializeOwned;
@@ -70,26 +70,47 @@ impl Session {
         caller: &Credentials,
         call: impl Call<Request = Request, Reply = Answer<T>>,
     ) -> Result<Answer<T>> {
-        let request = call.into();
-        let mut over_quota_since = None;
+        self.call_dooming(caller, call.into(), None).await
+    }
+
+    /// The same with an [`protocol::namespace::Author::doomed`]. Every change passes here, and is sent again for as long as its caller lives
+    /// and the service takes it for late.
+    pub async fn call_dooming<T: DeserializeOwned>(
+        &self,
+        caller: &Credentials,
+        request: Request,
+        doomed: Option<&(Place, FileId)>,
+    ) -> Result<Answer<T>> {
+        // The link cannot see into a request that the cache has wrapped.
+        if let Some(refusal) = self.meta.refusal_of(&request) {
+            return Ok(wire::decode(&refusal).map_err(MetaError::from)?);
+        }
+        let has_author = request.modifies() && !matches!(request, Request::NoteReads(_));
+        let (mut over_quota_since, mut origin) = (None, None);
         loop {
-            match wire::decode(&self.ask(caller, &request).await?).map_err(MetaError::from)? {
-                Answer::<T>::Err(Refusal::Raced) => Liveness::check()?,
+            if has_author {
+                origin = Some(Box::pin(self.origin(origin, doomed.cloned())).await?);
+            }
+            let lease = origin.as_ref().map(|origin| origin.author.lease);
+            match wire::decode(&self.ask(caller, &request, origin.as_ref()).await?)
+                .map_err(MetaError::from)?
+            {
+                Answer::<T>::Err(Refusal::Raced) => tracing::debug!(rare = "change sent again"),
+                Err(Refusal::UnknownGap) => lease.into_iter().for_each(|lease| self.note_lapse(lease)),
                 Err(Refusal::OverQuota { is_freeing })
                     if self.await_freeing(&mut over_quota_since, is_freeing).await =>
                 {
                     Liveness::check()?
                 }
-                answer => return Ok(answer),
+                answer => {
+                    lease.inspect(|&lease| self.note_contact(&mut self.state.lock(), lease));
+                    return Ok(answer);
+                }
             }
         }
     }
 
-    async fn ask(&self, caller: &Credentials, request: &Request) -> Result<Bytes> {
-        // The link cannot see into a request that the cache has wrapped.
-        if let Some(refusal) = self.meta.refusal_of(request) {
-            return Ok(refusal);
-        }
+    async fn ask(&self, caller: &Credentials, request: &Request, origin: Option<&Origin>) -> Result<Bytes> {
         let cache = &self.name_cache;
         if cache.on_drop.get().is_some() {
             if let Some((reply, None)) = cache.answer(caller, request) {
@@ -97,13 +118,14 @@ impl Session {
             }
             // These futures are large, and an answer from the cache should not pay for them.
             if let Some(reply) =
-                Box::pin(self.within_deadline(request, self.ask_for_cache(caller, request))).await??
+                Box::pin(self.within_deadline(request, self.ask_for_cache(caller, request, origin))).await??
             {
                 return Ok(reply);
             }
         }
         let link = self.link_for(request);
-        Ok(Box::pin(self.within_deadline(request, link.send_as(caller, request.clone()))).await??)
+        Ok(Box::pin(self.within_deadline(request, link.send_as(caller, request.clone(), origin.cloned())))
+            .await??)
     }
 
     /// Lists an open for reading as on its way, or else waits a while for the one that is. The ranks of a job open the same file
@@ -120,6 +142,10 @@ impl Session {
     /// A change outlasts a dead holder's term, however short the deadline is, because one dead node must not make the calls
     /// of others fail. Each of these `leaders` begins that wait anew.
     fn deadline_for(&self, request: &Request, leaders: u32) -> Duration {
+        if matches!(request, Request::BeginWriting(_)) {
+            // It waits for the lease of a silent writer.
+            return self.deadline.saturating_add(protocol::namespace::LEASE_TIME * 2);
+        }
         let is_change = || {
             let plan = self.name_cache.state.lock().entries.plan(request);
             plan.is_some_and(|plan| !plan.suspended.is_empty())
@@ -146,7 +172,12 @@ impl Session {
         }
     }
 
-    async fn ask_for_cache(&self, caller: &Credentials, request: &Request) -> Result<Option<Bytes>> {
+    async fn ask_for_cache(
+        &self,
+        caller: &Credentials,
+        request: &Request,
+        origin: Option<&Origin>,
+    ) -> Result<Option<Bytes>> {
         let cache = &self.name_cache;
         if let Some(reply) = self.confirmed_answer(caller, request).await? {
             return Ok(Some(reply));
@@ -162,7 +193,7 @@ impl Session {
                 return Ok(Some(reply));
             }
         }
-        self.send_cached(caller, CacheErrand::Serve(encoded), plan).await
+        self.send_cached(caller, CacheErrand::Serve(encoded), plan, origin).await
     }
 
     async fn confirmed_answer(&self, caller: &Credentials, request: &Request) -> Result<Option<Bytes>> {
@@ -179,7 +210,7 @@ impl Session {
         let is_confirmed = || self.name_cache.state.lock().confirmed > since;
         let _turn = self.name_cache.confirming.lock().await;
         if !is_confirmed() {
-            self.send_cached(&Credentials::ROOT, CacheErrand::Confirm, Plan::default()).await?;
+            self.send_cached(&Credentials::ROOT, CacheErrand::Confirm, Plan::default(), None).await?;
         }
         Ok(is_confirmed())
     }
@@ -190,14 +221,16 @@ impl Session {
         caller: &Credentials,
         errand: CacheErrand,
         plan: Plan,
+        origin: Option<&Origin>,
     ) -> Result<Option<Bytes>> {
         let cache = &self.name_cache;
         let Some(exchange) = cache.begin_exchange(plan.suspended) else { return Ok(None) };
         let (report, lease) = (exchange.report.clone(), exchange.report.holder.lease);
         self.close_spares_of(&report.suspended);
         cache.drop_from_kernel(Some(&report.suspended)).await;
-        let CachedReply { served, update } =
-            self.patient.call_as(caller, Cached { report, errand, wants: plan.wants }).await?;
+        let call = Cached { report, errand, wants: plan.wants };
+        let reply = self.patient.send_as(caller, call.into(), origin.cloned()).await?;
+        let CachedReply { served, update } = wire::decode(&reply).map_err(MetaError::from)?;
         match update {
             Ok(update) => exchange.conclude(update),
             Err(error) => {
@@ -237,7 +270,7 @@ impl Session {
             tokio::select! {
                 biased;
                 () = cache.work_due.notified() => {}
-                outcome = self.send_cached(&root, CacheErrand::AwaitRecalls, Plan::default()) => {
+                outcome = self.send_cached(&root, CacheErrand::AwaitRecalls, Plan::default(), None) => {
                     if let Err(error) = outcome {
                         tracing::warn!(%error, "cannot renew the leases on cached names");
                         sleep(PAUSE).await;

@@ -8,3 +8,4 @@ pub(crate) mod lifetimes;
 pub(crate) mod modes;
 pub(crate) mod moves;
 pub(crate) mod rename_flush;
+pub(crate) mod victims;

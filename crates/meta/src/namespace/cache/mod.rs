@@ -30,7 +30,7 @@ use table::CacheTable;
 use super::inode_leases::InodeLeases;
 use super::leases::Leases;
 use super::schema::INODES;
-use super::{Change, Command, holds};
+use super::{Change, Command, authored, holds};
 use crate::{Leader, NotLeader};
 
 const TIDY_INTERVAL: Duration = Duration::from_secs(1);
@@ -115,7 +115,18 @@ impl Caches {
     pub async fn propose_then(
         self: &Arc<Self>,
         id: Option<RequestId>,
+        command: Command,
+        duty: impl FnOnce(&Bytes) + Send + 'static,
+    ) -> Result<Bytes, NotLeader> {
+        self.propose_signed(id, command, None, duty).await
+    }
+
+    /// The same for a command that may come from a client's caller.
+    pub(super) async fn propose_signed(
+        self: &Arc<Self>,
+        id: Option<RequestId>,
         mut command: Command,
+        signature: Option<authored::Signature>,
         duty: impl FnOnce(&Bytes) + Send + 'static,
     ) -> Result<Bytes, NotLeader> {
         let (subjects, began) =
@@ -136,7 +147,12 @@ impl Caches {
             duty(outcome);
             drop(admission);
         };
-        self.leader.propose_then(id, command, duties).await
+        match signature {
+            Some(signature) => {
+                self.leader.propose_then(id, authored::Command { signature, inner: command }, duties).await
+            }
+            None => self.leader.propose_then(id, command, duties).await,
+        }
     }
 
     /// Returns whether it had to wait.

@@ -10,8 +10,7 @@ use crate::namespace::{Change, answer, entries, salvage};
 ///
 /// Closes, lapses and burials need none, because a file has no lease while another client writes it, or it has no name.
 pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> {
-    let child =
-        |place: &Place| Ok::<_, Error>(answer(entries::child(tables, place))?.ok().flatten().map(|it| it.id));
+    let child = |place: &Place| entries::id_at(tables, place);
     let with_child =
         |place: &Place| Ok::<_, Error>(child(place)?.map_or(Vec::new(), |child| vec![place.parent, child]));
     let if_free =
@@ -38,7 +37,7 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         Change::RemoveXattr(call) => vec![call.id],
         Change::SetAcl(call) => vec![call.id],
         Change::Open(call) => Vec::from_iter((call.truncate || call.intent.is_writer).then_some(call.id)),
-        Change::BeginWriting(call) => vec![call.file],
+        Change::BeginWriting(call) | Change::JoinWriting(call) => vec![call.file],
         Change::Measured(findings) => crate::namespace::allocation::visibly_changed(tables, findings)?,
         Change::BeginRecode(call) => vec![call.id],
         Change::FinishRecode(call) | Change::ReplaceWithCopy(call) => {

@@ -2,12 +2,11 @@
 
 use bytes::Bytes;
 use protocol::file_notes::FileNote;
-use protocol::meta::RequestId;
 use protocol::namespace::trash::{MAX_BATCH, RestoreTrash, TrashId};
 use protocol::namespace::{Answer, ConcludeCheck, Credentials, LinkOrphan, Recode, Recoding, Refusal};
 use protocol::{FileId, wire};
 
-use super::Service;
+use super::{Asker, Service};
 use crate::NotLeader;
 use crate::namespace::{Change, Command, recode, restored, trash};
 
@@ -16,14 +15,9 @@ const PAGE: usize = 1024;
 
 impl Service {
     /// Refuses a file that a paused job may have open, before the client would fence that job. An unused copy leaves limbo by itself.
-    pub(super) async fn begin_recode(
-        &self,
-        id: RequestId,
-        caller: Credentials,
-        order: Recode,
-    ) -> Result<Bytes, NotLeader> {
+    pub(super) async fn begin_recode(&self, asker: Asker, order: Recode) -> Result<Bytes, NotLeader> {
         let file = order.id;
-        let outcome = self.commit(id, caller, Change::BeginRecode(order)).await?;
+        let outcome = self.commit(asker, Change::BeginRecode(order)).await?;
         let would_copy =
             matches!(wire::decode(&outcome), Ok(Ok(Some(Recoding { .. })) | Err(Refusal::Unfenced)));
         if would_copy && self.leader.peek(|tables| recode::may_be_open_on_silent_mount(tables, file))? {
@@ -32,13 +26,8 @@ impl Service {
         Ok(outcome)
     }
 
-    pub(super) async fn link_orphan(
-        &self,
-        id: RequestId,
-        caller: Credentials,
-        call: LinkOrphan,
-    ) -> Result<Bytes, NotLeader> {
-        let outcome = self.commit(id, caller, Change::LinkOrphan(call.clone())).await?;
+    pub(super) async fn link_orphan(&self, asker: Asker, call: LinkOrphan) -> Result<Bytes, NotLeader> {
+        let outcome = self.commit(asker, Change::LinkOrphan(call.clone())).await?;
         if let Ok(Answer::<String>::Ok(_)) = wire::decode(&outcome) {
             let note = FileNote { inferred: Some((self.leader.era(), call.layout)), left_trash: None };
             self.cluster.store_notes(vec![(call.id, note)]).await?;
@@ -46,17 +35,12 @@ impl Service {
         Ok(outcome)
     }
 
-    pub(super) async fn restore_trash(
-        &self,
-        id: RequestId,
-        caller: Credentials,
-        call: RestoreTrash,
-    ) -> Result<Bytes, NotLeader> {
+    pub(super) async fn restore_trash(&self, asker: Asker, call: RestoreTrash) -> Result<Bytes, NotLeader> {
         let entries = Vec::from_iter(call.entries.iter().take(MAX_BATCH).map(|&(entry, _)| entry));
         for _ in &entries {
             self.provide_an_id().await?;
         }
-        let outcome = self.commit(id, caller, Change::Trash(trash::Change::Restore(call))).await?;
+        let outcome = self.commit(asker, Change::Trash(trash::Change::Restore(call))).await?;
         if let Ok(Answer::<Vec<Answer<FileId>>>::Ok(inodes)) = wire::decode(&outcome) {
             let note = |entry| FileNote { inferred: None, left_trash: Some(entry) };
             let notes =

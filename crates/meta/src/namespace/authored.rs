@@ -1,0 +1,127 @@
+//! A change together with the process that makes it, so that it can be checked against [takeovers](super::takeovers).
+
+use std::ops::Range;
+
+use engine::{Error, Tables};
+use protocol::namespace::{Answer, LeaseId, Place, Point, Refusal, RenameMode};
+use protocol::{FileId, Timestamp, wire};
+use serde::{Deserialize, Serialize};
+
+use super::schema::Node;
+use super::takeovers::{self, Actor, Lineage, Use};
+use super::{Change, Outcome, Stop, answer, cache, encode, entries, holds, require, writers};
+
+/// As the log holds it.
+#[derive(Serialize, Deserialize)]
+pub struct Command {
+    pub(super) signature: Signature,
+    pub(super) inner: super::Command,
+}
+
+/// A [`protocol::namespace::Author`], whose ages have become times.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Signature {
+    pub lease: LeaseId,
+    pub actor: Actor,
+    pub gaps: Vec<Range<Point>>,
+    pub doomed: Option<(Place, FileId)>,
+    /// False if a voter is short of room. Files must then still be emptied, so a takeover may not make its row longer.
+    pub has_room: bool,
+}
+
+impl crate::Proposal for Command {
+    type Outcome = Outcome;
+}
+
+/// Applies a committed command.
+pub fn apply(tables: &mut Tables, Command { signature, mut inner }: Command) -> Result<Outcome, Error> {
+    let (change, now) = (inner.change.clone(), inner.now);
+    if let Err(stop) = signature.check(tables, &change) {
+        return encode::<()>(Err(stop));
+    }
+    if let Change::BeginWriting(call) = &change
+        && takeovers::is_owned_by_step(tables, call.file, &signature.actor)?
+    {
+        inner.change = Change::JoinWriting(call.clone());
+    }
+    let replaced = match &change {
+        Change::Move(call, _) if call.mode == RenameMode::Replace => entries::id_at(tables, &call.to)?,
+        _ => None,
+    };
+    let lineage = replaced.map(|id| takeovers::lineage(tables, id)).transpose()?.unwrap_or_default();
+    let outcome = super::apply(tables, inner)?;
+    if !matches!(wire::decode(&outcome), Ok(Answer::<()>::Err(_))) {
+        signature.note(tables, &change, now, lineage)?;
+    }
+    Ok(outcome)
+}
+
+impl Signature {
+    fn check(&self, tables: &Tables, change: &Change) -> Result<(), Stop> {
+        require(holds::exists(tables, self.lease)?, Refusal::UnknownGap)?;
+        if let Some((place, id)) = &self.doomed
+            && answer(Node::load(tables, *id))?.is_ok()
+        {
+            require(entries::id_at(tables, place)? == Some(*id), Refusal::Displaced)?;
+        }
+        if !self.gaps.is_empty() || self.actor.is_in_job() {
+            for (id, usage) in uses(tables, change)? {
+                takeovers::check(tables, id, usage, &self.actor, &self.gaps)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes what a change that has succeeded has taken over.
+    fn note(
+        &self,
+        tables: &mut Tables,
+        change: &Change,
+        now: Timestamp,
+        replaced: Lineage,
+    ) -> Result<(), Error> {
+        let mut arrive = |place, lineage| match entries::id_at(tables, place)? {
+            Some(id) => takeovers::note(tables, id, (self.actor, now), self.has_room, false, lineage),
+            None => Ok(()),
+        };
+        let written = match change {
+            Change::Make(call) => return arrive(&call.place, replaced),
+            Change::Link(call) => return arrive(&call.place, replaced),
+            Change::Move(call, _) => {
+                return arrive(&call.to, replaced).and(arrive(&call.from, Lineage::default()));
+            }
+            Change::Create(call) => entries::id_at(tables, &call.place)?.filter(|_| call.intent.is_writer),
+            Change::Open(call) if call.intent.is_writer => Some(call.id),
+            Change::BeginWriting(call) => Some(call.file),
+            _ => change.truncated_file(),
+        };
+        let Some(file) = written else { return Ok(()) };
+        // An open that must wait for a fence makes no writer yet.
+        if !change.truncates() && !writers::is_written_under(tables, file, self.lease)? {
+            return Ok(());
+        }
+        takeovers::join(tables, file, &self.actor, &self.gaps)?;
+        let is_alone = !writers::has_other_live_writer(tables, file, self.lease)?;
+        if is_alone || change.truncates() || takeovers::is_new_run(tables, file, &self.actor)? {
+            takeovers::note(tables, file, (self.actor, now), self.has_room, is_alone, replaced)?;
+        }
+        Ok(())
+    }
+}
+
+/// What a change would do to the inodes that exist. A new name does not count as a use of its directory.
+fn uses(tables: &Tables, change: &Change) -> Result<Vec<(FileId, Use)>, Error> {
+    let at =
+        |place, usage| Ok::<_, Error>(Vec::from_iter(entries::id_at(tables, place)?.map(|id| (id, usage))));
+    Ok(match change {
+        Change::Create(call) if call.intent.is_writer => at(&call.place, Use::Write)?,
+        Change::Make(_) | Change::Create(_) | Change::Trash(_) => Vec::new(),
+        Change::Open(call) if call.intent.is_writer && !call.truncate => vec![(call.id, Use::Write)],
+        Change::BeginWriting(call) => vec![(call.file, Use::Write)],
+        Change::Link(call) => vec![(call.id, Use::Move)],
+        Change::Unlink(call) => at(&call.0, Use::Undo)?,
+        Change::RemoveDirectory(call) => at(&call.0, Use::Undo)?,
+        Change::Move(call, _) => [at(&call.from, Use::Move)?, at(&call.to, Use::Undo)?].concat(),
+        _ => cache::subjects(tables, change)?.into_iter().map(|id| (id, Use::Undo)).collect(),
+    })
+}

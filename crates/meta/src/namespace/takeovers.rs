@@ -1,0 +1,233 @@
+//! A session that slept through the takeover of an inode may not undo it.
+//!
+//! A process *takes an inode over* if it makes it, truncates it, renames it into place, or opens it for writing while no other
+//! node does. Suppose that this happens in a *gap*, while some node has no lease. A session that was running on that node may
+//! be a requeued job's old self, or a paused rank of the very job that took the inode. [`Takeover::taker`] tells which it is:
+//!
+//! | The taker | The sleeper may |
+//! |---|---|
+//! | is in the same step of the same Slurm job | do anything |
+//! | began after the sleeper fell silent, or fenced a writer | change nothing |
+//! | was running already | write and move the inode. Once it has opened it for writing, it may do anything. |
+//!
+//! A rename hands the takeovers of what it replaces on to the new inode. So a successor's later checkpoints are safe too.
+
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
+
+use engine::{Error, Table, Tables};
+use protocol::namespace::{JobRun, Point, Process, Refusal};
+use protocol::{FileId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::{Stop, require, writers};
+
+/// By inode, oldest first.
+const TAKEOVERS: Table<u64, Vec<Takeover>> = Table::new(100);
+
+/// Beyond this many, an inode's two closest takeovers are merged. That can only make the rule stricter.
+const TAKEOVERS_MAX: usize = 6;
+/// A process that began within this time of a gap's start was running already. An idle client hears from the service only so
+/// often, and the ranks of a job do not all start at once.
+const START_ALLOWANCE: Duration = Duration::from_secs(4);
+
+/// A process, by the service's clock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Actor {
+    /// None for several sessions, after a merge.
+    session: Option<u64>,
+    session_began: Timestamp,
+    began: Timestamp,
+    job: Option<JobRun>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Takeover {
+    when: RangeInclusive<Point>,
+    by: Actor,
+    /// Whether it shut out every other node's writers.
+    was_alone: bool,
+    /// Whether a session that slept through it has since been let in as a writer.
+    is_joined: bool,
+}
+
+/// What a change does to an inode.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Use {
+    /// Opens it for writing.
+    Write,
+    /// Gives it another name.
+    Move,
+    /// Truncates it, takes a name from it, or sets an attribute.
+    Undo,
+}
+
+/// What a taker is to a sleeper.
+#[derive(PartialEq)]
+enum Taker {
+    Harmless,
+    /// Probably a rank of the same job.
+    Contemporary,
+    Successor,
+}
+
+impl Actor {
+    pub fn new(process: Process, now: Timestamp) -> Self {
+        let [session_began, began] = [process.session_age, process.age].map(|age| before(now, age));
+        Self { session: Some(process.session), session_began, began, job: process.job }
+    }
+
+    pub fn is_in_job(&self) -> bool {
+        self.job.is_some()
+    }
+
+    /// Whether it is in the same step as `other`, and its session was running at that time. A launcher that copies its own
+    /// environment to the ranks gives a second launch the first one's step, but new sessions.
+    fn is_in_step_with(&self, other: &Self, time: Timestamp) -> bool {
+        self.job.is_some() && self.job == other.job && before(self.session_began, START_ALLOWANCE) <= time
+    }
+}
+
+impl Takeover {
+    fn taker(&self, sleeper: &Actor, gaps: &[Range<Point>], fenced_at: protocol::FencingToken) -> Taker {
+        let (by, (first, last)) = (self.by, self.when.clone().into_inner());
+        let is_requeue =
+            by.job.zip(sleeper.job).is_some_and(|(new, old)| new.id == old.id && new.restarts > old.restarts);
+        if is_requeue && sleeper.session_began < by.began {
+            return Taker::Successor;
+        }
+        let mut taker = Taker::Harmless;
+        for Range { start, end } in gaps {
+            if by.session == sleeper.session || by.is_in_step_with(sleeper, start.time) {
+                continue;
+            }
+            let is_new = |began| start.time < before(began, START_ALLOWANCE);
+            let began_in_gap = [by.session_began, by.began].into_iter().any(|it| is_new(it) && it < end.time);
+            let is_in_gap = start.position < last.position && first.position <= end.position;
+            let has_fenced = start.position < fenced_at && fenced_at <= end.position;
+            if began_in_gap || is_in_gap && (is_new(by.began) || has_fenced) {
+                return Taker::Successor;
+            }
+            if is_in_gap && !self.is_joined {
+                taker = Taker::Contemporary;
+            }
+        }
+        taker
+    }
+
+    fn merge(&mut self, next: Self) {
+        let (old, new) = (self.by, next.by);
+        let last = std::cmp::max_by_key(*self.when.end(), *next.when.end(), |point| point.position);
+        self.when = *self.when.start()..=last;
+        self.by = Actor {
+            session: old.session.filter(|_| old.session == new.session),
+            session_began: old.session_began.max(new.session_began),
+            began: old.began.max(new.began),
+            job: old.job.filter(|_| old.job == new.job),
+        };
+        self.was_alone |= next.was_alone;
+        self.is_joined &= next.is_joined;
+    }
+}
+
+/// Refuses a use of an inode that would undo a takeover.
+pub fn check(
+    tables: &Tables,
+    id: FileId,
+    usage: Use,
+    actor: &Actor,
+    gaps: &[Range<Point>],
+) -> Result<(), Stop> {
+    let fenced_at = writers::fenced_at(tables, id)?;
+    for takeover in load(tables, id)? {
+        let is_allowed = match takeover.taker(actor, gaps, fenced_at) {
+            Taker::Harmless => true,
+            Taker::Contemporary => usage != Use::Undo,
+            Taker::Successor => false,
+        };
+        require(is_allowed, Refusal::TakenOver)?;
+    }
+    Ok(())
+}
+
+/// Notes that a session with these gaps has been let in as a writer.
+pub fn join(tables: &mut Tables, id: FileId, actor: &Actor, gaps: &[Range<Point>]) -> Result<(), Error> {
+    let mut all = load(tables, id)?;
+    if !gaps.is_empty() && !all.is_empty() {
+        for takeover in &mut all {
+            takeover.is_joined |= takeover.taker(actor, gaps, Default::default()) == Taker::Contemporary;
+        }
+        tables.put(TAKEOVERS, &id.0, &all);
+    }
+    Ok(())
+}
+
+/// Notes a takeover. The inode also inherits those of the one that it has `replaced`.
+pub fn note(
+    tables: &mut Tables,
+    id: FileId,
+    (by, time): (Actor, Timestamp),
+    has_room: bool,
+    was_alone: bool,
+    replaced: Lineage,
+) -> Result<(), Error> {
+    let now = Point { position: writers::position(tables)?, time };
+    let new = Takeover { when: now..=now, by, was_alone, is_joined: false };
+    let mut all = [load(tables, id)?, replaced.0].concat();
+    let limit = if has_room { TAKEOVERS_MAX } else { all.len().clamp(1, TAKEOVERS_MAX) };
+    all.sort_by_key(|it| it.when.start().position);
+    // No gap is short enough to fit between two that are so close.
+    let is_same = |last: &&mut Takeover| {
+        (last.by.session, last.by.job) == (by.session, by.job)
+            && before(time, START_ALLOWANCE) < last.when.end().time
+    };
+    match all.last_mut().filter(is_same) {
+        Some(last) => last.merge(new),
+        None => all.push(new),
+    }
+    while all.len() > limit {
+        let span = |&second: &usize| {
+            all[second].when.end().time.0.saturating_sub(all[second - 1].when.start().time.0)
+        };
+        let second = (1..all.len()).min_by_key(span).expect("there are several");
+        let next = all.remove(second);
+        all[second - 1].merge(next);
+    }
+    tables.put(TAKEOVERS, &id.0, &all);
+    Ok(())
+}
+
+/// The takeovers of an inode that is about to be replaced.
+#[derive(Default)]
+pub struct Lineage(Vec<Takeover>);
+
+pub fn lineage(tables: &Tables, id: FileId) -> Result<Lineage, Error> {
+    load(tables, id).map(Lineage)
+}
+
+/// Whether the actor's own step has taken the file from all earlier writers. A silent writer is then one of its paused ranks.
+pub fn is_owned_by_step(tables: &Tables, file: FileId, actor: &Actor) -> Result<bool, Error> {
+    let last = load(tables, file)?.into_iter().rfind(|it| it.was_alone);
+    Ok(last.is_some_and(|it| actor.is_in_step_with(&it.by, it.when.start().time)))
+}
+
+/// Whether the actor is in a job, and the inode's last takeover was not by that run of it.
+pub fn is_new_run(tables: &Tables, id: FileId, actor: &Actor) -> Result<bool, Error> {
+    Ok(actor.job.is_some() && load(tables, id)?.last().is_none_or(|last| last.by.job != actor.job))
+}
+
+/// Drops the row of an inode that is being buried.
+pub fn forget(tables: &mut Tables, id: FileId) -> Result<(), Error> {
+    if !load(tables, id)?.is_empty() {
+        tables.delete(TAKEOVERS, &id.0);
+    }
+    Ok(())
+}
+
+fn load(tables: &Tables, id: FileId) -> Result<Vec<Takeover>, Error> {
+    Ok(tables.get(TAKEOVERS, &id.0)?.unwrap_or_default())
+}
+
+fn before(time: Timestamp, by: Duration) -> Timestamp {
+    Timestamp(time.0.saturating_sub(by.as_nanos().try_into().unwrap_or(u64::MAX)))
+}

@@ -1,0 +1,80 @@
+//! Where a change comes from. The service needs that to refuse two kinds of change that are out of date.
+//!
+//! - **A late one.** A request can be held up until after its caller has died, or has been told that the call failed. It must
+//!   not then land over what others have done since. So it says what its client [knew](Origin::known) while the caller lived.
+//! - **One from a job that has been replaced.** A node is cut off, its job is started again elsewhere, and the node comes back.
+//!   The old job must not undo its successor's work. So a change lists the [gaps](Author::gaps) that its caller slept through.
+//!
+//! `namespace/order.rs` and `namespace/takeovers.rs` in the `meta` crate have the two rules.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{LeaseId, Place};
+use crate::{FencingToken, FileId, Timestamp};
+
+/// Travels with each attempt at a request that [modifies](super::Request::modifies) the namespace.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Origin {
+    /// A position in the service's history. The client heard of it, and then saw that the caller still waited.
+    pub known: FencingToken,
+    /// The client's number for the call, which is the same in all attempts.
+    pub call: u64,
+    /// How many earlier attempts were refused.
+    pub attempt: u32,
+    /// The part that goes into the log.
+    pub author: Author,
+}
+
+/// Who makes a change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Author {
+    /// The client's lease. If it has lapsed, the client has a gap that it does not know of yet.
+    pub lease: LeaseId,
+    /// The caller.
+    pub process: Process,
+    /// The times without a lease that ended after the caller's session began.
+    pub gaps: Vec<Range<Point>>,
+    /// The directory that the caller's kernel will take for deleted, if the change succeeds, and where it believes that to be.
+    pub doomed: Option<(Place, FileId)>,
+}
+
+/// A moment in the service's history.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Point {
+    /// Its position, which orders it exactly among changes.
+    pub position: FencingToken,
+    /// The leader's time, which relates it roughly to the starts of processes.
+    pub time: Timestamp,
+}
+
+/// A calling process. The default has just begun, and so has slept through nothing.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Process {
+    /// Names its session, in the sense of `setsid`. A job script's `mv` is a new process in the job's old session.
+    pub session: u64,
+    /// How long ago that session began.
+    pub session_age: Duration,
+    /// How long ago the process itself began.
+    pub age: Duration,
+    /// What its environment says of its batch job.
+    pub job: Option<JobRun>,
+}
+
+impl Process {
+    /// One that the mount cannot see. It may be any node's successor, and may have slept through any gap.
+    pub const UNSEEN: Self = Self { session: 0, session_age: Duration::MAX, age: Duration::ZERO, job: None };
+}
+
+/// One run of a Slurm job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobRun {
+    /// `SLURM_JOB_ID`, which a requeue keeps.
+    pub id: u64,
+    /// `SLURM_RESTART_COUNT`, which a requeue raises.
+    pub restarts: u64,
+    /// `SLURM_STEP_ID`. The batch script has none.
+    pub step: Option<u64>,
+}
