@@ -28,6 +28,7 @@ use crate::caller::lock_holders::kill_lock_holder;
 use crate::confinement::{self, Subdirectory};
 use crate::dispatch::tasks::Dispatcher;
 use crate::kernel::block_device::{self, LoopDevice};
+use crate::kernel::notices::Notices;
 use crate::kernel::pages::fanotify;
 use crate::kernel::root::{Place, Superblock};
 use crate::kernel::support;
@@ -101,7 +102,8 @@ pub fn mount(
     let connection = Arc::new(session.as_fd().try_clone_to_owned().map_err(failed)?);
     volume.connection.fuse.get_or_init(|| connection.clone());
     let gate = (!options.no_read_gate).then(fanotify::new_group);
-    if let Err(error) = watchdog::start(connection.clone()) {
+    let notices = Notices::new(&connection).map(|notices| _ = volume.connection.notices.set(notices));
+    if let Err(error) = notices.and_then(|()| watchdog::start(connection.clone())) {
         // Unmounting would wait for an answer while the connection is open.
         drop((session, connection, volume));
         clear_dead_mounts(directory)?;

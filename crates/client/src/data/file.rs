@@ -378,7 +378,22 @@ impl File {
 
     /// Like [`Self::write`], for any number of bytes: they are encoded and sent a few chunks at a time.
     pub async fn write_all(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.write_pinned(offset, bytes, None).await
+        self.write_pinned(offset, bytes, None, None).await
+    }
+
+    /// The same, but it never makes the file longer than `reach`, which must have just been measured. Like an append, it counts as
+    /// earlier than any truncate since then. It stops once the lease of `under` has lapsed.
+    pub(crate) async fn write_within(
+        &self,
+        reach: Reach,
+        offset: u64,
+        bytes: &[u8],
+        under: Option<Change>,
+    ) -> Result<()> {
+        let (generation, length) =
+            (reach.generation, reach.end.saturating_sub(offset).min(bytes.len() as u64));
+        let pinned = Arc::new(Pinned { generation, has_sent_record: false.into(), began: Instant::now() });
+        self.write_pinned(offset, &bytes[..length as usize], Some(&pinned), under).await
     }
 
     /// Writes at the end of the file, and returns that offset. The caller must keep other appends out.
@@ -412,7 +427,7 @@ impl File {
             };
             let has_sent_record = AtomicBool::new(matches!(sequel, Sequel::Surely(_)));
             let pinned = Arc::new(Pinned { generation, has_sent_record, began });
-            match self.write_pinned(end, bytes, Some(&pinned)).await {
+            match self.write_pinned(end, bytes, Some(&pinned), None).await {
                 Err(Error::Overtaken) if Box::pin(self.cut_off_in(end)).await? > generation => {
                     return Ok(Some(start));
                 }
@@ -429,9 +444,20 @@ impl File {
         Ok(found.records == 0 || self.cut_off_in(start.end).await? > start.generation)
     }
 
-    async fn write_pinned(&self, offset: u64, bytes: &[u8], pinned: Option<&Arc<Pinned>>) -> Result<()> {
+    async fn write_pinned(
+        &self,
+        offset: u64,
+        bytes: &[u8],
+        pinned: Option<&Arc<Pinned>>,
+        under: Option<Change>,
+    ) -> Result<()> {
         let span = span(offset, bytes.len())?;
-        let change = self.begin_change()?;
+        let change = match (self.begin_change()?, under) {
+            (Some(own), Some(under)) if own.lease() != under.lease() => {
+                return Err(protocol::namespace::Refusal::Lapsed.into());
+            }
+            (own, under) => own.or(under),
+        };
         let pieces = Vec::from_iter(self.shared.layout.pieces(span)).into_iter();
         let turns = stream::unfold((pieces, WriteOrder::default()), |(mut pieces, mut order)| async move {
             let piece = pieces.next()?;
@@ -703,6 +729,11 @@ impl File {
     /// The size, as the storage servers have it now.
     pub async fn measure(&self) -> Result<Measure> {
         self.survey().await.map(Measure::from)
+    }
+
+    /// The same, with its generation.
+    pub(crate) async fn measure_reach(&self) -> Result<Reach> {
+        Ok(self.survey().await?.reach)
     }
 
     /// The same, but cheaper when many nodes ask at once. It is not for reads and writes: a proxy may have to ask

@@ -85,6 +85,7 @@ impl Session {
 
     /// Takes a new lease, with a hold on each file that is open here.
     pub(super) async fn take_lease(&self, link: &MetaLink) -> Result<()> {
+        self.fence_merges(link).await?;
         let holds: Vec<_> = {
             let mut state = self.state.lock();
             state.closed.clear();

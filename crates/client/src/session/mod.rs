@@ -125,6 +125,8 @@ struct State {
     undated: BTreeMap<FileId, Vec<GroupId>>,
     /// The truncates and changes of times that are under way, each with its bypass if the file has been open meanwhile.
     inode_changes: BTreeMap<(FileId, u64), Option<Bypass>>,
+    /// What cancels each merge of mapped pages that may still land: see [`write_back`].
+    merges: BTreeMap<HoldId, protocol::namespace::Fence>,
     /// Set when the client shuts down, after which nothing more is buffered.
     is_ending: bool,
     permits: Permits,
@@ -197,6 +199,7 @@ impl Session {
             spoilt: BTreeMap::new(),
             undated: BTreeMap::new(),
             inode_changes: BTreeMap::new(),
+            merges: BTreeMap::new(),
             is_ending: false,
             permits: Permits::default(),
             evictions: Evictions::default(),

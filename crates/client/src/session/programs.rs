@@ -27,7 +27,7 @@ pub(super) struct Programs(Mutex<BTreeMap<FileId, Weak<OnceCell<Task>>>>);
 pub struct Running(#[allow(dead_code, reason = "only its end matters")] Arc<OnceCell<Task>>);
 
 /// Closes its hold when it is dropped.
-pub(super) struct RunHold(Arc<Session>, Hold);
+pub(super) struct RunHold(Arc<Session>, pub Hold);
 
 impl Drop for RunHold {
     fn drop(&mut self) {

@@ -3,18 +3,27 @@
 //! Each run of changed bytes can simply be a write of its own. But an array of small numbers over zeros differs in every
 //! eighth byte, which would be 512 records for a page. So if there are many runs, this client keeps all other writers out for
 //! a moment, lays the runs over the bytes that the servers have then, and writes that as a whole.
+//!
+//! Such a *merge* carries bytes that nobody has stored, so it must never land once another writer has been let in. It stops
+//! when its hold's lease lapses. If it has no outcome, its groups are fenced before the hold is closed or a new lease is taken.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use protocol::namespace::{Fence, Refusal};
+use protocol::size::Reach;
 use protocol::watch::WrittenBack;
 use protocol::{Sabotage, sabotaged};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use super::Handle;
-use crate::{File, Result};
+use super::keepalive::PAUSE;
+use super::programs::RunHold;
+use super::{Change, Handle, Session};
+use crate::data::file::Guard;
+use crate::{Error, File, MetaLink, Result};
 
 /// Up to this many runs are cheaper than a hold and a read.
 const RUNS_MAX: usize = 16;
@@ -26,18 +35,39 @@ const EXCLUSION_TIMEOUT: Duration = Duration::from_secs(5);
 impl Handle {
     /// Writes those bytes of `pages`, which start at `offset`, that differ from `twin`, or all if they have none. When it
     /// returns they are on disk, and every read sees them. Other nodes' mappings need [`Self::await_mappings`].
+    ///
+    /// A store never makes a file longer, so the bytes beyond its end are left out, even if a truncate comes meanwhile.
     pub async fn write_back(&self, offset: u64, pages: &[u8], twin: Option<&[u8]>) -> Result<()> {
         let file = self.file().for_write_back();
-        let store = async {
-            let Some(twin) = twin else { return file.write(offset, pages).await };
-            let runs = differences(pages, twin);
-            if runs.len() > RUNS_MAX && self.try_merge(&file, offset, pages, &runs).await? {
+        let runs = twin.map_or_else(|| Vec::from_iter(Some(0..pages.len())), |twin| differences(pages, twin));
+        let try_once = || async {
+            let reach = file.measure_reach().await?;
+            if runs.len() > RUNS_MAX && self.try_merge(&file, reach, offset, pages, &runs).await? {
                 return Ok(());
             }
-            let write = |run: Range<usize>| file.write(offset + run.start as u64, &pages[run]);
-            stream::iter(runs).map(Ok).try_for_each_concurrent(PIPELINE, write).await
+            let write =
+                |run: Range<usize>| file.write_within(reach, offset + run.start as u64, &pages[run], None);
+            stream::iter(runs.clone()).map(Ok).try_for_each_concurrent(PIPELINE, write).await
         };
-        self.around_buffer(offset..offset + pages.len() as u64, store).await
+        let store = async {
+            loop {
+                match Box::pin(try_once()).await {
+                    Err(Error::Overtaken) => {}
+                    outcome => return outcome,
+                }
+            }
+        };
+        if runs.is_empty() {
+            Ok(())
+        } else {
+            self.around_buffer(offset..offset + pages.len() as u64, store).await
+        }
+    }
+
+    /// Fails if this descriptor is known to have been fenced, or to have lost a lock.
+    pub async fn check_may_change(&self) -> Result<()> {
+        self.0.watch.begin_change()?;
+        self.check_not_fenced().await
     }
 
     /// Returns once every other node's mappings show what has been written back to this range.
@@ -51,18 +81,74 @@ impl Handle {
         self.servers().tell_watchers(written, &Vec::from_iter(groups)).await
     }
 
-    /// Returns false, having written nothing, if somebody else may be writing the file.
-    async fn try_merge(&self, file: &File, offset: u64, pages: &[u8], runs: &[Range<usize>]) -> Result<bool> {
-        let hold = timeout(EXCLUSION_TIMEOUT, self.0.watch.session.take_run_hold(self.id(), true)).await;
-        let Ok(Ok(_hold)) = hold else { return Ok(false) };
+    /// Returns false if somebody else may be writing the file. The runs must then still be written.
+    async fn try_merge(
+        &self,
+        file: &File,
+        reach: Reach,
+        offset: u64,
+        pages: &[u8],
+        runs: &[Range<usize>],
+    ) -> Result<bool> {
+        let session = &self.0.watch.session;
+        let hold = timeout(EXCLUSION_TIMEOUT, session.take_run_hold(self.id(), true)).await;
+        let Ok(Ok(hold)) = hold else { return Ok(false) };
         let Some(file) = file.for_sole_writer(EXCLUSION_TIMEOUT).await else { return Ok(false) };
         let span = runs[0].start..runs[runs.len() - 1].end;
-        let mut merged = vec![0; span.len()];
-        let length = file.read_into(offset + span.start as u64, &mut merged).await?;
+        let (start, mut merged) = (offset + span.start as u64, vec![0; span.len()]);
+        let length = file.read_into(start, &mut merged).await?;
         for run in runs {
             merged[run.start - span.start..][..run.len()].copy_from_slice(&pages[run.clone()]);
         }
-        file.write_all(offset + span.start as u64, &merged[..length]).await.map(|()| true)
+        let groups =
+            BTreeSet::from_iter(self.layout().pieces(start..start + length as u64).map(|it| it.group));
+        let change = Change::under_lease(session, self.id(), hold.1.lease);
+        let merge = Merge::begin(session, hold, Fence { file: self.id(), groups: Vec::from_iter(groups) });
+        match file.write_within(reach, start, &merged[..length], Some(change)).await {
+            Ok(()) => merge.conclude(),
+            Err(Error::Refused(Refusal::Lapsed)) => return Ok(false),
+            Err(error) => return Err(error),
+        }
+        Ok(true)
+    }
+}
+
+/// A merge that may still land. If it is dropped before it is concluded, its hold stays until its groups have been fenced.
+struct Merge(Arc<Session>, Option<(RunHold, Fence)>);
+
+impl Merge {
+    fn begin(session: &Arc<Session>, hold: RunHold, fence: Fence) -> Self {
+        session.state.lock().merges.insert(hold.1.id, fence.clone());
+        Self(session.clone(), Some((hold, fence)))
+    }
+
+    fn conclude(mut self) {
+        if let Some((hold, _)) = self.1.take() {
+            self.0.state.lock().merges.remove(&hold.1.id);
+        }
+    }
+}
+
+impl Drop for Merge {
+    fn drop(&mut self) {
+        let (session, Some((hold, fence))) = (self.0.clone(), self.1.take()) else { return };
+        self.0.host.detach(async move {
+            while let Err(error) = session.patient.call(fence.clone()).await {
+                tracing::warn!(%error, file = %fence.file, "cannot cancel a failed write of mapped pages; other writers stay out");
+                sleep(PAUSE).await;
+            }
+            session.state.lock().merges.remove(&hold.1.id);
+            drop(hold);
+        });
+    }
+}
+
+impl Session {
+    /// After a lapse. Whoever opens a file fences a writer that has lapsed, but not one that has been resumed.
+    pub(super) async fn fence_merges(&self, link: &MetaLink) -> Result<()> {
+        let fences = Vec::from_iter(self.state.lock().merges.values().cloned());
+        futures::future::try_join_all(fences.into_iter().map(|fence| link.call(fence))).await?;
+        Ok(())
     }
 }
 

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::mem::offset_of;
+use std::ops::Range;
 use std::os::fd::RawFd;
 use std::os::unix::fs::FileExt;
 
@@ -10,9 +11,10 @@ use crate::caller::syscall::Call;
 use crate::caller::thread::Thread;
 
 /// `IOCB_CMD_PWRITE` and `IOCB_CMD_PWRITEV`.
-const ASYNC_WRITE: u16 = 1;
+const WRITES: [u16; 2] = [1, 8];
 
-const ASYNC_WRITEV: u16 = 8;
+/// `IOCB_CMD_PREAD` and `IOCB_CMD_PREADV`.
+const READS: [u16; 2] = [0, 7];
 
 /// The kernel's default limit on the asynchronous requests of all processes.
 const SUBMISSION_MAX: u64 = 1 << 16;
@@ -41,7 +43,7 @@ pub(crate) struct Span {
     pub length: u64,
 }
 
-/// One write of an `io_submit`.
+/// One read or write of an `io_submit`.
 pub(crate) struct Submitted {
     pub asked: Asked,
     pub descriptor: RawFd,
@@ -82,12 +84,16 @@ impl Memory {
 }
 
 pub(crate) fn read_submission(memory: &File, call: Call) -> Vec<Submitted> {
-    let write = |request: [u8; size_of::<libc::iocb>()]| {
+    submitted(memory, call, WRITES)
+}
+
+fn submitted(memory: &File, call: Call, [whole, in_parts]: [u16; 2]) -> Vec<Submitted> {
+    let parse = |request: [u8; size_of::<libc::iocb>()]| {
         let address = word(&request, offset_of!(libc::iocb, aio_buf));
         let span = Span { address, length: word(&request, offset_of!(libc::iocb, aio_nbytes)) };
         let memory = match u16::from_ne_bytes(field(&request, offset_of!(libc::iocb, aio_lio_opcode))) {
-            ASYNC_WRITE => Memory::Whole(span),
-            ASYNC_WRITEV => Memory::Parts(span, call.word),
+            code if code == whole => Memory::Whole(span),
+            code if code == in_parts => Memory::Parts(span, call.word),
             _ => return None,
         };
         let flags = i32::from_ne_bytes(field(&request, offset_of!(libc::iocb, aio_rw_flags)));
@@ -97,7 +103,43 @@ pub(crate) fn read_submission(memory: &File, call: Call) -> Vec<Submitted> {
             offset: word(&request, offset_of!(libc::iocb, aio_offset)),
         })
     };
-    submitted_requests(memory, call).filter_map(write).collect()
+    submitted_requests(memory, call).filter_map(parse).collect()
+}
+
+/// Where a call puts the bytes at these file offsets, for each of its reads that covers them, with that read's descriptor.
+pub(crate) fn destinations(
+    thread: Thread,
+    call: Call,
+    found: Range<u64>,
+) -> io::Result<Vec<(RawFd, Vec<Span>)>> {
+    let (memory, descriptor) = (thread.memory()?, call.descriptor(0));
+    let span = Span { address: call.argument(1), length: call.argument(2) };
+    let (whole, parts, offset) = (Memory::Whole(span), Memory::Parts(span, call.word), call.argument(3));
+    let at_position = |buffer| Vec::from_iter(thread.position(descriptor).map(|at| (descriptor, buffer, at)));
+    let reads = match call.number {
+        libc::SYS_read => at_position(whole),
+        libc::SYS_readv => at_position(parts),
+        libc::SYS_preadv2 if offset == u64::MAX => at_position(parts),
+        libc::SYS_pread64 => vec![(descriptor, whole, offset)],
+        libc::SYS_preadv | libc::SYS_preadv2 => vec![(descriptor, parts, offset)],
+        libc::SYS_io_submit => submitted(&memory, call, READS)
+            .iter()
+            .map(|it| (it.descriptor, it.asked.memory, it.offset))
+            .collect(),
+        _ => Vec::new(),
+    };
+    let locate = |(descriptor, buffer, start): (RawFd, Memory, u64)| {
+        let (mut skipped, mut left) = (found.start.checked_sub(start)?, found.end - found.start);
+        let mut spans = buffer.spans(&memory).ok()?;
+        for span in &mut spans {
+            let before = skipped.min(span.length);
+            *span =
+                Span { address: span.address.wrapping_add(before), length: left.min(span.length - before) };
+            (skipped, left) = (skipped - before, left - span.length);
+        }
+        (left == 0).then_some((descriptor, spans))
+    };
+    Ok(reads.into_iter().filter_map(locate).collect())
 }
 
 pub(crate) fn total(spans: &[Span]) -> u64 {
@@ -114,8 +156,6 @@ pub(crate) fn start_of_copy(thread: Thread, call: Call) -> Option<u64> {
 
 /// The highest offset of the reads in an `io_submit`. The kernel does not say which of them it is at.
 pub(crate) fn furthest_read(thread: Thread, call: Call) -> Option<u64> {
-    /// `IOCB_CMD_PREAD` and `IOCB_CMD_PREADV`.
-    const READS: [u16; 2] = [0, 7];
     let (count, memory) =
         (Some(call.argument(1)).filter(|&count| count <= REQUESTS_MAX)?, thread.memory().ok()?);
     let requests = Vec::from_iter(submitted_requests(&memory, call));

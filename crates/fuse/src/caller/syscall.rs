@@ -110,6 +110,22 @@ impl Call {
         shown(thread).is_some_and(|line| line.starts_with("-1 "))
     }
 
+    /// False if the thread has gone, or sleeps anywhere else. This can block.
+    pub(crate) fn may_be_in_open(thread: Thread) -> bool {
+        let may_open = |call: Self| match call.number {
+            libc::SYS_openat | libc::SYS_openat2 | libc::SYS_open_by_handle_at => true,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_open | libc::SYS_creat => true,
+            _ => false,
+        };
+        // A worker of `io_uring` shows no call, but sleeps interruptibly when it is idle.
+        let is_busy = || thread.status().is_ok_and(|status| !status.contains("\nState:\tS"));
+        let line = shown(thread).filter(|line| !line.starts_with("-1 "));
+        line.is_some_and(|line| {
+            Self::parse(&line, |_| None).map_or_else(|| line == RUNNING || is_busy(), may_open)
+        })
+    }
+
     /// False if that is not sure. This can block.
     pub(crate) fn is_in_plain_read(thread: Thread) -> bool {
         shown(thread).and_then(|line| Self::parse(&line, |_| None)).is_some_and(|call| call.is_plain_read())

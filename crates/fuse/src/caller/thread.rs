@@ -1,8 +1,10 @@
 //! A calling thread, and what `/proc` shows of it.
 
+use std::ops::Range;
 use std::os::fd::RawFd;
 use std::{fs, io};
 
+use rustix::fs::{Dev, major, minor};
 use rustix::process::Pid;
 
 /// A thread that makes system calls on the mount.
@@ -38,6 +40,19 @@ impl Thread {
         fs::File::open(format!("/proc/{}/mem", self.0))
     }
 
+    /// The addresses at which it can store to files of this device. This can block.
+    pub(crate) fn shared_mappings(self, device: Dev) -> io::Result<Vec<Range<u64>>> {
+        let device = format!("{:02x}:{:02x}", major(device), minor(device));
+        let addresses = |line: &str| {
+            let mut words = line.split(' ');
+            let (range, rights, on) = (words.next()?.split_once('-')?, words.next()?, words.nth(1)?);
+            (on == device && rights.contains('w') && rights.ends_with('s')).then_some(())?;
+            Some(u64::from_str_radix(range.0, 16).ok()?..u64::from_str_radix(range.1, 16).ok()?)
+        };
+        let maps = fs::read(format!("/proc/{}/maps", self.0))?;
+        Ok(String::from_utf8_lossy(&maps).lines().filter_map(addresses).collect())
+    }
+
     /// The position of one of its descriptors. The kernel does not send it with a seek, but shows it without waiting for its
     /// lock. The caller chooses the number, though, and some other kinds of descriptor can block.
     pub(crate) fn position(self, descriptor: RawFd) -> Option<u64> {
@@ -70,6 +85,11 @@ impl Thread {
     pub(crate) fn is_dumping_core(self) -> bool {
         const PF_DUMPCORE: u64 = 0x200;
         self.stat_field(6).is_some_and(|flags| flags & PF_DUMPCORE != 0)
+    }
+
+    /// The clock ticks that it has spent in its own code. None if it has gone. This can block too.
+    pub(crate) fn user_ticks(self) -> Option<u64> {
+        self.stat_field(11)
     }
 
     /// A number from its `stat` file, counted from the field after its name.

@@ -56,7 +56,7 @@ reply!(ReplyWrite, u32, |reply, length| reply.written(length));
 reply!(ReplyCopyFileRange, u64, |reply, length| reply.copied(length));
 reply!(ReplyLseek, u64, |reply, position| reply.offset(position));
 reply!(ReplyPoll, PollEvents, |reply, ready| reply.poll(ready));
-reply!(ReplyOpen, FileHandle, |reply, file| reply.opened(file, OPEN_FLAGS));
+reply!(ReplyOpen, (FileHandle, FopenFlags), |reply, (file, flags)| reply.opened(file, OPEN_FLAGS | flags));
 reply!(ReplyOpen, OpenDirectory, |reply, OpenDirectory(handle)| reply.opened(handle, FopenFlags::empty()));
 reply!(ReplyAttr, Attributes, |reply, attributes| reply.attr(NEVER, &kernel_attributes(&attributes)));
 

@@ -64,8 +64,8 @@ impl Filesystem for Dispatcher {
             true => config.add_capabilities(InitFlags::FUSE_ATOMIC_O_TRUNC).map_err(lacks)?,
             false => config.remove_capabilities(InitFlags::FUSE_ATOMIC_O_TRUNC),
         }
-        // With this, an `fstat` that finds a new mtime empties the page cache of what mappings left there.
-        config.add_capabilities(InitFlags::FUSE_AUTO_INVAL_DATA).map_err(lacks)?;
+        // Without this, a reply with a new size would evict every page, even those that a read is filling.
+        config.add_capabilities(InitFlags::FUSE_EXPLICIT_INVAL_DATA).map_err(lacks)?;
         // Without this, whoever sets off read-ahead waits for it, so `splices` can see who that is.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_READ);
         // With this, the pieces of a large append would come in any order, and one user's stalled calls would take
@@ -194,8 +194,8 @@ impl Filesystem for Dispatcher {
     }
 
     fn link(&self, request: &Request, node: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let (name, came) = (owned(name), Instant::now());
         self.volume.double_lookups.note_locked(&[file_of(parent)]);
+        let (name, came) = (owned(name), self.volume.files.note_lock_passed(node));
         self.answer(("link", node, request), reply, async move |volume, caller| {
             let client = volume.client_for(&caller);
             let (file, place) = (file_of(node), Place::new(file_of(parent), &name));
@@ -205,7 +205,7 @@ impl Filesystem for Dispatcher {
                 // If it is the inode that has gone, as in a `migrate`, its name may lead to another by now.
                 client.describe(file).await.map_err(crate::failure::Failure::of_inode)?;
             }
-            Ok(volume.files.introduce(volume.found(linked?), came))
+            Ok(volume.files.introduce_link(&caller, volume.found(linked?), came).await)
         });
     }
 
@@ -322,7 +322,11 @@ impl Filesystem for Dispatcher {
             self.volume.gate.exemptions.count_held_read(node).into_iter().for_each(|work| drop(self.runtime.spawn(work)));
             return reply.opened(EVENT_FILE, quietly);
         }
-        self.answer_here(("open", node, request), reply, async move |volume, caller| volume.open(&caller, node, flags).await);
+        self.answer_here(("open", node, request), reply, async move |volume, caller| {
+            let file = volume.open(&caller, node, flags).await?;
+            // Pages that are watched are true. Any others are left over from an earlier open.
+            Ok((file, if volume.files.mappings.has(node) { FopenFlags::FOPEN_KEEP_CACHE } else { FopenFlags::empty() }))
+        });
     }
 
     fn create(
@@ -351,7 +355,7 @@ impl Filesystem for Dispatcher {
                 drop(bytes);
                 return self.volume.connection.readers.rest(request.pid());
             }
-            return self.answer_question(("read", node, request), reply, async move |volume, caller| volume.read(&caller, file, offset, length).await);
+            return self.answer_question(("read", node, request), reply, async move |volume, caller| volume.read_for_caller(&caller, (node, file), offset, length).await);
         }
         self.answer(("read", node, request), reply, async move |volume, caller| {
             volume.read_pages(&caller, (node, file), offset..offset + length as u64).await
@@ -405,7 +409,11 @@ impl Filesystem for Dispatcher {
         mode: FallocateFlags, reply: ReplyEmpty,
     ) {
         let range = offset..offset.saturating_add(length);
-        self.answer(("fallocate", node, request), reply, async move |volume, caller| volume.allocate(&caller, file, range, mode).await);
+        self.answer(("fallocate", node, request), reply, async move |volume, caller| {
+            let allocated = volume.allocate(&caller, file, range, mode).await;
+            volume.files.settle_if_blind(&caller, node);
+            allocated
+        });
     }
 
     fn ioctl(
@@ -429,6 +437,7 @@ impl Filesystem for Dispatcher {
 
     fn fsync(&self, request: &Request, node: INodeNo, file: FileHandle, _: bool, reply: ReplyEmpty) {
         self.answer(("fsync", node, request), reply, async move |volume, caller| {
+            volume.files.note_lock_passed(node);
             volume.files.note_fsync(&caller, node).await;
             let file = volume.files.opens.get(file)?;
             file.handle.sync().await?;
@@ -453,13 +462,20 @@ impl Filesystem for Dispatcher {
         if file == EVENT_FILE {
             return reply.ok();
         }
-        self.volume.files.opens.close(file);
-        let is_closed = || !self.volume.files.inodes.is_open(node);
+        let files = &self.volume.files;
+        files.mappings.forget_if(node, || {
+            let was_last = files.opens.unlist(node, file);
+            if was_last {
+                files.inodes.if_open(node, |open| (open.has_pages, open.is_followed) = (false, false));
+            }
+            was_last
+        });
+        files.opens.close(file);
+        let is_closed = || files.opens.any_of(node, None).is_err();
         if is_closed() {
             self.volume.gate.exemptions.end(node);
         }
-        self.volume.files.mappings.forget_if(node, is_closed);
-        self.volume.files.turns.end_if(node, is_closed);
+        files.turns.end_if(node, is_closed);
         reply.ok();
     }
 

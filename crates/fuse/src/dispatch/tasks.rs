@@ -185,8 +185,14 @@ impl Dispatcher {
             }
             let has_drifted = placement != Placement::AtOffset && outcome.is_ok() && appended.drift.exists();
             let answer = move || reply.send(outcome.map(|()| length));
-            let eviction =
-                changed.and_then(|range| volume.files.mappings.evict_written(file_of(node), range));
+            let eviction = changed.and_then(|range| {
+                volume.files.show_written(
+                    caller.uid,
+                    node,
+                    range,
+                    end.filter(|_| outcome.is_ok()).unwrap_or(0),
+                )
+            });
             // The mount's own `stat` may be waiting for a write of mapped pages.
             if !has_drifted
                 && eviction.is_none()

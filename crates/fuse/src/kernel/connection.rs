@@ -16,7 +16,7 @@ use crate::caller::descriptors::{Descriptor, MountedFile};
 use crate::caller::last_request::Caller;
 use crate::failure::Result;
 use crate::kernel::dentry::flock_guards::GuardThread;
-use crate::kernel::notices::{NO_PAGES, untold};
+use crate::kernel::notices::{NO_PAGES, Notices, untold};
 use crate::kernel::readers::Readers;
 use crate::kernel::root::{Alias, Root};
 use crate::limits::page_limit::least_full_request;
@@ -28,6 +28,8 @@ pub(crate) struct Connection {
     pub notifier: OnceLock<Notifier>,
     /// Likewise. It is for [what the notifier cannot send](super::notices).
     pub fuse: OnceLock<Arc<OwnedFd>>,
+    /// Likewise.
+    pub notices: OnceLock<Notices>,
     /// Set before the mount is reported as made.
     pub device: OnceLock<Dev>,
     pub root: Root,
@@ -63,6 +65,10 @@ impl Connection {
             least_full_request: least_full_request(),
             ..Self::default()
         }
+    }
+
+    pub(crate) fn notices(&self) -> Result<&Notices> {
+        self.notices.get().ok_or(fuser::Errno::ENOTCONN.into())
     }
 
     pub(crate) fn alias(&self, node: INodeNo) -> Alias {

@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, RwLock};
 
 use crate::kernel::dentry::flock_guards::Mirror;
+use crate::kernel::ledger::{LEDGER, Row, Use};
+use crate::kernel::size::bounds::Bounds;
 use crate::kernel::size::rises::Rises;
 use crate::kernel::size::state::KernelSize;
 
@@ -34,6 +36,7 @@ pub(crate) struct Inode {
 /// The part that ends at the file's last close.
 #[derive(Default)]
 pub(crate) struct OpenInode {
+    node: u64,
     opens: usize,
     /// What its create has given, until the kernel asks at the end of that call.
     pub as_created: Option<client::namespace::Attributes>,
@@ -42,8 +45,37 @@ pub(crate) struct OpenInode {
     /// Only a mount that cannot trace everyone has this.
     pub announced: Option<Announced>,
     pub rises: Rises,
-    /// None until the file is read into the page cache, which the next open empties.
-    pub padding: Option<Padding>,
+    /// Whether the file has been read into the page cache.
+    pub has_pages: bool,
+    /// Whether the kernel's size follows the file's end, for a mapping.
+    pub is_followed: bool,
+    /// Lets the watchdog make the size far, with how often it had done such a thing at the last look.
+    listed: Option<(Row, u64)>,
+    /// The turns of [`super::size::moves`].
+    pub(super) raising: Arc<tokio::sync::Mutex<()>>,
+    pub(super) lowering: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Inode {
+    /// Whether the size is to become far if other nodes stop waiting for this one.
+    pub(crate) fn may_lose_end(&self) -> bool {
+        self.open.as_ref().is_some_and(|open| open.is_followed) && self.size.may_turn_far()
+    }
+
+    /// Takes note of what the watchdog has done before the change, and tells it what it may do afterwards.
+    fn change<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        if let Some((_, seen)) = self.open.as_mut().and_then(|open| open.listed.as_mut())
+            && std::mem::replace(seen, LEDGER.rises()) != *seen
+        {
+            self.size.note_end_lost();
+        }
+        let (outcome, may_lose_end) = (work(self), self.may_lose_end());
+        if let Some(open) = &mut self.open {
+            let list = || (LEDGER.list(open.node, Use::Followed), LEDGER.rises());
+            open.listed = may_lose_end.then(|| open.listed.take().unwrap_or_else(list));
+        }
+        outcome
+    }
 }
 
 /// See [`super::dentry::modes`].
@@ -78,17 +110,6 @@ pub(crate) struct Truncates {
 /// Keeps faults waiting until it is dropped.
 pub(crate) type Truncate = Arc<()>;
 
-/// Where a node's page cache holds zeros, because the file ended there when it was read. They must be evicted before the
-/// size rises past them, or `sendfile` and mappings would take them for data.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) struct Padding {
-    pub(super) are_cached: bool,
-    /// Where the zeros start.
-    pub zeros: Option<u64>,
-    /// Counts the notes, because an eviction covers only the reads that came before it.
-    pub(super) notes: u64,
-}
-
 /// A truncate that the kernel may be about to send: see [`super::size::rollbacks`].
 pub(crate) struct Announced {
     pub(super) began: Instant,
@@ -114,12 +135,12 @@ pub(crate) struct Opened {
 impl Inodes {
     /// For a node that is known to be a regular file.
     pub(crate) fn with<T>(&self, node: INodeNo, work: impl FnOnce(&mut Inode) -> T) -> T {
-        work(self.0.lock().entry(node).or_default())
+        self.0.lock().entry(node).or_default().change(work)
     }
 
     /// None unless the kernel has the node, and it is a regular file.
     pub(crate) fn if_known<T>(&self, node: INodeNo, work: impl FnOnce(&mut Inode) -> T) -> Option<T> {
-        self.0.lock().get_mut(&node).filter(|inode| !inode.is_special).map(work)
+        self.0.lock().get_mut(&node).filter(|inode| !inode.is_special).map(|inode| inode.change(work))
     }
 
     pub(crate) fn rights<T>(&self, node: INodeNo, work: impl FnOnce(&mut Rights) -> T) -> Option<T> {
@@ -128,6 +149,10 @@ impl Inodes {
 
     pub(crate) fn size<T>(&self, node: INodeNo, work: impl FnOnce(&mut KernelSize) -> T) -> Option<T> {
         self.if_known(node, |inode| work(&mut inode.size))
+    }
+
+    pub(crate) fn bounds<T>(&self, node: INodeNo, work: impl FnOnce(&mut Bounds) -> T) -> Option<T> {
+        self.size(node, |size| work(&mut size.bounds))
     }
 
     pub(crate) fn if_open<T>(&self, node: INodeNo, work: impl FnOnce(&mut OpenInode) -> T) -> Option<T> {
@@ -139,7 +164,10 @@ impl Inodes {
             if inode.open.is_none() {
                 inode.size.note_first_open();
             }
-            inode.open.get_or_insert_default().opens += 1;
+            inode
+                .open
+                .get_or_insert_with(|| Box::new(OpenInode { node: node.0, ..OpenInode::default() }))
+                .opens += 1;
             inode.size.writers += usize::from(may_write);
         });
         Opened { inodes: self.clone(), node, may_write }
@@ -166,26 +194,8 @@ impl Inodes {
         self.if_open(node, |open| open.opens).unwrap_or(0)
     }
 
-    /// Takes note of a read for the page cache, and of where it ended if it was short.
-    pub(crate) fn note_pages(&self, node: INodeNo, end: Option<u64>) {
-        self.if_open(node, |open| {
-            let Padding { zeros, notes, .. } = open.padding.unwrap_or_default();
-            let zeros = zeros.into_iter().chain(end).min();
-            open.padding = Some(Padding { are_cached: true, zeros, notes: notes + 1 });
-        });
-    }
-
     pub(crate) fn may_have_pages(&self, node: INodeNo) -> bool {
-        self.if_open(node, |open| open.padding.is_some()) == Some(true)
-    }
-
-    pub(crate) fn padding(&self, node: INodeNo) -> Padding {
-        self.if_open(node, |open| open.padding).flatten().unwrap_or_default()
-    }
-
-    /// Does nothing if a read has been noted meanwhile.
-    pub(crate) fn update_padding(&self, node: INodeNo, from: Padding, to: Padding) {
-        self.if_open(node, |open| open.padding = open.padding.map(|now| if now == from { to } else { now }));
+        self.if_open(node, |open| open.has_pages) == Some(true)
     }
 
     /// For a request that holds the inode's lock. Either it is the change that was announced, or that will never come.
@@ -207,6 +217,12 @@ impl Inodes {
         });
         self.announcement(node, |announced| announced.others.insert(size));
         raise
+    }
+
+    /// The largest size in those messages, or 0.
+    pub(crate) fn highest_raise(&self, node: INodeNo) -> u64 {
+        let highest = |inode: &mut Inode| inode.raises.iter().filter_map(Weak::upgrade).max();
+        self.if_known(node, highest).flatten().map_or(0, |size| *size)
     }
 
     /// None if the node has no announcement.

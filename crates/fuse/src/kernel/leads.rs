@@ -2,24 +2,49 @@
 //!
 //! The mount is then a caller of its own, so each act runs [apart](crate::caller::apart).
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use fuser::{Errno, INodeNo};
+use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 
 use crate::caller::apart::run_apart;
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::descriptors::{Descriptor, Kept, may_pass, open_by_handle, path_of, unreached};
+use crate::caller::last_request::Caller;
+use crate::caller::thread::Thread;
 use crate::failure::Result;
 use crate::kernel::files::Files;
 use crate::kernel::root::{Alias, Root};
 
 /// How often the kernel's size is looked at during a `stat`.
 const GLANCE: Duration = Duration::from_micros(100);
+
+/// The threads that are in [`own_stat`].
+static OWN_STATS: Mutex<BTreeMap<u32, Arc<()>>> = Mutex::new(BTreeMap::new());
+
+/// Makes a `stat` that may move the kernel's size even of a [guarded](super::size::moves) file, since its end is known.
+pub(crate) fn own_stat<T>(stat: impl FnOnce() -> T) -> T {
+    OWN_STATS.lock().insert(Thread::current().0, Arc::default());
+    let outcome = stat();
+    OWN_STATS.lock().remove(&Thread::current().0);
+    outcome
+}
+
+/// If the caller is in [`own_stat`], something that lives until that has returned.
+pub(crate) fn own_stat_of(caller: &Caller) -> Option<Weak<()>> {
+    OWN_STATS.lock().get(&caller.thread?.0).map(Arc::downgrade)
+}
+
+fn size_by_stat(path: &Path) -> io::Result<u64> {
+    own_stat(|| Ok(path.metadata()?.len()))
+}
 
 /// A way in which the mount can reach a caller's file. Its acts block.
 pub(crate) struct Lead {
@@ -88,7 +113,7 @@ impl Lead {
     /// Calls `stat` until the size that the kernel keeps is no more than the file's.
     pub(crate) fn lower_size(self) -> io::Result<()> {
         let lower = |path: &Path| {
-            while path.metadata()?.len() < Kept::at(path)?.size {}
+            while size_by_stat(path)? < Kept::at(path)?.size {}
             Ok(())
         };
         run_apart(move || self.pinned(lower))
@@ -97,9 +122,9 @@ impl Lead {
     /// Has the kernel keep a size that was measured after this began. If it drops the first answer, it has just taken
     /// another, and from then on drops all that are older than that.
     pub(crate) fn refresh_size(self) -> io::Result<()> {
-        let refresh = |path: &Path| match path.metadata()?.len() == Kept::at(path)?.size {
+        let refresh = |path: &Path| match size_by_stat(path)? == Kept::at(path)?.size {
             true => Ok(()),
-            false => path.metadata().map(drop),
+            false => size_by_stat(path).map(drop),
         };
         run_apart(move || self.pinned(refresh))
     }
@@ -111,7 +136,8 @@ impl Lead {
             io::Result::Ok((found.stx_size, (found.stx_mode, found.stx_uid, found.stx_gid)))
         };
         let compare = move |path: &Path| {
-            let (given, kept) = (look(path, AtFlags::empty())?, look(path, AtFlags::STATX_DONT_SYNC)?);
+            let (given, kept) =
+                (own_stat(|| look(path, AtFlags::empty()))?, look(path, AtFlags::STATX_DONT_SYNC)?);
             Ok(Taken { size: given.0 == kept.0, rights: given.1 == kept.1 })
         };
         run_apart(move || self.pinned(compare))
@@ -122,7 +148,7 @@ impl Lead {
     pub(crate) fn size_after_stat(self) -> io::Result<u64> {
         let watch = |path: &Path| {
             let (before, own_path, since) = (Kept::at(path)?.size, path.to_owned(), Instant::now());
-            let stat = std::thread::Builder::new().spawn(move || own_path.metadata())?;
+            let stat = std::thread::Builder::new().spawn(move || size_by_stat(&own_path))?;
             while !stat.is_finished() && Kept::at(path)?.size == before && since.elapsed() < JOB_TIMEOUT {
                 std::thread::sleep(GLANCE);
             }

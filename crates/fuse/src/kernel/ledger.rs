@@ -52,14 +52,18 @@ pub(crate) enum Use {
     Gate = 3,
     /// An event of the gate that the daemon has taken and not yet answered.
     HeldRead = 4,
+    /// A mapped inode whose size must become far at the deadline, because other nodes can then make it longer unheard.
+    Followed = 5,
 }
 
 #[repr(C)]
 pub(crate) struct Shared {
     /// In nanoseconds of [`uptime`], or 0 if there is no lease.
     deadline: AtomicU64,
-    /// How often the watchdog has begun to evict. It writes nothing else.
+    /// How often the watchdog has begun to evict.
     pub(crate) evictions: AtomicU64,
+    /// How often it has begun or finished making sizes far. It writes nothing but these two.
+    pub(crate) rises: AtomicU64,
     rows_used: AtomicU64,
     /// A [`Use`], or 0 if the row is free, and a number.
     rows: [[AtomicU64; 2]; ROWS],
@@ -109,6 +113,10 @@ impl Ledger {
         self.shared.evictions.load(SeqCst)
     }
 
+    pub(crate) fn rises(&self) -> u64 {
+        self.shared.rises.load(SeqCst)
+    }
+
     /// If not, the watchdog may have evicted already, and would not do so again.
     pub(crate) fn is_in_time(&self) -> bool {
         self.shared.deadline().is_none_or(|deadline| uptime() < deadline)
@@ -140,10 +148,13 @@ impl Shared {
     }
 
     pub(crate) fn listed(&self, why: Use) -> BTreeSet<u64> {
+        self.each_listed(why).collect()
+    }
+
+    /// Each row is read only when its turn comes.
+    pub(crate) fn each_listed(&self, why: Use) -> impl Iterator<Item = u64> {
         let rows = self.rows[..self.rows_used.load(SeqCst) as usize].iter();
-        rows.filter(|[used, _]| used.load(SeqCst) == why as u64)
-            .map(|[_, number]| number.load(SeqCst))
-            .collect()
+        rows.filter(move |[used, _]| used.load(SeqCst) == why as u64).map(|[_, number]| number.load(SeqCst))
     }
 }
 

@@ -1,16 +1,70 @@
 //! Notifications to the kernel that `fuser` cannot send.
 
+use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::Arc;
 
 use fuser::INodeNo;
+use futures::future::BoxFuture;
+use tokio::sync::oneshot;
 
+use crate::caller::apart::{apart_with, finish};
 use crate::failure::Failure;
 use crate::kernel::size::state::FAR;
 
 /// The offset of an eviction that takes only the inode's attributes.
 pub(crate) const NO_PAGES: i64 = -1;
+
+/// The way for notifications that can wait for a page.
+///
+/// No signal ends that wait, and the page may be waiting for a request that the daemon has taken. The kernel fails such
+/// requests only once their descriptor is closed. So these notifications use another, on threads that hold nothing else: a
+/// killed daemon's requests then fail, and its watchdog sees its death.
+#[derive(Clone)]
+pub(crate) struct Notices(Arc<OwnedFd>);
+
+impl Notices {
+    pub(crate) fn new(connection: &OwnedFd) -> io::Result<Self> {
+        Ok(Self(Arc::new(clone_connection(connection)?.into())))
+    }
+
+    /// This blocks. `send` runs [apart](crate::caller::apart).
+    pub(crate) fn send(
+        &self,
+        send: impl FnOnce(&OwnedFd) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let connection = self.0.clone();
+        finish(apart_with(self.0.as_raw_fd(), move || send(&connection))?)
+    }
+
+    /// The same in the background, where it goes on if the result is dropped, and keeps `held` until it has ended. It has
+    /// a thread of its own, because those of any pool may all be waiting for pages.
+    pub(crate) fn send_holding(
+        &self,
+        held: impl Send + 'static,
+        send: impl FnOnce(&OwnedFd) -> io::Result<()> + Send + 'static,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        let (notices, (report, reported)) = (self.clone(), oneshot::channel());
+        let started = std::thread::Builder::new().name("notice".into()).spawn(move || {
+            let sent = notices.send(send);
+            drop(held);
+            report.send(sent)
+        });
+        Box::pin(async { started.map(|_| reported)?.await.map_err(io::Error::other)? })
+    }
+}
+
+/// Unlike a `dup`, this lets the kernel see the daemon's death, and fail the requests that the daemon had taken.
+#[allow(unsafe_code, reason = "no library of ours wraps this call")]
+pub(crate) fn clone_connection(connection: &OwnedFd) -> io::Result<File> {
+    const FUSE_DEV_IOC_CLONE: u32 = 0x8004_e500;
+    let (clone, number) = (File::options().read(true).write(true).open("/dev/fuse")?, connection.as_raw_fd());
+    // SAFETY: the command reads one 32-bit number.
+    let result = unsafe { libc::ioctl(clone.as_raw_fd(), FUSE_DEV_IOC_CLONE as _, &raw const number) };
+    if result < 0 { Err(io::Error::last_os_error()) } else { Ok(clone) }
+}
 
 /// Raises the kernel's size by a store of the file's last bytes that fails.
 ///

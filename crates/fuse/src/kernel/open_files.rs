@@ -1,7 +1,7 @@
 //! The files that the kernel has open.
 
 use std::collections::{BTreeSet, HashMap};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -101,8 +101,7 @@ impl OpenFile {
     /// For a request through this descriptor, which shows that the open has returned.
     pub(crate) fn note_use(&self, size: &mut KernelSize, flags: OpenFlags) {
         if self.is_truncating.swap(false, Ordering::Relaxed) {
-            size.truncators -= 1;
-            size.note_lowered(0);
+            size.end_truncator();
         }
         let appends = has(flags, libc::O_APPEND) && self.allows(Right::Write);
         size.appenders += usize::from(appends);
@@ -112,6 +111,10 @@ impl OpenFile {
     /// False if the file cannot be measured for a reason that waiting does not cure, such as its deletion.
     pub(crate) async fn is_only_stalled(&self) -> bool {
         matches!(self.handle.measure().await, Err(client::Error::Unavailable) | Ok(_))
+    }
+
+    fn is_read_write(&self) -> bool {
+        self.flags.acc_mode() == OpenAccMode::O_RDWR
     }
 
     pub(crate) fn allows(&self, right: Right) -> bool {
@@ -181,22 +184,34 @@ impl OpenFiles {
     }
 
     pub(crate) fn has_read_write(&self, node: INodeNo) -> bool {
-        self.opens_in(&self.by_node.read(), node).any(|it| it.flags.acc_mode() == OpenAccMode::O_RDWR)
+        self.opens_in(&self.by_node.read(), node).any(|it| it.is_read_write())
+    }
+
+    /// The open files through which a program can store to the node's pages.
+    pub(crate) fn read_write(&self, node: INodeNo) -> Vec<Arc<OpenFile>> {
+        self.opens_in(&self.by_node.read(), node).filter(|it| it.is_read_write()).collect()
     }
 
     /// The newest first.
     fn opens_in(&self, numbers: &ByNode, node: INodeNo) -> impl Iterator<Item = Arc<OpenFile>> {
-        let of_node = numbers.range((node, FileHandle(0))..=(node, FileHandle(u64::MAX)));
-        of_node.rev().filter_map(|&(_, number)| self.get(number).ok())
+        numbers.range(all_of(node)).rev().filter_map(|&(_, number)| self.get(number).ok())
     }
 
-    /// Closes a file, which releases the locks that were taken through it.
-    pub(crate) fn close(&self, number: FileHandle) {
-        let closed = self.files.write().remove(&number);
-        if let Some(closed) = closed {
-            self.by_node.write().remove(&(closed.node(), number));
-        }
+    /// Takes a file from its node's, and returns whether it was the last. A task may still be using any of them.
+    pub(crate) fn unlist(&self, node: INodeNo, number: FileHandle) -> bool {
+        let mut numbers = self.by_node.write();
+        numbers.remove(&(node, number));
+        numbers.range(all_of(node)).next().is_none()
     }
+
+    /// Closes a file that has been unlisted, which releases the locks that were taken through it.
+    pub(crate) fn close(&self, number: FileHandle) {
+        let _outside_the_lock = self.files.write().remove(&number);
+    }
+}
+
+fn all_of(node: INodeNo) -> RangeInclusive<(INodeNo, FileHandle)> {
+    (node, FileHandle(0))..=(node, FileHandle(u64::MAX))
 }
 
 pub(crate) fn has(flags: OpenFlags, flag: i32) -> bool {

@@ -105,7 +105,7 @@ impl Volume {
     /// The same for any other inode.
     async fn invalidate_file(&self, caller: &Caller, node: INodeNo) -> Result<()> {
         let _invalidating = self.files.inodes.begin_invalidation(node);
-        Box::pin(self.files.await_attributes_taken(caller, node, 0)).await?;
+        Box::pin(self.files.await_attributes_taken(caller, node)).await?;
         self.connection.void_replies(node)
     }
 

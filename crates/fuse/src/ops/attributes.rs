@@ -1,7 +1,7 @@
 //! Reading and changing attributes.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use client::Handle;
 use client::namespace::{Attributes, Changes, SetTime};
@@ -26,6 +26,7 @@ impl Volume {
         node: INodeNo,
         handle: Option<FileHandle>,
     ) -> Result<Attributes> {
+        let came = Instant::now();
         self.moves.follow_sighting(caller, file_of(node)).await;
         self.publications.wait_before_locks(caller, file_of(node)).await;
         self.outlast_writes_before_rename(caller).await?;
@@ -50,7 +51,7 @@ impl Volume {
             self.files.settle_if_blind(caller, node);
         } else {
             self.files.outlast_resize(caller, node, attributes.size).await?;
-            self.files.settle_attributes(caller, node, &attributes).await.inspect_err(note_retry)?;
+            self.files.settle_attributes(caller, node, &attributes, came).await.inspect_err(note_retry)?;
         }
         Ok(attributes)
     }
@@ -100,6 +101,7 @@ impl Volume {
         wanted: SetAttr,
         handle: Option<FileHandle>,
     ) -> Result<Attributes> {
+        let came = self.files.note_lock_passed(node);
         let _truncate = self.files.continue_truncate(node).filter(|_| wanted.size.is_some());
         let truncated = wanted.size.and(handle).map(|handle| self.files.opens.get(handle)).transpose()?;
         self.files.turns.end(node);
@@ -130,9 +132,13 @@ impl Volume {
         self.directories.observe(&attributes);
         self.files.inodes.note_rights_set(node, &attributes);
         self.files.inodes.if_open(node, |it| it.rises.note_fall(attributes.size));
-        let far =
-            self.files.inodes.size(node, |size| size.note_changed(attributes.size, wanted.size.is_some()));
-        attributes.size = far.flatten().unwrap_or(attributes.size);
+        attributes.size = Box::pin(self.files.size_for_change(
+            caller,
+            node,
+            (attributes.size, came),
+            wanted.size.is_some(),
+        ))
+        .await;
         self.files.settle_if_blind(caller, node);
         Ok(attributes)
     }

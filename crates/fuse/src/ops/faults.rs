@@ -20,8 +20,8 @@ impl Volume {
         (node, file): (INodeNo, FileHandle),
         wanted: Range<u64>,
     ) -> Result<Loaned> {
-        let begin_fault =
-            || self.files.mappings.begin_fault(self.connection.notifier.get(), node, wanted.clone());
+        let notices = self.connection.notices()?;
+        let begin_fault = || self.files.mappings.begin_fault(notices, node, wanted.clone());
         let fault = self.files.mappings.has(node).then(begin_fault);
         // A size that rises beside a splice can make it give zeros. So only a read that is surely a fault starts to follow.
         let starts_to_follow = match Call::of(caller).await? {
@@ -45,16 +45,20 @@ impl Volume {
                     .await?
             }
         };
-        self.files.inodes.note_pages(node, None);
-        self.gate.exemptions.end(node);
-        self.files.keep_near(caller.uid, node).await?;
+        self.files.end_sweeps_of(caller.thread, node);
         let fault = fault.unwrap_or_else(begin_fault);
+        let must_fall = self.files.prepare_for_pages(node)?;
+        self.gate.exemptions.end(node);
         if starts_to_follow {
-            self.files.begin_following(node, wanted.end).await;
+            self.files.begin_following(caller.uid, node).await;
+        }
+        if must_fall {
+            fault.await_watch(&self.files).await;
+            let fallen = self.files.fall(caller.uid, node).await;
+            fallen.or_else(|failure| if fault.must_outwait_deadline() { Ok(()) } else { Err(failure) })?;
         }
         let read = self.read_for_fault(file, fault, (wanted.end - wanted.start) as usize).await?;
         let short_end = Some(wanted.start + read.len() as u64).filter(|&end| end < wanted.end);
-        self.files.inodes.note_pages(node, short_end);
         short_end.inspect(|&end| self.files.note_lowered_size(node, end));
         Ok(read)
     }

@@ -4,7 +4,7 @@ use std::io::IoSlice;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::{Errno, FallocateFlags, FileHandle, WriteFlags};
+use fuser::{Errno, FallocateFlags, FileHandle, INodeNo, WriteFlags};
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use host::Charge;
@@ -12,9 +12,11 @@ use protocol::guest::Right;
 use protocol::mounts::Transfers;
 
 use crate::caller::last_request::{Caller, Step};
+use crate::caller::syscall::Call;
 use crate::failed_writes::Target;
 use crate::failure::{Failure, Result};
 use crate::kernel::append::placement::Intent;
+use crate::kernel::open_files::OpenFile;
 use crate::kernel::pages::mappings::Fault;
 use crate::kernel::size::far::file_size_limit;
 use crate::kernel::write::{Placement, Write, encoded_size};
@@ -55,7 +57,8 @@ impl Volume {
         if write.is_of_mapped_pages() {
             let (volume, write, pages) = (self.clone(), write.clone(), Bytes::copy_from_slice(bytes));
             return Box::pin(async move {
-                volume.files.mappings.write_back(&write.file, write.offset, pages).await
+                let storers = || volume.files.opens.read_write(write.file.node());
+                volume.files.mappings.write_back(&write.file, storers, write.offset, pages).await
             });
         }
         let handle = &write.file.handle;
@@ -118,9 +121,26 @@ impl Volume {
         };
         count(1, 0);
         let loan = self.reads.borrow_in_time(&self.client, file.user, 2 * length).await?;
-        let read = Loaned { parts: file.handle.read_parts(offset, length).await?, _loan: loan };
+        let read = Loaned { parts: file.handle.read_parts(offset, length).await?, _loan: Some(loan) };
         count(0, read.len() as u64);
         Ok(read)
+    }
+
+    /// The same for a program's own buffer, which may lie in a mapping.
+    pub(crate) async fn read_for_caller(
+        &self,
+        caller: &Caller,
+        (node, file): (INodeNo, FileHandle),
+        offset: u64,
+        length: usize,
+    ) -> Result<Loaned> {
+        let read = self.read(caller, file, offset, length).await?;
+        let pinned = Box::pin(self.files.find_pinned(caller, node, offset..offset + read.len() as u64));
+        let Some(pinned) = pinned.await? else { return Ok(read) };
+        // Filling can fault, and a fault needs a loan of its own.
+        let bytes = Bytes::from({ read }.parts.concat());
+        self.files.fill_pinned(caller, pinned, bytes.clone()).await?;
+        Ok(Loaned { parts: vec![bytes], _loan: None })
     }
 
     /// The same, if read-ahead has the bytes and nothing must be waited for.
@@ -131,7 +151,7 @@ impl Volume {
         offset: u64,
         length: usize,
     ) -> Option<Bytes> {
-        let file = self.files.opens.get(file).ok()?;
+        let file = self.files.opens.get(file).ok().filter(|_| !self.files.may_pin_pages())?;
         let bytes = file.handle.read_at_once(offset, length)?;
         self.jobs.count(&file.account, caller.thread, Transfers::new(Right::Read, 1, bytes.len() as u64));
         Some(bytes)
@@ -153,7 +173,7 @@ impl Volume {
         };
         let pages = fault.read(&self.files, &file).await?;
         self.jobs.count(&file.account, None, Transfers::new(Right::Read, 1, pages.len() as u64));
-        Ok(Loaned { parts: vec![pages], _loan: loan })
+        Ok(Loaned { parts: vec![pages], _loan: Some(loan) })
     }
 
     /// Copies the first part of a range. Left to itself, the kernel would do that in writes of 64 KiB.
@@ -167,8 +187,12 @@ impl Volume {
         let (source, target) = (self.files.opens.get(from.0)?, self.files.opens.get(to.0)?);
         self.files.inodes.withdraw_announcement(target.node());
         self.files.turns.end(target.node());
+        self.files.note_lock_passed(target.node());
         let read = self.read(caller, from.0, from.1, length.min(max_request() as u64) as usize).await?;
         if read.len() > 0 {
+            if self.would_discard_stores(&target, to.1..to.1.saturating_add(read.len() as u64)).await? {
+                return self.leave_copy_to_kernel(caller, &source).await;
+            }
             self.clear_set_id_unless_root(caller, &target.handle).await?;
             let written = async {
                 let _admitted = target.handle.admit(Some(to.1), read.len() as u64).await?;
@@ -179,7 +203,8 @@ impl Volume {
             let written = written.await.map_err(|Failure(errno)| errno);
             let range = to.1..to.1.saturating_add(read.len() as u64);
             self.files.opens.failed_writes.note(&target, Target::Range(range.clone()), written);
-            OptionFuture::from(self.files.mappings.evict_written(target.handle.id(), range)).await;
+            let end = if written.is_ok() { range.end } else { 0 };
+            OptionFuture::from(self.files.show_written(caller.uid, target.node(), range, end)).await;
             written?;
             self.jobs.count(
                 &target.account,
@@ -201,6 +226,25 @@ impl Volume {
         Ok(read.len() as u64)
     }
 
+    /// After a copy the kernel discards each page that it has touched, with no write-back. A first fault can come even after
+    /// the reply, so that is safe only if those pages have no other bytes.
+    async fn would_discard_stores(&self, target: &OpenFile, copied: std::ops::Range<u64>) -> Result<bool> {
+        let is_inside_page = |offset: u64| !offset.is_multiple_of(rustix::param::page_size() as u64);
+        Ok(self.files.may_be_stored_to(target.node())
+            && (self.files.mappings.has(target.node())
+                || is_inside_page(copied.start)
+                || is_inside_page(copied.end) && copied.end < target.handle.measure().await?.size))
+    }
+
+    /// The kernel then splices the range, by plain writes.
+    async fn leave_copy_to_kernel(&self, caller: &Caller, source: &OpenFile) -> Result<u64> {
+        if let Some(call) = Call::of(caller).await?.filter(Call::is_copy) {
+            self.splices.divert(caller, call, source.node()).await?;
+        }
+        self.files.make_way_for_copy(caller, source).await?;
+        Err(Errno::EOPNOTSUPP.into())
+    }
+
     /// Records are never updated in place, so no space can be set aside. The service only counts it as promised.
     pub(crate) async fn allocate(
         &self,
@@ -212,6 +256,7 @@ impl Volume {
         let file = self.files.opens.get(file)?;
         let handle = &file.handle;
         self.files.inodes.withdraw_announcement(file.node());
+        self.files.note_lock_passed(file.node());
         // The kernel ignores a failure of the preparation, and an old one does not ask for it.
         if self.files.inodes.size(file.node(), |size| size.must_fall() && size.is_resizing()) == Some(true) {
             return Err(Failure::because("the kernel has not taken the file's true size"));
@@ -234,6 +279,10 @@ impl Volume {
             _ if mode.is_empty() => {
                 handle.extend(end).await?;
                 self.files.inodes.size(file.node(), |size| size.note_written(0, end));
+                // Some kernels discard the pages between their old size and the new.
+                if self.files.is_guarded(file.node()) {
+                    self.files.extend_guarded(caller.uid, file.node(), end).await;
+                }
                 Ok(())
             }
             _ => Err(Errno::EOPNOTSUPP.into()),
@@ -244,7 +293,7 @@ impl Volume {
 /// Bytes that count against a budget.
 pub(crate) struct Loaned {
     parts: Vec<Bytes>,
-    _loan: Charge,
+    _loan: Option<Charge>,
 }
 
 impl Loaned {

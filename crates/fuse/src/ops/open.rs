@@ -38,6 +38,7 @@ impl Volume {
         let file = file_of(node);
         let truncate = has(flags, libc::O_TRUNC).then(|| Box::pin(self.files.begin_truncate(node)));
         let truncate = OptionFuture::from(truncate).await.transpose()?;
+        let _opening = truncate.is_some().then(|| self.files.begin_truncating_open(caller, node));
         let open = || async {
             if has(flags, libc::O_TRUNC) {
                 Box::pin(client.open_truncated_for(file, access(flags))).await
@@ -108,7 +109,9 @@ impl Volume {
         let mut attributes = created.attributes;
         // A mirror needs the kernel's inode, which only this reply would make.
         let needs_mirror = is_reader_beside_writer(&created.handle, flags);
-        if created.existed && (needs_mirror || !is_plainly_allowed(caller, &attributes)) {
+        // The kernel takes this reply's size for certain, whatever pages it has.
+        let is_guarded = self.files.is_guarded(node_of(attributes.id));
+        if created.existed && (needs_mirror || is_guarded || !is_plainly_allowed(caller, &attributes)) {
             return Err(Errno::ESTALE.into());
         }
         if created.existed && has(flags, libc::O_TRUNC) {

@@ -10,9 +10,8 @@
 pub(crate) mod eviction;
 pub(crate) mod process;
 
-use std::fs::File;
 use std::io::{self, BufRead, BufReader};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStderr, Command, Stdio};
 use std::sync::Arc;
@@ -20,6 +19,7 @@ use std::time::Duration;
 
 use crate::caller::liveness::is_connected;
 use crate::kernel::ledger::LEDGER;
+use crate::kernel::notices::clone_connection;
 
 /// The first line that the watchdog prints, once no signal to the daemon's process group can reach it.
 const READY: &str = "ready\n";
@@ -76,14 +76,4 @@ fn spawn(connection: &OwnedFd) -> io::Result<(Child, BufReader<ChildStderr>)> {
         }
     }
     Ok((child, output))
-}
-
-/// Unlike a `dup`, this lets the kernel see the daemon's death, and fail the requests that the daemon had taken.
-#[allow(unsafe_code, reason = "no library of ours wraps this call")]
-fn clone_connection(connection: &OwnedFd) -> io::Result<File> {
-    const FUSE_DEV_IOC_CLONE: u32 = 0x8004_e500;
-    let (clone, number) = (File::options().read(true).write(true).open("/dev/fuse")?, connection.as_raw_fd());
-    // SAFETY: the command reads one 32-bit number.
-    let result = unsafe { libc::ioctl(clone.as_raw_fd(), FUSE_DEV_IOC_CLONE as _, &raw const number) };
-    if result < 0 { Err(io::Error::last_os_error()) } else { Ok(clone) }
 }

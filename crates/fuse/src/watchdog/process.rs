@@ -55,7 +55,10 @@ pub fn run_watchdog() -> io::Result<()> {
         if left.is_zero() {
             ledger.evictions.fetch_add(1, SeqCst);
             let (connection, nodes) = (connection.clone(), ledger.listed(Use::Leased));
-            thread::Builder::new().spawn(move || evict_around_locks(&connection, nodes))?;
+            thread::Builder::new().spawn(move || {
+                evict_around_locks(&connection, nodes);
+                make_sizes_far(&connection, ledger);
+            })?;
             handled = deadline;
         }
         // With no event asked for, only the end of either is reported.
@@ -65,6 +68,14 @@ pub fn run_watchdog() -> io::Result<()> {
             return wind_up(&connection, ledger);
         }
     }
+}
+
+/// A touch of a page that another node adds from now on would otherwise give `SIGBUS`.
+fn make_sizes_far(connection: &OwnedFd, ledger: &Shared) {
+    ledger.rises.fetch_add(1, SeqCst);
+    // It fails only if the kernel has forgotten the inode, or the connection has ended.
+    ledger.each_listed(Use::Followed).for_each(|node| _ = grow(connection, INodeNo(node), FAR));
+    ledger.rises.fetch_add(1, SeqCst);
 }
 
 fn end_exemptions(ledger: &Shared) {

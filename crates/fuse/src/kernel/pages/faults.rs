@@ -1,14 +1,31 @@
 //! Reads pages for the kernel, again and again until no change has overtaken the read.
 
+use std::sync::Arc;
+use std::time::Instant;
+
 use bytes::Bytes;
+use protocol::watch::WATCHER_TERM;
 use tokio::time::sleep;
 
+use crate::caller::blocking_pool::JOB_TIMEOUT;
 use crate::caller::descriptors::DISPLACED;
-use crate::failure::Result;
+use crate::caller::last_request::Caller;
+use crate::failure::{Failure, Result};
 use crate::kernel::files::Files;
 use crate::kernel::ledger::LEDGER;
 use crate::kernel::open_files::OpenFile;
 use crate::kernel::pages::mappings::{Fault, Mapped, PATIENCE, TRIES};
+use crate::kernel::size::bounds::{Bounds, Sweep, Until};
+
+/// How the bytes of a read stand to the kernel's size.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fit {
+    Whole,
+    /// They have been cut off at a sweep that may be waiting for these very pages.
+    Clipped,
+    /// Such a sweep is in the way of bytes that must not be left out.
+    Blocked,
+}
 
 impl Fault {
     /// A failure would end a program with `SIGBUS`. So a page that the mount has taken from it is waited for without limit.
@@ -17,10 +34,14 @@ impl Fault {
     }
 
     /// The bytes must be given to the kernel at once.
-    pub(crate) async fn read(mut self, files: &Files, file: &OpenFile) -> Result<Bytes> {
+    pub(crate) async fn read(mut self, files: &Arc<Files>, file: &OpenFile) -> Result<Bytes> {
         let (Mapped { watch, pages }, range) = (self.mapped.clone(), self.range.clone());
-        let mut lowerings = 0;
+        if files.may_be_stored_to(pages.node) {
+            files.mappings.storable.lock().insert(pages.node);
+        }
+        let mut tries = 0;
         loop {
+            tries += 1;
             while files.must_fault_wait(pages.node) {
                 pages.state.lock().reads.entry(self.date).and_modify(|read| read.is_outdated = true);
                 sleep(PATIENCE / 20).await;
@@ -28,19 +49,19 @@ impl Fault {
                 state.reads.remove(&self.date);
                 self.date = state.begin_read(range.clone());
             }
+            let (began, mut fit) = (Instant::now(), Fit::Whole);
             let mut read = file
                 .handle
                 .read_watched(watch.clone(), range.start, (range.end - range.start) as usize)
                 .await;
-            let end = read.as_ref().map_or(range.end, |bytes| range.start + bytes.len() as u64);
-            let mut may_show_zeros = false;
-            if end < range.end
-                && lowerings < TRIES
-                && end < files.inodes.with(pages.node, |it| it.size.most())
-            {
-                lowerings += 1;
-                match files.size_after_stat(file.user, &pages, end).await {
-                    Ok(kept) => may_show_zeros = kept > Some(end),
+            if let Ok(bytes) = &mut read {
+                match self.fit(files, file.user, bytes, began).await {
+                    Ok(Fit::Blocked) => {
+                        return Err(Failure::because(
+                            "the kernel may be about to discard the pages of a fault",
+                        ));
+                    }
+                    Ok(found) => fit = found,
                     Err(DISPLACED) => return Err(DISPLACED),
                     Err(_) => read = Err(client::Error::Unavailable),
                 }
@@ -55,16 +76,17 @@ impl Fault {
                     .await?;
                 Box::pin(pages.clone().trim_twins()).await;
             }
-            // A lapse that is overdue will soon mark this read, if it rests on that session.
-            while !LEDGER.is_in_time() {
-                sleep(PATIENCE / 10).await;
-            }
+            outlast_lapse().await;
             let mut state = pages.state.lock();
             let is_outdated = state.reads.remove(&self.date).is_none_or(|read| read.is_outdated);
             match read {
-                Ok(bytes) if !is_outdated && !may_show_zeros => {
+                Ok(bytes) if !is_outdated && self.admit(files, bytes.len(), fit, tries > TRIES)? => {
                     state.withdrawn.take(&range);
+                    state.refused.take(&range);
                     state.served.add(range);
+                    if fit == Fit::Clipped {
+                        drop(files.clone().follow_end(pages.node));
+                    }
                     return Ok(bytes);
                 }
                 Ok(_) => {}
@@ -73,6 +95,87 @@ impl Fault {
             }
             self.date = state.begin_read(range.clone());
         }
+    }
+
+    /// Moves the kernel's size to suit the bytes of a read that began at `began`.
+    async fn fit(&self, files: &Arc<Files>, user: u32, bytes: &mut Bytes, began: Instant) -> Result<Fit> {
+        let (node, end) = (self.mapped.pages.node, self.range.start + bytes.len() as u64);
+        let is_followed = self.mapped.pages.follower.get().is_some();
+        // The bytes beyond such a sweep are from writes that have not returned, or that this mapping need not follow.
+        let may_clip_at = |sweep: &Sweep| match is_followed {
+            true => sweep.is_watched && sweep.came.elapsed() < WATCHER_TERM,
+            false => matches!(sweep.until, Until::StatEnds(_)),
+        };
+        let mut left = JOB_TIMEOUT;
+        while !bytes.is_empty() && !files.covers(node, end) {
+            let sweep = files.sweep_below(node, end);
+            let size = sweep.as_ref().map_or(end, |sweep| sweep.size);
+            if !files.covers(node, size) {
+                files.store_size(&Caller::on_account_of(user), node, size, None).await?;
+            }
+            // Counted in steps, so that a pause of the mount uses up only one.
+            if files.outlast_sweeps(user, node, end, PATIENCE / 2).await {
+                continue;
+            }
+            if sweep.is_some_and(|sweep| may_clip_at(&sweep)) {
+                bytes.truncate(size.saturating_sub(self.range.start) as usize);
+                return Ok(Fit::Clipped);
+            }
+            left = left.saturating_sub(PATIENCE / 2);
+            if left.is_zero() {
+                return Ok(Fit::Blocked);
+            }
+        }
+        // The kernel lowers its size at a short read, but not if an eviction has come between. It would then show zeros
+        // up to the old size. If the file has grown since the read, it is enough to read again.
+        let is_too_large = |bounds: &mut Bounds| end < bounds.most() && bounds.marked_since(began) <= end;
+        if end < self.range.end && files.inodes.bounds(node, is_too_large) == Some(true) {
+            self.await_watch(files).await;
+            files.lower_guarded(user, node, end).await?;
+        }
+        Ok(Fit::Whole)
+    }
+
+    /// Before a `stat` whose sweep will wait for these pages. Unless the end is watched first, a write could return meanwhile.
+    pub(crate) async fn await_watch(&self, files: &Arc<Files>) {
+        let node = self.mapped.pages.node;
+        outlast_lapse().await;
+        if files.mappings.is_followed(node) && !files.mappings.was_end_watched(node, Instant::now()) {
+            files.clone().follow_end(node).await;
+        }
+    }
+
+    /// Applies the rule of [`crate::kernel::size::bounds`], in the step that counts the pages as served. A file's end may never
+    /// stand still, so in the end the read `makes_do` with a size that is too large.
+    fn admit(&self, files: &Files, length: usize, fit: Fit, makes_do: bool) -> Result<bool> {
+        let (node, end) = (self.mapped.pages.node, self.range.start + length as u64);
+        let (is_short, is_inexact) = (end < self.range.end, makes_do || fit == Fit::Clipped);
+        if is_short && is_inexact {
+            // The short read must not take back a raise.
+            files.connection.void_replies(node)?;
+        }
+        let admit = |bounds: &mut Bounds| {
+            let is_end_right = match fit {
+                Fit::Clipped => bounds.sweeps().iter().any(|sweep| sweep.size <= end),
+                _ => !is_short || makes_do || bounds.most() <= end,
+            };
+            let is_admitted = is_end_right && (length == 0 || end <= bounds.least());
+            if is_admitted && length > 0 {
+                bounds.mark(end);
+            }
+            if is_admitted && is_short {
+                bounds.cap(end);
+            }
+            is_admitted
+        };
+        Ok(files.inodes.bounds(node, admit) != Some(false))
+    }
+}
+
+/// A lapse that is overdue will soon mark the reads that rest on its session.
+async fn outlast_lapse() {
+    while !LEDGER.is_in_time() {
+        sleep(PATIENCE / 10).await;
     }
 }
 

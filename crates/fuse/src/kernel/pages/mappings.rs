@@ -9,24 +9,25 @@
 //! pages for as long as the cluster is away. So only pages that have been served are evicted. A read that is under way
 //! gets a moment to end, and is otherwise made again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use client::{Cache, Cause, Watch, Watcher};
-use fuser::{INodeNo, Notifier};
+use fuser::INodeNo;
 use futures::FutureExt;
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::{BoxFuture, OptionFuture, maybe_done};
 use layout::MAX_FILE_SIZE;
 use parking_lot::Mutex;
 use protocol::FileId;
 use protocol::watch::Kind::ToldAfterwards;
-use tokio::sync::{Notify, OnceCell, oneshot, watch};
+use tokio::sync::{Notify, OnceCell, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::kernel::ledger::{LEDGER, Row, Use};
+use crate::kernel::notices::{Notices, invalidate};
 use crate::kernel::pages::runs::Runs;
 use crate::kernel::pages::twins::{TwinFile, Twins};
 use crate::limits::parking::Parking;
@@ -49,12 +50,21 @@ pub(crate) struct Mappings {
     pub(super) parking: Arc<Parking>,
     pub(super) twin_file: OnceCell<Arc<TwinFile>>,
     nodes: Mutex<BTreeMap<INodeNo, Mapped>>,
+    /// Those that have been given pages while they could be stored to. Some may have been closed since.
+    pub(super) storable: Mutex<BTreeSet<INodeNo>>,
 }
 
 impl Mappings {
     pub(crate) fn new(watcher: Watcher, has_twins: bool, parking: Arc<Parking>) -> Self {
         watcher.set_backstop(|session, end| LEDGER.set_end(session.0, end));
-        Self { watcher, has_twins, parking, twin_file: OnceCell::new(), nodes: Mutex::default() }
+        Self {
+            watcher,
+            has_twins,
+            parking,
+            twin_file: OnceCell::new(),
+            nodes: Mutex::default(),
+            storable: Mutex::default(),
+        }
     }
 }
 
@@ -68,7 +78,7 @@ pub(super) struct Mapped {
 pub(super) struct Pages {
     pub(super) node: INodeNo,
     _row: Row,
-    kernel: Option<Notifier>,
+    kernel: Notices,
     pub(super) state: Mutex<State>,
     pub(super) read_ended: Notify,
     lapsed: Notify,
@@ -76,16 +86,14 @@ pub(super) struct Pages {
     pub(super) turn: tokio::sync::Mutex<()>,
     /// Held by [`crate::kernel::files::Files::settle_attributes`], so that an eviction waits for only one.
     pub(super) settling: tokio::sync::Mutex<()>,
-    /// Held by [`crate::kernel::files::Files::size_after_stat`]. A second `stat` could raise the size over the zeros of the first read.
-    pub(super) lowering: tokio::sync::Mutex<()>,
     /// Set once the file's end is watched.
     pub(super) follower: OnceLock<Follower>,
     twins: Arc<tokio::sync::Mutex<Twins>>,
     write_backs: Arc<WriteBacks>,
 }
 
-/// Starts to raise the kernel's size to the file's. None once the mount has ended.
-type Follower = Box<dyn Fn() -> Option<BoxFuture<'static, ()>> + Send + Sync>;
+/// Sees to the kernel's size after growth or a lapse. None once the mount has ended.
+type Follower = Box<dyn Fn(Cause) -> Option<BoxFuture<'static, ()>> + Send + Sync>;
 
 #[derive(Default)]
 pub(super) struct State {
@@ -98,10 +106,10 @@ pub(super) struct State {
     /// The reads that are under way, by the date of their present try.
     pub(super) reads: BTreeMap<u64, Read>,
     date: u64,
-    /// Counts the replies in which the size had changed.
-    pub(super) changes: u64,
-    /// How many of them the kernel has surely taken.
-    pub(super) changes_taken: u64,
+    /// Since when the file's end has been watched with no lapse.
+    end_watched: Option<Instant>,
+    /// The pages that may hold a fenced program's stores, until they are read in again.
+    pub(super) refused: Runs,
 }
 
 pub(super) struct Read {
@@ -128,20 +136,19 @@ impl Mappings {
     }
 
     /// Call it as soon as the kernel asks for pages.
-    pub(crate) fn begin_fault(&self, kernel: Option<&Notifier>, node: INodeNo, range: Range<u64>) -> Fault {
+    pub(crate) fn begin_fault(&self, kernel: &Notices, node: INodeNo, range: Range<u64>) -> Fault {
         let mut nodes = self.nodes.lock();
         let mapped = nodes.entry(node).or_insert_with(|| {
-            let (state, read_ended, lapsed, turn, settling, lowering) = Default::default();
+            let (state, read_ended, lapsed, turn, settling) = Default::default();
             let pages = Arc::new(Pages {
                 node,
                 _row: LEDGER.list(node.0, Use::Leased),
-                kernel: kernel.cloned(),
+                kernel: kernel.clone(),
                 state,
                 read_ended,
                 lapsed,
                 turn,
                 settling,
-                lowering,
                 follower: OnceLock::new(),
                 twins: Arc::default(),
                 write_backs: Arc::default(),
@@ -170,11 +177,18 @@ impl Mappings {
         Some(self.pages(node)?.evict(0..u64::MAX, Cause::Write))
     }
 
-    /// For a reply with attributes. `kept` is the size that the kernel was last sent.
-    pub(crate) fn note_size(&self, node: INodeNo, size: u64, kept: Option<u64>) {
-        if let Some(pages) = self.pages(node).filter(|_| kept != Some(size)) {
-            pages.state.lock().changes += 1;
-        }
+    /// Writes back and evicts the served pages from the one that holds `offset` on. Reads that are under way are left alone,
+    /// because each is checked against the kernel's size as it ends.
+    pub(crate) async fn evict_from(&self, node: INodeNo, offset: u64) {
+        let Some(pages) = self.pages(node) else { return };
+        let write_backs = pages.write_backs.clone();
+        let eviction = async move { pages.evict_served(&whole_pages(offset..u64::MAX), Cause::Growth).await };
+        let _never_cancelled = write_backs.during(eviction).await;
+    }
+
+    /// Whether each write that has made the file longer since then has had to wait for this mount.
+    pub(crate) fn was_end_watched(&self, node: INodeNo, since: Instant) -> bool {
+        self.pages(node).and_then(|pages| pages.state.lock().end_watched).is_some_and(|from| from <= since)
     }
 
     /// Waits for the reads that have no deadline. An open would otherwise wait for their pages in the kernel, where it
@@ -207,7 +221,7 @@ impl Mappings {
         self.nodes.lock().get(&node).cloned()
     }
 
-    /// The next open empties the page cache, so a node needs its watch only until its last close.
+    /// A node needs its watch only until its last close, because the open after that empties the page cache.
     pub(crate) fn forget_if(&self, node: INodeNo, is_closed: impl FnOnce() -> bool) {
         let mut nodes = self.nodes.lock();
         if is_closed() {
@@ -232,16 +246,15 @@ impl State {
 
 impl Cache for Pages {
     fn evict(self: Arc<Self>, range: Range<u64>, cause: Cause) -> BoxFuture<'static, ()> {
-        let follow = || self.follower.get()?();
-        match cause {
-            Cause::Growth => {
-                return self.write_backs.during(OptionFuture::from(follow()).map(drop)).map(drop).boxed();
-            }
-            Cause::Lapse => drop(follow()),
-            Cause::Write | Cause::Truncation => {}
+        let follow = OptionFuture::from(match cause {
+            Cause::Growth | Cause::Lapse => self.follower.get().and_then(|follow| follow(cause)),
+            Cause::Write | Cause::Truncation => None,
+        });
+        if cause == Cause::Growth {
+            return self.write_backs.during(follow.map(drop)).map(drop).boxed();
         }
-        let (page, date) = (rustix::param::page_size() as u64, self.state.lock().date);
-        let range = range.start - range.start % page..range.end.min(MAX_FILE_SIZE).next_multiple_of(page);
+        self.state.lock().end_watched.take_if(|_| cause == Cause::Lapse);
+        let (range, date) = (whole_pages(range), self.state.lock().date);
         let write_backs = self.write_backs.clone();
         let eviction = async move {
             if cause != Cause::Lapse {
@@ -251,22 +264,38 @@ impl Cache for Pages {
             if cause == Cause::Lapse {
                 self.lapsed.notify_waiters();
             }
-            let _turn = self.turn.lock().await;
-            let runs = {
-                let mut state = self.state.lock();
-                let runs = state.served.take(&range);
-                if cause == Cause::Lapse {
-                    runs.iter().for_each(|run| state.withdrawn.add(run));
-                }
-                runs
-            };
-            self.invalidate(runs).await;
+            // A far size would let a splice give the last page's padding, so that goes first unless it is stuck.
+            let mut eviction = pin!(maybe_done(self.evict_served(&range, cause)));
+            let _ = timeout(PATIENCE, &mut eviction).await;
+            futures::join!(eviction, follow);
         };
         write_backs.during(eviction).map(drop).boxed()
     }
 }
 
+pub(super) fn whole_pages(range: Range<u64>) -> Range<u64> {
+    let page = rustix::param::page_size() as u64;
+    range.start - range.start % page..range.end.min(MAX_FILE_SIZE).next_multiple_of(page)
+}
+
 impl Pages {
+    pub(super) fn note_end_watched(&self) {
+        self.state.lock().end_watched.get_or_insert_with(Instant::now);
+    }
+
+    async fn evict_served(self: &Arc<Self>, range: &Range<u64>, cause: Cause) {
+        let _turn = self.turn.lock().await;
+        let runs = {
+            let mut state = self.state.lock();
+            let runs = state.served.take(range);
+            if cause == Cause::Lapse {
+                runs.iter().for_each(|run| state.withdrawn.add(run));
+            }
+            runs
+        };
+        self.invalidate(runs).await;
+    }
+
     pub(super) async fn trim_twins(self: Arc<Self>) {
         while let Some(surplus) = { self.twins.lock().await.surplus() } {
             self.clone().evict(surplus.clone(), Cause::Write).await;
@@ -310,15 +339,15 @@ impl Pages {
             if runs.0.is_empty() {
                 return;
             }
-            if job.is_none() || was_in_the_way {
-                job = self.clone().start_invalidation(runs.clone());
-            }
-            let Some(job) = &mut job else {
-                sleep(PATIENCE).await;
-                continue;
-            };
-            if timeout(PATIENCE, job).await.is_ok() {
-                return;
+            job.take_if(|_| was_in_the_way);
+            match timeout(PATIENCE, job.get_or_insert_with(|| self.start_invalidation(runs.clone()))).await {
+                Ok(Ok(())) => return,
+                Ok(Err(error)) => {
+                    tracing::warn!("cannot start a thread to evict pages: {error}");
+                    job = None;
+                    sleep(PATIENCE).await;
+                }
+                Err(_) => {}
             }
         }
     }
@@ -328,22 +357,17 @@ impl Pages {
         self.state.lock().reads.values().filter(|read| !runs.take(&read.range).0.is_empty()).count() > 0
     }
 
-    /// It has a thread of its own, because those of any pool may all be waiting for pages. A thread that waits for one
-    /// cannot be killed, and keeps the connection open. So it looks for reads again at the last moment.
-    fn start_invalidation(self: Arc<Self>, mut runs: Runs) -> Option<oneshot::Receiver<()>> {
-        let (finish, finished) = oneshot::channel();
-        let invalidate = move || {
-            while let Some(kernel) = &self.kernel {
-                self.leave_out_reads(&mut runs);
-                let Some((start, end)) = runs.0.pop_first() else { break };
+    /// It looks for reads again at the last moment, because a thread that waits for a page cannot be killed.
+    fn start_invalidation(self: &Arc<Self>, mut runs: Runs) -> BoxFuture<'static, std::io::Result<()>> {
+        let pages = self.clone();
+        self.kernel.send_holding(self.clone(), move |kernel| {
+            loop {
+                pages.leave_out_reads(&mut runs);
+                let Some((start, end)) = runs.0.pop_first() else { return Ok(()) };
                 // It fails only if the kernel has forgotten the node, or the connection has ended.
-                if let Err(error) = kernel.inval_inode(self.node, start as i64, (end - start) as i64) {
-                    tracing::debug!("cannot evict pages: {error}");
-                }
+                let _ = invalidate(kernel, pages.node.0, start.cast_signed(), end - start);
             }
-            let _ = finish.send(());
-        };
-        std::thread::Builder::new().name("evict".into()).spawn(invalidate).ok().map(|_| finished)
+        })
     }
 }
 

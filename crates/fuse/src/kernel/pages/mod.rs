@@ -1,10 +1,12 @@
 //! The kernel's page cache.
 
 mod attributes;
+mod ends;
 pub(crate) mod exemptions;
 pub(crate) mod fanotify;
 pub(crate) mod faults;
 pub(crate) mod mappings;
+mod pins;
 pub(crate) mod read_gate;
 pub(crate) mod runs;
 pub(crate) mod splices;

@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use client::PerUser;
 use fuser::{Errno, FileHandle};
+use futures::future::OptionFuture;
 use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Handle;
 use tracing::Instrument;
@@ -126,7 +127,8 @@ impl Gate {
                 return Ok(());
             }
             self.files.catch_up_size(caller, &file).await?;
-            return self.files.evict_pages(caller, read.node).await;
+            OptionFuture::from(self.files.mappings.evict_all(read.node)).await;
+            return Ok(());
         };
         if call.is_plain_read() {
             return Ok(());
@@ -169,7 +171,7 @@ impl Gate {
             _ if is_diverted => {}
             _ => {
                 self.files.catch_up_size(caller, &file).await?;
-                self.files.evict_pages(caller, read.node).await?;
+                OptionFuture::from(self.files.mappings.evict_all(read.node)).await;
             }
         }
         Ok(())

@@ -28,7 +28,6 @@ impl Files {
             && let Some(eviction) = self.mappings.evict_all(node)
         {
             self.client.servers().in_time(eviction.map(Ok)).await?;
-            self.inodes.if_open(node, |open| open.padding.iter_mut().for_each(|it| it.zeros = None));
         }
         Ok(truncate)
     }

@@ -5,24 +5,39 @@
 //! bytes are on disk, and the next `msync`, `fsync` or `close` waits for the other nodes, with no page locked.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use client::{Cache, Cause};
 use fuser::{Errno, INodeNo};
 use futures::future::try_join_all;
 
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::kernel::open_files::OpenFile;
-use crate::kernel::pages::mappings::Mappings;
+use crate::kernel::pages::mappings::{Mappings, whole_pages};
 use crate::kernel::pages::runs::Runs;
 use crate::kernel::pages::twins::{TwinFile, Twins};
 
 impl Mappings {
-    pub(crate) async fn write_back(&self, file: &OpenFile, offset: u64, pages: Bytes) -> Result<()> {
+    /// `storers` are all the open files through which a program may have stored to these pages. The kernel sends every page
+    /// through the one that was mapped last, so the write is refused if any of them has been fenced or has lost a lock.
+    pub(crate) async fn write_back(
+        &self,
+        file: &OpenFile,
+        storers: impl Fn() -> Vec<Arc<OpenFile>>,
+        offset: u64,
+        pages: Bytes,
+    ) -> Result<()> {
         let range = offset..offset + pages.len() as u64;
-        match self.has_twins {
-            true => self.write_differences(file, offset, pages).await?,
-            false => file.handle.write_back(offset, &pages, None).await?,
+        self.admit_write_back(file.node(), storers(), &range).await?;
+        let written = match self.has_twins {
+            true => self.write_differences(file, offset, pages).await,
+            false => file.handle.write_back(offset, &pages, None).await.map_err(Failure::from),
+        };
+        if written.is_err() {
+            // It may be this write that has found out.
+            return self.admit_write_back(file.node(), storers(), &range).await.and(written);
         }
         let state = self.write_backs(file.node()).unwrap_or_default();
         let mut evictions = state.evictions.subscribe();
@@ -35,6 +50,26 @@ impl Mappings {
         *count += 1;
         untold.add(range);
         Ok(())
+    }
+
+    /// The kernel keeps a refused page with its stores, and would send them again once anybody had dirtied it. So it is evicted,
+    /// and stays refused until it has been read in again.
+    async fn admit_write_back(
+        &self,
+        node: INodeNo,
+        storers: Vec<Arc<OpenFile>>,
+        range: &Range<u64>,
+    ) -> Result<()> {
+        let checked = try_join_all(storers.iter().map(|file| file.handle.check_may_change())).await;
+        let Some(pages) = self.pages(node) else { return Ok(checked.map(drop)?) };
+        if checked.is_ok() && !pages.state.lock().refused.overlaps(range) {
+            return Ok(());
+        }
+        pages.state.lock().refused.add(whole_pages(range.clone()));
+        drop(pages.evict(range.clone(), Cause::Write));
+        Err(Failure::because(
+            "mapped pages were not written, because a descriptor of the file on this node has been fenced or has lost a lock",
+        ))
     }
 
     /// Returns once other nodes' mappings show every write-back that has been answered.

@@ -17,8 +17,11 @@ use crate::caller::last_request::Caller;
 use crate::caller::syscall::{Call, can_probably_trace};
 use crate::failure::{Failure, Result};
 use crate::kernel::files::Files;
+use crate::kernel::inodes::Inode;
+use crate::kernel::leads::own_stat_of;
 use crate::kernel::notices::{grow, untold};
 use crate::kernel::open_files::{OpenFile, has};
+use crate::kernel::size::bounds::{Sweep, Until};
 use crate::kernel::size::state::{FAR, KernelSize, Offset};
 use crate::kernel::write::Write;
 use crate::nodes::{Found, file_of};
@@ -45,10 +48,10 @@ impl Files {
         mut attributes: Attributes,
         came: Instant,
     ) -> Result<Attributes> {
-        let is_own = || caller.is_ours();
-        match self.note_reply(node, &attributes, came, is_own) {
-            Told::Far(far) if is_own() => attributes.size = far,
-            Told::Far(_) | Told::Nothing => self.connection.void_replies(node)?,
+        match self.note_reply(node, &attributes, came, Some(caller)) {
+            Told::Far(far) if caller.is_ours() => attributes.size = far,
+            Told::Kept(kept) if kept == attributes.size => {}
+            Told::Far(_) | Told::Kept(_) | Told::Nothing => self.connection.void_replies(node)?,
             Told::Truth => {}
         }
         self.inodes.if_open(node, |it| it.rises.note_told(caller.thread, attributes.size));
@@ -57,8 +60,8 @@ impl Files {
 
     /// The same for a reply with a name. No program sees its attributes, because the kernel asks again for each `stat`.
     pub(crate) fn introduce(&self, mut found: Found, came: Instant) -> Found {
-        match self.note_reply(found.node, &found.attributes, came, || false) {
-            Told::Far(far) => found.attributes.size = far,
+        match self.note_reply(found.node, &found.attributes, came, None) {
+            Told::Far(size) | Told::Kept(size) => found.attributes.size = size,
             Told::Nothing => drop(self.connection.void_replies(found.node)),
             Told::Truth => {}
         }
@@ -70,32 +73,45 @@ impl Files {
         node: INodeNo,
         attributes: &Attributes,
         came: Instant,
-        is_own: impl Fn() -> bool,
+        caller: Option<&Caller>,
     ) -> Told {
         self.inodes.note_rights(node, attributes);
         let &Attributes { kind: Kind::File, size, .. } = attributes else { return Told::Truth };
         // The kernel's size is what tells the next piece of an append from a new call.
-        if self.turns.has(node) && !is_own() {
+        if self.turns.has(node) && !caller.is_some_and(Caller::is_ours) {
             return Told::Nothing;
         }
-        let (far, before) = self.inodes.with(node, |inode| {
-            let before = inode.size.likely();
-            if size >= FAR || inode.size.far().is_none() {
-                inode.size.note_told(size, came);
-            }
+        let (is_guarded, own_stat) = (self.is_guarded(node), caller.and_then(own_stat_of));
+        let is_watched = own_stat.is_some() && self.mappings.was_end_watched(node, came);
+        let (told, before) = self.inodes.with(node, |inode| {
+            let is_guarded = is_guarded || inode.open.as_ref().is_some_and(|open| open.has_pages);
+            let (before, kept) = (inode.size.likely(), &mut inode.size);
+            let told = match (kept.far(), own_stat) {
+                (Some(far), _) if size < FAR => Told::Far(far),
+                (_, None) if is_guarded => kept.bounds.exact().map_or(Told::Nothing, Told::Kept),
+                (_, Some(_)) if is_guarded && kept.bounds.marked_since(came) > size => Told::Nothing,
+                (_, own_stat) => {
+                    kept.note_told(size, came);
+                    kept.bounds.allow(size);
+                    if let Some(until) = own_stat.map(Until::StatEnds) {
+                        kept.bounds.begin_sweep(Sweep { size, until, thread: None, came, is_watched });
+                    }
+                    Told::Truth
+                }
+            };
             if inode.open.is_none() {
-                inode.size.note_told_while_closed();
+                kept.note_told_while_closed();
             }
-            (inode.size.far(), before)
+            (told, before)
         });
-        if let Some(far) = far {
-            return Told::Far(far);
+        if !matches!(told, Told::Far(_)) {
+            self.inodes.note_measured(node, size, came);
         }
-        self.inodes.note_measured(node, size, came);
-        self.mappings.note_size(node, size, before);
-        self.note_rise(node, before, size);
-        self.inodes.if_open(node, |it| it.rises.note_fall(size));
-        Told::Truth
+        if matches!(told, Told::Truth) {
+            self.note_rise(node, before, size);
+            self.inodes.if_open(node, |it| it.rises.note_fall(size));
+        }
+        told
     }
 
     /// Before the reply to an open. A mount that cannot hold reads, or cannot look at writes, needs the far size at once.
@@ -212,25 +228,44 @@ impl Files {
         self.inodes.size(node, |size| size.is_surely_far()) == Some(true)
     }
 
-    /// Before a read for the page cache. At the file's end the kernel would go on with zeros, up to its size.
-    pub(crate) async fn keep_near(&self, user: u32, node: INodeNo) -> Result<()> {
-        let must_fall = self.inodes.size(node, |size| (size.keep_near(), size.must_fall()).1);
-        if must_fall == Some(true) { self.fall(user, node).await } else { Ok(()) }
+    /// Before a read for the page cache. Returns whether the size must [fall](Self::fall), because at the file's end the kernel
+    /// would go on with zeros, up to its size.
+    pub(crate) fn prepare_for_pages(&self, node: INodeNo) -> Result<bool> {
+        let prepare = |inode: &mut Inode| {
+            // The replies that are on their way were sent with no regard for pages.
+            if inode.open.as_mut().is_some_and(|open| !std::mem::replace(&mut open.has_pages, true)) {
+                self.connection.void_replies(node)?;
+            }
+            inode.size.keep_near();
+            Ok(inode.size.must_fall())
+        };
+        self.inodes.if_known(node, prepare).unwrap_or(Ok(false))
     }
 
     /// After a seek or a resize. Where the mount can look at the next write and hold the next read, it waits for those.
+    /// A mapped file cannot wait, because its size must be free to become far at a lapse.
     pub(crate) fn settle_if_blind(self: &Arc<Self>, caller: &Caller, node: INodeNo) {
-        if self.is_blind_to(caller) && self.inodes.size(node, KernelSize::needs_lock) == Some(true) {
+        if self.is_blind_to(caller) && self.inodes.size(node, KernelSize::needs_lock) == Some(true)
+            || self.mappings.is_followed(node)
+        {
             self.settle_soon(caller.uid, node);
         }
     }
 
     /// Has [`Self::note_lock_probe`] called once the present holder of the inode's lock has gone, if that would help.
     pub(crate) fn settle_soon(self: &Arc<Self>, user: u32, node: INodeNo) {
+        let is_followed = self.mappings.is_followed(node);
         let is_due = |size: &mut KernelSize| {
-            (size.needs_lock() || size.is_resizing()) && !std::mem::replace(&mut size.is_lock_awaited, true)
+            size.needs_lock() || size.is_resizing() || is_followed && size.may_be_in_use()
         };
-        if self.inodes.size(node, is_due) != Some(true) {
+        if self.inodes.size(node, is_due) == Some(true) {
+            self.probe_lock(user, node);
+        }
+    }
+
+    /// The same in any case.
+    pub(super) fn probe_lock(self: &Arc<Self>, user: u32, node: INodeNo) {
+        if self.inodes.size(node, |size| std::mem::replace(&mut size.is_lock_awaited, true)) != Some(false) {
             return;
         }
         let (files, caller) = (self.clone(), Caller::on_account_of(user));
@@ -376,7 +411,9 @@ impl Files {
 enum Told {
     Truth,
     Far(u64),
-    /// The one that it has.
+    /// The one that it has, which is this.
+    Kept(u64),
+    /// The one that it has, because it drops the reply.
     Nothing,
 }
 

@@ -1,7 +1,9 @@
 //! The kernel's cached file size. [`state`] has the rules.
 
+pub(crate) mod bounds;
 pub(crate) mod far;
 pub(crate) mod lock_ranges;
+pub(crate) mod moves;
 pub(crate) mod raises;
 pub(crate) mod refresh;
 pub(crate) mod resizes;

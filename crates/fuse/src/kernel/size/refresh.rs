@@ -7,7 +7,6 @@ use std::io;
 use std::time::Instant;
 
 use fuser::{Errno, INodeNo};
-use futures::future::OptionFuture;
 use tokio::sync::watch;
 
 use crate::caller::blocking_pool;
@@ -15,14 +14,10 @@ use crate::caller::last_request::Caller;
 use crate::caller::syscall::Call;
 use crate::failure::Result;
 use crate::kernel::files::Files;
-use crate::kernel::inodes::Padding;
 use crate::kernel::leads::Lead;
 use crate::kernel::notices::{grow, untold};
 use crate::kernel::open_files::OpenFile;
 use crate::kernel::size::state::{FAR, KernelSize};
-
-/// The length of an eviction that has no end.
-const TO_THE_END: i64 = 0;
 
 impl Files {
     /// Makes the kernel's size cover every write that has returned, on any node. Returns the file's size.
@@ -77,11 +72,6 @@ impl Files {
         size: u64,
         admission: Option<watch::Sender<()>>,
     ) -> Result<()> {
-        let (Some(kernel), Some(connection)) =
-            (self.connection.notifier.get().cloned(), self.connection.fuse.get().cloned())
-        else {
-            return Ok(());
-        };
         if self.connection.stores_raise_sizes.get() == Some(&false) {
             return Err(untold("a file's size")(io::Error::other("this kernel is not supported")));
         }
@@ -91,22 +81,21 @@ impl Files {
         };
         let Some(before) = self.inodes.size(node, note).flatten() else { return Ok(()) };
         self.note_rise(node, before, size);
-        let pages = self.inodes.padding(node);
-        let exposed = pages.zeros.filter(|&start| start < size);
-        let raising = self.inodes.note_raise(node, size);
-        let raise = move || {
-            let _held = (raising, admission);
-            exposed.map_or(Ok(()), |start| kernel.inval_inode(node, start as i64, TO_THE_END))?;
-            grow(&connection, node, size)
-        };
-        // Both steps wait for pages, which may be waiting for a read of ours.
-        blocking_pool::notify(caller.uid, raise).await.ok_or(Errno::EIO)?.map_err(untold("a file's size"))?;
+        if self.is_guarded(node) {
+            self.raise_guarded(caller.uid, node, size, admission).await?;
+        } else {
+            self.inodes.bounds(node, |bounds| bounds.mark(size));
+            let (notices, raising) = (self.connection.notices()?.clone(), self.inodes.note_raise(node, size));
+            let raise = move || {
+                let _held = (raising, admission);
+                notices.send(move |kernel| grow(kernel, node, size))
+            };
+            blocking_pool::notify(caller.uid, raise)
+                .await
+                .ok_or(Errno::EIO)?
+                .map_err(untold("a file's size"))?;
+        }
         self.inodes.if_open(node, |it| it.rises.note_told(caller.thread, size));
-        self.inodes.update_padding(
-            node,
-            pages,
-            Padding { zeros: pages.zeros.filter(|_| exposed.is_none()), ..pages },
-        );
         Ok(())
     }
 
@@ -121,20 +110,5 @@ impl Files {
         self.inodes.announcement(node, |announced| announced.others.insert(size));
         self.inodes.if_open(node, |it| it.rises.note_fall(size));
         self.inodes.size(node, |kept| kept.note_lowered(size));
-    }
-
-    /// Empties a node's page cache.
-    pub(crate) async fn evict_pages(&self, caller: &Caller, node: INodeNo) -> Result<()> {
-        // An eviction that came during the caller's read could leave the kernel with too large a size.
-        OptionFuture::from(self.mappings.evict_all(node)).await;
-        let pages = self.inodes.padding(node);
-        let Some(kernel) = self.connection.notifier.get().cloned().filter(|_| pages.are_cached) else {
-            return Ok(());
-        };
-        let evicted =
-            blocking_pool::notify(caller.uid, move || kernel.inval_inode(node, 0, TO_THE_END)).await;
-        evicted.ok_or(Errno::EIO)?.map_err(untold("to drop old pages"))?;
-        self.inodes.update_padding(node, pages, Padding { are_cached: false, zeros: None, ..pages });
-        Ok(())
     }
 }

@@ -111,7 +111,7 @@ where
 }
 
 /// The mount's own are the refreshes, which must not wait for each other.
-async fn may_be_programs_stat(caller: &Caller) -> Result<bool> {
+pub(crate) async fn may_be_programs_stat(caller: &Caller) -> Result<bool> {
     if caller.is_ours() {
         return Ok(false);
     }

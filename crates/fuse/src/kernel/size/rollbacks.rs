@@ -32,6 +32,7 @@ use crate::caller::thread::field;
 use crate::failure::Result;
 use crate::kernel::files::Files;
 use crate::kernel::inodes::{Announced, Inodes};
+use crate::kernel::leads::own_stat;
 use crate::nodes::file_of;
 
 pub(crate) const CAPABILITIES: &[u8] = b"security.capability";
@@ -125,7 +126,7 @@ impl Files {
             self.raises.outlast(node).await;
             self.inodes.review_raises(node);
             loop {
-                let stat = |path: &Path| path.metadata().and_then(|_| Kept::at(path));
+                let stat = |path: &Path| own_stat(|| path.metadata()).and_then(|_| Kept::at(path));
                 let kept = self.through_alias(caller, node, stat).await?.size;
                 let check = |announced: &mut Announced| {
                     announced.is_ready = announced.measured.contains(&kept);

@@ -24,6 +24,7 @@ use std::ops::RangeInclusive;
 use std::time::Instant;
 
 use crate::caller::thread::Thread;
+use crate::kernel::size::bounds::{Bounds, Until};
 
 /// Every far size is at least this. A file that is really so large keeps its near size.
 pub(crate) const FAR: u64 = 3 << 61;
@@ -55,6 +56,7 @@ pub(crate) enum Holder {
 
 #[derive(Default)]
 pub(crate) struct KernelSize {
+    pub bounds: Bounds,
     /// The opens that may write.
     pub writers: usize,
     /// Those of them that have been seen with `O_APPEND`.
@@ -146,6 +148,37 @@ impl KernelSize {
         self.holder == Some(Holder::Resize)
     }
 
+    /// Whether a call that takes its result from the kernel's size may still hold the inode's lock.
+    pub(crate) fn may_be_in_use(&self) -> bool {
+        matches!(self.holder, Some(Holder::Seek | Holder::Resize))
+    }
+
+    /// Whether no call would go wrong if the size became [`FAR`] at any moment.
+    pub(crate) fn may_turn_far(&self) -> bool {
+        !self.may_be_in_use() && !self.is_limited && self.appenders == 0
+    }
+
+    /// The size of a mapped file has been made [`FAR`]: see `pages::ends`.
+    pub(crate) fn note_end_lost(&mut self) {
+        if !self.far.iter().flatten().any(|far| far.contains(&FAR)) {
+            self.far[1] = Some(FAR..=FAR);
+            if !self.may_be_far {
+                self.far.swap(0, 1);
+            }
+        }
+        self.may_be_far = true;
+        self.changes += 1;
+        self.bounds.note_far();
+    }
+
+    /// For a look at the kernel's size that began at `since`.
+    pub(crate) fn note_at_most(&mut self, size: u64, since: Instant) {
+        self.bounds.note_at_most(size, since);
+        if self.bounds.most() < FAR && self.stores == 0 {
+            self.note_fallen();
+        }
+    }
+
     fn suits_far(&self) -> bool {
         self.is_far_wanted && !self.needs_near && !self.is_limited && self.appenders == 0
     }
@@ -165,8 +198,7 @@ impl KernelSize {
     ///
     /// `is_quiet` says that no append can be on its way with a near offset.
     pub(crate) fn rise(&mut self, is_quiet: bool, random: impl FnOnce() -> u64) -> Option<u64> {
-        let may_be_needed = matches!(self.holder, Some(Holder::Seek | Holder::Resize));
-        if !self.suits_far() || may_be_needed || self.is_surely_far() {
+        if !self.suits_far() || self.may_be_in_use() || self.is_surely_far() {
             return None;
         }
         // A store only raises, so a far size that the kernel may still hold is used again.
@@ -175,6 +207,7 @@ impl KernelSize {
             self.far = [Some(size..=size), self.far[0].take()];
         }
         (self.is_far, self.may_be_far) = (true, true);
+        self.bounds.note_far();
         self.changes += 1;
         if is_quiet && self.truncators == 0 && self.holder.is_none() {
             self.near = None;
@@ -193,9 +226,25 @@ impl KernelSize {
 
     /// For a request that holds the inode's lock. Whoever held it before has finished.
     pub(crate) fn note_lock(&mut self, holder: Option<Holder>) {
+        self.note_lock_passed();
         self.holder = holder;
         self.is_far &= !matches!(holder, Some(Holder::Seek | Holder::Resize));
         self.was_resized |= holder == Some(Holder::Resize);
+    }
+
+    /// The same for a request that may be part of a seek or a resize.
+    pub(crate) fn note_lock_passed(&mut self) {
+        self.bounds.end_sweeps(|sweep| matches!(sweep.until, Until::LockPasses));
+    }
+
+    /// For an `O_TRUNC` open that is known to have returned.
+    pub(crate) fn end_truncator(&mut self) {
+        self.truncators -= 1;
+        self.note_lowered(0);
+        if self.truncators == 0 {
+            self.bounds
+                .end_sweeps(|it| matches!(&it.until, Until::OpenReturns(open) if open.strong_count() == 0));
+        }
     }
 
     pub(crate) fn keep_near(&mut self) {
@@ -282,8 +331,9 @@ impl KernelSize {
             *far = *far.start()..=end.max(*far.end());
             self.likely = self.likely.map(|(size, since)| (size + (end - offset), since));
             self.may_be_far = true;
-            return;
+            return self.bounds.note_far();
         }
+        self.bounds.mark(end);
         self.near = self.near.as_ref().map(|near| end.max(*near.start())..=end.max(*near.end()));
         self.likely = Some((end.max(self.likely().unwrap_or(0)), Instant::now()));
         if end >= FAR {
