@@ -47,3 +47,4 @@ mod usage;
 mod voters;
 mod waiters;
 mod walk;
+mod write_backs;

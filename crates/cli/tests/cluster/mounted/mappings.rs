@@ -45,8 +45,22 @@ file = os.open(sys.argv[1], os.O_RDONLY)
 os.lseek(file, 0, os.SEEK_END)
 start = mmap(0, 2 << 20, 1, int(sys.argv[2]), file, 0)
 for offset in sys.stdin: print(ctypes.string_at(start + int(offset), 3).decode(), flush=True)";
-        let mut python = Command::new("python3");
-        python.args(["-c", script]).arg(path).arg(flags.to_string());
+        Self::spawn(Command::new("python3").args(["-c", script]).arg(path).arg(flags.to_string()))
+    }
+
+    /// One that has mapped a page for writing. It stores an `s` at each offset, and answers whether `msync` has succeeded.
+    pub(super) fn storing(path: &Path) -> Self {
+        let script = "
+import ctypes, os, sys
+from mapped_stores import libc
+start = libc.mmap(0, 4096, 3, 1, os.open(sys.argv[1], os.O_RDWR), 0)
+for offset in sys.stdin:
+    ctypes.memset(start + int(offset), ord('s'), 1)
+    print('failed' if libc.msync(start, 4096, 4) else 'synced', flush=True)";
+        Self::spawn(super::mapped_stores::python().args(["-c", script]).arg(path))
+    }
+
+    fn spawn(python: &mut Command) -> Self {
         Self {
             process: python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap(),
             asked: Instant::now(),
@@ -308,7 +322,7 @@ fn a_mapping_reaches_as_far_as_a_stat_has_said_though_an_eviction_came_between()
     assert_eq!((size, mapper.look(FAR)), (FAR + 3, "far".into()));
 }
 
-/// The mount cannot see the mapper. Otherwise it would watch the file's end, and need no `stat` of its own.
+/// The mount cannot see the mapper, and so does not watch the file's end. It needs a `stat` of its own when the file shrinks.
 #[test]
 fn as_root_the_kernel_keeps_the_size_of_a_mapped_file_though_the_servers_stall_at_the_mounts_own_stat() {
     let (cluster, done) = (launch(&["--deadline", "1h"]), AtomicBool::new(false));
@@ -324,7 +338,9 @@ fn as_root_the_kernel_keeps_the_size_of_a_mapped_file_though_the_servers_stall_a
         let stats = scope.spawn(|| {
             for size in (FAR + 1..).take_while(|_| !done.load(Relaxed)) {
                 assert_eq!(mapper.look(0), "old");
-                writer.write_all_at(b"x", size - 1).unwrap();
+                writer.write_all_at(b"x", size).unwrap();
+                assert_eq!((reader.metadata().unwrap().len(), kept_size(&reader)), (size + 1, size + 1));
+                writer.set_len(size).unwrap();
                 assert_eq!((reader.metadata().unwrap().len(), kept_size(&reader)), (size, size));
             }
         });
@@ -354,7 +370,7 @@ fn as_root_the_kernel_keeps_the_size_of_a_mapped_file_though_the_servers_stall_a
     });
 }
 
-fn kept_size(file: &File) -> u64 {
+pub(super) fn kept_size(file: &File) -> u64 {
     let unasked = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
     rustix::fs::statx(file, "", unasked, StatxFlags::SIZE).unwrap().stx_size
 }

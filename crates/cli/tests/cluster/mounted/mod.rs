@@ -18,6 +18,7 @@ mod hoarders;
 mod holes;
 mod hostile_callers;
 mod locks;
+mod mapped_stores;
 mod mappings;
 mod migration;
 mod odd_mounts;

@@ -9,6 +9,8 @@ use std::sync::mpsc;
 use std::thread;
 
 use harness::{Cluster, Node, wait_until};
+use protocol::watch::SERVER_TERM;
+use rustix::mount::UnmountFlags;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::mappings::{FAR, Mapper, with_old_bytes};
@@ -114,7 +116,7 @@ fn an_append_to_a_killed_mount_fails_as_any_other_call_does() {
     let mut log = File::options().create(true).append(true).open(&on_both(&cluster, "log")[1]).unwrap();
     log.write_all(b"a").unwrap();
     let watchdog = watchdog_after(&cluster, None);
-    kill_process(Pid::from_raw(cluster.pid(Node::Mount(1)).unwrap() as i32).unwrap(), Signal::KILL).unwrap();
+    kill_process(daemon_of(&cluster), Signal::KILL).unwrap();
     wait_until("the watchdog to end", || Ok(has_ended(watchdog))).unwrap();
     // The second is for a call that is under way as the connection ends.
     let error = errno(log.write(b"b"));
@@ -202,6 +204,72 @@ fn a_fault_that_waits_for_a_paused_mount_ends_when_that_is_killed() {
     evicted.unwrap();
     assert!(waiter.dies());
     wait_until("the watchdog to end", || Ok(has_ended(watchdog))).unwrap();
+}
+
+/// Whether any thread of a process waits for a page, where no signal reaches it.
+fn waits_for_a_page(process: Pid) -> bool {
+    let threads = fs::read_dir(format!("/proc/{}/task", process.as_raw_nonzero())).into_iter().flatten();
+    threads
+        .flatten()
+        .any(|it| fs::read_to_string(it.path().join("wchan")).is_ok_and(|at| at.contains("folio")))
+}
+
+/// Kills the second mount and its watchdog, of which neither can act for the other. If `check` leaves either
+/// stuck, aborting the connection frees it.
+fn after_killing_both<T>(cluster: &Cluster, check: impl FnOnce([Pid; 2]) -> T) -> T {
+    let both = [daemon_of(cluster), watchdog_after(cluster, None)];
+    for signal in [Signal::STOP, Signal::KILL] {
+        both.into_iter().for_each(|process| kill_process(process, signal).unwrap());
+    }
+    let outcome = check(both);
+    let _is_busy = rustix::mount::unmount(&cluster.mount_points()[1], UnmountFlags::FORCE);
+    outcome
+}
+
+fn daemon_of(cluster: &Cluster) -> Pid {
+    Pid::from_raw(cluster.pid(Node::Mount(1)).unwrap() as i32).unwrap()
+}
+
+#[test]
+fn as_root_a_mount_that_is_killed_with_its_watchdog_exits_though_it_was_evicting_a_stuck_page() {
+    let cluster = launch(&["--deadline", "1h"]);
+    let [elsewhere, path] = on_both(&cluster, "file");
+    with_old_bytes(&elsewhere);
+    let mut storer = Mapper::storing(&path);
+    let is_stuck = |offset| {
+        with_old_bytes(&elsewhere);
+        assert_eq!(storer.look(0), "synced");
+        freeze(&cluster);
+        storer.ask(offset);
+        thread::sleep(2 * SERVER_TERM);
+        let is_stuck = waits_for_a_page(daemon_of(&cluster));
+        if !is_stuck {
+            thaw(&cluster);
+            storer.answer();
+        }
+        is_stuck
+    };
+    // A mount that is short of CPU may have evicted the page before the store.
+    assert!([1; 10].into_iter().any(is_stuck));
+    let exits = |both: [Pid; 2]| wait_until("both to exit", || Ok(!both.into_iter().any(waits_for_a_page)));
+    after_killing_both(&cluster, exits).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "KE13: a killed watchdog waits for a request that nobody has taken")]
+fn known_bug_ke13_as_root_a_watchdog_that_is_killed_with_its_paused_mount_exits() {
+    let cluster = launch(&[]);
+    let [here, there] = on_both(&cluster, "file");
+    open(&here).write_all_at(b"old", FAR).unwrap();
+    let [mut waiter, mut mapper] = [0; 2].map(|_| Mapper::start(&there, libc::MAP_PRIVATE));
+    assert_eq!(waiter.look(FAR), "old");
+    pause_with_page(&cluster, &mut mapper, &there);
+    waiter.ask(0);
+    let watchdog = watchdog_after(&cluster, None);
+    wait_until("the watchdog to meet the fault", || Ok(waits_for_a_page(watchdog))).unwrap();
+    let is_stuck =
+        after_killing_both(&cluster, |_| (thread::sleep(SERVER_TERM), waits_for_a_page(watchdog)).1);
+    assert!(!is_stuck, "KE13: a killed watchdog waits for a request that nobody has taken");
 }
 
 #[test]

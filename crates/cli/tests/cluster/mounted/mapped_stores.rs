@@ -1,0 +1,171 @@
+//! Writable shared mappings beside the calls and faults that make the kernel zero, drop or clip their pages.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::thread;
+
+use client::namespace::LEASE_TIME;
+use harness::{Cluster, Node, wait_until};
+
+use super::mappings::{FAR, Mapper, kept_size, with_old_bytes};
+use super::odd_mounts::OddMount;
+use super::trouble::{freeze, thaw};
+use super::{HEALTHY, launch, on_both, open, plan, succeed};
+
+/// It runs in the folder of this file's scripts.
+pub(super) fn python() -> Command {
+    let mut python = Command::new("python3");
+    python.arg("-B").current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/mounted"));
+    python
+}
+
+fn scene(name: &str, paths: [PathBuf; 2], argument: Option<&str>) -> Command {
+    let mut python = python();
+    python.args(["mapped_stores.py", name]).args(paths).args(argument);
+    python
+}
+
+fn play(name: &str, argument: Option<&str>) {
+    let paths = on_both(&HEALTHY, &format!("{name}-{}", argument.unwrap_or_default()));
+    succeed(&mut scene(name, paths, argument));
+}
+
+#[test]
+fn a_stat_beside_a_mapping_zeroes_none_of_another_mounts_records() {
+    play("beside_records", Some("stat"));
+}
+
+#[test]
+fn a_touch_beside_a_mapping_zeroes_none_of_another_mounts_records() {
+    play("beside_records", Some("utime"));
+}
+
+#[test]
+fn a_link_beside_a_mapping_zeroes_none_of_another_mounts_records() {
+    play("beside_records", Some("link"));
+}
+
+#[test]
+fn a_read_into_a_mapping_keeps_its_bytes_whatever_evicts_the_page() {
+    ["other-write", "write", "mmap"].into_iter().for_each(|evictor| play("read_into", Some(evictor)));
+}
+
+#[test]
+#[should_panic(expected = "KE2: an unseen caller's read into a mapping was lost")]
+fn known_bug_ke2_as_root_an_unseen_callers_read_into_a_mapping_keeps_its_bytes() {
+    let cluster = launch(&[]);
+    let blind = OddMount::blind(&cluster);
+    for name in (0..20).map(|round| round.to_string()) {
+        let paths = [blind.join(&name), cluster.mount_points()[0].join(&name)];
+        let complaint = scene("read_into", paths, Some("mmap")).output().unwrap().stderr;
+        let is_lost = String::from_utf8_lossy(&complaint).contains("Error: bytes that were read");
+        assert!(!is_lost, "KE2: an unseen caller's read into a mapping was lost");
+    }
+}
+
+#[test]
+fn a_copy_into_a_page_keeps_the_stores_to_its_other_bytes() {
+    play("copy_into", None);
+}
+
+#[test]
+fn a_file_that_is_mapped_again_follows_its_growth_again() {
+    play("mapped_again", None);
+}
+
+#[test]
+fn as_root_random_calls_on_three_mounts_leave_each_byte_as_its_last_writer_did() {
+    let cluster = crate::fixture::launch(plan(&[]).mounts(3));
+    let mount = |nth| {
+        format!(
+            "{}:{}",
+            cluster.mount_points()[nth as usize].display(),
+            cluster.pid(Node::Mount(nth)).unwrap()
+        )
+    };
+    let setting = |name, default: &str| std::env::var(name).unwrap_or(default.into());
+    let settings = [setting("FROM", "0"), setting("FOR_SECONDS", "40")];
+    succeed(python().arg("mapping_oracle.py").args(settings).args([0, 1, 2].map(mount)));
+}
+
+fn while_paused(cluster: &Cluster, work: impl FnOnce()) {
+    cluster.pause(Node::Mount(1)).unwrap();
+    work();
+    cluster.resume(Node::Mount(1));
+}
+
+#[test]
+fn a_store_to_bytes_that_were_added_during_a_pause_is_written() {
+    let cluster = launch(&[]);
+    for round in 0..3 {
+        let start = |nth| {
+            let [here, there] = on_both(&cluster, &format!("{round}-{nth}"));
+            let (writer, mut storer) = (with_old_bytes(&here), Mapper::storing(&there));
+            assert_eq!(storer.look(0), "synced");
+            // This keeps the watchdog from making the size far.
+            let appender = (nth % 2 == 0).then(|| File::options().append(true).open(there).unwrap());
+            (here, writer, storer, appender)
+        };
+        let mut scenes = Vec::from_iter((0..16).map(start));
+        while_paused(&cluster, || {
+            for (path, writer, storer, _) in &mut scenes {
+                writer.write_all_at(b"new", 3).unwrap();
+                let mapped = cluster.mount_points()[1].join(path.file_name().unwrap());
+                wait_until("the page to be evicted", || Ok(!storer.has_pages_of(&mapped))).unwrap();
+                storer.ask(4);
+            }
+        });
+        for (path, _, storer, _) in &mut scenes {
+            assert_eq!([storer.answer(), fs::read_to_string(path).unwrap()], ["synced", "sldnsw"]);
+        }
+    }
+}
+
+#[test]
+fn a_touch_of_a_page_that_was_added_during_a_pause_waits_and_the_size_comes_back() {
+    let cluster = launch(&[]);
+    let [here, there] = on_both(&cluster, "file");
+    let (writer, reader) = (with_old_bytes(&here), File::open(&there).unwrap());
+    let mut mapper = Mapper::start(&there, libc::MAP_SHARED);
+    let await_size =
+        |is_right: fn(u64) -> bool| wait_until("the kernel's size", || Ok(is_right(kept_size(&reader))));
+    assert_eq!(mapper.look(0), "old");
+    // This shows the mount that the mapper's seek has ended.
+    reader.set_modified(std::time::UNIX_EPOCH).unwrap();
+    while_paused(&cluster, || {
+        writer.write_all_at(b"far", FAR).unwrap();
+        let _the_touch_tells = await_size(|size| size > FAR);
+        mapper.ask(FAR);
+    });
+    assert_eq!(mapper.answer(), "far");
+    await_size(|size| size == FAR + 3).unwrap();
+    freeze(&cluster);
+    let has_risen = await_size(|size| size > 2 * FAR);
+    thaw(&cluster);
+    has_risen.unwrap();
+    assert!(mapper.dies_at(FAR + 4096));
+}
+
+#[test]
+fn a_fenced_jobs_stores_do_not_land_through_its_successors_mapping() {
+    let cluster = launch(&[]);
+    let [here, there] = on_both(&cluster, "file");
+    let (old_file, mut old) = (with_old_bytes(&there), Mapper::storing(&there));
+    assert_eq!(old.look(0), "synced");
+    let is_fenced = || {
+        while_paused(&cluster, || {
+            thread::sleep(LEASE_TIME * 3 / 2);
+            fs::write(&here, "new").unwrap();
+        });
+        Ok(old_file.write_at(b"n", 0).is_err())
+    };
+    wait_until("the old job to be fenced", is_fenced).unwrap();
+    let mut new = Mapper::storing(&there);
+    new.look(2);
+    assert_eq!(old.look(0), "failed");
+    drop((old, old_file));
+    wait_until("the old job's files to be closed", || Ok(new.look(2) == "synced")).unwrap();
+    assert_eq!(std::io::read_to_string(open(&here)).unwrap(), "nes");
+}
