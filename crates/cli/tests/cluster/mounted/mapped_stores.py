@@ -94,6 +94,7 @@ def read_into(here, there, evictor):
         "other-write": lambda: os.pwrite(other, b"w", PAGE - 1),
         "mmap": lambda: mmap.mmap(target, PAGE).close(),
     }
+    os.lseek(source, 0, os.SEEK_SET)
     with repeating(evictors[evictor]):
         for offset in range(0, 4000, 8):
             halves = [view[offset:offset + 4], view[offset + 4:offset + 8]]

@@ -87,6 +87,10 @@ for offset in sys.stdin:
         assert_current(self.asked, || self.look(offset) == bytes);
     }
 
+    pub(super) fn kill(&mut self) {
+        self.process.kill().unwrap();
+    }
+
     /// Whether it dies of `SIGBUS` at this offset.
     pub(super) fn dies_at(mut self, offset: u64) -> bool {
         self.ask(offset);

@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
 use std::thread;
+use std::time::Duration;
 
 use harness::{Cluster, Node, wait_until};
-use protocol::watch::SERVER_TERM;
 use rustix::mount::UnmountFlags;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -214,62 +214,58 @@ fn waits_for_a_page(process: Pid) -> bool {
         .any(|it| fs::read_to_string(it.path().join("wchan")).is_ok_and(|at| at.contains("folio")))
 }
 
-/// Kills the second mount and its watchdog, of which neither can act for the other. If `check` leaves either
-/// stuck, aborting the connection frees it.
-fn after_killing_both<T>(cluster: &Cluster, check: impl FnOnce([Pid; 2]) -> T) -> T {
-    let both = [daemon_of(cluster), watchdog_after(cluster, None)];
-    for signal in [Signal::STOP, Signal::KILL] {
-        both.into_iter().for_each(|process| kill_process(process, signal).unwrap());
-    }
-    let outcome = check(both);
-    let _is_busy = rustix::mount::unmount(&cluster.mount_points()[1], UnmountFlags::FORCE);
-    outcome
-}
-
 fn daemon_of(cluster: &Cluster) -> Pid {
     Pid::from_raw(cluster.pid(Node::Mount(1)).unwrap() as i32).unwrap()
 }
 
-#[test]
-fn as_root_a_mount_that_is_killed_with_its_watchdog_exits_though_it_was_evicting_a_stuck_page() {
-    let cluster = launch(&["--deadline", "1h"]);
-    let [elsewhere, path] = on_both(&cluster, "file");
-    with_old_bytes(&elsewhere);
-    let mut storer = Mapper::storing(&path);
-    let is_stuck = |offset| {
-        with_old_bytes(&elsewhere);
+/// Kills the second mount and its watchdog while a raise of the kernel's size waits for a page, whose fault waits for the
+/// mount. Returns the daemon, and the process that has made the fault.
+fn kill_both_during_a_raise(cluster: &Cluster) -> (Pid, Mapper) {
+    let both = [daemon_of(cluster), watchdog_after(cluster, None)];
+    let signal = |signal| both.into_iter().for_each(|process| kill_process(process, signal).unwrap());
+    let try_once = |round: u32| {
+        let [here, there] = on_both(cluster, &round.to_string());
+        let (writer, mut storer) = (with_old_bytes(&here), Mapper::storing(&there));
         assert_eq!(storer.look(0), "synced");
-        freeze(&cluster);
-        storer.ask(offset);
-        thread::sleep(2 * SERVER_TERM);
-        let is_stuck = waits_for_a_page(daemon_of(&cluster));
-        if !is_stuck {
-            thaw(&cluster);
-            storer.answer();
-        }
-        is_stuck
+        // The mount takes this for the start of a truncate, and holds faults back for a while.
+        rustix::fs::removexattr(&there, "security.capability").unwrap_err();
+        storer.ask(0);
+        thread::sleep(Duration::from_millis(300));
+        writer.write_all_at(b"new", 3).unwrap();
+        signal(Signal::STOP);
+        thread::sleep(Duration::from_millis(300));
+        let is_staged = waits_for_a_page(both[0]);
+        signal(if is_staged { Signal::KILL } else { Signal::CONT });
+        is_staged.then_some(storer)
     };
-    // A mount that is short of CPU may have evicted the page before the store.
-    assert!([1; 10].into_iter().any(is_stuck));
-    let exits = |both: [Pid; 2]| wait_until("both to exit", || Ok(!both.into_iter().any(waits_for_a_page)));
-    after_killing_both(&cluster, exits).unwrap();
+    (both[0], (0..20).find_map(try_once).unwrap())
+}
+
+/// Frees whatever waits for the second mount.
+fn abort_connection(cluster: &Cluster) {
+    let _is_busy = rustix::mount::unmount(&cluster.mount_points()[1], UnmountFlags::FORCE);
 }
 
 #[test]
-#[should_panic(expected = "KE13: a killed watchdog waits for a request that nobody has taken")]
-fn known_bug_ke13_as_root_a_watchdog_that_is_killed_with_its_paused_mount_exits() {
+fn as_root_a_mount_that_waits_for_a_page_exits_when_it_is_killed_with_its_watchdog_and_its_programs() {
     let cluster = launch(&[]);
-    let [here, there] = on_both(&cluster, "file");
-    open(&here).write_all_at(b"old", FAR).unwrap();
-    let [mut waiter, mut mapper] = [0; 2].map(|_| Mapper::start(&there, libc::MAP_PRIVATE));
-    assert_eq!(waiter.look(FAR), "old");
-    pause_with_page(&cluster, &mut mapper, &there);
-    waiter.ask(0);
-    let watchdog = watchdog_after(&cluster, None);
-    wait_until("the watchdog to meet the fault", || Ok(waits_for_a_page(watchdog))).unwrap();
-    let is_stuck =
-        after_killing_both(&cluster, |_| (thread::sleep(SERVER_TERM), waits_for_a_page(watchdog)).1);
-    assert!(!is_stuck, "KE13: a killed watchdog waits for a request that nobody has taken");
+    let (daemon, mut storer) = kill_both_during_a_raise(&cluster);
+    storer.kill();
+    let exited = wait_until("the mount to exit", || Ok(!waits_for_a_page(daemon)));
+    abort_connection(&cluster);
+    exited.unwrap();
+}
+
+#[test]
+#[should_panic(expected = "KE13: a killed mount waits for a page that is being asked for again")]
+fn known_bug_ke13_as_root_a_mount_that_waits_for_a_page_exits_when_it_is_killed_with_its_watchdog() {
+    for cluster in (0..10).map(|_| launch(&[])) {
+        let (daemon, _storer) = kill_both_during_a_raise(&cluster);
+        thread::sleep(Duration::from_secs(2));
+        let is_stuck = waits_for_a_page(daemon);
+        abort_connection(&cluster);
+        assert!(!is_stuck, "KE13: a killed mount waits for a page that is being asked for again");
+    }
 }
 
 #[test]

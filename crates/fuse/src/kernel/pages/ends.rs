@@ -54,6 +54,7 @@ impl Files {
 
     /// For when writes may return without this mount. The size is far until the end is watched again.
     fn lose_end(self: Arc<Self>, node: INodeNo) {
+        self.mappings.pages(node).inspect(|pages| pages.note_end_lost());
         self.inodes.if_known(node, |inode| {
             if let Some(kernel) = self.connection.fuse.get().filter(|_| inode.may_lose_end()) {
                 inode.size.note_end_lost();
@@ -103,7 +104,9 @@ impl Files {
         let raise = |size| {
             measured = size;
             pages.note_end_watched();
-            self.cover(&caller, node, size)
+            self.inodes.bounds(node, |bounds| bounds.mark(size));
+            // To go beyond a reply that is on its way would only give that something to sweep.
+            self.cover(&caller, node, self.sweep_below(node, size).map_or(size, |sweep| sweep.size))
         };
         watch.follow_end(open.handle.file(), raise).await.map(|()| measured)
     }

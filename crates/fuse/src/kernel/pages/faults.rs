@@ -103,7 +103,11 @@ impl Fault {
         let is_followed = self.mapped.pages.follower.get().is_some();
         // The bytes beyond such a sweep are from writes that have not returned, or that this mapping need not follow.
         let may_clip_at = |sweep: &Sweep| match is_followed {
-            true => sweep.is_watched && sweep.came.elapsed() < WATCHER_TERM,
+            true => {
+                sweep.is_watched
+                    && (sweep.came.elapsed() < WATCHER_TERM
+                        || LEDGER.is_in_time() && files.mappings.was_end_watched(node, sweep.came))
+            }
             false => matches!(sweep.until, Until::StatEnds(_)),
         };
         let mut left = JOB_TIMEOUT;

@@ -253,7 +253,9 @@ impl Cache for Pages {
         if cause == Cause::Growth {
             return self.write_backs.during(follow.map(drop)).map(drop).boxed();
         }
-        self.state.lock().end_watched.take_if(|_| cause == Cause::Lapse);
+        if cause == Cause::Lapse {
+            self.note_end_lost();
+        }
         let (range, date) = (whole_pages(range), self.state.lock().date);
         let write_backs = self.write_backs.clone();
         let eviction = async move {
@@ -281,6 +283,10 @@ pub(super) fn whole_pages(range: Range<u64>) -> Range<u64> {
 impl Pages {
     pub(super) fn note_end_watched(&self) {
         self.state.lock().end_watched.get_or_insert_with(Instant::now);
+    }
+
+    pub(super) fn note_end_lost(&self) {
+        self.state.lock().end_watched = None;
     }
 
     async fn evict_served(self: &Arc<Self>, range: &Range<u64>, cause: Cause) {

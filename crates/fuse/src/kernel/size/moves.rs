@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use fuser::{Errno, INodeNo};
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use tokio::time::{sleep, timeout};
 
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
@@ -148,12 +149,15 @@ impl Files {
         if is_guarded && (is_resize || !self.is_surely_far(node)) {
             let _sweep_is_lower = self.raise_guarded(caller.uid, node, size, ()).await;
         }
+        // A reply with the very size that the kernel has makes no sweep.
+        let turn = self.inodes.if_open(node, |open| timeout(JOB_TIMEOUT, open.raising.clone().lock_owned()));
+        let _no_raise = OptionFuture::from(turn).await;
         let (is_watched, rising) =
             (self.mappings.was_end_watched(node, came), self.inodes.highest_raise(node));
         let note = |kept: &mut KernelSize| {
             let least = kept.bounds.least();
             if has_pages {
-                size = size.max(kept.bounds.marked_since(came));
+                size = size.max(kept.bounds.marked_since(came).min(least));
             }
             if is_guarded && !is_resize {
                 size = size.max(least);
