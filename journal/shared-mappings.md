@@ -52,5 +52,5 @@ and the watchdog evicts around that page, which stays locked. The kernel writes 
 
 - A private mapping pays for twins too, if the file is open with `O_RDWR` on that node.
 - Twins are limited for each file, and not for each user.
-- A store takes effect when it is written back. So one that was not synced can land after another node's later write of the same bytes, or make the file longer again after its truncate.
+- A store takes effect when it is written back. So one that was not synced can land after another node's later write of the same bytes. It [no longer](sweeps.md) makes a truncated file longer.
 - A store of the value that a byte already had is not written.

@@ -78,12 +78,8 @@ fn a_file_that_is_mapped_again_follows_its_growth_again() {
 #[test]
 fn as_root_random_calls_on_three_mounts_leave_each_byte_as_its_last_writer_did() {
     let cluster = crate::fixture::launch(plan(&[]).mounts(3));
-    let mount = |nth| {
-        format!(
-            "{}:{}",
-            cluster.mount_points()[nth as usize].display(),
-            cluster.pid(Node::Mount(nth)).unwrap()
-        )
+    let mount = |nth: usize| {
+        format!("{}:{}", cluster.mount_points()[nth].display(), cluster.pid(Node::Mount(nth)).unwrap())
     };
     let setting = |name, default: &str| std::env::var(name).unwrap_or(default.into());
     let settings = [setting("FROM", "0"), setting("FOR_SECONDS", "40")];

@@ -164,7 +164,10 @@ impl Files {
     ) -> Option<impl Future<Output = ()> + use<>> {
         let files = self.mappings.has(node).then(|| self.clone())?;
         Some(async move {
-            files.extend_guarded(user, node, end).await;
+            // The kernel's size must stand still between the pieces of an append.
+            if !files.turns.has(node) {
+                files.extend_guarded(user, node, end).await;
+            }
             OptionFuture::from(files.mappings.evict_written(file_of(node), changed)).await;
         })
     }

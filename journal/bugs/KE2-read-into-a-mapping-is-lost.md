@@ -1,0 +1,33 @@
+# KE2. A `read` into a shared mapping lost its bytes
+
+Status: open, for pins that the mount cannot see. It is fixed for traced callers' reads from the mount.
+
+Found by independent testing of the mount, by a model, at e16078b.
+
+## How it showed
+
+A program read records into a mapping of another file, as `readinto` on a `numpy.memmap` does. Each call succeeded, and up to 8% of the copy was zeros. It took a `stat`, an open, or another node's store to the same pages.
+
+## Cause
+
+The kernel pins the buffer's pages and fills them at the reply. An eviction takes a pinned page out of its file all the same.
+
+## Fix
+
+Opens and `stat` no longer evict. But the kernel also evicts at each `mmap` and around each write, before the mount hears of either, so ordering the mount's own evictions would not do.
+Instead the mount stores the bytes through the caller's mapping and reads them back, before it replies (`fuse/src/kernel/pages/pins.rs`).
+
+## What is left
+
+The mount cannot find the buffer of an untraced caller, or of a read through `io_uring`. It hears nothing of an `O_DIRECT` read from another file system, a read from another FUSE mount, or RDMA.
+Those still lose bytes if the page is evicted meanwhile: by a write to it on any node, an `mmap` or a resize on this one, or a lapse.
+
+No request tells such a read from one into plain memory. To refuse it, a blind mount would have to refuse every read, or every fault of a file that is open with `O_RDWR`, which SQLite needs.
+
+## Test
+
+`cli/tests/cluster/mounted/mapped_stores.rs`: `a_read_into_a_mapping_…`. `known_bug_ke2_…` shows what is left.
+
+## Cost
+
+Not measured. While any file on a mount is both mapped and open with `O_RDWR`, each read there takes a look at its caller's system call and list of mappings.

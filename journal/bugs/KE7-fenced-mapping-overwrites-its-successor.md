@@ -1,0 +1,25 @@
+# KE7. A fenced job's mapping overwrote its successor
+
+Status: fixed
+
+Found by independent testing of the mount, by a model, at e16078b.
+
+## How it showed
+
+A fenced job's `pwrite` gave `EIO`. But once a rank of the new job had mapped the file on that node, the old job's `msync` succeeded, and replaced synced bytes.
+
+## Cause
+
+The kernel writes all of a file's pages back through the open file that was mapped last, and only that one was checked.
+
+## Fix
+
+A write-back is refused while any `O_RDWR` description of the file on that node has been fenced or has lost a lock. The kernel keeps a refused page with its stores, so the page is evicted, and stays refused until it has been read again.
+
+## Test
+
+`cli/tests/cluster/mounted/mapped_stores.rs`: `a_fenced_jobs_stores_…`.
+
+## Cost
+
+The new job's `msync` on that node gives `EIO` too, until the old job has closed the file. The two share their pages, so their stores cannot be told apart.

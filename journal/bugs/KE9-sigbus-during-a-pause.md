@@ -1,0 +1,30 @@
+# KE9. A mapping got `SIGBUS` while its node was paused or cut off
+
+Status: fixed
+
+Found by independent testing of the mount, by a model, at e16078b.
+
+## How it showed
+
+After a silence of 2.3 s, another node's write added a page and returned. A program that touched it was killed at once.
+
+## Cause
+
+A lapse evicted pages but left the kernel's size, and a fault beyond that size sends no request.
+
+## Fix
+
+At a lapse the mount, or its watchdog, makes the size of each followed file far. The touch then becomes a request, and waits. The size is lowered again once the end is watched, and before any short page is served.
+
+## What is left
+
+The kernel has one size, and some calls take their result from it with no request. So it stays near if the file is also open with `O_APPEND` or written under `RLIMIT_FSIZE` on that node, or if a seek to the end or a resize is under way as the silence begins.
+A far size would turn the `SIGBUS` into a wrong position there, or into `SIGXFSZ`.
+
+## Test
+
+`cli/tests/cluster/mounted/mapped_stores.rs`: `a_touch_of_a_page_that_was_added_during_a_pause_…`.
+
+## Cost
+
+Not measured. Each mapped file takes a `stat` after a lapse, and its last page waits for that. `FIONREAD` on such a file is meaningless meanwhile.
