@@ -29,6 +29,7 @@ use crate::limits::kernel_queues::KernelQueues;
 use crate::limits::lookup_timeout::Patience;
 use crate::limits::parking::Parking;
 use crate::limits::recent_users::RecentUsers;
+use crate::ops::write_admission::PARKED_COST;
 
 /// Encoded bytes of one user's writes that have not been answered.
 const WRITE_BUDGET: usize = 72 << 20;
@@ -39,8 +40,8 @@ const READ_BUDGET: usize = 64 << 20;
 /// All users together may hold this many users' shares of each.
 const FULL_SHARES: usize = 3;
 
-/// The bytes of one user's writes that may wait in local files: 256 of the largest. All users may have twice that.
-const PARKED_BUDGET: usize = 2 << 30;
+/// About 2,000 of one user's writes may wait in local files, which is more than a node has ranks. All users may have twice that.
+const PARKED_BUDGET: usize = 2048 * PARKED_COST;
 
 /// How many of one user's writes of mapped pages are under way at once.
 const WRITEBACKS: usize = 64;

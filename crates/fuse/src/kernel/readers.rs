@@ -49,6 +49,11 @@ impl Readers {
         keeper
     }
 
+    /// Whether some reader has no result of [`Self::keep_all`], and so is not about to wait.
+    pub(crate) fn is_any_free(&self) -> bool {
+        Arc::strong_count(&self.keepers) <= self.count
+    }
+
     /// A reader calls this as the last step of a request. `caller` is 0 for any thread that the mount cannot see.
     pub(crate) fn rest(&self, caller: u32) {
         let mut state = self.state.lock();

@@ -46,6 +46,11 @@ impl Parking {
         let directory =
             self.0.as_ref().ok_or(io::Error::other("set TMPDIR to a local directory, and mount again"))?;
         let file = tempfile::tempfile_in(format!("/proc/self/fd/{}", directory.as_raw_fd()))?;
+        // Root's mount could otherwise spend the disk's reserve on a user's behalf.
+        let disk = rustix::fs::fstatvfs(&file)?;
+        if disk.f_blocks > 0 && disk.f_bavail.saturating_mul(disk.f_frsize) < bytes.len() as u64 {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         file.write_all_at(bytes, 0).map(|()| file)
     }
 }

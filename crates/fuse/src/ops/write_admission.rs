@@ -1,8 +1,8 @@
 //! Gets a write's bytes out of the buffer of the thread that read it from the kernel.
 //!
-//! Usually they are encoded on the spot. When the budget is spent, the reader waits its turn, and further
-//! requests stay in the kernel. But readers must not wait for a cluster that is stuck: even a killed process
-//! needs its closes answered before it can end. So once the budget has stopped moving, writes wait in
+//! Usually they are encoded on the spot. When the budget is spent, the reader waits its turn. But the last free reader must
+//! not, or every other call would queue behind a whole checkpoint's writes. Nor may any wait for a cluster that is stuck: even a killed process
+//! needs its closes answered before it can end. So in those cases, writes wait in
 //! nameless local files. They are not answered until they are on the servers, so nothing is lost with those.
 //! The kernel has one queue for all users, so a reader that waits for one user's budget makes everyone wait. While
 //! several users are active, readers therefore never wait, and every write beyond its user's budget goes to such a file.
@@ -25,8 +25,8 @@ use crate::failure::Result;
 use crate::kernel::write::Write;
 use crate::volume::Volume;
 
-/// A parked write counts for at least this much, because it also takes one of the mount's descriptors.
-const LEAST_PARKED: usize = 1 << 20;
+/// What each parked write counts for, whatever its length. It takes one of the mount's descriptors, and the disk bounds its bytes.
+pub(crate) const PARKED_COST: usize = 1 << 20;
 
 impl Volume {
     /// Returns the rest of the work. It may block, so it must not be called from a task.
@@ -48,14 +48,15 @@ impl Volume {
         let (runtime, user, cost) = (Handle::current(), write.file.user, write.cost());
         let at_once = self.writes.try_borrow(user, cost);
         let _all = at_once.is_none().then(|| self.connection.readers.keep_all());
-        let after_waiting = || match self.recent_users.share_the_mount() {
-            true => None,
-            false => runtime.block_on(self.writes.borrow_unless_stuck(user, cost)),
-        };
+        let after_waiting =
+            || match self.recent_users.share_the_mount() || !self.connection.readers.is_any_free() {
+                true => None,
+                false => runtime.block_on(self.writes.borrow_unless_stuck(user, cost)),
+            };
         if let Some(loan) = at_once.or_else(after_waiting) {
             return holding(loan, self.start_write(&write, bytes));
         }
-        let room = self.parked.try_borrow(user, bytes.len().max(LEAST_PARKED));
+        let room = self.parked.try_borrow(user, PARKED_COST);
         let has_room = room.is_some();
         match room.map(|room| (room, self.parking.park(bytes))) {
             Some((room, Ok(parked))) => return holding(room, self.clone().resume(write, parked).boxed()),
@@ -67,7 +68,7 @@ impl Volume {
             return self.clone().write_copy(write, bytes.to_vec()).boxed();
         }
         // Any user can fill the directory. Only if there is none, which is the operator's doing, do others have to wait.
-        let loan = if !has_room {
+        let loan = if !has_room && self.recent_users.share_the_mount() {
             None
         } else if self.parking.exists() || self.recent_users.share_the_mount() {
             runtime.block_on(self.writes.borrow_unless_stuck(user, cost))

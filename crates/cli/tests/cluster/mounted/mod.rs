@@ -8,6 +8,7 @@ mod buffers;
 mod coherence;
 mod confinement;
 mod contended_renames;
+mod crowds;
 mod directory_locks;
 mod endings;
 mod file_leases;
