@@ -42,6 +42,18 @@ pub(crate) enum Step {
     Barred(INodeNo),
     /// See [`crate::kernel::dentry::double_lookups`].
     LookedUp(LookedUp),
+    /// This file was found, another name was looked up, and since then the kernel has asked only for attributes.
+    Checking(FileId),
+}
+
+impl Step {
+    /// In a rename, this is the source, and the kernel has taken its locks.
+    pub(crate) fn first_of_two_names(self) -> Option<FileId> {
+        match self {
+            Self::LookedUp(LookedUp { before: Some((file, _)), .. }) | Self::Checking(file) => Some(file),
+            _ => None,
+        }
+    }
 }
 
 /// The files that a thread's last two names have led to, each with its ctime.

@@ -17,7 +17,7 @@ use crate::caller::syscall::can_trace_everyone;
 use crate::dispatch::replies::{Reply, Xattr};
 use crate::dispatch::tasks::Dispatcher;
 use crate::failure::Failure;
-use crate::kernel::aliases::{HIDDEN_DIRECTORY, hidden_attributes};
+use crate::kernel::aliases::{HIDDEN_DIRECTORY, echo_root_if_slow, hidden_attributes};
 use crate::kernel::claims::outlast_any_claim;
 use crate::kernel::file_leases::is_mirror;
 use crate::kernel::pages::read_gate::EVENT_FILE;
@@ -257,10 +257,15 @@ impl Filesystem for Dispatcher {
         }
         let came = Instant::now();
         let work = async move |volume: Arc<Volume>, caller| {
+            volume.double_lookups.note_getattr(&caller);
             if let Some(sought) = file.and_then(|file| volume.files.opens.get(file).ok()) {
                 outlast_any_claim(&volume.client, &sought).await;
             }
-            let attributes = volume.attributes(&caller, node, file).await?;
+            let attributes = tokio::select! {
+                biased;
+                attributes = volume.attributes(&caller, node, file) => attributes?,
+                echo = echo_root_if_slow(&volume.directories, &caller, node) => return Ok((Duration::ZERO, echo)),
+            };
             Ok((volume.attribute_lifetime(&attributes), volume.files.tell_size(&caller, node, attributes, came)?))
         };
         // The kernel asks about an open node also at the end of the call that has created it.

@@ -8,6 +8,7 @@
 use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
+use std::time::Duration;
 
 use client::namespace::{Attributes, Kind, ROOT, Time};
 use fuser::{Errno, INodeNo};
@@ -18,8 +19,10 @@ use crate::caller::blocking_pool;
 use crate::caller::descriptors::unreached;
 use crate::caller::last_request::Caller;
 use crate::failure::Result;
+use crate::kernel::dentry::directories::Directories;
 use crate::kernel::files::Files;
 use crate::kernel::notices::NO_PAGES;
+use crate::kernel::root::Alias;
 use crate::nodes::{Found, file_of};
 
 /// It stands for the root, under another node id.
@@ -27,6 +30,9 @@ pub(crate) const HIDDEN_DIRECTORY: INodeNo = INodeNo(1 << FileId::BITS | ROOT.0)
 
 /// An empty file in the hidden directory, on which the mount tries the kernel's behaviour.
 pub(crate) const SPECIMEN: INodeNo = INodeNo(2 << FileId::BITS | ROOT.0);
+
+/// How long a walk to an alias waits for the metadata service.
+const ROOT_MODE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Files {
     /// Acts on an open node, on behalf of a caller that waits. The walk has the kernel drop all attributes that are on
@@ -41,7 +47,7 @@ impl Files {
         self.await_alias(caller, move || run_apart(move || alias.pinned(act))).await
     }
 
-    /// Runs a job that follows an alias. That waits for the cluster, because the kernel asks for the root's mode.
+    /// Runs a job that follows an alias. That asks the metadata service for the root's mode: see [`echo_root_if_slow`].
     pub(crate) async fn await_alias<T: Send + 'static>(
         &self,
         caller: &Caller,
@@ -105,6 +111,24 @@ impl Files {
         let attributes = Attributes { id: file_of(node), kind: Kind::File, mode: 0, ..hidden_attributes() };
         Some(Found { node, attributes })
     }
+}
+
+/// What the kernel was last told of the root, if a walk to an alias has waited too long for news. For other callers it never returns.
+///
+/// Reads and writes need aliases, and must go on without the metadata service. It does not answer at once, because an
+/// [echo](crate::kernel::dentry::flock_guards) can make the kernel drop a newer reply.
+pub(crate) async fn echo_root_if_slow(
+    directories: &Directories,
+    caller: &Caller,
+    node: INodeNo,
+) -> Attributes {
+    if node == INodeNo::ROOT && caller.thread.is_some_and(Alias::is_followed_by) {
+        tokio::time::sleep(ROOT_MODE_TIMEOUT).await;
+        if let Some(known) = directories.change(file_of(node), |known| known.is_echoed = true) {
+            return known.attributes;
+        }
+    }
+    std::future::pending().await
 }
 
 /// The hidden directory's.

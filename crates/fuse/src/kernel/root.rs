@@ -11,12 +11,14 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use rustix::fs::{Dev, Mode, OFlags};
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_string, fsmount, fsopen,
 };
 
 use crate::caller::descriptors::{Kept, borrow_own_descriptor, path_of, uncovered};
+use crate::caller::thread::Thread;
 
 /// It holds no descriptor, so any thread may drop it.
 #[derive(Clone, Default)]
@@ -105,7 +107,14 @@ impl Superblock {
 /// A path from the root to a kernel inode: see [`super::aliases`].
 pub(crate) struct Alias(pub Root, pub PathBuf);
 
+/// The threads that are on their way to an alias.
+static WALKERS: Mutex<Vec<Thread>> = Mutex::new(Vec::new());
+
 impl Alias {
+    pub(crate) fn is_followed_by(thread: Thread) -> bool {
+        WALKERS.lock().contains(&thread)
+    }
+
     /// Opens it with `O_PATH`. This waits for the mount: see [`crate::caller::apart`].
     pub(crate) fn pin(&self) -> io::Result<OwnedFd> {
         self.pin_below(self.0.open_writable()?)
@@ -117,7 +126,11 @@ impl Alias {
     }
 
     fn pin_below(&self, root: OwnedFd) -> io::Result<OwnedFd> {
-        Ok(rustix::fs::openat(root, &self.1, OFlags::PATH | OFlags::NOFOLLOW, Mode::empty())?)
+        let thread = Thread::current();
+        WALKERS.lock().push(thread);
+        let pinned = rustix::fs::openat(root, &self.1, OFlags::PATH | OFlags::NOFOLLOW, Mode::empty());
+        WALKERS.lock().retain(|&other| other != thread);
+        Ok(pinned?)
     }
 
     /// Lends a path that asks the mount nothing more.

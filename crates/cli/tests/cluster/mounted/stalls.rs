@@ -579,3 +579,19 @@ fn a_file_that_is_renamed_while_its_servers_are_slow_keeps_a_path() {
     let is_deleted = |file| path(file).to_string_lossy().ends_with("(deleted)");
     assert!(!files.iter().any(is_deleted), "a renamed file is shown as deleted");
 }
+
+/// CO2. The mount reaches the file through its root, whose mode the kernel asks for.
+#[test]
+fn as_root_a_files_first_write_through_io_uring_needs_no_metadata_service() {
+    let cluster = crate::fixture::launch(Plan { code: Some("2+3".into()), ..Plan::servers(5).mounts(1) });
+    let file = open(&cluster.mount_points()[0].join("file"));
+    let all_vote = || Ok(cluster.status()?["voters"].as_array().is_some_and(|voters| voters.len() == 6));
+    wait_until("every node to vote", all_vote).unwrap();
+    cluster.kill_all([Node::Meta(0), Node::Store(0), Node::Store(1)]).unwrap();
+    thread::sleep(protocol::namespace::LEASE_TIME);
+    let write = thread::spawn(move || super::syscalls::write_by_ring(&file, b"bytes", 0, 0));
+    let has_ended = wait_until("the write", || Ok(write.is_finished()));
+    cluster.up().unwrap();
+    has_ended.unwrap();
+    write.join().unwrap();
+}

@@ -122,6 +122,13 @@ impl DoubleLookups {
         before
     }
 
+    /// Call it for each `GETATTR`.
+    pub(crate) fn note_getattr(&self, caller: &Caller) {
+        if let Some(file) = caller.previous.and_then(|(step, _)| step.first_of_two_names()) {
+            self.trails.leave(caller, Step::Checking(file));
+        }
+    }
+
     /// For a request that has these directories' locks to itself.
     pub(crate) fn note_locked(&self, directories: &[FileId]) {
         let mut anonymous = self.anonymous.lock();

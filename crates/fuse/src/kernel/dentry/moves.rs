@@ -25,7 +25,8 @@ use rustix::fs::AtFlags;
 use crate::caller::apart::run_apart;
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::descriptors::{descend, uncovered};
-use crate::caller::last_request::{Caller, LookedUp, Step};
+use crate::caller::last_request::Caller;
+use crate::caller::syscall::Call;
 use crate::caller::thread::Thread;
 use crate::confinement::{check_inside, top};
 use crate::failure::{Failure, Result};
@@ -110,8 +111,8 @@ impl Moves {
             return Ok(());
         }
         // A rename asks about its source once it has looked up both names, and then holds the locks that the walk needs.
-        if let Some((Step::LookedUp(LookedUp { before: Some((source, _)), .. }), _)) = caller.previous
-            && source == directory.id
+        if matches!(caller.previous, Some((step, _)) if step.first_of_two_names() == Some(directory.id))
+            && Call::of(caller).await?.is_some_and(|call| call.is_rename())
         {
             return Ok(());
         }
