@@ -28,3 +28,10 @@ A wrong guess: that a time limit on the deputy's start would cure the wait for t
 
 A killed claimant leaves the position past bytes that were never written, and nobody can move it back. For a shell's redirected output, that would fail every later line.
 So only the process that opened the file may claim. After one write has had to wait, that open file gets no more claims.
+
+## Smaller differences from the kernel
+
+A direct call could move over 2 GiB, and `getcwd` gave `EMFILE` in a program with no descriptor left. Both are fixed, and `surroundings.rs` tests them. A short question to the mount
+no longer allocates, so that `open` is safe in a signal handler under `--disjoint`. `random_programs.rs` looks for more, by running seeded programs with and without `run`.
+
+Not examined: libraries that keep a descriptor's number in a global and are called on our threads, such as NSS modules, and a program whose `malloc` is not safe for threads.

@@ -14,7 +14,7 @@ Its capability had expired, and the lock stopped a new one. The call took the mo
 
 ## Fix
 
-Any refusal of a pass ends the call through the kernel.
+A refusal of a pass ends the call through the kernel. A write that has claimed the file position goes on until its capability has expired, and only then does that: see NE9.
 
 ## Test
 

@@ -32,12 +32,16 @@ struct State {
     /// The uptime just before the last question that the mount answered.
     answered: Duration,
     broken: Option<Errno>,
+    outlasts_refusals: bool,
 }
 
 impl Tether {
     /// `answered` is the uptime just before the mount was asked for the call's pass.
     pub(crate) fn new(host: &Host, answered: Duration) -> Self {
-        Self { host: host.clone(), state: Mutex::new(State { answered, broken: None }) }
+        Self {
+            host: host.clone(),
+            state: Mutex::new(State { answered, broken: None, outlasts_refusals: false }),
+        }
     }
 
     /// Asks the mount for a new pass, and takes note of whether the call may go on.
@@ -46,8 +50,16 @@ impl Tether {
         match question() {
             Ok(_) => lock(&self.state).answered = asked,
             Err(Errno::NOTCONN | Errno::CONNABORTED) => self.cut(Errno::NOTCONN),
+            Err(Errno::OPNOTSUPP) if lock(&self.state).outlasts_refusals => {
+                lock(&self.state).answered = asked
+            }
             Err(_) => self.cut(Errno::ACCESS),
         }
+    }
+
+    /// Lets the call go on for as long as its capability lasts, if the mount would only prefer the kernel, as beside a new lock.
+    pub(crate) fn outlast_refusals(&self) {
+        lock(&self.state).outlasts_refusals = true;
     }
 
     /// Makes the call fail.

@@ -57,6 +57,8 @@ impl Shortcut<'_> {
         if !descriptor.shift(Question::Claim, from, to) {
             return None;
         }
+        // To start over through the kernel would fail a write that waits behind the claim.
+        self.tether.outlast_refusals();
         // SAFETY: the caller's promise.
         let stored = unsafe { self.store(extents, || descriptor.tell(&Question::Yield)) };
         if stored.is_err() {

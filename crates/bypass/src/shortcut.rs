@@ -26,7 +26,7 @@ pub struct Shortcut<'a> {
     visit: Arc<Visit>,
     /// Whether its capability is good beyond the file's first group.
     width: layout::Width,
-    tether: Arc<Tether>,
+    pub(crate) tether: Arc<Tether>,
 }
 
 impl<'a> Shortcut<'a> {

@@ -11,6 +11,7 @@ mod package;
 mod permits;
 mod preload;
 mod quotas;
+mod random_programs;
 mod small_pieces;
 mod surroundings;
 mod unasked;

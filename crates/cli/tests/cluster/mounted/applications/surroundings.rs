@@ -196,3 +196,29 @@ fn calls_go_on_through_the_kernel_when_the_nodes_clock_is_set_back() {
     let set_back = || lateness.set_len(2 * LIFETIME.as_secs()).unwrap();
     cue(scene(&site, "second_write", "").current_dir(mount.join("")), set_back, |_| {});
 }
+
+#[test]
+fn a_write_that_waits_behind_a_stalled_one_outlasts_a_new_lock_on_the_node() {
+    let site = Site::new();
+    // Every write needs one of these, and the metadata service needs neither.
+    site.cluster.run(&["code", "set", "3+2"]).unwrap();
+    let (servers, lock) = ([0, 1].map(Node::Store), open(&site.mount(0).join("lock")));
+    let pause = || servers.into_iter().for_each(|server| site.cluster.pause(server).unwrap());
+    cue(&mut scene(&site, "queued_write", ""), pause, |next_line| {
+        assert_eq!(next_line(), "stalled");
+        lock.lock().unwrap();
+        // The stalled write asks for a new pass every second.
+        std::thread::sleep(Duration::from_secs(3));
+        servers.into_iter().for_each(|server| site.cluster.resume(server));
+    });
+}
+
+#[test]
+fn a_call_moves_no_more_than_the_kernels_would() {
+    succeed(&mut scene(&Site::new(), "huge_read", ""));
+}
+
+#[test]
+fn getcwd_needs_no_descriptor() {
+    succeed(&mut scene(&Site::new(), "no_descriptor_left", ""));
+}

@@ -8,6 +8,7 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 
 #ifdef WITH_API
@@ -201,6 +202,28 @@ static void killed_writer(void) {
     EXPECT(close(verdict[1]) == 0 && read(verdict[0], &byte, 1) == 1);
 }
 
+/* A small write waits behind a stalled one. */
+static void queued_write(void) {
+    pthread_t writer;
+    write_until_cue();
+    EXPECT(pthread_create(&writer, NULL, write_second_mib, NULL) == 0);
+    await_claim(output);
+    EXPECT(write(1, "stalled\n", 8) == 8 && write(output, pattern(2 * MIB, KIB), KIB) == KIB && pthread_join(writer, NULL) == 0);
+    expect_pattern(2 * MIB + KIB);
+}
+
+static void huge_read(void) {
+    struct iovec parts[130];
+    for (int each = 0; each < 130; each++) parts[each] = (struct iovec){found, sizeof found};
+    int sparse = open("file", O_RDWR | O_CREAT, 0600);
+    EXPECT(ftruncate(sparse, 130 * sizeof found) == 0 && readv(sparse, parts, 130) == 0x7ffff000);
+}
+
+static void no_descriptor_left(void) {
+    EXPECT(mkdir("below", 0700) == 0 && chdir("below") == 0 && setrlimit(RLIMIT_NOFILE, &(struct rlimit){3, 3}) == 0);
+    EXPECT(getcwd(NULL, 0));
+}
+
 int main(int count, char **given) {
     EXPECT(count == 3 && (there = open(given[2], O_PATH)) >= 0);
 #define SCENE(name) if (strcmp(given[1], #name) == 0) return name(), 0
@@ -218,5 +241,8 @@ int main(int count, char **given) {
     SCENE(closed_in_a_stall);
     SCENE(shared_output);
     SCENE(killed_writer);
+    SCENE(queued_write);
+    SCENE(huge_read);
+    SCENE(no_descriptor_left);
     EXPECT(!"a scene that there is");
 }
