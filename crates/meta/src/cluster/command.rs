@@ -101,7 +101,7 @@ pub struct GroupChange {
     pub released: Seats,
     /// Seats that change hands. The outgoing member becomes a former.
     pub successors: Vec<(Seat, ServerId)>,
-    /// Those of them whose members are down, and may [have them back](super::returns). `None` in a log from disk format 9.
+    /// Those of them whose members are down or being drained, and may [have them back](super::returns). `None` in a log from disk format 9.
     #[serde(default)]
     pub down: Option<Seats>,
 }

@@ -8,7 +8,8 @@
 //! - A former is let go only when its successor has all that it had, or is down and no other seat needs the former, or
 //!   the former [gets the seat back](super::returns).
 //! - A shard is freed only when its group is whole, or has no other server to rebuild onto and can do without it.
-//! - A replacement is seated only where there is room for it, unless writes wait for one.
+//! - A replacement is seated only where there is room for it, unless writes wait for one. So is the successor of a
+//!   server that is being drained.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -146,6 +147,7 @@ impl Reconciler {
         let firsts: BTreeMap<usize, Move> =
             self.plan(survey).iter().rev().map(|step| (step.group, *step)).collect();
         let sites = &self.plan.1;
+        let mut promised: BTreeMap<ServerId, u64> = BTreeMap::new();
         let start = |Move { group, seat, to }: Move| {
             let group = &survey.roster.groups[group];
             // A full or failing server may never heal its seat. That is why it is leaving.
@@ -156,6 +158,10 @@ impl Reconciler {
                 false => group.code.seats().all(|seat| survey.is_whole(group, seat)),
             };
             let fit = is_group_ready && !survey.has_leftovers(to, group);
+            if fit && survey.is_draining(leaver.id) {
+                let bytes = promised.get(&to).unwrap_or(&0).saturating_add(survey.seat_bytes(group));
+                survey.has_room_for(to, bytes).then(|| promised.insert(to, bytes))?;
+            }
             fit.then(|| (group.id, survey.amendment(group, vec![(seat, to)])))
         };
         firsts.into_values().filter_map(start).collect()

@@ -3,7 +3,7 @@
 //! An objection is committed just as a new duty is. A retry is checked against a cluster that its first attempt
 //! may have changed, so only the log can say which answer came first.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +14,7 @@ use protocol::quorum::{MemberState, fence_quorum};
 use protocol::{At, Group, GroupId, Seat, ServerId};
 use tokio::time::{Instant, sleep};
 
+use super::placement::{self, Appetite, Move};
 use super::suspicion::may_hide_a_loss;
 use super::tables::{AdminState, Server};
 use super::{Command, Service};
@@ -31,6 +32,8 @@ impl Service {
         id: RequestId,
         request: Retire,
     ) -> Result<Result<(), DrainError>, NotLeader> {
+        // Otherwise two drains could each count on the same room.
+        let _turn = if request.how == Retirement::Drain { Some(self.draining.lock().await) } else { None };
         let mut survey = self.call_the_roll().await?;
         let server = request.server;
         let is_removal = !matches!(request.how, Retirement::Drain | Retirement::Cancel)
@@ -186,6 +189,9 @@ pub fn decide(survey: &ClusterSnapshot, request: &Retire) -> Result<Command, Dra
             return Err(DrainError::NoSpare { group: group.id, width: group.code.n() });
         }
         check_room(survey, server.id)?;
+        if duty == AdminState::Drain {
+            check_successors_room(survey, server.id)?;
+        }
         let others =
             survey.roster.servers.values().filter(|it| it.id != server.id && it.duty == AdminState::Serve);
         if duty == AdminState::Drain && others.filter(|it| !it.is_displaced()).count() < MIN_DOMAINS {
@@ -310,6 +316,33 @@ pub fn needs_as_spare<'a>(survey: &'a ClusterSnapshot, spare: &Server) -> Option
             && group.seat_of(spare.id).is_none()
     };
     survey.roster.groups.iter().find(needs_it).filter(|_| !domains.contains(&spare.domain))
+}
+
+/// Room in total is not enough: a server takes one seat of a group at most, and other drains may count on the same room. So this
+/// plans all the drains, and judges each server that would get a seat.
+fn check_successors_room(survey: &ClusterSnapshot, leaver: ServerId) -> Result<(), DrainError> {
+    let (roster, mut sites) = (&survey.roster, survey.sites());
+    sites.iter_mut().filter(|site| site.id == leaver).for_each(|site| site.appetite = Appetite::Nothing);
+    let (mut gains, mut needed) = (BTreeMap::<ServerId, i128>::new(), 0_u64);
+    for (&code, indexes) in roster.by_code.iter().filter(|_| roster.is_seated(leaver)) {
+        let mut seatings = survey.seatings(code);
+        for Move { group, seat, to } in placement::rebalance(&sites, &seatings) {
+            let bytes = survey.seat_bytes(&roster.groups[indexes[group]]);
+            let from = std::mem::replace(&mut seatings[group].members[seat.index()], to);
+            *gains.entry(from).or_default() -= i128::from(bytes);
+            *gains.entry(to).or_default() += i128::from(bytes);
+            needed = needed.saturating_add(if from == leaver { bytes } else { 0 });
+        }
+    }
+    let lack = |(server, gain)| {
+        let gain = u64::try_from(gain).ok()?;
+        let space = survey.live(server)?.report.space;
+        Some(space.lack_to_rebuild(gain.saturating_add(survey.bytes_to_heal(server))).min(gain))
+    };
+    match gains.into_iter().filter_map(lack).fold(0, u64::saturating_add) {
+        0 => Ok(()),
+        lack => Err(DrainError::NoRoom { needed, room: needed.saturating_sub(lack) }),
+    }
 }
 
 fn check_room(survey: &ClusterSnapshot, leaver: ServerId) -> Result<(), DrainError> {

@@ -1,4 +1,5 @@
-//! A server that was replaced while it was down gets its own seats back, so that it need heal only what it has missed.
+//! A server that was replaced while it was down gets its own seats back, so that it need heal only what it has missed. So does
+//! one whose drain is cancelled, because its successors may have no room to finish.
 //!
 //! It takes each as any replacement does: blank and fenced, with the present member as its former. Its earlier shard has no
 //! say in anything. That only supplies fragments, which never change.
@@ -18,7 +19,7 @@ use super::placement::Move;
 use super::snapshot::ClusterSnapshot;
 use super::tables::AdminState;
 
-/// By group and server: the seat that the server lost while it was down.
+/// By group and server: the seat that the server lost while it was down or being drained.
 const LOST_SEATS: Table<(u32, u64), Seat> = Table::new(36);
 
 /// If a seat has not gone back this long after its owner has registered, something is stuck, and the rebuild goes on.

@@ -71,6 +71,8 @@ pub struct Service {
     pub(super) raising: client::PerUser,
     /// Held by each truncate that must go slowly, because a server is full.
     pub(super) cramped_truncates: tokio::sync::Mutex<()>,
+    /// Held while a drain is checked and committed.
+    pub(super) draining: tokio::sync::Mutex<()>,
     pub(super) planning_stops: tokio::sync::Mutex<()>,
     pub(super) leases: Mutex<super::serving::Leases>,
     pub(super) round_bell: Notify,
@@ -107,6 +109,7 @@ impl Service {
             testifying: Default::default(),
             raising: client::PerUser::new(protocol::namespace::MAX_REQUESTS_PER_USER),
             cramped_truncates: Default::default(),
+            draining: Default::default(),
             planning_stops: Default::default(),
             leases: Mutex::default(),
             round_bell: Notify::new(),

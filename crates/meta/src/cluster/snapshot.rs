@@ -89,6 +89,10 @@ impl ClusterSnapshot {
         self.roster.servers.get(&server).is_none_or(|server| server.duty == AdminState::Gone)
     }
 
+    pub fn is_draining(&self, server: ServerId) -> bool {
+        self.roster.servers.get(&server).is_some_and(|server| server.duty == AdminState::Drain)
+    }
+
     /// See [`Server::is_displaced`].
     pub fn is_displaced(&self, server: ServerId) -> bool {
         self.roster.servers.get(&server).is_some_and(Server::is_displaced)
@@ -216,8 +220,10 @@ impl ClusterSnapshot {
     /// A group's next epoch, in which these seats change hands.
     pub fn amendment(&self, group: &Group, successors: Vec<(Seat, ServerId)>) -> GroupChange {
         let settler = self.settler(group, successors.iter().map(|&(seat, _)| seat).collect());
+        // A drain may be cancelled, just as a server that is down may return.
+        let may_return = |server| !self.is_up(server) || self.is_draining(server);
         let down =
-            successors.iter().map(|it| it.0).filter(|&seat| !self.is_up(group.member(seat).server)).collect();
+            successors.iter().map(|it| it.0).filter(|&seat| may_return(group.member(seat).server)).collect();
         GroupChange { at: group.at(), settler, released: Seats::default(), successors, down: Some(down) }
     }
 

@@ -14,6 +14,7 @@ mod checks;
 mod copies;
 mod dead_writers;
 mod disks;
+mod drains;
 mod evictions;
 mod failover;
 mod folders;
