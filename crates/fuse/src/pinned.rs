@@ -37,12 +37,16 @@ impl Pinned {
 
     /// Where it leads, if it is a symbolic link. It fails for one that the caller must not follow.
     pub fn link_target(&self) -> io::Result<Option<PathBuf>> {
+        self.is_link_to_follow()?.then(|| self.read_link()).transpose()
+    }
+
+    fn is_link_to_follow(&self) -> io::Result<bool> {
         // This asks the file system nothing, because it may be a dead mount that is about to be replaced.
         let (flags, wanted) =
             (AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE | StatxFlags::UID);
         let found = rustix::fs::statx(&self.0, "", flags, wanted)?;
         if FileType::from_raw_mode(found.stx_mode.into()) != FileType::Symlink {
-            return Ok(None);
+            return Ok(false);
         }
         // In a user namespace, root's files have another owner.
         let is_roots = [0, rustix::fs::stat("/")?.st_uid].contains(&found.stx_uid);
@@ -53,7 +57,11 @@ impl Pinned {
             );
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, reason));
         }
-        Ok(Some(OsStr::from_bytes(rustix::fs::readlinkat(&self.0, "", Vec::new())?.as_bytes()).into()))
+        Ok(true)
+    }
+
+    fn read_link(&self) -> io::Result<PathBuf> {
+        Ok(OsStr::from_bytes(rustix::fs::readlinkat(&self.0, "", Vec::new())?.as_bytes()).into())
     }
 
     /// A path that leads to it for as long as this value lives, for calls that take no descriptor.
@@ -93,13 +101,13 @@ impl Pinned {
         for name in path.iter().map(Path::new) {
             let directory = reached.as_ref().map_or(start, |it| it.0.as_fd());
             let mut next = Self::step(directory, name)?;
-            if let Some(target) = next.link_target()? {
+            if next.is_link_to_follow()? {
                 *links += 1;
                 next = match rustix::fs::fstatfs(&next.0)?.f_type {
                     _ if *links > LINKS_MAX => return Err(rustix::io::Errno::LOOP.into()),
                     // A link such as `/proc/1/root` leads where its text does not.
                     PROC_SUPER_MAGIC => Self::at(directory, name, OFlags::empty())?,
-                    _ => Self::walk(directory, &target, links)?,
+                    _ => Self::walk(directory, &next.read_link()?, links)?,
                 };
             }
             reached = Some(next);
