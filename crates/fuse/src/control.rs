@@ -89,6 +89,13 @@ requests! {
     DiscardTrash(DiscardTrash) => usize,
 }
 
+impl Request {
+    /// Whether a read-only mount refuses it.
+    pub(crate) fn is_change(&self) -> bool {
+        matches!(self, Self::SetQuota(_) | Self::SetTrash(_) | Self::RestoreTrash(_) | Self::DiscardTrash(_))
+    }
+}
+
 /// What the command sends, after its wire version.
 #[derive(Serialize, Deserialize)]
 pub enum Message {
@@ -192,7 +199,14 @@ impl Channel {
 
     /// Has the mount carry out a request, with this process's rights.
     pub fn call<C: Call>(&self, call: C) -> Result<C::Reply, Error> {
-        let (mut message, mut reply) = (Some(Message::Ask(call.into_request())), Vec::new());
+        let request = call.into_request();
+        // The mount checks this too, but only if it can see its caller.
+        let is_read_only =
+            |it: rustix::fs::StatVfs| it.f_flag.contains(rustix::fs::StatVfsMountFlags::RDONLY);
+        if request.is_change() && rustix::fs::fstatvfs(&self.directory).is_ok_and(is_read_only) {
+            return Err(Error::Path(self.path.clone(), rustix::io::Errno::ROFS.into()));
+        }
+        let (mut message, mut reply) = (Some(Message::Ask(request)), Vec::new());
         while let Some(next) = message {
             let Piece { bytes, rest } = self.exchange(next)?;
             reply.extend(bytes);

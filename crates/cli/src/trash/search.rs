@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -16,6 +15,7 @@ use humantime::format_duration;
 use protocol::FileId;
 use protocol::namespace::trash::{FindTrash, GetTrash, ListTrash, Privacy, TrashEntry, TrashId, TrashPage};
 use protocol::namespace::{Kind, Time};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::trash::location::{self, Location, shown};
 
@@ -45,14 +45,14 @@ pub struct Search {
 impl Search {
     pub fn new(location: Location, wanted: Option<TrashId>, since: Option<Time>) -> Result<Self> {
         let mut channel = location::open(&location.directory)?;
-        let (setting, device) = (channel.call(GetTrash::default())?, location.directory.metadata()?.dev());
+        let (setting, mount) = (channel.call(GetTrash::default())?, mount_of(&location.directory)?);
         let mut privacies = BTreeMap::from([(location.directory.clone(), setting.privacy)]);
         // Each name of the path within the mount, from the last on, with the live directory that it is in.
         let (path, mut steps) = (location.path(), Vec::new());
         for (name, parent) in path.iter().rev().zip(path.ancestors().skip(1)) {
             let mut live = None;
             if location.directory.starts_with(parent) {
-                if parent.metadata()?.dev() != device {
+                if mount_of(parent)? != mount {
                     break;
                 }
                 if let Ok(higher) = location::open(parent) {
@@ -170,6 +170,11 @@ impl Search {
             None => format!("the trash has nothing of yours from {path}; {directory} {}", keeping(self.keep)),
         }
     }
+}
+
+/// Unlike a device's number, this tells a bind mount from the mount that it lies in.
+fn mount_of(path: &Path) -> Result<u64> {
+    Ok(statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID)?.stx_mnt_id)
 }
 
 pub(super) fn keeping(time: Duration) -> String {

@@ -63,6 +63,26 @@ impl Thread {
         fs::read_to_string(format!("/proc/{}/fdinfo/{descriptor}", self.0))
     }
 
+    /// Whether one of its descriptors was opened through a read-only mount, such as a container's bind mount.
+    pub(crate) fn is_on_read_only_mount(self, descriptor: RawFd) -> io::Result<bool> {
+        let (shown, mounts) = (self.fdinfo(descriptor)?, fs::read(format!("/proc/{}/mountinfo", self.0))?);
+        Ok(String::from_utf8_lossy(&mounts).lines().any(|line| {
+            let mut words = line.split(' ');
+            words.next() == field(&shown, "mnt_id:")
+                && words.nth(4).is_some_and(|options| options.starts_with("ro"))
+        }))
+    }
+
+    /// Whether it has a shared mapping of this inode that it may store to. This can wait for the lock of its address space.
+    pub(crate) fn may_store_to(self, inode: u64) -> io::Result<bool> {
+        let (mappings, inode) = (fs::read(format!("/proc/{}/maps", self.0))?, inode.to_string());
+        Ok(String::from_utf8_lossy(&mappings).lines().any(|line| {
+            let mut words = line.split(' ');
+            words.nth(1).is_some_and(|rights| rights.contains('w') && rights.ends_with('s'))
+                && words.nth(2) == Some(&inode)
+        }))
+    }
+
     /// Its `RLIMIT_FSIZE`.
     pub(crate) fn size_limit(self) -> io::Result<u64> {
         let limits = fs::read_to_string(format!("/proc/{}/limits", self.0))?;

@@ -10,7 +10,9 @@ use protocol::namespace::trash::{DiscardTrash, FindTrash, GetTrash, ListTrash, R
 use protocol::namespace::{Account, GetPaths, GetQuotas, GetUsage, ListQuotas};
 use protocol::{FileId, wire};
 
+use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::last_request::Caller;
+use crate::caller::syscall::Call;
 use crate::confinement::{check_inside, top};
 use crate::control::{Message, Outcome, Request};
 use crate::failure::{self, Failure};
@@ -72,6 +74,9 @@ impl Volume {
     ) -> failure::Result<Vec<u8>> {
         let piece = match postcard::from_bytes(input).map_err(|_| Errno::EPROTO)? {
             (transport::WIRE_VERSION, Message::Ask(request)) => {
+                if request.is_change() && comes_through_read_only_mount(caller).await? {
+                    return Err(Errno::EROFS.into());
+                }
                 let reply = self.serve_control(self.client_for(caller), file_of(directory), request).await;
                 let reply: Outcome = reply.map(Vec::from).map_err(|error| error.to_string());
                 self.control_replies.begin(caller.uid, wire::encode(&reply))?
@@ -143,4 +148,11 @@ impl Volume {
             }
         }
     }
+}
+
+/// The kernel passes an ioctl on even from a read-only bind mount. False if the mount cannot see the caller.
+async fn comes_through_read_only_mount(caller: &Caller) -> failure::Result<bool> {
+    let (Some(thread), Some(call)) = (caller.thread, Call::of(caller).await?) else { return Ok(false) };
+    let look = move || thread.is_on_read_only_mount(call.descriptor(0)).unwrap_or(true);
+    blocking_pool::require(caller.uid, JOB_TIMEOUT, look).await
 }

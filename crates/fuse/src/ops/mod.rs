@@ -9,6 +9,7 @@ pub(crate) mod io;
 pub(crate) mod ioctl;
 pub(crate) mod locks;
 pub(crate) mod lookup;
+mod mapped_quota;
 pub(crate) mod open;
 pub(crate) mod permissions;
 pub(crate) mod recalls;

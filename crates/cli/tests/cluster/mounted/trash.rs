@@ -161,6 +161,20 @@ fn a_restore_says_that_a_tree_has_lost_files() {
 }
 
 #[test]
+fn as_root_a_read_only_bind_mount_changes_no_trash_and_no_quota() {
+    run(
+        "bound",
+        r#"
+        mkdir d view; trash set d --keep 1d; touch d/f; rm d/f
+        for command in 'trash empty view' 'trash restore view/f' 'trash set view --off' 'quota set --dir view --files 1'; do
+            refused 'ead-only' unshare -m sh -ec "mount -o bind,ro d view; /proc/self/fd/9 $command"
+        done
+        unshare -m sh -ec 'mount -o bind,ro d view; /proc/self/fd/9 trash list view' | grep view/f
+        "#,
+    );
+}
+
+#[test]
 fn the_trash_is_outside_quotas_and_a_restore_is_within_them() {
     run(
         "quotas",

@@ -159,7 +159,8 @@ impl Handle {
         }
     }
 
-    async fn holes_in(&self, offset: Option<u64>, bytes: u64) -> Result<u64> {
+    /// How many bytes of a write would land in holes, or beyond the end.
+    pub async fn holes_in(&self, offset: Option<u64>, bytes: u64) -> Result<u64> {
         let Some(offset) = offset else { return Ok(bytes) };
         self.0.watch.buffer.drain().await;
         Ok(bytes.saturating_sub(self.file().allocated_in(offset..offset.saturating_add(bytes)).await?))

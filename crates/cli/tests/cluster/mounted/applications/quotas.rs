@@ -47,3 +47,20 @@ fn every_way_to_write_ends_in_edquot_and_a_delete_makes_room() {
     json(&site.cluster, &format!("{quota} --bytes none"));
     succeed(&mut shell("head -c 1M /dev/zero >>$1", &[&file]));
 }
+
+#[test]
+fn stores_through_a_mapping_end_with_sigbus_and_those_that_were_made_are_kept() {
+    let site = Site::new();
+    let (directory, file) = (site.mount(0).join("d"), site.mount(0).join("d/f"));
+    fs::create_dir(&directory).unwrap();
+    json(&site.cluster, &format!("quota set --dir {} --bytes 4MiB", directory.display()));
+    let script = r#"truncate -s 256M "$1"; ulimit -c 0
+        mapped() { python3 -c "import mmap, os; f = os.open('$1', os.O_RDWR); $2" || echo $?; }
+        mapped "$1" 'm = mmap.mmap(f, 0)
+for _ in range(256): m.write(b"x" * 2**20); m.flush()'
+        mapped "$1" 'm = mmap.mmap(f, 0); m[0] = 121; m.flush()'
+        mapped "$1" 'assert mmap.mmap(f, 0, prot=mmap.PROT_READ)[-1] == 0'"#;
+    assert_eq!(succeed(&mut shell(script, &[&file])), format!("{}\n", 128 + libc::SIGBUS));
+    let stored = fs::read(site.mount(1).join("d/f")).unwrap();
+    assert!(stored[0] == b'y' && stored[1..LIMIT as usize].iter().all(|&byte| byte == b'x'));
+}
