@@ -135,6 +135,13 @@ impl Engine {
         host.unblock(move || disk::format::other(&*Directory::open(&machine, &path).ok()?)).await
     }
 
+    /// Whether to open the engine in `path` would close it to the release that wrote it.
+    pub async fn has_earlier_format(host: &Host, path: &Path) -> bool {
+        let (machine, path) = (host.clone(), path.to_owned());
+        host.unblock(move || Directory::open(&machine, &path).is_ok_and(|it| disk::format::is_earlier(&it)))
+            .await
+    }
+
     /// Erases the engine in `path`, which must not be open. A crash leaves all of it or none.
     pub async fn wipe(host: &Host, path: &Path) -> Result<(), Error> {
         let (machine, path) = (host.clone(), path.to_owned());

@@ -25,7 +25,8 @@ use protocol::store::{Lookup, Measure};
 use protocol::{FileEvent, FileId, Generation, Group, GroupId, Seats};
 
 use crate::members::Members;
-use crate::{Problem, Report, restored};
+use crate::names::describe;
+use crate::{PAUSES, Problem, Report, restored};
 
 const LOOKUPS_AT_ONCE: usize = 32;
 
@@ -37,7 +38,7 @@ pub fn is_given_up(group: &Group) -> bool {
     group.suspicion.is_none() && group.vacant_seats() == Seats::all(group.code)
 }
 
-/// Links a file that has these chunks and no inode, unless it was deleted. Gives the file back if it has.
+/// Links a file that has these chunks and no inode, unless it was deleted. Gives the file back if it now has an inode.
 pub async fn link(
     client: &Client,
     members: &Members,
@@ -46,30 +47,40 @@ pub async fn link(
     has_every_group: bool,
     report: &mut Report,
 ) -> Result<Option<FileId>> {
-    if client.meta().call(PlanOrphan { id: file, unit: None, code: None }).await? == Err(Refusal::Exists) {
-        report.unfreed_files += 1;
-        return Ok(None);
-    }
     let (path, is_suspect) =
         (format!("file {file}"), |group| members.suspects(group, file, Generation::default()));
-    let may_lack_chunks = members.group_ids().into_iter().any(is_suspect);
-    let has_every_chunk = has_every_group && !may_lack_chunks
-        || !chunks.iter().any(|&(group, _)| is_suspect(group))
-            && is_in_one_group(members, file, chunks).await;
-    let linked = if has_every_chunk {
-        link_whole(client, members, file, chunks).await?
-    } else if may_lack_chunks {
-        report.problems.push(Problem::Suspect { path: path.clone() });
-        Err("its lost bytes would read as zeros; check again after `stripeline accept-losses`".into())
-    } else {
-        Err("part of it may be in a group that does not answer".into())
+    let mut pauses = PAUSES[..2].iter();
+    let reason = loop {
+        if client.meta().call(PlanOrphan { id: file, unit: None, code: None }).await? == Err(Refusal::Exists)
+        {
+            // Another check may have linked it.
+            let inode = describe(client, file).await?;
+            report.unfreed_files += u64::from(inode.is_none());
+            return Ok(inode.map(|_| file));
+        }
+        let may_lack_chunks = members.group_ids().into_iter().any(is_suspect);
+        let has_every_chunk = has_every_group && !may_lack_chunks
+            || !chunks.iter().any(|&(group, _)| is_suspect(group))
+                && is_in_one_group(members, file, chunks).await;
+        if !has_every_chunk && may_lack_chunks {
+            report.problems.push(Problem::Suspect { path: path.clone() });
+            break "its lost bytes would read as zeros; check again after `stripeline accept-losses`".into();
+        } else if !has_every_chunk {
+            break "part of it may be in a group that does not answer".into();
+        }
+        match (link_whole(client, members, file, chunks).await?, pauses.next()) {
+            (Ok(path), _) => {
+                report.linked.push(path);
+                return Ok(Some(file));
+            }
+            (Err(_), _) if describe(client, file).await?.is_some() => return Ok(Some(file)),
+            // Seats may be moving.
+            (Err(_), Some(&pause)) => members.look_again_after(client, pause, &members.group_ids()).await?,
+            (Err(reason), None) => break reason,
+        }
     };
-    let outcome = linked.is_ok().then_some(file);
-    match linked {
-        Ok(path) => report.linked.push(path),
-        Err(reason) => report.problems.push(Problem::Orphan { path, reason }),
-    }
-    Ok(outcome)
+    report.problems.push(Problem::Orphan { path, reason });
+    Ok(None)
 }
 
 /// Returns the file's new path, or why it has none.

@@ -46,7 +46,8 @@ pub struct Daemon {
 impl Daemon {
     /// Starts a metadata node. With an empty directory, it waits to be formatted or taken into the running cluster.
     pub async fn metadata(host: &Host, mut config: Config) -> Result<Self, Error> {
-        let home = Home::open(host, &config.dir, Role::Metadata).await?;
+        let mut home = Home::open(host, &config.dir, Role::Metadata).await?;
+        Box::pin(crate::recovery::check_first_start(host, &config, &mut home)).await?;
         let link = link(host, &config, &home);
         let domain = host_of(&config.advertise);
         let migrations = upgrade::enable(&mut config.tuning);
@@ -57,7 +58,8 @@ impl Daemon {
     /// Starts a storage server: a new one, if its directory is empty. Without a `domain`, its failure domain is the
     /// host that it advertises.
     pub async fn storage(host: &Host, config: Config, domain: Option<String>) -> Result<Self, Error> {
-        let home = Home::open(host, &config.dir, Role::Storage).await?;
+        let mut home = Home::open(host, &config.dir, Role::Storage).await?;
+        Box::pin(crate::recovery::check_first_start(host, &config, &mut home)).await?;
         let link = link(host, &config, &home);
         let domain = domain.unwrap_or_else(|| host_of(&config.advertise));
         let (refusals, refused) = watch::channel(None);

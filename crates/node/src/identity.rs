@@ -12,6 +12,7 @@ use engine::DISK_VERSION;
 use host::{Access, Disk, Host};
 use protocol::meta::{Directory, Edition, Process};
 use protocol::{ProcessId, ServerId, wire};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::folders::Owner;
@@ -21,7 +22,7 @@ const MAGIC: &[u8; 16] = b"stripeline node\n";
 /// In the order in which they are written, so the first is never the older.
 const COPIES: [&str; 2] = ["identity", "identity.spare"];
 const DRAFT: &str = "identity.new";
-const RECOVERED: &str = "recovered";
+pub(crate) const RECOVERED: &str = "recovered";
 const MAX_BYTES: usize = 64 << 10;
 
 /// What a node is.
@@ -104,7 +105,13 @@ impl Home {
             write(&*disk, &identity)
                 .or_else(|error| if sound == 0 { Err(trouble(error)) } else { Ok(()) })?;
         }
-        Ok(Self { process: ProcessId(host.random()), recovered: read_recovery(&*disk), host, disk, identity })
+        Ok(Self {
+            process: ProcessId(host.random()),
+            recovered: read_note(&*disk, RECOVERED),
+            host,
+            disk,
+            identity,
+        })
     }
 
     pub fn identity(&self) -> &Identity {
@@ -139,27 +146,32 @@ fn has_records(disk: &dyn Disk, role: Role) -> io::Result<bool> {
 /// Notes which cluster a recovered voter belongs to. It is apart from the identity, because an empty directory has no
 /// role yet. Without it such a node would call itself unformatted until its voter had won an election.
 pub(crate) fn note_recovery(disk: &dyn Disk, edition: Edition) -> io::Result<()> {
-    let (body, draft) = (wire::encode(&edition), disk.open(DRAFT, Access::Cached)?);
+    write_note(disk, RECOVERED, &edition)
+}
+
+/// Replaces a small file in one step.
+pub(crate) fn write_note(disk: &dyn Disk, name: &str, value: &impl Serialize) -> io::Result<()> {
+    let (body, draft) = (wire::encode(value), disk.open(DRAFT, Access::Cached)?);
     draft.set_length(0)?;
     draft.write_at(0, &[&body[..], &checksum(&body)].concat())?;
     draft.sync()?;
-    disk.rename(DRAFT, RECOVERED)?;
+    disk.rename(DRAFT, name)?;
     disk.sync()
 }
 
-/// What [`note_recovery`] wrote. The voter says the same once it leads, so damage here is only logged.
-fn read_recovery(disk: &dyn Disk) -> Option<Edition> {
-    let report = |error: &std::io::Error| tracing::warn!(%error, "cannot look into the file `{RECOVERED}`");
-    disk.list().inspect_err(report).ok()?.iter().find(|name| *name == RECOVERED)?;
-    let mut bytes = [0; 64];
-    let read = disk.open(RECOVERED, Access::Cached).and_then(|file| file.read_at(0, &mut bytes));
+/// What [`write_note`] wrote. A node can start without it, so damage is only logged.
+pub(crate) fn read_note<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> Option<T> {
+    let report = |error: &std::io::Error| tracing::warn!(%error, "cannot look into the file `{name}`");
+    disk.list().inspect_err(report).ok()?.iter().find(|other| *other == name)?;
+    let mut bytes = vec![0; MAX_BYTES];
+    let read = disk.open(name, Access::Cached).and_then(|file| file.read_at(0, &mut bytes));
     let length = read.inspect_err(report).ok()?;
     let sound = bytes[..length].split_last_chunk().filter(|(body, sum)| checksum(body) == **sum);
-    let edition = sound.and_then(|(body, _)| wire::decode(body).ok());
-    if edition.is_none() {
-        tracing::warn!("cannot read the file `{RECOVERED}`, and goes on without it");
+    let value = sound.and_then(|(body, _)| wire::decode(body).ok());
+    if value.is_none() {
+        tracing::warn!("cannot read the file `{name}`, and goes on without it");
     }
-    edition
+    value
 }
 
 /// The identity of a stopped node. Damage is left for the node to report when it starts.

@@ -112,6 +112,13 @@ pub enum Error {
         .0.display()
     )]
     Nameless(PathBuf),
+    /// The directory has a recovery that was never used, and is too old to be trusted.
+    #[error(
+        "`stripeline recover` was run on {} some time ago, and would undo whatever the metadata service has done since; start \
+         the other nodes first, and if they elect no leader, run it again",
+        .0.display()
+    )]
+    StaleRecovery(PathBuf),
     /// The directory is another cluster's.
     #[error(transparent)]
     WrongCluster(#[from] meta::WrongCluster),

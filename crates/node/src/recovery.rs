@@ -4,9 +4,11 @@
 //! builds the new voter beside the old one, and then swaps them. Everything else happens when the node starts: its voter
 //! leads alone, notices that it has gone back (`meta::history`), and enlists the others.
 
+mod unused;
+
 use std::fs::{self, File};
 use std::io::{self, BufReader, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +24,7 @@ use protocol::history::RecoveryId;
 use protocol::meta::{ClusterId, Edition};
 use protocol::{ServerId, Timestamp};
 
+pub(crate) use self::unused::check_first_start;
 use crate::folders::Owner;
 use crate::{BACKUPS, RECORDS, VOTER, identity};
 
@@ -65,6 +68,12 @@ pub enum Refusal {
         .0.display()
     )]
     NoCopy(PathBuf),
+    #[error(
+        "{} is from an earlier release, and to read it would upgrade it for good; recover with that release, start this \
+         one on the directory once, or give a backup with --from",
+        .0.display()
+    )]
+    EarlierFormat(PathBuf),
 }
 
 /// Where a copy of the metadata is.
@@ -119,6 +128,12 @@ impl Recovery {
         check_owners(dir, node, directory.as_ref().map(|it| it.cluster))?;
         let mut unreadable = Vec::new();
         let (own, mut addresses) = read_directory(host, dir, &mut unreadable).await;
+        // It may be the best copy, so it is not merely left out.
+        if named.is_none()
+            && unreadable.iter().any(|it| matches!(it, Refusal::EarlierFormat(path) if path.ends_with(VOTER)))
+        {
+            return Err(Refusal::EarlierFormat(dir.join(VOTER)));
+        }
 
         let clusters = directory.iter().map(|it| it.cluster).chain(own.iter().map(|(copy, _)| copy.cluster));
         let cluster = named.iter().map(|(copy, _)| copy.cluster).chain(clusters.clone()).next();
@@ -198,15 +213,9 @@ impl Recovery {
         let filled = self.fill(&engine, &new).await;
         filled.and(engine.close().await.map_err(in_engine(&new)))?;
 
-        let mut names = (1..).map(|number| self.dir.join(format!("{OLD_VOTER}-{number}")));
-        let kept = names.find(|path| !path.exists()).filter(|_| has_files(&voter));
-        if let Some(kept) = &kept {
-            fs::rename(&voter, kept).map_err(at(&voter))?;
-        }
-        for name in names_in(&voter).iter().filter(|name| Owner::from_name(name).is_some()) {
-            fs::remove_file(voter.join(name)).map_err(at(&voter))?;
-        }
-        fs::rename(&new, &voter).map_err(at(&voter))?;
+        unused::note(&self.host, &*self.disk, self.id, &self.copy).map_err(at(&self.dir))?;
+        let kept = put_voter_aside(&self.dir, OLD_VOTER).map_err(at(&voter))?;
+        move_folder(&new, &voter).map_err(at(&voter))?;
         self.disk.sync().map_err(at(&self.dir))?;
         note_recovery(&*self.disk, &self.copy, self.id).map_err(at(&self.dir))?;
         Ok(kept)
@@ -225,6 +234,40 @@ impl Recovery {
         found(&self.host, engine, &self.copy, self.id);
         Ok(())
     }
+}
+
+/// Empties a directory's `voter` folder. Returns where its files are kept, if it had any.
+fn put_voter_aside(dir: &Path, name: &str) -> io::Result<Option<PathBuf>> {
+    let (voter, mut names) = (dir.join(VOTER), (1..).map(|number| dir.join(format!("{name}-{number}"))));
+    let kept = names.find(|path| !path.exists()).filter(|_| has_files(&voter));
+    if let Some(kept) = &kept {
+        move_folder(&voter, kept)?;
+    }
+    files_in(&voter).iter().try_for_each(|owner| fs::remove_file(voter.join(owner)))?;
+    Ok(kept)
+}
+
+/// Renames a folder. If either place is a mount point or a link, and so may be a disk of its own, the files are copied instead.
+fn move_folder(from: &Path, to: &Path) -> io::Result<()> {
+    if !from.is_symlink() && !to.is_symlink() {
+        match fs::rename(from, to) {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {}
+            renamed => return renamed,
+        }
+    }
+    // An engine cannot be opened without its format files. They come last and go first, so a crash leaves no half that would open.
+    let mut names = files_in(from);
+    names.sort_by_key(|name| name.starts_with("format"));
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(to)?;
+    for name in &names {
+        fs::copy(from.join(name), to.join(name))?;
+        [to.join(name), to.into(), to.join("..")].iter().try_for_each(|path| File::open(path)?.sync_all())?;
+    }
+    for name in names.iter().rev() {
+        fs::remove_file(from.join(name))?;
+        File::open(from)?.sync_all()?;
+    }
+    Ok(())
 }
 
 /// Does what [`Recovery::run`] does with a backup, in a stopped node's directory that has no `voter` folder. It uses only
@@ -297,6 +340,9 @@ async fn read_engine<T: Default>(
 ) -> Result<T, Refusal> {
     if !has_files(path) {
         return Ok(T::default());
+    }
+    if Engine::has_earlier_format(host, path).await {
+        return Err(Refusal::EarlierFormat(path.into()));
     }
     let engine = open(host, path).await?;
     let value = read(&engine).await;
@@ -423,21 +469,19 @@ async fn open(host: &Host, path: &Path) -> Result<Engine, Refusal> {
 fn check_owners(dir: &Path, node: Option<ServerId>, cluster: Option<ClusterId>) -> Result<(), Refusal> {
     for folder in [VOTER, BACKUPS, RECORDS] {
         let (path, owner) = (dir.join(folder), Owner { folder: folder.into(), node, cluster });
-        let mut names = names_in(&path);
-        names.retain(|name| !path.join(name).is_dir());
-        owner.check(&names).map_err(at(&path))?;
+        owner.check(&files_in(&path)).map_err(at(&path))?;
     }
     Ok(())
 }
 
 /// Whoever opens the folder reports why it cannot be listed.
-fn names_in(path: &Path) -> Vec<String> {
-    let entries = fs::read_dir(path).into_iter().flatten().flatten();
+fn files_in(path: &Path) -> Vec<String> {
+    let entries = fs::read_dir(path).into_iter().flatten().flatten().filter(|entry| !entry.path().is_dir());
     entries.map(|entry| entry.file_name().to_string_lossy().into_owned()).collect()
 }
 
 fn has_files(path: &Path) -> bool {
-    names_in(path).iter().any(|name| Owner::from_name(name).is_none())
+    files_in(path).iter().any(|name| Owner::from_name(name).is_none())
 }
 
 fn at(path: &Path) -> impl FnOnce(io::Error) -> Refusal {

@@ -151,6 +151,34 @@ fn current_copies_of_every_directory_serve_and_old_copies_of_the_voters_wait_for
 }
 
 #[test]
+fn a_recovery_that_was_never_used_takes_no_name_from_a_service_that_has_gone_on() {
+    let cluster = launch(plan(5, "2+2", "1h"));
+    await_voters(&cluster);
+    let backup = back_up(&cluster);
+    cluster.kill_all(daemons(5)).unwrap();
+    succeed(&mut recover(&cluster, META, &format!("--yes --from {backup}")));
+    start_all(&cluster, (0..5).map(Node::Store));
+    write(&cluster, "later", 0, b"kept");
+    await_status(&cluster, "a leader", |status| status["leader"].is_string());
+    cluster.start(META).unwrap();
+    await_status(&cluster, "the metadata node to lead", |it| it["leader"] == cluster.address(META));
+    assert_holds(&cluster, "later", b"kept");
+}
+
+#[test]
+fn a_recovered_voter_stays_on_the_disk_that_its_folder_leads_to() {
+    let cluster = launch(plan(5, "2+2", "1h"));
+    write(&cluster, "kept", 0, b"kept");
+    cluster.kill_all(daemons(5)).unwrap();
+    let [folder, disk] = ["voter", "disk"].map(|name| cluster.home(META).join(name));
+    fs::rename(&folder, &disk).and_then(|()| std::os::unix::fs::symlink(&disk, &folder)).unwrap();
+    succeed(&mut recover(&cluster, META, "--yes"));
+    assert!(folder.is_symlink());
+    start_all(&cluster, daemons(5).into_iter().rev());
+    assert_holds(&cluster, "kept", b"kept");
+}
+
+#[test]
 fn old_copies_of_every_servers_records_wait_for_the_command_that_status_gives() {
     let cluster = launch(plan(5, "2+2", "1h"));
     let stores = || (0..5).map(Node::Store);

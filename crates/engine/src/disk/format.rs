@@ -98,6 +98,11 @@ pub(crate) fn other(directory: &Directory) -> Option<u32> {
     }
 }
 
+/// Whether an earlier release can still open the engine.
+pub(crate) fn is_earlier(directory: &Directory) -> bool {
+    identify(directory).is_ok() && matches!(*directory.stage.lock(), Stage::Previous | Stage::Unnumbered)
+}
+
 /// Writes both copies, durably.
 pub(crate) fn set_stage(directory: &Directory, identity: Identity, stage: Stage) -> Result<()> {
     *directory.stage.lock() = stage;

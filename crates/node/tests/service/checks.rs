@@ -3,11 +3,11 @@
 use client::namespace::Striping;
 use client::{Client, Handle, MetaLink};
 use protocol::GroupId;
-use protocol::cluster::{AcceptLosses, GetStatus, Retire, Retirement};
+use protocol::cluster::{AcceptLosses, GetStatus, RemoveCode, Retire, Retirement, SetCode};
 use protocol::status::Health;
 use tokio::time::sleep;
 
-use crate::forgotten::{cluster, load, save, save_striped};
+use crate::forgotten::{cluster, go_back, load, save, save_striped, second_code};
 use crate::restores::{download_backup, members, recover_on_m0};
 use crate::site::{Site, scenario, seconds};
 use crate::voters::{everyone, without};
@@ -127,5 +127,57 @@ fn groups_that_serve_nothing_after_a_restore_are_unavailable_and_fail_the_check(
         let status = link.call(GetStatus).await.unwrap();
         assert!(status.health == Health::Unavailable && status.unavailable_groups > 0, "{:?}", status.health);
         assert_ne!(check(site).await.problems, []);
+    });
+}
+
+#[test]
+fn a_check_links_every_forgotten_file_beside_another_check_and_a_drain() {
+    scenario(async |site| {
+        let link = cluster(site, 6).await;
+        let (backup, client) = (download_backup(&link).await, site.client("user").await);
+        for name in 0..30 {
+            save(&client, &name.to_string(), b"saved").await;
+        }
+        go_back(site, &link, &backup).await;
+        let drain = async {
+            while client.resolve("lost+found").await.is_err() {}
+            link.call(Retire { server: site.nodes["s0"].id(), how: Retirement::Drain })
+                .await
+                .unwrap()
+                .unwrap();
+        };
+        let other = site.client("other").await;
+        let (one, two, ()) = tokio::join!(biased; check(site), fsck::check(&other, "/", |_| {}), drain);
+        let reports = [one, two.unwrap()];
+        for report in &reports {
+            assert_eq!((&report.problems[..], report.unfreed_files), (&[][..], 0));
+        }
+        assert_eq!(reports.iter().map(|report| report.linked.len()).sum::<usize>(), 30);
+    });
+}
+
+/// The restore brings back a removed code, one of whose groups has only servers that were retired since.
+#[test]
+fn a_group_with_no_server_left_keeps_no_file_from_being_linked_once_losses_are_accepted() {
+    scenario(async |site| {
+        let link = cluster(site, 11).await;
+        let (backup, client) = (download_backup(&link).await, site.client("user").await);
+        let retired = members(&link, GroupId(0)).await;
+        link.call(SetCode { code: second_code(), first_code: None }).await.unwrap().unwrap();
+        link.call(RemoveCode("2+2".parse().unwrap())).await.unwrap().unwrap();
+        save(&client, "state", b"saved").await.write_all(1 << 26, b"end").await.unwrap();
+        for name in &retired {
+            link.call(Retire { server: site.nodes[name].id(), how: Retirement::Drain })
+                .await
+                .unwrap()
+                .unwrap();
+        }
+        sleep(seconds(300)).await;
+        recover_without(site, &backup, &retired).await;
+        force_out(site, &link, &retired).await;
+        link.call(AcceptLosses).await.unwrap();
+        sleep(seconds(5)).await;
+        let report = check(site).await;
+        assert_eq!((report.problems, report.linked.len()), (Vec::new(), 1));
     });
 }

@@ -28,12 +28,18 @@ pub struct Archive {
     pub hosts: Vec<String>,
 }
 
-/// Runs a scenario on the disks in this archive. No node has been started yet. Set `TRACE` to watch it.
-pub fn scenario(name: &str, test: impl AsyncFnOnce(&Archive)) {
+/// An archive's directories, one for each host.
+pub fn unpack(name: &str) -> TempDir {
     let (unpacked, path) = (TempDir::new().unwrap(), format!("tests/upgrade/format9/{name}.tar.xz"));
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(path);
     let status = Command::new("tar").arg("-xf").arg(path).arg("-C").arg(unpacked.path()).status();
     assert!(status.unwrap().success());
+    unpacked
+}
+
+/// Runs a scenario on the disks in this archive. No node has been started yet. Set `TRACE` to watch it.
+pub fn scenario(name: &str, test: impl AsyncFnOnce(&Archive)) {
+    let unpacked = unpack(name);
     let tracing = if std::env::var_os("TRACE").is_some() { Tracing::Debug } else { Tracing::Off };
     let run = simhost::run(0, tracing, async |world| {
         let hosts = (1..).map(|number| format!("127.0.0.{number}"));

@@ -261,3 +261,15 @@ async fn at_end_of_log(host: &Host, voter: &Engine, scratch: &str) -> Vec<Row> {
     rows.retain(|row| row.table != ANSWERS);
     rows
 }
+
+#[tokio::test]
+async fn a_recovery_that_is_only_planned_leaves_an_old_directory_in_its_format() {
+    let (unpacked, host) = (crate::archive::unpack("1+2-stopped"), host::Host::real());
+    let dir = unpacked.path().join(crate::archive::META);
+    let format = || std::fs::read(dir.join("voter/format")).unwrap();
+    let link = client::MetaLink::new(&host, Vec::new(), transport::ClusterKey::from_bytes([9; 32]));
+    let before = format();
+    let planned = stripeline_node::recovery::Recovery::plan(&host, &dir, None, &link).await;
+    assert_eq!(format(), before);
+    assert!(planned.is_err_and(|refusal| refusal.to_string().contains("earlier release")));
+}

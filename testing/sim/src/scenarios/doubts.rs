@@ -346,6 +346,9 @@ fn a_write_in_doubt_holds_up_no_other_file_of_its_dead_writer() {
         let silent = cluster.daemons().into_iter().find(|it| it.node == all[0]).expect("it is a server");
         all[0].power_off();
         all[2].restore(image);
+        // The hold begins at the first poll, which must come before the supervisor's next turn.
+        let mut held_down = std::pin::pin!(cluster.hold_down(&silent, SECOND * 300));
+        assert!(futures::poll!(&mut held_down).is_pending());
 
         let next = workload.worker(cluster).await;
         let locks = async |name| {
@@ -360,7 +363,7 @@ fn a_write_in_doubt_holds_up_no_other_file_of_its_dead_writer() {
             assert!(locks("shared").await);
             assert!(!locks("guard").await, "this lock may have guarded the write in doubt");
         };
-        join(cluster.hold_down(&silent, SECOND * 300), calls).await;
+        join(held_down, calls).await;
         inspection::await_health(cluster).await?;
         assert!(locks("guard").await);
         for name in ["buffered", "shared", "guard"] {
