@@ -188,7 +188,7 @@ impl Client {
     }
 
     /// The data path of a regular file, brought up to date with its inode. It is shared if the file is open.
-    pub(super) async fn file(&self, id: FileId, contents: &Contents) -> Result<File> {
+    pub(crate) async fn file(&self, id: FileId, contents: &Contents) -> Result<File> {
         let Contents { layout, generation, mtime_order, .. } = contents;
         // After a restore, a file that is open here may have come back with another layout.
         if let Some(file) = self.session().file(id).filter(|file| file.layout() == layout) {

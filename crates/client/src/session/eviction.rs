@@ -8,7 +8,7 @@
 //! - A request to the service names the lease, and is refused once that has ended.
 //! - Nobody gets a capability to write, because nothing would stop its holder.
 //!
-//! After a lapse the client is *evicted*, until the descriptors that lost such locks are closed. The lock that an append takes
+//! After a lapse the client is *evicted*, until the descriptors that lost such locks are closed, or it [regains](super::regain) the locks. The lock that an append takes
 //! is not one of them: it guards only that append.
 //!
 //! No ordinary user may keep the others out for long. So a holder that stops another user is killed, a minute after the loss.
@@ -64,6 +64,12 @@ struct LostLock {
 impl Evictions {
     pub fn note_lock(&mut self, file: FileId) {
         self.locked.insert(file);
+    }
+
+    /// The file's locks from `lease` are held again, and never passed on.
+    pub fn note_regained(&mut self, file: FileId, lease: Option<LeaseId>) {
+        self.lost.retain(|_, lost| (lost.holder.file, Some(lost.lease)) != (file, lease));
+        self.note_lock(file);
     }
 
     /// The lost locks that stop a user's changes.

@@ -98,7 +98,9 @@ impl Session {
         }
         self.resume_writers(link, lease).await?;
         self.introduce(link, lease).await?;
+        let regained = self.regain_locks(link, lease).await?;
         let state = &mut *self.state.lock();
+        self.note_regained(state, regained);
         self.end_gap(state);
         state.lease = Some(lease);
         self.note_vouched(state, lease, sent);
@@ -187,6 +189,7 @@ impl Session {
         Vec::from_iter(spoilt.map(|(&id, _)| id)).into_iter().for_each(|id| state.note_spoilt(id));
         Self::lose_permits(state);
         self.lease_news.notify_waiters();
+        state.lapsed = state.lease;
         state.lease.take()
     }
 

@@ -23,6 +23,8 @@ pub struct Holdings {
     wishes: Vec<Wish>,
     /// Descriptors that had a lock when a lease lapsed, and whether an application held it exclusively.
     lost: BTreeMap<Descriptor, bool>,
+    /// What was held at a lapse, until the next lease begins. An unlock drops all of it.
+    pub(super) lapsed: Vec<(Lock, Descriptor)>,
     /// See [`protocol::namespace::Claim::closing`].
     pub(super) closing: BTreeSet<(Descriptor, LockOwner)>,
     pub(super) changes: Outstanding,
@@ -158,6 +160,9 @@ impl Holdings {
 
     /// Cuts a range out of an owner's locks. Returns whether it had any of it.
     pub fn release(&mut self, family: LockFamily, owner: LockOwner, range: &RangeInclusive<u64>) -> bool {
+        if self.lapsed.iter().any(|(lock, _)| (lock.family, lock.owner) == (family, owner)) {
+            self.lapsed.clear();
+        }
         let released = self.cut_out(family, owner, range);
         if self.held.iter().all(|(lock, _)| lock.owner != owner) {
             self.closing.retain(|&(_, closing)| closing != owner);
@@ -196,6 +201,7 @@ impl Holdings {
     /// Forgets a descriptor. Returns whether it had any lock.
     pub fn close(&mut self, descriptor: Descriptor) -> bool {
         self.lost.remove(&descriptor);
+        self.lapsed.retain(|&(_, through)| through != descriptor);
         self.closing.retain(|&(through, _)| through != descriptor);
         let released = self.held.extract_if(.., |(_, through)| *through == descriptor);
         let released = released.map(|(lock, _)| lock).collect();
@@ -204,10 +210,25 @@ impl Holdings {
 
     /// The lease has lapsed, so others may have been given these locks. The service sees to their changes first.
     pub fn lose(&mut self) {
+        if self.guarding_locks().next().is_some() {
+            self.lapsed =
+                self.held.iter().filter(|(lock, _)| lock.family != LockFamily::Append).cloned().collect();
+        }
         for (lock, descriptor) in mem::take(&mut self.held) {
             *self.lost.entry(descriptor).or_default() |= lock.guards_others();
         }
         (self.closing, self.changes, self.leaving, self.is_leaving_attended) = Default::default();
+    }
+
+    /// See [`super::regain`].
+    pub fn regainable(&self) -> Vec<Lock> {
+        self.lapsed.iter().map(|(lock, _)| lock.clone()).collect()
+    }
+
+    /// Returns whether there was anything left to hold again.
+    pub fn regain(&mut self) -> bool {
+        self.held = mem::take(&mut self.lapsed);
+        !self.held.is_empty()
     }
 
     fn of_owner(&self, family: LockFamily, owner: LockOwner) -> impl Iterator<Item = &Lock> {

@@ -23,6 +23,7 @@ mod origin;
 mod permits;
 mod programs;
 mod quota;
+mod regain;
 mod set_id;
 mod spare_holds;
 mod validity;
@@ -102,6 +103,8 @@ pub(crate) struct Session {
 struct State {
     /// `None` from the news of a lapse until there is a new lease.
     lease: Option<LeaseId>,
+    /// The last lease that was lost.
+    lapsed: Option<LeaseId>,
     /// The latest leader heard of. Grants by earlier ones are ignored.
     term: Term,
     /// The lease stood at some time after this: see [`certainty`].
@@ -187,6 +190,7 @@ impl Session {
     pub async fn begin(servers: &Servers, meta: MetaLink) -> Result<Arc<Self>> {
         let state = State {
             lease: None,
+            lapsed: None,
             term: Term::default(),
             vouched: Moment::now(servers),
             stood_at: FencingToken::default(),

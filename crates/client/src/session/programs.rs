@@ -7,12 +7,12 @@ use std::time::Duration;
 use host::Task;
 use parking_lot::Mutex;
 use protocol::FileId;
-use protocol::namespace::{Hold, Refusal, Run};
+use protocol::namespace::{ConfirmLease, Hold, LeaseId, Refusal, Run};
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
 
 use super::Session;
-use crate::{Client, Error, Result};
+use crate::{Client, Error, File, Measure, Result};
 
 /// The kernel reports a last close after the call has returned, and closes are then gathered. So an obstacle gets a series of
 /// pauses to go away, which double from the first of these until they reach the second.
@@ -21,10 +21,19 @@ const PAUSE_MAX: Duration = Duration::from_secs(1);
 
 /// The files that run on this client.
 #[derive(Default)]
-pub(super) struct Programs(Mutex<BTreeMap<FileId, Weak<OnceCell<Task>>>>);
+pub(super) struct Programs(Mutex<BTreeMap<FileId, Weak<OnceCell<Program>>>>);
 
 /// Keeps a file from being written until it is dropped. All of a client's programs from one file share a hold.
-pub struct Running(#[allow(dead_code, reason = "only its end matters")] Arc<OnceCell<Task>>);
+pub struct Running(#[allow(dead_code, reason = "only its end matters")] Arc<OnceCell<Program>>);
+
+struct Program {
+    _keeper: Task,
+    /// The lease under which it started. While that stands, nobody can have written the file.
+    lease: LeaseId,
+    file: File,
+    /// The file as it was then.
+    measure: Measure,
+}
 
 /// Closes its hold when it is dropped.
 pub(super) struct RunHold(Arc<Session>, pub Hold);
@@ -49,6 +58,25 @@ impl Session {
                 return Err(refusal.into());
             }
         }
+    }
+
+    /// Fails if a program runs here from this file, and another node has changed the file during a lapse. Call it after reading
+    /// pages, so that the program gets `SIGBUS` and never another program's code.
+    pub(super) async fn check_program(&self, file: FileId) -> Result<()> {
+        let shared = self.programs.0.lock().get(&file).and_then(Weak::upgrade);
+        let Some(program) = shared.as_ref().and_then(|it| it.get()) else { return Ok(()) };
+        let seems_to_stand = self.unexpired_lease(&self.state.lock()) == Some(program.lease);
+        if seems_to_stand && self.servers.options().trusts_clocks {
+            return Ok(());
+        }
+        let (then, now) = (program.measure, program.file.measure().await?);
+        if (then.size, then.written) == (now.size, now.written)
+            || self.meta.call(ConfirmLease(program.lease)).await?.is_some()
+        {
+            return Ok(());
+        }
+        tracing::warn!(%file, "a program was overwritten while this node was out of reach; start it again once all its processes have ended");
+        Err(Refusal::TextBusy.into())
     }
 
     /// A lapse ends the hold. It is taken again, unless the file has got a writer meanwhile.
@@ -78,9 +106,13 @@ impl Client {
         };
         let begin = async {
             let held = self.despite_late_closes(|| session.take_run_hold(file, false)).await?;
-            Ok::<_, Error>(session.host.spawn(session.clone().keep_run_hold(file, held)))
+            let data = self.file(file, &self.contents(file).await?.ok_or(Refusal::Invalid)?).await?;
+            let (lease, measure) = (held.1.lease, data.measure().await?);
+            let _keeper = session.host.spawn(session.clone().keep_run_hold(file, held));
+            Ok::<_, Error>(Program { _keeper, lease, file: data, measure })
         };
         shared.get_or_try_init(|| begin).await?;
+        session.check_program(file).await?;
         Ok(Running(shared))
     }
 

@@ -201,6 +201,18 @@ impl Fencing<'_> {
         self.deliver(file, None).await.map(|()| outcome)
     }
 
+    /// Fences a file's lapsed writers, unless a live one will keep the program from starting anyway.
+    pub async fn fence_for_program(&self, file: FileId) -> Result<(), NotLeader> {
+        if self
+            .leader
+            .peek(|tables| Ok(writers::has_any(tables, file)? && !writers::has_live_writer(tables, file)?))?
+        {
+            self.propose(None, Change::FenceWriters(file)).await?;
+            self.deliver(file, None).await?;
+        }
+        Ok(())
+    }
+
     pub async fn exclude_writers(&self, id: RequestId, call: ExcludeWriters) -> Result<Bytes, NotLeader> {
         let file = call.file;
         let outcome = self.propose(Some(id), Change::ExcludeWriters(call)).await?;

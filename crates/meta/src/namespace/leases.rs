@@ -58,6 +58,9 @@ const DOUBTS_WAIT: Duration = Duration::from_secs(3);
 /// A lapse that has taken this long looks for files that can go ahead of the rest, and so on at this interval.
 const PARTIAL_LAPSE_INTERVAL: Duration = Duration::from_secs(2);
 
+/// The most files that are kept for [`Leases::regain`]. Most lapsed clients never return.
+const UNWANTED_MAX: usize = 1 << 16;
+
 /// Files, each listed once with each of its groups.
 type ToFence = Vec<(FileId, GroupId)>;
 
@@ -77,6 +80,8 @@ struct Memory {
     /// The leases that lapse at the next tick, because their clients have given them up.
     given_up: BTreeSet<LeaseId>,
     files: BTreeMap<FileId, FileLocks>,
+    /// The files that a lapsed lease had locked exclusively, and that nobody has asked to lock since.
+    unwanted: BTreeMap<FileId, LeaseId>,
     /// The files on which a try may be waiting for each client's word.
     doubts: BTreeMap<LeaseId, watch::Sender<BTreeSet<FileId>>>,
 }
@@ -115,7 +120,7 @@ impl Leases {
             let Some(claims) = reclaim else { return Ok(Ok(())) };
             for claim in claims {
                 if holds::is_held_by(tables, claim.file, lease)? {
-                    memory.files.entry(claim.file).or_default().declare(lease, claim);
+                    memory.declare(lease, claim);
                 }
             }
             memory.files.values_mut().for_each(|locks| locks.excuse(lease));
@@ -134,6 +139,31 @@ impl Leases {
     pub async fn declare(&self, call: Declare) -> Result<Result<Option<Verdict>, LeaseError>, NotLeader> {
         let Declare { lease, term, claim, awaited } = call;
         self.decide(lease, term, claim.file, Some(claim), awaited).await
+    }
+
+    /// The client may be back before its lapse is over. It is then kept waiting for a renewal's time at most.
+    pub async fn regain(&self, call: protocol::namespace::RegainLocks) -> Result<Vec<FileId>, NotLeader> {
+        for _ in 0..RENEWAL_TICKS {
+            if !self.memory.lock().lapsing.contains(&call.lapsed) {
+                break;
+            }
+            tokio::time::sleep(TICK).await;
+        }
+        let regained = self.admit(call.lease, Term(self.leader.term()), |memory, tables| {
+            let mut files = Vec::new();
+            for claim in call.claims {
+                if memory.unwanted.get(&claim.file) == Some(&call.lapsed)
+                    && holds::is_held_by(tables, claim.file, call.lease)?
+                {
+                    files.push(claim.file);
+                    memory.declare(call.lease, claim);
+                }
+            }
+            Ok(Ok(files))
+        });
+        let files = regained.await?.unwrap_or_default();
+        // A later leader may have granted them to others.
+        self.leader.confirm().await.map(|()| files)
     }
 
     pub async fn await_verdict(
@@ -158,10 +188,10 @@ impl Leases {
             if !holds::is_held_by(tables, file, lease)? {
                 return Ok(Err(LeaseError::NotOpen));
             }
-            let locks = memory.files.entry(file).or_default();
             if let Some(claim) = claim {
-                locks.declare(lease, claim);
+                memory.declare(lease, claim);
             }
+            let locks = memory.files.entry(file).or_default();
             Ok(Ok(awaited.and_then(|ticket| locks.decision(lease, ticket))))
         });
         let (verdict, patience) = match admitted.await? {
@@ -405,7 +435,10 @@ impl Leases {
         }
         let end = |&lease| self.leader.propose(None, Command::new(&self.leader, Change::LapseLease(lease)));
         try_join_all(leases.iter().map(end)).await?;
-        leases.into_iter().for_each(|lease| self.forget(lease));
+        for lease in leases {
+            self.memory.lock().note_unwanted(lease);
+            self.forget(lease);
+        }
         Ok(())
     }
 
@@ -457,6 +490,25 @@ impl Leases {
 }
 
 impl Memory {
+    fn declare(&mut self, lease: LeaseId, claim: Claim) {
+        let (file, locks) = (claim.file, self.files.entry(claim.file).or_default());
+        locks.declare(lease, claim);
+        if self.unwanted.get(&file).is_some_and(|&lapsed| locks.is_wanted_by_others(lapsed)) {
+            self.unwanted.remove(&file);
+        }
+    }
+
+    fn note_unwanted(&mut self, lease: LeaseId) {
+        for (&file, locks) in &self.files {
+            if locks.may_guard_others_for(lease) && !locks.is_wanted_by_others(lease) {
+                if self.unwanted.len() >= UNWANTED_MAX {
+                    self.unwanted.pop_first();
+                }
+                self.unwanted.insert(file, lease);
+            }
+        }
+    }
+
     /// Wakes the requests of the clients whose word a try on this file is waiting for. Returns whether there are any.
     fn post_doubts(&mut self, file: FileId) -> bool {
         let doubted = self.files.get(&file).map(FileLocks::doubted).unwrap_or_default();

@@ -143,6 +143,16 @@ impl FileLocks {
             || self.held().any(|held| held.lease == lease && held.lock.guards_others())
     }
 
+    /// Whether any other client holds a lock, may hold one, or waits for one.
+    pub fn is_wanted_by_others(&self, lease: LeaseId) -> bool {
+        let askers = self
+            .queue
+            .iter()
+            .filter(|it| it.is_undecided() && it.wish.patience != Patience::Test)
+            .map(|it| it.lease);
+        self.held().map(|it| it.lease).chain(askers).chain(self.unheard.iter().copied()).any(|it| it != lease)
+    }
+
     /// Who has the turn to append, if anyone. `None` while a client may have it from an earlier leader.
     pub fn append_turn(&self) -> Option<Option<AppendTurnId>> {
         let turn = self.held().find(|held| held.lock.family == LockFamily::Append);

@@ -200,6 +200,8 @@ enum Change {
     AdoptRules,
     /// A `BeginWriting` that fences nobody, because the file's lapsed writers are paused ranks of the opener's own job.
     JoinWriting(protocol::namespace::BeginWriting),
+    /// A `Run` that lapsed writers are in the way of, too.
+    StartProgram(protocol::namespace::Run),
 }
 
 impl Change {
@@ -374,6 +376,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::Raced => encode::<()>(Err(Refusal::Raced.into())),
         Change::NoteReads(call) => encode(atimes::set(edit, call)),
         Change::SetQuota(call) => encode(quota::set(edit, call)),
+        Change::StartProgram(call) => encode(programs::start(edit.tables, call)),
         Change::Run(call) => encode(programs::run(edit.tables, call)),
         Change::Count(step) => encode(usage::apply(edit, step)),
         Change::OpenLockFile(call) => encode(lock_file::open(edit, call)),

@@ -10,6 +10,11 @@ use super::{Stop, holds, require, writers};
 /// By file, lease and hold. A row ends with its hold.
 const RUNS: Table<(u64, u64, u64), ()> = Table::new(91);
 
+pub fn start(tables: &mut Tables, call: Run) -> Result<(), Stop> {
+    require(!writers::has_any(tables, call.file)?, Refusal::TextBusy)?;
+    run(tables, call)
+}
+
 pub fn run(tables: &mut Tables, Run { file, hold, is_writer }: Run) -> Result<(), Stop> {
     holds::check(tables, hold)?;
     let node = Node::load(tables, file)?;

@@ -261,6 +261,7 @@ impl Service {
                 return Ok(wire::encode(&renewed.map(|(position, recalls)| (position, recalls, revision))));
             }
             Request::ConfirmLease(call) => return Ok(wire::encode(&self.leases.confirm(call.0).await?)),
+            Request::RegainLocks(call) => return Ok(wire::encode(&self.leases.regain(call).await?)),
             Request::Declare(call) => return Ok(wire::encode(&self.leases.declare(call).await?)),
             Request::AwaitVerdict(call) => return Ok(wire::encode(&self.leases.await_verdict(call).await?)),
             Request::AwaitDoubts(call) => return Ok(wire::encode(&self.leases.await_doubts(call).await?)),
@@ -332,7 +333,11 @@ impl Service {
             }
             Request::AwaitTurn(call) => return Ok(wire::encode(&self.inode_leases.await_turn(call).await?)),
             Request::ExcludeWriters(call) => return fencing.exclude_writers(id, call).await,
-            Request::Run(call) => Change::Run(call),
+            Request::Run(call) if call.is_writer => Change::Run(call),
+            Request::Run(call) => {
+                fencing.fence_for_program(call.file).await?;
+                Change::StartProgram(call)
+            }
             Request::OpenLockFile(call) => Change::OpenLockFile(call),
             Request::SetAttributes(call) => Change::SetAttributes(call),
             Request::SetStriping(call) => Change::SetStriping(call),

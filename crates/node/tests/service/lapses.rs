@@ -3,13 +3,14 @@
 //! It wakes with the servers in reach and the metadata service out of reach, so that it cannot hear of the lapse first.
 
 use std::pin::pin;
+use std::sync::Arc;
 
 use client::namespace::{
     Access, Changes, Credentials, LEASE_TIME, Lock, LockFamily, LockMode, LockOwner, OpenOptions, ROOT,
     RenameMode,
 };
 use client::{Buffering, Client, Handle, Options};
-use futures::future::join;
+use futures::future::{BoxFuture, join};
 use protocol::guest::Right;
 use tokio::time::{sleep, timeout};
 
@@ -382,4 +383,69 @@ fn a_directorys_lock_passes_on_at_a_lapse_and_its_last_holder_then_writes_nothin
         drop(lock);
         a.lock_directory(ROOT, true).await.unwrap();
     });
+}
+
+#[test]
+fn a_lost_lock_that_nobody_else_wanted_is_taken_again_and_stops_nobody() {
+    scenario(async |site| {
+        let (a, b) = clients(site, false).await;
+        let (data, lock) = (open(&a, "data").await, overwrite(&a, "lock").await);
+        let reader = b.open_for(lock.id(), Access::READ).await.unwrap();
+        for _lapse in 0..2 {
+            site.world.node("a").suspend(sleep(LEASE_TIME * 2)).await;
+            sleep(seconds(10)).await;
+            data.write(0, b"later").await.unwrap();
+            open(&a, "new").await;
+            assert!(reader.try_lock(exclusive()).await.is_err());
+        }
+        drop(lock);
+        timeout(LEASE_TIME, reader.lock(exclusive())).await.expect("it has been released").unwrap();
+    });
+}
+
+#[test]
+fn a_programs_start_fences_a_writer_that_has_lapsed() {
+    scenario(async |site| {
+        let (a, b) = clients(site, false).await;
+        let writer = open(&a, "program").await;
+        let start = async {
+            sleep(LEASE_TIME * 2).await;
+            b.run(writer.id()).await.unwrap()
+        };
+        let _running = site.world.node("a").suspend(start).await;
+        assert!(matches!(writer.write(0, b"new").await, Err(client::Error::Fenced)));
+    });
+}
+
+#[test]
+fn a_running_program_gets_no_page_of_a_file_that_was_rewritten_during_a_lapse() {
+    struct NoPages;
+    impl client::Cache for NoPages {
+        fn evict(self: Arc<Self>, _: std::ops::Range<u64>, _: client::Cause) -> BoxFuture<'static, ()> {
+            Box::pin(async {})
+        }
+    }
+    for how in [Halt::Suspend, Halt::Freeze] {
+        scenario(async |site| {
+            let (a, b) = clients(site, false).await;
+            open(&b, "program").await.write(0, b"old").await.unwrap();
+            let id = a.resolve("program").await.unwrap();
+            let (running, file) = (a.run(id).await.unwrap(), a.open_for(id, Access::READ).await.unwrap());
+            let watcher = a.servers().watcher();
+            let watch = Arc::new(watcher.watch(id, protocol::watch::Kind::ToldAfterwards, Arc::new(NoPages)));
+            let fault = || file.read_watched(watch.clone(), 0, 3);
+            assert_eq!(halt(site, how, sleep(LEASE_TIME * 2), fault()).await.unwrap(), "old");
+            sleep(LEASE_TIME).await;
+            let rewrite = async {
+                sleep(LEASE_TIME * 2).await;
+                open(&b, "program").await.write(0, b"new").await.unwrap();
+            };
+            assert!(halt(site, how, rewrite, fault()).await.is_err());
+            sleep(LEASE_TIME).await;
+            assert!(fault().await.is_err() && a.run(id).await.is_err());
+            drop(running);
+            let _again = a.run(id).await.unwrap();
+            assert_eq!(fault().await.unwrap(), "new");
+        });
+    }
 }

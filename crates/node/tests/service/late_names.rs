@@ -30,6 +30,8 @@ const CASES: &[(&str, &str)] = &[
     ("xattr f 1", "xattr f 2"),
 ];
 
+const LOOKED_UP: &str = "names looked up";
+
 /// Runs a script in a directory.
 pub async fn act(client: &Client, top: &str, script: &str) -> Result<()> {
     for call in script.split("; ") {
@@ -39,7 +41,7 @@ pub async fn act(client: &Client, top: &str, script: &str) -> Result<()> {
         let (id, number) = (client.resolve(&path).await, words[2].parse::<u16>().ok());
         let set = async |changes| client.set_attributes(id.clone()?, changes).await.map(drop);
         let mut changes = Changes::default();
-        tracing::debug!(rare = "test has looked its names up");
+        tracing::debug!(rare = LOOKED_UP);
         sleep(seconds(1) / 100).await;
         match words[0] {
             "create" => {
@@ -92,7 +94,7 @@ async fn lands_late(
 ) -> bool {
     let (machine, daemons) = (site.world.node("a"), crate::requeues::daemons(site));
     let hold_up = async {
-        site.world.next_rare("test has looked its names up").await;
+        site.world.next_rare(LOOKED_UP).await;
         daemons.iter().for_each(|daemon| site.world.cut(&machine, daemon));
     };
     machine.set_link_latency(Some(Latency { usual: 50, slow_share: 0.0, slow: 0 }));

@@ -77,6 +77,18 @@ pub struct RenewLease {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ConfirmLease(pub LeaseId);
 
+/// Holds again, under a new lease, the locks on each file that nobody else has asked to lock since the old one lapsed. The reply
+/// lists those files. Only the leader that ended the old lease knows them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RegainLocks {
+    /// The old lease.
+    pub lapsed: LeaseId,
+    /// The new one.
+    pub lease: LeaseId,
+    /// What the client held.
+    pub claims: Vec<Claim>,
+}
+
 /// What a client must put right before it can renew or lock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LeaseError {
@@ -106,7 +118,7 @@ pub struct Open {
 }
 
 /// Takes a hold for a program that runs from a file. It is refused with [`super::Refusal::TextBusy`] if the file has a live
-/// writer, and while it stands, so are opens for writing and truncates.
+/// writer, and while it stands, so are opens for writing and truncates. A program's start fences the writers that have lapsed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Run {
     /// The file.

@@ -42,7 +42,7 @@ pub use inode_lease::{
 };
 pub use lease::{
     BeginLease, Close, ConfirmLease, EndLease, Hold, HoldId, LEASE_TIME, LeaseError, LeaseId, Open,
-    RenewLease, Retake, Run, Term,
+    RegainLocks, RenewLease, Retake, Run, Term,
 };
 pub use lock::{
     AppendTurnId, AwaitDoubts, AwaitVerdict, Claim, Declare, Doubt, Fence, Lock, LockFamily, LockMode,
@@ -166,6 +166,7 @@ crate::calls! {
         GetQuotas => Answer<OwnQuotas>,
         ListQuotas => Answer<QuotaPage>,
         GetHeadroom => Headrooms,
+        RegainLocks => Vec<FileId>,
     }
 }
 

@@ -72,6 +72,7 @@ impl Request {
             | Self::OpenLockFile(_)
             | Self::PlanOrphan(_)
             | Self::ReadLink(_)
+            | Self::RegainLocks(_)
             | Self::RenewLease(_)
             | Self::ResumeWriting(_)
             | Self::Retake(_)

@@ -82,6 +82,7 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         | Change::AdoptRules
         | Change::SetQuota(_)
         | Change::NoteReads(_)
+        | Change::StartProgram(_)
         | Change::Run(_) => Vec::new(),
     })
 }

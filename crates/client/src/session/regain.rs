@@ -1,0 +1,40 @@
+//! Takes back the exclusive locks that a lapse has freed, if nobody else has asked for them: see [`RegainLocks`].
+//!
+//! A lost lock stops every user's changes, because it may guard them ([`super::eviction`]). One that never passed on has guarded
+//! them all along. Its own descriptor still fails, so that the holder learns of the lapse.
+
+use std::mem;
+
+use protocol::FileId;
+use protocol::namespace::{Claim, LeaseId, RegainLocks};
+
+use super::{Session, State};
+use crate::{MetaLink, Result};
+
+impl Session {
+    /// Returns the files whose locks the service now holds under `lease`.
+    pub(super) async fn regain_locks(&self, link: &MetaLink, lease: LeaseId) -> Result<Vec<FileId>> {
+        let call = {
+            let state = &mut *self.state.lock();
+            let serial = state.next();
+            let lapsed = state.files.iter().map(|(&file, open)| (file, open.holdings.regainable()));
+            let claim = |(file, held)| Claim { file, serial, held, wishes: Vec::new(), closing: Vec::new() };
+            let claims = Vec::from_iter(lapsed.filter(|(_, held)| !held.is_empty()).map(claim));
+            state.lapsed.filter(|_| !claims.is_empty()).map(|lapsed| RegainLocks { lapsed, lease, claims })
+        };
+        let Some(call) = call else { return Ok(Vec::new()) };
+        Ok(link.call(call).await?)
+    }
+
+    /// Call it as the new lease comes into use. A holder may have let go meanwhile, so each claim is declared again.
+    pub(super) fn note_regained(&self, state: &mut State, files: Vec<FileId>) {
+        for file in files {
+            if state.files.get_mut(&file).is_some_and(|open| open.holdings.regain()) {
+                tracing::info!(%file, "nobody took this file's locks during the lapse, so they are held again");
+                state.evictions.note_regained(file, state.lapsed);
+            }
+            self.declare_later(state, file);
+        }
+        state.files.values_mut().for_each(|open| drop(mem::take(&mut open.holdings.lapsed)));
+    }
+}
