@@ -162,3 +162,27 @@ fn a_distant_client_gets_its_turn_at_an_inode_that_near_ones_keep_changing() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "HI5: a dead caller's unlink deleted a later write")]
+fn known_bug_hi5_a_second_attempt_that_is_held_up_briefly_undoes_no_write() {
+    scenario(async |site| {
+        let (a, b) = two_clients(site).await;
+        let file = b.create_path("f", OpenOptions::default()).await.unwrap();
+        sleep(seconds(5)).await;
+        let (machine, leader) = (site.world.node("a"), site.world.node("m0"));
+        site.world.cut(&leader, &machine);
+        let hold_up_second_attempt = async {
+            sleep(seconds(1) / 10).await;
+            site.world.cut(&machine, &leader);
+            site.world.mend(&leader, &machine);
+        };
+        let unlink = timeout(seconds(1) / 5, a.unlink(client::namespace::ROOT, b"f"));
+        assert!(futures::join!(unlink, hold_up_second_attempt).0.is_err());
+        file.write(0, b"later").await.unwrap();
+        b.resolve("f").await.unwrap();
+        site.world.mend(&machine, &leader);
+        sleep(seconds(5)).await;
+        b.resolve("f").await.expect("HI5: a dead caller's unlink deleted a later write");
+    });
+}

@@ -140,3 +140,30 @@ fn a_directory_is_not_removed_in_place_of_the_one_that_the_caller_looked_up() {
         expecting(empty).rmdir(ROOT, b"run").await.unwrap();
     });
 }
+
+#[test]
+#[should_panic(expected = "EX17: the old job wrote over its successor")]
+fn known_bug_ex17_a_node_that_returns_before_its_lapse_does_not_overwrite_its_successor() {
+    scenario(async |site| {
+        let (old, other) = begin(site, None).await;
+        let file = old.scope(old.client.open_path("run/ckpt")).await.unwrap();
+        let requeue = async {
+            sleep(seconds(5)).await;
+            Job::start(site, &other, None).act("save ckpt").await.unwrap();
+        };
+        let machine = site.world.node("old");
+        futures::join!(machine.suspend(sleep(seconds(8))), requeue);
+        file.write(0, b"stale").await.expect_err("EX17: the old job wrote over its successor");
+    });
+}
+
+#[test]
+#[should_panic(expected = "EX17: the old job wrote over its successor")]
+fn known_bug_ex17_an_old_job_cannot_reopen_what_a_standby_has_taken() {
+    scenario(async |site| {
+        let (old, other) = begin(site, None).await;
+        let standby = Job::start(site, &other, None);
+        in_gap(site, standby.act("save ckpt")).await.unwrap();
+        old.act("save ckpt").await.expect_err("EX17: the old job wrote over its successor");
+    });
+}
