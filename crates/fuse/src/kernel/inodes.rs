@@ -12,6 +12,7 @@ use fuser::INodeNo;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, RwLock};
 
+use crate::caller::thread::Thread;
 use crate::kernel::dentry::flock_guards::Mirror;
 use crate::kernel::ledger::{LEDGER, Row, Use};
 use crate::kernel::size::bounds::Bounds;
@@ -47,6 +48,8 @@ pub(crate) struct OpenInode {
     pub rises: Rises,
     /// Whether the file has been read into the page cache.
     pub has_pages: bool,
+    /// Whether the gate has let a read go on that ends at the kernel's size.
+    pub has_sized_reads: bool,
     /// Whether the kernel's size follows the file's end, for a mapping.
     pub is_followed: bool,
     /// Lets the watchdog make the size far, with how often it had done such a thing at the last look.
@@ -192,6 +195,14 @@ impl Inodes {
 
     fn opens(&self, node: INodeNo) -> usize {
         self.if_open(node, |open| open.opens).unwrap_or(0)
+    }
+
+    /// See [`Rises::note_told`]. A sweep can yet take the size back, after the thread has begun its copy.
+    pub(crate) fn note_told(&self, node: INodeNo, thread: Option<Thread>, size: u64) {
+        self.if_known(node, |inode| {
+            let size = inode.size.bounds.below_sweeps(size);
+            inode.open.iter_mut().for_each(|open| open.rises.note_told(thread, size));
+        });
     }
 
     pub(crate) fn may_have_pages(&self, node: INodeNo) -> bool {

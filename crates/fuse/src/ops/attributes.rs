@@ -131,7 +131,6 @@ impl Volume {
         wanted.size.inspect(|&size| self.files.opens.failed_writes.note_truncated(attributes.id, size));
         self.directories.observe(&attributes);
         self.files.inodes.note_rights_set(node, &attributes);
-        self.files.inodes.if_open(node, |it| it.rises.note_fall(attributes.size));
         attributes.size = Box::pin(self.files.size_for_change(
             caller,
             node,

@@ -445,3 +445,28 @@ fn without_the_gate_a_splice_misses_nothing_after_the_first() {
         assert_eq!(read(&there).unwrap(), b"the second");
     }
 }
+
+#[test]
+fn as_root_a_touch_ends_no_asynchronous_read_or_copy_inside_the_file() {
+    let [here, there] = on_both(&HEALTHY, "touched-and-read");
+    let (writer, reader, copy) =
+        (open(&there), File::open(&here).unwrap(), open(&here.with_extension("copy")));
+    // It keeps the kernel's size near.
+    let _appender = File::options().append(true).open(&here).unwrap();
+    thread::scope(|scope| {
+        let follower = scope.spawn(|| {
+            for offset in (0..1000).map(|nth| nth * 6) {
+                writer.write_all_at(b"one", offset).unwrap();
+                assert_eq!(syscalls::read_asynchronously(&reader, offset as i64).unwrap(), b"one");
+                writer.write_all_at(b"two", offset + 3).unwrap();
+                assert_eq!(reader.metadata().unwrap().len(), offset + 6);
+                let try_copy =
+                    || rustix::fs::copy_file_range(&reader, Some(&mut (offset + 3)), &copy, Some(&mut 0), 3);
+                assert_eq!((0..1000).find_map(|_| try_copy().ok()), Some(3));
+            }
+        });
+        while !follower.is_finished() {
+            reader.set_modified(std::time::UNIX_EPOCH).unwrap();
+        }
+    });
+}

@@ -136,5 +136,34 @@ def mapped_again(here, there):
             time.sleep(0.02)
 
 
+def beside_truncate(here, there, call):
+    """The other mount writes as soon as it sees a cut, whose caller gets its processor back late."""
+    processor = {min(os.sched_getaffinity(0))}
+
+    def spin():
+        os.sched_setaffinity(0, processor)
+        sum(range(1_000_000))
+
+    def shorten(path):
+        os.sched_setaffinity(0, processor)
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        os.nice(5)
+        os.open(path, os.O_WRONLY | os.O_TRUNC) if call == "open" else os.truncate(path, 100)
+    with repeating(spin), repeating(spin):
+        for nth in range(60):
+            writer = create(f"{there}{nth}", b"o" * PAGE)
+            page = mmap.mmap(os.open(f"{here}{nth}", os.O_RDWR), PAGE)
+            assert page[0]
+            truncater = start(shorten, f"{here}{nth}")
+            while os.pread(writer, 1, 200):
+                pass
+            os.pwrite(writer, b"n" * PAGE, 0)
+            page[0] = ord("s")
+            finish(truncater)
+            page[1] = ord("s")
+            page.flush()
+            assert os.pread(writer, PAGE, 0) == b"ss".ljust(PAGE, b"n"), "a truncate has cut off later bytes"
+
+
 if __name__ == "__main__":
     globals()[sys.argv[1]](*sys.argv[2:])

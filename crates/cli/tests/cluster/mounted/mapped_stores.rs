@@ -71,6 +71,11 @@ fn a_copy_into_a_page_keeps_the_stores_to_its_other_bytes() {
 }
 
 #[test]
+fn a_truncate_that_returns_late_takes_nothing_from_later_writes_and_stores() {
+    ["truncate", "open"].into_iter().for_each(|call| play("beside_truncate", Some(call)));
+}
+
+#[test]
 fn a_file_that_is_mapped_again_follows_its_growth_again() {
     play("mapped_again", None);
 }
@@ -142,6 +147,22 @@ fn a_touch_of_a_page_that_was_added_during_a_pause_waits_and_the_size_comes_back
     thaw(&cluster);
     has_risen.unwrap();
     assert!(mapper.dies_at(FAR + 4096));
+}
+
+#[test]
+#[should_panic(expected = "KE9: a touch of a written page gave SIGBUS")]
+fn known_bug_ke9_a_touch_of_a_page_that_was_added_during_a_pause_waits_beside_an_appender() {
+    let cluster = launch(&[]);
+    let [here, there] = on_both(&cluster, "file");
+    let (writer, _appender) = (with_old_bytes(&here), File::options().append(true).open(&there).unwrap());
+    let mut mapper = Mapper::start(&there, libc::MAP_SHARED);
+    assert_eq!(mapper.look(0), "old");
+    while_paused(&cluster, || {
+        writer.write_all_at(b"far", FAR).unwrap();
+        mapper.ask(FAR);
+        mapper.await_fault();
+    });
+    assert!(!mapper.dies(), "KE9: a touch of a written page gave SIGBUS");
 }
 
 #[test]

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | a plain read | Nothing, because the kernel will send it. |
 //! | `sendfile`, `splice` | It sets `O_DIRECT`, which makes them plain reads: see [`crate::kernel::pages::splices`]. |
-//! | `libaio` | It measures the file and raises the kernel's size, if a read starts at that size or beyond. |
+//! | `libaio` | It measures the file and raises the kernel's size, unless that is sure to stay above each read's start. |
 //! | `copy_file_range` | Likewise. But the kernel has already cut the length to 0, so if there is more, the call is refused. |
 //! | any other, or one that it cannot see | It raises the size, and empties the page cache. |
 
@@ -126,7 +126,7 @@ impl Gate {
             if self.files.is_surely_far(read.node) {
                 return Ok(());
             }
-            self.files.catch_up_size(caller, &file).await?;
+            self.files.prepare_sized_read(caller, &file, None).await?;
             OptionFuture::from(self.files.mappings.evict_all(read.node)).await;
             return Ok(());
         };
@@ -146,10 +146,10 @@ impl Gate {
                         == Some(true);
                 if may_be_cut_off
                     && call.argument(4) > 0
-                    && let size = self.files.catch_up_size(caller, &file).await?
+                    && let Some(size) = self.files.prepare_sized_read(caller, &file, None).await?
                     && start < size
                 {
-                    self.files.inodes.if_open(read.node, |it| it.rises.note_told(caller.thread, size));
+                    self.files.inodes.note_told(read.node, caller.thread, size);
                     // Of the errors that the kernel passes on, these make the most programs go on by plain reads.
                     let is_copying = matches!(self.files.trails.last(thread), Some(Step::Copied));
                     return Err(if is_copying { Errno::ETXTBSY } else { Errno::EPERM }.into());
@@ -161,16 +161,12 @@ impl Gate {
             }
             libc::SYS_io_submit => {
                 let look = move || furthest_read(thread, call);
-                if blocking_pool::require(caller.uid, JOB_TIMEOUT, look)
-                    .await?
-                    .is_none_or(|start| start >= kept)
-                {
-                    self.files.catch_up_size(caller, &file).await?;
-                }
+                let start = blocking_pool::require(caller.uid, JOB_TIMEOUT, look).await?;
+                self.files.prepare_sized_read(caller, &file, start).await?;
             }
             _ if is_diverted => {}
             _ => {
-                self.files.catch_up_size(caller, &file).await?;
+                self.files.prepare_sized_read(caller, &file, None).await?;
                 OptionFuture::from(self.files.mappings.evict_all(read.node)).await;
             }
         }

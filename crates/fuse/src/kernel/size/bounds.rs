@@ -120,7 +120,12 @@ impl Bounds {
     /// Only one raise may be under way.
     pub(crate) fn begin_raise(&mut self, size: u64) {
         self.mark(size);
-        self.rising = self.sweeps().iter().map(|sweep| sweep.size).fold(size, u64::min);
+        self.rising = self.below_sweeps(size);
+    }
+
+    /// As much of `size` as no unfinished sweep can take back.
+    pub(crate) fn below_sweeps(&mut self, size: u64) -> u64 {
+        self.sweeps().iter().map(|sweep| sweep.size).fold(size, u64::min)
     }
 
     pub(crate) fn end_raise(&mut self) {

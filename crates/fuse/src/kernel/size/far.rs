@@ -54,7 +54,7 @@ impl Files {
             Told::Far(_) | Told::Kept(_) | Told::Nothing => self.connection.void_replies(node)?,
             Told::Truth => {}
         }
-        self.inodes.if_open(node, |it| it.rises.note_told(caller.thread, attributes.size));
+        self.inodes.note_told(node, caller.thread, attributes.size);
         Ok(attributes)
     }
 
@@ -84,7 +84,8 @@ impl Files {
         let (is_guarded, own_stat) = (self.is_guarded(node), caller.and_then(own_stat_of));
         let is_watched = own_stat.is_some() && self.mappings.was_end_watched(node, came);
         let (told, before) = self.inodes.with(node, |inode| {
-            let is_guarded = is_guarded || inode.open.as_ref().is_some_and(|open| open.has_pages);
+            let is_guarded =
+                is_guarded || inode.open.as_ref().is_some_and(|open| open.has_pages || open.has_sized_reads);
             let (before, kept) = (inode.size.likely(), &mut inode.size);
             let told = match (kept.far(), own_stat) {
                 (Some(far), _) if size < FAR => Told::Far(far),
@@ -370,7 +371,7 @@ impl Files {
         self.want_far_source(caller, node).await;
         let size = self.catch_up_size(caller, file).await?;
         self.inodes.if_open(node, |it| it.rises.limit(size));
-        self.inodes.if_open(node, |it| it.rises.note_told(caller.thread, size));
+        self.inodes.note_told(node, caller.thread, size);
         Ok(())
     }
 

@@ -17,6 +17,7 @@ use crate::caller::last_request::Caller;
 use crate::caller::syscall::Call;
 use crate::failure::Result;
 use crate::kernel::files::Files;
+use crate::kernel::leads::own_stat;
 use crate::kernel::open_files::OpenFile;
 use crate::kernel::size::far::LOCK_PROBE;
 
@@ -83,7 +84,7 @@ impl Files {
         if (before.min(kept())..=before.max(kept())).contains(&size) {
             return Ok(());
         }
-        self.through_alias(caller, node, |path| std::fs::metadata(path)).await?;
+        self.through_alias(caller, node, |path| own_stat(|| path.metadata())).await?;
         tracing::warn!(
             "refused a lock that may count from an old end of the file, because its caller cannot be traced; repeat it"
         );

@@ -1,4 +1,5 @@
-//! Moves the kernel's size of a file that is or may soon be mapped, by the rule in [`super::bounds`].
+//! Moves the kernel's size of a file that is or may soon be mapped, by the rule in [`super::bounds`]. The same goes for
+//! one with `libaio` reads or copies, which end at that size.
 //!
 //! Such a file is *guarded*. Its size moves only in these ways:
 //!
@@ -27,8 +28,9 @@ use crate::caller::thread::Thread;
 use crate::failure::Result;
 use crate::kernel::files::Files;
 use crate::kernel::notices::{grow, untold};
+use crate::kernel::open_files::OpenFile;
 use crate::kernel::size::bounds::{Sweep, Until};
-use crate::kernel::size::state::KernelSize;
+use crate::kernel::size::state::{FAR, KernelSize};
 use crate::nodes::Found;
 
 /// A wait for the kernel looks again after a pause, which doubles from the first of these to the second.
@@ -40,7 +42,47 @@ const TICKS_OUTSIDE: u64 = 3;
 
 impl Files {
     pub(crate) fn is_guarded(&self, node: INodeNo) -> bool {
-        self.mappings.has(node) || self.may_be_stored_to(node)
+        self.is_relied_on(node) || self.may_be_stored_to(node)
+    }
+
+    /// Whether the kernel answers anything from its size with no further request.
+    fn is_relied_on(&self, node: INodeNo) -> bool {
+        self.mappings.has(node) || self.inodes.if_open(node, |open| open.has_sized_reads) == Some(true)
+    }
+
+    /// For a read that waits at the gate, and gives nothing if it starts at the kernel's size or beyond. Returns the file's
+    /// size, unless the kernel's is known to stay above `start`.
+    pub(crate) async fn prepare_sized_read(
+        self: &Arc<Self>,
+        caller: &Caller,
+        file: &OpenFile,
+        start: Option<u64>,
+    ) -> Result<Option<u64>> {
+        let node = file.node();
+        self.inodes.if_open(node, |open| open.has_sized_reads = true);
+        if start.is_some_and(|start| self.rely_on(node, start.saturating_add(1))) {
+            return Ok(None);
+        }
+        let raise = async {
+            loop {
+                let size = self.catch_up_size(caller, file).await?;
+                if self.rely_on(node, size) {
+                    return Ok(Some(size));
+                }
+                self.outlast_sweeps(caller.uid, node, size, JOB_TIMEOUT).await;
+            }
+        };
+        self.client.servers().in_time(raise.map(Ok).boxed()).await?
+    }
+
+    /// Whether the kernel's size is at least `end`. If so, only a truncate that begins later can lower it.
+    fn rely_on(&self, node: INodeNo, end: u64) -> bool {
+        let rely = |size: &mut KernelSize| {
+            let is_far = size.is_surely_far() && end <= FAR && size.bounds.below_sweeps(end) == end;
+            size.bounds.mark(end.min(size.bounds.least()));
+            is_far || end <= size.bounds.least()
+        };
+        self.inodes.size(node, rely) != Some(false)
     }
 
     /// Whether pages may be given every byte below `end`.
@@ -144,7 +186,7 @@ impl Files {
         {
             (size, came) = (measure.size, began);
         }
-        let (is_guarded, has_pages) = (self.is_guarded(node), self.mappings.has(node));
+        let (is_guarded, is_relied_on) = (self.is_guarded(node), self.is_relied_on(node));
         // Some kernels sweep from their old size if a reply raises it.
         if is_guarded && (is_resize || !self.is_surely_far(node)) {
             let _sweep_is_lower = self.raise_guarded(caller.uid, node, size, ()).await;
@@ -156,7 +198,7 @@ impl Files {
             (self.mappings.was_end_watched(node, came), self.inodes.highest_raise(node));
         let note = |kept: &mut KernelSize| {
             let least = kept.bounds.least();
-            if has_pages {
+            if is_relied_on {
                 size = size.max(kept.bounds.marked_since(came).min(least));
             }
             if is_guarded && !is_resize {
@@ -174,7 +216,13 @@ impl Files {
             kept.bounds.note_at_most(replied.max(rising), Instant::now());
             replied
         };
-        self.inodes.size(node, note).unwrap_or(size)
+        let before = self.inodes.size(node, |kept| kept.likely()).flatten();
+        let replied = self.inodes.size(node, note).unwrap_or(size);
+        if !is_resize && replied == size {
+            self.note_rise(node, before, size);
+        }
+        self.inodes.if_open(node, |open| open.rises.note_fall(size));
+        replied
     }
 
     /// For an `O_TRUNC` open, before its truncate. Keep the result until the open is answered.
@@ -183,6 +231,7 @@ impl Files {
         let (until, came) = (Until::OpenReturns(Arc::downgrade(&opening)), Instant::now());
         let sweep = Sweep { size: 0, until, thread: caller.thread, came, is_watched: false };
         self.inodes.bounds(node, |bounds| bounds.begin_sweep(sweep));
+        self.inodes.if_open(node, |open| open.rises.note_fall(0));
         opening
     }
 
@@ -203,7 +252,6 @@ impl Files {
         self.turns.end(*node);
         self.inodes.note_rights(*node, attributes);
         attributes.size = self.size_for_change(caller, *node, (attributes.size, came), false).await;
-        self.inodes.if_open(*node, |it| it.rises.note_fall(attributes.size));
         self.settle_if_blind(caller, *node);
         found
     }

@@ -95,7 +95,7 @@ impl Files {
                 .ok_or(Errno::EIO)?
                 .map_err(untold("a file's size"))?;
         }
-        self.inodes.if_open(node, |it| it.rises.note_told(caller.thread, size));
+        self.inodes.note_told(node, caller.thread, size);
         Ok(())
     }
 
