@@ -18,7 +18,7 @@ After a reply with a new size, the kernel zeroes the last page beyond that size.
 
 ## Test
 
-`cli/tests/cluster/mounted/mapped_stores.rs`: `a_stat_beside_a_mapping_…`, and `as_root_random_calls_on_three_mounts_…`.
+`cli/tests/cluster/mounted/mapped_stores.rs`: `as_root_a_stat_that_finds_growth_…` shows the cause. `a_stat_beside_a_mapping_…` runs the race, which the old code lost only now and then. See also `as_root_random_calls_on_three_mounts_…`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # KE9. A mapping got `SIGBUS` while its node was paused or cut off
 
-Status: fixed
+Status: open, if the size must stay near for another call. Otherwise it is fixed.
 
 Found by independent testing of the mount, by a model, at e16078b.
 
@@ -23,7 +23,7 @@ A far size would turn the `SIGBUS` into a wrong position there, or into `SIGXFSZ
 
 ## Test
 
-`cli/tests/cluster/mounted/mapped_stores.rs`: `a_touch_of_a_page_that_was_added_during_a_pause_…`.
+`cli/tests/cluster/mounted/mapped_stores.rs`: `a_touch_of_a_page_that_was_added_during_a_pause_…`. `known_bug_ke9_…` shows what is left.
 
 ## Cost
 

@@ -6,21 +6,23 @@ import contextlib
 import ctypes
 import mmap
 import os
+import signal
 import sys
 import time
 import traceback
 
 PAGE = mmap.PAGESIZE
+PR_SET_PDEATHSIG = 1
 
 libc = ctypes.CDLL(None, use_errno=True)
 libc.mmap.restype, libc.mmap.argtypes = ctypes.c_long, [ctypes.c_long] * 6
 libc.msync.argtypes, libc.munmap.argtypes = [ctypes.c_long] * 3, [ctypes.c_long] * 2
-libc.write.argtypes = [ctypes.c_long] * 3
 
 
 def start(work, *arguments):
     if child := os.fork():
         return child
+    libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
     status = 1
     try:
         work(*arguments)
@@ -66,7 +68,7 @@ def create(path, data):
 
 def beside_records(here, there, call):
     """One mount counts in the file's first byte and makes the call, while the other adds records."""
-    for nth in range(30 if call == "stat" else 3):
+    for nth in range(3 if call == "utime" else 10):
         path, writer = f"{here}{nth}", create(f"{there}{nth}", b"\0")
         page = mmap.mmap(os.open(path, os.O_RDWR), 1)
 
@@ -75,11 +77,11 @@ def beside_records(here, there, call):
 
         def disturb(path=path):
             if call == "link":
-                os.link(path, f"{path}.link")
-                os.unlink(f"{path}.link")
+                os.link(path, f"{path}.{os.getpid()}")
+                os.unlink(f"{path}.{os.getpid()}")
             else:
                 getattr(os, call)(path)
-        with repeating(count), repeating(disturb):
+        with repeating(count), repeating(disturb), repeating(disturb):
             for _ in range(100):
                 os.write(writer, b"r" * 20)
         assert os.pread(writer, PAGE, 1) == b"r" * 2000, "a mapping has zeroed another mount's records"
@@ -113,27 +115,6 @@ def copy_into(here, there):
             time.sleep(0.0002)
         page.flush()
     assert os.pread(os.open(there, os.O_RDONLY), 4000, 0) == b"s" * 3000 + b"c" * 1000, "a copy has dropped stores"
-
-
-def mapped_again(here, there):
-    """The file is closed and mapped again while it grows. A call gives EFAULT where a touch would give SIGBUS."""
-    writer, size, room = create(there, b"x" * 256 * PAGE), memoryview(mmap.mmap(-1, 16)).cast("q"), 1 << 32
-    sink = os.memfd_create("sink")
-
-    def grow():
-        if not size[1]:
-            os.write(writer, b"x" * PAGE)
-            size[0] = os.lseek(writer, 0, os.SEEK_CUR)
-    with repeating(grow):
-        for _ in range(150):
-            size[1], file = 0, os.open(here, os.O_RDONLY)
-            address = libc.mmap(0, room, mmap.PROT_READ, mmap.MAP_SHARED, file, 0)
-            assert libc.write(sink, address, 1) == 1
-            size[1] = 1
-            assert libc.write(sink, address + size[0] - 1, 1) == 1, "a mapping cannot reach a write that has returned"
-            libc.munmap(address, room)
-            os.close(file)
-            time.sleep(0.02)
 
 
 def beside_truncate(here, there, call):

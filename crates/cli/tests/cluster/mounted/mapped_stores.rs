@@ -8,6 +8,7 @@ use std::thread;
 
 use client::namespace::LEASE_TIME;
 use harness::{Cluster, Node, wait_until};
+use protocol::watch::SERVER_TERM;
 
 use super::mappings::{FAR, Mapper, kept_size, with_old_bytes};
 use super::odd_mounts::OddMount;
@@ -35,6 +36,24 @@ fn play(name: &str, argument: Option<&str>) {
 #[test]
 fn a_stat_beside_a_mapping_zeroes_none_of_another_mounts_records() {
     play("beside_records", Some("stat"));
+}
+
+/// The race above is rare. This shows its cause, on a mount that does not watch the end and so leaves all growth to `stat`.
+#[test]
+fn as_root_a_stat_that_finds_growth_does_not_set_the_kernel_to_work_on_the_pages() {
+    let cluster = launch(&[]);
+    let blind = OddMount::blind(&cluster);
+    let (writer, path) = (with_old_bytes(&cluster.mount_points()[0].join("file")), blind.join("file"));
+    writer.set_len(FAR).unwrap();
+    let (reader, mut mapper) = (File::open(&path).unwrap(), Mapper::start(&path, libc::MAP_SHARED));
+    let keeps_its_page = |size| {
+        assert_eq!(mapper.look(0), "old");
+        writer.write_all_at(b"x", size - 1).unwrap();
+        assert_eq!((reader.metadata().unwrap().len(), kept_size(&reader)), (size, size));
+        mapper.has_pages_of(&path)
+    };
+    // A mount that is short of CPU loses the page in any case.
+    assert!((FAR + 1..FAR + 50).any(keeps_its_page));
 }
 
 #[test]
@@ -75,9 +94,26 @@ fn a_truncate_that_returns_late_takes_nothing_from_later_writes_and_stores() {
     ["truncate", "open"].into_iter().for_each(|call| play("beside_truncate", Some(call)));
 }
 
+/// The file is closed while the mount is still trying to measure it, and its watch lapses before the next open.
 #[test]
 fn a_file_that_is_mapped_again_follows_its_growth_again() {
-    play("mapped_again", None);
+    let cluster = launch(&[]);
+    let [here, there] = on_both(&cluster, "file");
+    let (writer, mut first) = (with_old_bytes(&here), Mapper::start(&there, libc::MAP_SHARED));
+    assert_eq!(first.look(0), "old");
+    for mapper in [Some(first), None] {
+        freeze(&cluster);
+        thread::sleep(SERVER_TERM);
+        drop(mapper);
+        thread::sleep(SERVER_TERM);
+        thaw(&cluster);
+        writer.write_all_at(b"old", 0).unwrap();
+        thread::sleep(SERVER_TERM);
+    }
+    let mut second = Mapper::start(&there, libc::MAP_SHARED);
+    assert_eq!(second.look(0), "old");
+    writer.write_all_at(b"far", FAR).unwrap();
+    assert_eq!(second.look(FAR), "far");
 }
 
 #[test]
