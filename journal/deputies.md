@@ -24,9 +24,9 @@ A wrong guess: that a time limit on the deputy's start would cure the wait for t
 | Hold the position's lock, in a seek that the mount does not answer | The kernel holds the inode's lock with it, so a node's ranks would take turns. |
 | Write first, and then move the position | Another writer starts at the old position, and readers see bytes that later change. |
 | Send all of them through the kernel | Right and simple, but Fortran and `dd` would lose the direct path. |
-| **A claim at the mount, behind which the next write waits** | The waiting write holds the inode's lock, so a claimed write that needs the kernel must make it fail. |
+| **A claim at the mount, behind which the next write waits** | The waiting write holds the inode's lock, so a claimed write that needs the kernel must get it out of the way. We first made it fail, which stopped healthy programs (DI3). The mount now restarts it. |
 
-A killed claimant leaves the position past bytes that were never written, and nobody can move it back. For a shell's redirected output, that would fail every later line.
+A killed claimant leaves the position past bytes that were never written, and the mount can move it back only by holding the next writer.
 So only the process that opened the file may claim. After one write has had to wait, that open file gets no more claims.
 
 ## Smaller differences from the kernel

@@ -26,4 +26,4 @@ The C API used `fdatasync` after a write through the kernel, which would now rep
 
 ## Cost
 
-A program that abandons a failed write without truncating must open the file again before `fsync` succeeds. So must one whose range another node has repaired. Each write takes one more lock in the mount; not measured.
+DI1 and DI2 refine the rule. A program that abandons a failed `write` without truncating must open the file again before `fsync` succeeds. So must one whose range another node has repaired. Each write takes one more lock in the mount; not measured.

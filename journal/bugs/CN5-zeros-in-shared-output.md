@@ -23,4 +23,4 @@ Only the process that opened a file may claim, so a shell's redirected output go
 
 ## Cost
 
-Three more requests to the mount for a direct write at the position. Inherited and contended positions lose the direct path. Not measured. The one write that waits behind a claim gives `EIO` if the claimed write fails, is killed or falls back to the kernel.
+Three more requests to the mount for a direct write at the position. Inherited and contended positions lose the direct path. Not measured. See also DI3.

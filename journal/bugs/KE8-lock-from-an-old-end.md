@@ -23,7 +23,7 @@ For an untraced caller the size is normally far. It is near while the file is ma
 A request for bytes 90 to 99 is the same whether its caller gave 90, or -10 from an old size of 100. Locking both meanings would not do, because an unlock is as ambiguous, and would release too much or too little.
 So for an untraced caller with a near size, the mount can only refuse or take the offsets as given. It takes them as given where a refusal would stop ordinary programs:
 
-- for a range that starts at byte 0 and ends before the old end, as a lock on a header does;
+- for a range that starts beyond the old end, over 1 MiB before it, or in the first half of the file (DI5);
 - for a node's only writer under `ulimit -f`, and in the instant after a resize or a seek to the end, because MPI-IO ends the job if a lock is refused.
 
 The kernel itself gives `EINVAL` for a range that would start before byte 0 by its old size.

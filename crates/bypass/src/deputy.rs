@@ -90,6 +90,7 @@ pub fn delegate<T: Send>(
     // No thread is started, and no descriptor copied, for a call that the mount would not allow.
     let grant = descriptor.begin(Transfer { bytes: 0, ..call })?.capability.terms.grant;
     let (process, number) = (Process::current()?, fd.as_raw_fd());
+    let _place = process.admit_deputy()?;
 
     let mut outcome = None;
     let mut work = |shortcut: &Shortcut| {

@@ -57,7 +57,7 @@ impl Shortcut<'_> {
         if !descriptor.shift(Question::Claim, from, to) {
             return None;
         }
-        // To start over through the kernel would fail a write that waits behind the claim.
+        // To start over through the kernel would fail a waiting write that the mount cannot restart.
         self.tether.outlast_refusals();
         // SAFETY: the caller's promise.
         let stored = unsafe { self.store(extents, || descriptor.tell(&Question::Yield)) };

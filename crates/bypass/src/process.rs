@@ -39,8 +39,10 @@ static ON_LOAD: extern "C" fn() = {
     on_load
 };
 
-/// Beside a socket for each server: the runtime's own descriptors, the deputies' copies, and repeated attempts to reach servers that are silent.
+/// Beside a socket for each server: the runtime's own descriptors, one deputy's, and repeated attempts to reach servers that are silent.
 const SPARE_DESCRIPTORS: usize = 48;
+/// The most that a deputy has at once: a pidfd, and the two files of a copy.
+const DESCRIPTORS_PER_DEPUTY: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Process {
@@ -50,6 +52,10 @@ pub(crate) struct Process {
     annex: OnceLock<Option<Annex>>,
     stays: Mutex<Vec<Arc<MountSession>>>,
     has_reported: AtomicBool,
+    /// Those of all `stays`, whose lock a program's thread must not wait for.
+    server_count: AtomicUsize,
+    /// Each deputy has a clone.
+    deputies: Arc<()>,
     /// How many deputies have had their calls withdrawn, and have not ended. Another would be stuck likewise.
     pub(crate) stuck_deputies: AtomicUsize,
 }
@@ -75,9 +81,23 @@ impl Process {
 
     /// Has the mount log the first obstacle that this process meets.
     pub(crate) fn report(&self, descriptor: &Descriptor, obstacle: Obstacle) {
-        if !self.has_reported.load(SeqCst) && descriptor.ask(&Question::Hindered(obstacle)).is_some() {
-            self.has_reported.store(true, SeqCst);
+        if !self.has_reported.swap(true, SeqCst) && descriptor.ask(&Question::Hindered(obstacle)).is_none() {
+            self.has_reported.store(false, SeqCst);
         }
+    }
+
+    /// Counts one more deputy, for as long as the result lives. `None` if stalled calls could then leave no descriptor for the
+    /// sockets that would end their stall.
+    pub(crate) fn admit_deputy(&self) -> Option<Arc<()>> {
+        let place = self.deputies.clone();
+        let others = Arc::strong_count(&place) - 2;
+        (others == 0
+            || allows_descriptors(self.descriptors_needed() + (others * DESCRIPTORS_PER_DEPUTY) as u64))
+        .then_some(place)
+    }
+
+    fn descriptors_needed(&self) -> u64 {
+        (self.server_count.load(SeqCst) + SPARE_DESCRIPTORS) as u64
     }
 
     /// Runs a job on a thread of the annex, or drops it if there can be none. It does not wait.
@@ -123,8 +143,9 @@ impl Process {
     /// wait for them until its deadline. The program may lower the limit at any time.
     fn has_enough_descriptors(&self, descriptor: &Descriptor) -> bool {
         let servers: usize = lock(&self.stays).iter().map(|stay| stay.servers.server_count()).sum();
-        let needed = (servers + SPARE_DESCRIPTORS) as u64;
-        let is_enough = getrlimit(Resource::Nofile).current.is_none_or(|limit| limit >= needed);
+        self.server_count.store(servers, SeqCst);
+        let needed = self.descriptors_needed();
+        let is_enough = allows_descriptors(needed);
         if !is_enough {
             self.report(descriptor, Obstacle::DescriptorLimit(needed));
         }
@@ -157,6 +178,10 @@ impl Process {
             let _ = annex.run(|_| async move { servers.drain().await }, || {});
         }
     }
+}
+
+fn allows_descriptors(count: u64) -> bool {
+    getrlimit(Resource::Nofile).current.is_none_or(|limit| limit >= count)
 }
 
 fn open_annex() -> Option<Annex> {

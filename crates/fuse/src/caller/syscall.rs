@@ -156,6 +156,11 @@ impl Call {
             || self.number == libc::SYS_pwritev2 && has_no_offset
     }
 
+    /// Whether it is a write that names its offset.
+    pub(crate) fn writes_at_offset(&self) -> bool {
+        self.is_64_bit_write() && !self.writes_at_position()
+    }
+
     /// Whether it writes bytes from another descriptor. No flag makes such a call append.
     pub(crate) fn is_copy(&self) -> bool {
         [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range].contains(&self.number)

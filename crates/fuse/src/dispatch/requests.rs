@@ -259,7 +259,7 @@ impl Filesystem for Dispatcher {
         let work = async move |volume: Arc<Volume>, caller| {
             volume.double_lookups.note_getattr(&caller);
             if let Some(sought) = file.and_then(|file| volume.files.opens.get(file).ok()) {
-                outlast_any_claim(&volume.client, &sought).await;
+                outlast_any_claim(&sought).await;
             }
             let attributes = tokio::select! {
                 biased;

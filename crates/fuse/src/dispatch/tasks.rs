@@ -15,6 +15,7 @@ use tokio::runtime::Handle;
 use tracing::{Instrument, Span};
 
 use crate::caller::last_request::Caller;
+use crate::caller::syscall::Call;
 use crate::dispatch::interrupts::{GiveUpOn, Interrupts};
 use crate::dispatch::replies::Reply;
 use crate::failure::{self, Failure, Result};
@@ -172,10 +173,13 @@ impl Dispatcher {
         let changed =
             end.map(|end| if placement == Placement::AtOffset { write.offset..end } else { 0..u64::MAX });
         let (offset, is_far, appended) = (write.offset, write.offset_is == Offset::Far, file);
-        let target = write.target();
+        let attempt =
+            write.target().map(|target| volume.files.opens.failed_writes.begin(&write.file, target, bytes));
         let conclude = move |outcome: std::result::Result<(), Errno>| {
-            if let Some(target) = target {
-                volume.files.opens.failed_writes.note(&appended, target, outcome);
+            // A failure is noted with its caller's system call, and a look at that can take a wait.
+            let (failure, success) = if outcome.is_err() { (attempt, None) } else { (None, attempt) };
+            if let Some(attempt) = success {
+                volume.files.opens.failed_writes.conclude(&appended, None, attempt, outcome);
             }
             if let Some(end) = end.filter(|_| outcome.is_ok()) {
                 volume.files.note_written(node, offset, end);
@@ -195,6 +199,7 @@ impl Dispatcher {
             });
             // The mount's own `stat` may be waiting for a write of mapped pages.
             if !has_drifted
+                && failure.is_none()
                 && eviction.is_none()
                 && end.and_then(|_| volume.files.inodes.lull(node)).is_none()
             {
@@ -204,6 +209,10 @@ impl Dispatcher {
             tokio::spawn(async move {
                 OptionFuture::from(eviction).await;
                 OptionFuture::from(volume.files.inodes.lull(node)).await;
+                if let Some(attempt) = failure {
+                    let call = Call::soon(&caller).await.ok().flatten();
+                    volume.files.opens.failed_writes.conclude(&appended, call, attempt, outcome);
+                }
                 if has_drifted {
                     volume.correct_position(&caller, &appended).await;
                 }
@@ -223,7 +232,7 @@ impl Dispatcher {
         write.placement = placement;
         write.seen = (placement == Placement::Undecided).then(Arc::default);
         write.try_admit();
-        let claimed = (end.is_some() && write.file.claims.ends_at(offset)).then(|| write.file.clone());
+        let claimed = (end.is_some() && write.file.claims.ends_at(offset)).then(|| Box::new(write.clone()));
         let buffered = if claimed.is_some() { Ok(false) } else { self.volume.try_buffer(&write, bytes) };
         if !matches!(buffered, Ok(false)) {
             return conclude(
@@ -238,8 +247,8 @@ impl Dispatcher {
         let (volume, stored) = (self.volume.clone(), self.volume.take_in(write.clone(), bytes));
         let (waiting, stored) = (volume.clone(), Box::pin(stored));
         let stored = async move {
-            if let Some(file) = claimed {
-                Box::pin(outlast_claim(&waiting.client, &file, offset)).await?;
+            if let Some(write) = claimed {
+                Box::pin(outlast_claim(&waiting.connection, *write)).await?;
             }
             waiting
                 .kernel_queues

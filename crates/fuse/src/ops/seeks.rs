@@ -76,7 +76,7 @@ async fn shifted(caller: &Caller, file: &OpenFile) -> Option<u64> {
     let thread = caller.thread?;
     let position =
         blocking_pool::run(caller.uid, OPTIONAL_JOB_TIMEOUT, move || thread.position(shift.descriptor));
-    let claim = || !file.position.is_held() && file.claims.claim(thread, shift.to);
+    let claim = || !file.position.is_held() && file.claims.claim(thread, shift.from..shift.to);
     (position.await?? == shift.from && (matches!(step, Step::Proposed(_)) || claim())).then_some(shift.to)
 }
 

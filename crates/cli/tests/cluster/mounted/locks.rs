@@ -119,6 +119,18 @@ fn as_root_so_it_is_for_an_untraced_caller_or_else_it_is_refused_once() {
     assert_eq!(lock("log", libc::O_APPEND), refused);
 }
 
+/// DI5.
+#[test]
+fn as_root_an_untraced_callers_fixed_range_of_a_shared_log_is_never_refused() {
+    let cluster = launch(&[]);
+    let (blind, other) = (OddMount::blind(&cluster), open(&on_both(&cluster, "log")[1]));
+    let log = File::options().append(true).open(blind.join("log")).unwrap();
+    for (turn, range) in (1..).zip([0..1, 0..i32::MAX.into(), 1..2, 1 << 30..(1 << 30) + 1]) {
+        other.set_len(100 * turn).unwrap();
+        lock(&log, F_SETLK, F_WRLCK, range).unwrap();
+    }
+}
+
 #[test]
 fn closing_any_descriptor_releases_a_processs_range_locks() {
     let [here, there] = on_both(&HEALTHY, "close");

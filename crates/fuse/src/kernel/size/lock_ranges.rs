@@ -2,7 +2,7 @@
 //!
 //! The kernel turns such a range into offsets by the size that it keeps, and the request does not say that it has. If that size is
 //! far, the offsets show it. Otherwise the mount reads the caller's `struct flock`. If it cannot, and the kernel's size is out of
-//! date, it refuses the lock and corrects that size, so that the call succeeds when it is repeated.
+//! date, it refuses a lock near that end and corrects that size, so that the call succeeds when it is repeated.
 
 use std::io;
 use std::mem::offset_of;
@@ -23,6 +23,9 @@ use crate::kernel::size::far::LOCK_PROBE;
 
 /// The last byte of a range that has no end.
 const ENDLESS: u64 = i64::MAX as u64;
+
+/// An untraced caller's range may count from the end if it starts less than this before that.
+const TAIL: u64 = 1 << 20;
 
 /// What a caller has counted a range from.
 enum Origin {
@@ -73,10 +76,14 @@ impl Files {
         if self.inodes.size(node, |size| size.appenders) == Some(0) && !self.inodes.may_have_pages(node) {
             return Ok(());
         }
-        let (before, size) = (kept(), file.handle.measure().await?.size);
-        let is_header = first == 0 && last + 1 < before;
+        // Programs lock fixed bytes near the start or far beyond the end, and repeat no such lock either.
+        let before = kept();
+        if before.checked_sub(first).is_none_or(|distance| distance >= first.min(TAIL)) {
+            return Ok(());
+        }
+        let size = file.handle.measure().await?.size;
         let covers_either_meaning = last == ENDLESS && size > before;
-        if size == before || is_header || covers_either_meaning {
+        if size == before || covers_either_meaning {
             return Ok(());
         }
         // This node's own writes may have changed the size meanwhile. They are over once the inode's lock has been free.

@@ -113,6 +113,48 @@ os.fsync(file)
     .unwrap();
 }
 
+/// DI1.
+#[test]
+fn a_log_may_abandon_a_failed_pwrite_by_writing_further_back() {
+    let site = Site::new();
+    let account = Account::new(&site);
+    let [log, with_header, mut stream] =
+        ["log", "header", "stream"].map(|name| open(&account.path.join(name)));
+    [&log, &with_header, &stream].into_iter().for_each(|mut file| file.write_all(&[1; 100]).unwrap());
+    account.fill();
+    let failures =
+        [log.write_at(&[1; 9000], 100), with_header.write_at(&[1; 9000], 100), stream.write(&[1; 9000])];
+    assert_eq!(failures.map(errno), [Some(libc::EDQUOT); 3]);
+    account.make_room();
+    let syncs_after = |file: &File, offset| {
+        file.write_all_at(b"back", offset).unwrap();
+        [(); 2].map(|()| file.sync_all().is_ok())
+    };
+    assert_eq!(syncs_after(&log, 32), [true, true]);
+    assert_eq!(syncs_after(&with_header, 0), [false, true]);
+    // gfortran goes back to fill in a record's length.
+    assert_eq!(syncs_after(&stream, 32), [false, false]);
+}
+
+/// DI2.
+#[test]
+fn fsync_fails_if_other_bytes_have_taken_the_place_of_a_failed_write() {
+    let site = Site::new();
+    let account = Account::new(&site);
+    let cases = [(false, 1), (false, 2), (true, 1), (true, 2)].map(|(appends, next)| {
+        let path = account.path.join(format!("{appends}-{next}"));
+        (File::options().write(true).append(appends).create_new(true).open(path).unwrap(), next)
+    });
+    account.fill();
+    cases.iter().for_each(|(file, _)| assert_eq!(errno((&*file).write(&[1; 9000])), Some(libc::EDQUOT)));
+    account.make_room();
+    for (mut file, next) in cases {
+        file.write_all(&[next; 9000]).unwrap();
+        assert_eq!(errno(file.sync_all()), (next != 1).then_some(libc::EDQUOT));
+        file.sync_all().unwrap();
+    }
+}
+
 /// CN1.
 #[test]
 fn fwrite_reports_a_full_quota_under_run() {

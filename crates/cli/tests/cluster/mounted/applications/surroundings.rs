@@ -64,9 +64,19 @@ fn a_write_beside_dup2_goes_wholly_to_one_file() {
 /// CN3.
 #[test]
 fn a_stalled_write_that_falls_back_after_the_last_close_ends_on_its_own_file() {
+    fall_back_in_a_stall("closed_in_a_stall");
+}
+
+/// DI3.
+#[test]
+fn a_write_that_waits_behind_one_that_falls_back_succeeds_after_it() {
+    fall_back_in_a_stall("queued_write");
+}
+
+fn fall_back_in_a_stall(name: &str) {
     let site = Site::new();
     let (mount, lateness) = late_mount(&site);
-    stall(&site, scene(&site, "closed_in_a_stall", "").current_dir(mount.join("")), || {
+    stall(&site, scene(&site, name, "").current_dir(mount.join("")), || {
         lateness.set_len(2 * LIFETIME.as_secs()).unwrap();
         std::thread::sleep(Duration::from_secs(3));
         // The requests that are under way have a good capability.
@@ -221,4 +231,15 @@ fn a_call_moves_no_more_than_the_kernels_would() {
 #[test]
 fn getcwd_needs_no_descriptor() {
     succeed(&mut scene(&Site::new(), "no_descriptor_left", ""));
+}
+
+/// DI4.
+#[test]
+fn stalled_calls_leave_descriptors_for_new_connections() {
+    let site = Site::with_mount_flags(&["--deadline=60s"]);
+    let kill = || site.cluster.kill_all((0..site.cluster.plan().servers).map(Node::Store)).unwrap();
+    cue(&mut scene(&site, "many_threads", ""), kill, |next_line| {
+        assert_eq!(next_line(), "stalled");
+        site.cluster.up().unwrap();
+    });
 }

@@ -183,7 +183,7 @@ static void shared_output(void) {
     expect_pattern(sizeof found);
 }
 
-/* A writer is killed in a stall, and its child writes on at their position. That may fail, but must leave no gap. */
+/* A writer is killed in a stall, and its child writes on at their position. That must leave no gap. */
 static void killed_writer(void) {
     int gone[2], verdict[2];
     char byte;
@@ -195,8 +195,8 @@ static void killed_writer(void) {
         await_claim(output);
         EXPECT(close(gone[1]) == 0 && kill(getppid(), SIGKILL) == 0 && read(gone[0], &byte, 1) == 0);
         EXPECT(write(1, "stalled\n", 8) == 8 && ftruncate(output, MIB) == 0);
-        EXPECT_ERROR(write(output, "x", 1), EIO);
-        expect_pattern(MIB);
+        EXPECT(write(output, pattern(MIB, KIB), KIB) == KIB);
+        expect_pattern(MIB + KIB);
         _exit(write(verdict[1], "y", 1));
     }
     EXPECT(close(verdict[1]) == 0 && read(verdict[0], &byte, 1) == 1);
@@ -210,6 +210,21 @@ static void queued_write(void) {
     await_claim(output);
     EXPECT(write(1, "stalled\n", 8) == 8 && write(output, pattern(2 * MIB, KIB), KIB) == KIB && pthread_join(writer, NULL) == 0);
     expect_pattern(2 * MIB + KIB);
+}
+
+static void *rewrite_start(void *unused) {
+    EXPECT(pwrite(output, pattern(0, BLOCK), BLOCK, 0) == BLOCK);
+    return unused;
+}
+
+/* More threads stall than the process may have descriptors. */
+static void many_threads(void) {
+    pthread_t writers[100];
+    EXPECT(setrlimit(RLIMIT_NOFILE, &(struct rlimit){80, 80}) == 0);
+    write_until_cue();
+    for (int each = 0; each < 100; each++) EXPECT(pthread_create(&writers[each], NULL, rewrite_start, NULL) == 0 && usleep(20000) == 0);
+    EXPECT(write(1, "stalled\n", 8) == 8);
+    for (int each = 0; each < 100; each++) EXPECT(pthread_join(writers[each], NULL) == 0);
 }
 
 static void huge_read(void) {
@@ -242,6 +257,7 @@ int main(int count, char **given) {
     SCENE(shared_output);
     SCENE(killed_writer);
     SCENE(queued_write);
+    SCENE(many_threads);
     SCENE(huge_read);
     SCENE(no_descriptor_left);
     EXPECT(!"a scene that there is");
