@@ -48,3 +48,9 @@ Since lanes were [removed](../far-size.md), an `fsync` also waits for that lock 
 ## Cost
 
 None.
+
+## Measured again (EX16)
+
+Independent testing of the documented limits, by a model, at e16078b, saw a process take 48 to 89 s to die behind another's create or append, at a deadline of 40 s, in 5 of 5 runs.
+
+It proposed to fail a user's stalled requests that hold a lock, once one of that same user's sleepers has had `SIGKILL` pending for 5 s. Those calls would get `EIO` early. It was not reached.

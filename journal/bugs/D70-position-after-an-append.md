@@ -1,6 +1,6 @@
 # D70. The position after an append ignores other nodes' writes
 
-Status: fixed. The position of a caller that the mount cannot hold is in the fault model, with the proof below.
+Status: open, for a caller that the mount cannot hold. It is fixed for the others.
 
 ## How it showed
 
@@ -48,3 +48,8 @@ The promise check met this in 1 of 1,477 appends: the mount was killed 3 ms befo
 
 `umount -f` at that instant leaves the mount alive, but fails its seek, and that failure was ignored. So was the preload library's. A held caller is now killed, and a preloaded call fails with the seek's error.
 `as_root_an_append_does_not_succeed_if_an_abort_leaves_its_position_wrong` stages both. Before the fix the preloaded call succeeded. The held caller did not, probably because its mount ended first, which a mount with a buffer to drain does not.
+
+## Still open
+
+Independent testing of the documented limits, by a model, at e16078b, counted the remainder as a wrong answer. A mount that cannot see its callers could refuse an appender while another node writes the file, at the price of shared logs. For `io_uring`, every mount would have to.
+That was not reached. `known_bug_d70_…` plays [`d70.py`](../../testing/scenes/tests/d70.py).

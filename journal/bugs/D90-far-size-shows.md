@@ -1,6 +1,6 @@
 # D90. A few calls go by the far size
 
-Status: fixed, but for a remainder that is part of the fault model
+Status: open, while the size is far. The rest is fixed.
 
 ## How it showed
 
@@ -58,3 +58,8 @@ The size is now far only in those three cases. Of the two harms, we take the one
 ## Test
 
 `cli/tests/cluster/mounted/appends.rs`: `as_root_a_limit_that_is_set_late_…`, `as_root_a_lone_writers_file_…` and `as_root_fionread_…`. `writers.rs`: `as_root_writers_with_a_limit_…`.
+
+## Still open
+
+Independent testing of the documented limits, by a model, at e16078b, counted the `SIGXFSZ` as a crash: it killed the third writer of a log of 1 KB, under a limit of 1 GiB. A near size ends it, but writers that grow a file would take turns, so measure a checkpoint first.
+That was not reached. `known_bug_d90_…` plays [`d90.py`](../../testing/scenes/tests/d90.py).

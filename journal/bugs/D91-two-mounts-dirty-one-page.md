@@ -1,6 +1,6 @@
 # D91. Two mounts that have dirtied one page wait for each other
 
-Status: fixed
+Status: open, for a bare `munmap`. The wait is fixed.
 
 ## How it showed
 
@@ -28,3 +28,8 @@ can be evicted until its write-back has been answered, and the answer lets that 
 ## Test
 
 `two_mounts_that_have_dirtied_one_page_…` in `cli/tests/cluster/mounted/mappings.rs`, and the simulator's `write_back_beside_a_slow_eviction`, with the sabotage `WriteBackUntold`.
+
+## Still open
+
+Independent testing of the documented limits, by a model, at e16078b, counted the early `munmap` as a wrong answer. Letting only one node at a time map a file for writing would close it.
+That was not reached. `known_bug_d91_…` plays [`d91.py`](../../testing/scenes/tests/d91.py).

@@ -1,6 +1,6 @@
 # K1. Rare stale sizes and attributes
 
-Status: fixed, but for the zeros of a splice, which are now listed under [D13](D13-kernel-answers-from-its-caches.md)
+Status: fixed, but for the zeros of a splice, which are open as [EX6](EX6-unseen-splice-gives-zeros.md)
 
 ## How it showed
 
@@ -94,7 +94,7 @@ The mount now measures again after the rise, and lets the `stat` through only if
 
 ## Test
 
-`mounted/unasked.rs`: `as_root_a_repeated_call_…`. `mounted/gate.rs`: `as_root_a_first_splice_…`. `mounted/mappings.rs`: `known_bug_k1_…`. `mounted/coherence.rs`: `with_shared_maps_a_seek_…`, `as_root_an_unseen_seek_…` and `as_root_a_stat_sees_…`, the last two also with no handles. Without the fixes
+`mounted/unasked.rs`: `as_root_a_repeated_call_…`. `mounted/gate.rs`: `as_root_a_first_splice_…`. `mounted/coherence.rs`: `with_shared_maps_a_seek_…`, `as_root_an_unseen_seek_…` and `as_root_a_stat_sees_…`, the last two also with no handles. Without the fixes
 these missed 6 sizes of 150, 11 of 100 and 1 of 200. `as_root_a_stat_of_a_closed_file_…` there is a race too, and often passes without its fix, but `as_root_a_stat_looks_at_…` in `mounted/walks.rs` never does. The refusals are in `mounted/unreachable.rs`.
 
 ## Cost

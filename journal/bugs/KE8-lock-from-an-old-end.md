@@ -1,6 +1,6 @@
 # KE8. Two nodes got the same exclusive lock, if it counted from `SEEK_END`
 
-Status: fixed
+Status: open, for [some locks of untraced callers](#what-is-left). It is fixed for the rest.
 
 Found by independent testing of the kernel's part, by a model, at e16078b.
 
@@ -30,7 +30,7 @@ The kernel itself gives `EINVAL` for a range that would start before byte 0 by i
 
 ## Test
 
-`a_range_is_counted_from_the_true_end_after_another_mount_has_moved_that` and `as_root_so_it_is_for_an_untraced_caller_or_else_it_is_refused_once`.
+`a_range_is_counted_from_the_true_end_after_another_mount_has_moved_that` and `as_root_so_it_is_for_an_untraced_caller_or_else_it_is_refused_once`. For what is left, `known_bug_ke8_…` plays [`ke8.py`](../../testing/scenes/tests/ke8.py).
 
 ## Cost
 

@@ -68,3 +68,10 @@ For what a write pays, see [A10](A10-first-write-in-doubt.md#cost). A dead write
 
 For (2) to (4), a new command, a flag in each lease's row, and a field in `SeatReport`. A lapse that is stuck asks each server once every 2 s. These still wait for an operator: the bytes of a write in doubt; the locks and opens
 of its file, if its dead writer had it locked or buffered; and that writer's exclusive locks on other files. A new leader does not know a dead client's locks, so it takes each file that the client had open for locked.
+
+## On real processes (EX10)
+
+Independent testing of the documented limits, by a model, at e16078b, staged the first case that is left, in 4 of 4 runs. At 2+2 a node died with a lock, the power failed while the lock passed on, and one server never returned.
+
+It proposed the metadata service as the ballot. A fence seals staged fragments and frees none. It commits "settled" there, and only then frees them. A stranded settler asks the service, which either confirms that, or voids the fence and lets it use the sealed fragments.
+That costs one commit for each fence. It was not reached, and must go through the model first.

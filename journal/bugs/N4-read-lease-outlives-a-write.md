@@ -1,6 +1,6 @@
 # N4. A read lease stands after another node's write
 
-Status: fixed
+Status: open, for [what no mount can do](#what-no-mount-can-do). The rest is fixed.
 
 ## How it showed
 
@@ -42,3 +42,8 @@ A mount *mirrors* another node's writer with an open of its own (`fuse/src/kerne
 ## Cost
 
 None for a file that only one node has open, or that nobody writes. A mirror takes a `stat` of the root and of the file. If N nodes open a file for writing, that falls on those that were there before the second, and runs while its open waits for the storage servers.
+
+## Still open
+
+Independent testing of the documented limits, by a model, at e16078b, counted those cases as wrong answers. Only `fs.leases-enable=0` closes them, so `stripeline check` should demand it.
+That was not reached. `known_bug_n4_…` plays [`n4.py`](../../testing/scenes/tests/n4.py).

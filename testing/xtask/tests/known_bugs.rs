@@ -1,4 +1,4 @@
-//! The journal, the manual's known issues and the tests that are expected to fail must name the same open bugs.
+//! The journal, the manual, the README and the tests that are expected to fail must name the same open bugs.
 
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
@@ -30,6 +30,14 @@ fn the_manual_lists_each_open_bug() {
     let page = fs::read_to_string(Path::new(REPOSITORY).join("docs/KNOWN-ISSUES.md")).unwrap();
     let listed = page.split("](../journal/bugs/").skip(1).map(|link| link.split('-').next().unwrap());
     assert_eq!(BTreeSet::from_iter(listed.map(String::from)), open_in_journal());
+}
+
+#[test]
+fn the_readme_links_each_open_bug_to_the_manual() {
+    let readme = fs::read_to_string(Path::new(REPOSITORY).join("README.md")).unwrap();
+    let label = |(end, _)| readme[..end].rsplit('[').next().unwrap().to_owned();
+    let listed = readme.match_indices("](docs/KNOWN-ISSUES.md#").map(label);
+    assert_eq!(BTreeSet::from_iter(listed), open_in_journal());
 }
 
 #[test]

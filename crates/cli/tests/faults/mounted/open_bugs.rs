@@ -1,0 +1,186 @@
+//! The open bugs that the scripts in `testing/scenes` show. When one is fixed, its test fails for want of a panic.
+
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+const RUN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/scenes/run");
+
+/// A scene can miss its race, or fail to set itself up on a busy machine, so it is played this often.
+const PLAYS: usize = 8;
+/// No play begins after this long. One takes 300 s at most, and the test runner allows 1,200 s.
+const LAST_START: Duration = Duration::from_secs(850);
+
+/// Panics with the scene's verdict as soon as one play shows the bug. No other failure starts with the bug's id.
+fn play(id: &str) {
+    let began = Instant::now();
+    let mut has_passed = false;
+    for _ in (0..PLAYS).take_while(|_| began.elapsed() < LAST_START) {
+        let mut scene = Command::new(RUN);
+        scene.arg(id.to_lowercase()).env("STRIPELINE", env!("CARGO_BIN_EXE_stripeline"));
+        let output = scene.stderr(Stdio::inherit()).output().expect("the scene starts");
+        let said = String::from_utf8_lossy(&output.stdout);
+        println!("{}: {said}", output.status);
+        match said.lines().last().and_then(|line| line.split_once(": ")) {
+            Some(("BUG", what)) => panic!("{id}: {what}"),
+            Some(("ok", _)) => has_passed = true,
+            _ => {}
+        }
+    }
+    assert!(has_passed, "no play reached a verdict");
+}
+
+#[test]
+#[should_panic(expected = "EX3: ")]
+fn known_bug_ex3_as_root_a_synced_write_survives_two_old_disks() {
+    play("EX3");
+}
+
+#[test]
+#[should_panic(expected = "EX4: ")]
+fn known_bug_ex4_as_root_a_file_whose_buffer_was_lost_is_not_published() {
+    play("EX4");
+}
+
+#[test]
+#[should_panic(expected = "EX5: ")]
+fn known_bug_ex5_as_root_an_unseen_append_lands_at_the_end() {
+    play("EX5");
+}
+
+#[test]
+#[should_panic(expected = "EX6: ")]
+fn known_bug_ex6_as_root_an_unseen_splice_gives_no_zeros() {
+    play("EX6");
+}
+
+#[test]
+#[should_panic(expected = "EX7: ")]
+fn known_bug_ex7_as_root_an_unseen_copy_reaches_the_end() {
+    play("EX7");
+}
+
+#[test]
+#[should_panic(expected = "KE8: ")]
+fn known_bug_ke8_as_root_an_unseen_lock_from_the_end_is_exclusive() {
+    play("KE8");
+}
+
+#[test]
+#[should_panic(expected = "D91: ")]
+fn known_bug_d91_as_root_a_mapping_shows_the_stores_that_another_node_has_unmapped() {
+    play("D91");
+}
+
+#[test]
+#[should_panic(expected = "D70: ")]
+fn known_bug_d70_as_root_the_position_after_an_unseen_append_is_at_its_end() {
+    play("D70");
+}
+
+#[test]
+#[should_panic(expected = "N4: ")]
+fn known_bug_n4_as_root_a_write_breaks_a_read_lease_on_a_paused_mount() {
+    play("N4");
+}
+
+#[test]
+#[should_panic(expected = "KE12: ")]
+fn known_bug_ke12_as_root_a_reader_sets_off_no_close_write_event() {
+    play("KE12");
+}
+
+#[test]
+#[should_panic(expected = "K12: ")]
+fn known_bug_k12_as_root_access_heeds_an_immutable_flag_by_any_path() {
+    play("K12");
+}
+
+#[test]
+#[should_panic(expected = "RE1: ")]
+fn known_bug_re1_as_root_a_small_file_does_not_fill_the_cluster() {
+    play("RE1");
+}
+
+#[test]
+#[should_panic(expected = "EX9: ")]
+fn known_bug_ex9_as_root_writers_outlive_their_mount() {
+    play("EX9");
+}
+
+#[test]
+#[should_panic(expected = "D90: ")]
+fn known_bug_d90_as_root_a_short_append_under_a_size_limit_succeeds() {
+    play("D90");
+}
+
+#[test]
+#[should_panic(expected = "OP10: ")]
+fn known_bug_op10_as_root_a_full_cluster_upgrades_whole_or_not_at_all() {
+    play("OP10");
+}
+
+#[test]
+#[should_panic(expected = "OP8: ")]
+fn known_bug_op8_as_root_a_refused_clone_does_not_take_over() {
+    play("OP8");
+}
+
+#[test]
+#[should_panic(expected = "EX14: ")]
+fn known_bug_ex14_as_root_saved_bytes_under_a_dead_write_can_be_read_with_two_servers_down() {
+    play("EX14");
+}
+
+#[test]
+#[should_panic(expected = "EX12: ")]
+fn known_bug_ex12_as_root_names_can_be_made_on_a_slow_network() {
+    play("EX12");
+}
+
+#[test]
+#[should_panic(expected = "RE5: ")]
+fn known_bug_re5_as_root_writers_with_no_quota_get_no_edquot_with_a_server_down() {
+    play("RE5");
+}
+
+#[test]
+#[should_panic(expected = "RE6: ")]
+fn known_bug_re6_as_root_a_far_writer_is_not_starved_by_its_neighbours() {
+    play("RE6");
+}
+
+#[test]
+#[should_panic(expected = "RE3: ")]
+fn known_bug_re3_as_root_a_far_reader_is_not_starved_by_an_overwriter() {
+    play("RE3");
+}
+
+#[test]
+#[should_panic(expected = "RE4: ")]
+fn known_bug_re4_as_root_a_reader_is_not_starved_by_many_writers() {
+    play("RE4");
+}
+
+#[test]
+#[should_panic(expected = "RE7: ")]
+fn known_bug_re7_as_root_stored_data_can_be_read_with_two_of_four_servers_down() {
+    play("RE7");
+}
+
+#[test]
+#[should_panic(expected = "EX11: ")]
+fn known_bug_ex11_as_root_a_truncate_ends_by_its_deadline() {
+    play("EX11");
+}
+
+#[test]
+#[should_panic(expected = "EX15: ")]
+fn known_bug_ex15_as_root_queued_opens_end_by_their_deadline() {
+    play("EX15");
+}
+
+#[test]
+#[should_panic(expected = "CO2: ")]
+fn known_bug_co2_as_root_a_write_beside_a_seek_needs_no_metadata_service() {
+    play("CO2");
+}
