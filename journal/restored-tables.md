@@ -34,7 +34,7 @@ This is from reading the code. The rows that name a bug have tests.
 | Migrations | A copy that was under way is forgotten, not freed. One that was changed has its original's tombstone on the servers (TO14). |
 | Trash | It is frozen until `fsck` (TO2). Its settings go back. |
 | Groups, servers, suspicions | They are learnt, and a group is unavailable until it is confirmed (TO9). |
-| Codes | `code set` and `code remove` must be repeated. The second waits for `fsck`. |
+| Codes | `code set` and `code remove` must be repeated. The second waits for `fsck`. A group with no server left is passed over once losses are accepted (TO5). |
 | Quota limits, evictions, maintenance, `capabilities off` | They go back, and must be repeated. |
 
 | Worker | What happens |

@@ -82,6 +82,8 @@ pub enum Command {
     AcceptDisks(Vec<At>),
     /// Keeps these servers from being replaced until this time, or no longer.
     PlanStop(std::collections::BTreeSet<ServerId>, Option<protocol::Timestamp>),
+    /// Stops waiting, in this era, for the groups that no server has reported since the restore.
+    GiveUpUnreported,
 }
 
 /// A group's code, and its members by seat.
@@ -127,6 +129,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<DrainError>
         }
         Command::WidenBars(bars) => cuts::widen(tables, bars)?,
         Command::Suspect(groups) => super::suspicion::declare(tables, &groups)?,
+        Command::GiveUpUnreported => super::rollback::restore::give_up_unreported(tables)?,
         Command::AcceptLosses => super::suspicion::accept(tables)?,
         Command::Salvage(request) => super::salvage::begin(tables, request)?,
         Command::RaiseFloors(raises) => {

@@ -77,7 +77,12 @@ pub fn growth(survey: &ClusterSnapshot, codes: &[Code]) -> Result<Option<Command
         return Ok(None);
     }
     let is_hidden = |&code: &Code| shortfall(survey, code) == 0 && !survey.roster.by_code.contains_key(&code);
-    if survey.awaits_a_first_report() || !survey.all_members_up() || codes.iter().any(is_hidden) {
+    // Unreported groups are known only by their number, which new groups would make up.
+    if survey.awaits_a_first_report()
+        || !survey.all_members_up()
+        || survey.roster.unreported > 0
+        || codes.iter().any(is_hidden)
+    {
         return Err(CodeError::ServersDown);
     }
     Ok(Some(Command::Grow {

@@ -159,7 +159,13 @@ impl Service {
             Request::AcceptLosses(_) => {
                 let suspect = self.roster()?.groups.iter().filter(|it| it.suspicion.is_some()).count();
                 self.propose(Some(id), Command::AcceptLosses).await?;
-                encode(&(suspect as u32))
+                let survey = self.survey()?;
+                // A silent server may yet report them.
+                let unreported = if survey.silent().next().is_none() { survey.roster.unreported } else { 0 };
+                if unreported > 0 {
+                    self.propose(None, Command::GiveUpUnreported).await?;
+                }
+                encode(&(suspect as u32 + unreported))
             }
             Request::Salvage(request) => encode(&self.propose(Some(id), Command::Salvage(request)).await?),
             Request::AcceptDisks(request) => encode(&self.accept_disks(request).await?),

@@ -3,14 +3,14 @@
 use client::namespace::Striping;
 use client::{Client, Handle, MetaLink};
 use protocol::GroupId;
-use protocol::cluster::{AcceptLosses, GetStatus, RemoveCode, Retire, Retirement, SetCode};
+use protocol::cluster::{AcceptLosses, AddCode, GetStatus, ListGroups, RemoveCode, Retire, Retirement};
 use protocol::status::Health;
 use tokio::time::sleep;
 
-use crate::forgotten::{cluster, go_back, load, save, save_striped, second_code};
+use crate::forgotten::{cluster, go_back, load, save, save_striped};
 use crate::restores::{download_backup, members, recover_on_m0};
 use crate::site::{Site, scenario, seconds};
-use crate::voters::{everyone, without};
+use crate::voters::{await_health, everyone, without};
 
 /// Checks the whole file system.
 pub async fn check(site: &Site) -> fsck::Report {
@@ -156,28 +156,39 @@ fn a_check_links_every_forgotten_file_beside_another_check_and_a_drain() {
     });
 }
 
-/// The restore brings back a removed code, one of whose groups has only servers that were retired since.
+/// A removed code has a group whose servers have all been retired since. The restored service knows nothing of the removal.
+async fn link_beside_a_group_with_no_server(site: &mut Site, is_group_in_backup: bool) {
+    let link = cluster(site, 11).await;
+    let (earlier, client) = (download_backup(&link).await, site.client("user").await);
+    let code = "2+1".parse().unwrap();
+    link.call(AddCode(code)).await.unwrap().unwrap();
+    await_health(&link).await;
+    let backup = if is_group_in_backup { download_backup(&link).await } else { earlier };
+    let retired = members(&link, link.call(ListGroups).await.unwrap().ids.pop().unwrap()).await;
+    link.call(RemoveCode(code)).await.unwrap().unwrap();
+    save(&client, "state", b"saved").await.write_all(1 << 26, b"end").await.unwrap();
+    for name in &retired {
+        link.call(Retire { server: site.nodes[name].id(), how: Retirement::Drain }).await.unwrap().unwrap();
+    }
+    sleep(seconds(300)).await;
+    recover_without(site, &backup, &retired).await;
+    sleep(seconds(30)).await;
+    link.call(AcceptLosses).await.unwrap();
+    assert!(check(site).await.linked.is_empty(), "its servers are only silent");
+
+    force_out(site, &link, &retired).await;
+    link.call(AcceptLosses).await.unwrap();
+    sleep(seconds(5)).await;
+    let report = check(site).await;
+    assert_eq!((report.problems, report.linked.len()), (Vec::new(), 1));
+}
+
 #[test]
 fn a_group_with_no_server_left_keeps_no_file_from_being_linked_once_losses_are_accepted() {
-    scenario(async |site| {
-        let link = cluster(site, 11).await;
-        let (backup, client) = (download_backup(&link).await, site.client("user").await);
-        let retired = members(&link, GroupId(0)).await;
-        link.call(SetCode { code: second_code(), first_code: None }).await.unwrap().unwrap();
-        link.call(RemoveCode("2+2".parse().unwrap())).await.unwrap().unwrap();
-        save(&client, "state", b"saved").await.write_all(1 << 26, b"end").await.unwrap();
-        for name in &retired {
-            link.call(Retire { server: site.nodes[name].id(), how: Retirement::Drain })
-                .await
-                .unwrap()
-                .unwrap();
-        }
-        sleep(seconds(300)).await;
-        recover_without(site, &backup, &retired).await;
-        force_out(site, &link, &retired).await;
-        link.call(AcceptLosses).await.unwrap();
-        sleep(seconds(5)).await;
-        let report = check(site).await;
-        assert_eq!((report.problems, report.linked.len()), (Vec::new(), 1));
-    });
+    scenario(async |site| link_beside_a_group_with_no_server(site, true).await);
+}
+
+#[test]
+fn a_group_that_no_server_reports_keeps_no_file_from_being_linked_once_losses_are_accepted() {
+    scenario(async |site| link_beside_a_group_with_no_server(site, false).await);
 }

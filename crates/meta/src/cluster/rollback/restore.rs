@@ -20,7 +20,7 @@
 
 use std::collections::BTreeSet;
 
-use engine::{Error, Tables};
+use engine::{Error, Table, Tables};
 use layout::GroupId;
 use protocol::cluster::{GroupList, Register, Remind, Tombstone};
 use protocol::history::{Era, Stamp};
@@ -33,6 +33,9 @@ use crate::cluster::tables::{AdminState, CHARTER, Charter, SERVERS, Server};
 use crate::cluster::{Command, Service, tombstones};
 use crate::rollback::history;
 use crate::{NotLeader, namespace};
+
+/// The last era in which an operator has accepted the loss of the groups that no server had reported.
+const UNREPORTED_GIVEN_UP: Table<(), Era> = Table::new(128);
 
 /// How many servers may come back with old disks beside a restore.
 const OLD_DISKS: usize = 2;
@@ -298,8 +301,16 @@ pub fn list_groups(tables: &Tables) -> Result<GroupList, Error> {
     let mut ids = Vec::from_iter(tables::group_ids(tables)?.into_values().flatten());
     ids.sort();
     let known = ids.len() + crate::cluster::code_removal::dissolved(tables)?.len();
-    let unreported = history::stamp(tables)?.groups.saturating_sub(known as u32);
+    let stamp = history::stamp(tables)?;
+    let is_given_up = tables.get(UNREPORTED_GIVEN_UP, &())? == Some(stamp.era);
+    let unreported = if is_given_up { 0 } else { stamp.groups.saturating_sub(known as u32) };
     Ok(GroupList { ids, unreported, unchecked_era: namespace::unchecked_era(tables)? })
+}
+
+pub fn give_up_unreported(tables: &mut Tables) -> Result<(), Error> {
+    let era = history::era(tables)?;
+    tables.put(UNREPORTED_GIVEN_UP, &(), &era);
+    tables::touch(tables)
 }
 
 /// Where the storage servers were last seen.
@@ -327,7 +338,7 @@ pub fn findings(survey: &ClusterSnapshot) -> Vec<String> {
     let unreported = (survey.roster.unreported > 0).then(|| {
         format!(
             "{} groups are newer than the restored metadata, and none of their servers has reported; start every \
-             storage server",
+             storage server, or remove those that are gone for good and then run `stripeline accept-losses`",
             survey.roster.unreported
         )
     });
