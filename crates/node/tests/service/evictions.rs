@@ -86,7 +86,7 @@ fn a_mount_is_listed_while_idle_or_silent_and_until_it_is_unmounted() {
         assert_eq!(list().await, [(a, Some(2), 0, true)]);
         site.world.node("a").resume();
         sleep(LEASE_TIME).await;
-        assert_eq!(list().await, [(a, Some(2), 0, false)]);
+        assert_eq!(list().await, [(a, Some(2), 1, false)], "nobody wanted the lock, so it is held again");
         for id in [b, ClientId(7)] {
             assert_eq!(link.call(Evict(id)).await.unwrap(), Eviction::Unknown);
         }
