@@ -60,11 +60,12 @@ With n nodes opening at once, one call each would be n²/2 renewals. So a call s
 | **Job and age together, and an old taker's file may be joined but not discarded** | Chosen. `takeovers.rs` has the table. |
 
 The sleeper is known by its session, because a script's `mv` is a new process. Each inode keeps up to six takeovers, and a rename hands them on, so that the successor's next checkpoints are covered too.
-A first version made the row longer at each truncate, and stopped a full metadata node in `emptying_thousands_of_files_…`. While a voter is short of room, takeovers are now merged instead.
+A first version had every open outside Slurm wait. `a_frozen_client_blocks_nobody_and_harms_nothing_when_it_wakes` showed the price: a short pause became a lapse, and the paused rank was fenced. Processes that began within 4 s of each other now count as one job.
+It also made the row longer at each truncate, and stopped a full metadata node in `emptying_thousands_of_files_…`. While a voter is short of room, takeovers are now merged instead.
 
 ## What is left
 
 - A node that returns before its lapse is a live writer, and its descriptors go on.
-- Outside Slurm, a successor that was running before the silence began looks like a rank. The old job may open its file without `O_TRUNC` and write it.
-- Outside Slurm, a rank that is the only one to have the file open when it is paused looks like an old job. The next rank's open waits for its lapse, and fences it.
+- Outside Slurm, a successor that was running before the silence began looks like a rank. The old job may open its file without `O_TRUNC` and write it. If the two began together, only a lapse fences, and only descriptors.
+- Outside Slurm, a rank that is the only one to have the file open when it is paused looks like an old job to a rank that began over 4 s apart from it. That rank's open waits for its lapse, and fences it.
 - A file that the successor makes under a new name after the old node is back is covered only if the successor's process or session began in the gap, or Slurm counts the restart.

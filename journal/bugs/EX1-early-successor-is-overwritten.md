@@ -20,4 +20,4 @@ An open for writing, or a truncate, waits until each other writer has been heard
 
 ## Cost
 
-Beside a silent writer such a call waits for the rest of its lease. Beside n live ones it waits n × 250 µs and a round trip, and a truncate commits once more. Ranks of one Slurm step skip the wait in their opens. Not measured.
+Beside a silent writer such a call waits for the rest of its lease. Beside n live ones it waits n × 250 µs and a round trip, and a truncate commits once more. Ranks of one Slurm step, or that began together, skip the wait. Not measured.

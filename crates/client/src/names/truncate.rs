@@ -6,9 +6,7 @@
 use std::time::Duration;
 
 use protocol::FileId;
-use protocol::namespace::{
-    AwaitCut, BAR_REQUEST_HOLD, Body, FenceWriters, Inode, RaiseBar, Refusal, WriteBarrier,
-};
+use protocol::namespace::{AwaitCut, BAR_REQUEST_HOLD, Body, Inode, RaiseBar, Refusal, WriteBarrier};
 use tokio::time::{Instant, timeout};
 
 use super::open::Committed;
@@ -109,7 +107,7 @@ impl Client {
                 Ok(None) => {}
                 Err(Refusal::Lapsed) => self.session().note_lapse(lease),
                 Err(Refusal::Unfenced) => {
-                    self.meta().with_deadline(None).call(FenceWriters(id)).await??;
+                    self.session().fence_writers(id).await?;
                     has_fenced = true;
                 }
                 Err(Refusal::ServersFull) if shortens_by.is_none() => {

@@ -7,8 +7,7 @@ use std::sync::{Arc, OnceLock};
 use futures::future::BoxFuture;
 use protocol::guest::{Capability, LIFETIME, Pass, Right, Terms};
 use protocol::namespace::{
-    Attributes, Body, Changes, Contents, Credentials, Fence, FenceWriters, Headrooms, Inode, LeaseId,
-    Refusal, SetTime,
+    Attributes, Body, Changes, Contents, Credentials, Fence, Headrooms, Inode, LeaseId, Refusal, SetTime,
 };
 use protocol::users::ROOT;
 use protocol::{FencingToken, FileId, Timestamp, wire};
@@ -85,7 +84,7 @@ impl Handle {
     ) -> Result<Attributes> {
         let session = &self.0.watch.session;
         self.check_not_fenced().await?;
-        Box::pin(session.despite_a_lapse(session.patient.call(FenceWriters(self.id())))).await???;
+        Box::pin(session.despite_a_lapse(session.fence_writers(self.id()))).await??;
         if movers == Movers::Any {
             let fence = Fence { file: self.id(), groups: self.layout().groups.clone() };
             let fencing = async { Ok(self.0.watch.session.patient.call(fence).await?) };

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use protocol::FileId;
-use protocol::namespace::{Author, LeaseId, Origin, Place, Point, Process};
+use protocol::namespace::{
+    Answer, Author, Credentials, FenceWriters, LeaseId, Origin, Place, Point, Process,
+};
 
 use super::{Session, State};
 use crate::{Liveness, Result};
@@ -87,6 +89,13 @@ impl Session {
             from..end.point
         };
         slept.map(from_its_start).collect()
+    }
+
+    /// Sends a [`FenceWriters`] for the current caller. It has no deadline.
+    pub(crate) async fn fence_writers(&self, file: FileId) -> Result<()> {
+        let origin = Some(self.origin(None, None).await?);
+        let reply = self.patient.send_as(&Credentials::ROOT, FenceWriters(file).into(), origin).await?;
+        Ok(protocol::wire::decode::<Answer<()>>(&reply).map_err(crate::MetaError::from)??)
     }
 
     /// The origin of the attempt that follows `last`. It fails if the caller has gone.

@@ -122,6 +122,7 @@ fn uses(tables: &Tables, change: &Change) -> Result<Vec<(FileId, Use)>, Error> {
         Change::Unlink(call) => at(&call.0, Use::Undo)?,
         Change::RemoveDirectory(call) => at(&call.0, Use::Undo)?,
         Change::Move(call, _) => [at(&call.from, Use::Move)?, at(&call.to, Use::Undo)?].concat(),
-        _ => cache::subjects(tables, change)?.into_iter().map(|id| (id, Use::Undo)).collect(),
+        _ if change.truncates() => Vec::from_iter(change.truncated_file().map(|id| (id, Use::Undo))),
+        _ => cache::subjects(tables, change)?.into_iter().map(|id| (id, Use::Describe)).collect(),
     })
 }

@@ -148,7 +148,7 @@ impl Fencing<'_> {
         actor: Option<Actor>,
     ) -> Result<(), NotLeader> {
         if let Some(actor) = actor
-            && self.leader.peek(|tables| takeovers::is_owned_by_step(tables, file, &actor))?
+            && self.leader.peek(|tables| takeovers::is_owned_by_job(tables, file, &actor))?
         {
             return Ok(());
         }
@@ -195,8 +195,13 @@ impl Fencing<'_> {
         Ok(outcome)
     }
 
-    pub async fn fence_writers(&self, id: RequestId, file: FileId) -> Result<Bytes, NotLeader> {
-        self.call_roll(file, None, None).await?;
+    pub async fn fence_writers(
+        &self,
+        id: RequestId,
+        file: FileId,
+        actor: Option<Actor>,
+    ) -> Result<Bytes, NotLeader> {
+        self.call_roll(file, None, actor).await?;
         let outcome = self.propose(Some(id), Change::FenceWriters(file)).await?;
         self.deliver(file, None).await.map(|()| outcome)
     }

@@ -210,7 +210,9 @@ impl Service {
 
     async fn serve(&self, asker: Asker, request: Request) -> Result<Bytes, NotLeader> {
         let (id, caller) = (asker.id, asker.caller.clone());
-        let actor = asker.origin.as_ref().map(|it| Actor::new(it.author.process, asker.arrived));
+        // A process of no known age cannot show that it belongs to a job.
+        let process = asker.origin.as_ref().map(|it| it.author.process).filter(|it| !it.age.is_zero());
+        let actor = process.map(|it| Actor::new(it, asker.arrived));
         // Root has no limit, because leases, locks and closes are sent as root, and some of those wait for long.
         let _permit = if caller.is_root() { None } else { Some(self.in_progress.acquire(caller.uid).await) };
         let fencing =
@@ -294,7 +296,7 @@ impl Service {
             Request::ListQuotas(call) => return self.ask(|tables| quota::list(tables, &caller, &call)).await,
             Request::GetHeadroom(call) => return Ok(wire::encode(&self.surveyor.answer(call).await?)),
             Request::Revoke(call) => Change::Revoke(call),
-            Request::FenceWriters(call) => return fencing.fence_writers(id, call.0).await,
+            Request::FenceWriters(call) => return fencing.fence_writers(id, call.0, actor).await,
             Request::ResumeWriting(call) => {
                 // As for a retake, the client cannot renew the lease yet.
                 self.leases.prolong(call.lease).await?;

@@ -7,6 +7,7 @@
 //! | The taker | The sleeper may |
 //! |---|---|
 //! | is in the same step of the same Slurm job | do anything |
+//! | was running already, and began together with the sleeper | do anything, but set no attribute of a fenced file until it has opened it again |
 //! | began after the sleeper fell silent, or fenced a writer | change nothing |
 //! | was running already | write and move the inode. Once it has opened it for writing, it may do anything. |
 //!
@@ -30,6 +31,8 @@ const TAKEOVERS_MAX: usize = 6;
 /// A process that began within this time of a gap's start was running already. An idle client hears from the service only so
 /// often, and the ranks of a job do not all start at once.
 const START_ALLOWANCE: Duration = Duration::from_secs(4);
+/// One rank can open a file this long before another has begun.
+const LAUNCH_SKEW: Duration = Duration::from_secs(2);
 
 /// A process, by the service's clock.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -58,15 +61,19 @@ pub enum Use {
     Write,
     /// Gives it another name.
     Move,
-    /// Truncates it, takes a name from it, or sets an attribute.
+    /// Truncates it, or takes a name from it.
     Undo,
+    /// Sets an attribute, perhaps through a descriptor that has been fenced.
+    Describe,
 }
 
 /// What a taker is to a sleeper.
-#[derive(PartialEq)]
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Taker {
     Harmless,
-    /// Probably a rank of the same job.
+    /// A rank of the same job, whose open or truncate has fenced a writer.
+    FencingSibling,
+    /// Perhaps a rank of the same job.
     Contemporary,
     Successor,
 }
@@ -79,6 +86,12 @@ impl Actor {
 
     pub fn is_in_job(&self) -> bool {
         self.job.is_some()
+    }
+
+    /// Whether it began together with `other`, as the ranks of one job do, and was running at that time.
+    fn is_sibling_of(&self, other: &Self, time: Timestamp) -> bool {
+        Duration::from_nanos(self.began.0.abs_diff(other.began.0)) <= START_ALLOWANCE
+            && before(self.began, LAUNCH_SKEW) <= time
     }
 
     /// Whether it is in the same step as `other`, and its session was running at that time. A launcher that copies its own
@@ -105,6 +118,12 @@ impl Takeover {
             let began_in_gap = [by.session_began, by.began].into_iter().any(|it| is_new(it) && it < end.time);
             let is_in_gap = start.position < last.position && first.position <= end.position;
             let has_fenced = start.position < fenced_at && fenced_at <= end.position;
+            if by.is_sibling_of(sleeper, start.time) {
+                if is_in_gap && has_fenced && !self.is_joined {
+                    taker = taker.max(Taker::FencingSibling);
+                }
+                continue;
+            }
             if began_in_gap || is_in_gap && (is_new(by.began) || has_fenced) {
                 return Taker::Successor;
             }
@@ -142,7 +161,8 @@ pub fn check(
     for takeover in load(tables, id)? {
         let is_allowed = match takeover.taker(actor, gaps, fenced_at) {
             Taker::Harmless => true,
-            Taker::Contemporary => usage != Use::Undo,
+            Taker::FencingSibling => usage != Use::Describe,
+            Taker::Contemporary => matches!(usage, Use::Write | Use::Move),
             Taker::Successor => false,
         };
         require(is_allowed, Refusal::TakenOver)?;
@@ -154,8 +174,9 @@ pub fn check(
 pub fn join(tables: &mut Tables, id: FileId, actor: &Actor, gaps: &[Range<Point>]) -> Result<(), Error> {
     let mut all = load(tables, id)?;
     if !gaps.is_empty() && !all.is_empty() {
+        let fenced_at = writers::fenced_at(tables, id)?;
         for takeover in &mut all {
-            takeover.is_joined |= takeover.taker(actor, gaps, Default::default()) == Taker::Contemporary;
+            takeover.is_joined |= takeover.taker(actor, gaps, fenced_at) != Taker::Harmless;
         }
         tables.put(TAKEOVERS, &id.0, &all);
     }
@@ -207,8 +228,18 @@ pub fn lineage(tables: &Tables, id: FileId) -> Result<Lineage, Error> {
 
 /// Whether the actor's own step has taken the file from all earlier writers. A silent writer is then one of its paused ranks.
 pub fn is_owned_by_step(tables: &Tables, file: FileId, actor: &Actor) -> Result<bool, Error> {
-    let last = load(tables, file)?.into_iter().rfind(|it| it.was_alone);
-    Ok(last.is_some_and(|it| actor.is_in_step_with(&it.by, it.when.start().time)))
+    Ok(owner(tables, file)?.is_some_and(|(owner, since)| actor.is_in_step_with(&owner, since)))
+}
+
+/// The same, but a process that began together with the actor counts as well.
+pub fn is_owned_by_job(tables: &Tables, file: FileId, actor: &Actor) -> Result<bool, Error> {
+    let is_own = |(owner, since)| actor.is_in_step_with(&owner, since) || actor.is_sibling_of(&owner, since);
+    Ok(owner(tables, file)?.is_some_and(is_own))
+}
+
+/// Who last took the file from all earlier writers, and when.
+fn owner(tables: &Tables, file: FileId) -> Result<Option<(Actor, Timestamp)>, Error> {
+    Ok(load(tables, file)?.into_iter().rfind(|it| it.was_alone).map(|it| (it.by, it.when.start().time)))
 }
 
 /// Whether the actor is in a job, and the inode's last takeover was not by that run of it.

@@ -95,6 +95,7 @@ fn an_old_job_can_change_nothing_that_its_successor_took_but_a_new_session_on_it
 fn a_paused_rank_joins_and_publishes_a_checkpoint_that_its_job_began_meanwhile() {
     scenario(async |site| {
         let (paused, other) = begin(site, None).await;
+        sleep(seconds(5)).await;
         let rank = Job::start(site, &other, None);
         in_gap(site, rank.act("save next")).await.unwrap();
         paused.assert_refused("unlink next; rename tmp next").await;
@@ -115,6 +116,18 @@ fn the_ranks_of_one_slurm_step_neither_wait_for_a_paused_one_nor_fence_it() {
             rank.act("save ckpt").await.unwrap();
         };
         in_gap(site, others).await;
+        paused.act("unlink own").await.unwrap();
+        file.write(0, b"slab").await.unwrap();
+    });
+}
+
+#[test]
+fn ranks_that_began_together_do_not_wait_for_a_paused_one_and_it_may_delete_their_files() {
+    scenario(async |site| {
+        let (paused, other) = begin(site, None).await;
+        let rank = Job::start(site, &other, None);
+        let file = paused.scope(paused.client.open_path("run/ckpt")).await.unwrap();
+        in_gap(site, rank.act("save ckpt; empty ckpt; save own")).await.unwrap();
         paused.act("unlink own").await.unwrap();
         file.write(0, b"slab").await.unwrap();
     });
