@@ -233,8 +233,10 @@ print(flush=True); sys.stdin.read(); pages.flush()";
     python.args(["-c", script]).arg(&there).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut storer = Mapper { process: python.spawn().unwrap(), asked: Instant::now() };
     storer.answer();
+    // An open during the pause would wait for the lapse, and fence the storer.
+    let writer = open(&here);
     cluster.pause(Node::Mount(1)).unwrap();
-    open(&here).write_all_at(b"written", 1).unwrap();
+    writer.write_all_at(b"written", 1).unwrap();
     thread::sleep(Duration::from_secs(1));
     cluster.resume(Node::Mount(1));
     assert!(!storer.dies());
