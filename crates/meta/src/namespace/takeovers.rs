@@ -8,7 +8,7 @@
 //! |---|---|
 //! | is in the same step of the same Slurm job | do anything |
 //! | was running already, and began together with the sleeper | do anything, but set no attribute of a fenced file until it has opened it again |
-//! | began after the sleeper fell silent, or fenced a writer | change nothing |
+//! | began after the sleeper fell silent | change nothing |
 //! | was running already | write and move the inode. Once it has opened it for writing, it may do anything. |
 //!
 //! A rename hands the takeovers of what it replaces on to the new inode. So a successor's later checkpoints are safe too.
@@ -124,7 +124,7 @@ impl Takeover {
                 }
                 continue;
             }
-            if began_in_gap || is_in_gap && (is_new(by.began) || has_fenced) {
+            if began_in_gap || is_in_gap && is_new(by.began) {
                 return Taker::Successor;
             }
             if is_in_gap && !self.is_joined {
