@@ -88,7 +88,10 @@ fn fall_back_in_a_stall(name: &str) {
 /// CN5.
 #[test]
 fn a_write_at_a_shared_position_lands_only_after_the_one_before_it() {
-    cue(&mut scene(&Site::new(), "shared_output", ""), || {}, |_| {});
+    let site = Site::new();
+    let mut scene = scene(&site, "shared_output", "");
+    // The scene writes 16 MiB, and reads them back through the kernel.
+    assert_eq!(site.through_mounts(|| cue(&mut scene, || {}, |_| {})) >> 20, 16);
 }
 
 /// CN5.
