@@ -47,6 +47,9 @@ Apart from that, a write-back is cut off at the file's size and stays in the gen
 The first build answered a `touch` with the largest size that anybody had seen. That was often above the kernel's, so the reply made a real sweep, which waited for a fault that could not be clipped. The mapper got `SIGBUS` in 4 runs of 4.
 The reply now has the size that the kernel has, and growth waits for it.
 
+The random test then had a fault refused once in 22 seeds, under a load of 270. The cause was not traced, but two were found by reading. A write can hold the inode's lock while it waits for the fault's page, and so hide that an older sweep is over; the mount now also looks at that sweep's thread.
+And a sweep from before the first fault can be clipped at, if the file was no longer when the watch began. In CI the test's processes now take turns to open the file, because of the first case below.
+
 ## What is left
 
 - A fault that is in the way of a sweep, and cannot be clipped, fails after 5 s. It takes growth beside a sweep that began before the file's first fault, or a lapse during one.

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use client::namespace::Access;
 use fuser::Errno;
+use rustix::process::{Pid, test_kill_process};
 use rustix::thread::CapabilitySet;
 
 use crate::caller::apart::run_apart;
@@ -108,6 +109,35 @@ impl Call {
     /// Whether the thread sleeps in no system call, and so in a page fault. This can block.
     pub(crate) fn is_in_none(thread: Thread) -> bool {
         shown(thread).is_some_and(|line| line.starts_with("-1 "))
+    }
+
+    /// Whether the thread has gone, or sleeps in a fault or a common call that changes no attribute. This can block.
+    pub(crate) fn has_left_change(thread: Thread) -> bool {
+        use libc::{
+            SYS_clock_nanosleep, SYS_fsync, SYS_futex, SYS_lseek, SYS_mmap, SYS_msync, SYS_sendfile,
+            SYS_splice, SYS_wait4,
+        };
+        let others = [
+            SYS_clock_nanosleep,
+            SYS_fsync,
+            SYS_futex,
+            SYS_lseek,
+            SYS_mmap,
+            SYS_msync,
+            SYS_sendfile,
+            SYS_splice,
+            SYS_wait4,
+        ];
+        let is_other = |call: Self| {
+            call.is_plain_read() || call.is_64_bit_write() || call.is_poll() || others.contains(&call.number)
+        };
+        let has_gone = || {
+            Pid::from_raw(thread.0.cast_signed())
+                .is_some_and(|id| test_kill_process(id) == Err(rustix::io::Errno::SRCH))
+        };
+        shown(thread).map_or_else(has_gone, |line| {
+            line.starts_with("-1 ") || Self::parse(&line, |_| None).is_some_and(is_other)
+        })
     }
 
     /// False if the thread has gone, or sleeps anywhere else. This can block.

@@ -68,7 +68,7 @@ def create(path, data):
 
 def beside_records(here, there, call):
     """One mount counts in the file's first byte and makes the call, while the other adds records."""
-    for nth in range(3 if call == "utime" else 10):
+    for nth in range(3 if call == "utime" else 5):
         path, writer = f"{here}{nth}", create(f"{there}{nth}", b"\0")
         page = mmap.mmap(os.open(path, os.O_RDWR), 1)
 

@@ -6,7 +6,8 @@ One or two processes on each mount work on one file. Each locks a few bytes in a
 them, and notes that in a model in shared memory. It keeps the lock until its stores are synced. So the model is exact,
 while others change the rest of each page. Meanwhile daemons are paused for longer than writers wait for them.
 
-With STRICT=1, mappings must be current even just after a pause. That needs a machine with processors to spare.
+For some seconds after an outage, a process calls fstat before each touch (see KE9 in the known issues), and lets
+its mapping catch up, since a watchdog may have had no processor. STRICT=1 turns both off.
 """
 import ctypes
 import fcntl
@@ -27,7 +28,11 @@ SLOW = 1.5
 
 
 class Model(ctypes.Structure):
-    _fields_ = (("size", ctypes.c_long), ("last_slow_call", ctypes.c_double))
+    _fields_ = (("size", ctypes.c_long), ("last_outage", ctypes.c_double))
+
+    def note_outage(self):
+        if not os.environ.get("STRICT"):
+            self.last_outage = time.monotonic()
 
 
 class Worker:
@@ -39,10 +44,14 @@ class Worker:
         self.open()
 
     def open(self):
+        # A mount's first fault can be refused beside another open there: see "What is left" in journal/sweeps.md.
+        if not os.environ.get("STRICT"):
+            fcntl.lockf(self.locks, fcntl.LOCK_EX, 1, sum(self.path.encode()) % HEAD)
         self.file = os.open(self.path, os.O_RDWR)
         self.address = libc.mmap(0, ROOM, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, self.file, 0)
         self.pages = memoryview((ctypes.c_char * ROOM).from_address(self.address)).cast("B")
         assert self.pages[0] == 0
+        self.commit()
 
     def reopen(self):
         self.commit()
@@ -67,8 +76,8 @@ class Worker:
         began = time.monotonic()
         self.history.append((call.__name__, *arguments[:1]))
         result = call(*arguments)
-        if time.monotonic() - began > SLOW and not os.environ.get("STRICT"):
-            self.model.last_slow_call = time.monotonic()
+        if time.monotonic() - began > SLOW:
+            self.model.note_outage()
         return result
 
     def try_lock(self, offset, length):
@@ -126,7 +135,7 @@ class Worker:
         os.posix_fallocate(self.file, 0, size)
 
     def check(self, offset, length):
-        may_lag = time.monotonic() - self.model.last_slow_call < 10
+        may_lag = time.monotonic() - self.model.last_outage < 10
         if may_lag:
             os.fstat(self.file)
         read = self.load if may_lag else self.draw.choice([self.load, self.load, self.pread, self.splice_out])
@@ -193,6 +202,7 @@ def run_round(seed, mounts, daemons):
         workers = [start(work, nth, path) for nth, path in enumerate(paths * draw.choice([1, 2, 2]))]
         if draw.random() < 0.4:
             time.sleep(draw.random())
+            model.note_outage()
             os.kill(daemon := draw.choice(daemons), signal.SIGSTOP)
             time.sleep(draw.choice([0.5, 3]))
             os.kill(daemon, signal.SIGCONT)

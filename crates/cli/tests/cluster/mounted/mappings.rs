@@ -53,6 +53,8 @@ for offset in sys.stdin: print(ctypes.string_at(start + int(offset), 3).decode()
         let script = "
 import ctypes, os, sys
 from mapped_stores import libc
+# Each is a job of its own.
+os.setsid()
 start = libc.mmap(0, 4096, 3, 1, os.open(sys.argv[1], os.O_RDWR), 0)
 for offset in sys.stdin:
     ctypes.memset(start + int(offset), ord('s'), 1)
@@ -233,10 +235,11 @@ print(flush=True); sys.stdin.read(); pages.flush()";
     python.args(["-c", script]).arg(&there).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut storer = Mapper { process: python.spawn().unwrap(), asked: Instant::now() };
     storer.answer();
-    // An open during the pause would wait for the lapse, and fence the storer.
+    // An open during the pause would wait for the mount to lapse, and fence it.
     let writer = open(&here);
     cluster.pause(Node::Mount(1)).unwrap();
     writer.write_all_at(b"written", 1).unwrap();
+    drop(writer);
     thread::sleep(Duration::from_secs(1));
     cluster.resume(Node::Mount(1));
     assert!(!storer.dies());

@@ -103,7 +103,7 @@ impl Files {
         let (_raising, mut measured) = (self.raises.begin(node), 0);
         let raise = |size| {
             measured = size;
-            pages.note_end_watched();
+            pages.note_end_watched(size);
             self.inodes.bounds(node, |bounds| bounds.mark(size));
             // To go beyond a reply that is on its way would only give that something to sweep.
             self.cover(&caller, node, self.sweep_below(node, size).map_or(size, |sweep| sweep.size))

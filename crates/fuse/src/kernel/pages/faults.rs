@@ -104,9 +104,12 @@ impl Fault {
         // The bytes beyond such a sweep are from writes that have not returned, or that this mapping need not follow.
         let may_clip_at = |sweep: &Sweep| match is_followed {
             true => {
-                sweep.is_watched
-                    && (sweep.came.elapsed() < WATCHER_TERM
-                        || LEDGER.is_in_time() && files.mappings.was_end_watched(node, sweep.came))
+                let is_still_watched = || match files.mappings.was_end_watched(node, sweep.came) {
+                    true => sweep.is_watched,
+                    false => files.mappings.is_watched_beyond(node, sweep.size),
+                };
+                sweep.is_watched && sweep.came.elapsed() < WATCHER_TERM
+                    || LEDGER.is_in_time() && is_still_watched()
             }
             false => matches!(sweep.until, Until::StatEnds(_)),
         };

@@ -106,8 +106,8 @@ pub(super) struct State {
     /// The reads that are under way, by the date of their present try.
     pub(super) reads: BTreeMap<u64, Read>,
     date: u64,
-    /// Since when the file's end has been watched with no lapse.
-    end_watched: Option<Instant>,
+    /// Since when the file's end has been watched with no lapse, and its size then.
+    end_watched: Option<(Instant, u64)>,
     /// The pages that may hold a fenced program's stores, until they are read in again.
     pub(super) refused: Runs,
 }
@@ -188,7 +188,16 @@ impl Mappings {
 
     /// Whether each write that has made the file longer since then has had to wait for this mount.
     pub(crate) fn was_end_watched(&self, node: INodeNo, since: Instant) -> bool {
-        self.pages(node).and_then(|pages| pages.state.lock().end_watched).is_some_and(|from| from <= since)
+        self.pages(node)
+            .and_then(|pages| pages.state.lock().end_watched)
+            .is_some_and(|(from, _)| from <= since)
+    }
+
+    /// Whether each write beyond `size` has had to.
+    pub(crate) fn is_watched_beyond(&self, node: INodeNo, size: u64) -> bool {
+        self.pages(node)
+            .and_then(|pages| pages.state.lock().end_watched)
+            .is_some_and(|(_, first)| first <= size)
     }
 
     /// Waits for the reads that have no deadline. An open would otherwise wait for their pages in the kernel, where it
@@ -281,8 +290,8 @@ pub(super) fn whole_pages(range: Range<u64>) -> Range<u64> {
 }
 
 impl Pages {
-    pub(super) fn note_end_watched(&self) {
-        self.state.lock().end_watched.get_or_insert_with(Instant::now);
+    pub(super) fn note_end_watched(&self, size: u64) {
+        self.state.lock().end_watched.get_or_insert((Instant::now(), size));
     }
 
     pub(super) fn note_end_lost(&self) {

@@ -280,7 +280,17 @@ impl Files {
             for pause in pauses() {
                 let Some(Sweep { until, thread, came, .. }) = self.sweep_below(node, end) else { break };
                 match (until, thread) {
-                    (Until::LockPasses, _) => self.probe_lock(user, node),
+                    (Until::LockPasses, thread) => {
+                        self.probe_lock(user, node);
+                        // A write may have the lock by now, and be waiting for a fault's page before it sends its request.
+                        let has_left = move || thread.is_some_and(Call::has_left_change);
+                        if pause > PAUSE_MIN
+                            && blocking_pool::run(user, JOB_TIMEOUT, has_left).await == Some(true)
+                        {
+                            self.inodes.bounds(node, |bounds| bounds.end_sweeps(|sweep| sweep.came == came));
+                            continue;
+                        }
+                    }
                     (Until::OpenReturns(opening), Some(thread)) if Weak::strong_count(&opening) == 0 => {
                         let look = move || thread.user_ticks().filter(|_| Call::may_be_in_open(thread));
                         let Some(ticks) = blocking_pool::run(user, JOB_TIMEOUT, look).await else {
