@@ -20,7 +20,7 @@ Read-ahead is also *expendable* now (`host/expendable.rs`): a panic while it pla
 
 ## Test
 
-`strided_records_of_over_8_mib_are_read_beyond_the_first_gib` on a mount, and `a_block_as_long_as_a_chunk_passes_over_a_shorter_spare`.
+`a_block_as_long_as_a_chunk_passes_over_a_shorter_spare`. Three versions of a test on a mount passed without the fix too, so none was kept.
 
 ## Cost
 

@@ -64,27 +64,6 @@ fn a_long_run_of_unaligned_reads_returns_the_file_with_a_late_hole() {
     assert!(all == bytes);
 }
 
-/// Chunks have 16 MiB there, so a record's block is longer than any that a sequential run has left in the pool.
-#[test]
-fn strided_records_of_over_8_mib_are_read_beyond_the_first_gib() {
-    let [here, _] = files("read-ahead-records");
-    let [_, copy] = files("read-ahead-record");
-    let (start, stride, record) = (1 << 30, 11 << 20, (8 << 20) + 8);
-    let bytes = noise(12 * stride);
-    here.write_all_at(&bytes, start as u64).unwrap();
-    let [_, there] = files("read-ahead-records");
-    for offset in (0..bytes.len()).step_by(stride) {
-        let (mut from, mut to) = ((start + offset) as u64, 0);
-        assert_eq!(
-            rustix::fs::copy_file_range(&there, Some(&mut from), &copy, Some(&mut to), record),
-            Ok(record)
-        );
-        let mut ends = [0; 16];
-        copy.read_exact_at(&mut ends, record as u64 - 16).unwrap();
-        assert_eq!(ends, bytes[offset + record - 16..][..16]);
-    }
-}
-
 #[test]
 fn the_next_read_sees_a_write_or_a_truncate_from_either_mount() {
     for (writer, truncates) in [(0, false), (0, true), (1, false), (1, true)] {
