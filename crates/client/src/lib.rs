@@ -42,5 +42,5 @@ pub use rpc::peer::RpcError;
 pub use rpc::servers::{Contact, Options, Servers};
 pub use session::{
     Admitted, AppendTurn, Buffering, Handle, InodeLeases, LockHolder, NameCache, Running, Sequel,
-    on_behalf_of,
+    on_behalf_of, opening,
 };

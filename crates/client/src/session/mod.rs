@@ -53,7 +53,7 @@ pub use handle::Handle;
 pub use inode_leases::InodeLeases;
 use lock_table::Holdings;
 pub use name_cache::NameCache;
-pub use origin::on_behalf_of;
+pub use origin::{on_behalf_of, opening};
 pub(crate) use permits::Granted;
 use permits::{FilePermit, Permits};
 pub use programs::Running;

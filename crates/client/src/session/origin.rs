@@ -19,6 +19,7 @@ const GAPS_MAX: usize = 32;
 
 tokio::task_local! {
     static DESCRIBE: Arc<dyn Fn() -> BoxFuture<'static, Process> + Send + Sync>;
+    static APPENDS: bool;
 }
 
 /// Runs `work` on behalf of a process. `describe` is called only if the work changes a name or an attribute, or opens a file
@@ -28,6 +29,11 @@ pub fn on_behalf_of<F: Future>(
     work: F,
 ) -> impl Future<Output = F::Output> {
     DESCRIBE.scope(Arc::new(describe), work)
+}
+
+/// Runs an open that does not truncate. One that only `appends` undoes nobody's work, so its caller's gaps do not count.
+pub fn opening<F: Future>(appends: bool, open: F) -> impl Future<Output = F::Output> {
+    APPENDS.scope(appends, open)
 }
 
 async fn caller() -> Process {
@@ -81,6 +87,9 @@ impl Session {
 
     /// For a session that began within a gap, the gap's time starts then. The other ranks of its job are no older.
     fn gaps_of(&self, process: Process) -> Vec<Range<Point>> {
+        if APPENDS.try_with(|&appends| appends).unwrap_or(false) {
+            return Vec::new();
+        }
         let (began, state) = (self.host.uptime().saturating_sub(process.session_age), self.state.lock());
         let slept = state.gaps.ended.iter().filter(|gap| began < gap.end.uptime);
         let from_its_start = |Range { start, end }: &Range<Contact>| {

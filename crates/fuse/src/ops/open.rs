@@ -43,7 +43,8 @@ impl Volume {
             if has(flags, libc::O_TRUNC) {
                 Box::pin(client.open_truncated_for(file, access(flags))).await
             } else {
-                client.open_for(file, access(flags)).await
+                let appends = has(flags, libc::O_APPEND) && flags.acc_mode() == OpenAccMode::O_WRONLY;
+                client::opening(appends, client.open_for(file, access(flags))).await
             }
         };
         let run = OptionFuture::from((access(flags) == Access::EXECUTE).then(|| Box::pin(client.run(file))));

@@ -8,7 +8,7 @@ use protocol::{FileId, Timestamp, wire};
 use serde::{Deserialize, Serialize};
 
 use super::schema::Node;
-use super::takeovers::{self, Actor, Lineage, Use};
+use super::takeovers::{self, Actor, Lineage, Takeover, Use};
 use super::{Change, Outcome, Stop, answer, cache, encode, entries, holds, require, writers};
 
 /// As the log holds it.
@@ -40,7 +40,7 @@ pub fn apply(tables: &mut Tables, Command { signature, mut inner }: Command) -> 
         return encode::<()>(Err(stop));
     }
     if let Change::BeginWriting(call) = &change
-        && takeovers::is_owned_by_step(tables, call.file, &signature.actor)?
+        && signature.joins(tables, call.file)?
     {
         inner.change = Change::JoinWriting(call.clone());
     }
@@ -49,9 +49,10 @@ pub fn apply(tables: &mut Tables, Command { signature, mut inner }: Command) -> 
         _ => None,
     };
     let lineage = replaced.map(|id| takeovers::lineage(tables, id)).transpose()?.unwrap_or_default();
+    let creates = matches!(&change, Change::Create(call) if entries::id_at(tables, &call.place)?.is_none());
     let outcome = super::apply(tables, inner)?;
     if !matches!(wire::decode(&outcome), Ok(Answer::<()>::Err(_))) {
-        signature.note(tables, &change, now, lineage)?;
+        signature.note(tables, &change, now, creates, lineage)?;
     }
     Ok(outcome)
 }
@@ -62,7 +63,12 @@ impl Signature {
         if let Some((place, id)) = &self.doomed
             && answer(Node::load(tables, *id))?.is_ok()
         {
-            require(entries::id_at(tables, place)? == Some(*id), Refusal::Displaced)?;
+            let present = entries::id_at(tables, place)?;
+            // A call that fails anyway misleads no kernel, and need not be repeated.
+            if let Some(other) = present.filter(|present| present != id) {
+                super::remove::require_no_entries(tables, other)?;
+            }
+            require(present == Some(*id), Refusal::Displaced)?;
         }
         if !self.gaps.is_empty() || self.actor.is_in_job() {
             for (id, usage) in uses(tables, change)? {
@@ -72,16 +78,26 @@ impl Signature {
         Ok(())
     }
 
+    /// Whether an open must fence nobody. A sleeper whose node writes the file already asks only to be checked.
+    fn joins(&self, tables: &Tables, file: FileId) -> Result<bool, Error> {
+        Ok(!self.gaps.is_empty() && writers::is_written_under(tables, file, self.lease)?
+            || takeovers::is_owned_by_step(tables, file, &self.actor)?)
+    }
+
     /// Notes what a change that has succeeded has taken over.
     fn note(
         &self,
         tables: &mut Tables,
         change: &Change,
-        now: Timestamp,
+        time: Timestamp,
+        creates: bool,
         replaced: Lineage,
     ) -> Result<(), Error> {
+        let now = Point { position: writers::position(tables)?, time };
+        let takeover =
+            |is_alone, is_mere_open| Takeover::new(self.actor, &self.gaps, now, is_alone, is_mere_open);
         let mut arrive = |place, lineage| match entries::id_at(tables, place)? {
-            Some(id) => takeovers::note(tables, id, (self.actor, now), self.has_room, false, lineage),
+            Some(id) => takeovers::note(tables, id, takeover(false, false), self.has_room, lineage),
             None => Ok(()),
         };
         let written = match change {
@@ -103,7 +119,9 @@ impl Signature {
         takeovers::join(tables, file, &self.actor, &self.gaps)?;
         let is_alone = !writers::has_other_live_writer(tables, file, self.lease)?;
         if is_alone || change.truncates() || takeovers::is_new_run(tables, file, &self.actor)? {
-            takeovers::note(tables, file, (self.actor, now), self.has_room, is_alone, replaced)?;
+            let is_mere_open =
+                !creates && !change.truncates() && writers::fenced_at(tables, file)? != now.position;
+            takeovers::note(tables, file, takeover(is_alone, is_mere_open), self.has_room, replaced)?;
         }
         Ok(())
     }

@@ -24,7 +24,11 @@ pub fn directory(edit: &mut Edit, place: &Place) -> Result<(), Stop> {
 
 pub fn require_empty_directory(tables: &Tables, child: Child) -> Result<(), Stop> {
     require(child.is_directory(), Refusal::NotDirectory)?;
-    let first = tables.range(LISTINGS, (child.id.0, 0)..=(child.id.0, u64::MAX)).next().transpose()?;
+    require_no_entries(tables, child.id)
+}
+
+pub fn require_no_entries(tables: &Tables, id: FileId) -> Result<(), Stop> {
+    let first = tables.range(LISTINGS, (id.0, 0)..=(id.0, u64::MAX)).next().transpose()?;
     Ok(require(first.is_none(), Refusal::NotEmpty)?)
 }
 

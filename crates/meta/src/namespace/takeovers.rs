@@ -6,10 +6,14 @@
 //!
 //! | The taker | The sleeper may |
 //! |---|---|
-//! | is in the same step of the same Slurm job | do anything |
+//! | is in the same run of a Slurm job, and is no later launch in it | do anything |
+//! | is in an old session that has just come back from a gap itself | do anything |
 //! | was running already, and began together with the sleeper | do anything, but set no attribute of a fenced file until it has opened it again |
 //! | began after the sleeper fell silent | change nothing |
 //! | was running already | write and move the inode. Once it has opened it for writing, it may do anything. |
+//!
+//! An open that neither makes, truncates nor fences the file is a *mere open*, as of a log or a lock file. It counts as having
+//! begun when its session did.
 //!
 //! A rename hands the takeovers of what it replaces on to the new inode. So a successor's later checkpoints are safe too.
 
@@ -26,18 +30,20 @@ use super::{Stop, require, writers};
 /// By inode, oldest first.
 const TAKEOVERS: Table<u64, Vec<Takeover>> = Table::new(100);
 
-/// Beyond this many, an inode's two closest takeovers are merged. That can only make the rule stricter.
+/// Beyond this many, an inode forgets a takeover. Merging distant ones would make up a takeover in a gap that had none.
 const TAKEOVERS_MAX: usize = 6;
 /// A process that began within this time of a gap's start was running already. An idle client hears from the service only so
 /// often, and the ranks of a job do not all start at once.
 const START_ALLOWANCE: Duration = Duration::from_secs(4);
 /// One rank can open a file this long before another has begun.
 const LAUNCH_SKEW: Duration = Duration::from_secs(2);
+/// Nodes that one outage has cut off are back within this time of one another.
+const RETURN_SKEW: Duration = Duration::from_secs(60);
 
 /// A process, by the service's clock.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Actor {
-    /// None for several sessions, after a merge.
+    /// All the callers that one mount cannot see have the same.
     session: Option<u64>,
     session_began: Timestamp,
     began: Timestamp,
@@ -45,12 +51,13 @@ pub struct Actor {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Takeover {
+pub struct Takeover {
+    /// Shorter than any gap. For a mere open, the end has no position.
     when: RangeInclusive<Point>,
     by: Actor,
     /// Whether it shut out every other node's writers.
     was_alone: bool,
-    /// Whether a session that slept through it has since been let in as a writer.
+    /// Whether a session that slept through it has since been let in as a writer, or the taker had just slept too.
     is_joined: bool,
 }
 
@@ -94,6 +101,18 @@ impl Actor {
             && before(self.began, LAUNCH_SKEW) <= time
     }
 
+    fn is_unseen(&self) -> bool {
+        self.session_began == Timestamp(0)
+    }
+
+    /// Whether it is in another part of the same run as `sleeper`, and cannot be a step that was launched to replace that.
+    fn works_with(&self, sleeper: &Self) -> bool {
+        self.job.zip(sleeper.job).is_some_and(|(own, other)| {
+            (own.id, own.restarts) == (other.id, other.restarts)
+                && (own.step < other.step || own.step.is_some() && other.step.is_none())
+        })
+    }
+
     /// Whether it is in the same step as `other`, and its session was running at that time. A launcher that copies its own
     /// environment to the ranks gives a second launch the first one's step, but new sessions.
     fn is_in_step_with(&self, other: &Self, time: Timestamp) -> bool {
@@ -102,6 +121,36 @@ impl Actor {
 }
 
 impl Takeover {
+    /// One by a process whose session has slept through `gaps`.
+    pub fn new(
+        mut by: Actor,
+        gaps: &[Range<Point>],
+        now: Point,
+        was_alone: bool,
+        is_mere_open: bool,
+    ) -> Self {
+        let outage = gaps.last().filter(|gap| before(now.time, RETURN_SKEW) < gap.end.time);
+        if outage.is_some_and(|gap| gap.start.time < by.began) {
+            by.began = by.session_began;
+        }
+        let end = if is_mere_open { Point { time: now.time, ..Point::default() } } else { now };
+        Self { when: now..=end, by, was_alone, is_joined: outage.is_some() }
+    }
+
+    fn precedes(&self, gap: &Range<Point>) -> bool {
+        self.when.start().position < gap.end.position
+    }
+
+    fn is_mere_open(&self) -> bool {
+        self.when.end().position < self.when.start().position
+    }
+
+    /// Whether the same session has done the same kind of thing again.
+    fn repeats(&self, earlier: &Self) -> bool {
+        let kind = |it: &Self| (it.by.session, it.by.job, it.is_mere_open());
+        kind(self) == kind(earlier)
+    }
+
     fn taker(&self, sleeper: &Actor, gaps: &[Range<Point>], fenced_at: protocol::FencingToken) -> Taker {
         let (by, (first, last)) = (self.by, self.when.clone().into_inner());
         let is_requeue =
@@ -109,14 +158,19 @@ impl Takeover {
         if is_requeue && sleeper.session_began < by.began {
             return Taker::Successor;
         }
+        let began = if self.is_mere_open() { by.session_began } else { by.began };
         let mut taker = Taker::Harmless;
         for Range { start, end } in gaps {
-            if by.session == sleeper.session || by.is_in_step_with(sleeper, start.time) {
+            if by.session == sleeper.session
+                || by.is_in_step_with(sleeper, start.time)
+                || by.works_with(sleeper)
+            {
                 continue;
             }
             let is_new = |began| start.time < before(began, START_ALLOWANCE);
-            let began_in_gap = [by.session_began, by.began].into_iter().any(|it| is_new(it) && it < end.time);
-            let is_in_gap = start.position < last.position && first.position <= end.position;
+            let began_in_gap = [by.session_began, began].into_iter().any(|it| is_new(it) && it < end.time);
+            let is_in_gap =
+                start.position < last.position.max(first.position) && first.position <= end.position;
             let has_fenced = start.position < fenced_at && fenced_at <= end.position;
             if by.is_sibling_of(sleeper, start.time) {
                 if is_in_gap && has_fenced && !self.is_joined {
@@ -124,7 +178,7 @@ impl Takeover {
                 }
                 continue;
             }
-            if began_in_gap || is_in_gap && is_new(by.began) {
+            if began_in_gap || is_in_gap && is_new(began) {
                 return Taker::Successor;
             }
             if is_in_gap && !self.is_joined {
@@ -134,16 +188,10 @@ impl Takeover {
         taker
     }
 
+    /// Takes in one that [repeats](Self::repeats) it.
     fn merge(&mut self, next: Self) {
-        let (old, new) = (self.by, next.by);
-        let last = std::cmp::max_by_key(*self.when.end(), *next.when.end(), |point| point.position);
-        self.when = *self.when.start()..=last;
-        self.by = Actor {
-            session: old.session.filter(|_| old.session == new.session),
-            session_began: old.session_began.max(new.session_began),
-            began: old.began.max(new.began),
-            job: old.job.filter(|_| old.job == new.job),
-        };
+        self.when = *self.when.start()..=*next.when.end();
+        self.by.began = self.by.began.max(next.by.began);
         self.was_alone |= next.was_alone;
         self.is_joined &= next.is_joined;
     }
@@ -158,7 +206,16 @@ pub fn check(
     gaps: &[Range<Point>],
 ) -> Result<(), Stop> {
     let fenced_at = writers::fenced_at(tables, id)?;
-    for takeover in load(tables, id)? {
+    let all = load(tables, id)?;
+    // A caller of unknown age is taken for an old job only where its mount was at work.
+    if actor.is_unseen()
+        && !actor.is_in_job()
+        && all.iter().all(|it| it.by.session != actor.session || !gaps.iter().any(|gap| it.precedes(gap)))
+        && gaps.iter().all(|gap| fenced_at <= gap.start.position)
+    {
+        return Ok(());
+    }
+    for takeover in all {
         let is_allowed = match takeover.taker(actor, gaps, fenced_at) {
             Taker::Harmless => true,
             Taker::FencingSibling => usage != Use::Describe,
@@ -187,35 +244,43 @@ pub fn join(tables: &mut Tables, id: FileId, actor: &Actor, gaps: &[Range<Point>
 pub fn note(
     tables: &mut Tables,
     id: FileId,
-    (by, time): (Actor, Timestamp),
+    new: Takeover,
     has_room: bool,
-    was_alone: bool,
     replaced: Lineage,
 ) -> Result<(), Error> {
-    let now = Point { position: writers::position(tables)?, time };
-    let new = Takeover { when: now..=now, by, was_alone, is_joined: false };
     let mut all = [load(tables, id)?, replaced.0].concat();
     let limit = if has_room { TAKEOVERS_MAX } else { all.len().clamp(1, TAKEOVERS_MAX) };
     all.sort_by_key(|it| it.when.start().position);
-    // No gap is short enough to fit between two that are so close.
-    let is_same = |last: &&mut Takeover| {
-        (last.by.session, last.by.job) == (by.session, by.job)
-            && before(time, START_ALLOWANCE) < last.when.end().time
-    };
-    match all.last_mut().filter(is_same) {
+    let recently = before(new.when.start().time, START_ALLOWANCE);
+    match all.last_mut().filter(|last| new.repeats(last) && recently < last.when.start().time) {
         Some(last) => last.merge(new),
         None => all.push(new),
     }
     while all.len() > limit {
-        let span = |&second: &usize| {
-            all[second].when.end().time.0.saturating_sub(all[second - 1].when.start().time.0)
-        };
-        let second = (1..all.len()).min_by_key(span).expect("there are several");
-        let next = all.remove(second);
-        all[second - 1].merge(next);
+        all.remove(least_telling(&all, writers::fenced_at(tables, id)?));
     }
     tables.put(TAKEOVERS, &id.0, &all);
     Ok(())
+}
+
+/// Which of several takeovers to forget: a repetition if there is one, and the one whose neighbours are closest. Never the newest.
+fn least_telling(all: &[Takeover], fenced_at: protocol::FencingToken) -> usize {
+    let landmarks = [
+        all.iter().position(|it| fenced_at <= it.when.end().position),
+        all.iter().rposition(|it| it.was_alone),
+        all.iter().rposition(|it| it.by.job.is_some_and(|job| job.restarts > 0)),
+        all.iter().rposition(|it| !it.is_mere_open()),
+    ];
+    let worth = |&index: &usize| {
+        let previous = all[..index].last();
+        let since = previous.map_or(0, |it| it.when.end().time.0);
+        (
+            landmarks.contains(&Some(index)),
+            previous.is_none_or(|it| !all[index].repeats(it)),
+            all[index + 1].when.start().time.0.saturating_sub(since),
+        )
+    };
+    (0..all.len() - 1).min_by_key(worth).expect("there are several")
 }
 
 /// The takeovers of an inode that is about to be replaced.

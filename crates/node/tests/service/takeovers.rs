@@ -37,12 +37,23 @@ impl Job {
         self.scope(act(&self.client, "run", script)).await
     }
 
+    /// Acts through a new process, as a shell does.
+    async fn spawn(&self, script: &str) -> Result<()> {
+        let (session, session_age, age) = (self.session, self.began.elapsed(), seconds(1) / 100);
+        let child = Process { session, session_age, age, job: self.run };
+        act_as(child, &self.client, script).await
+    }
+
     async fn assert_refused(&self, calls: &str) {
         for call in calls.split("; ") {
             let outcome = self.act(call).await;
             assert!(matches!(outcome, Err(Error::Refused(Refusal::TakenOver))), "{call}: {outcome:?}");
         }
     }
+}
+
+async fn act_as(process: Process, client: &Client, script: &str) -> Result<()> {
+    client::on_behalf_of(move || std::future::ready(process).boxed(), act(client, "run", script)).await
 }
 
 /// Starts a job on the machine `old`, and a client on another.
@@ -150,6 +161,9 @@ fn a_directory_is_not_removed_in_place_of_the_one_that_the_caller_looked_up() {
         client.rename(ROOT, b"run", ROOT, b"empty", RenameMode::Exchange).await.unwrap();
         let expecting = |id| client.clone().dooming(Some((Place::new(ROOT, b"run"), id)));
         assert!(matches!(expecting(full).rmdir(ROOT, b"run").await, Err(Error::Refused(Refusal::Displaced))));
+        let locker = client.clone().dooming(Some((Place::new(ROOT, b"empty"), empty)));
+        let lock = locker.rename(ROOT, b"run", ROOT, b"empty", RenameMode::Replace).await;
+        assert!(matches!(lock, Err(Error::Refused(Refusal::NotEmpty))));
         expecting(empty).rmdir(ROOT, b"run").await.unwrap();
     });
 }
@@ -178,5 +192,151 @@ fn known_bug_ex17_an_old_job_cannot_reopen_what_a_standby_has_taken() {
         let standby = Job::start(site, &other, None);
         in_gap(site, standby.act("save ckpt")).await.unwrap();
         old.act("save ckpt").await.expect_err("EX17: the old job wrote over its successor");
+    });
+}
+
+#[test]
+fn ranks_that_slept_through_one_outage_neither_fence_nor_shut_out_one_another() {
+    scenario(async |site| {
+        let (last, other) = begin(site, None).await;
+        let first = Job::start(site, &other, None);
+        let file = last.scope(last.client.open_path("run/ckpt")).await.unwrap();
+        let _kept = first.scope(other.open_path("run/ckpt")).await.unwrap();
+        let outage = async {
+            site.world.node("other").suspend(sleep(LEASE_TIME * 2)).await;
+            first.spawn("save a; rename a latest").await.unwrap();
+            first.scope(other.open_path("run/ckpt")).await.unwrap();
+            sleep(seconds(1)).await;
+        };
+        site.world.node("old").suspend(outage).await;
+        for _round in 0..40 {
+            last.spawn("save b; rename b latest; save ckpt").await.unwrap();
+            file.write(0, b"slab").await.unwrap();
+            first.spawn("save a; rename a latest; save ckpt").await.unwrap();
+            sleep(seconds(3)).await;
+        }
+    });
+}
+
+#[test]
+fn a_file_that_nobody_touched_in_a_gap_is_never_refused() {
+    for turn in ["save ckpt", "save new; rename new ckpt"] {
+        scenario(async |site| {
+            let (paused, other) = begin(site, None).await;
+            let peer = Job::start(site, &other, None);
+            in_gap(site, async {}).await;
+            for _round in 0..200 {
+                paused.act(turn).await.unwrap();
+                sleep(seconds(3)).await;
+                peer.spawn(turn).await.unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn a_mere_open_by_the_child_of_an_old_session_shuts_nobody_out_but_one_that_fences_does() {
+    scenario(async |site| {
+        let (paused, other) = begin(site, None).await;
+        let peer = Job::start(site, &other, None);
+        let _file = paused.scope(paused.client.open_path("run/ckpt")).await.unwrap();
+        in_gap(site, peer.spawn("save tmp; save ckpt")).await.unwrap();
+        paused.act("save tmp; unlink tmp").await.unwrap();
+        paused.assert_refused("save ckpt").await;
+    });
+}
+
+#[test]
+fn a_sleeper_may_append_to_what_a_new_session_took_and_do_no_more() {
+    scenario(async |site| {
+        let old = replaced_job(site).await;
+        let log = old.scope(client::opening(true, old.client.open_path("run/ckpt"))).await.unwrap();
+        log.append(b"line").await.unwrap();
+        old.assert_refused(&format!("{UNDOING}; save ckpt")).await;
+    });
+}
+
+/// A job whose successor has rewritten `ckpt` and made `out` during its gap.
+async fn replaced_job(site: &mut Site) -> Job {
+    let (old, other) = begin(site, None).await;
+    in_gap(site, async { Job::start(site, &other, None).act("save ckpt; save out").await }).await.unwrap();
+    old
+}
+
+#[test]
+fn a_batch_script_may_delete_what_its_step_made_but_an_earlier_step_may_not() {
+    scenario(async |site| {
+        let (earlier, other) = begin(site, Some(0)).await;
+        let start = |client, step| Job {
+            run: earlier.run.map(|run| JobRun { step, ..run }),
+            ..Job::start(site, client, None)
+        };
+        let script = start(&earlier.client, None);
+        in_gap(site, async { start(&other, Some(1)).act("save result").await }).await.unwrap();
+        earlier.assert_refused("unlink result").await;
+        script.spawn("unlink result").await.unwrap();
+    });
+}
+
+#[test]
+fn an_unseen_caller_is_refused_only_what_its_mount_had_written() {
+    scenario(async |site| {
+        let old = replaced_job(site).await;
+        act_as(Process::UNSEEN, &old.client, "empty out; save out; unlink out").await.unwrap();
+        act_as(Process::UNSEEN, &old.client, "empty ckpt").await.unwrap_err();
+    });
+}
+
+#[test]
+fn a_later_run_shuts_out_an_earlier_one_however_many_checkpoints_that_had_saved() {
+    scenario(async |site| {
+        let (old, other) = begin(site, Some(0)).await;
+        for _checkpoint in 0..12 {
+            sleep(seconds(5)).await;
+            old.spawn("save new; rename new ckpt").await.unwrap();
+        }
+        sleep(seconds(2)).await;
+        Job::start(site, &other, Some(1)).act("save new; rename new ckpt").await.unwrap();
+        old.assert_refused(UNDOING).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "RQ1: a live job was refused")]
+fn known_bug_rq1_a_live_job_claims_a_task_that_was_queued_in_its_gap() {
+    scenario(async |site| {
+        let (worker, other) = begin(site, None).await;
+        in_gap(site, Job::start(site, &other, None).spawn("save task")).await.unwrap();
+        worker.act("rename task mine").await.expect("RQ1: a live job was refused");
+    });
+}
+
+#[test]
+#[should_panic(expected = "RQ3: a new caller was refused")]
+fn known_bug_rq3_a_new_unseen_caller_deletes_what_was_taken_from_its_mount() {
+    scenario(async |site| {
+        let old = replaced_job(site).await;
+        sleep(LEASE_TIME).await;
+        act_as(Process::UNSEEN, &old.client, "unlink ckpt").await.expect("RQ3: a new caller was refused");
+    });
+}
+
+#[test]
+#[should_panic(expected = "RQ4: the old job moved its successor's checkpoint away")]
+fn known_bug_rq4_an_old_job_cannot_swap_the_directory_of_its_successors_checkpoint() {
+    scenario(async |site| {
+        let old = replaced_job(site).await;
+        let swap = old.scope(old.client.rename(ROOT, b"run", ROOT, b"previous", RenameMode::Replace));
+        assert!(swap.await.is_err(), "RQ4: the old job moved its successor's checkpoint away");
+    });
+}
+
+#[test]
+#[should_panic(expected = "RQ5: the old job wrote over its successor")]
+fn known_bug_rq5_an_old_job_is_refused_through_a_new_mount_too() {
+    scenario(async |site| {
+        let old = replaced_job(site).await;
+        let old = Job { client: site.client("remounted").await, ..old };
+        old.act("empty ckpt").await.expect_err("RQ5: the old job wrote over its successor");
     });
 }
