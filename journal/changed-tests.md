@@ -96,3 +96,10 @@ The reader wrote none of these changes.
 | The pool keeps two storms' disk images in memory | Sound: a power cut drops what the file system on the image had not synced, wherever the image lies. Syncs are faster, so the storms see less queueing. |
 | A member's test of a staged compaction follows [L55](bugs/L55-former-keeps-a-staged-compaction.md) | Sound: it demands the floor that replaced the two deleted rules. |
 | Q3's expected failure cuts the writer off both ways | Sound: that is the case which is left, and a new test demands the rest. |
+
+## With the roll call
+
+| change | verdict |
+|---|---|
+| Two scenes in `read_leases.rs` opened their later readers only to read | Weaker, and undone. They open for writing again, as ranks of the writer's job step, so that they do not wait for a paused reader. |
+| Q3's test in `requeues.rs` mends the cut after 3 s, and cuts again before the write | Weaker, and it cannot be as it was. A truncate now waits until each writer has answered or lapsed. One that stays cut off therefore lapses and is fenced, as EX1 demands. The write still has 1 s, with no service. |

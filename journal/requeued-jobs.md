@@ -61,7 +61,10 @@ With n nodes opening at once, one call each would be n²/2 renewals. So a call s
 
 The sleeper is known by its session, because a script's `mv` is a new process. Each inode keeps up to six takeovers, and a rename hands them on, so that the successor's next checkpoints are covered too.
 A first version had every open outside Slurm wait. `a_frozen_client_blocks_nobody_and_harms_nothing_when_it_wakes` showed the price: a short pause became a lapse, and the paused rank was fenced. Processes that began within 4 s of each other now count as one job.
-It also made the row longer at each truncate, and stopped a full metadata node in `emptying_thousands_of_files_…`. While a voter is short of room, takeovers are now merged instead.
+It also made the row longer at each truncate, and stopped a full metadata node in `emptying_thousands_of_files_…`. While a voter is short of room, a new takeover now displaces an old one.
+
+That version also stopped live jobs (RQ1, RQ2, RQ3, RQ7 and RQ9 in [bugs](bugs)). The wrong guess was that a stricter rule is always safe. Merging old takeovers made up successors, and lost restart counts too (RQ8), so an inode now forgets one instead.
+Forgetting by spacing alone lost the successor's after about ten later sessions, in `an_old_job_can_change_nothing_…`. So one that has refused a sleeper is kept.
 
 ## What is left
 

@@ -17,6 +17,8 @@ const SESSION: usize = 3;
 const START: usize = 19;
 /// The unit of [`START`], on every architecture that the mount runs on.
 const TICK: Duration = Duration::from_millis(10);
+/// A caller that could not be read in time may be any old job. Its mount's other callers do not share its session.
+const TIMED_OUT: Process = Process { session_age: Duration::from_hours(100_000), ..Process::UNSEEN };
 
 impl Caller {
     /// Runs `work` so that the changes which it sends name this caller's process.
@@ -34,7 +36,7 @@ impl Caller {
             blocking_pool::run(self.uid, JOB_TIMEOUT, move || describe(thread)),
             blocking_pool::run(self.uid, OPTIONAL_JOB_TIMEOUT, move || job_run(&environment_of(thread)?)),
         );
-        Process { job: job.flatten(), ..process.flatten().unwrap_or(Process::UNSEEN) }
+        Process { job: job.flatten(), ..process.map_or(TIMED_OUT, |it| it.unwrap_or(Process::UNSEEN)) }
     }
 }
 

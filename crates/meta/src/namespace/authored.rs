@@ -58,7 +58,7 @@ pub fn apply(tables: &mut Tables, Command { signature, mut inner }: Command) -> 
 }
 
 impl Signature {
-    fn check(&self, tables: &Tables, change: &Change) -> Result<(), Stop> {
+    fn check(&self, tables: &mut Tables, change: &Change) -> Result<(), Stop> {
         require(holds::exists(tables, self.lease)?, Refusal::UnknownGap)?;
         if let Some((place, id)) = &self.doomed
             && answer(Node::load(tables, *id))?.is_ok()

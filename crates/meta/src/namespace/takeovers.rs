@@ -25,7 +25,7 @@ use protocol::namespace::{JobRun, Point, Process, Refusal};
 use protocol::{FileId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{Stop, require, writers};
+use super::{Stop, writers};
 
 /// By inode, oldest first.
 const TAKEOVERS: Table<u64, Vec<Takeover>> = Table::new(100);
@@ -43,7 +43,7 @@ const RETURN_SKEW: Duration = Duration::from_secs(60);
 /// A process, by the service's clock.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Actor {
-    /// All the callers that one mount cannot see have the same.
+    /// None in a takeover that has refused a sleeper, and so is known to matter.
     session: Option<u64>,
     session_began: Timestamp,
     began: Timestamp,
@@ -197,16 +197,16 @@ impl Takeover {
     }
 }
 
-/// Refuses a use of an inode that would undo a takeover.
+/// Refuses a use of an inode that would undo a takeover. That takeover is then kept in preference to others.
 pub fn check(
-    tables: &Tables,
+    tables: &mut Tables,
     id: FileId,
     usage: Use,
     actor: &Actor,
     gaps: &[Range<Point>],
 ) -> Result<(), Stop> {
     let fenced_at = writers::fenced_at(tables, id)?;
-    let all = load(tables, id)?;
+    let mut all = load(tables, id)?;
     // A caller of unknown age is taken for an old job only where its mount was at work.
     if actor.is_unseen()
         && !actor.is_in_job()
@@ -215,16 +215,17 @@ pub fn check(
     {
         return Ok(());
     }
-    for takeover in all {
-        let is_allowed = match takeover.taker(actor, gaps, fenced_at) {
-            Taker::Harmless => true,
-            Taker::FencingSibling => usage != Use::Describe,
-            Taker::Contemporary => matches!(usage, Use::Write | Use::Move),
-            Taker::Successor => false,
-        };
-        require(is_allowed, Refusal::TakenOver)?;
+    let allows = |takeover: &Takeover| match takeover.taker(actor, gaps, fenced_at) {
+        Taker::Harmless => true,
+        Taker::FencingSibling => usage != Use::Describe,
+        Taker::Contemporary => matches!(usage, Use::Write | Use::Move),
+        Taker::Successor => false,
+    };
+    let Some(obstacle) = all.iter_mut().find(|it| !allows(it)) else { return Ok(()) };
+    if obstacle.taker(actor, gaps, fenced_at) == Taker::Successor && obstacle.by.session.take().is_some() {
+        tables.put(TAKEOVERS, &id.0, &all);
     }
-    Ok(())
+    Err(Refusal::TakenOver.into())
 }
 
 /// Notes that a session with these gaps has been let in as a writer.
@@ -266,6 +267,7 @@ pub fn note(
 /// Which of several takeovers to forget: a repetition if there is one, and the one whose neighbours are closest. Never the newest.
 fn least_telling(all: &[Takeover], fenced_at: protocol::FencingToken) -> usize {
     let landmarks = [
+        all.iter().rposition(|it| it.by.session.is_none()),
         all.iter().position(|it| fenced_at <= it.when.end().position),
         all.iter().rposition(|it| it.was_alone),
         all.iter().rposition(|it| it.by.job.is_some_and(|job| job.restarts > 0)),

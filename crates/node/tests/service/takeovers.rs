@@ -259,6 +259,7 @@ fn a_sleeper_may_append_to_what_a_new_session_took_and_do_no_more() {
 /// A job whose successor has rewritten `ckpt` and made `out` during its gap.
 async fn replaced_job(site: &mut Site) -> Job {
     let (old, other) = begin(site, None).await;
+    act_as(Process::UNSEEN, &old.client, "save ckpt").await.unwrap();
     in_gap(site, async { Job::start(site, &other, None).act("save ckpt; save out").await }).await.unwrap();
     old
 }

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use client::namespace::{JobRun, Process};
 use futures::future::join;
 use simhost::{Dice, Node};
 use tokio::time::{Instant, sleep};
@@ -25,6 +26,13 @@ pub(crate) fn plan(dice: &Dice) -> Plan {
     Plan { trusts_clocks: true, ..Plan::quiet(dice, "1+2", 5) }
 }
 
+/// Runs `work` in one step of a batch job, whose opens do not wait for a rank that is paused with the file open.
+fn as_rank<F: Future>(work: F) -> impl Future<Output = F::Output> {
+    let (age, job) = (SECOND * 1000, Some(JobRun { id: 1, restarts: 0, step: Some(0) }));
+    let rank = Process { session: 1, session_age: age, age, job };
+    client::on_behalf_of(move || Box::pin(std::future::ready(rank)), work)
+}
+
 struct Reader {
     worker: Worker,
     machine: Node,
@@ -35,12 +43,6 @@ impl Reader {
         let machine = cluster.world.node(&format!("reader{number}"));
         machine.set_clock_rate(92);
         Self { worker: workload.worker_on(cluster, &machine).await, machine }
-    }
-
-    /// An open for writing would wait for the readers that have been paused with the file open.
-    fn read_only(mut self) -> Self {
-        self.worker.access = client::namespace::Access::READ;
-        self
     }
 
     async fn read_ahead(&mut self) {
@@ -129,14 +131,14 @@ pub(crate) async fn replacement(cluster: &Cluster, workload: &Workload) -> Resul
 
 /// A second reader comes while the write waits for the first. No recall would reach it.
 pub(crate) async fn reader_during_a_recall(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
-    let writer = writer_of_a_new_file(cluster, workload).await;
+    let writer = as_rank(writer_of_a_new_file(cluster, workload)).await;
     let (mut first, mut second) =
-        (Reader::new(cluster, workload, 0).await, Reader::new(cluster, workload, 1).await.read_only());
+        (Reader::new(cluster, workload, 0).await, Reader::new(cluster, workload, 1).await);
     first.read_ahead().await;
     first.machine.pause();
     let read = async {
         sleep(SECOND).await;
-        second.read_ahead().await;
+        as_rank(second.read_ahead()).await;
     };
     join(writer.write(0, SIZE), read).await.0.expect("it outwaits the lease");
     second.read_on().await;
@@ -147,12 +149,12 @@ pub(crate) async fn reader_during_a_recall(cluster: &Cluster, workload: &Workloa
 /// A new reader comes before each lease has run out.
 #[cfg(test)]
 async fn one_reader_after_another(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
-    let writer = writer_of_a_new_file(cluster, workload).await;
+    let writer = as_rank(writer_of_a_new_file(cluster, workload)).await;
     let mut readers = Vec::new();
     let read = async {
         for number in 0..8 {
-            let mut reader = Reader::new(cluster, workload, number).await.read_only();
-            reader.read_ahead().await;
+            let mut reader = Reader::new(cluster, workload, number).await;
+            as_rank(reader.read_ahead()).await;
             reader.machine.pause();
             readers.push(reader);
             sleep(SECOND / 2).await;

@@ -1,0 +1,27 @@
+# RQ1. After a lapse, a live job is refused files that it shares
+
+Status: open
+
+## How it showed
+
+Independent testing of the fixes for requeued jobs, by a model, at b0f8b60. A node was cut off for 26 s. Children of a running session elsewhere appended to a log, took a lock file, read a SQLite database and queued a task. The first node's job then got `EIO` on all four.
+
+## Cause
+
+Any lone open for writing was a takeover, and any process that began in the gap was a successor.
+
+## What is fixed
+
+An open that neither makes, truncates nor fences the file is judged by its session's age. A write-only open with `O_APPEND` ignores its caller's gaps.
+
+## What is left
+
+A file that a new process made, emptied or renamed in the gap is still refused. So is one that a session which began in the gap took at any time. A requeued job's successor sends the same requests ([EX2](EX2-old-job-reopens-or-renames.md)).
+
+## Test
+
+`a_mere_open_…`, `a_sleeper_may_append_…` and `known_bug_rq1_…` in `crates/node/tests/service/takeovers.rs`.
+
+## Cost
+
+Outside Slurm, an old job can append to its successor's file. It can also reopen a file that it had closed, if a successor in an older session rewrote that in place ([EX17](EX17-old-job-looks-like-a-rank.md)).

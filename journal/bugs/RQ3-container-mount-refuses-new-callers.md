@@ -1,0 +1,27 @@
+# RQ3. After a lapse, a mount in a container refuses new callers too
+
+Status: open
+
+## How it showed
+
+Independent testing of the fixes for requeued jobs, by a model, at b0f8b60. A mount in its own process namespace was cut off for 26 s while another node made a file. No process could then rewrite or delete that through the mount, not even a new job.
+
+## Cause
+
+The mount cannot see when a caller began, so each has slept through every gap.
+
+## What is fixed
+
+Such a caller is checked only on a file that its mount had taken before the gap ended, or that has been fenced since the gap began.
+
+## What is left
+
+On those files a new caller still looks like the old job, until the mount restarts. A time limit would let a job with rare checkpoints overwrite its successor, so there is none.
+
+## Test
+
+`an_unseen_caller_…` and `known_bug_rq3_…` in `crates/node/tests/service/takeovers.rs`.
+
+## Cost
+
+An old job on such a mount can change a file that its successor made anew.
