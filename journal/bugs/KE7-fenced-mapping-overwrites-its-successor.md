@@ -22,4 +22,4 @@ A write-back is refused while any `O_RDWR` description of the file on that node 
 
 ## Cost
 
-The new job's `msync` on that node gives `EIO` too, until the old job has closed the file. The two share their pages, so their stores cannot be told apart.
+The new job on that node [gets `EIO` or `SIGBUS`](PG1-refused-write-back-ruins-sqlite.md), until the old job has closed the file. The two share their pages, so their stores cannot be told apart.

@@ -98,6 +98,12 @@ class Cluster:
     def wait_until_healthy(self) -> None:
         wait_until("full health", lambda: (status := self.status())["health"] == "ok" and status["voters_whole"])
 
+    def split_voters(self) -> None:
+        """Cuts half of the voters off from the others, so that neither half is a quorum."""
+        voters = [host_of(voter) for voter in self.status()["voters"]]
+        for number, voter in enumerate(voters):
+            self.network.hold(voter, voters[::2] if number % 2 else voters[1::2])
+
     def voters_last(self, servers: Sequence[str]) -> list[str]:
         """Sorts these so that stopping the first ones harms the metadata service least."""
         status = self.status()

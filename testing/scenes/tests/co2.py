@@ -7,7 +7,7 @@ Control: the seek is to the start.
 import os
 import time
 
-from cluster import Cluster, host_of
+from cluster import Cluster
 from jobs import NO_ANSWER, Job, save
 from verdict import CONTROL, conclude
 
@@ -15,9 +15,7 @@ cluster = Cluster(12).launch()
 file = cluster.mount("mount") / "file"
 written, sought = (os.open(file, os.O_RDWR | os.O_CREAT) for _ in range(2))
 save(written, b"before")
-voters = [host_of(voter) for voter in cluster.status()["voters"]]
-for number, voter in enumerate(voters):
-    cluster.network.hold(voter, voters[::2] if number % 2 else voters[1::2])
+cluster.split_voters()
 assert Job((file.parent / "probe").mkdir).outcome(10) == NO_ANSWER
 save(written, b"during")
 seeker = Job(lambda: os.lseek(sought, 0, os.SEEK_SET if CONTROL else os.SEEK_END))

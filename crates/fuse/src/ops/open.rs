@@ -32,6 +32,12 @@ impl Volume {
         flags: OpenFlags,
     ) -> Result<FileHandle> {
         self.client.servers().in_time(self.files.mappings.outlast_withdrawals(node).map(Ok)).await?;
+        if flags.acc_mode() == OpenAccMode::O_RDWR
+            && !caller.is_ours()
+            && self.files.may_have_dirty_pages(node)
+        {
+            Box::pin(self.files.mappings.admit_storer(node, || self.files.opens.read_write(node))).await?;
+        }
         let slot = self.files.opens.reserve(caller)?;
         let inode = self.files.inodes.open(node, flags.acc_mode() != OpenAccMode::O_RDONLY);
         let client = self.client_for(caller);

@@ -11,13 +11,15 @@ use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use crate::kernel::notices::invalidate;
 
 /// How often the evictions are looked at.
 const GLANCE: Duration = Duration::from_micros(200);
+/// How long the step that follows the evictions waits for them.
+const HEAD_START: Duration = Duration::from_millis(100);
 /// Each locked page takes about two threads, until it is unlocked.
 const THREADS_MAX: usize = 8192;
 const STACK: usize = 64 << 10;
@@ -31,7 +33,14 @@ struct Eviction {
 }
 
 /// Returns once each page of these inodes has been evicted, or is locked and will be evicted as it is unlocked.
-pub(super) fn evict_around_locks(connection: &Arc<OwnedFd>, nodes: impl IntoIterator<Item = u64>) {
+/// It calls `next` then, or after [`HEAD_START`] if that is sooner.
+pub(super) fn evict_around_locks(
+    connection: &Arc<OwnedFd>,
+    nodes: impl IntoIterator<Item = u64>,
+    next: impl FnOnce(),
+) {
+    let (began, mut next) = (Instant::now(), Some(next));
+    let mut go_on_if = |is_time: bool| next.take_if(|_| is_time).map_or((), |next| next());
     let mut due = VecDeque::from_iter(nodes.into_iter().map(|node| (node, all_pages())));
     let (mut running, mut asleep) = (Vec::new(), Vec::<Eviction>::new());
     while !due.is_empty() || !running.is_empty() {
@@ -42,14 +51,17 @@ pub(super) fn evict_around_locks(connection: &Arc<OwnedFd>, nodes: impl IntoIter
         {
             running.push(eviction);
             due.pop_front();
+            go_on_if(began.elapsed() >= HEAD_START);
         }
         thread::sleep(GLANCE);
+        go_on_if(began.elapsed() >= HEAD_START);
         running.retain(|eviction| !eviction.thread.is_finished());
         for eviction in running.extract_if(.., |eviction| eviction.is_asleep()) {
             due.extend(halves(&eviction.pages).into_iter().flatten().map(|half| (eviction.node, half)));
             asleep.push(eviction);
         }
     }
+    go_on_if(true);
 }
 
 impl Eviction {

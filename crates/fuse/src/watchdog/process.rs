@@ -56,8 +56,7 @@ pub fn run_watchdog() -> io::Result<()> {
             ledger.evictions.fetch_add(1, SeqCst);
             let (connection, nodes) = (connection.clone(), ledger.listed(Use::Leased));
             thread::Builder::new().spawn(move || {
-                evict_around_locks(&connection, nodes);
-                make_sizes_far(&connection, ledger);
+                evict_around_locks(&connection, nodes, || make_sizes_far(&connection, ledger));
             })?;
             handled = deadline;
         }

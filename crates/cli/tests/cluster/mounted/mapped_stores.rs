@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread;
 
@@ -201,24 +201,78 @@ fn known_bug_ke9_a_touch_of_a_page_that_was_added_during_a_pause_waits_beside_an
     assert!(!mapper.dies(), "KE9: a touch of a written page gave SIGBUS");
 }
 
-#[test]
-fn a_fenced_jobs_stores_do_not_land_through_its_successors_mapping() {
-    let cluster = launch(&[]);
-    let [here, there] = on_both(&cluster, "file");
-    let (old_file, mut old) = (with_old_bytes(&there), Mapper::storing(&there));
-    assert_eq!(old.look(0), "synced");
+fn fence(cluster: &Cluster, old_file: &File, elsewhere: &Path) {
     let is_fenced = || {
-        while_paused(&cluster, || {
+        while_paused(cluster, || {
             thread::sleep(LEASE_TIME * 3 / 2);
-            fs::write(&here, "new").unwrap();
+            fs::write(elsewhere, "new").unwrap();
         });
         Ok(old_file.write_at(b"n", 0).is_err())
     };
     wait_until("the old job to be fenced", is_fenced).unwrap();
-    let mut new = Mapper::storing(&there);
-    new.look(2);
+}
+
+/// For when all earlier users have closed the file.
+fn assert_only_new_stores_land([here, there]: &[PathBuf; 2]) {
+    let is_synced = || Ok(!Mapper::storing(there).dies_at(2) && fs::read(here).unwrap()[2] == b's');
+    wait_until("the old job's files to be closed", is_synced).unwrap();
+    assert_eq!(std::io::read_to_string(open(here)).unwrap(), "nes");
+}
+
+#[test]
+fn a_fenced_jobs_stores_do_not_land_through_its_successors_mapping_nor_vanish_from_it_in_silence() {
+    let cluster = launch(&[]);
+    let paths @ [here, there] = &on_both(&cluster, "file");
+    let old_file = with_old_bytes(there);
+    fence(&cluster, &old_file, here);
+    let mut old = Mapper::storing_through(old_file);
+    old.await_mapping_of(there);
+    let new = Mapper::storing(there);
+    new.await_mapping_of(there);
+    assert_eq!(old.look(0), "failed");
+    // An open empties the page cache, so the eviction is then surely over.
+    assert_eq!(fs::read_to_string(there).unwrap(), "new");
+    assert!(new.dies_at(2), "a page went back to older bytes under a healthy mapping");
+    drop(old);
+    assert_only_new_stores_land(paths);
+}
+
+#[test]
+fn a_mapped_file_cannot_be_opened_for_stores_that_would_be_refused() {
+    let cluster = launch(&[]);
+    let paths @ [here, there] = &on_both(&cluster, "file");
+    let (old_file, mut old) = (with_old_bytes(there), Mapper::storing(there));
+    assert_eq!(old.look(0), "synced");
+    fence(&cluster, &old_file, here);
+    let opened = File::options().read(true).write(true).open(there);
+    assert_eq!(opened.unwrap_err().raw_os_error(), Some(libc::EIO));
     assert_eq!(old.look(0), "failed");
     drop((old, old_file));
-    wait_until("the old job's files to be closed", || Ok(new.look(2) == "synced")).unwrap();
-    assert_eq!(std::io::read_to_string(open(&here)).unwrap(), "nes");
+    assert_only_new_stores_land(paths);
+}
+
+/// The file is small, because a large one would use up the machine's threads.
+#[test]
+#[should_panic(expected = "PG2: the watchdog took a thread for each dirty page")]
+fn known_bug_pg2_the_watchdog_evicts_dirty_pages_with_few_threads() {
+    const PAGES: usize = 32;
+    let cluster = launch(&[]);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(here, [0; PAGES * 4096]).unwrap();
+    let tasks = |process: &str| fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
+    let children = String::from_iter(
+        tasks(&cluster.pid(Node::Mount(1)).unwrap().to_string())
+            .filter_map(|task| fs::read_to_string(task.path().join("children")).ok()),
+    );
+    let mut storer = Mapper::dirtying(&there);
+    // The pages may happen to be written back before a pause.
+    for _ in 0..5 {
+        assert_eq!(storer.look(0), "stored");
+        let mut threads = 0;
+        while_paused(&cluster, || {
+            thread::sleep(2 * SERVER_TERM);
+            threads = children.split_whitespace().flat_map(tasks).count();
+        });
+        assert!(threads < PAGES, "PG2: the watchdog took a thread for each dirty page");
+    }
 }

@@ -50,16 +50,43 @@ for offset in sys.stdin: print(ctypes.string_at(start + int(offset), 3).decode()
 
     /// One that has mapped a page for writing. It stores an `s` at each offset, and answers whether `msync` has succeeded.
     pub(super) fn storing(path: &Path) -> Self {
+        Self::spawn(Self::storer().arg(path))
+    }
+
+    /// The same through an open file, which it gets in place of its standard error.
+    pub(super) fn storing_through(file: File) -> Self {
+        Self::spawn(Self::storer().stderr(file))
+    }
+
+    fn storer() -> Command {
         let script = "
 import ctypes, os, sys
 from mapped_stores import libc
 # Each is a job of its own.
 os.setsid()
-start = libc.mmap(0, 4096, 3, 1, os.open(sys.argv[1], os.O_RDWR), 0)
+start = libc.mmap(0, 4096, 3, 1, os.open(sys.argv[1], os.O_RDWR) if sys.argv[1:] else 2, 0)
 for offset in sys.stdin:
     ctypes.memset(start + int(offset), ord('s'), 1)
     print('failed' if libc.msync(start, 4096, 4) else 'synced', flush=True)";
-        Self::spawn(super::mapped_stores::python().args(["-c", script]).arg(path))
+        let mut python = super::mapped_stores::python();
+        python.args(["-c", script]);
+        python
+    }
+
+    /// One that stores to a whole file at each request, and never syncs.
+    pub(super) fn dirtying(path: &Path) -> Self {
+        let script = "
+import mmap, os, sys
+pages = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+for _ in sys.stdin:
+    pages[:] = b's' * len(pages)
+    print('stored', flush=True)";
+        Self::spawn(Command::new("python3").args(["-c", script]).arg(path))
+    }
+
+    pub(super) fn await_mapping_of(&self, path: &Path) {
+        let maps = || fs::read_to_string(format!("/proc/{}/maps", self.process.id())).unwrap();
+        wait_until("a mapping", || Ok(maps().contains(path.to_str().unwrap()))).unwrap();
     }
 
     fn spawn(python: &mut Command) -> Self {

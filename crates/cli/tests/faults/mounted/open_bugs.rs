@@ -184,3 +184,9 @@ fn known_bug_ex15_as_root_queued_opens_end_by_their_deadline() {
 fn known_bug_co2_as_root_a_write_beside_a_seek_needs_no_metadata_service() {
     play("CO2");
 }
+
+#[test]
+#[should_panic(expected = "PG3: ")]
+fn known_bug_pg3_as_root_a_fault_after_a_pause_needs_no_metadata_service() {
+    play("PG3");
+}

@@ -79,6 +79,11 @@ impl Fault {
             outlast_lapse().await;
             let mut state = pages.state.lock();
             let is_outdated = state.reads.remove(&self.date).is_none_or(|read| read.is_outdated);
+            if state.refused.overlaps(&range) && state.robbed.iter().any(|file| file.strong_count() > 0) {
+                return Err(Failure::because(
+                    "a mapped page has lost its stores, because a descriptor of the file on this node has been fenced or has lost a lock",
+                ));
+            }
             match read {
                 Ok(bytes) if !is_outdated && self.admit(files, bytes.len(), fit, tries > TRIES)? => {
                     state.withdrawn.take(&range);

@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use client::{Cache, Cause, Watch, Watcher};
@@ -28,6 +28,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::kernel::ledger::{LEDGER, Row, Use};
 use crate::kernel::notices::{Notices, invalidate};
+use crate::kernel::open_files::OpenFile;
 use crate::kernel::pages::runs::Runs;
 use crate::kernel::pages::twins::{TwinFile, Twins};
 use crate::limits::parking::Parking;
@@ -110,6 +111,8 @@ pub(super) struct State {
     end_watched: Option<(Instant, u64)>,
     /// The pages that may hold a fenced program's stores, until they are read in again.
     pub(super) refused: Runs,
+    /// The open files whose programs may rely on stores to those pages. While any is left, the pages are not read in again.
+    pub(super) robbed: Vec<Weak<OpenFile>>,
 }
 
 pub(super) struct Read {

@@ -7,11 +7,13 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use client::{Cache, Cause};
 use fuser::{Errno, INodeNo};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
+use tokio::time::sleep;
 
 use crate::failure::{Failure, Result};
 use crate::kernel::open_files::OpenFile;
@@ -19,7 +21,28 @@ use crate::kernel::pages::mappings::{Mappings, whole_pages};
 use crate::kernel::pages::runs::Runs;
 use crate::kernel::pages::twins::{TwinFile, Twins};
 
+/// The kernel reports a last `close` only after it has returned. An open waits for that, in so many steps of this length.
+const CLOSE_WAIT: (usize, Duration) = (200, Duration::from_millis(10));
+
 impl Mappings {
+    /// Refuses an `O_RDWR` open of a mapped file while write-backs are refused, since the opener's stores would be lost too.
+    pub(crate) async fn admit_storer(
+        &self,
+        node: INodeNo,
+        storers: impl Fn() -> Vec<Arc<OpenFile>>,
+    ) -> Result<()> {
+        let (steps, step) = CLOSE_WAIT;
+        for _ in 0..steps {
+            if !self.is_followed(node) || check_each(&storers()).await.iter().all(|it| it.is_ok()) {
+                return Ok(());
+            }
+            sleep(step).await;
+        }
+        Err(Failure::because(
+            "a mapped file cannot be opened with O_RDWR until its descriptors on this node that have been fenced or have lost a lock are closed",
+        ))
+    }
+
     /// `storers` are all the open files through which a program may have stored to these pages. The kernel sends every page
     /// through the one that was mapped last, so the write is refused if any of them has been fenced or has lost a lock.
     pub(crate) async fn write_back(
@@ -53,17 +76,23 @@ impl Mappings {
     }
 
     /// The kernel keeps a refused page with its stores, and would send them again once anybody had dirtied it. So it is evicted,
-    /// and stays refused until it has been read in again.
+    /// and stays refused until it has been read in again. If that may undo a healthy program's stores, the page gives `SIGBUS`
+    /// until these `storers` are closed. A program that never calls `msync`, such as SQLite, would otherwise go on without them.
     async fn admit_write_back(
         &self,
         node: INodeNo,
         storers: Vec<Arc<OpenFile>>,
         range: &Range<u64>,
     ) -> Result<()> {
-        let checked = try_join_all(storers.iter().map(|file| file.handle.check_may_change())).await;
-        let Some(pages) = self.pages(node) else { return Ok(checked.map(drop)?) };
+        let checks = check_each(&storers).await;
+        let is_any_healthy = checks.iter().any(|it| it.is_ok());
+        let checked: client::Result<()> = checks.into_iter().collect();
+        let Some(pages) = self.pages(node) else { return Ok(checked?) };
         if checked.is_ok() && !pages.state.lock().refused.overlaps(range) {
             return Ok(());
+        }
+        if is_any_healthy {
+            pages.state.lock().robbed = storers.iter().map(Arc::downgrade).collect();
         }
         pages.state.lock().refused.add(whole_pages(range.clone()));
         drop(pages.evict(range.clone(), Cause::Write));
@@ -122,4 +151,8 @@ impl Mappings {
             Errno::EIO.into()
         })
     }
+}
+
+async fn check_each(storers: &[Arc<OpenFile>]) -> Vec<client::Result<()>> {
+    join_all(storers.iter().map(|file| file.handle.check_may_change())).await
 }
