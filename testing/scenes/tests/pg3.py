@@ -32,5 +32,5 @@ if not CONTROL:
     time.sleep(5)
     cluster.resume("mount")
 time.sleep(2)
-outcome = mapper.go().outcome(20)
-conclude(outcome == NO_ANSWER, f"the touch gave {outcome} in 20 s")
+outcome = mapper.go().outcome()
+conclude(outcome == NO_ANSWER, f"the touch gave {outcome}")

@@ -22,7 +22,7 @@ use crate::failure::Result;
 use crate::kernel::dentry::directories::Directories;
 use crate::kernel::files::Files;
 use crate::kernel::notices::NO_PAGES;
-use crate::kernel::root::Alias;
+use crate::kernel::root::is_walker;
 use crate::nodes::{Found, file_of};
 
 /// It stands for the root, under another node id.
@@ -113,7 +113,7 @@ impl Files {
     }
 }
 
-/// What the kernel was last told of the root, if a walk to an alias has waited too long for news. For other callers it never returns.
+/// What the kernel was last told of the root, if a walk to a kernel inode has waited too long for news. For other callers it never returns.
 ///
 /// Reads and writes need aliases, and must go on without the metadata service. It does not answer at once, because an
 /// [echo](crate::kernel::dentry::flock_guards) can make the kernel drop a newer reply.
@@ -122,7 +122,7 @@ pub(crate) async fn echo_root_if_slow(
     caller: &Caller,
     node: INodeNo,
 ) -> Attributes {
-    if node == INodeNo::ROOT && caller.thread.is_some_and(Alias::is_followed_by) {
+    if node == INodeNo::ROOT && caller.thread.is_some_and(is_walker) {
         tokio::time::sleep(ROOT_MODE_TIMEOUT).await;
         if let Some(known) = directories.change(file_of(node), |known| known.is_echoed = true) {
             return known.attributes;

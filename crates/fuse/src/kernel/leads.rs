@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags};
 
 use crate::caller::apart::run_apart;
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
@@ -21,7 +21,7 @@ use crate::caller::last_request::Caller;
 use crate::caller::thread::Thread;
 use crate::failure::Result;
 use crate::kernel::files::Files;
-use crate::kernel::root::{Alias, Root};
+use crate::kernel::root::{Alias, Root, walk};
 
 /// How often the kernel's size is looked at during a `stat`.
 const GLANCE: Duration = Duration::from_micros(100);
@@ -44,6 +44,23 @@ pub(crate) fn own_stat_of(caller: &Caller) -> Option<Weak<()>> {
 
 fn size_by_stat(path: &Path) -> io::Result<u64> {
     own_stat(|| Ok(path.metadata()?.len()))
+}
+
+/// The threads that are in [`stat_for_pages`], with the attributes that the kernel had before.
+static STATS_FOR_PAGES: Mutex<BTreeMap<u32, Statx>> = Mutex::new(BTreeMap::new());
+
+/// A page fault may be waiting for this one, so it is answered even without the metadata service.
+fn stat_for_pages(path: &Path) -> io::Result<u64> {
+    let kept = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS)?;
+    STATS_FOR_PAGES.lock().insert(Thread::current().0, kept);
+    let size = size_by_stat(path);
+    STATS_FOR_PAGES.lock().remove(&Thread::current().0);
+    size
+}
+
+/// If the caller is in [`stat_for_pages`], the attributes that the kernel had before.
+pub(crate) fn kept_before_stat_of(caller: &Caller) -> Option<Box<Statx>> {
+    STATS_FOR_PAGES.lock().get(&caller.thread?.0).copied().map(Box::new)
 }
 
 /// A way in which the mount can reach a caller's file. Its acts block.
@@ -148,7 +165,7 @@ impl Lead {
     pub(crate) fn size_after_stat(self) -> io::Result<u64> {
         let watch = |path: &Path| {
             let (before, own_path, since) = (Kept::at(path)?.size, path.to_owned(), Instant::now());
-            let stat = std::thread::Builder::new().spawn(move || size_by_stat(&own_path))?;
+            let stat = std::thread::Builder::new().spawn(move || stat_for_pages(&own_path))?;
             while !stat.is_finished() && Kept::at(path)?.size == before && since.elapsed() < JOB_TIMEOUT {
                 std::thread::sleep(GLANCE);
             }
@@ -175,7 +192,7 @@ impl Way {
         match self {
             Self::Path(path) => Ok(rustix::fs::open(path, OFlags::PATH, Mode::empty())?),
             Self::Alias(alias) => alias.pin(),
-            Self::Handle(root, node) => open_by_handle(&File::open(path_of(&root.open()?))?, *node),
+            Self::Handle(root, node) => walk(|| open_by_handle(&File::open(path_of(&root.open()?))?, *node)),
         }
     }
 }

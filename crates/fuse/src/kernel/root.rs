@@ -107,14 +107,23 @@ impl Superblock {
 /// A path from the root to a kernel inode: see [`super::aliases`].
 pub(crate) struct Alias(pub Root, pub PathBuf);
 
-/// The threads that are on their way to an alias.
+/// The threads that are in [`walk`].
 static WALKERS: Mutex<Vec<Thread>> = Mutex::new(Vec::new());
 
-impl Alias {
-    pub(crate) fn is_followed_by(thread: Thread) -> bool {
-        WALKERS.lock().contains(&thread)
-    }
+/// Passes through the root on the way to a kernel inode. See [`super::aliases::echo_root_if_slow`].
+pub(crate) fn walk<T>(open: impl FnOnce() -> T) -> T {
+    let thread = Thread::current();
+    WALKERS.lock().push(thread);
+    let opened = open();
+    WALKERS.lock().retain(|&other| other != thread);
+    opened
+}
 
+pub(crate) fn is_walker(thread: Thread) -> bool {
+    WALKERS.lock().contains(&thread)
+}
+
+impl Alias {
     /// Opens it with `O_PATH`. This waits for the mount: see [`crate::caller::apart`].
     pub(crate) fn pin(&self) -> io::Result<OwnedFd> {
         self.pin_below(self.0.open_writable()?)
@@ -126,11 +135,7 @@ impl Alias {
     }
 
     fn pin_below(&self, root: OwnedFd) -> io::Result<OwnedFd> {
-        let thread = Thread::current();
-        WALKERS.lock().push(thread);
-        let pinned = rustix::fs::openat(root, &self.1, OFlags::PATH | OFlags::NOFOLLOW, Mode::empty());
-        WALKERS.lock().retain(|&other| other != thread);
-        Ok(pinned?)
+        Ok(walk(|| rustix::fs::openat(root, &self.1, OFlags::PATH | OFlags::NOFOLLOW, Mode::empty()))?)
     }
 
     /// Lends a path that asks the mount nothing more.

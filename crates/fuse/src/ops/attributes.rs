@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use client::Handle;
-use client::namespace::{Attributes, Changes, SetTime};
+use client::namespace::{Attributes, Changes, Kind, SetTime, Time};
 use fuser::{FileHandle, INodeNo, SetAttr, TimeOrNow};
 use protocol::guest::Right;
+use rustix::fs::{Statx, StatxTimestamp};
 
 use crate::caller::last_request::{Caller, Step};
 use crate::failure::{Failure, Result};
+use crate::kernel::leads::kept_before_stat_of;
 use crate::kernel::size::rollbacks::Origin;
 use crate::kernel::size::state::Holder;
 use crate::nodes::file_of;
@@ -17,6 +19,9 @@ use crate::volume::Volume;
 
 /// A request that comes later than this after a create may be from another system call.
 const SAME_CALL: Duration = Duration::from_secs(1);
+
+/// How long a `stat` that a page fault may need waits for the metadata service alone.
+const SERVICE_PATIENCE: Duration = Duration::from_millis(500);
 
 impl Volume {
     /// `handle` is given only for a seek to the end.
@@ -67,8 +72,42 @@ impl Volume {
             return Ok(made);
         }
         let is_dense = self.files.may_have_dirty_pages(node);
-        let attributes = self.reader_for(caller).stat(file_of(node)).await?;
+        let stand_in = async {
+            if let Some(kept) = kept_before_stat_of(caller) {
+                Box::pin(tokio::time::sleep(SERVICE_PATIENCE)).await;
+                return Box::pin(self.with_measured_size(node, &kept)).await;
+            }
+            None
+        };
+        let reader = self.reader_for(caller);
+        let attributes = tokio::select! {
+            biased;
+            attributes = reader.stat(file_of(node)) => attributes?,
+            Some(attributes) = stand_in => attributes,
+        };
         Ok(Attributes { allocated: attributes.allocated.filter(|_| !is_dense), ..attributes })
+    }
+
+    /// What the kernel already knows of an open file, but with the size that the storage servers give.
+    async fn with_measured_size(&self, node: INodeNo, kept: &Statx) -> Option<Attributes> {
+        let size = self.files.opens.any_of(node, None).ok()?.handle.measure().await.ok()?.size;
+        let (mode, uid, gid) = self.files.inodes.last_rights(node)?;
+        let time = |time: StatxTimestamp| Time { seconds: time.tv_sec, nanos: time.tv_nsec };
+        Some(Attributes {
+            id: file_of(node),
+            kind: Kind::File,
+            mode,
+            links: kept.stx_nlink,
+            uid,
+            gid,
+            device: 0,
+            size,
+            atime: time(kept.stx_atime),
+            mtime: time(kept.stx_mtime),
+            ctime: time(kept.stx_ctime),
+            flags: Default::default(),
+            allocated: None,
+        })
     }
 
     /// How long the kernel may keep these attributes.

@@ -185,8 +185,8 @@ fn known_bug_co2_as_root_a_write_beside_a_seek_needs_no_metadata_service() {
     play("CO2");
 }
 
+/// This bug is fixed, and its scene keeps it so.
 #[test]
-#[should_panic(expected = "PG3: ")]
-fn known_bug_pg3_as_root_a_fault_after_a_pause_needs_no_metadata_service() {
+fn as_root_a_fault_after_a_pause_needs_no_metadata_service() {
     play("PG3");
 }

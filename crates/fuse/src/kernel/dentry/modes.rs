@@ -25,6 +25,11 @@ impl Inodes {
         self.rights(node, |sent| sent.last = Some(rights_in(attributes)));
     }
 
+    /// The mode, user and group that the kernel was last sent.
+    pub(crate) fn last_rights(&self, node: INodeNo) -> Option<(u16, u32, u32)> {
+        self.rights(node, |sent| sent.last)?
+    }
+
     pub(crate) fn rights_changes(&self, node: INodeNo) -> u64 {
         self.rights(node, |sent| sent.changes).unwrap_or(0)
     }
