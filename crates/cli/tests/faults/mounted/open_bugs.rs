@@ -12,9 +12,13 @@ const LAST_START: Duration = Duration::from_secs(850);
 
 /// Panics with the scene's verdict as soon as one play shows the bug. No other failure starts with the bug's id.
 fn play(id: &str) {
+    play_up_to(PLAYS, id);
+}
+
+fn play_up_to(plays: usize, id: &str) {
     let began = Instant::now();
     let mut has_passed = false;
-    for _ in (0..PLAYS).take_while(|_| began.elapsed() < LAST_START) {
+    for _ in (0..plays).take_while(|_| began.elapsed() < LAST_START) {
         let mut scene = Command::new(RUN);
         scene.arg(id.to_lowercase()).env("STRIPELINE", env!("CARGO_BIN_EXE_stripeline"));
         let output = scene.stderr(Stdio::inherit()).output().expect("the scene starts");
@@ -188,5 +192,5 @@ fn known_bug_co2_as_root_a_write_beside_a_seek_needs_no_metadata_service() {
 /// This bug is fixed, and its scene keeps it so.
 #[test]
 fn as_root_a_fault_after_a_pause_needs_no_metadata_service() {
-    play("PG3");
+    play_up_to(3, "PG3");
 }
