@@ -15,6 +15,7 @@ None was measured. The first three were reasoned through, and not built.
 | Store every file's layout in its first group | It would end inference. But it adds a fact to every file's first write and to healing, and older files would still need inference. A sparse file may have nothing in its first group, and a forced removal can lose the layout with the chunks. |
 | Make files fail after a second restore, until `fsck` has looked for misplaced chunks | It stops every job for the sake of a few files. |
 | Rescue from the trash only what was written after its deletion | It loses a file that was restored and then only read. It remains as a second test, for files that an earlier release restored. |
+| Move what had left the trash to `lost+found` | Built, and taken out. It lost the names of a tree, and failed at a quota ([RS2](bugs/RS2-fsck-scatters-a-trashed-tree.md)). |
 | Notes on half of the servers | Chosen. Only rare commands pay. They come back before names are served, like tombstones. A server that joins later gets no earlier note, so a backup from before most servers were replaced is not covered. |
 
 ## Each table, when it is a day old
@@ -32,7 +33,7 @@ This is from reading the code. The rows that name a bug have tests.
 | Cuts and bars | The servers have the cuts. The service ends forgotten bars, and `fsck` spreads a cut that reached only some groups. A truncate's `mtime` goes back. |
 | Tombstones | They are learnt from the servers. |
 | Migrations | A copy that was under way is forgotten, not freed. One that was changed has its original's tombstone on the servers (TO14). |
-| Trash | It is frozen until `fsck` (TO2). Its settings go back. |
+| Trash | It is frozen until `fsck` (TO2), and what had left it is pinned there (RS2, RS4). Its settings go back. |
 | Groups, servers, suspicions | They are learnt, and a group is unavailable until it is confirmed (TO9). |
 | Codes | `code set` and `code remove` must be repeated. The second waits for `fsck`. A group with no server left is passed over once losses are accepted (TO5). |
 | Quota limits, evictions, maintenance, `capabilities off` | They go back, and must be repeated. |

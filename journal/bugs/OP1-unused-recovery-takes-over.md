@@ -16,7 +16,7 @@ The latest recovery supersedes all other voters. Only the command checked that n
 
 `recover` leaves a note, and the node checks again before it tells anyone of the recovery. If a leader answers, the node puts its recovered voter aside and joins as an empty one. If none does and the recovery is over 15 minutes old, the node refuses to start, since the whole cluster may just be restarting.
 
-We did not compare the others' progress with what the command saw. A voter that was silent then may be further on without having served since, and the runbook lets it be started as it is. So one case remains: within those 15 minutes the service comes back, is stopped or cut off again, and the recovered node starts.
+We did not compare the others' progress with what the command saw. A voter that was silent then may be further on without having served since, and the runbook lets it be started as it is. So one case remains, [RS1](RS1-unused-recovery-meets-no-leader.md): within those 15 minutes the service comes back, is stopped or cut off again, and the recovered node starts.
 
 ## Test
 

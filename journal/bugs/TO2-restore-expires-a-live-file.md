@@ -15,7 +15,7 @@ The restored service expired and evicted entries as if its tables were current.
 ## Fix
 
 - Nothing leaves the trash unasked until a whole `fsck` has run in the present era, and `status` says so. `code remove` is refused likewise, because it would have dissolved the groups of files that had no inode yet.
-- `trash restore` has the storage servers [note](../restored-tables.md) the entry before it returns. `fsck` moves each entry with such a note to `lost+found`, and each that was written after its deletion. Writes alone would miss a file that was restored and only read.
+- `trash restore` has the storage servers [note](../restored-tables.md) the entry before it returns. An entry with such a note stays until it is restored ([RS2](RS2-fsck-scatters-a-trashed-tree.md)), as does each that `fsck` finds written after its deletion. Writes alone would miss a file that was restored and only read.
 - The other entries' time starts afresh.
 
 ## Test

@@ -25,7 +25,7 @@ pub struct Report {
     pub unfreed_files: u64,
     /// Where it has linked the files that are newer than the restored metadata.
     pub linked: Vec<String>,
-    /// Where it has linked the files that had left the trash since then.
+    /// The old paths of the files that may have left the trash since then. They stay there until they are restored.
     pub rescued: Vec<String>,
     /// The names that it has removed, because their files were deleted after the restored metadata was copied.
     pub removed: Vec<String>,

@@ -136,7 +136,7 @@ fn summary(report: &Report) -> String {
             .map(|path| format!("{path}: linked here, because it is newer than the restored metadata")),
     );
     lines.extend(report.rescued.iter().map(|path| {
-        format!("{path}: linked here, because it had left the trash since the restored metadata was copied")
+        format!("{path}: stays in the trash until `trash restore`, because it was restored or written after its deletion")
     }));
     lines.push(format!("Files checked: {files}, with {} in {records} records.", bytes(report.bytes)));
     let notes = [

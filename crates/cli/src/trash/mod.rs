@@ -164,8 +164,14 @@ impl Trash {
             |ids: &[_]| search.channel.call(DiscardTrash { top: Default::default(), entries: ids.into() });
         let deleted = ids.chunks(MAX_BATCH).map(discard).sum::<Result<usize, _>>()?;
         let left = if deleted == ids.len() { 0 } else { search.again()?.all()?.len() };
-        let stay =
-            if left == 0 { String::new() } else { format!("; left {} of or for other users", entries(left)) };
+        let stay = if left == 0 {
+            String::new()
+        } else {
+            format!(
+                "; left {} of or for other users, or kept since a recovery until `trash restore`",
+                entries(left)
+            )
+        };
         self.print(
             || json!({"deleted": deleted, "left": left}),
             || format!("deleted {} for good{stay}\n", entries(deleted)),

@@ -150,8 +150,8 @@ fn current_copies_of_every_directory_serve_and_old_copies_of_the_voters_wait_for
     assert_holds(&cluster, "kept", &bytes(2, MIB));
 }
 
-#[test]
-fn a_recovery_that_was_never_used_takes_no_name_from_a_service_that_has_gone_on() {
+/// Recovers the metadata node and leaves it off. The old voters come back, and make the file `later`.
+fn cluster_that_has_outlived_a_recovery() -> Cluster {
     let cluster = launch(plan(5, "2+2", "1h"));
     await_voters(&cluster);
     let backup = back_up(&cluster);
@@ -159,10 +159,60 @@ fn a_recovery_that_was_never_used_takes_no_name_from_a_service_that_has_gone_on(
     succeed(&mut recover(&cluster, META, &format!("--yes --from {backup}")));
     start_all(&cluster, (0..5).map(Node::Store));
     write(&cluster, "later", 0, b"kept");
+    cluster
+}
+
+#[test]
+fn a_recovery_that_was_never_used_takes_no_name_from_a_service_that_has_gone_on() {
+    let cluster = cluster_that_has_outlived_a_recovery();
     await_status(&cluster, "a leader", |status| status["leader"].is_string());
     cluster.start(META).unwrap();
     await_status(&cluster, "the metadata node to lead", |it| it["leader"] == cluster.address(META));
     assert_holds(&cluster, "later", b"kept");
+}
+
+#[test]
+fn a_recovery_that_was_never_used_takes_no_name_from_a_service_that_is_between_leaders() {
+    let cluster = cluster_that_has_outlived_a_recovery();
+    let (runtime, now) = (tokio::runtime::Runtime::new().unwrap(), std::time::UNIX_EPOCH.elapsed().unwrap());
+    write(&cluster, "latest", 0, b"kept");
+    let stores = || (0..5).map(|nth| cluster.address(Node::Store(nth))).collect();
+    let inspect = || runtime.block_on(async { meta_link(&cluster).inspect_all(None, stores()).await });
+    let mut keepers = Vec::new();
+    wait_until("a backup of the service as it is now", || {
+        let found = inspect();
+        let recent = found.backups().into_iter().filter(|(_, it)| u128::from(it.taken.0) > now.as_nanos());
+        keepers = recent.map(|(address, _)| address.to_owned()).collect();
+        Ok(keepers.len() > 1)
+    })
+    .unwrap();
+    // Two voters of six can elect nobody.
+    let (early, late): (Vec<_>, Vec<_>) =
+        (0..5).map(Node::Store).partition(|&it| keepers[..2].contains(&cluster.address(it)));
+    cluster.kill_all((0..5).map(Node::Store)).unwrap();
+    start_all(&cluster, early);
+    wait_until("both keepers to answer", || Ok(inspect().backups().len() > 1)).unwrap();
+    cluster.start(META).unwrap();
+    let leads = |status: &Value| status["leader"] == cluster.address(META);
+    wait_until("the recovered node to decide", || {
+        Ok(cluster.log(META).contains("waits for an election") || cluster.status().is_ok_and(|it| leads(&it)))
+    })
+    .unwrap();
+    start_all(&cluster, late);
+    await_status(&cluster, "the metadata node to lead", leads);
+    assert_holds(&cluster, "later", b"kept");
+}
+
+#[test]
+#[should_panic(expected = "RS1: an unused recovery took a name")]
+fn known_bug_rs1_an_unused_recovery_that_starts_first_undoes_later_names() {
+    let cluster = cluster_that_has_outlived_a_recovery();
+    cluster.kill_all((0..5).map(Node::Store)).unwrap();
+    cluster.start(META).unwrap();
+    await_status(&cluster, "the metadata node to lead", |it| it["leader"] == cluster.address(META));
+    start_all(&cluster, (0..5).map(Node::Store));
+    await_voters(&cluster);
+    assert!(read(&cluster, "later").is_ok(), "RS1: an unused recovery took a name");
 }
 
 #[test]

@@ -192,7 +192,7 @@ enum Change {
     /// Gives up the rest of an earlier leadership's block of file ids.
     DisownOldIds,
     LearnNotes(Vec<(FileId, protocol::file_notes::FileNote)>),
-    /// Moves an entry of the trash to `lost+found`.
+    /// Has an entry stay in the trash until it is restored.
     Rescue(protocol::namespace::trash::TrashId),
     /// `fsck` has compared this era's tables with the storage servers.
     Checked(protocol::history::Era),
@@ -273,7 +273,6 @@ impl Change {
             Self::Make(_)
                 | Self::Create(_)
                 | Self::LinkOrphan(_)
-                | Self::Rescue(_)
                 | Self::BeginRecode(_)
                 | Self::OpenLockFile(_)
         )
@@ -426,7 +425,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::OriginalsGone(copies) => encode(replaced::release(edit.tables, &copies)),
         Change::DisownOldIds => encode(ids::disown(edit.tables)),
         Change::LearnNotes(notes) => encode(restored::learn(edit.tables, notes)),
-        Change::Rescue(entry) => encode(salvage::rescue(edit, entry)),
+        Change::Rescue(entry) => encode(restored::pin(edit.tables, entry)),
         Change::Checked(era) => encode(restored::note_checked(edit.tables, era)),
         Change::LeaveLimbo(ids) => encode(limbo::leave(edit, ids)),
     }

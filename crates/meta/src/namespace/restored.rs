@@ -1,8 +1,6 @@
 //! After a restore the tables are only a guess. This module corrects them by the servers' [notes](protocol::file_notes), and
 //! records whether `fsck` has compared the rest. `journal/restored-tables.md` says what each table may get wrong until then.
 
-use std::collections::BTreeSet;
-
 use engine::{Error, Table, Tables};
 use protocol::FileId;
 use protocol::file_notes::FileNote;
@@ -13,11 +11,11 @@ use protocol::namespace::trash::TrashId;
 use super::schema::{Detail, INODES, REOPENED, SALVAGED};
 use super::{Change, Command, Node, Stop, require, trash};
 use crate::rollback::history;
-use crate::{Leader, NotLeader};
+use crate::{Leader, NotLeader, cluster};
 
 /// The latest era whose tables `fsck` has compared with the servers, and what the trash's clock read then.
 const CHECKED: Table<(), (Era, u64)> = Table::new(126);
-/// By inode in the trash: its [`FileNote::left_trash`].
+/// By inode in the trash: its [`FileNote::left_trash`], or the entry that `fsck` has pinned.
 const LEFT_TRASH: Table<u64, TrashId> = Table::new(127);
 
 /// See [`protocol::cluster::GroupList::unchecked_era`].
@@ -38,13 +36,26 @@ pub fn note_checked(tables: &mut Tables, era: Era) -> Result<(), Stop> {
     Ok(())
 }
 
-/// Whether a file had left the trash since it got this entry. `written` has those that were written after their deletion.
-pub fn had_left(
-    tables: &Tables,
-    (entry, file): (TrashId, FileId),
-    written: &BTreeSet<FileId>,
-) -> Result<bool, Error> {
-    Ok(written.contains(&file) || tables.get(LEFT_TRASH, &file.0)? >= Some(entry))
+/// The last of a file's entries in the trash that is [pinned](is_pinned).
+pub fn pinned_up_to(tables: &Tables, file: FileId) -> Result<Option<TrashId>, Error> {
+    tables.get(LEFT_TRASH, &file.0)
+}
+
+/// Whether a file may have left the trash since it got this entry, by a change that the tables have forgotten. Such an entry
+/// leaves only by being restored.
+pub fn is_pinned(tables: &Tables, entry: TrashId, file: FileId) -> Result<bool, Error> {
+    Ok(pinned_up_to(tables, file)? >= Some(entry) && !cluster::is_buried(tables, file)?)
+}
+
+/// Pins an entry, and returns the path that it was deleted from.
+pub fn pin(tables: &mut Tables, entry: TrashId) -> Result<String, Stop> {
+    let file = trash::inode_of(tables, entry)?;
+    require(!cluster::is_buried(tables, file)?, Refusal::NotFound)?;
+    let path = trash::path_of(tables, entry)?;
+    if !is_pinned(tables, entry, file)? {
+        tables.put(LEFT_TRASH, &file.0, &entry);
+    }
+    Ok(path)
 }
 
 /// Drops the row of a file that is being buried.

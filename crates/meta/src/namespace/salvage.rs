@@ -4,13 +4,12 @@
 use engine::Tables;
 use layout::Layout;
 use protocol::FileId;
-use protocol::namespace::trash::TrashId;
 use protocol::namespace::{
     Blueprint, Credentials, Kind, LinkOrphan, Make, Permissions, Place, PlanOrphan, ROOT, Refusal, Striping,
 };
 
 use super::schema::{self, Child, Detail, Node};
-use super::{Edit, Stop, entries, ids, make, remove, require, trash};
+use super::{Edit, Stop, entries, ids, make, remove, require};
 use crate::cluster;
 
 const LOST_AND_FOUND: &str = "lost+found";
@@ -45,12 +44,6 @@ pub fn link(edit: &mut Edit, LinkOrphan { id, layout }: LinkOrphan) -> Result<St
     edit.tables.put(schema::SALVAGED, &id.0, &());
     edit.attach(&place, id, Kind::File, None)?;
     Ok(path)
-}
-
-/// Moves an entry of the trash to `lost+found`, and returns its path. Nobody knows which name it had been given back.
-pub fn rescue(edit: &mut Edit, entry: TrashId) -> Result<String, Stop> {
-    let (place, path) = free_place(edit, trash::inode_of(edit.tables, entry)?)?;
-    trash::restore_one(edit, ROOT, entry, &place).map(|_| path)
 }
 
 /// An inode's place in `lost+found`, and the path of that.

@@ -1,15 +1,16 @@
 //! What happens to the files that were made, deleted or changed after the backup from which the metadata is restored.
 
-use client::namespace::trash::{ListTrash, RestoreTrash, SetTrash, TrashEntry};
-use client::namespace::{Access, OpenOptions, ROOT, Striping};
+use client::namespace::trash::{DiscardTrash, ListTrash, RestoreTrash, SetTrash, TrashEntry};
+use client::namespace::{Access, Account, OpenOptions, ROOT, SetQuota, Striping};
 use client::{Client, Error, Handle, MetaLink};
+use protocol::FileId;
 use protocol::cluster::{AddCode, RemoveCode};
 use tokio::time::sleep;
 
 use crate::checks::check;
 use crate::restores::{download_backup, recover_on_m0};
 use crate::site::{Site, scenario, seconds};
-use crate::voters::{await_health, everyone};
+use crate::voters::{await_health, cold_copies, everyone};
 
 /// A cluster whose default code is 2+2.
 pub async fn cluster(site: &mut Site, servers: u32) -> MetaLink {
@@ -93,12 +94,149 @@ fn the_trash_deletes_no_file_that_had_left_it_since_the_backup() {
         assert_eq!(trash(&client).await.len(), 3, "entries have expired before the check");
         assert_eq!(check(site).await.problems, []);
         sleep(keep / 2).await;
-        assert_eq!(Vec::from_iter(trash(&client).await.into_iter().map(|it| it.name)), [b"deleted"]);
-        sleep(keep * 2).await;
-        assert!(trash(&client).await.is_empty());
-        for (entry, bytes) in taken_out.iter().zip([b"old", b"new"]) {
-            assert_eq!(load(&client, &format!("/lost+found/{}", entry.inode)).await.unwrap(), bytes);
+        assert_eq!(trash(&client).await.len(), 3, "the time has not started afresh");
+        sleep(keep * 5).await;
+        assert!(trash(&client).await.iter().map(|it| it.id).eq(taken_out.iter().map(|it| it.id)));
+        restore_all(&client, ROOT).await;
+        for (name, bytes) in [("kept", b"old"), ("written", b"new")] {
+            assert_eq!(load(&client, name).await.unwrap(), bytes);
         }
+    });
+}
+
+/// Restores the entries of one directory, and returns their inodes.
+async fn restore_all(client: &Client, directory: FileId) -> Vec<FileId> {
+    let page = client.ask(ListTrash { top: ROOT, directory, ..Default::default() }).await.unwrap();
+    let entries = page.entries.into_iter().map(|entry| (entry.id, entry.name)).collect();
+    let answers = client.ask(RestoreTrash { top: ROOT, into: directory, entries }).await.unwrap();
+    answers.into_iter().map(Result::unwrap).collect()
+}
+
+async fn empty_trash(client: &Client) -> usize {
+    let entries = trash(client).await.iter().map(|entry| entry.id).collect();
+    client.ask(DiscardTrash { top: ROOT, entries }).await.unwrap()
+}
+
+/// A cluster with the file `state` in a trash that keeps things for 100 s.
+async fn cluster_with_trash(site: &mut Site, bytes: &[u8]) -> (MetaLink, Client) {
+    let (link, client) = (cluster(site, 4).await, site.client("user").await);
+    client.ask(SetTrash { top: ROOT, keep: Some(seconds(100)) }).await.unwrap();
+    drop(save(&client, "state", bytes).await);
+    client.remove_path("state").await.unwrap();
+    sleep(seconds(5)).await;
+    (link, client)
+}
+
+#[test]
+fn a_tree_that_had_left_the_trash_keeps_its_names_through_a_check() {
+    scenario(async |site| {
+        let (link, client) = cluster_with_trash(site, b"old").await;
+        client.mkdir_path("run").await.unwrap();
+        drop(save(&client, "run/rank", b"slab").await);
+        for path in ["run/rank", "run"] {
+            client.remove_path(path).await.unwrap();
+        }
+        let restore_tree = async || restore_all(&client, restore_all(&client, ROOT).await[0]).await;
+        let backup = download_backup(&link).await;
+        restore_tree().await;
+        go_back(site, &link, &backup).await;
+        let named = check(site).await.rescued;
+        assert_eq!(named, ["/state", "/run/rank"]);
+        sleep(seconds(500)).await;
+        restore_tree().await;
+        assert_eq!(load(&client, "run/rank").await.unwrap(), b"slab");
+    });
+}
+
+#[test]
+fn a_file_that_was_written_after_its_deletion_stays_in_the_trash_through_a_check() {
+    scenario(async |site| {
+        let (link, client) = cluster_with_trash(site, b"old").await;
+        let file = save(&client, "log", b"1").await;
+        client.remove_path("log").await.unwrap();
+        sleep(seconds(5)).await;
+        file.write_all(1, b"2").await.unwrap();
+        drop(file);
+        go_back(site, &link, &download_backup(&link).await).await;
+        assert_eq!(check(site).await.problems, []);
+        sleep(seconds(500)).await;
+        assert_eq!(restore_all(&client, ROOT).await.len(), 1);
+        assert_eq!(load(&client, "log").await.unwrap(), b"12");
+    });
+}
+
+#[test]
+fn a_used_up_quota_does_not_stop_the_check_after_a_restore() {
+    scenario(async |site| {
+        let (link, client) = cluster_with_trash(site, b"old").await;
+        drop(save(&client, "other", b"x").await);
+        let backup = download_backup(&link).await;
+        restore_all(&client, ROOT).await;
+        go_back(site, &link, &backup).await;
+        client.ask(SetQuota { account: Account::User(0), bytes: None, files: Some(1) }).await.unwrap();
+        assert_eq!(check(site).await.rescued, ["/state"]);
+    });
+}
+
+#[test]
+fn emptying_the_trash_spares_a_file_that_had_left_it_until_that_is_deleted_again() {
+    scenario(async |site| {
+        let (link, client) = cluster_with_trash(site, b"old").await;
+        let backup = download_backup(&link).await;
+        // So the servers' note has a number that the restored trash has yet to give out.
+        restore_all(&client, ROOT).await;
+        client.remove_path("state").await.unwrap();
+        restore_all(&client, ROOT).await;
+        drop(save(&client, "state", b"new").await);
+        go_back(site, &link, &backup).await;
+        assert_eq!(empty_trash(&client).await, 0);
+        assert_eq!(check(site).await.problems, []);
+        assert_eq!(empty_trash(&client).await, 0);
+        restore_all(&client, ROOT).await;
+        assert_eq!(load(&client, "state").await.unwrap(), b"new");
+        client.remove_path("state").await.unwrap();
+        assert_eq!(empty_trash(&client).await, 1);
+    });
+}
+
+#[test]
+fn a_full_cluster_evicts_the_rest_of_the_trash_and_spares_a_file_that_had_left_it() {
+    scenario(async |site| {
+        let bytes = vec![7; 2 << 20];
+        let (link, client) = cluster_with_trash(site, &bytes).await;
+        client.ask(SetTrash { top: ROOT, keep: Some(seconds(86_400)) }).await.unwrap();
+        let backup = download_backup(&link).await;
+        restore_all(&client, ROOT).await;
+        go_back(site, &link, &backup).await;
+        assert_eq!(check(site).await.problems, []);
+        (0..4).for_each(|nth| site.world.node(&format!("s{nth}")).set_capacity(10 << 20));
+        sleep(seconds(5)).await;
+        for _ in 0..12 {
+            drop(save(&client, "temporary", &bytes).await);
+            client.remove_path("temporary").await.unwrap();
+        }
+        let left = trash(&client).await;
+        assert!(left.len() < 13 && left[0].name == b"state", "{left:?}");
+    });
+}
+
+/// Up to disk format 11, `trash restore` wrote nothing on the storage servers. Copies of their disks from just before it stand for that.
+#[test]
+#[should_panic(expected = "RS5: a live file has expired")]
+fn known_bug_rs5_a_file_that_left_the_trash_without_a_note_expires() {
+    scenario(async |site| {
+        let (link, client) = cluster_with_trash(site, b"old").await;
+        let (backup, all) = (download_backup(&link).await, everyone(site));
+        let copies = cold_copies(site, &all);
+        site.start(&all.join(" ")).await;
+        await_health(&link).await;
+        assert_eq!(restore_all(&client, ROOT).await.len(), 1);
+        site.power_off(&all.join(" "));
+        copies.into_iter().for_each(|(name, image)| site.world.node(&name).restore(image));
+        go_back(site, &link, &backup).await;
+        assert_eq!(check(site).await.problems, []);
+        sleep(seconds(500)).await;
+        assert!(!trash(&site.client("other").await).await.is_empty(), "RS5: a live file has expired");
     });
 }
 

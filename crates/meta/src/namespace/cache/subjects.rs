@@ -43,7 +43,7 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         Change::FinishRecode(call) | Change::ReplaceWithCopy(call) => {
             call.names.iter().map(with_child).collect::<Result<Vec<_>, _>>()?.concat()
         }
-        Change::LinkOrphan(_) | Change::Rescue(_) => {
+        Change::LinkOrphan(_) => {
             let directory = answer(salvage::find_lost_and_found(tables))?.ok().and_then(|(found, _)| found);
             [ROOT].into_iter().chain(directory).collect()
         }
@@ -69,6 +69,7 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         | Change::DisownOldIds
         | Change::OriginalsGone(_)
         | Change::LearnNotes(_)
+        | Change::Rescue(_)
         | Change::Checked(_)
         | Change::ResumeWriting(_)
         | Change::EndWriting(_)

@@ -50,7 +50,7 @@ impl Service {
         Ok(outcome)
     }
 
-    /// Takes the live files out of the trash, and then lets it expire again.
+    /// Pins the entries of the trash that may be live files, and then lets the rest expire again.
     pub(super) async fn conclude_check(
         &self,
         caller: &Credentials,
@@ -65,13 +65,13 @@ impl Service {
             && let Some(&(last, _)) = page.last()
         {
             first = TrashId(last.0 + 1);
-            for entry in page {
-                if !self.leader.peek(|tables| restored::had_left(tables, entry, &written))? {
+            for (entry, file) in page {
+                if !written.contains(&file)
+                    && !self.leader.peek(|tables| restored::is_pinned(tables, entry, file))?
+                {
                     continue;
                 }
-                self.provide_an_id().await?;
-                match wire::decode(&propose(Change::Rescue(entry.0)).await?).unwrap_or(Err(Refusal::Invalid))
-                {
+                match wire::decode(&propose(Change::Rescue(entry)).await?).unwrap_or(Err(Refusal::Invalid)) {
                     Ok(path) => paths.push(path),
                     // It has left the trash just now, or was deleted for good before the restore.
                     Err(Refusal::NotFound) => {}

@@ -21,7 +21,7 @@ use super::weights::{Weight, weigh};
 use super::{Change, propose};
 use crate::cluster::{self, Grant, Need, Resource, Shortage};
 use crate::namespace::measurer::Measurer;
-use crate::namespace::{allocation, holds};
+use crate::namespace::{allocation, holds, restored};
 use crate::{Leader, NotLeader};
 
 /// How many entries are read at a time.
@@ -209,7 +209,11 @@ impl Evictor {
                 timeout_at(deadline, Box::pin(self.measure(&page))).await.unwrap_or(Ok(()))?;
             }
             let weights = self.leader.peek(|tables| {
-                page.iter().map(|(id, item)| Ok((TrashId(*id), weigh(tables, item, &seating)?))).collect()
+                let weight = |id, item: &Item| match restored::is_pinned(tables, id, item.inode)? {
+                    true => Ok((id, Weight::default())),
+                    false => Ok((id, weigh(tables, item, &seating)?)),
+                };
+                page.iter().map(|(id, item)| weight(TrashId(*id), item)).collect()
             })?;
             if visit(weights).is_break() {
                 return Ok(ControlFlow::Break(()));

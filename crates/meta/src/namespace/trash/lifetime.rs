@@ -97,7 +97,9 @@ pub fn take_in(edit: &mut Edit, place: &Place, mut node: Node) -> Result<(), Sto
 
     let since_tick = edit.now.0.checked_sub(state.ticked.0).map_or(STEP_MAX, Duration::from_nanos);
     let since = state.clock + millis(since_tick.min(STEP_MAX));
-    let (name, last_id) = (place.name.clone(), state.last_id + 1);
+    // Restored tables give out numbers again, and a new deletion must not fall under an old pin.
+    let pinned = restored::pinned_up_to(edit.tables, inode)?.unwrap_or_default();
+    let (name, last_id) = (place.name.clone(), state.last_id.max(pinned.0) + 1);
     let item = Item { inode, bin, name, policy, since, deleted: edit.now, deleted_by: edit.caller.uid };
     item.insert(edit.tables, TrashId(last_id));
     edit.tables.put(STATE, &(), &State { last_id, ..state });
@@ -192,18 +194,21 @@ pub fn discard(edit: &mut Edit, DiscardTrash { top, entries }: DiscardTrash) -> 
     entries.into_iter().map(|id| Ok(usize::from(answer(discard(id))? == Ok(true)))).sum()
 }
 
-/// Ends an entry, and returns true. A directory that still has entries is put off instead.
+/// Ends an entry, and returns true. One that is pinned, or a directory that still has entries, is put off instead.
 ///
 /// A file is then like any other deleted one: it is buried once nobody has it open.
 /// There is no `cause` if its owner has asked for this.
 fn purge(tables: &mut Tables, id: TrashId, cause: Option<Cause>) -> Result<bool, Stop> {
     let item = Item::load(tables, id)?;
     let mut node = tables::load(tables, item.inode)?;
-    if node.attributes.kind == Kind::Directory {
-        if tables::first_in(tables, tables::bin_of(tables, item.inode)?)?.is_some() {
-            item.redate(tables, id, tables::state(tables)?.clock + millis(STEP_MAX));
-            return Ok(false);
-        }
+    let is_directory = node.attributes.kind == Kind::Directory;
+    if restored::is_pinned(tables, id, item.inode)?
+        || is_directory && tables::first_in(tables, tables::bin_of(tables, item.inode)?)?.is_some()
+    {
+        item.redate(tables, id, tables::state(tables)?.clock + millis(STEP_MAX));
+        return Ok(false);
+    }
+    if is_directory {
         end_bin(tables, item.inode)?;
     }
     cause.map_or(Ok(()), |cause| gaps::note(tables, id, &item, cause))?;

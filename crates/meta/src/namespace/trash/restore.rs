@@ -24,7 +24,7 @@ pub fn restore(edit: &mut Edit, call: RestoreTrash) -> Result<Vec<Answer<FileId>
     entries.into_iter().map(restore).collect()
 }
 
-pub fn restore_one(edit: &mut Edit, top: FileId, id: TrashId, place: &Place) -> Result<FileId, Stop> {
+fn restore_one(edit: &mut Edit, top: FileId, id: TrashId, place: &Place) -> Result<FileId, Stop> {
     let item = Item::load(edit.tables, id)?;
     let (mut node, origin) =
         (tables::load(edit.tables, item.inode)?, tables::directory_of(edit.tables, item.bin)?);

@@ -13,7 +13,7 @@ use protocol::{FileId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::namespace::schema::{ENTRIES, INODES, Node};
-use crate::namespace::{Stop, require};
+use crate::namespace::{Stop, paths, require};
 
 /// What a directory's entries and its policy are filed under: the id that it was first made with. A restore gives the
 /// directory a new id, and leaves its bin.
@@ -42,6 +42,8 @@ const SUPERSEDED: Table<u64, ()> = Table::new(143);
 const FIRST_SPARE_KEY: Bin = 1 << FileId::BITS;
 /// Removed directories can lie deeper than live ones, because their live parent may have been moved down since.
 const DEPTH_MAX: usize = 2 * MAX_DEPTH;
+/// How many entries are read in search of a removed directory's name.
+const SIBLINGS_MAX: usize = 256;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Policy {
@@ -167,6 +169,39 @@ pub fn clock(tables: &Tables) -> Result<u64, Error> {
 
 pub fn inode_of(tables: &Tables, entry: TrashId) -> Result<FileId, Stop> {
     Ok(Item::load(tables, entry)?.inode)
+}
+
+/// The path that an entry was deleted from, for people to read. It begins with `...` if its start cannot be found cheaply.
+pub fn path_of(tables: &Tables, entry: TrashId) -> Result<String, Stop> {
+    let Item { mut bin, name: mut path, .. } = Item::load(tables, entry)?;
+    for _ in 0..DEPTH_MAX {
+        let Some(above) = item_of_directory(tables, directory_of(tables, bin)?)? else { break };
+        (bin, path) = (above.bin, [above.name, path].join(&b'/'));
+    }
+    let start = paths::path_below(tables, ROOT, directory_of(tables, bin)?)?;
+    let path = String::from_utf8_lossy(&path);
+    Ok(match start {
+        Some(start) if start.is_empty() => format!("/{path}"),
+        Some(start) => format!("/{}/{path}", String::from_utf8_lossy(&start)),
+        None => format!(".../{path}"),
+    })
+}
+
+/// A removed directory's own entry, if it is among the first [`SIBLINGS_MAX`] of its parent. No table leads there directly.
+fn item_of_directory(tables: &Tables, directory: FileId) -> Result<Option<Item>, Stop> {
+    let node = load(tables, directory)?;
+    if !node.attributes.is_trashed() {
+        return Ok(None);
+    }
+    let bin = node.directory()?.parent.0;
+    for row in tables.range(BY_NAME, (bin, Vec::new(), 0)..(bin + 1, Vec::new(), 0)).take(SIBLINGS_MAX) {
+        let ((.., id), ()) = row?;
+        let item = Item::load(tables, TrashId(id))?;
+        if item.inode == directory {
+            return Ok(Some(item));
+        }
+    }
+    Ok(None)
 }
 
 /// Up to `limit` entries from this one on, each with its inode.
