@@ -30,7 +30,7 @@ pub struct CopyInfo {
     pub cluster: ClusterId,
     /// How recent it is.
     pub progress: Progress,
-    /// When it was read, by the clock of the node that had it. This is for people, and decides nothing.
+    /// When it was read, by the clock of the node that had it. It never decides which copy is better.
     pub taken: Timestamp,
     /// How many files and directories it has.
     pub files: u64,

@@ -560,7 +560,7 @@ pub struct LinkOrphan {
 pub struct UnlinkDeleted(pub Place);
 
 /// For `fsck`: says that it has compared all the restored metadata with the storage servers. Until then nothing leaves the trash
-/// unasked, and no code can be removed. The reply has the paths in `lost+found` of the files that were in the trash wrongly.
+/// unasked, and no code can be removed. The reply has the old paths of the files that may be in the trash wrongly, and so are kept there.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ConcludeCheck {
     /// That in which the check began.

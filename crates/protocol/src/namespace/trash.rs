@@ -186,8 +186,8 @@ pub struct RestoreTrash {
     pub entries: Vec<(TrashId, Vec<u8>)>,
 }
 
-/// Deletes entries for good, and replies how many. It passes over those that the caller does not own, and over directories
-/// that still have entries.
+/// Deletes entries for good, and replies how many. It passes over those that the caller does not own, over directories
+/// that still have entries, and over files that a restore of the metadata may have put back into the trash.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DiscardTrash {
     /// See the [module](self).
