@@ -314,6 +314,16 @@ pub fn is_new_run(tables: &Tables, id: FileId, actor: &Actor) -> Result<bool, Er
     Ok(actor.job.is_some() && load(tables, id)?.last().is_none_or(|last| last.by.job != actor.job))
 }
 
+/// Gives a migration's copy the takeovers of its original, in place of those that making it has left.
+pub fn copy_all(tables: &mut Tables, original: FileId, copy: FileId) -> Result<(), Error> {
+    let all = load(tables, original)?;
+    if all.is_empty() {
+        return forget(tables, copy);
+    }
+    tables.put(TAKEOVERS, &copy.0, &all);
+    Ok(())
+}
+
 /// Drops the row of an inode that is being buried.
 pub fn forget(tables: &mut Tables, id: FileId) -> Result<(), Error> {
     if !load(tables, id)?.is_empty() {

@@ -1,10 +1,11 @@
 //! A session that slept through a takeover cannot undo it, and a paused rank of a live job carries on.
 
-use client::namespace::{JobRun, LEASE_TIME, Place, Process, ROOT, Refusal, RenameMode};
+use client::namespace::{JobRun, LEASE_TIME, Place, Process, ROOT, Recode, Refusal, RenameMode};
 use client::{Client, Error, Result};
 use futures::FutureExt;
 use tokio::time::{Instant, sleep};
 
+use crate::forgotten::{add_second_code, second_code};
 use crate::late_names::act;
 use crate::site::{Site, await_leader, scenario, seconds};
 
@@ -339,5 +340,26 @@ fn known_bug_rq5_an_old_job_is_refused_through_a_new_mount_too() {
         let old = replaced_job(site).await;
         let old = Job { client: site.client("remounted").await, ..old };
         old.act("empty ckpt").await.expect_err("RQ5: the old job wrote over its successor");
+    });
+}
+
+#[test]
+fn a_migration_is_no_takeover_and_lifts_none() {
+    scenario(async |site| {
+        let (old, other) = begin(site, None).await;
+        add_second_code(&site.link("m0").with_deadline(None)).await;
+        let migrate = async {
+            Job::start(site, &other, None).act("save ckpt").await.unwrap();
+            sleep(LEASE_TIME * 2).await;
+            let run = other.resolve("run").await.unwrap();
+            for name in ["ckpt", "tmp"] {
+                let id = other.resolve(&format!("run/{name}")).await.unwrap();
+                let order = Recode { id, names: vec![Place::new(run, name.as_bytes())], code: second_code() };
+                assert!(other.recode(order, |_| {}).await.unwrap());
+            }
+        };
+        in_gap(site, migrate).await;
+        old.assert_refused(UNDOING).await;
+        old.act("save tmp; unlink tmp").await.unwrap();
     });
 }
