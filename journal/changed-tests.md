@@ -103,3 +103,19 @@ The reader wrote none of these changes.
 |---|---|
 | Two scenes in `read_leases.rs` opened their later readers only to read | Weaker, and undone. They open for writing again, as ranks of the writer's job step, so that they do not wait for a paused reader. |
 | Q3's test in `requeues.rs` mends the cut after 3 s, and cuts again before the write | Weaker, and it cannot be as it was. A truncate now waits until each writer has answered or lapsed. One that stays cut off therefore lapses and is fenced, as EX1 demands. The write still has 1 s, with no service. |
+
+## The fixes after `e16078b`
+
+Each verdict is that of a model which tested the fix and did not write it.
+
+| change | verdict |
+|---|---|
+| `writers_that_keep_being_killed_under_locks_…` watches the group of chunk 0; the simulated disk's tests open without a sync | As strict |
+| Two tests of warnings read the mount's log; `stdio_writes_a_mib_…` passes `--large-buffers`; `sendfile_to_a_mount_…` lets its source use the kernel | As strict |
+| `…raced_with_a_truncate` sweeps twice as far; `killed_writer` | Stricter |
+| `a_user_who_has_lost_a_lock_file_…` expects a fence; `a_write_in_doubt_holds_up_no_other_file_…` holds its server down earlier; the trash scenes clean up another way | As strict |
+| `threads_and_forked_children_…` no longer demands the direct path | Weaker. A contended position now uses the kernel, and CN5's test demands the direct path before that. |
+| `Stalled::start` accepts any thread of the library; the killed demo's test lists its children once | Slightly weaker |
+| `…stall_at_the_mounts_own_stat` stalls a shrink | Growth no longer takes a `stat`. |
+| `fallocate_counts_the_trash_as_room_…` | Slightly weaker, and **mended**: the newest entry must survive the write. |
+| `a_backup_has_the_trash_…` discards its hidden entry | Weaker. That entry's expiry is no longer tested, because a shorter time spares existing entries. |

@@ -25,6 +25,7 @@ The mount notices a file that is found under a second name (`fuse/src/kernel/den
 | Another node id for the second name | The service then decides, however many races there are. No other call may get that id, so it is only for traced renames of files. |
 
 Callers outside the mount's process namespace cannot be told apart. Their second lookup gives `ESTALE` until the mount has had the first directory's lock, which a rename holds across both lookups.
+That failed programs which use two hard links to one file at once, so the mount first asks whether the earlier name is still a link to it.
 
 The new test also showed that the loser of a directory's rename could wait 5 s and get `EIO`: the mount tried to follow the winner's move, with locks that the loser held.
 It no longer follows a move at that step. Where it cannot recognize the step, as for an untraced caller or the second directory of a swap, the wait ends in `ESTALE`, and the kernel tries again.

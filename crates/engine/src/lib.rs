@@ -103,6 +103,13 @@ impl Engine {
         self.shared.host.unblock(move || directory.remove(INCOMPLETE).and_then(|()| directory.sync())).await
     }
 
+    /// If this engine has gone on from an old copy, has its anchor refuse the directory that the copy replaced.
+    pub async fn abandon_newer_copies(&self) -> Result<(), Error> {
+        let Some(anchors) = self.shared.options.anchors.clone() else { return Ok(()) };
+        let (directory, identity) = (self.shared.directory.clone(), self.shared.identity);
+        self.shared.host.unblock(move || anchors.abandon_others(&directory, identity)).await
+    }
+
     /// Fails as opening would, if the engine in `path` cannot be migrated. Either way it stays in the format that it has.
     pub async fn check_upgrade(host: &Host, path: &Path, options: Options) -> Result<(), Error> {
         let (machine, report) = (host.clone(), Arc::new(Report::new(&options, path)));

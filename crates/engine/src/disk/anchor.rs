@@ -14,7 +14,7 @@
 //!
 //! An old copy that goes on moves the anchor back, and leaves a *scar* where the anchor was, with a note of that scar in its own
 //! directory. Say that the anchor is at Wednesday, Monday's copy is started, and then Tuesday's is put back. Tuesday's is ahead of
-//! the anchor, but behind a scar that it has no note of.
+//! the anchor, but behind a scar that it has no note of. Wednesday's own disk is still current, until Monday's has been accepted.
 //!
 //! An anchor follows the log in the background, and never leads it. So nothing waits for it, and neither a power cut nor
 //! an anchor that cannot be written makes a sound engine look old. A rename cannot be torn, and needs no room.
@@ -31,6 +31,8 @@ use crate::wal::ids::{Identity, Lsn};
 
 pub(crate) const BIRTHMARK: &str = "born-";
 pub(crate) const SCAR_NOTE: &str = "went-back-from-";
+/// No log reaches a scar that lies beyond this.
+const OUT_OF_REACH: u64 = 1 << 62;
 
 /// A directory of anchors, which should be on another disk than their engines.
 ///
@@ -50,6 +52,9 @@ pub enum OldCopy {
     /// Its log ends before its anchor.
     #[error("it is an old copy, since its anchor shows {0} later commits")]
     Behind(u64),
+    /// An operator has chosen to go on from an earlier copy.
+    #[error("it is an old copy, since an earlier one has been accepted and has gone on in its place")]
+    Abandoned,
     /// It has been copied, and has no anchor.
     #[error(
         "it may be an old copy, since it has been copied and its anchor has not; copy the anchors too, or delete its file `born-*` if it is current"
@@ -63,6 +68,7 @@ impl Anchors {
         let furthest = self.furthest(directory, identity);
         let verdict =
             match furthest.inspect_err(|error| tracing::warn!(%error, "cannot read the anchor")).ok()? {
+                Some(OUT_OF_REACH..) => Some(OldCopy::Abandoned),
                 Some(anchor) => (anchor > end.0).then(|| OldCopy::Behind(anchor - end.0)),
                 None => is_copy(directory)
                     .inspect_err(|error| tracing::warn!(%error, "cannot read the birthmark"))
@@ -90,6 +96,17 @@ impl Anchors {
             directory.sync()?;
         }
         Ok(self.set(identity, end)?)
+    }
+
+    /// Makes every directory old that has not gone back as this one has, however long its log is.
+    pub(crate) fn abandon_others(&self, directory: &Directory, identity: Identity) -> Result<()> {
+        for at in positions(&directory.list()?, SCAR_NOTE).into_iter().filter(|&at| at < OUT_OF_REACH) {
+            directory.file(&format!("{SCAR_NOTE}{}", OUT_OF_REACH + at), Access::Cached)?;
+            directory.sync()?;
+            self.0.open(&format!("{}{}", scar_prefix(identity), OUT_OF_REACH + at), Access::Cached)?;
+            self.0.sync()?;
+        }
+        Ok(())
     }
 
     /// Moves the anchor, durably. An engine has several only if someone has copied one directory over another.

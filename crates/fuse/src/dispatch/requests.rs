@@ -211,6 +211,7 @@ impl Filesystem for Dispatcher {
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = owned(name);
+        self.volume.double_lookups.note_locked(&[file_of(parent)]);
         self.answer(("unlink", parent, request), reply, async move |volume, caller| {
             Ok(volume.client_for(&caller).unlink(file_of(parent), &name).await?)
         });

@@ -16,7 +16,7 @@ async fn write(site: &Site, times: u64) {
     let client = site.client("a").await;
     let file = client.create_path("f", OpenOptions::default()).await.unwrap();
     for offset in 0..times {
-        file.write_all(offset, b"x").await.unwrap();
+        file.write_all(if offset < 3 { offset } else { offset << 22 }, b"x").await.unwrap();
     }
     sleep(seconds(3)).await;
 }
@@ -74,5 +74,32 @@ fn one_server_that_was_moved_without_its_anchor_catches_up_by_itself() {
         sleep(seconds(40)).await;
         let status = link.call(protocol::cluster::GetStatus).await.unwrap();
         assert_eq!(status.health, protocol::status::Health::Ok, "{:?}", status.findings);
+    });
+}
+
+#[test]
+fn the_newer_disks_are_old_once_their_older_copies_have_been_accepted() {
+    scenario(async |site| {
+        let link = site.cluster(5).await;
+        let (servers, mut days) = (&ALL[3..], Vec::new());
+        for writes in [1, 1000] {
+            write(site, writes).await;
+            days.push(Vec::from_iter(machines(site).iter().map(Node::snapshot)));
+        }
+        for (copies, is_accepted) in days.iter().zip([true, false]) {
+            let before = site.world.count_rare("old copy noticed");
+            for (machine, copy) in machines(site).iter().zip(copies).skip(1) {
+                machine.restore_directory_alone(copy, "/node/records");
+            }
+            site.start(servers).await;
+            assert_eq!(site.world.count_rare("old copy noticed") - before, 5, "{is_accepted}");
+            if is_accepted {
+                sleep(seconds(20)).await;
+                let all = link.call(protocol::cluster::GetStatus).await.unwrap().servers;
+                let accept = protocol::cluster::AcceptDisks(all.iter().map(|server| server.id).collect());
+                link.call(accept).await.unwrap().unwrap();
+                sleep(seconds(5)).await;
+            }
+        }
     });
 }

@@ -118,7 +118,8 @@ fn fallocate_counts_the_trash_as_room_and_only_the_writes_take_from_it() {
         sleep(seconds(30)).await;
         assert_eq!(names(&client, ROOT).await, ["1", "2", "3"]);
         write(&client, "new", free as usize + MIB).await.unwrap();
-        assert!(!names(&client, ROOT).await.contains(&"1".into()));
+        let left = names(&client, ROOT).await;
+        assert!(!left.contains(&"1".into()) && left.contains(&"3".into()), "{left:?}");
     });
 }
 

@@ -210,6 +210,12 @@ async fn obey(server: &Arc<Server>, mut orders: HeartbeatReply) -> Result<()> {
     server.capabilities_off.store(orders.capabilities_off, Relaxed);
     orders.groups.drain(..).for_each(|group| server.learn_or_log(group));
     server.seats.lock().leave(&orders.dissolved);
+    if !orders.accepted.is_empty() {
+        let outcome = timeout(DISK_PATIENCE, server.engine.abandon_newer_copies()).await;
+        if !matches!(outcome, Ok(Ok(()))) {
+            tracing::warn!(?outcome, "cannot note in the anchor that this old copy has been accepted");
+        }
+    }
     orders.accepted.iter().for_each(|&at| server.seats.lock().accept_old_disks(at));
     orders.free.iter().try_for_each(|&at| server.free_shard(at))?;
     *server.paused_rebuilds.lock() = std::mem::take(&mut orders.paused_rebuilds);

@@ -85,3 +85,25 @@ fn as_root_so_it_has_for_callers_that_the_kernel_does_not_name() {
     let blind = OddMount::blind(&cluster);
     each_success_is_one_rename([cluster.mount_points()[0].clone(), blind.join("")], false);
 }
+
+/// PG4.
+#[test]
+fn as_root_unseen_callers_on_two_mounts_link_and_unlink_one_file_while_it_is_being_opened() {
+    let mounts = [(); 2].map(|()| OddMount::blind(&super::HEALTHY));
+    fs::write(mounts[0].join("much-linked"), "").unwrap();
+    thread::scope(|scope| {
+        for (number, mount) in mounts.iter().enumerate() {
+            let (file, own) = (mount.join("much-linked"), mount.join(&format!("much-linked-{number}")));
+            let target = file.clone();
+            let linker = scope.spawn(move || {
+                (0..150)
+                    .for_each(|_| fs::hard_link(&target, &own).and_then(|()| fs::remove_file(&own)).unwrap());
+            });
+            scope.spawn(move || {
+                while !linker.is_finished() {
+                    fs::File::open(&file).unwrap();
+                }
+            });
+        }
+    });
+}

@@ -10,6 +10,7 @@
 //! | is seen in a rename of a file | a *stand-in*: another node id for the file, so that the service gets the rename and decides |
 //! | is seen in another call | the file |
 //! | may be in a rename, and its thread's last request was the first lookup | `ESTALE`, so that the kernel looks up both names again |
+//! | has no thread id, and the first name still leads to the file | the file |
 //! | has no thread id | `ESTALE`, until the first name's directory has been unlocked, which proves that any such rename is over |
 
 use std::collections::HashMap;
@@ -34,6 +35,8 @@ const QUEUEING_TIME: Duration = Duration::from_millis(100);
 const UNLOCK_POLL: Duration = Duration::from_millis(1);
 /// With this many files remembered for callers that have no thread id, the older half is forgotten.
 const FILES_MAX: usize = 1 << 16;
+/// A file that has been found under more names than this in one directory may have lost any of them.
+const NAMES_MAX: usize = 4;
 
 pub(crate) struct DoubleLookups {
     trails: Arc<Trails>,
@@ -51,9 +54,10 @@ struct Anonymous {
     quiet_at: HashMap<FileId, Instant>,
 }
 
+#[derive(Clone)]
 struct Find {
-    /// `None` if it has been found under several names.
-    place: Option<u64>,
+    /// `None` if there are too many.
+    places: Option<Vec<Place>>,
     ctime: Time,
     at: Instant,
 }
@@ -79,9 +83,7 @@ impl DoubleLookups {
         let first = self.note_in_trail(caller, hash, found);
         let Some(file) = found else { return Ok(None) };
         if caller.thread.is_none() {
-            return Box::pin(self.check_anonymous(caller.uid, (place.parent, hash), file))
-                .await
-                .map(|()| None);
+            return Box::pin(self.check_anonymous(caller.uid, place, file)).await.map(|()| None);
         }
         if !first.is_some_and(|(id, ctime)| id == file.id && may_have_moved(file, ctime)) || caller.is_ours()
         {
@@ -135,13 +137,23 @@ impl DoubleLookups {
         directories.iter().for_each(|&directory| anonymous.note_quiet(directory, Instant::now()));
     }
 
-    async fn check_anonymous(&self, user: u32, place: (FileId, u64), file: &Attributes) -> Result<()> {
+    async fn check_anonymous(&self, user: u32, place: &Place, file: &Attributes) -> Result<()> {
+        let mut links = vec![place.clone()];
         loop {
-            let Err((directory, found_at)) = self.anonymous.lock().note_find(place, file) else {
+            let Err((directory, find)) = self.anonymous.lock().note_find(place, &links, file) else {
                 return Ok(());
             };
-            self.outlast_renames(user, directory, found_at).await?;
+            let unchecked = find.places.into_iter().flatten().find(|earlier| !links.contains(earlier));
+            match unchecked {
+                Some(earlier) if self.is_hard_link(&earlier, file.id).await => links.push(earlier),
+                _ => self.outlast_renames(user, directory, find.at).await?,
+            }
         }
+    }
+
+    async fn is_hard_link(&self, place: &Place, file: FileId) -> bool {
+        let found = self.moves.client.find(place.parent, &place.name).await;
+        found.is_ok_and(|it| it.id == file && it.links > 1 && it.kind != Kind::Directory)
     }
 
     /// Fails unless the directory's lock can soon be taken. The caller may hold it, for a rename or for this very lookup.
@@ -179,21 +191,25 @@ impl Anonymous {
     }
 
     /// Fails with where and when a rename that is still under way may have found the file under a name that it has lost.
+    /// It is known to have the names in `links`.
     fn note_find(
         &mut self,
-        (parent, place): (FileId, u64),
+        place: &Place,
+        links: &[Place],
         file: &Attributes,
-    ) -> std::result::Result<(), (FileId, Instant)> {
+    ) -> std::result::Result<(), (FileId, Find)> {
         self.make_room();
         let (mut finds, now) = (self.finds.remove(&file.id).unwrap_or_default(), Instant::now());
         finds.retain(|&directory, find| !self.was_quiet_since(directory, find.at));
-        let lost =
-            finds.iter().find(|(_, find)| find.place != Some(place) && may_have_moved(file, find.ctime));
-        let lost = lost.map(|(&directory, find)| (directory, find.at));
+        let is_kept =
+            |find: &Find| find.places.as_ref().is_some_and(|all| all.iter().all(|it| links.contains(it)));
+        let lost = finds.iter().find(|(_, find)| !is_kept(find) && may_have_moved(file, find.ctime));
+        let (lost, parent) = (lost.map(|(&directory, find)| (directory, find.clone())), place.parent);
         if lost.is_none() {
-            let place =
-                Some(place).filter(|&place| finds.get(&parent).is_none_or(|find| find.place == Some(place)));
-            finds.insert(parent, Find { place, ctime: file.ctime, at: now });
+            let mut places = finds.remove(&parent).map_or(Some(Vec::new()), |find| find.places);
+            places.iter_mut().filter(|all| !all.contains(place)).for_each(|all| all.push(place.clone()));
+            let places = places.filter(|all| all.len() <= NAMES_MAX);
+            finds.insert(parent, Find { places, ctime: file.ctime, at: now });
             self.quiet_at.entry(parent).or_insert(now);
         }
         self.finds.insert(file.id, finds);
