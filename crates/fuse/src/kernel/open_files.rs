@@ -129,6 +129,8 @@ impl OpenFile {
 pub(crate) struct OpenFiles {
     files: RwLock<HashMap<FileHandle, Arc<OpenFile>>>,
     by_node: RwLock<ByNode>,
+    /// Those that have `O_RDWR`. Each `stat` asks for them, and a file may have 100,000 readers.
+    read_write: RwLock<ByNode>,
     opened: AtomicU64,
     slots: PerUser,
     pub failed_writes: FailedWrites,
@@ -148,6 +150,7 @@ impl Default for OpenFiles {
         Self {
             files: RwLock::default(),
             by_node: RwLock::default(),
+            read_write: RwLock::default(),
             opened: AtomicU64::new(0),
             slots: PerUser::new(MAX_OPEN_PER_USER),
             failed_writes: FailedWrites::default(),
@@ -165,9 +168,11 @@ impl OpenFiles {
     }
 
     pub(crate) fn insert(&self, file: OpenFile) -> FileHandle {
+        let (node, is_read_write) = (file.node(), file.is_read_write());
         let number = FileHandle(self.opened.fetch_add(1, Ordering::Relaxed));
-        self.by_node.write().insert((file.node(), number));
+        self.by_node.write().insert((node, number));
         self.files.write().insert(number, Arc::new(file));
+        self.read_write.write().extend(is_read_write.then_some((node, number)));
         number
     }
 
@@ -184,12 +189,12 @@ impl OpenFiles {
     }
 
     pub(crate) fn has_read_write(&self, node: INodeNo) -> bool {
-        self.opens_in(&self.by_node.read(), node).any(|it| it.is_read_write())
+        self.opens_in(&self.read_write.read(), node).next().is_some()
     }
 
     /// The open files through which a program can store to the node's pages.
     pub(crate) fn read_write(&self, node: INodeNo) -> Vec<Arc<OpenFile>> {
-        self.opens_in(&self.by_node.read(), node).filter(|it| it.is_read_write()).collect()
+        self.opens_in(&self.read_write.read(), node).collect()
     }
 
     /// The newest first.
@@ -199,6 +204,7 @@ impl OpenFiles {
 
     /// Takes a file from its node's, and returns whether it was the last. A task may still be using any of them.
     pub(crate) fn unlist(&self, node: INodeNo, number: FileHandle) -> bool {
+        self.read_write.write().remove(&(node, number));
         let mut numbers = self.by_node.write();
         numbers.remove(&(node, number));
         numbers.range(all_of(node)).next().is_none()
