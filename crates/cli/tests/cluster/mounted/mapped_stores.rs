@@ -127,6 +127,28 @@ fn as_root_random_calls_on_three_mounts_leave_each_byte_as_its_last_writer_did()
     succeed(python().arg("mapping_oracle.py").args(settings).args([0, 1, 2].map(mount)));
 }
 
+/// KE14.
+#[test]
+fn a_file_that_is_open_for_stores_can_be_linked_beside_unlinks_of_its_other_names() {
+    let [path, _] = on_both(&super::HEALTHY, "linked-beside-unlinks");
+    let _open = super::open(&path);
+    std::thread::scope(|scope| {
+        for thread in 0..4 {
+            let (path, name) = (&path, path.with_extension(thread.to_string()));
+            let linker = scope.spawn(move || {
+                for _ in 0..100 {
+                    std::fs::hard_link(path, &name).and_then(|()| std::fs::remove_file(&name)).unwrap();
+                }
+            });
+            scope.spawn(move || {
+                while !linker.is_finished() {
+                    assert!((1..=5).contains(&rustix::fs::stat(path).unwrap().st_nlink));
+                }
+            });
+        }
+    });
+}
+
 fn while_paused(cluster: &Cluster, work: impl FnOnce()) {
     cluster.pause(Node::Mount(1)).unwrap();
     work();

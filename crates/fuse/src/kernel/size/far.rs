@@ -48,9 +48,13 @@ impl Files {
         mut attributes: Attributes,
         came: Instant,
     ) -> Result<Attributes> {
+        let spare_links = self.spare_links(node, &attributes);
+        if caller.is_ours() {
+            attributes.links = attributes.links.saturating_add(spare_links);
+        }
         match self.note_reply(node, &attributes, came, Some(caller)) {
             Told::Far(far) if caller.is_ours() => attributes.size = far,
-            Told::Kept(kept) if kept == attributes.size => {}
+            Told::Kept(kept) if kept == attributes.size && spare_links == 0 => {}
             Told::Far(_) | Told::Kept(_) | Told::Nothing => self.connection.void_replies(node)?,
             Told::Truth => {}
         }
@@ -60,12 +64,31 @@ impl Files {
 
     /// The same for a reply with a name. No program sees its attributes, because the kernel asks again for each `stat`.
     pub(crate) fn introduce(&self, mut found: Found, came: Instant) -> Found {
+        let spare_links = self.spare_links(found.node, &found.attributes);
+        found.attributes.links = found.attributes.links.saturating_add(spare_links);
         match self.note_reply(found.node, &found.attributes, came, None) {
             Told::Far(size) | Told::Kept(size) => found.attributes.size = size,
             Told::Nothing => drop(self.connection.void_replies(found.node)),
             Told::Truth => {}
         }
         found
+    }
+
+    /// How many links to add in a reply that only the kernel sees.
+    ///
+    /// After an `unlink` the kernel lowers its count, even if a reply has already done so, and at zero it refuses `link` with
+    /// `ENOENT`. A guarded file's later replies are often dropped, and would not correct that.
+    pub(super) fn spare_links(&self, node: INodeNo, attributes: &Attributes) -> u32 {
+        const SPARE_LINKS: u32 = 1024;
+        let was_linked = self.inodes.if_open(node, |open| {
+            open.was_linked |= attributes.links > 1;
+            open.was_linked
+        });
+        if was_linked == Some(true) && attributes.links > 0 && self.is_guarded(node) {
+            SPARE_LINKS
+        } else {
+            0
+        }
     }
 
     fn note_reply(

@@ -251,6 +251,7 @@ impl Files {
         let Found { node, attributes } = &mut found;
         self.turns.end(*node);
         self.inodes.note_rights(*node, attributes);
+        attributes.links = attributes.links.saturating_add(self.spare_links(*node, attributes));
         attributes.size = self.size_for_change(caller, *node, (attributes.size, came), false).await;
         self.settle_if_blind(caller, *node);
         found
