@@ -226,9 +226,8 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         Sabotage::LeaseDespiteWriter => {
             stage(seed, Tracing::Off, read_leases::plan, read_leases::reader_during_a_recall)
         }
-        Sabotage::FlushAfterLapse | Sabotage::FenceNoBuffers => {
-            stage(seed, Tracing::Off, permits::plan, permits::flush_after_lapse)
-        }
+        Sabotage::FenceNoBuffers => stage(seed, Tracing::Off, permits::plan, permits::flush_under_a_reader),
+        Sabotage::FlushAfterLapse => stage(seed, Tracing::Off, permits::plan, permits::flush_after_lapse),
         Sabotage::OpenWithoutRecall | Sabotage::BufferBesideReader | Sabotage::ReopenSilently => {
             simulate(seed, Tracing::Off, Plan::draw_buffered)
         }

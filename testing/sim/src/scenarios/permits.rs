@@ -15,9 +15,21 @@ pub(crate) fn plan(dice: &Dice) -> Plan {
 /// A node is cut off with a buffered write, until another node's open has outwaited its lease. When the node is back,
 /// its sync must fail, and the write must not turn up under the reader.
 pub(crate) async fn flush_after_lapse(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    flush_late(cluster, workload, false).await
+}
+
+/// The same, but the other node opens only to read. That fences no writer, so only the lapse's own fence stops the write.
+pub(crate) async fn flush_under_a_reader(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    flush_late(cluster, workload, true).await
+}
+
+async fn flush_late(cluster: &Cluster, workload: &Workload, only_reads: bool) -> Result<(), Failure> {
     let machine = cluster.world.node("holder");
     let (mut holder, mut next) =
         (workload.worker_on(cluster, &machine).await, workload.worker(cluster).await);
+    if only_reads {
+        next.access = client::namespace::Access::READ;
+    }
     // By then the metadata node leads.
     sleep(SECOND * 30).await;
     holder.create("a", false).await.expect("all is well");
@@ -73,5 +85,6 @@ mod tests {
     #[test]
     fn a_write_that_was_buffered_under_a_lapsed_lease_is_reported_lost_and_never_lands() {
         passes(4, plan, flush_after_lapse);
+        passes(4, plan, flush_under_a_reader);
     }
 }
