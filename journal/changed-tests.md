@@ -119,3 +119,4 @@ Each verdict is that of a model which tested the fix and did not write it.
 | `…stall_at_the_mounts_own_stat` stalls a shrink | Growth no longer takes a `stat`. |
 | `fallocate_counts_the_trash_as_room_…` | Slightly weaker, and **mended**: the newest entry must survive the write. |
 | `a_backup_has_the_trash_…` discards its hidden entry | Weaker. That entry's expiry is no longer tested, because a shorter time spares existing entries. |
+| The scenes in `scenarios/offers.rs` offer into a hole, since no overwrite is offered (EX14). A late cursor is shown by a frontier, and a low version by a truncate. Two sabotages went with the table of arrivals. | Not yet judged |

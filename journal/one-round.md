@@ -20,9 +20,9 @@ Each weaker rule fails in the model, and has a switch and a scene in `testing/si
 | A blank member adopts as a sound one | The same. Only the exhaustive search found it | `without-adopting-as-blank` | `AdoptAsSound` |
 | A successor forgets that its former was tentative | Saved bytes wait | `without-handing-tentative` | `HandOverAsFirm` |
 | Take an offer beneath a higher record | A stale read | `without-highest` | `OfferBeneathHigher` |
-| No cursor; a late one; one that the table has outrun | A dead writer lands late | `without-calm`, `-cursor-first`, `offers-without-eviction` | `OfferOverArrivals`, `OfferWithLateCursor`, `TrustEvictedCursor` |
-| "Nothing above version X" in place of a cursor | The same | `nothing-above-x` | `OfferOverLowIntents` |
-| Intents are no arrivals; a member stages what it declines | The same | `without-disturbing-intents`, `-discarding` | `OfferOverIntents`, `StageDeclinedOffer` |
+| Take an offer in a range that is not vacant | A dead writer lands late | `without-calm` | `OfferOverRecords` |
+| The same, if nothing is there above a version that the writer names | The same | `nothing-above-x` | |
+| Intents leave a range vacant; a member stages what it declines | The same | `without-disturbing-intents`, `-discarding` | `OfferOverIntents`, `StageDeclinedOffer` |
 | Offer at k = m, or in an epoch not yet entered | It lands over a failed write that was read | `without-k-above-m`, `-proven-epoch` | `OfferAtAnyCode`, `OfferInUnprovenEpoch` |
 
 The scenes of the last three switches stop once k members keep the dead writer's fragments. Only the model goes on to the settler that fills them in.
@@ -48,8 +48,9 @@ A client must know that k + 1 members are in the epoch, and it needs their curso
 
 ## The table behind cursors
 
+At first an overwrite could be offered too, if nothing had arrived in its range since the writer's cursor. That was [EX14](bugs/EX14-dead-offer-blocks-saved-bytes.md), and the table is gone.
 A hash of blocks would need no eviction, but ranks' unaligned neighbours would disturb one another. A plain list would cost an offer one step for each arrival since its cursor, which is tens of thousands with 16,384 ranks.
-So it is a ring of exact ranges, chained by chunk. It is consulted before the index, so a rank that writes on through its slab pays for no scan.
+So it was a ring of exact ranges, chained by chunk.
 
 ## Sending
 
@@ -61,7 +62,7 @@ Acknowledgements also say how far the file is known to reach. So in a shared fil
 ## Costs
 
 - At m = 2 an offer needs every member. Beside a dead or slow one a write is staged, as before. To offer and confirm it took as many rounds, but kept the record undecided for both, and readers of busy bytes then waited 509 ms where 350 is allowed.
-- Where nodes overwrite one another within 10 s, an offer is declined, which costs a third round and the bytes twice. After each failure a writer stages twice as many records, up to 64, before it tries again.
+- An offer of an overwrite is declined, which costs a third round and the bytes twice. After each failure a writer stages twice as many records, up to 64, before it tries again.
 - If m members fail together, the next offer reaches only k, and reads of its bytes wait until one is back. That used to take a failure between a write's two rounds. Later writes are staged, because members that have failed must be primed again.
 
 ## Not done
@@ -76,7 +77,7 @@ For an offer:
 | rule | why |
 |---|---|
 | A member declines an offer unless it has caught up, and knows no higher record, intent, cut or floor. | Among k + 1 members is one that knows each earlier write, so the offer is above them all. |
-| The range must also be vacant, or have had no arrival since the offer's **cursor** (`store/src/recent.rs`). The writer had that from the server before it last saw its caller alive. | A dead writer's offer then cannot land over a later write. |
+| The range must also be vacant, and the member must not have named the file's frontier since the offer's **cursor** (`store/src/frontiers.rs`). The writer had that from the server before it last saw its caller alive. | A dead writer's offer then cannot land over a later write. |
 | A client offers only where k > m > 1, and k + 1 members have said that they are in the epoch. If no recent write has shown that, it **primes** them (`client/src/data/priming.rs`). | Otherwise a later write could get a quorum that the offer does not meet. |
 | The settler may count one tentative holder as a restarted member that lacks the record, unless it has been blank since. If m > 2, [all count](bugs/X11-offer-waits-for-two-silent-members.md) beside m - 1 lackers that have caught up. Before it fills an offer in, it has k + 1 members keep a fragment. | With one server lost beside restarts, every offer can then be decoded or dropped. |
 

@@ -1,6 +1,6 @@
-// What must stop an offer, beyond what model.cc covers: ranges, the table behind cursors, sizes, bars, cuts, tokens and leases.
+// What must stop an offer, beyond what model.cc covers: ranges, cursors, sizes, bars, cuts, tokens and leases.
 // One group has a file of two bytes. A writer gathers cursors at any time, offers one record, and is dead from then on. One rival
-// asks a quorum of the members. Arrivals in other files push the file's out of the table. Servers may restart
+// asks a quorum of the members. Searches in other files advance the cursors too. Servers may restart
 // with old disks, but only before the offer, whose epoch would end. Every interleaving is tried.
 // An offer that k members take may be filled in, and one that k + 1 take may become complete in its own epoch.
 //   O1  A write that overlaps the offer, and began after it, has heard of it, or the offer never takes effect.
@@ -19,24 +19,21 @@ using u8 = unsigned char;
 
 enum { WRITE, FRONTIER, FACT, LEASE };
 struct Rules {
-  int k = 3, m = 2, rival = WRITE, restarts = 1, strangers = 2;  // strangers: arrivals in other files
-  int consultsTable = 1;  // an offer in a range that is not vacant needs a cursor since which nothing has arrived there
-  int minds = 1;          // ... and a cursor from before the table's oldest entry is none
-  int namesRun = 1;       // ... nor is one from another run of the server
-  int wholeRange = 1;     // ... and an arrival counts if it overlaps the offer at all; 0: only if it covers it
+  int k = 3, m = 2, rival = WRITE, restarts = 1, strangers = 2;  // strangers: searches for other files' frontiers
+  int needsVacancy = 1;   // a member takes an offer only in a vacant range
   int notesFrontier = 1;  // even in a vacant range, an offer needs a cursor from after the last search for the frontier
+  int namesRun = 1;       // ... and one from another run of the server is none
   int heeds = 1;          // a member that has the bar, cut, token or lease takes no offer
   int needsCaughtUp = 1;  // nor does one that has yet to catch up
 } R;
 
-constexpr int TABLE = 2, MEMBERS = 7;
+constexpr int MEMBERS = 7;
 enum { IDLE, ASKING, DONE };
 struct Member {
-  u8 joining, run, count, table[TABLE];  // the table has the bytes of the latest arrivals, the newest first
+  u8 joining, run, count;
   u8 occupied, hasFact, frontier;        // frontier: the count just after that search
   u8 hasCursor, cursorRun, cursor;       // what the writer has had from it
   u8 took, answered;
-  void arrive(int bytes) { std::copy_backward(table, table + TABLE - 1, table + TABLE), table[0] = bytes, count++; }
 };
 struct State {
   Member s[MEMBERS];
@@ -48,11 +45,7 @@ bool takes(const Member& s, int bytes) {
   if ((s.joining && R.needsCaughtUp) || (s.hasFact && R.heeds)) return false;
   bool hasCursor = s.hasCursor && (s.cursorRun == s.run || !R.namesRun) && s.cursor <= s.count;
   if (R.notesFrontier && s.frontier && !(hasCursor && s.cursor >= s.frontier)) return false;
-  if (!(s.occupied & bytes) || !R.consultsTable) return true;
-  int since = s.count - s.cursor;
-  if (!hasCursor || (since > TABLE && R.minds)) return false;
-  auto disturbs = [&](int arrival) { return R.wholeRange ? (arrival & bytes) != 0 : (arrival & bytes) == bytes; };
-  return std::none_of(s.table, s.table + std::min(since, TABLE), disturbs);
+  return !(s.occupied & bytes) || !R.needsVacancy;
 }
 
 void successors(const State& x, auto out) {
@@ -65,7 +58,7 @@ void successors(const State& x, auto out) {
   // These come to every member at once. Each decides by itself, and separate steps would take billions of states.
   auto everywhere = [&](auto step) { std::for_each(y.s, y.s + R.k + R.m, step), go(); };
   if (!x.offered && R.rival <= FRONTIER) everywhere([](auto& s) { s.hasCursor = 1, s.cursorRun = s.run, s.cursor = s.count; });
-  if (x.strangers < R.strangers && R.rival <= FRONTIER) y.strangers++, everywhere([](auto& s) { s.arrive(0); });
+  if (x.strangers < R.strangers && R.rival <= FRONTIER) y.strangers++, everywhere([](auto& s) { s.count++; });
   int answers = count(x, [](auto& s) { return s.answered; });
   if (x.rival == ASKING && answers >= (R.rival == LEASE ? R.m : R.rival == FRONTIER ? R.m + 1 : R.k + 1)) y.rival = DONE, go();
   for (int i = 0; i < R.k + R.m; i++) {
@@ -74,8 +67,8 @@ void successors(const State& x, auto out) {
     if (x.offered && !s.took && takes(s, x.offered)) t = {.hasFact = s.hasFact, .took = 1, .answered = s.answered}, go();
     if (x.rival == ASKING && !s.answered) {
       t.answered = 1, y.hasHeard |= s.took && x.offered & x.rivalBytes;
-      if (R.rival == WRITE) t.occupied = x.rivalBytes, t.arrive(x.rivalBytes);
-      else if (R.rival == FRONTIER) t.arrive(0), t.frontier = t.count;
+      if (R.rival == WRITE) t.occupied = x.rivalBytes;
+      else if (R.rival == FRONTIER) t.frontier = ++t.count;
       else t.hasFact = 1;
       go();
     }
@@ -91,7 +84,7 @@ void successors(const State& x, auto out) {
 int main(int argc, char** argv) {
   for (int i = 1; i < argc; i++) {
 #define RULE(name) if (!strncmp(argv[i], #name "=", sizeof #name)) { R.name = atoi(argv[i] + sizeof #name); continue; }
-    RULE(k) RULE(m) RULE(rival) RULE(restarts) RULE(strangers) RULE(consultsTable) RULE(minds) RULE(namesRun) RULE(wholeRange)
+    RULE(k) RULE(m) RULE(rival) RULE(restarts) RULE(strangers) RULE(needsVacancy) RULE(namesRun)
     RULE(notesFrontier) RULE(heeds) RULE(needsCaughtUp)
     return printf("unknown rule %s\n", argv[i]), 2;
   }

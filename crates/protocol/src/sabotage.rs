@@ -194,20 +194,16 @@ rules! {
     ConfirmAtK,
     /// A member takes an offer beneath a higher record.
     OfferBeneathHigher,
-    /// A member takes an offer whatever has arrived since its cursor.
-    OfferOverArrivals,
-    /// A staged fragment is no arrival, and leaves its range vacant.
+    /// A member takes an offer in a range that is not vacant.
+    OfferOverRecords,
+    /// A staged fragment leaves its range vacant.
     OfferOverIntents,
-    /// A staged fragment is no arrival if a record lies above it.
-    OfferOverLowIntents,
     /// A member stages the offers that it declines.
     StageDeclinedOffer,
     /// Records are offered even if k is no more than m.
     OfferAtAnyCode,
     /// A client offers in an epoch that it does not know k + 1 members to have entered.
     OfferInUnprovenEpoch,
-    /// A member takes an offer though it has forgotten some of what has arrived since its cursor.
-    TrustEvictedCursor,
     /// An offer that is sent again carries a cursor from after its caller was last seen alive.
     OfferWithLateCursor,
     /// A member takes an offer that was on its way when it named the file's frontier.

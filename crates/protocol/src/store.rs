@@ -186,17 +186,17 @@ pub enum WriteMode {
     /// round *confirms* it, as if it had been staged.
     ///
     /// No intent has gone before it, so the member itself keeps a dead writer's offer from landing late. It takes one only if it
-    /// has caught up, knows nothing higher, and the range is vacant or has had no arrival since this cursor. The writer had
-    /// the cursor before it last saw its caller alive.
-    Offer(Option<ArrivalCursor>),
+    /// has caught up, knows nothing higher, finds the range vacant, and has answered no [`FindFrontier`] for the file since this
+    /// cursor. The writer had the cursor before it last saw its caller alive.
+    Offer(Option<OfferCursor>),
 }
 
-/// A moment in one run of a server: how many records, headers and staged fragments had arrived there.
+/// A moment in one run of a server: how often it had named a file's [`Frontier`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ArrivalCursor {
+pub struct OfferCursor {
     /// Names the run.
     pub boot: crate::Boot,
-    /// Rises with each arrival.
+    /// Rises each time.
     pub count: u64,
 }
 
@@ -208,7 +208,7 @@ pub struct Prime(pub At);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Primed {
     /// The server's cursor now.
-    pub cursor: ArrivalCursor,
+    pub cursor: OfferCursor,
     /// Its wall clock.
     pub clock: crate::Timestamp,
     /// Every group in which it is a member that is not fenced, with its epoch there.
@@ -264,7 +264,7 @@ pub struct Ack {
     /// What the member has done with the write.
     pub kept: Kept,
     /// Its server's cursor just after that.
-    pub cursor: Option<ArrivalCursor>,
+    pub cursor: Option<OfferCursor>,
     /// It knows another record or intent that overlaps this one. It looks only for [`WriteMode::Stage`].
     pub overwrites: bool,
     /// Its narrow records take so much of its free room that it wants no more of those that waste any.

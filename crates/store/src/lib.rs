@@ -16,6 +16,7 @@ mod commit_queue;
 mod decoding;
 mod extents;
 mod fragments;
+mod frontiers;
 mod guests;
 mod intents;
 mod leases;
@@ -24,7 +25,6 @@ mod membership;
 mod narrow_room;
 mod position;
 mod qos;
-mod recent;
 mod revoked;
 mod rpc;
 mod screening;
@@ -105,8 +105,6 @@ pub struct Tuning {
     pub relays: bool,
     /// Whether this machine is never frozen with its clocks stopped. If it may be, its readers must hear more members.
     pub trusts_clock: bool,
-    /// How many arrivals it remembers. An overwrite whose cursor is older than those may have to be staged.
-    pub recent_arrivals: usize,
     /// The most entries in one page of the header log.
     pub page_limit: usize,
     /// The fewest bytes a second that the scrubber reads.
@@ -134,7 +132,6 @@ impl Default for Tuning {
             takes_capabilities: true,
             relays: true,
             trusts_clock: false,
-            recent_arrivals: 1 << 17,
             page_limit: 1024,
             scrub_rate: 4 << 20,
             scrub_period: Duration::from_secs(7 * 24 * 3600),

@@ -16,6 +16,7 @@ use crate::Config;
 use crate::appends::Appends;
 use crate::arrivals::Arrivals;
 use crate::commit_queue::CommitQueue;
+use crate::frontiers::FrontierSearches;
 use crate::leases::serving::ServingLease;
 use crate::leases::watches::Watches;
 use crate::mark_queue::MarkQueue;
@@ -24,7 +25,6 @@ use crate::position::Progress;
 use crate::qos::meter::Clients;
 use crate::qos::pace::Pace;
 use crate::qos::shares::Shares;
-use crate::recent::RecentArrivals;
 use crate::shard::{Result, Shard};
 use crate::tunnels::Tunnels;
 
@@ -46,7 +46,7 @@ pub(crate) struct Server {
     /// Locked after the engine.
     pub(crate) arrivals: Mutex<Arrivals>,
     /// Locked after the engine.
-    pub(crate) recent: Mutex<RecentArrivals>,
+    pub(crate) frontiers: Mutex<FrontierSearches>,
     /// Locked after the engine.
     pub(crate) watches: Arc<Mutex<Watches>>,
     /// Locked after the engine.
@@ -103,7 +103,7 @@ impl Server {
         Ok(Self {
             host: host.clone(),
             boot,
-            recent: Mutex::new(RecentArrivals::new(boot, config.tuning.recent_arrivals)),
+            frontiers: Mutex::new(FrontierSearches::new(boot)),
             seats: Mutex::new(seats),
             engine,
             commit_queue: CommitQueue::default(),
@@ -188,12 +188,12 @@ impl Server {
         act: impl FnOnce(&mut Member, &mut Shard) -> Result<T>,
     ) -> Answer<Seen<T>> {
         let mut tables = self.engine.lock();
-        let mut recent = self.recent.lock();
+        let mut frontiers = self.frontiers.lock();
         let mut shard = Shard::new(&mut tables, member.shard_id, member.group.epoch, &self.config.tuning);
         shard.awaits_formers = member.awaits_formers();
         shard.live_files = member.live_files;
         shard.code = Some(member.group.code);
-        shard.recent = Some(&mut recent);
+        shard.frontiers = Some(&mut frontiers);
         let value = act(member, &mut shard);
         member.live_files = shard.live_files;
         let effects = shard.effects;

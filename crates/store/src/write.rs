@@ -49,7 +49,11 @@ impl Server {
         }
         let entered = seats.members().filter(|member| !member.fenced && !member.group.unconfirmed);
         let entered = entered.map(|member| member.group.at()).collect();
-        Ok(Primed { cursor: self.recent.lock().cursor(), clock: Timestamp(self.host.wall_nanos()), entered })
+        Ok(Primed {
+            cursor: self.frontiers.lock().cursor(),
+            clock: Timestamp(self.host.wall_nanos()),
+            entered,
+        })
     }
 
     pub(crate) fn write(self: &Arc<Self>, call: Admitted, write: Write, fragment: Bytes) {
@@ -109,7 +113,7 @@ impl Server {
         }
         self.on_file(at, header.file, |member, shard| {
             let mut ack = match self.take_write(member, shard, write, fragment) {
-                Ok(ack) => Ack { cursor: shard.arrival_cursor(), ..ack },
+                Ok(ack) => Ack { cursor: shard.offer_cursor(), ..ack },
                 Err(Rejection::Refused(refusal)) => return Ok(Err(refusal)),
                 Err(Rejection::Failed(error)) => return Err(error),
                 Err(Rejection::OverLimit(limit, file)) => {
@@ -161,7 +165,7 @@ impl Server {
                 let is_highest = ack.highest <= header.version || sabotaged(Sabotage::OfferBeneathHigher);
                 let may_take =
                     ack.standing == MemberState::CaughtUp && is_highest && ack.floor <= header.version;
-                if !may_take || !shard.is_undisturbed(header, cursor)? {
+                if !may_take || !shard.is_vacant_for(header, cursor)? {
                     if sabotaged(Sabotage::StageDeclinedOffer) {
                         shard.stage(header, fragment)?;
                     }

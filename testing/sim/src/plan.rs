@@ -314,7 +314,6 @@ impl Plan {
         tuning.store.lookup_limit = self.page;
         tuning.store.page_limit = self.page;
         tuning.store.scan_limit = self.page;
-        tuning.store.recent_arrivals = 4 * self.page;
         tuning
     }
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use host::Task;
 use parking_lot::Mutex;
-use protocol::store::{ArrivalCursor, Learn, Refusal, Write, WriteMode};
+use protocol::store::{Learn, OfferCursor, Refusal, Write, WriteMode};
 use protocol::users::Limit;
 use protocol::{FencingToken, Header, Sabotage, Seat, Seats, Timestamp, Truncation, sabotaged};
 use tokio::sync::watch;
@@ -113,7 +113,7 @@ enum Stage {
 
 struct Slot {
     fragment: Bytes,
-    cursor: Option<ArrivalCursor>,
+    cursor: Option<OfferCursor>,
     sent: Option<SentWrite>,
     /// Waits for a deferred fragment's turn.
     deferral: Option<Task>,

@@ -37,6 +37,12 @@ impl WrittenRuns {
         }
     }
 
+    /// Whether some of these bytes are known to have been written in this generation.
+    pub(crate) fn overlaps(&self, generation: Generation, range: Range<u64>) -> bool {
+        let next = self.runs.get(self.runs.partition_point(|run| run.end <= range.start));
+        generation == self.generation && next.is_some_and(|run| run.start < range.end)
+    }
+
     /// For a report that names this generation.
     pub(crate) fn footprint(&self, generation: Generation) -> Footprint {
         let run = self.runs.first().filter(|_| generation == self.generation);

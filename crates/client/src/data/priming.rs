@@ -4,7 +4,7 @@
 //!
 //! - **That k + 1 members have entered the epoch.** Otherwise a later writer could still get a quorum in an earlier one,
 //!   and a dead writer's offer would land above that write.
-//! - **The members' cursors,** without which they take no overwrite.
+//! - **The members' cursors,** without which they take no offer once they have named its file's frontier.
 //! - **That its clock agrees with theirs,** so that no stamp lies in the future.
 //!
 //! Every acknowledgement renews these. Where they are missing or old, a [`Prime`] fetches them, which waits for no disk.
@@ -25,7 +25,7 @@ use crate::rpc::peer::{Peer, Reply};
 use crate::rpc::round::{Event, Round, Stop};
 use crate::rpc::servers::GroupConns;
 
-/// An older cursor is still safe, but its server may have forgotten what has arrived since, and the clocks may have drifted.
+/// An older cursor is still safe, but the clocks may have drifted.
 const FRESH_FOR: Duration = Duration::from_secs(10);
 
 impl Servers {

@@ -3,8 +3,8 @@
 //! A write must land above every write that has returned. And if its caller dies, it must not land above one that begins
 //! later, though its messages may arrive at any time. No clock can see to that. There are two ways that do:
 //!
-//! - **An offer takes one round.** Each member stores it at once, unless it knows something higher or something may have
-//!   arrived since the caller was last seen alive. If too few do, the write is staged, under a new version.
+//! - **An offer takes one round.** Each member stores it at once, if its range is vacant and the member knows nothing
+//!   higher. If too few do, the write is staged, under a new version.
 //! - **A staged write takes two:** its intent with the fragments, and then the record. So its version is on a quorum while
 //!   its caller still lives, and later writers hear of it. If it hears of a higher version, it goes above that and stages again.
 //!
@@ -74,7 +74,7 @@ pub(crate) struct Writer {
     last_full: Mutex<Option<Instant>>,
 }
 
-/// An offer that fails costs a third round, and the bytes twice. Where nodes overwrite one another, most would.
+/// An offer that fails costs a third round, and the bytes twice. Where a file is being overwritten, all would.
 #[derive(Default)]
 struct OfferBackoff {
     /// How many more records are to be staged, and how many after the next failure.
@@ -359,6 +359,7 @@ impl Writer {
             && takes_offers(roster.group.code)
             && draft.pinned.is_none()
             && !draft.stripe.range.is_empty()
+            && !self.overwrites_own_bytes(&draft.stripe)
             && self.offer_backoff.lock().admit();
         if !may_offer || !servers.prime(roster, draft.stripe.code).await? {
             return Ok(Offered::Beneath(Version::default()));
@@ -400,6 +401,13 @@ impl Writer {
             return Ok(Offered::Beneath(header.version));
         }
         Ok(Offered::Complete(header))
+    }
+
+    /// The members would decline such an offer.
+    fn overwrites_own_bytes(&self, Stripe { chunk, range, .. }: &Stripe) -> bool {
+        let generation = self.last.lock().generation;
+        let [start, end] = [range.start, range.end].map(|offset| chunk.start + u64::from(offset));
+        self.runs.lock().overlaps(generation, start..end)
     }
 
     /// Other ranks have usually made the file longer, so that this one's records need not wait for one another.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use host::Host;
 use parking_lot::Mutex;
-use protocol::store::{Ack, Answer, ArrivalCursor, Envelope, Marks, ReadClock, Refusal, Request, Write};
+use protocol::store::{Ack, Answer, Envelope, Marks, OfferCursor, ReadClock, Refusal, Request, Write};
 use protocol::users::ROOT;
 use protocol::wire::{self, Call};
 use protocol::{ClientId, FileId, MAX_MARKS, Mark, Seat, ServerId};
@@ -78,7 +78,7 @@ pub(crate) struct Peer {
     turn: tokio::sync::Mutex<()>,
     /// Bytes of unacknowledged fragments whose writes have returned.
     trailing: AtomicUsize,
-    cursor: Mutex<Option<(ArrivalCursor, Instant)>>,
+    cursor: Mutex<Option<(OfferCursor, Instant)>>,
     outbox: Mutex<Outbox>,
 }
 
@@ -173,12 +173,12 @@ impl Peer {
     }
 
     /// The latest cursor that has come from the server, and when it did.
-    pub(crate) fn cursor(&self) -> Option<(ArrivalCursor, Instant)> {
+    pub(crate) fn cursor(&self) -> Option<(OfferCursor, Instant)> {
         *self.cursor.lock()
     }
 
     /// A reply that has waited for the disk can bring an older cursor than one that overtook it.
-    pub(crate) fn note_cursor(&self, cursor: ArrivalCursor, now: Instant) {
+    pub(crate) fn note_cursor(&self, cursor: OfferCursor, now: Instant) {
         let mut known = self.cursor.lock();
         let newer =
             known.map(|(known, _)| known).filter(|it| it.boot == cursor.boot && it.count > cursor.count);

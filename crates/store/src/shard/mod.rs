@@ -57,7 +57,7 @@ pub(crate) use votes::CoveredPrefixes;
 pub(crate) use waste::{last_writer, untidy_chunks};
 
 use crate::Tuning;
-use crate::recent::RecentArrivals;
+use crate::frontiers::FrontierSearches;
 
 pub(crate) type Result<T> = std::result::Result<T, engine::Error>;
 
@@ -75,7 +75,7 @@ pub(crate) struct Shard<'a, 'v> {
     pub(crate) live_files: Option<LiveFiles>,
     pub(crate) effects: Effects,
     /// Told of every record, header and staged fragment that this step brings.
-    pub(crate) recent: Option<&'a mut RecentArrivals>,
+    pub(crate) frontiers: Option<&'a mut FrontierSearches>,
     /// A write reads each of these rows several times.
     last_object: LastRow<schema::ObjectKey, schema::Object>,
     last_summary: LastRow<ChunkKey, schema::Summary>,
@@ -126,7 +126,7 @@ impl<'a, 'v> Shard<'a, 'v> {
             code: None,
             live_files: None,
             effects: Effects::default(),
-            recent: None,
+            frontiers: None,
             last_object: LastRow::of(OBJECTS),
             last_summary: LastRow::of(CHUNKS),
         }

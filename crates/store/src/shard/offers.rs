@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use protocol::store::ArrivalCursor;
+use protocol::store::OfferCursor;
 use protocol::{FileId, Header, Sabotage, Version, sabotaged};
 
 use super::log::{inherited, unmarked_entries};
@@ -14,29 +14,26 @@ use super::schema::MissingReason;
 use super::{Entry, Result, Shard};
 
 impl Shard<'_, '_> {
-    pub(super) fn note_arrival(&mut self, header: &Header) {
-        self.recent.iter_mut().for_each(|recent| recent.note(header.into()));
-    }
-
-    /// See [`crate::recent::RecentArrivals::note_frontier`].
+    /// See [`crate::frontiers`].
     pub(crate) fn note_frontier(&mut self, file: FileId) {
-        self.recent.iter_mut().for_each(|recent| recent.note_frontier(file));
+        self.frontiers.iter_mut().for_each(|searches| searches.note(file));
     }
 
-    pub(crate) fn arrival_cursor(&self) -> Option<ArrivalCursor> {
-        self.recent.as_ref().map(|recent| recent.cursor())
+    pub(crate) fn offer_cursor(&self) -> Option<OfferCursor> {
+        self.frontiers.as_ref().map(|searches| searches.cursor())
     }
 
-    /// Whether no change that an offer must not follow can have come here since its cursor.
-    pub(crate) fn is_undisturbed(&self, header: &Header, cursor: Option<ArrivalCursor>) -> Result<bool> {
-        let Some(recent) =
-            self.recent.as_ref().filter(|recent| !recent.precedes_frontier(header.file, cursor))
-        else {
+    /// Whether an offer's range is vacant, and no search for its file's frontier can have missed it.
+    ///
+    /// An overwrite must be staged, for two reasons. If its writer has died, what lies there may be a later write. And an
+    /// offer that reaches only some members can be neither decoded nor dropped while others are silent, so it would block
+    /// reads of the saved bytes beneath it.
+    pub(crate) fn is_vacant_for(&self, header: &Header, cursor: Option<OfferCursor>) -> Result<bool> {
+        if self.frontiers.as_ref().is_none_or(|searches| searches.may_have_missed(header.file, cursor)) {
             return Ok(false);
-        };
-        Ok(recent.is_undisturbed(&header.into(), cursor)
-            || !self.is_occupied(header, |_| false)? && !self.may_have_staged_beside(header)?
-            || sabotaged(Sabotage::OfferOverArrivals))
+        }
+        Ok(!self.is_occupied(header, |_| false)? && !self.may_have_staged_beside(header)?
+            || sabotaged(Sabotage::OfferOverRecords))
     }
 
     /// The member is about to stop being blank. The disk that it lost may have held its offers firmly.

@@ -561,9 +561,6 @@ impl Shard<'_, '_> {
             self.count(&mut ledger.damaged, damaged, 1)?;
             self.tables.put(LEDGERS, &self.shard_id, &ledger);
         }
-        if change(|_| true) == Some(true) || change(Entry::is_held) == Some(true) {
-            self.note_arrival(header);
-        }
         if let Some(entry) = new {
             self.note_in_object(entry)?;
         }

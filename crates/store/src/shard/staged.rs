@@ -57,11 +57,6 @@ impl Shard<'_, '_> {
         }
         self.tables.put(STAGED, &key, &Staged { header: header.clone(), fragment, is_damaged: false });
         self.effects.staged = true;
-        let is_overlooked = sabotaged(Sabotage::OfferOverIntents)
-            || sabotaged(Sabotage::OfferOverLowIntents) && header.version < self.summary(key.chunk)?.highest;
-        if !is_overlooked {
-            self.note_arrival(header);
-        }
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use layout::Stripe;
 use protocol::cluster::FetchGroups;
 use protocol::quorum::MemberState;
 use protocol::store::{Fill, FillStep, Learn, Lookup, Poll, Vote};
-use protocol::{Epoch, Group, Header, Holding, Sabotage, Seats};
+use protocol::{Epoch, Generation, Group, Header, Holding, Sabotage, Seats, Version};
 use simhost::{Dice, Node, Tracing};
 use tokio::time::{sleep, timeout};
 
@@ -42,15 +42,9 @@ pub(crate) fn spring(rule: Sabotage, seed: u64) -> Option<Report> {
         Sabotage::FillUnstaged => at!("3+2", k_take_it_and_settle_alone),
         Sabotage::OutvoteWithAll => at!("4+2", all_take_it_and_the_group_splits),
         Sabotage::OutvoteOnceBlank => at!("3+2", three_disks_go_back),
-        Sabotage::OfferBeneathHigher => at!("3+2", overwrite_with_a_slower_clock),
-        Sabotage::OfferOverArrivals => at!("3+2", async |scene| offer_arrives_late(scene, 0).await),
-        Sabotage::TrustEvictedCursor => at!("3+2", async |scene| offer_arrives_late(scene, 20).await),
-        Sabotage::OfferOverIntents => {
-            at!("3+2", async |scene| offer_arrives_between_rounds(scene, SIZE).await)
-        }
-        Sabotage::OfferOverLowIntents => {
-            at!("3+2", async |scene| offer_arrives_between_rounds(scene, 0).await)
-        }
+        Sabotage::OfferBeneathHigher => at!("3+2", write_without_knowing_of_a_truncate),
+        Sabotage::OfferOverRecords => at!("3+2", offer_arrives_late),
+        Sabotage::OfferOverIntents => at!("3+2", offer_arrives_between_rounds),
         Sabotage::StageDeclinedOffer => at!("3+2", only_the_member_that_missed_a_write_takes_a_late_offer),
         Sabotage::OfferAtAnyCode => at!("2+2", two_writers_reach_half_of_the_members_each),
         Sabotage::OfferInUnprovenEpoch => at!("3+2", writer_reaches_k_members_of_a_new_epoch),
@@ -85,7 +79,8 @@ fn demand(holds: bool, otherwise: &str) -> Outcome {
     if holds { Ok(()) } else { Err(Failure::Error(otherwise.into())) }
 }
 
-/// A file of [`SIZE`] saved bytes, which a writer whose clock is an hour ahead has just written, and another has open.
+/// A file that is a hole of [`SIZE`] bytes, where an offer is taken. A writer whose clock is an hour ahead has just written
+/// and emptied it, and another has it open.
 struct Scene<'a> {
     cluster: &'a Cluster,
     machine: Node,
@@ -106,6 +101,9 @@ impl<'a> Scene<'a> {
         sleep(SECOND * 30).await;
         machine.set_clock_error(HOUR_MILLIS);
         writer.write(0, SIZE).await.expect("all is well");
+        for size in [0, SIZE] {
+            writer.truncate(size).await.expect("all is well");
+        }
         sleep(SECOND * 4).await;
         let mut members = members_then_spares(cluster, &writer);
         let spares = members.split_off(cluster.plan.code.n());
@@ -120,7 +118,7 @@ impl<'a> Scene<'a> {
         receivers.iter().for_each(|receiver| self.cluster.world.mend(&self.machine, receiver));
     }
 
-    /// The writer overwrites the file on the first few members, and dies before it can send a mark.
+    /// The writer fills the hole on the first few members, and dies before it can send a mark.
     async fn write_and_die(&self, reached: usize) {
         self.hold_up(&self.members[reached..]);
         let _may_have_returned = timeout(INSTANT, self.writer.write(0, SIZE)).await;
@@ -137,12 +135,12 @@ impl<'a> Scene<'a> {
         self.cluster.daemons().iter().for_each(|daemon| daemon.node.power_off());
     }
 
-    /// The power fails and destroys the first member. No operator comes, and the saved bytes must be readable.
+    /// The power fails and destroys the first member. No operator comes, and the file must be readable.
     async fn read_after_a_loss(&self) -> Outcome {
         self.cut_power();
         self.cluster.scrap(&daemon(self.cluster, &self.members[0]));
         sleep(SECOND * 90).await;
-        demand(self.other.read(0, SIZE).await.is_some(), "saved bytes wait for a server that is lost")
+        demand(self.other.read(0, SIZE).await.is_some(), "a read waits for a server that is lost")
     }
 
     /// Whether k members keep fragments of an unmarked record that the first has. A settler could then fill it in.
@@ -244,20 +242,17 @@ async fn three_disks_go_back(scene: Scene<'_>) -> Outcome {
     Ok(())
 }
 
-async fn overwrite_with_a_slower_clock(scene: Scene<'_>) -> Outcome {
+async fn write_without_knowing_of_a_truncate(scene: Scene<'_>) -> Outcome {
     scene.other.write(10, 100).await.expect("all is well");
     scene.other.read(0, SIZE).await.expect("all is well");
     Ok(())
 }
 
-/// A dead writer's offer arrives after another write to its bytes, and after so many more beside them.
-async fn offer_arrives_late(scene: Scene<'_>, beside: u64) -> Outcome {
+/// A dead writer's offer arrives after another write to its bytes.
+async fn offer_arrives_late(scene: Scene<'_>) -> Outcome {
     scene.hold_up(&scene.members);
     assert!(timeout(INSTANT, scene.writer.write(SIZE, SIZE)).await.is_err(), "it is held up");
     scene.other.write(SIZE + 10, 100).await.expect("the servers are up");
-    for nth in 0..beside {
-        scene.other.write(2 * SIZE + nth, 1).await.expect("the servers are up");
-    }
     scene.let_go(&scene.members);
     sleep(SECOND * 60).await;
     scene.other.read(SIZE, SIZE).await.expect("the servers are up");
@@ -265,11 +260,11 @@ async fn offer_arrives_late(scene: Scene<'_>, beside: u64) -> Outcome {
 }
 
 /// A dead writer's offer arrives after the first round of a later write, whose other rounds take it for a concurrent one.
-async fn offer_arrives_between_rounds(scene: Scene<'_>, offset: u64) -> Outcome {
+async fn offer_arrives_between_rounds(scene: Scene<'_>) -> Outcome {
     let (world, later_writer) = (&scene.cluster.world, scene.cluster.world.node("admin"));
     scene.other.write(2 * SIZE, 1).await.expect("all is well");
     scene.hold_up(&scene.members);
-    assert!(timeout(INSTANT, scene.writer.write(offset, SIZE)).await.is_err(), "it is held up");
+    assert!(timeout(INSTANT, scene.writer.write(SIZE, SIZE)).await.is_err(), "it is held up");
     scene.members.iter().for_each(|member| world.cut(member, &later_writer));
     let between_rounds = async {
         sleep(INSTANT / 2).await;
@@ -277,11 +272,10 @@ async fn offer_arrives_between_rounds(scene: Scene<'_>, offset: u64) -> Outcome 
         sleep(SECOND).await;
         scene.members.iter().for_each(|member| world.mend(member, &later_writer));
     };
-    let (written, ()) =
-        join(client::without_offers(scene.other.write(offset + 10, 100)), between_rounds).await;
+    let (written, ()) = join(client::without_offers(scene.other.write(SIZE + 10, 100)), between_rounds).await;
     written.expect("the servers are up");
     sleep(SECOND * 60).await;
-    scene.other.read(offset, SIZE).await.expect("the servers are up");
+    scene.other.read(SIZE, SIZE).await.expect("the servers are up");
     Ok(())
 }
 
@@ -329,16 +323,16 @@ async fn offer_is_sent_again_for_a_dead_caller(mut scene: Scene<'_>) -> Outcome 
     scene.hold_up(&scene.members);
     let meanwhile = async {
         sleep(SECOND * 3 / 4).await;
-        scene.other.write(SIZE + 10, 100).await.expect("the servers are up");
+        let file = scene.other.open.as_ref().expect("it is open").id();
+        scene.other.client.outlast_changes(file).await.expect("the servers are up");
         scene.machine.reset_connections(1.0);
         scene.let_go(&scene.members);
         sleep(INSTANT).await;
-        neighbour.write(2 * SIZE, 1).await.expect("the servers are up");
+        neighbour.write(0, 1).await.expect("the servers are up");
         sleep(SECOND * 60).await;
-        scene.other.read(SIZE, SIZE).await.expect("the servers are up");
     };
     join(scene.writer.write(SIZE, SIZE), meanwhile).await;
-    Ok(())
+    demand(scene.other.stat().await == Some(SIZE), "a dead writer has taken the file beyond its frontier")
 }
 
 /// A truncate that may be the kernel's own takes no step if the file is found to have its size for good.
@@ -377,7 +371,9 @@ async fn blank_member_adopts(scene: Scene<'_>) -> Outcome {
     let seat = group.server_at(&address).and_then(|it| group.seat_of(it)).expect("it keeps its seat");
     let stripe =
         Stripe { code: group.code, chunk: file.layout().piece_at(0).chunk, range: 500..501, salt: 0 };
-    let (fragment, (version, time, floor)) = (stripe.encode(&[1]).remove(seat.index()), Default::default());
+    let (fragment, (time, floor)) = (stripe.encode(&[1]).remove(seat.index()), Default::default());
+    // The scene's truncates must not cover it.
+    let version = Version { generation: Generation(u64::MAX), ..Version::default() };
     let header =
         Header { file: file.id(), user: 0, version, epoch: Epoch::FIRST, time, stripe, compacted: false };
     let fill = Fill { at: group.at(), header: header.clone(), floor, step: FillStep::Stage };
@@ -428,25 +424,25 @@ mod tests {
         "fragments sent to be staged",
     ];
 
-    /// How often each of the [`PATHS`] is taken during ten overwrites.
-    async fn overwrite(scene: &Scene<'_>) -> [u64; 5] {
+    /// How often each of the [`PATHS`] is taken during ten writes in a row, from this offset on.
+    async fn extend(scene: &Scene<'_>, from: u64) -> [u64; 5] {
         let count = || PATHS.map(|path| scene.cluster.world.count_rare(path));
         let before = count();
-        for _ in 0..10 {
-            scene.writer.write(0, SIZE).await.expect("enough are up");
+        for nth in 0..10 {
+            scene.writer.write(from + nth, 1).await.expect("enough are up");
             sleep(INSTANT).await;
         }
         std::array::from_fn(|nth| count()[nth] - before[nth])
     }
 
     #[test]
-    fn overwrites_at_two_parities_are_staged_only_once_a_member_is_known_to_be_dead() {
+    fn writes_at_two_parities_are_staged_only_once_a_member_is_known_to_be_dead() {
         passes(2, plan("4+2"), async |cluster, workload| {
             let scene = Scene::set(cluster, workload).await;
-            assert!(matches!(overwrite(&scene).await, [10, 0, 0, _, 0]));
+            assert!(matches!(extend(&scene, 0).await, [10, 0, 0, _, 0]));
             assert_eq!(scene.writer.client.servers().skipped(), 0);
             let beside_a_dead_member =
-                async { assert!(matches!(overwrite(&scene).await, [1..=2, 0, _, _, 8..=9])) };
+                async { assert!(matches!(extend(&scene, 10).await, [1..=2, 0, _, _, 8..=9])) };
             scene.members[0].kill();
             cluster.hold_down_while(&daemon(cluster, &scene.members[0]), beside_a_dead_member).await;
             Ok(())
@@ -467,7 +463,7 @@ mod tests {
         passes(2, plan("4+3"), async |cluster, workload| {
             let scene = Scene::set(cluster, workload).await;
             scene.members[0].pause();
-            assert_eq!(overwrite(&scene).await, [10, 0, 0, 0, 0]);
+            assert_eq!(extend(&scene, 0).await, [10, 0, 0, 0, 0]);
             scene.members[0].resume();
             Ok(())
         });
@@ -497,7 +493,26 @@ mod tests {
                 scene.write_and_die(k - 1).await;
                 let read = timeout(SECOND * 12, scene.other.read(0, SIZE)).await;
                 silent.iter().for_each(Node::resume);
-                demand(read == Ok(Some(())), "saved bytes wait for two silent members")
+                demand(read == Ok(Some(())), "a read waits for two silent members")
+            });
+        }
+    }
+
+    #[test]
+    fn saved_bytes_under_a_dead_overwrite_can_be_read_beside_several_silent_members() {
+        for (code, silent) in [("4+2", 2), ("5+4", 3)] {
+            passes(2, plan(code), async |cluster, workload| {
+                let (scene, k) = (Scene::set(cluster, workload).await, cluster.plan.code.k());
+                scene.other.write(0, SIZE).await.expect("all is well");
+                sleep(SECOND * 2).await;
+                let silent = &scene.members[scene.members.len() - silent..];
+                silent.iter().for_each(Node::pause);
+                let offers = cluster.world.count_rare("record offered");
+                scene.write_and_die(k - 1).await;
+                assert_eq!(cluster.world.count_rare("record offered"), offers + 1);
+                let read = timeout(SECOND * 12, scene.other.read(0, SIZE)).await;
+                silent.iter().for_each(Node::resume);
+                demand(read == Ok(Some(())), "saved bytes wait for silent members")
             });
         }
     }
@@ -538,7 +553,7 @@ mod tests {
     }
 
     #[test]
-    fn saved_bytes_can_be_read_after_a_power_cut_and_a_loss_however_many_took_an_offer() {
+    fn a_file_can_be_read_after_a_power_cut_and_a_loss_however_many_took_an_offer() {
         for reached in 1..=6 {
             passes(1, plan("4+2"), async |cluster, workload| {
                 let scene = Scene::set(cluster, workload).await;
