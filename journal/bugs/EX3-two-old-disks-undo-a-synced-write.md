@@ -1,6 +1,6 @@
 # EX3. Two old disks undo a synced write
 
-Status: open
+Status: partly fixed. It remains while the metadata service is down.
 
 ## Who found it
 
@@ -16,13 +16,17 @@ While the fourth reboots, reads give the old bytes with no error. Once it is bac
 A write returns once k + 1 members have it, and any m + 1 restarted members are a witness set (`protocol/src/quorum.rs`). Nothing else knows of the write until its holders report to the service.
 [old-disks.md](../old-disks.md) names a fix, and declined its price for every write.
 
-## Proposed fix
+## Fix
 
-Pay that price for each `fsync` and `close` only. They return once k + 2 members have marked every earlier write, so that any m + 1 include three holders. If a member is down, they have the service commit the holders' positions instead, as locks do.
-That costs a round, and a degraded `fsync` would wait while the service is down. It must also cover `O_SYNC`, the C API and the preload library.
-
-It was not reached, so nothing has been tried.
+`fsync`, `syncfs` and `O_DSYNC` writes wait until k + 2 members hold each earlier write firmly or have its mark. If a member is down or slow, the client has the service commit the holders' positions instead.
+Both old disks are then recognised, and reads fail. [synced-evidence.md](../synced-evidence.md) has the options, and [what is left](../synced-evidence.md#what-is-left).
 
 ## Test
 
-`known_bug_ex3_…` plays [`ex3.py`](../../testing/scenes/tests/ex3.py).
+In `sim/src/scenarios/old_disks.rs`: `two_old_disks_hide_no_write_that_was_synced_just_before`, whose scene catches the sabotage `SyncWithoutEvidence`; `a_sync_needs_the_service_only_…`; and `known_bug_ex3_…` for what is left.
+On real processes, [`ex3.py`](../../testing/scenes/tests/ex3.py).
+
+## Cost
+
+A healthy `fsync` after offers takes a round and a disk sync on each server that has them, where it took nothing. Beside a slow member it waits at least 250 ms, until that member is known to be slow.
+While a member is down or slow, each `fsync` takes a commit of the service, which a node's concurrent calls share. A guest's staged write waits for its k + 2nd holder. Nothing was timed.

@@ -6,9 +6,11 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use layout::Layout;
+use protocol::ServerId;
 use protocol::guest::{
     self, AfterAppend, LARGE_BUFFER, Question, Right, SMALL_BUFFER, Shift, Told, Transfer,
 };
+use protocol::position::SignedPosition;
 use protocol::{Group, GroupId, wire};
 use rustix::fs::{AtFlags, CWD, FileType, SeekFrom, StatxFlags, fdatasync, makedev, seek, statfs, statx};
 use rustix::io::{Errno, ReadWriteFlags};
@@ -274,6 +276,16 @@ impl<'a> Descriptor<'a> {
         if let Some(transfers) = tally.take_due() {
             self.ask(&Question::Transferred(transfers));
         }
+    }
+
+    /// Leaves the positions with the mount for the next `fsync`, which comes at once on a descriptor with `O_DSYNC`.
+    pub(crate) fn note_exposed(&self, positions: &[(ServerId, SignedPosition)]) -> io::Result<()> {
+        const PER_QUESTION: usize = LARGE_BUFFER / 64;
+        positions.chunks(PER_QUESTION).for_each(|some| self.tell(&Question::Exposed(some.to_vec())));
+        if !positions.is_empty() && rustix::fs::fcntl_getfl(self.fd)?.bits() & libc::O_DSYNC as u32 != 0 {
+            rustix::fs::fdatasync(self.fd)?;
+        }
+        Ok(())
     }
 
     /// Has the open file's `fsync` fail too, as after a write through the kernel.

@@ -48,7 +48,7 @@ pub(crate) struct Visit {
     pub(crate) window: Window,
     pub(crate) tally: Tally,
     credential: Credential,
-    servers: Servers,
+    pub(crate) servers: Servers,
 }
 
 impl MountSession {

@@ -122,6 +122,7 @@ impl<'a> Shortcut<'a> {
             Ok(found) => {
                 visit.tally.add(Transfers::new(*right, 1, 0));
                 descriptor.report(&visit.tally);
+                descriptor.note_exposed(&found.exposed)?;
                 Ok(Some(found))
             }
             Err(_) if self.caller.is_end_due() => Err(Errno::INTR.into()),

@@ -13,8 +13,10 @@ use std::{io, slice};
 use bytes::Bytes;
 use client::{Turn, WriteOrder};
 use layout::{Layout, MAX_FILE_SIZE};
+use protocol::ServerId;
 use protocol::guest::Right;
 use protocol::mounts::Transfers;
+use protocol::position::SignedPosition;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -76,6 +78,8 @@ type End = Option<u64>;
 #[derive(Default)]
 pub(crate) struct Found {
     pub(crate) end: End,
+    /// For a write, what the mount must be told: see [`client::Servers::exposed_positions`].
+    pub(crate) exposed: Vec<(ServerId, SignedPosition)>,
     withheld: VecDeque<(Batch, Bytes)>,
     withheld_bytes: usize,
 }
@@ -141,6 +145,7 @@ impl Plan {
     pub(crate) async fn carry_out(self, errand: Errand) -> io::Result<Found> {
         let Self { visit, tether, right, batches } = self;
         let (mut flight, mut order, count) = (Flight::default(), WriteOrder::default(), batches.len());
+        let exposed_before = visit.servers.exposed_writes();
         for (nth, batch) in batches.into_iter().enumerate() {
             while flight.bytes >= visit.window.size() {
                 flight.land_one().await?;
@@ -172,6 +177,9 @@ impl Plan {
         }
         while !flight.tasks.is_empty() {
             flight.land_one().await?;
+        }
+        if right == Right::Write {
+            flight.found.exposed = visit.servers.exposed_positions(exposed_before).await;
         }
         Ok(flight.found)
     }

@@ -8,7 +8,7 @@ use crate::file_notes::RemindOfFiles;
 use crate::history::Stamp;
 pub use crate::ids::TombstoneCursor;
 use crate::nodes::AddressError;
-use crate::position::{Account, Position};
+use crate::position::{Account, Position, RaiseFloors};
 use crate::quorum::MemberState;
 use crate::room::{Deletions, GetDeletions};
 use crate::status::Status;
@@ -37,6 +37,7 @@ crate::calls! {
         AcceptDisks => Result<Vec<GroupId>, AcceptError>,
         GetDeletions => Deletions,
         Starting => (),
+        RaiseFloors => (),
         Maintain => Result<(), MaintenanceError>,
     }
 }

@@ -136,11 +136,6 @@ impl Header {
     }
 }
 
-/// The first 64 bits of a digest.
-pub fn first_word(digest: &[u8; 32]) -> u64 {
-    u64::from_le_bytes(std::array::from_fn(|at| digest[at]))
-}
-
 /// The environment variable with which `stripeline run --disjoint` has the preload library ask [`Question::Disjoint`].
 pub const DISJOINT_VARIABLE: &std::ffi::CStr = c"STRIPELINE_DISJOINT";
 
@@ -206,6 +201,8 @@ pub enum Question {
     },
     /// The process keeps to the kernel. The mount logs that, because a guest owns no descriptor to say it on.
     Hindered(Obstacle),
+    /// A member has missed a write, so the next `fsync` must have these positions stored as floors.
+    Exposed(Vec<(crate::ServerId, crate::position::SignedPosition)>),
 }
 
 /// Why a process cannot go straight to the servers.

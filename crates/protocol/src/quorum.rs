@@ -160,6 +160,12 @@ pub fn is_complete_at_once(code: Code, holders: usize) -> bool {
     holders > code.k() + usize::from(!sabotaged(Sabotage::CompleteOfferEarly))
 }
 
+/// Whether every witness set includes three of this many holders, so that two old disks cannot hide their record. With one
+/// parity a witness set has only two members, and no write can do better than to reach all.
+pub fn outlasts_two_old_disks(code: Code, holders: usize) -> bool {
+    holders >= (code.k() + 2).min(code.n())
+}
+
 /// Whether members may be made firm holders of an offer, once so many have its fragments. Then it stays decodable after a loss.
 pub fn may_confirm(code: Code, keepers: usize) -> bool {
     keepers > code.k() || sabotaged(Sabotage::ConfirmAtK) && keepers == code.k()

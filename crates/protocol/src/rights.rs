@@ -18,8 +18,15 @@ pub enum Right {
 }
 
 /// A member's signature on its acknowledgement to a guest. Those of several members combine into one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Receipt(pub u64);
+
+impl Receipt {
+    /// The first 64 bits of a digest.
+    pub fn of(digest: &[u8; 32]) -> Self {
+        Self(u64::from_le_bytes(std::array::from_fn(|at| digest[at])))
+    }
+}
 
 impl BitXor for Receipt {
     type Output = Self;

@@ -188,6 +188,8 @@ rules! {
     FreeEarlierShard,
     /// A new leader goes on counting file ids from the last that it knows.
     CountFileIds,
+    /// `fsync` neither has marks stored nor tells the service how far the members' disks have got.
+    SyncWithoutEvidence,
     /// An offer counts as complete on k + 1 tentative holders.
     CompleteOfferEarly,
     /// An offer is confirmed once k members have it.

@@ -12,7 +12,7 @@ use crate::extents::{ListData, Listed};
 use crate::file_notes::KeepNotes;
 use crate::history::{KeepStamp, Stamp};
 use crate::ids::TombstoneCursor;
-use crate::position::Position;
+use crate::position::{Position, SignedPosition};
 use crate::quorum::MemberState;
 use crate::rights::Receipt;
 use crate::room::{AskRoom, Room};
@@ -70,6 +70,7 @@ crate::calls! {
         Screen => Vec<Option<Screened>>,
         TellWatchers => Vec<Answer<MemberState>>,
         ListData => Vec<Answer<Listed>>,
+        SyncMarks => Position,
     }
 }
 
@@ -277,6 +278,8 @@ pub struct Ack {
     pub written: crate::Timestamp,
     /// In a first round, how far its marks and cuts show the file to reach.
     pub reach: Reach,
+    /// Every disk of this server that is at this position or beyond has what it acknowledges.
+    pub position: SignedPosition,
 }
 
 /// What a member has of a write that it acknowledges.
@@ -305,7 +308,7 @@ impl LogEntry {
 impl Ack {
     /// With the highest version and the floor, and no other news.
     pub fn new(kept: Kept, standing: MemberState, (highest, floor): (Version, Version)) -> Self {
-        let (receipt, clock, written, reach) = Default::default();
+        let (receipt, clock, written, reach, position) = Default::default();
         Self {
             standing,
             highest,
@@ -319,6 +322,7 @@ impl Ack {
             clock,
             written,
             reach,
+            position,
         }
     }
 
@@ -331,6 +335,10 @@ impl Ack {
 /// Marks that found no write to ride on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Marks(pub Vec<Mark>);
+
+/// The same, for an `fsync`. It is answered once they are on disk, with all that has come before them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SyncMarks(pub Vec<Mark>);
 
 /// Asks which records cover a range of a chunk.
 #[derive(Clone, Debug, Serialize, Deserialize)]

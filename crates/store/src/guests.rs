@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use protocol::guest::{Capability, Need, Receipt, Terms, Visit, first_word};
+use protocol::guest::{Capability, Need, Receipt, Terms, Visit};
 use protocol::store::{Answer, Learn, Marks, Measure, Refusal, Request, Write};
 use protocol::{GroupId, Header, MAX_MARKS, Mark, Seat, wire};
 
@@ -46,9 +46,7 @@ impl Server {
 
     /// What a member gives a guest for a record that it has acknowledged.
     pub(crate) fn receipt(&self, group: GroupId, header: &Header, seat: Seat, is_tentative: bool) -> Receipt {
-        Receipt(first_word(
-            &self.config.key.mac("receipt", &wire::encode(&(group, header, seat, is_tentative))),
-        ))
+        Receipt::of(&self.config.key.mac("receipt", &wire::encode(&(group, header, seat, is_tentative))))
     }
 
     fn honour(&self, claim: &[u8], Capability { terms, signature }: Capability) -> Answer<Terms> {

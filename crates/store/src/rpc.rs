@@ -13,6 +13,7 @@ use futures::future::{BoxFuture, join_all, ready};
 use layout::{MAX_CHUNK, MAX_FILE_SIZE};
 use protocol::guest::{Need, Visit};
 use protocol::history::Stamp;
+use protocol::position::Position;
 use protocol::quorum::{MemberState, takes_offers};
 use protocol::size::Reach;
 use protocol::store::{
@@ -230,6 +231,7 @@ impl Server {
             Request::Marks(Marks(marks)) => {
                 async move { self.mark(&share, &marks).map(Ok).map(reply).await }.boxed()
             }
+            Request::SyncMarks(call) => async move { reply(self.sync_marks(&share, &call.0).await) }.boxed(),
             Request::Lookup(call) => {
                 async move { reply_with_bulk(self.look_up(&caller, &share, call, None).await) }.boxed()
             }
@@ -316,7 +318,13 @@ impl Server {
         }
     }
 
-    /// Marks hold in any epoch, and nobody waits for them to reach the disk.
+    async fn sync_marks(&self, share: &Share, marks: &[Mark]) -> Answer<Position> {
+        self.mark(share, marks).await;
+        let lsn = self.engine.lock().lsn();
+        self.durable(Seen { value: (), lsn }).await.map(|()| self.durable_position())
+    }
+
+    /// Marks hold in any epoch, and only `fsync` waits for them to reach the disk.
     ///
     /// A compaction's mark is the exception, and holds only in the compaction's own epoch. The settler of a later one
     /// may drop a compaction that no member has marked, and a late mark would then reclaim the only other copy.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use engine::{Growth, Prefetch};
 use futures::future::OptionFuture;
+use protocol::position::SignedPosition;
 use protocol::quorum::{MemberState, takes_offers};
 use protocol::store::{Ack, Answer, Kept, Prime, Primed, Priority, Refusal, Write, WriteMode};
 use protocol::users::Limit;
@@ -86,6 +87,13 @@ impl Server {
 
     fn acknowledge(self: &Arc<Self>, call: Admitted, write: &Write, bytes: usize, mut ack: Ack, told: Told) {
         ack.clock = Timestamp(self.host.wall_nanos());
+        let (config, position) = (&self.config, self.durable_position());
+        ack.position = match call.caller().claim {
+            Some(_) => {
+                SignedPosition::new(config.server, position, |context, it| config.key.mac(context, it))
+            }
+            None => position.into(),
+        };
         if write.priority == Priority::Client && write.mode.has_bulk() {
             self.count_write(call.caller(), &call.share, bytes, call.began);
         }

@@ -37,6 +37,12 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         Sabotage::IgnoreDiskFloor => {
             stage(seed, Tracing::Off, old_disks::plan("8+2", 13), old_disks::two_forget_a_write)
         }
+        Sabotage::SyncWithoutEvidence => {
+            let trouble = async |cluster: &_, workload: &_| {
+                old_disks::two_forget_a_synced_write(cluster, workload, true, |_| {}).await
+            };
+            stage(seed, Tracing::Off, old_disks::plan("2+2", 9), trouble)
+        }
         Sabotage::TrustLazyReceipts => {
             let plan = |dice: &Dice| Plan {
                 unit: 16 << 10,

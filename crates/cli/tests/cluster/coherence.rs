@@ -96,7 +96,9 @@ async fn mounted_reads_writes_and_fsync_ask_nothing_of_the_metadata_service() {
     assert_eq!(requests_served(&cluster).await, before);
     cluster.kill(Node::Store(11)).unwrap();
     exercise(50_000);
-    assert_eq!(requests_served(&cluster).await, before, "with a server down");
+    let mut degraded = requests_served(&cluster).await;
+    assert!(degraded.remove("RaiseFloors") <= Some(30), "one at most for each fsync");
+    assert_eq!(degraded, before, "with a server down");
 }
 
 /// This machine, with a slow clock.

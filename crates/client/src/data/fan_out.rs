@@ -411,6 +411,9 @@ impl Servers {
             }
             attempts.pause(self).await;
         }
+        // The file's size rests on its width, so that needs the same evidence as a write.
+        let roster = self.roster(first)?;
+        roster.group.code.seats().for_each(|seat| roster.peer(seat).owe_sync());
         Ok(states.into_inner().remove(&file).unwrap_or_default())
     }
 

@@ -554,8 +554,9 @@ impl File {
         }
     }
 
-    /// There is nothing to flush: every write that has returned is on disk.
+    /// Every write that has returned is on disk already. See [`Servers::sync`] for what this adds.
     pub async fn sync(&self) -> Result<()> {
+        self.shared.servers.sync().boxed().await;
         Ok(())
     }
 

@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use host::Task;
 use parking_lot::Mutex;
+use protocol::quorum::outlasts_two_old_disks;
 use protocol::store::{Learn, OfferCursor, Refusal, Write, WriteMode};
 use protocol::users::Limit;
 use protocol::{FencingToken, Header, Sabotage, Seat, Seats, Timestamp, Truncation, sabotaged};
@@ -21,6 +22,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use transport::{Message, ReplySink};
 
+use crate::data::exposure::OpenTail;
 use crate::data::sending::{Heard, Outcome, Phase, Sending};
 use crate::rpc::health::{LEAST_COST, Threshold};
 use crate::rpc::peer::{RpcError, SentWrite, Trailing};
@@ -106,7 +108,7 @@ enum Stage {
     /// The write has returned. [`Servers::drain`] waits for `unmarked` to be dropped.
     Tail {
         returned: Instant,
-        unmarked: Option<watch::Receiver<()>>,
+        unmarked: Option<(watch::Receiver<()>, Option<OpenTail>)>,
     },
     Over,
 }
@@ -296,7 +298,7 @@ impl Sender {
                 _ = timeout(RECHECK, call_ended).await;
             }
         }
-        let (returned, unmarked) = (Instant::now(), Some(flight.servers.unfinished()));
+        let (returned, unmarked) = (Instant::now(), Some((flight.servers.unfinished(), flight.open_tail())));
         let has_stragglers = flight.step(|state| {
             state.stage = Stage::Tail { returned, unmarked };
             !state.sending.stragglers().is_empty()
@@ -349,6 +351,7 @@ impl ReplySink for Flight {
             match sent.conclude(reply, now) {
                 Ok(ack) => {
                     self.roster.note_entered(seat);
+                    self.servers.exposure().note_position(self.roster.peer(seat).server(), ack.position);
                     state.sending.note_ack(seat, &ack);
                 }
                 Err(miss) => self.note_miss(state, seat, miss),
@@ -468,6 +471,21 @@ impl Flight {
         true
     }
 
+    /// What an `fsync` must wait for, if anything. It never waits for an outlier, and a guest waits only for holders.
+    fn open_tail(&self) -> Option<OpenTail> {
+        let (State { sending, .. }, exposure) = (&*self.state.lock(), self.servers.exposure());
+        exposure.note_usual_time(self.usual_time);
+        let has_enough = outlasts_two_old_disks(self.header.stripe.code, sending.holders().len());
+        if sending.stragglers().is_empty() || has_enough && self.servers.cap_cache().is_some() {
+            return None;
+        }
+        if sending.awaits_an_outlier() {
+            exposure.note_exposed();
+            return None;
+        }
+        Some(self.servers.open_tail())
+    }
+
     fn shorten_tail(&self, state: &mut State) {
         let stragglers = state.sending.stragglers();
         for seat in (Seats::all(self.header.stripe.code) - stragglers).iter() {
@@ -513,6 +531,10 @@ impl Flight {
         self.servers.lull().note_write(self.usual_time);
         for seat in mark.holders.iter().filter(|_| mark.has_enough_holders()) {
             self.roster.peer(seat).mark(self.servers.host(), self.servers.lull(), mark.clone());
+        }
+        match outlasts_two_old_disks(self.header.stripe.code, mark.holders.len()) {
+            true => mark.tentative.iter().for_each(|seat| self.roster.peer(seat).owe_sync()),
+            false => self.servers.exposure().note_exposed(),
         }
     }
 

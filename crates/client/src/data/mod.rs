@@ -2,6 +2,7 @@
 
 pub(crate) mod compact;
 pub(crate) mod degraded_read;
+pub(crate) mod exposure;
 pub(crate) mod fan_out;
 pub(crate) mod file;
 pub(crate) mod flight;

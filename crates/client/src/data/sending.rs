@@ -278,6 +278,10 @@ impl Sending {
         (self.waiting | self.deferred()) - self.holders
     }
 
+    pub(crate) fn awaits_an_outlier(&self) -> bool {
+        !(self.stragglers() & self.outliers).is_empty()
+    }
+
     /// Their fragments wait no longer.
     pub(crate) fn release(&mut self, seats: Seats) {
         self.deferred.retain(|&seat| !seats.contains(seat));

@@ -24,6 +24,7 @@ use host::{Host, Task};
 use parking_lot::Mutex;
 use protocol::mounts::JobLoad;
 use protocol::namespace::{Answer, Credentials, Place, Refusal, Request};
+use protocol::position::SignedPosition;
 use protocol::status::{GetSummary, Status};
 use protocol::wire::Call;
 use protocol::{ClientId, FileId};
@@ -182,6 +183,17 @@ impl Client {
 
     pub(crate) fn patron(&self) -> Option<&(ClusterKey, ClientId)> {
         self.0.patron.as_ref()
+    }
+
+    /// Takes over a guest's [exposed positions](Servers::exposed_positions), for the next `fsync`. Forged ones are ignored.
+    pub fn adopt_exposed(&self, positions: &[(protocol::ServerId, SignedPosition)]) {
+        let (Some((key, _)), exposure) = (self.patron(), self.servers().exposure()) else { return };
+        for &(server, signed) in positions {
+            if signed == SignedPosition::new(server, signed.position, |context, it| key.mac(context, it)) {
+                exposure.note_position(server, signed);
+                exposure.note_exposed();
+            }
+        }
     }
 
     pub(crate) fn session(&self) -> &Arc<Session> {

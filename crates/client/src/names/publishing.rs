@@ -47,6 +47,7 @@ impl Client {
     /// Who wrote them makes no difference, for nothing shows whose bytes a caller relies on.
     pub async fn sync_all(&self) -> Result<()> {
         self.session().drain_all().await;
+        self.servers().sync().await;
         for id in self.session().spoilt_files() {
             if !self.forget_loss_if_deleted(id).await {
                 self.check_unspoilt(id).await?;

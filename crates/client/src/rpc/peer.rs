@@ -7,7 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use host::Host;
 use parking_lot::Mutex;
-use protocol::store::{Ack, Answer, Envelope, Marks, OfferCursor, ReadClock, Refusal, Request, Write};
+use protocol::position::Position;
+use protocol::store::{
+    Ack, Answer, Envelope, Marks, OfferCursor, ReadClock, Refusal, Request, SyncMarks, Write,
+};
 use protocol::users::ROOT;
 use protocol::wire::{self, Call};
 use protocol::{ClientId, FileId, MAX_MARKS, Mark, Seat, ServerId};
@@ -88,6 +91,9 @@ struct Outbox {
     /// When the oldest of them must be sent, if no write has taken it along.
     due: Option<Instant>,
     timer_runs: bool,
+    /// Counts the calls of [`Peer::owe_sync`], and those that an `fsync` has dealt with.
+    owed_syncs: u64,
+    done_syncs: u64,
 }
 
 impl Peer {
@@ -275,6 +281,26 @@ impl Peer {
         if !marks.is_empty() {
             let _ = self.call(Marks(marks), Bytes::new()).await;
         }
+    }
+
+    /// The next `fsync` must hear from this server that it has stored what it was sent.
+    pub(crate) fn owe_sync(&self) {
+        self.outbox.lock().owed_syncs += 1;
+    }
+
+    /// What to pass to [`Self::note_synced`], if anything is owed.
+    pub(crate) fn owed_sync(&self) -> Option<u64> {
+        let outbox = self.outbox.lock();
+        (outbox.done_syncs < outbox.owed_syncs).then_some(outbox.owed_syncs)
+    }
+
+    pub(crate) fn note_synced(&self, owed: u64) {
+        let mut outbox = self.outbox.lock();
+        outbox.done_syncs = outbox.done_syncs.max(owed);
+    }
+
+    pub(crate) async fn sync_marks(&self) -> Result<Position, RpcError> {
+        Ok(self.call(SyncMarks(self.take_marks()), Bytes::new()).await?.0)
     }
 
     async fn post_marks(self: Arc<Self>, lull: Lull) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use transport::{Credential, Link, Relays, Service};
 
+use crate::data::exposure::Exposure;
 use crate::data::flight::Tails;
 use crate::data::read_ahead::Memory;
 use crate::rpc::deadline::timeout_awake;
@@ -102,8 +103,9 @@ struct Shared {
     rosters: RwLock<BTreeMap<GroupId, Arc<GroupConns>>>,
     /// How often `rosters` has changed. It rises before the change can be seen.
     epochs_learnt: AtomicU64,
+    directory: OnceLock<MetaLink>,
     /// Held while it is being consulted.
-    directory: Arc<tokio::sync::Mutex<Option<MetaLink>>>,
+    consulting: Arc<tokio::sync::Mutex<()>>,
     /// Held while groups are fetched, so that a burst of opens asks once.
     fetching: tokio::sync::Mutex<()>,
     /// A moving mean, in microseconds.
@@ -122,6 +124,7 @@ struct Shared {
     /// Each write that has returned, but is not yet marked, holds a receiver.
     unfinished: watch::Sender<()>,
     tails: Tails,
+    exposure: Exposure,
     relay_budget: Arc<super::relay_budget::RelayBudget>,
     lull: Lull,
 }
@@ -203,7 +206,8 @@ impl Servers {
             peers: Mutex::default(),
             rosters: RwLock::default(),
             epochs_learnt: AtomicU64::new(0),
-            directory: Arc::default(),
+            directory: OnceLock::new(),
+            consulting: Arc::default(),
             fetching: Default::default(),
             highest_epoch: AtomicU64::new(0),
             usual_read: AtomicU64::new(100_000),
@@ -215,6 +219,7 @@ impl Servers {
             watcher: Watcher::default(),
             unfinished: watch::Sender::new(()),
             tails: Tails::default(),
+            exposure: Exposure::default(),
             relay_budget: Arc::default(),
             lull: Lull::new(),
         }))
@@ -253,6 +258,19 @@ impl Servers {
 
     pub(crate) fn tails(&self) -> &Tails {
         &self.0.tails
+    }
+
+    pub(crate) fn exposure(&self) -> &Exposure {
+        &self.0.exposure
+    }
+
+    pub(crate) fn peers(&self) -> Vec<Arc<Peer>> {
+        self.0.peers.lock().values().filter_map(Weak::upgrade).collect()
+    }
+
+    /// See [`Self::set_directory`].
+    pub(crate) fn directory(&self) -> Option<&MetaLink> {
+        self.0.directory.get()
     }
 
     pub(crate) fn rewinds(&self) -> &crate::data::rewinds::Rewinds {
@@ -307,9 +325,7 @@ impl Servers {
     /// Names the service to ask for a group if too few of its members answer: they may have been replaced.
     pub fn set_directory(&self, meta: MetaLink) {
         meta.fall_back_on(self.addresses());
-        if let Ok(mut directory) = self.0.directory.try_lock() {
-            *directory = Some(meta);
-        }
+        self.0.directory.get_or_init(|| meta);
     }
 
     /// Whether it has learnt a group, in any epoch.
@@ -370,7 +386,7 @@ impl Servers {
     /// Connects to every server that it has learnt, ahead of need. Otherwise a job's first calls wait while each server
     /// shakes hands with all the job's nodes. It waits only briefly for a server that is silent.
     pub async fn connect_all(&self) {
-        let peers: Vec<_> = self.0.peers.lock().values().filter_map(Weak::upgrade).collect();
+        let peers = self.peers();
         let _ = timeout(CONNECT_WAIT, join_all(peers.iter().map(|peer| peer.connect()))).await;
     }
 
@@ -446,7 +462,7 @@ impl Servers {
     pub async fn drain(&self) {
         let _ = timeout(DRAIN, self.0.unfinished.closed()).await;
         let now = Instant::now();
-        let peers: Vec<_> = self.0.peers.lock().values().filter_map(Weak::upgrade).collect();
+        let peers = self.peers();
         let answering = peers.iter().filter(|peer| peer.trailing() == 0 && !peer.reading(now).down);
         let _ = timeout(DRAIN, join_all(answering.map(|peer| peer.flush_marks()))).await;
         let _ = timeout(DRAIN, self.0.watcher.outlast_sessions()).await;
@@ -494,10 +510,10 @@ impl Servers {
         if let Some(cap_cache) = self.cap_cache() {
             return cap_cache.note_deserted(group);
         }
-        let Ok(directory) = self.0.directory.clone().try_lock_owned() else { return };
+        let Ok(turn) = self.0.consulting.clone().try_lock_owned() else { return };
         let servers = self.clone();
         self.0.host.detach(async move {
-            let Some(meta) = &*directory else { return };
+            let (_turn, Some(meta)) = (turn, servers.directory()) else { return };
             let groups = meta.with_deadline(Some(CONSULTATION)).call(FetchGroups(vec![group])).await;
             groups.into_iter().flatten().for_each(|group| servers.learn(group));
         });

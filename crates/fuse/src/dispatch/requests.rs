@@ -374,10 +374,11 @@ impl Filesystem for Dispatcher {
     ) {
         let (caller, placement) = (Caller::of(request), Placement::Undecided);
         let unbuffered = if self.volume.connection.may_buffer.load(Ordering::Relaxed) { 0 } else { libc::O_DSYNC };
+        let syncs = open_flags.0 & libc::O_DSYNC != 0;
         let open_flags = OpenFlags(open_flags.0 | unbuffered);
         let (length, offset_is, admitted) = (bytes.len(), Offset::Chosen, None);
         let write = |file| Write {
-            caller, file, offset, length, write_flags, open_flags, offset_is, placement, admitted, seen: None,
+            caller, file, offset, length, write_flags, open_flags, syncs, offset_is, placement, admitted, seen: None,
         };
         match self.volume.files.opens.get(file) {
             Ok(file) => self.answer_write(("write", node, request), reply, write(file), bytes),

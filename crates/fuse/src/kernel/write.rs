@@ -32,6 +32,8 @@ pub(crate) struct Write {
     pub length: usize,
     pub write_flags: WriteFlags,
     pub open_flags: OpenFlags,
+    /// Whether its caller has asked for `O_DSYNC`. The mount adds that to `open_flags` if it must not buffer.
+    pub syncs: bool,
     pub offset_is: Offset,
     pub placement: Placement,
     /// Its room under its file's quotas, once it has that.

@@ -54,6 +54,19 @@ impl Volume {
         write: &Write,
         bytes: &[u8],
     ) -> BoxFuture<'static, Result<()>> {
+        let stored = self.start_storing(write, bytes);
+        if !write.syncs {
+            return stored;
+        }
+        let volume = self.clone();
+        Box::pin(async move {
+            stored.await?;
+            volume.client.servers().sync().await;
+            Ok(())
+        })
+    }
+
+    fn start_storing(self: &Arc<Self>, write: &Write, bytes: &[u8]) -> BoxFuture<'static, Result<()>> {
         if write.is_of_mapped_pages() {
             let (volume, write, pages) = (self.clone(), write.clone(), Bytes::copy_from_slice(bytes));
             return Box::pin(async move {

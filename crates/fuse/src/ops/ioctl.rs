@@ -121,7 +121,11 @@ impl Volume {
                 self.files.inodes.if_open(file.node(), |open| open.rises = Default::default());
                 Told::Noted
             }
-            Question::Widen(_) | Question::Disjoint | Question::Claim(_) | Question::Failed { .. }
+            Question::Widen(_)
+            | Question::Disjoint
+            | Question::Claim(_)
+            | Question::Failed { .. }
+            | Question::Exposed(_)
                 if !file.allows(Right::Write) =>
             {
                 return Err(Errno::EBADF.into());
@@ -162,6 +166,10 @@ impl Volume {
                 let known = [Errno::EDQUOT, Errno::ENOSPC, Errno::EINTR, Errno::EFBIG, Errno::EINVAL];
                 let errno = known.into_iter().find(|known| known.code() == errno).unwrap_or(Errno::EIO);
                 failed_writes.note(&file, Target::Range(range), Err(errno));
+                Told::Noted
+            }
+            Question::Exposed(positions) => {
+                self.client.adopt_exposed(&positions);
                 Told::Noted
             }
             Question::Hindered(obstacle) => {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use engine::{Error, Tables};
-use protocol::position::{Account, Position, RaiseFloor};
+use protocol::position::{Account, Position, RaiseFloor, RaiseFloors};
 use protocol::{Boot, ServerId};
 use tokio::time::sleep;
 
@@ -65,19 +65,31 @@ impl Service {
         &self,
         reached: &BTreeMap<(ServerId, Boot), Position>,
     ) -> Result<bool, NotLeader> {
-        let (roster, mut raises) = (self.roster()?, Vec::new());
-        for (&(server, boot), &floor) in reached {
-            if roster.is_latest_run(server, boot)
-                && self.leader.peek(|tables| account(tables, server))?.floor < floor
-            {
-                raises.push(RaiseFloor { server, floor });
-            }
-        }
-        if !raises.is_empty() {
-            tracing::debug!(rare = "floors raised", servers = raises.len());
-            self.leader.propose(None, Command::RaiseFloors(raises)).await?;
-        }
+        let roster = self.roster()?;
+        let latest = reached.iter().filter(|&(&(server, boot), _)| roster.is_latest_run(server, boot));
+        let raises = latest.map(|(&(server, _), &floor)| RaiseFloor { server, floor }).collect();
+        self.commit_floors(raises).await?;
         let roster = self.roster()?;
         Ok(reached.keys().all(|&(server, boot)| roster.is_latest_run(server, boot)))
+    }
+
+    pub(super) async fn raise_synced_floors(
+        &self,
+        RaiseFloors(raises): RaiseFloors,
+    ) -> Result<(), NotLeader> {
+        if self.admission.short_voters().is_empty() { self.commit_floors(raises).await } else { Ok(()) }
+    }
+
+    async fn commit_floors(&self, raises: Vec<RaiseFloor>) -> Result<(), NotLeader> {
+        let mut rising = Vec::new();
+        for raise in raises {
+            let known = self.leader.peek(|tables| account(tables, raise.server))?;
+            rising.extend((known.floor < raise.floor).then_some(raise));
+        }
+        if !rising.is_empty() {
+            tracing::debug!(rare = "floors raised", servers = rising.len());
+            self.leader.propose(None, Command::RaiseFloors(rising)).await?;
+        }
+        Ok(())
     }
 }

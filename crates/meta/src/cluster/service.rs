@@ -139,6 +139,7 @@ impl Service {
         Ok(match request {
             Request::Register(request) => encode(&self.register(id, request).await?),
             Request::Heartbeat(report) => encode(&self.heartbeat(report).await?),
+            Request::RaiseFloors(request) => encode(&self.raise_synced_floors(request).await?),
             Request::NewEpoch(request) => encode(&self.new_epoch(request).await?),
             Request::FetchGroups(FetchGroups(ids)) => {
                 let ids = Vec::from_iter(BTreeSet::from_iter(ids));

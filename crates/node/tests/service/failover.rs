@@ -193,7 +193,7 @@ fn a_voter_that_restarts_at_another_address_keeps_its_vote() {
 }
 
 #[test]
-fn requests_are_counted_by_kind_and_an_open_file_causes_none_even_with_a_server_down() {
+fn requests_are_counted_by_kind_and_an_open_file_causes_none_but_for_an_fsync_with_a_server_down() {
     scenario(async |site| {
         let link = site.cluster(5).await;
         let client = site.client("mount").await;
@@ -207,6 +207,7 @@ fn requests_are_counted_by_kind_and_an_open_file_causes_none_even_with_a_server_
         assert_eq!(before["Create"], 1);
         for round in 0..40 {
             if round == 20 {
+                assert_eq!(counters().await, before);
                 site.power_off("s4");
             }
             let (offset, bytes) = (round * 47_008, [round as u8; 47_008]);
@@ -214,7 +215,9 @@ fn requests_are_counted_by_kind_and_an_open_file_causes_none_even_with_a_server_
             file.sync().await.unwrap();
             assert_eq!(file.read(offset, bytes.len()).await.unwrap(), bytes[..]);
         }
-        assert_eq!(counters().await, before);
+        let mut degraded = counters().await;
+        assert_eq!(degraded.remove("RaiseFloors"), Some(20));
+        assert_eq!(degraded, before);
     });
 }
 

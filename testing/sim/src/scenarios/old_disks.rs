@@ -1,6 +1,7 @@
 //! Several disks of one group go back in time at once. The service's floors show each of them to be old.
 
 use futures::future::{join, join_all};
+use protocol::cluster::{AcceptDisks, AcceptLosses};
 use simhost::{Dice, Latency, Node, Spoil};
 use tokio::time::{sleep, timeout};
 
@@ -53,6 +54,47 @@ pub(crate) async fn two_forget_a_write(cluster: &Cluster, workload: &Workload) -
     all.iter().chain(&informed).for_each(|node| node.reset_connections(1.0));
     sleep(SECOND * 60).await;
     writer.write(0, cluster.plan.span).await.expect("all are up");
+    Ok(())
+}
+
+/// A write is synced, and its node dies. Before any heartbeat, the second and third members go back to just before it, and
+/// the fourth falls silent. If `is_missed`, the first has missed the write. Otherwise it is an offer whose marks are not yet due.
+pub(crate) async fn two_forget_a_synced_write(
+    cluster: &Cluster,
+    workload: &Workload,
+    is_missed: bool,
+    before_the_write: impl FnOnce(&[Node]),
+) -> Result<(), Failure> {
+    const SIZE: u64 = 250;
+    let (reader, writer, all) = share_a_file(cluster, workload).await;
+    let machine = [cluster.world.node("reader")];
+    writer.truncate(0).await.expect("all is well");
+    sleep(FLOOR_LAG * 2).await;
+    let (images, informers) = ([all[1].snapshot(), all[2].snapshot()], [&all[1..], &machine].concat());
+    set_paths(cluster, !is_missed, &all[..1], &informers);
+    before_the_write(&all);
+    writer.write(0, SIZE).await.expect("one server may be silent");
+    writer.open.as_ref().expect("it is open").sync().await.expect("one server may be silent");
+
+    set_paths(cluster, false, &machine, &all);
+    machine[0].power_off();
+    all[1..3].iter().zip(images).for_each(|(node, image)| node.restore(image));
+    all[3].power_off();
+    [&all[0], &machine[0]].iter().for_each(|node| node.reset_connections(1.0));
+    set_paths(cluster, true, &all[..1], &all[1..]);
+    cluster.daemons().iter().for_each(|daemon| daemon.node.resume());
+    let read = async {
+        sleep(SECOND * 60).await;
+        let _may_fail = reader.read(0, SIZE).await;
+    };
+    cluster.hold_down_while(&super::props::daemon(cluster, &all[3]), read).await;
+    sleep(SECOND * 60).await;
+    // Too few fragments may be left, so an operator accepts the disks, and the write is made again.
+    let status = crate::inspection::status(cluster).await.expect("the service is up");
+    let everyone = AcceptDisks(status.servers.iter().map(|it| it.id).collect());
+    let _may_be_needless = cluster.service().call(everyone).await.expect("the service is up");
+    cluster.service().call(AcceptLosses).await.expect("the service is up");
+    reader.write(0, SIZE).await.expect("all are up");
     Ok(())
 }
 
@@ -130,7 +172,7 @@ pub(crate) fn check_none_is_old(cluster: &Cluster) -> Result<(), Failure> {
 #[cfg(test)]
 mod tests {
     use protocol::ServerId;
-    use protocol::cluster::{AcceptDisks, AcceptError, Retirement};
+    use protocol::cluster::{AcceptError, Retirement};
     use simhost::Tracing;
 
     use super::*;
@@ -361,5 +403,54 @@ mod tests {
             reader.read(0, cluster.plan.span).await.expect("two members have the write");
             Ok(())
         });
+    }
+
+    #[test]
+    fn two_old_disks_hide_no_write_that_was_synced_just_before() {
+        for (code, is_missed) in [("2+2", true), ("4+2", true), ("4+2", false)] {
+            passes(2, plan(code, 9), async |cluster, workload| {
+                two_forget_a_synced_write(cluster, workload, is_missed, |_| {}).await
+            });
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "EX3: ")]
+    fn known_bug_ex3_two_old_disks_hide_no_write_that_was_synced_while_the_service_was_down() {
+        let trouble = async |cluster: &Cluster, workload: &Workload| {
+            let stop_the_service = |all: &[Node]| {
+                let others = cluster.daemons().into_iter().filter(|it| !all[1..4].contains(&it.node));
+                others.for_each(|daemon| daemon.node.pause());
+            };
+            two_forget_a_synced_write(cluster, workload, true, stop_the_service).await
+        };
+        match crate::scenario::stage(0, simhost::Tracing::Off, plan("2+2", 9), trouble).outcome {
+            Err(failure @ Failure::Broken(_)) => panic!("EX3: {failure}"),
+            outcome => outcome.map(drop).expect("nothing else goes wrong"),
+        }
+    }
+
+    #[test]
+    fn a_sync_needs_the_service_only_beside_a_silent_member_and_never_waits_long_for_that_member() {
+        for code in ["2+2", "4+2", "2+1"] {
+            passes(1, plan(code, 9), async |cluster, workload| {
+                let (writer, _, all) = share_a_file(cluster, workload).await;
+                let deliveries = || cluster.world.count_rare("positions delivered for a sync");
+                let save = async |offset| {
+                    writer.write(offset, 100).await.expect("enough are up");
+                    let sync = writer.open.as_ref().expect("it is open").sync();
+                    timeout(SECOND, sync).await.expect("it is prompt").expect("enough are up");
+                };
+                join(save(0), save(cluster.plan.span)).await;
+                assert_eq!(deliveries(), 0);
+                if cluster.plan.code.m() > 1 {
+                    all[0].pause();
+                    save(0).await;
+                    assert_eq!(deliveries(), 1);
+                    all[0].resume();
+                }
+                Ok(())
+            });
+        }
     }
 }

@@ -109,7 +109,12 @@ fn open_files_need_no_metadata_service_even_with_a_server_down() -> Result<()> {
     work(0)?;
     trial.cluster.kill(voters[0])?;
     work(40)?;
-    assert_eq!(requests(&trial)?, before);
+    let mut degraded = requests(&trial)?;
+    assert!(
+        degraded.remove("RaiseFloors").and_then(|it| it.as_u64()) <= Some(40),
+        "one at most for each fsync"
+    );
+    assert_eq!(degraded, before);
 
     trial.cluster.kill(META)?;
     work(80)?;
