@@ -120,3 +120,8 @@ Each verdict is that of a model which tested the fix and did not write it.
 | `fallocate_counts_the_trash_as_room_…` | Slightly weaker, and **mended**: the newest entry must survive the write. |
 | `a_backup_has_the_trash_…` discards its hidden entry | Weaker. That entry's expiry is no longer tested, because a shorter time spares existing entries. |
 | The scenes in `scenarios/offers.rs` offer into a hole, since no overwrite is offered (EX14). A late cursor is shown by a frontier, and a low version by a truncate. Two sabotages went with the table of arrivals. | Not yet judged |
+| `staged_fragments_are_kept_while_a_silent_member_…` demanded that none be freed. They are now freed once their file is settled, so it demands that the bytes can be read after a power cut and a loss. | Not yet judged |
+| L4's expected failure played a step that a fence no longer takes. It now interrupts a fence at three steps. The model's `passed=2` begins with m + 1 marks, as a fence now leaves. | Not yet judged |
+| Three tests that count the service's requests (`coherence`, `stragglers`, `failover`) accept one `RaiseFloors` for each `fsync` while a server is down (EX3). | Weaker, by design. Not yet judged |
+| `a_dead_write_that_only_an_unheard_member_knows_…` has the members free their fragments, since no pile is freed unsettled. | Not yet judged |
+| The model's `without-vouching-as-holder` and `without-copied-mark` now pass, because there is a third mark. Their rules stay as margin. | Not yet judged |

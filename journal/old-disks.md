@@ -39,10 +39,7 @@ and lets a member catch up only from all of them. All that the group holds then 
 ## What is left, and why no system can close it
 
 Two disks that both lose a write within the time that the service takes to hear of it, about two seconds. Then only they and the writer ever knew how far they had got, and the cluster is in a state that it could also be in had the
-write never reached them. To tell a third party first is one more round for each write. The window is longer while the service is down, unreachable or short of room, because writes must go on then, and a restore takes floors back to its backup.
-
-One more case is not proved to be unfixable. A dropped write that one member still holds can stay undecided, if two old disks inherit its header while they are blank. They then count as two lost holders, so its bytes fail until they are rewritten, and `status` says so.
-The first version of the scene for `FenceWithoutFloors` met this when the settler's own image was taken just after its drop. A member that has the fact could rule the record out alone, but only if it never took the fact without the marks, which is not so today.
+write never reached them. To tell a third party first is one more round for each write, so [only `fsync` does](synced-evidence.md). The window is longer while the service is down, unreachable or short of room, because writes must go on then, and a restore takes floors back to its backup.
 
 ## Wrong guesses
 

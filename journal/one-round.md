@@ -94,6 +94,6 @@ first round hears of the earlier intent. A buffered write may outlive its caller
 Staging is what lets one server be lost beside restarts: whatever any member holds can still be decoded.
 A staged fragment is a source for the settler and nothing else, so it never takes effect by itself.
 It counts only once its member knows the record, which the settler can have it inherit. A fill needs k seats to keep a fragment, even one with no bytes. A leftover is freed once it is covered, or once all n members have caught up in a later epoch, have no formers,
-and lack its record (`store/src/workers/staged.rs`). If one user has hundreds, a witness set is enough.
+and lack its record (`store/src/workers/staged.rs`). Otherwise its file is settled first.
 
 With one parity, a compaction is staged too, but those fragments are no sources. A member frees its own when it takes a record beneath the compaction. If k members still have theirs, staged or held, the settler has them store it.

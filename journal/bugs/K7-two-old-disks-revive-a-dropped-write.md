@@ -1,6 +1,6 @@
 # K7. Two old disks can leave a dropped write undecided
 
-Status: open. Reads fail with an error, and no answer is wrong
+Status: fixed
 
 ## How it showed
 
@@ -12,11 +12,18 @@ One member still holds the dropped write, and two old disks inherit its header w
 
 ## Fix
 
-None. See [old-disks.md](../old-disks.md) for the rule that would be needed.
+A fence now leaves each mark on m + 1 members, where it was sure of only two. So k + 1 members with no mark are enough to drop a record of a settled epoch, even if one of them is blank (`Evidence::was_never_marked`).
 
 Since a fence hands on the marks, it seemed that a witness set which knows the fact, and has no mark, could drop the record. By reading, that would lose a write that had returned. A fence leaves out the marks that every peer has read past in the log,
-but the log does not send a mark to a peer that is known to hold the record. So if all n hold it, two marks can be all that there are, and two old disks take both. The rule would need each fence to send every mark of its epochs. It was not built.
+but the log does not send a mark to a peer that is known to hold the record. So if all n hold it, two marks can be all that there are, and two old disks take both.
+It seemed that each fence would have to send every mark of its epochs. But a holder that has no unmarked record has the mark already. So it is enough that m + 1 of the members that are sent the marks report themselves settled.
+
+A fact that an earlier release stored is sure of only two marks. It left marks out only if every member was up, and those mark what they hold within seconds.
 
 ## Test
 
-`known_bug_k7_…` in `sim/src/scenarios/late_calls.rs`. Ten of its 16 seeds showed the bug.
+`a_dropped_write_is_decided_though_two_disks_…` in `sim/src/scenarios/late_calls.rs`. Ten of its 16 seeds showed the bug. In the model, `without-marks-on-settled` loses a write.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # L4. One server lost for good leaves saved bytes unreadable until an operator acts
 
-Status: partly fixed
+Status: fixed. The last section has the present rules for a fence.
 
 ## How it showed
 
@@ -30,9 +30,9 @@ k - 1 survivors hold the record. The member that restarted may have an old disk,
 - (3) A lapse that takes over 2 s fences the files that look settled by themselves, and commits the end of their permits and holds (`LapseInPart`). No leader takes the client back after that.
 - (4) Members report a write that needs a silent member's word, and `status` names that member. The `server remove --force` that it gives needs no spare.
 
-## What is left
+## What that left
 
-(1) can still wait in two cases. In each, k - 1 survivors hold the record, and the loss and the restarts come before they have dropped it.
+(1) could still wait in two cases. In each, k - 1 survivors hold the record, and the loss and the restarts come before they have dropped it.
 
 - The fence has freed the staged fragments, and fewer than m survivors have made their note. That lasts one round trip, unless the fence is interrupted, or they were not caught up, or their seats have changed hands since.
 - A former with a staged fragment has been let go. Nothing was tried for this.
@@ -56,7 +56,7 @@ To mend that, reading and reclaiming would both have to wait for a second kind o
 
 ## Test
 
-`sim/src/scenarios/overwrites.rs` has (1), beside a restart, a drain and a power cut, at 1+2 to 8+2, `a_record_that_a_fence_has_passed_by_is_dropped_beside_a_loss`, and `known_bug_l4_…` for what is left. That also checks that `status` names the lost server, and that its command ends the wait. In the model, `staged-*` and `cleared-*`.
+`sim/src/scenarios/overwrites.rs` has (1), beside a restart, a drain and a power cut, at 1+2 to 8+2, and `a_record_that_a_fence_has_passed_by_is_dropped_beside_a_loss`. In the model, `staged-*` and `cleared-*`.
 In `sim/src/scenarios/doubts.rs`: `a_fallocate_in_doubt_is_filled_in_with_no_operator`, `a_write_in_doubt_holds_up_no_other_file_of_its_dead_writer`,
 `a_member_that_no_spare_can_replace_is_awaited_and_its_removal_ends_the_doubt`.
 Each of the four parts was taken out by itself, and its tests then failed. So did a test when a fence freed no staged fragment, and when leftovers were freed early.
@@ -73,5 +73,23 @@ of its file, if its dead writer had it locked or buffered; and that writer's exc
 
 Independent testing of the documented limits, by a model, at e16078b, staged the first case that is left, in 4 of 4 runs. At 2+2 a node died with a lock, the power failed while the lock passed on, and one server never returned.
 
-It proposed the metadata service as the ballot. A fence seals staged fragments and frees none. It commits "settled" there, and only then frees them. A stranded settler asks the service, which either confirms that, or voids the fence and lets it use the sealed fragments.
-That costs one commit for each fence. It was not reached, and must go through the model first.
+## The fix for the rest
+
+**A fence frees nothing until the group knows that the epoch is settled** (`meta/src/cluster/settlements.rs`).
+
+| rule | the model without it |
+|---|---|
+| Staged fragments are freed last. | `without-freeing-last` is stuck. |
+| If a settled member has any, m + 1 members *seal* the file: they take no fill of it for the rest of the group's epoch. | `without-seal-refusal` |
+| The service then commits a note, unless that epoch has ended. A restart ends it, so seals need no disk, and an interrupted fence needs no undoing. | `without-commit-in-epoch` |
+| A later settler asks for the notes before it fills in what fewer than k hold. | `without-asking-service` |
+| Once the fact is known, k + 1 members with no mark drop the record, whether or not they have restarted or moved ([K7](K7-two-old-disks-revive-a-dropped-write.md)). | `without-dropping-on-fewer` is stuck. |
+
+Ballots among the members were worked through, and not built. They need a stored epoch for each seal and each fill, a round before every fill, and a hand-over of both when a seat moves.
+
+**A former is kept** until k + 1 members report, and none has a staged or unmarked write from its time (`without-keeping-stagers`). Members have the service settle the files of such leftovers ([L50](L50-failed-writes-pile-up-while-degraded.md)).
+
+The tests are `a_record_is_decided_beside_a_loss_…` in `sim/src/scenarios/overwrites.rs`. The model's S4 no longer leaves out the states in which a fence has begun.
+
+A fence that finds staged fragments costs two more commits, and one that finds none takes a round less. The first fill from staged fragments in an epoch waits for the service.
+A former can be kept for as long as a member cannot decide an older write. The service has a new table, two commands and two requests.

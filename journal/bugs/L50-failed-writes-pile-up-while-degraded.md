@@ -14,16 +14,15 @@ answered and none had a former. On a nearly full cluster a rebuild can stay unfi
 
 ## Fix
 
-If a member has 256 or more of one user's leftovers in a group, from earlier epochs, they are freed once a witness set has answered and nobody who answered knows their records.
-At first they were counted page by page. Other users' leftovers could then spread one user's so thinly that none was freed.
+A member that cannot hear its whole group asks the service to settle its leftovers' files, as for a lock. That frees the fragments, once their records can be dropped without them.
+
+The first fix simply freed a user's leftovers if there were 256 or more. A silent member might hold one of those records, and if it returned just as another server was lost and a third restarted, that write was in doubt, as in [L4](L4-one-loss-blocks-saved-bytes.md).
 
 ## Test
 
 `node/tests/service/leftovers.rs`. It has a silent member, and one user or three. A former was not staged.
+`staged_fragments_are_freed_beside_a_silent_holder_…` in `sim/src/scenarios/overwrites.rs` has the holder that returns.
 
 ## Cost
 
-No answer depends on a staged fragment. But if a silent member does hold one of those records, and returns just as another server is lost and a third restarts, that write can be in doubt.
-Up to 255 leftovers of each user in a group still wait for the group to be whole.
-
-That write in doubt has not been staged. It would break P11 as [L4](L4-one-loss-blocks-saved-bytes.md) does, and KNOWN-ISSUES.md mentions it there. Keeping the fragments would prevent it, but would bring this bug back.
+In a degraded group, leftovers wait for the metadata service, and for k + 1 members with room for a row. At 1+2, which only upgraded clusters have, settling takes all three members, so they wait for a return or a replacement.

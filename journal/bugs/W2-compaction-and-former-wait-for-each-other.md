@@ -48,9 +48,9 @@ In `sim/src/scenarios/compactions.rs`, `a_group_heals_though_a_seat_moves_…` w
 `removing_a_lost_former_ends_the_wait_…` and `a_compactor_that_has_missed_its_record_…` are new. Two tests of the old advice, to rewrite or delete the file, demanded that the group got stuck, and have gone with that advice.
 `a_removed_former_that_returns_with_the_mark_…` fails with the attempt that was undone.
 
-In the model, `walks-released-*` let formers go beside an old disk, in 150,000 walks each. They leave out S5, which fails there with no harm: a former that has been let go, and has not heard so, can still store the last fragment in its old epoch.
+In the model, `walks-released-*` let formers go beside an old disk, in 150,000 walks each. At first they left out S5, which failed there with no harm: a former that has been let go, and has not heard so, can still store the last fragment in its old epoch.
 S5 then counts the compaction as complete, though no member or reader can learn that. S1, S2 and S6 hold, and `without-released-floor` shows that these walks find a hidden write.
-Nothing shows that this is the only way in which S5 fails there, so those walks are a little weaker than the others.
+S5 now counts a compaction there only once somebody can mark it, and holds.
 
 The first version of the release also allowed for the loss of a further seat, and so never let a removed former go at 2+1.
 

@@ -13,7 +13,7 @@ use crate::quorum::MemberState;
 use crate::room::{Deletions, GetDeletions};
 use crate::status::Status;
 use crate::users::UserLoad;
-use crate::{At, Boot, FileId, Group, ProcessId, Seats, ServerId};
+use crate::{At, Boot, Epoch, FileId, Group, ProcessId, Seats, ServerId};
 
 crate::calls! {
     /// Every request about servers and groups.
@@ -38,9 +38,20 @@ crate::calls! {
         GetDeletions => Deletions,
         Starting => (),
         RaiseFloors => (),
+        SettleFiles => bool,
+        ListSettled => Vec<(FileId, Epoch)>,
         Maintain => Result<(), MaintenanceError>,
     }
 }
+
+/// Has each file's records in a group decided for good, up to an epoch that has ended, and their staged fragments freed.
+/// The reply is whether that has succeeded. No epoch ends, so no writer is held up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SettleFiles(pub Vec<(GroupId, FileId, Epoch)>);
+
+/// From a settler: asks up to which epochs files are settled in its group, as far as the group may not have been told.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListSettled(pub GroupId);
 
 /// A storage server has started. It trusts nothing on its disk until it has the answer.
 ///
@@ -346,6 +357,8 @@ pub struct SeatReport {
     pub needs_a_former: bool,
     /// Whether it has marked every write of an earlier epoch that it knows of.
     pub has_marked_earlier: bool,
+    /// The earliest epoch of which it has a staged or unmarked write. It looks only if its group has formers.
+    pub oldest_unfinished: Option<Epoch>,
     /// Whether it has a complete record that follows a truncate of which it has no cut.
     pub lacks_cut: bool,
     /// Whether a former may have its fragment of an unmarked record, of which it has only the header; or the rest

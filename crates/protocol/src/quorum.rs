@@ -428,12 +428,15 @@ impl Evidence {
 
     /// Whether an unmarked record to which a [`crate::FileEvent::Settled`] applies was never complete.
     ///
-    /// The m + 1 members that were found settled included two holders of every complete record, and both had marked it.
-    /// One loss spares one of those marks, but it may be on any member, so all must have answered.
+    /// Before that fact was announced, m + 1 members had the mark of each complete record. Any k + 1 members include two of
+    /// those, and one loss spares one. But an old disk may have let a settler fill the record in while the fact was on its way.
+    /// So the members that are silent must be too few to make it complete with its holders.
     pub fn was_never_marked(&self, code: Code, heard: &[(Seat, MemberState)]) -> bool {
         let word = |&(seat, standing): &_| (seat, self.lacks(seat, standing).unwrap_or(MemberState::Joining));
         let unmarked = Tally::from_iter(heard.iter().map(word)).within(code);
-        !self.marked && unmarked.size() == code.n() && unmarked.has_witnesses(code.n() - 1)
+        let unheard = code.n() - unmarked.size() + unmarked.waiting.len();
+        let may_be_complete = unheard > 0 && self.holders.len() + unheard > code.k();
+        !self.marked && !may_be_complete && unmarked.has_witnesses(code.k())
     }
 
     /// The evidence for [`Self::was_never_marked`], given the members that are entrusted with the record.

@@ -63,7 +63,7 @@ crate::calls! {
         KeepStamp => (),
         KeepNotes => (),
         ListMarks => Vec<Answer<MarkPage>>,
-        StoreMarks => Vec<Answer<MemberState>>,
+        StoreMarks => Vec<Answer<Settlement>>,
         Prime => Primed,
         ProveLease => (),
         AskRoom => Room,
@@ -583,13 +583,28 @@ pub struct FindCut {
 pub struct CheckSettled {
     /// Each file, with its group and that epoch.
     pub items: Vec<(At, FileId, Epoch)>,
-    /// Whether a member that has no such record is to free the file's staged fragments of those epochs, in the same step.
-    pub frees_staged: bool,
+    /// What a member that has no such record is to do, in the same step.
+    pub then: IfSettled,
+}
+
+/// The steps by which a file's earlier epochs are settled, in their order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IfSettled {
+    /// Change nothing.
+    Report,
+    /// Take no [`Fill`] of those epochs until the group has a new one.
+    Seal,
+    /// Free their staged fragments. The group knows [`FileEvent::Settled`] by now.
+    FreeStaged,
 }
 
 /// The answer to one item of a [`CheckSettled`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Settlement {
+    /// The file that was asked about.
+    pub file: FileId,
+    /// It has a staged fragment of one of those epochs.
+    pub has_staged: bool,
     /// The member's standing.
     pub standing: MemberState,
     /// It knows no such record, and has left that epoch.
@@ -633,8 +648,9 @@ pub struct MarkPage {
 }
 
 /// Has a member mark these writes. Unlike [`Marks`], it is answered only once they are on disk, and refused for lack of room.
+/// The answer is that to a [`CheckSettled`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct StoreMarks(pub Vec<(At, Vec<Header>)>);
+pub struct StoreMarks(pub Vec<((At, FileId, Epoch), Vec<Header>)>);
 
 /// Tells a member of an epoch. One that knows a later one says [`Refusal::Ahead`], and one that has no part in this
 /// one [`Refusal::NotReady`].

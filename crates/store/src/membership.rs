@@ -117,6 +117,8 @@ pub(crate) struct EpochState {
     /// By seat: how far the peer has read.
     pub(crate) collected: Vec<Cursor>,
     pub(crate) decisions: Decisions,
+    /// By file: the last epoch of which it takes no fill, until it is told that this is settled.
+    pub(crate) sealed: BTreeMap<protocol::FileId, Epoch>,
     pub(crate) intents: Intents,
     pub(crate) covered_prefixes: shard::CoveredPrefixes,
     pub(crate) wakers: Arc<Wakers>,
@@ -513,6 +515,7 @@ impl Server {
             owed: vec![head; group.code.n()],
             collected: vec![Cursor::default(); group.code.n()],
             decisions: Decisions::default(),
+            sealed: BTreeMap::new(),
             intents: Intents::default(),
             covered_prefixes: shard::CoveredPrefixes::default(),
             _workers: workers::start_for_seat(&context),

@@ -1,14 +1,16 @@
-//! A member's part in showing that a file's earlier epochs are settled. [`client::Servers::await_settled`] has the steps.
+//! A member's part in showing that a file's earlier epochs are settled. [`client::Servers::seal`] has the steps.
 
 use engine::Growth;
 use futures::future::join_all;
 use protocol::quorum::MemberState;
-use protocol::store::{Answer, CheckSettled, ListMarks, MarkPage, Refusal, Settlement, StoreMarks};
+use protocol::store::{
+    Answer, CheckSettled, IfSettled, ListMarks, MarkPage, Refusal, Settlement, StoreMarks,
+};
 use protocol::{At, Epoch, FileId, Header, Seats};
 use tokio::task::yield_now;
 
 use crate::membership::Member;
-use crate::server::Server;
+use crate::server::{Seen, Server};
 use crate::shard::{Result, Shard};
 
 /// One [`ListMarks`] reads about this many pages' worth of records, which its items share.
@@ -19,25 +21,41 @@ const MARKS_PER_STEP: usize = 32;
 impl Server {
     pub(crate) async fn check_settled(
         &self,
-        CheckSettled { items, frees_staged }: CheckSettled,
+        CheckSettled { items, then }: CheckSettled,
     ) -> Vec<Answer<Settlement>> {
-        let check = |(at, file, epoch): (At, _, _)| {
-            self.in_epoch(at, |member, shard| {
-                let is_settled = member.has_settled(shard, file, epoch)?;
-                if is_settled && frees_staged {
-                    shard.free_staged_up_to(file, epoch)?;
+        join_all(items.into_iter().map(|item| self.with_position(self.check_one(item, then)))).await
+    }
+
+    fn check_one(&self, (at, file, epoch): (At, FileId, Epoch), then: IfSettled) -> Answer<Seen<Settlement>> {
+        self.in_epoch(at, |member, shard| {
+            let is_settled = member.has_settled(shard, file, epoch)?;
+            let has_fact = shard.settled_epoch(file)? >= Some(epoch);
+            let staged = shard.staged_up_to(file, epoch)?;
+            match then {
+                IfSettled::Seal if is_settled && !has_fact => {
+                    let sealed = member.term.sealed.entry(file).or_default();
+                    *sealed = epoch.max(*sealed);
+                }
+                IfSettled::FreeStaged if is_settled => {
+                    staged.iter().try_for_each(|header| shard.abandon_staged(header))?;
                     if member.word() == MemberState::CaughtUp {
                         shard.clear_settled(file)?;
                     }
                 }
-                Ok((member.word(), is_settled, shard.settled_epoch(file)? >= Some(epoch)))
-            })
-        };
-        let answer = async |step: Answer<_>| {
-            let (standing, is_settled, has_fact) = self.durable(step?).await?;
-            Ok(Settlement { standing, is_settled, has_fact, position: self.durable_position() })
-        };
-        join_all(items.into_iter().map(|item| answer(check(item)))).await
+                _ => {}
+            }
+            // The fact refuses the same fills.
+            if has_fact && member.term.sealed.get(&file).is_some_and(|&sealed| sealed <= epoch) {
+                member.term.sealed.remove(&file);
+            }
+            let (standing, has_staged) = (member.word(), !staged.is_empty());
+            Ok(Settlement { file, has_staged, standing, is_settled, has_fact, position: Default::default() })
+        })
+    }
+
+    async fn with_position(&self, step: Answer<Seen<Settlement>>) -> Answer<Settlement> {
+        let settlement = self.durable(step?).await?;
+        Ok(Settlement { position: self.durable_position(), ..settlement })
     }
 
     pub(crate) async fn list_marks(&self, ListMarks(items): ListMarks) -> Vec<Answer<MarkPage>> {
@@ -58,14 +76,14 @@ impl Server {
         join_all(items.into_iter().map(|item| self.answer(list(item)))).await
     }
 
-    pub(crate) async fn store_marks(&self, StoreMarks(items): StoreMarks) -> Vec<Answer<MemberState>> {
+    pub(crate) async fn store_marks(&self, StoreMarks(items): StoreMarks) -> Vec<Answer<Settlement>> {
         self.engine.room().await;
         let mut stored = Vec::new();
-        for (at, headers) in items {
+        for (item @ (at, ..), headers) in items {
             let marked = self.mark_all(at, &headers).await;
-            stored.push(marked.and_then(|()| self.in_epoch(at, |member, _| Ok(Ok(member.word())))));
+            stored.push(marked.and_then(|()| self.check_one(item, IfSettled::Report)));
         }
-        join_all(stored.into_iter().map(|step| self.answer(step))).await
+        join_all(stored.into_iter().map(|step| self.with_position(step))).await
     }
 
     async fn mark_all(&self, at: At, headers: &[Header]) -> Answer<()> {
@@ -91,6 +109,11 @@ impl Server {
 }
 
 impl Member {
+    /// See [`IfSettled::Seal`]. A compaction changes no byte, and is never sealed out.
+    pub(crate) fn has_sealed(&self, header: &Header) -> bool {
+        !header.compacted && self.term.sealed.get(&header.file).is_some_and(|&epoch| header.epoch <= epoch)
+    }
+
     /// Whether it takes no more of a file's writes from that epoch or before, and has marked all those that it knows.
     fn has_settled(&self, shard: &Shard, file: FileId, epoch: Epoch) -> Result<bool> {
         Ok(self.group.epoch > epoch && !self.fenced && !shard.has_unsettled(file, epoch)?)

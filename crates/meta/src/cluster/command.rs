@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::placement::most_in_one_domain;
 use super::tables::{self, AdminState, CHARTER, Charter, SERVERS, STAND_INS_MAX, Server};
-use super::{maintenance, old_disks, positions, returns};
+use super::{maintenance, old_disks, positions, returns, settlements};
 use crate::cluster::rollback::{restarts, restore};
 use crate::cluster::truncate::cuts;
 use crate::rollback::history;
@@ -84,6 +84,10 @@ pub enum Command {
     PlanStop(std::collections::BTreeSet<ServerId>, Option<protocol::Timestamp>),
     /// Stops waiting, in this era, for the groups that no server has reported since the restore.
     GiveUpUnreported,
+    /// Notes that these files are [settled](super::settlements) up to these epochs, unless their groups have moved on.
+    NoteSettled(Vec<(At, FileId, Epoch)>),
+    /// Their groups have been told.
+    ForgetSettled(Vec<(GroupId, FileId, Epoch)>),
 }
 
 /// A group's code, and its members by seat.
@@ -123,6 +127,8 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<DrainError>
             return Ok(None);
         }
         Command::RaiseFloor(request) => return positions::raise_floor(tables, request).map(|()| None),
+        Command::NoteSettled(sealed) => return settlements::note(tables, &sealed).map(|()| None),
+        Command::ForgetSettled(items) => return settlements::forget(tables, &items).map(|()| None),
         Command::ListPeers(runs) => return super::serving::list_peers(tables, runs).map(|()| None),
         Command::ForgetPeerLists(number) => {
             return super::serving::forget_lists(tables, number).map(|()| None);

@@ -103,9 +103,11 @@ impl Service {
         self.learn_groups(&Vec::from_iter(ids.iter().copied()))?;
         let fenced: Vec<_> = self.within_widths(files).await?.iter().filter_map(fenced).collect();
         loop {
-            let roster = self.roster()?;
-            ids.iter().filter_map(|&id| roster.group(id)).for_each(|group| self.servers.learn(group.clone()));
-            let error = match self.servers.await_settled(&fenced).await {
+            let settled = match self.seal(&fenced).await? {
+                Ok(()) => self.servers.announce_settled(&fenced).await,
+                Err(error) => Err(error),
+            };
+            let error = match settled {
                 Ok(_) if sabotaged(Sabotage::FenceWithoutFloors) => return Ok(()),
                 // Like the new epochs, these floors are committed even if a voter is short of room.
                 Ok(positions) if self.raise_floors(&positions).await? => return Ok(()),

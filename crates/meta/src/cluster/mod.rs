@@ -39,6 +39,7 @@ mod rollback;
 mod salvage;
 mod service;
 mod serving;
+mod settlements;
 mod shortage;
 mod sites;
 mod snapshot;

@@ -370,7 +370,17 @@ fn release(survey: &ClusterSnapshot, group: &Group) -> Option<GroupChange> {
     };
     let is_ready =
         |report: &SeatReport| report.is_ready_for_handoff() || has_stuck_compaction && has_all_else(report);
-    let done = |&seat: &Seat| !group.member(seat).formers.is_empty() && report(seat).is_some_and(is_ready);
+    // A former may have staged a write that its successor has not heard of. Other members then have a trace of it too.
+    let reports = Vec::from_iter(group.code.seats().filter_map(|seat| survey.report(group, seat)));
+    let may_need_staged = |seat| {
+        let Member { since, formers, .. } = group.member(seat);
+        let has_trace = |it: &&SeatReport| it.oldest_unfinished.unwrap_or(it.at.epoch) < *since;
+        (reports.len() <= group.code.k() || reports.iter().any(has_trace))
+            && formers.iter().any(|former| !former.is_lost())
+    };
+    let done = |&seat: &Seat| {
+        !group.member(seat).formers.is_empty() && report(seat).is_some_and(is_ready) && !may_need_staged(seat)
+    };
     let released: Seats = group.code.seats().filter(done).collect();
     (!released.is_empty()).then(|| GroupChange { released, ..survey.amendment(group, Vec::new()) })
 }
@@ -396,6 +406,7 @@ fn unbar(survey: &ClusterSnapshot, group: &Group, lost: Seat) -> Option<GroupCha
         survey.report(group, seat).is_some_and(|report| {
             report.standing == MemberState::CaughtUp
                 && report.has_marked_earlier
+                && report.oldest_unfinished.is_none_or(|epoch| epoch >= group.member(lost).since)
                 && report.uninformed.iter().all(|it| it == lost)
         })
     };

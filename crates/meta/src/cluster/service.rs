@@ -130,6 +130,7 @@ impl Service {
             self.deliver_cuts(),
             self.end_lost_bars(),
             self.keep_floors(),
+            self.sweep_notes(),
             self.watch_voters_room()
         );
     }
@@ -140,6 +141,8 @@ impl Service {
             Request::Register(request) => encode(&self.register(id, request).await?),
             Request::Heartbeat(report) => encode(&self.heartbeat(report).await?),
             Request::RaiseFloors(request) => encode(&self.raise_synced_floors(request).await?),
+            Request::SettleFiles(request) => encode(&self.settle_files(request).await?),
+            Request::ListSettled(request) => encode(&self.list_settled(request).await?),
             Request::NewEpoch(request) => encode(&self.new_epoch(request).await?),
             Request::FetchGroups(FetchGroups(ids)) => {
                 let ids = Vec::from_iter(BTreeSet::from_iter(ids));

@@ -41,6 +41,8 @@ pub const RESTARTS: Table<u8, BTreeSet<ServerId>> = Table::new(47);
 pub const ACCOUNTS: Table<u64, protocol::position::Account> = Table::new(44);
 /// By group: the epoch from which an operator last accepted its old disks. That holds for members that had joined by then.
 pub const ACCEPTED: Table<u32, protocol::Epoch> = Table::new(75);
+/// By group and file: the last epoch that is [settled](super::settlements), until the group has been told.
+pub const SETTLED: Table<(u32, u64), protocol::Epoch> = Table::new(200);
 
 /// What new files are given.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

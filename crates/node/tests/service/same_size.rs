@@ -6,7 +6,9 @@ use std::time::Duration;
 use client::namespace::{Changes, Credentials};
 use client::{Client, Error, Handle, Movers, without_offers};
 use futures::future::{join, join_all};
-use protocol::cluster::{Retire, Retirement};
+use protocol::Epoch;
+use protocol::cluster::{FetchGroups, Retire, Retirement};
+use protocol::store::{CheckSettled, IfSettled};
 use simhost::{Latency, Node};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -259,17 +261,16 @@ fn set_paths(site: &Site, is_open: bool, one: &Node, others: &[Node]) {
     }
 }
 
-/// The record reaches one member of three, which the others cannot hear. They free what they have staged, so the frontier
-/// shows nothing. After the call the holder is back, and one of the others falls silent.
+/// The record reaches one member of three, which the others cannot hear. They are made to free what they have staged, so the
+/// frontier shows nothing. After the call the holder is back, and one of the others falls silent.
 #[test]
 fn a_dead_write_that_only_an_unheard_member_knows_does_not_land_after_the_call() {
     scenario(async |site| {
-        // One leftover is then a pile.
-        site.pile_limit = 4;
         let scene = Scene::with_code(site, 1, 2).await;
         let blind = Blind::open(site, &scene).await;
         let all = members(site, &scene);
         let (holder, strangers) = (&all[0], [all[1].clone(), all[2].clone(), site.world.node("blind")]);
+        let link = site.link("m0");
         let _never_lands = kill_writer(site, &scene, END, Duration::ZERO).await;
         set_paths(site, false, holder, &strangers);
         site.world.mend(&scene.machine, holder);
@@ -278,6 +279,13 @@ fn a_dead_write_that_only_an_unheard_member_knows_does_not_land_after_the_call()
         SERVERS.iter().for_each(|server| site.world.mend(&scene.machine, &site.world.node(server)));
         while site.world.count_rare("freed an abandoned staged fragment") < 2 {
             sleep(seconds(1)).await;
+            let wanted = FetchGroups(vec![scene.dying.layout().first_group()]);
+            let group = link.call(wanted).await.unwrap().remove(0);
+            let items = vec![(group.at(), scene.dying.id(), Epoch(group.epoch.0 - 1))];
+            let check = CheckSettled { items, then: IfSettled::FreeStaged };
+            for seat in group.code.seats() {
+                _ = scene.client.servers().ask(&group, seat, check.clone(), Default::default()).await;
+            }
         }
 
         let outcome = blind.truncate(END, blind.announce().await).await;

@@ -17,6 +17,9 @@ use crate::shard::schema::{
 };
 use crate::shard::{Entry, Result, Shard, ShardId, is_buried, ledger};
 
+/// How many rows of a table one heartbeat reads for a seat.
+const MOST_READ: usize = 1024;
+
 /// The unmarked records of which a shard has only the header.
 pub(crate) fn inherited(tables: &Tables, shard_id: ShardId) -> Result<Vec<Entry>> {
     unmarked_entries(tables, shard_id).filter(|entry| !matches!(entry, Ok(it) if it.is_held())).collect()
@@ -34,7 +37,6 @@ pub(crate) fn inherited_blank(tables: &Tables, shard_id: ShardId) -> Result<Vec<
 
 /// Whether a member has no unmarked write from before this epoch. If it has very many unmarked records, it assumes not.
 pub(crate) fn has_marked_before(tables: &Tables, shard_id: ShardId, epoch: Epoch) -> Result<bool> {
-    const MOST_READ: usize = 1024;
     for (nth, row) in tables.range(UNMARKED, RecordKey::of_files(shard_id, 0..=u64::MAX)).enumerate() {
         let entry = tables.get(RECORDS, &row?.0)?;
         if nth == MOST_READ || entry.is_some_and(|it| it.header.epoch < epoch && !it.header.compacted) {
@@ -42,6 +44,16 @@ pub(crate) fn has_marked_before(tables: &Tables, shard_id: ShardId, epoch: Epoch
         }
     }
     Ok(true)
+}
+
+/// The earliest epoch among a shard's first unmarked writes, and its first staged ones.
+pub(crate) fn oldest_unfinished(tables: &Tables, shard_id: ShardId) -> Result<Option<Epoch>> {
+    let unmarked = unmarked_entries(tables, shard_id).map(|entry| Ok(entry?.header));
+    let staged =
+        tables.range(STAGED, RecordKey::of_files(shard_id, 0..=u64::MAX)).map(|row| Ok(row?.1.header));
+    let headers: Vec<Header> =
+        unmarked.take(MOST_READ).chain(staged.take(MOST_READ)).collect::<Result<_>>()?;
+    Ok(headers.iter().filter(|header| !header.compacted).map(|header| header.epoch).min())
 }
 
 /// How many of the server's first `most` unmarked or staged records each user has in each file.

@@ -45,7 +45,7 @@ pub(crate) use history::{
     descriptors, keep_descriptor, keep_note, keep_server_list, keep_stamp, notes, remembered_tombstones,
     server_list, stamp,
 };
-pub(crate) use log::{count_unmarked, has_marked_before, inherited, inherited_blank};
+pub(crate) use log::{count_unmarked, has_marked_before, inherited, inherited_blank, oldest_unfinished};
 pub(crate) use reclaim::{Reclamation, next_unreclaimed};
 pub(crate) use records::Supply;
 use schema::{CHUNKS, LEDGERS, OBJECTS, POSITION, RECORDS, REGISTERED, SHARDS, ShardStats, object_key};

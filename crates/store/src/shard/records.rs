@@ -161,8 +161,7 @@ impl Shard<'_, '_> {
     /// Stores a settler's fragment, unless a compaction's record has come first. One that is still on its way
     /// loses instead: the floor is raised above it.
     pub(crate) fn fill(&mut self, header: &Header, fragment: Bytes) -> Result<()> {
-        // A disk that went back to the note would deny having helped to complete the record.
-        if self.is_cleared(header)? {
+        if self.refuses_fill(header)? {
             tracing::debug!(?header, "fill refused in a settled epoch");
             return Ok(());
         }
@@ -186,10 +185,15 @@ impl Shard<'_, '_> {
         self.keep(header, self.entry(header)?, fragment, Arrival::Supplied)
     }
 
+    /// A fill that was decided before its epoch was known to be settled can arrive at any time.
+    fn refuses_fill(&self, header: &Header) -> Result<bool> {
+        Ok(self.is_settled(header)? && !sabotaged(Sabotage::FillSettledEpoch))
+    }
+
     /// Stages a settler's fragment, unless the fill would be refused. Returns whether the member has it now.
     pub(crate) fn stage_for_fill(&mut self, header: &Header, fragment: Bytes) -> Result<bool> {
         let around = self.above(&self.summary_for(header)?, header)?;
-        if self.is_cleared(header)? || around.covered || around.compactions(header).next().is_some() {
+        if self.refuses_fill(header)? || around.covered || around.compactions(header).next().is_some() {
             return Ok(false);
         }
         if !self.has_fragment(header)? {

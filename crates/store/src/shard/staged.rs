@@ -96,15 +96,12 @@ impl Shard<'_, '_> {
         self.free_staged(header)
     }
 
-    /// Frees what is staged of a file's writes of this epoch and earlier ones.
-    pub(crate) fn free_staged_up_to(&mut self, file: FileId, epoch: Epoch) -> Result<()> {
+    /// A file's writes of this epoch and earlier ones, of which a fragment is staged.
+    pub(crate) fn staged_up_to(&self, file: FileId, epoch: Epoch) -> Result<Vec<Header>> {
         let rows = self.tables.range(STAGED, RecordKey::of_files(self.shard_id, file.0..=file.0));
-        let rows = rows.collect::<Result<Vec<_>>>()?;
-        let mut headers = rows
-            .iter()
-            .map(|(_, row)| &row.header)
-            .filter(|header| header.epoch <= epoch && !header.compacted);
-        headers.try_for_each(|header| self.abandon_staged(header))
+        let mut headers = rows.map(|row| Ok(row?.1.header)).collect::<Result<Vec<_>>>()?;
+        headers.retain(|header| header.epoch <= epoch && !header.compacted);
+        Ok(headers)
     }
 
     /// Inherits the header of a record that another member knows, if its fragment is staged here.

@@ -539,7 +539,7 @@ fn a_member_that_adopts_a_staged_compaction_refuses_a_record_beneath_it_or_repor
                 .note(FILE, FileEvent::Floor { chunk: compaction.chunk(), version: compaction.version })
                 .unwrap();
             shard.stage(&compaction, FRAGMENT).unwrap();
-            shard.free_staged_up_to(FILE, compaction.epoch).unwrap();
+            assert_eq!(shard.staged_up_to(FILE, compaction.epoch).unwrap(), [], "a fence would free it");
             if is_filled {
                 shard.fill(&failed, FRAGMENT).unwrap();
             }

@@ -102,7 +102,7 @@ impl Finding {
         self.is_undecided_write() && is_decodable && self.meets_full_disk
     }
 
-    fn is_undecided_write(&self) -> bool {
+    pub(super) fn is_undecided_write(&self) -> bool {
         self.verdict == Some(Verdict::Undecided) && !self.header.compacted
     }
 
@@ -651,7 +651,7 @@ mod tests {
     fn a_revived_record_is_dropped_though_two_seats_have_changed_hands() {
         assert_eq!(verdict([(WAITING, true), (WAITING, true)]), Some(Verdict::Absent));
         let blank = (Some(Holding::Inherited(MemberState::Blank)), false);
-        assert_eq!(verdict([blank, blank]), Some(Verdict::Undecided), "two losses may have taken both marks");
+        assert_eq!(verdict([blank, blank]), Some(Verdict::Absent), "the holder would have the third mark");
     }
 
     /// A compaction is polled. The members that hold it know of no higher floor, and those that lack it may.

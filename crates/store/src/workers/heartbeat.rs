@@ -317,6 +317,10 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
         awaits_room: member.awaits_room,
         has_stuck_compaction: member.has_stuck_compaction,
         has_marked_earlier: shard::has_marked_before(tables, member.shard_id, member.group.epoch)?,
+        oldest_unfinished: match member.group.members.iter().any(|it| !it.formers.is_empty()) {
+            true => shard::oldest_unfinished(tables, member.shard_id)?,
+            false => None,
+        },
         lacks_cut: shard::lacks_cut(tables, member.shard_id),
         leans_on_formers: inherited.iter().any(leans),
         lacks_compaction: inherited.iter().any(|entry| entry.header.compacted && entry.may_be_with_former()),

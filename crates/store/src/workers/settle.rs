@@ -9,9 +9,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use protocol::cluster::ListSettled;
 use protocol::quorum::{Verdict, may_confirm, takes_offers};
 use protocol::store::{Answer, Discard, Fill, FillStep, Poll, Priority, Rebuild, Refusal, Settle};
-use protocol::{FileEvent, Sabotage, Seat, Seats, Version, sabotaged};
+use protocol::{At, Epoch, FileEvent, FileId, Header, Sabotage, Seat, Seats, Version, sabotaged};
 use tokio::time::{Duration, timeout};
 
 use super::ShardContext;
@@ -38,20 +39,24 @@ pub(crate) struct Decisions {
     by_record: BTreeMap<Version, Decision>,
     /// Each is held while its record is being filled in.
     fill_turns: BTreeMap<Version, Arc<tokio::sync::Mutex<()>>>,
+    /// The answer to [`ListSettled`]. It holds for the whole epoch, because seals stop the fills that a later note forbids.
+    noted: Option<Arc<BTreeMap<FileId, Epoch>>>,
 }
 
 impl Server {
+    fn context(self: &Arc<Self>, at: At) -> Answer<ShardContext> {
+        let mut seats = self.seats.lock();
+        let member = seats.member_at(at)?;
+        let (group, wakers) = (member.group.clone(), member.term.wakers.clone());
+        Ok(ShardContext { server: self.clone(), group, seat: member.shard_id.seat, wakers })
+    }
+
     pub(crate) async fn settle(self: Arc<Self>, Settle { at, mut headers }: Settle) -> Answer<()> {
-        let (context, decided) = {
-            let mut seats = self.seats.lock();
-            let member = seats.member_at(at)?;
+        let context = self.context(at)?;
+        let decided = context.step(|member, _| {
             headers.retain(|header| header.epoch < at.epoch && member.check(header).is_ok());
-            let (group, wakers) = (member.group.clone(), member.term.wakers.clone());
-            (
-                ShardContext { server: self.clone(), group, seat: member.shard_id.seat, wakers },
-                member.term.decisions.by_record.len(),
-            )
-        };
+            Ok(member.term.decisions.by_record.len())
+        })?;
         if context.seat != context.group.settler {
             return Err(Refusal::Invalid("another member is the settler".into()));
         }
@@ -59,7 +64,7 @@ impl Server {
             ask_for_epoch(&context, Seats::default(), false).await;
             return Err(Refusal::NotReady);
         }
-        let (heard, open) = count_holders(&context, headers).await;
+        let (heard, open) = examine(&context, headers).await?;
         let (mut to_fill, mut to_drop, mut to_adopt) = (Vec::new(), Vec::new(), Vec::new());
         for mut finding in open {
             match decide(&context, &finding)? {
@@ -100,14 +105,23 @@ impl Server {
     }
 
     /// The other side: stores a fragment for the settler.
-    pub(crate) async fn fill(&self, Fill { at, header, floor, step }: Fill, fragment: Bytes) -> Answer<()> {
+    pub(crate) async fn fill(
+        self: Arc<Self>,
+        Fill { at, header, floor, step }: Fill,
+        fragment: Bytes,
+    ) -> Answer<()> {
         match step {
             FillStep::Confirm => self.seats.lock().member_at(at)?.check(&header)?,
             FillStep::Stage | FillStep::Store => self.check_fragment(at, &header, &fragment)?,
         }
         self.engine.room().await;
         let _recalled = self.finish_recall(self.recall_record(&header, None)).await;
+        let mut is_sealed = false;
         let filled = self.on_file(at, header.file, |member, shard| {
+            is_sealed = member.has_sealed(&header) && !sabotaged(Sabotage::FillSettledEpoch);
+            if is_sealed {
+                return Ok(Err(Refusal::NotReady));
+            }
             if let Err(refusal) = member.admit_record() {
                 return Ok(Err(refusal));
             }
@@ -131,6 +145,10 @@ impl Server {
             self.watches.lock().tell_of_record(&header, None);
             Ok(Ok(()))
         });
+        // The fence may have been given up. A new epoch ends the seal, unless the service has its note by then.
+        if is_sealed {
+            ask_for_epoch(&self.context(at)?, Seats::default(), false).await;
+        }
         self.answer(filled).await
     }
 
@@ -144,6 +162,42 @@ impl Server {
         });
         self.durable(dropped?).await
     }
+}
+
+/// Polls the members. A write that too few of them hold may be filled in only if the service has no note against that.
+///
+/// The service deletes a note once the members have been told, so the poll must come after its answer.
+async fn examine(context: &ShardContext, mut headers: Vec<Header>) -> Answer<(Seats, Vec<Finding>)> {
+    let needs_staged = |it: &Finding| {
+        it.may_fill && it.is_undecided_write() && it.evidence.holders.len() < it.header.stripe.code.k()
+    };
+    loop {
+        let noted = context.step(|member, _| Ok(member.term.decisions.noted.clone()))?;
+        let (heard, mut open) = count_holders(context, headers).await;
+        if noted.is_none() && open.iter().any(needs_staged) && fetch_notes(context).await {
+            headers = open.into_iter().map(|it| it.header).collect();
+            continue;
+        }
+        for Finding { header, may_fill, .. } in open.iter_mut().filter(|it| needs_staged(it)) {
+            *may_fill = noted.as_ref().is_some_and(|noted| noted.get(&header.file) < Some(&header.epoch));
+        }
+        return Ok((heard, open));
+    }
+}
+
+/// Returns whether the service has answered.
+async fn fetch_notes(context: &ShardContext) -> bool {
+    let meta = context.server.config.meta.with_deadline(Some(PATIENCE));
+    match meta.call(ListSettled(context.group.id)).await {
+        Ok(notes) => {
+            context.update(|member| member.term.decisions.noted = Some(Arc::new(BTreeMap::from_iter(notes))))
+        }
+        Err(error) => {
+            tracing::debug!(group = %context.group.id, %error, "a fill waits for the metadata service");
+            return false;
+        }
+    }
+    true
 }
 
 /// An absent record is dropped even if it could be filled in, since readers have been passing over it.

@@ -396,19 +396,12 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "K7: a dropped write stayed undecided")]
-    fn known_bug_k7_a_dropped_write_is_decided_though_two_disks_go_back_to_just_after_the_drop() {
-        let trouble = async |cluster: &_, workload: &_| {
-            revive_on_two_old_disks(cluster, workload, Images::AfterDrop).await
-        };
-        for seed in 0..16 {
-            let plan = |dice: &Dice| plan_with_code(dice, "2+2");
-            let outcome = crate::scenario::stage(seed, simhost::Tracing::Off, plan, trouble).outcome;
-            let is_undecided =
-                outcome.as_ref().is_err_and(|failure| failure.to_string().contains(READ_AGAIN));
-            assert!(!is_undecided, "K7: a dropped write stayed undecided");
-            outcome.expect("nothing else goes wrong");
-        }
+    fn a_dropped_write_is_decided_though_two_disks_go_back_to_just_after_the_drop() {
+        passes(
+            16,
+            |dice| plan_with_code(dice, "2+2"),
+            async |cluster, workload| revive_on_two_old_disks(cluster, workload, Images::AfterDrop).await,
+        );
     }
 
     #[test]

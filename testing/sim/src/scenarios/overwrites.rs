@@ -7,8 +7,8 @@ use std::rc::Rc;
 use bytes::Bytes;
 use client::namespace::{Lock, LockFamily, LockMode};
 use protocol::Seats;
-use protocol::cluster::{NewEpoch, Retire, Retirement};
-use protocol::store::{CheckSettled, Learn};
+use protocol::cluster::{FetchGroups, NewEpoch, Retire, Retirement};
+use protocol::store::{CheckSettled, IfSettled, Learn};
 use simhost::{Dice, Node};
 use tokio::time::{sleep, timeout};
 
@@ -227,10 +227,10 @@ fn staged_fragments_are_freed_though_nothing_else_ends_their_epoch() {
 }
 
 /// The holder is away while the others find that they lack the record. The writer lives on and keeps its
-/// lock, because a fence would free them.
+/// lock, so no fence settles the file. The holder returns in a power cut that destroys another member.
 #[test]
-fn staged_fragments_are_kept_while_a_silent_member_may_hold_their_record() {
-    let plan = |dice: &Dice| Plan { grace: SECOND * 600, ..plan("2+2", 4)(dice) };
+fn staged_fragments_are_freed_beside_a_silent_holder_only_once_their_record_can_be_dropped() {
+    let plan = |dice: &Dice| Plan { grace: SECOND * 180, ..plan("2+2", 6)(dice) };
     passes(2, plan, async |cluster, workload| {
         let Scene { machine, writer, all, .. } = Scene::set(cluster, workload, 500).await;
         let cut = || all[1..].iter().for_each(|server| cluster.world.cut(&machine, server));
@@ -241,8 +241,9 @@ fn staged_fragments_are_kept_while_a_silent_member_may_hold_their_record() {
         machine.reset_connections(1.0);
         all[1..].iter().for_each(|server| cluster.world.mend(&machine, server));
         sleep(SECOND * 120).await;
-        assert_eq!(cluster.world.count_rare("freed an abandoned staged fragment"), 0);
-        all[0].resume();
+        assert_eq!(cluster.world.count_rare("freed an abandoned staged fragment"), 3);
+        cluster.daemons().iter().for_each(|daemon| daemon.node.power_off());
+        cluster.scrap(&daemon(cluster, &all[1]));
         writer.client.shutdown().await;
         use_unaided(cluster, workload, 500).await;
         Ok(())
@@ -343,41 +344,76 @@ fn a_record_that_a_fence_has_passed_by_is_dropped_beside_a_loss() {
     }
 }
 
-/// The same, but the power fails when the fence has freed the staged fragments, and has not yet told the group so.
+/// The same, but the power fails midway: when some members have sealed the file, when all have, or when the service has its note.
 #[test]
-#[should_panic(expected = "L4: saved bytes wait for an operator after an interrupted fence")]
-fn known_bug_l4_a_record_is_decided_beside_a_loss_that_interrupts_its_fence() {
-    let plan = |dice: &Dice| Plan { grace: SECOND * 90, ..plan("2+2", 6)(dice) };
-    passes(1, plan, async |cluster, workload| {
+fn a_record_is_decided_beside_a_loss_that_interrupts_its_fence() {
+    const NOTED: &str = "settlement committed";
+    for step in [None, Some("staged fragments sealed"), Some(NOTED)] {
+        let plan = |dice: &Dice| Plan { grace: SECOND * 90, ..plan("2+2", 6)(dice) };
+        passes(2, plan, async |cluster, workload| {
+            let scene = Scene::set(cluster, workload, 500).await;
+            let mut worker = workload.worker(cluster).await;
+            worker.create("a", false).await.expect("all is well");
+            scene.die_in_write(0..500, 1).await;
+            scene.all[0].pause();
+            match step {
+                Some(step) => drop(cluster.world.next_rare(step).await),
+                None => begin_fence(cluster, &worker, &scene.all[2..4], IfSettled::Seal).await,
+            }
+            scene.cut_power();
+            scene.destroy(1);
+            sleep(SECOND * 240).await;
+            worker.read(0, 500).await.expect("the saved bytes wait for an operator");
+            let fills = cluster.world.count_rare("settled by filling in");
+            assert!(step != Some(NOTED) || fills == 0, "it was filled in against the service's note");
+            Ok(())
+        });
+    }
+}
+
+/// The third member misses the staging, and the record reaches only the first, which its peers cannot reach. The second is
+/// down until it has been replaced. The power then fails and destroys the fourth, which had the only other fragment.
+#[test]
+fn a_record_is_decided_beside_a_loss_after_a_member_that_had_staged_it_was_replaced() {
+    let plan = |dice: &Dice| Plan { grace: SECOND * 8, ..plan("2+2", 7)(dice) };
+    passes(2, plan, async |cluster, workload| {
         let scene = Scene::set(cluster, workload, 500).await;
         let mut worker = workload.worker(cluster).await;
         worker.create("a", false).await.expect("all is well");
+        let group = worker.open.as_ref().expect("it is open").layout().first_group();
+        let server = props::row(cluster, &scene.all[1]).await.id;
+        set_paths(cluster, false, &scene.all[..1], &scene.all[1..]);
+        cluster.world.cut(&scene.machine, &scene.all[2]);
         scene.die_in_write(0..500, 1).await;
-        scene.all[0].pause();
-        begin_fence(cluster, &worker, &scene.all[1..4]).await;
+        scene.all[1].kill();
+        let names_it = async || {
+            let group = cluster.service().call(FetchGroups(vec![group])).await.expect("it is up").remove(0);
+            group.seat_of(server).is_some() || group.has_former(server)
+        };
+        let let_go = async {
+            while names_it().await {
+                sleep(SECOND / 10).await;
+            }
+        };
+        let unless_it_is_kept = async { _ = timeout(SECOND * 60, let_go).await };
+        cluster.hold_down_while(&daemon(cluster, &scene.all[1]), unless_it_is_kept).await;
         scene.cut_power();
-        scene.destroy(1);
-        sleep(SECOND * 240).await;
-        let read = worker.read(0, 500).await;
-        if read.is_none() {
-            let lost = props::row(cluster, &scene.all[1]).await;
-            assert!(lost.awaited, "status does not name the server");
-            assert_eq!(props::retire(cluster, lost.id, Retirement::Force).await, Ok(()));
-            worker.read(0, 500).await.expect("the command that status gives ends the wait");
-        }
-        assert!(read.is_some(), "L4: saved bytes wait for an operator after an interrupted fence");
+        scene.destroy(3);
+        set_paths(cluster, true, &scene.all[..1], &scene.all[1..]);
+        sleep(SECOND * 300).await;
+        worker.read(0, 500).await.expect("the saved bytes wait for an operator");
         Ok(())
     });
 }
 
-/// Takes these members to a new epoch, in which they report the old one as settled, and free what they have staged.
-async fn begin_fence(cluster: &Cluster, fencer: &Worker, members: &[Node]) {
+/// Takes these members to a new epoch, in which they report the old one as settled.
+async fn begin_fence(cluster: &Cluster, fencer: &Worker, members: &[Node], then: IfSettled) {
     let (file, servers) = (fencer.open.as_ref().expect("it is open").file(), fencer.client.servers());
     let old = servers.group(file.layout().first_group()).expect("it came with the open");
     let request = NewEpoch { at: old.at(), silent: Seats::default(), blocking: false };
     let group = cluster.service().call(request).await.expect("the service is up").expect("it exists");
     for server in members {
-        let check = CheckSettled { items: vec![(group.at(), file.id(), old.epoch)], frees_staged: true };
+        let check = CheckSettled { items: vec![(group.at(), file.id(), old.epoch)], then };
         let address = daemon(cluster, server).address();
         _ = servers.ask_at(&group, &address, Learn(group.clone()), Bytes::new()).await;
         let (answers, _) = servers.ask_at(&group, &address, check, Bytes::new()).await.expect("it is up");
@@ -385,7 +421,7 @@ async fn begin_fence(cluster: &Cluster, fencer: &Worker, members: &[Node]) {
     }
 }
 
-/// A call's record reaches one member, which is then cut off. The other three take a fence's first step, and report its
+/// A call's record reaches one member, which is then cut off. The other three free their staged fragments, and report its
 /// epoch as settled. One of them restarts and inherits the header, and one falls silent.
 async fn revive_after_a_fence_has_begun(cluster: &Cluster, workload: &Workload, is_fallocate: bool) {
     let Scene { machine, writer, all, .. } = Scene::set(cluster, workload, 1).await;
@@ -398,7 +434,7 @@ async fn revive_after_a_fence_has_begun(cluster: &Cluster, workload: &Workload, 
     };
     assert!(after_intent(cluster, &machine, timeout(SECOND / 2, call), cut).await.is_err());
     machine.reset_connections(1.0);
-    begin_fence(cluster, &fencer, &all[1..]).await;
+    begin_fence(cluster, &fencer, &all[1..], IfSettled::FreeStaged).await;
 
     all[3].pause();
     all[1].power_off();

@@ -148,6 +148,7 @@ impl Cluster {
             awaits_room: false,
             has_stuck_compaction: false,
             has_marked_earlier: !self.unmarked.contains(&id),
+            oldest_unfinished: None,
             lacks_cut: false,
             leans_on_formers: false,
             lacks_compaction: self.awaiting_compaction.contains(&id),
