@@ -14,12 +14,17 @@ stdio drops a buffer that it cannot write, and writes the next at the same offse
 
 ## Fix
 
-The mount keeps the first KiB of a failed write or append. If the same open file puts other bytes there, the next `fsync` fails. A next buffer with the same first KiB still passes for a repeat.
+The mount keeps a CRC-64 of each failed write or append. If the same open file puts other bytes there, the next `fsync` fails.
+
+The first fix compared only the first KiB of the earliest failure, so a next buffer that also began with zeros passed. It compared nothing for a write under `stripeline run`, or one that was answered early.
+
+A next buffer that equals the dropped one in every byte still passes. The mount then sees `write(X)` fail, `write(X)` succeed and `fsync`, which is exactly what a program that retries sends.
+To fail that `fsync` would fail every retry, although the file holds all that any call was told it had written.
 
 ## Test
 
-`fsync_fails_if_other_bytes_have_taken_the_place_of_a_failed_write`.
+`fsync_fails_if_other_bytes_have_taken_the_place_of_a_failed_write`, and the two tests after it.
 
 ## Cost
 
-A program that knowingly skips a failed write has one `fsync` fail. Each write's first KiB is copied; not measured.
+A program that knowingly skips a failed write has one `fsync` fail. Every write through the kernel is checksummed once more, because its bytes are gone when it fails. Not measured.

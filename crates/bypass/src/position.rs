@@ -60,7 +60,7 @@ impl Shortcut<'_> {
         // To start over through the kernel would fail a waiting write that the mount cannot restart.
         self.tether.outlast_refusals();
         // SAFETY: the caller's promise.
-        let stored = unsafe { self.store(extents, || descriptor.tell(&Question::Yield)) };
+        let stored = unsafe { self.store(extents, true) };
         if stored.is_err() {
             descriptor.tell(&Question::Yield);
             descriptor.shift(Question::Propose, to, from);

@@ -68,7 +68,7 @@ impl<'a> Shortcut<'a> {
             if self.right == Right::Read {
                 return Ok(self.fetch(extents)?.deliver());
             }
-            self.store(extents, || {})?;
+            self.store(extents, false)?;
         }
         self.note_growth(extents);
         Ok(None)
@@ -84,11 +84,11 @@ impl<'a> Shortcut<'a> {
         }
     }
 
-    /// Writes the extents. If that must go through the kernel after all, it calls `before_kernel` first.
+    /// Writes the extents. If that must go through the kernel after all, a write that `is_at_position` first yields its claim.
     ///
     /// # Safety
     /// As for [`Self::transfer`].
-    pub(crate) unsafe fn store(&self, extents: &[Extent], before_kernel: impl FnOnce()) -> io::Result<()> {
+    pub(crate) unsafe fn store(&self, extents: &[Extent], is_at_position: bool) -> io::Result<()> {
         let Self { descriptor, caller, visit, width, .. } = self;
         let store = || {
             let end = end_of(extents);
@@ -98,11 +98,22 @@ impl<'a> Shortcut<'a> {
             if is_wide_enough && unsafe { self.go_direct(extents) }?.is_some() {
                 return Ok(());
             }
-            before_kernel();
+            if is_at_position {
+                descriptor.tell(&protocol::guest::Question::Yield);
+            }
             // SAFETY: the caller's promise.
             extents.iter().try_for_each(|&extent| unsafe { write_durably(descriptor.fd, extent) })
         };
-        store().inspect_err(|error| extents.iter().for_each(|extent| descriptor.note_failure(extent, error)))
+        store().inspect_err(|error| {
+            for extent in extents {
+                let is_compared =
+                    is_at_position && extent.len > 0 && error.raw_os_error() != Some(libc::EFAULT);
+                // SAFETY: the caller's promise.
+                let bytes =
+                    is_compared.then(|| unsafe { std::slice::from_raw_parts(extent.base, extent.len) });
+                descriptor.note_failure(extent, error, bytes.map(layout::Fingerprint::of));
+            }
+        })
     }
 
     /// Call it after a write.

@@ -7,7 +7,7 @@
 //! Two kinds of program go on differently:
 //!
 //! - stdio drops a buffer that it could not write, and puts the *next* one in its place. So if other bytes take the place of failed
-//!   ones, one more `fsync` fails.
+//!   ones, one more `fsync` fails. The failed bytes are gone by then, so each write's [`Fingerprint`] is taken as it arrives.
 //! - A database sees the error, and abandons the end of its log by writing further back. No runtime drops the error of a `pwrite`, so
 //!   after one of those that is enough. To rewrite the file's header is not: one more `fsync` fails.
 
@@ -16,6 +16,7 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use fuser::Errno;
+use layout::Fingerprint;
 use parking_lot::Mutex;
 use protocol::{FileId, Ranges};
 
@@ -25,8 +26,8 @@ use crate::kernel::open_files::OpenFile;
 /// An open file that has more separate failures than this also lacks the bytes between them.
 const RANGES_MAX: usize = 4096;
 
-/// A repeat of a failed write is known by this many of its first bytes.
-const SAMPLE_MAX: usize = 1024;
+/// The repeats of this many of an open file's failed writes are checked. If there are more, one more `fsync` fails.
+const UNREPEATED_MAX: usize = 256;
 
 /// The caller was killed, or asked for what no file here can do, as a program does that probes for a limit or a flag.
 const HARMLESS: [Errno; 4] = [Errno::EINTR, Errno::EFBIG, Errno::EINVAL, Errno::EOPNOTSUPP];
@@ -39,29 +40,37 @@ pub(crate) enum Target {
     End(u64),
 }
 
-impl Target {
-    /// `None` for an append.
-    fn start(&self) -> Option<u64> {
-        if let Self::Range(range) = self { Some(range.start) } else { None }
-    }
-}
-
-/// A write through the kernel, with its first bytes.
+/// A write, with the fingerprint of its bytes if other bytes could be taken for a repeat of them.
 pub(crate) struct Attempt {
-    target: Target,
-    sample: Vec<u8>,
+    pub target: Target,
+    pub fingerprint: Option<u64>,
 }
 
-impl Attempt {
-    /// Whether another write has the same bytes where it meets the sample. `None` if it does not meet it.
-    fn is_repeated_by(&self, target: &Target, bytes: &[u8]) -> Option<bool> {
-        let (own, other) = match (self.target.start(), target.start()) {
-            (None, None) => (0, 0),
-            (own, other) => own.zip(other)?,
-        };
-        let sample = self.sample.get(other.saturating_sub(own) as usize..)?;
-        let mut pairs = sample.iter().zip(bytes.get(own.saturating_sub(other) as usize..)?);
-        (pairs.len() > 0).then(|| pairs.all(|(failed, written)| failed == written))
+/// A failed write, and how far the same open file has come in writing its place again.
+struct Unrepeated {
+    is_append: bool,
+    /// For an append, it is counted like [`Missing::appended`].
+    place: Range<u64>,
+    expected: u64,
+    found: Fingerprint,
+    found_until: u64,
+}
+
+impl Unrepeated {
+    /// Takes in a later write. Returns whether the bytes are the same, once all have come. A repeat may come in other pieces.
+    fn compare(&mut self, start: u64, bytes: &[u8]) -> Option<bool> {
+        let end = self.place.end.min(start + bytes.len() as u64);
+        if (start..end).contains(&self.place.start) {
+            (self.found, self.found_until) = (Fingerprint::default(), self.place.start);
+        }
+        (start..end).contains(&self.found_until).then_some(())?;
+        let found = self.found.add(&bytes[(self.found_until - start) as usize..(end - start) as usize]);
+        self.found_until = end;
+        (end == self.place.end).then_some(found == self.expected)
+    }
+
+    fn offset(&self) -> u64 {
+        if self.is_append { u64::MAX } else { self.place.start }
     }
 }
 
@@ -83,8 +92,9 @@ struct Missing {
     at_end: u64,
     errno: Errno,
     manner: Manner,
-    /// The earliest failed write that no later one has met.
-    unrepeated: Option<Attempt>,
+    unrepeated: Vec<Unrepeated>,
+    /// How many bytes it has appended since its first failure.
+    appended: u64,
     /// One `fsync` must fail for bytes from this offset on, even if none are missing.
     doubted_from: Option<u64>,
 }
@@ -104,6 +114,36 @@ impl Missing {
     }
 
     /// For a write through the same open file.
+    fn compare(&mut self, target: &Target, bytes: &[u8]) {
+        let (is_append, place) = self.place_of(target);
+        for mut failed in std::mem::take(&mut self.unrepeated) {
+            match (failed.is_append == is_append).then(|| failed.compare(place.start, bytes)).flatten() {
+                Some(true) => {}
+                Some(false) => self.doubt(failed.offset()),
+                None => self.unrepeated.push(failed),
+            }
+        }
+    }
+
+    fn expect_repeat(&mut self, target: &Target, expected: u64) {
+        let ((is_append, place), found) = (self.place_of(target), Fingerprint::default());
+        let failed = Unrepeated { is_append, found_until: place.start, place, expected, found };
+        if self.unrepeated.len() < UNREPEATED_MAX {
+            self.unrepeated.push(failed);
+        } else {
+            self.doubt(failed.offset());
+        }
+    }
+
+    /// Whether a write is an append, and its [place](Unrepeated::place).
+    fn place_of(&self, target: &Target) -> (bool, Range<u64>) {
+        match target {
+            Target::Range(range) => (false, range.clone()),
+            Target::End(length) => (true, self.appended..self.appended + length),
+        }
+    }
+
+    /// For a write through the same open file.
     fn abandon_if_rewound(&mut self, written: &Range<u64>) {
         if self.manner == Manner::AtPosition || self.ranges.meets(&(0..written.end)) {
             return;
@@ -118,19 +158,15 @@ impl Missing {
 
 impl FailedWrites {
     /// For a write that has come from the kernel.
-    pub(crate) fn begin(&self, file: &Arc<OpenFile>, target: Target, bytes: &[u8]) -> Attempt {
+    pub(crate) fn begin(&self, file: &Arc<OpenFile>, target: &Target, bytes: &[u8]) {
         self.reduce(file.handle.id(), |missing| {
-            let failed = missing.unrepeated.as_ref().filter(|_| missing.is_of(file));
-            if let Some(is_repeated) = failed.and_then(|failed| failed.is_repeated_by(&target, bytes))
-                && let Some(replaced) = missing.unrepeated.take().filter(|_| !is_repeated)
-            {
-                missing.doubt(replaced.target.start().unwrap_or(u64::MAX));
+            if missing.is_of(file) {
+                missing.compare(target, bytes);
             }
         });
-        Attempt { target, sample: bytes[..bytes.len().min(SAMPLE_MAX)].to_vec() }
     }
 
-    /// Like [`Self::note`] for such a write, whose caller is in this call.
+    /// Like [`Self::note`] for a write whose caller is in this call.
     pub(crate) fn conclude(
         &self,
         file: &Arc<OpenFile>,
@@ -145,13 +181,7 @@ impl FailedWrites {
         };
         match outcome {
             Ok(()) => self.note(file, attempt.target, outcome),
-            Err(errno) => self.add(
-                file,
-                attempt.target.clone(),
-                errno,
-                manner,
-                (manner != Manner::AtOffset).then_some(attempt),
-            ),
+            Err(errno) => self.add(file, attempt, errno, manner),
         }
     }
 
@@ -165,10 +195,13 @@ impl FailedWrites {
                     }
                     missing.ranges.take(range);
                 }
-                Target::End(length) if missing.is_of(file) => missing.at_end -= missing.at_end.min(*length),
+                Target::End(length) if missing.is_of(file) => {
+                    missing.at_end -= missing.at_end.min(*length);
+                    missing.appended += length;
+                }
                 Target::End(_) => {}
             }),
-            Err(errno) => self.add(file, target, errno, Manner::Unknown, None),
+            Err(errno) => self.add(file, Attempt { target, fingerprint: None }, errno, Manner::Unknown),
         }
     }
 
@@ -177,7 +210,7 @@ impl FailedWrites {
             missing.ranges.take(&(size..u64::MAX));
             missing.at_end = 0;
             missing.doubted_from.take_if(|from| *from >= size);
-            missing.unrepeated.take_if(|failed| failed.target.start().is_none_or(|start| start >= size));
+            missing.unrepeated.retain(|failed| failed.offset() < size);
         });
     }
 
@@ -200,10 +233,9 @@ impl FailedWrites {
     fn add(
         &self,
         file: &Arc<OpenFile>,
-        target: Target,
+        Attempt { target, fingerprint }: Attempt,
         errno: Errno,
         manner: Manner,
-        attempt: Option<Attempt>,
     ) {
         if HARMLESS.contains(&errno) {
             return;
@@ -220,13 +252,16 @@ impl FailedWrites {
                 at_end: 0,
                 errno,
                 manner,
-                unrepeated: None,
+                unrepeated: Vec::new(),
+                appended: 0,
                 doubted_from: None,
             });
             all.len() - 1
         });
         all[place].manner = manner.max(all[place].manner);
-        all[place].unrepeated = all[place].unrepeated.take().or(attempt);
+        if let Some(expected) = fingerprint.filter(|_| manner != Manner::AtOffset) {
+            all[place].expect_repeat(&target, expected);
+        }
         match target {
             Target::Range(range) => all[place].ranges.add(range, RANGES_MAX),
             // It may be the same append that has failed again.

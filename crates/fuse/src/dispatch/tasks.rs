@@ -173,8 +173,9 @@ impl Dispatcher {
         let changed =
             end.map(|end| if placement == Placement::AtOffset { write.offset..end } else { 0..u64::MAX });
         let (offset, is_far, appended) = (write.offset, write.offset_is == Offset::Far, file);
-        let attempt =
-            write.target().map(|target| volume.files.opens.failed_writes.begin(&write.file, target, bytes));
+        let attempt = write
+            .attempt()
+            .inspect(|it| volume.files.opens.failed_writes.begin(&write.file, &it.target, bytes));
         let conclude = move |outcome: std::result::Result<(), Errno>| {
             // A failure is noted with its caller's system call, and a look at that can take a wait.
             let (failure, success) = if outcome.is_err() { (attempt, None) } else { (None, attempt) };

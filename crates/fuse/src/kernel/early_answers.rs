@@ -183,8 +183,8 @@ impl EarlyAnswers {
         // A failed call has written a prefix, so no piece follows one that has failed.
         let may_follow = OptionFuture::from(earlier).await.is_none_or(|earlier| earlier.is_ok());
         let outcome = if may_follow { store.await } else { Err(Errno::EIO) };
-        if let Some(target) = write.target() {
-            self.files.opens.failed_writes.note(&write.file, target, outcome);
+        if let Some(attempt) = write.attempt() {
+            self.files.opens.failed_writes.conclude(&write.file, None, attempt, outcome);
         }
         if may_follow {
             let range = write.offset..write.offset + write.length as u64;

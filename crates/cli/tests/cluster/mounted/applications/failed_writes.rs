@@ -45,6 +45,17 @@ impl<'a> Account<'a> {
     }
 }
 
+/// The servers are down from the script's "ready" until its "failed".
+fn run_through_an_outage(script: &str) -> Site {
+    let site = Site::on(launch_in_memory(&["--deadline=5s"]));
+    let kill = || site.cluster.kill_all((0..site.cluster.plan().servers).map(Node::Store)).unwrap();
+    cue(site.run("python3").args(["-c", script]), kill, |next_line| {
+        assert_eq!(next_line(), "failed");
+        site.cluster.up().unwrap();
+    });
+    site
+}
+
 /// CN2.
 #[test]
 fn fsync_fails_until_a_failed_write_is_repeated_or_cut_off() {
@@ -101,12 +112,7 @@ while fails(os.write, file, block):
     pass
 os.fsync(file)
 "#;
-    let site = Site::on(launch_in_memory(&["--deadline=5s"]));
-    let kill = || site.cluster.kill_all((0..site.cluster.plan().servers).map(Node::Store)).unwrap();
-    cue(site.run("python3").args(["-c", script]), kill, |next_line| {
-        assert_eq!(next_line(), "failed");
-        site.cluster.up().unwrap();
-    });
+    let site = run_through_an_outage(script);
     wait_until("a read", || {
         Ok(fs::read(site.mount(1).join("file")).is_ok_and(|bytes| bytes == [b'x'; 600_000]))
     })
@@ -153,6 +159,50 @@ fn fsync_fails_if_other_bytes_have_taken_the_place_of_a_failed_write() {
         assert_eq!(errno(file.sync_all()), (next != 1).then_some(libc::EDQUOT));
         file.sync_all().unwrap();
     }
+}
+
+/// DI2.
+#[test]
+fn a_repeat_is_compared_to_its_last_byte_in_whatever_pieces_it_comes() {
+    let site = Site::new();
+    let account = Account::new(&site);
+    let cases = [(false, 0), (false, 1), (true, 0), (true, 1)].map(|(appends, last)| {
+        let path = account.path.join(format!("{appends}-{last}"));
+        (File::options().write(true).append(appends).create_new(true).open(path).unwrap(), last)
+    });
+    account.fill();
+    for length in [9000, 9000, 4000] {
+        cases.iter().for_each(|(file, _)| assert!((&*file).write(&vec![0; length]).is_err()));
+    }
+    account.make_room();
+    for (mut file, last) in cases {
+        [&[0; 4000][..], &[0; 4999], &[last, 7]].iter().for_each(|piece| file.write_all(piece).unwrap());
+        assert_eq!(errno(file.sync_all()), (last != 0).then_some(libc::EDQUOT));
+        file.sync_all().unwrap();
+    }
+}
+
+/// DI2.
+#[test]
+fn so_is_the_repeat_of_a_direct_write() {
+    let script = r#"
+import os
+def fails(call, *arguments):
+    try:
+        call(*arguments)
+    except OSError:
+        return True
+file, block = os.open("file", os.O_RDWR | os.O_CREAT), bytes(200000)
+os.write(file, block)
+print("ready", flush=True), input()
+assert fails(os.write, file, block + b"a")
+print("failed", flush=True)
+while fails(os.write, file, block + b"b"):
+    pass
+assert fails(os.fsync, file)
+os.fsync(file)
+"#;
+    run_through_an_outage(script);
 }
 
 /// CN1.
