@@ -37,7 +37,7 @@ use tokio::sync::watch;
 
 use super::locks::{Decision, FileLocks};
 use super::schema::{Detail, INODES};
-use super::{Change, Command, holds, permits, writers};
+use super::{Change, Command, holds, permits, unwanted_locks, writers};
 use crate::silences::Silences;
 use crate::{Leader, NotLeader, cluster};
 
@@ -58,8 +58,8 @@ const DOUBTS_WAIT: Duration = Duration::from_secs(3);
 /// A lapse that has taken this long looks for files that can go ahead of the rest, and so on at this interval.
 const PARTIAL_LAPSE_INTERVAL: Duration = Duration::from_secs(2);
 
-/// The most files that are kept for [`Leases::regain`]. Most lapsed clients never return.
-const UNWANTED_MAX: usize = 1 << 16;
+/// The most files of one lease that are kept for [`Leases::regain`].
+const UNWANTED_MAX: usize = 1 << 14;
 
 /// Files, each listed once with each of its groups.
 type ToFence = Vec<(FileId, GroupId)>;
@@ -80,8 +80,6 @@ struct Memory {
     /// The leases that lapse at the next tick, because their clients have given them up.
     given_up: BTreeSet<LeaseId>,
     files: BTreeMap<FileId, FileLocks>,
-    /// The files that a lapsed lease had locked exclusively, and that nobody has asked to lock since.
-    unwanted: BTreeMap<FileId, LeaseId>,
     /// The files on which a try may be waiting for each client's word.
     doubts: BTreeMap<LeaseId, watch::Sender<BTreeSet<FileId>>>,
 }
@@ -141,10 +139,11 @@ impl Leases {
         self.decide(lease, term, claim.file, Some(claim), awaited).await
     }
 
-    /// The client may be back before its lapse is over. It is then kept waiting for a renewal's time at most.
+    /// The client may be back before its lapse is over, or before others have declared their locks to a new leader. It is then
+    /// kept waiting for a renewal's time at most.
     pub async fn regain(&self, call: protocol::namespace::RegainLocks) -> Result<Vec<FileId>, NotLeader> {
         for _ in 0..RENEWAL_TICKS {
-            if !self.memory.lock().lapsing.contains(&call.lapsed) {
+            if self.memory.lock().can_judge(&call) {
                 break;
             }
             tokio::time::sleep(TICK).await;
@@ -152,7 +151,10 @@ impl Leases {
         let regained = self.admit(call.lease, Term(self.leader.term()), |memory, tables| {
             let mut files = Vec::new();
             for claim in call.claims {
-                if memory.unwanted.get(&claim.file) == Some(&call.lapsed)
+                // A restore may have forgotten a grant.
+                if self.leader.era().contains(call.lapsed.0)
+                    && unwanted_locks::last_holder(tables, claim.file)? == Some(call.lapsed)
+                    && memory.files.get(&claim.file).is_none_or(|it| !it.is_wanted_by_others(call.lease))
                     && holds::is_held_by(tables, claim.file, call.lease)?
                 {
                     files.push(claim.file);
@@ -199,6 +201,9 @@ impl Leases {
             other => return Ok(other.map(|_| None)),
         };
         if verdict == Some(Verdict::Granted) && patience != Patience::Test {
+            if self.leader.peek(|tables| unwanted_locks::last_holder(tables, file))?.is_some() {
+                self.leader.propose(None, Command::new(&self.leader, Change::LockPassedOn(file))).await?;
+            }
             self.await_earlier_eras().await?;
             self.cluster.await_cuts(file).await?;
         }
@@ -433,12 +438,16 @@ impl Leases {
                 deposed = self.release_settled(groups.clone(), &leases) => return deposed,
             }
         }
-        let end = |&lease| self.leader.propose(None, Command::new(&self.leader, Change::LapseLease(lease)));
+        let end = |&lease| async move {
+            let propose = |change| self.leader.propose(None, Command::new(&self.leader, change));
+            let unwanted = self.memory.lock().unwanted_files(lease);
+            if !unwanted.is_empty() {
+                propose(Change::LocksUnwanted(lease, unwanted)).await?;
+            }
+            propose(Change::LapseLease(lease)).await
+        };
         try_join_all(leases.iter().map(end)).await?;
-        for lease in leases {
-            self.memory.lock().note_unwanted(lease);
-            self.forget(lease);
-        }
+        leases.into_iter().for_each(|lease| self.forget(lease));
         Ok(())
     }
 
@@ -491,22 +500,22 @@ impl Leases {
 
 impl Memory {
     fn declare(&mut self, lease: LeaseId, claim: Claim) {
-        let (file, locks) = (claim.file, self.files.entry(claim.file).or_default());
-        locks.declare(lease, claim);
-        if self.unwanted.get(&file).is_some_and(|&lapsed| locks.is_wanted_by_others(lapsed)) {
-            self.unwanted.remove(&file);
-        }
+        self.files.entry(claim.file).or_default().declare(lease, claim);
     }
 
-    fn note_unwanted(&mut self, lease: LeaseId) {
-        for (&file, locks) in &self.files {
-            if locks.may_guard_others_for(lease) && !locks.is_wanted_by_others(lease) {
-                if self.unwanted.len() >= UNWANTED_MAX {
-                    self.unwanted.pop_first();
-                }
-                self.unwanted.insert(file, lease);
-            }
-        }
+    fn unwanted_files(&self, lease: LeaseId) -> Vec<FileId> {
+        let is_unwanted = |it: &FileLocks| it.may_guard_others_for(lease) && !it.is_wanted_by_others(lease);
+        self.files
+            .iter()
+            .filter(|(_, locks)| is_unwanted(locks))
+            .map(|(&file, _)| file)
+            .take(UNWANTED_MAX)
+            .collect()
+    }
+
+    fn can_judge(&self, call: &protocol::namespace::RegainLocks) -> bool {
+        let mut files = call.claims.iter().filter_map(|claim| self.files.get(&claim.file));
+        !self.lapsing.contains(&call.lapsed) && files.all(FileLocks::has_heard_all)
     }
 
     /// Wakes the requests of the clients whose word a try on this file is waiting for. Returns whether there are any.

@@ -143,6 +143,11 @@ impl FileLocks {
             || self.held().any(|held| held.lease == lease && held.lock.guards_others())
     }
 
+    /// Whether no client may still have a lock from an earlier leader that it has not declared.
+    pub fn has_heard_all(&self) -> bool {
+        self.unheard.is_empty()
+    }
+
     /// Whether any other client holds a lock, may hold one, or waits for one.
     pub fn is_wanted_by_others(&self, lease: LeaseId) -> bool {
         let askers = self

@@ -52,6 +52,7 @@ mod takeovers;
 #[cfg(test)]
 mod tests;
 mod trash;
+mod unwanted_locks;
 mod unwritten;
 mod usage;
 mod writers;
@@ -202,6 +203,9 @@ enum Change {
     JoinWriting(protocol::namespace::BeginWriting),
     /// A `Run` that lapsed writers are in the way of, too.
     StartProgram(protocol::namespace::Run),
+    /// See [`unwanted_locks`].
+    LocksUnwanted(protocol::namespace::LeaseId, Vec<FileId>),
+    LockPassedOn(FileId),
 }
 
 impl Change {
@@ -427,6 +431,8 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::LearnNotes(notes) => encode(restored::learn(edit.tables, notes)),
         Change::Rescue(entry) => encode(restored::pin(edit.tables, entry)),
         Change::Checked(era) => encode(restored::note_checked(edit.tables, era)),
+        Change::LocksUnwanted(lease, files) => encode(unwanted_locks::note(edit.tables, lease, &files)),
+        Change::LockPassedOn(file) => encode(unwanted_locks::forget(edit.tables, file).map_err(Stop::from)),
         Change::LeaveLimbo(ids) => encode(limbo::leave(edit, ids)),
     }
 }

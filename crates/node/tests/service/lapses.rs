@@ -404,6 +404,34 @@ fn a_lost_lock_that_nobody_else_wanted_is_taken_again_and_stops_nobody() {
 }
 
 #[test]
+fn a_new_leader_knows_whether_anybody_has_had_a_lapsed_lock() {
+    for passes_on in [None, Some("before the election"), Some("after it")] {
+        scenario(async |site| {
+            let (a, b) = clients(site, false).await;
+            let (data, lock) = (open(&a, "data").await, overwrite(&a, "lock").await);
+            let lock_briefly = async |when| {
+                if passes_on == Some(when) {
+                    b.open_for(lock.id(), Access::READ).await.unwrap().lock(exclusive()).await.unwrap();
+                }
+                sleep(seconds(5)).await;
+            };
+            let machine = site.world.node("a");
+            let meanwhile = async {
+                sleep(LEASE_TIME * 2).await;
+                lock_briefly("before the election").await;
+                site.stop("m0").await;
+                site.start("m0").await;
+                sleep(LEASE_TIME).await;
+                lock_briefly("after it").await;
+            };
+            machine.suspend(meanwhile).await;
+            sleep(seconds(20)).await;
+            assert_eq!(data.write(0, b"later").await.is_ok(), passes_on.is_none(), "{passes_on:?}");
+        });
+    }
+}
+
+#[test]
 fn a_programs_start_fences_a_writer_that_has_lapsed() {
     scenario(async |site| {
         let (a, b) = clients(site, false).await;

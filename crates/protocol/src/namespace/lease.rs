@@ -78,7 +78,7 @@ pub struct RenewLease {
 pub struct ConfirmLease(pub LeaseId);
 
 /// Holds again, under a new lease, the locks on each file that nobody else has asked to lock since the old one lapsed. The reply
-/// lists those files. Only the leader that ended the old lease knows them.
+/// lists those files.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RegainLocks {
     /// The old lease.

@@ -81,6 +81,8 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         | Change::RevisePromises(_)
         | Change::Revoke(_)
         | Change::AdoptRules
+        | Change::LocksUnwanted(..)
+        | Change::LockPassedOn(_)
         | Change::SetQuota(_)
         | Change::NoteReads(_)
         | Change::StartProgram(_)
