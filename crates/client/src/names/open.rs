@@ -238,11 +238,12 @@ impl Client {
                     }
                 }
                 reply => {
-                    let reply = reply?;
-                    if reply.grant == Grant::AfterRecall {
-                        self.session()
-                            .await_recall(reply.inode.attributes.id, self.credentials().uid)
-                            .await?;
+                    let mut reply = reply?;
+                    if reply.grant == Grant::AfterRecall
+                        && let Body::File(contents) = &mut reply.inode.body
+                    {
+                        let (id, user) = (reply.inode.attributes.id, self.credentials().uid);
+                        contents.may_lack_writes = self.session().await_recall(id, user).await?;
                     }
                     return Ok(Committed { reservation, intent, asked, reply });
                 }

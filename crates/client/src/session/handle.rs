@@ -158,6 +158,10 @@ impl Handle {
     /// Takes note of the inode by which this open was judged.
     pub(crate) fn note_inode(&self, inode: &Inode) {
         self.0.watch.session.note_times(super::atimes::known_times(inode));
+        // A cached inode can be older than the loss, so it may only raise the doubt.
+        if matches!(inode.body, Body::File(Contents { may_lack_writes: true, .. })) {
+            self.note_losses(inode);
+        }
         if let Body::File(Contents { only_owner: Some(owner), .. }) = inode.body {
             self.0.only_owner.get_or_init(|| owner);
         }
@@ -200,6 +204,7 @@ impl Handle {
                 writer: None,
                 has_had_writer: false,
                 is_written_elsewhere: false,
+                may_lack_writes: false,
                 times: None,
             }
         });

@@ -75,6 +75,7 @@ impl Session {
         let link = self.meta.with_deadline(Some(FAREWELL));
         self.end_all_grants(&link).await?;
         let Some(lease) = lease else { return Ok(()) };
+        link.in_time(self.report_losses(&link)).await??;
         // The end of the lease would close them too, but their sizes would be lost.
         let closed = mem::take(&mut self.state.lock().closed);
         for holds in closed.chunks(MAX_HOLDS) {
@@ -98,6 +99,7 @@ impl Session {
         }
         self.resume_writers(link, lease).await?;
         self.introduce(link, lease).await?;
+        self.report_losses(link).await?;
         let regained = self.regain_locks(link, lease).await?;
         let state = &mut *self.state.lock();
         self.note_regained(state, regained);
@@ -187,6 +189,11 @@ impl Session {
         state.files.values_mut().for_each(|open| open.holdings.lose());
         let spoilt = state.files.iter().filter(|(_, open)| open.buffer.lose_lease());
         Vec::from_iter(spoilt.map(|(&id, _)| id)).into_iter().for_each(|id| state.note_spoilt(id));
+        if state.permits.is_listening {
+            // The service doubts every file that had a permit, until a report leaves it out.
+            let unsent = state.files.iter().filter(|(_, open)| !open.buffer.is_empty()).map(|(id, _)| id);
+            state.report_later(Vec::from_iter(unsent.chain(state.spoilt.keys()).copied()));
+        }
         Self::lose_permits(state);
         self.lease_news.notify_waiters();
         state.lapsed = state.lease;
@@ -221,6 +228,9 @@ impl Session {
                     Some((state.lease?, mem::take(&mut state.closed), mem::take(&mut state.close_waiters)))
                 })
                 .await;
+            if let Err(error) = self.report_losses(&self.patient).await {
+                tracing::warn!(%error, "cannot tell other nodes of lost writes");
+            }
             for holds in closed.chunks(MAX_HOLDS) {
                 // A lease that has lapsed has no holds left to close.
                 if let Err(error) = self.patient.call(CloseAndReport::new(lease, holds.iter().cloned())).await

@@ -16,6 +16,7 @@ mod inode_leases;
 mod keepalive;
 mod lock_table;
 mod locks;
+mod loss_reports;
 mod lost_writes;
 mod mount;
 mod name_cache;
@@ -96,6 +97,8 @@ pub(crate) struct Session {
     /// Raised when the request for notices lacks a file on which a permit is wanted.
     notices_due: Notify,
     recall_slots: PerUser,
+    /// Held while a report of lost writes is on its way, so that none overtakes another.
+    loss_reporter: tokio::sync::Mutex<()>,
     /// See [`Client::watch_callers`](crate::Client::watch_callers).
     pub callers: OnceLock<Liveness>,
 }
@@ -126,6 +129,7 @@ struct State {
     spoilt: BTreeMap<FileId, Arc<Buffer>>,
     /// Those about whose losses the service has yet to be asked, with their groups.
     undated: BTreeMap<FileId, Vec<GroupId>>,
+    loss_reports: loss_reports::LossReports,
     /// The truncates and changes of times that are under way, each with its bypass if the file has been open meanwhile.
     inode_changes: BTreeMap<(FileId, u64), Option<Bypass>>,
     /// What cancels each merge of mapped pages that may still land: see [`write_back`].
@@ -154,6 +158,8 @@ struct OpenFile {
     has_had_writer: bool,
     /// See [`Handle::is_written_elsewhere`].
     is_written_elsewhere: bool,
+    /// See [`protocol::namespace::Contents::may_lack_writes`].
+    may_lack_writes: bool,
     /// As its latest open found them: see [`atimes`].
     times: Option<protocol::namespace::Attributes>,
 }
@@ -202,6 +208,7 @@ impl Session {
             undeclared: BTreeSet::new(),
             spoilt: BTreeMap::new(),
             undated: BTreeMap::new(),
+            loss_reports: BTreeMap::new(),
             inode_changes: BTreeMap::new(),
             merges: BTreeMap::new(),
             is_ending: false,
@@ -237,6 +244,7 @@ impl Session {
             buffer_memory: Arc::default(),
             notices_due: Notify::new(),
             recall_slots: PerUser::new(permits::RECALLS_PER_USER_MAX),
+            loss_reporter: Default::default(),
             callers: OnceLock::new(),
         };
         session.take_lease(&session.meta).await?;

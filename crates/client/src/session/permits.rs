@@ -47,7 +47,7 @@ pub(super) struct FilePermit {
 #[derive(Default)]
 pub(super) struct Permits {
     /// Whether to listen for notices. A client that never opens a buffered file sends no such request.
-    is_listening: bool,
+    pub is_listening: bool,
     /// The recalls in the last notices. One of them may name a permit whose grant has yet to arrive.
     recalled: BTreeSet<PermitId>,
     /// The files on which a permit was denied, newest first.
@@ -144,16 +144,13 @@ impl Session {
         }
     }
 
-    /// Waits until the permits that this client's hold conflicts with have ended.
-    pub async fn await_recall(&self, file: FileId, user: u32) -> Result<()> {
-        if !sabotaged(Sabotage::OpenWithoutRecall) {
-            let recall = async {
-                let _slot = self.recall_slots.acquire(user).await;
-                self.patient.call(AwaitRecall(file)).await
-            };
-            self.despite_a_lapse(recall).await??;
-        }
-        Ok(())
+    /// Waits until the permits that this client's hold conflicts with have ended. Returns whether the file may then lack writes.
+    pub async fn await_recall(&self, file: FileId, user: u32) -> Result<bool> {
+        let recall = async {
+            let _slot = self.recall_slots.acquire(user).await;
+            self.patient.call(AwaitRecall(file)).await
+        };
+        Ok(!sabotaged(Sabotage::OpenWithoutRecall) && self.despite_a_lapse(recall).await??)
     }
 
     /// Bounds a wait for a recall. It outlasts the lease of a holder that has died, however short the deadline is,
@@ -293,6 +290,7 @@ impl Session {
     }
 
     async fn exchange(self: &Arc<Self>, file: FileId, hold: HoldId) -> Result<()> {
+        self.report_losses(&self.patient).await?;
         let lease = self.until(|state| state.lease).await;
         let (usage, others_may_buffer) = {
             let state = &mut *self.state.lock();

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::schema::Node;
 use super::takeovers::{self, Actor, Lineage, Takeover, Use};
-use super::{Change, Outcome, Stop, answer, cache, encode, entries, holds, require, writers};
+use super::{Change, Outcome, Stop, answer, cache, encode, entries, holds, lost_buffers, require, writers};
 
 /// As the log holds it.
 #[derive(Serialize, Deserialize)]
@@ -118,6 +118,10 @@ impl Signature {
         }
         takeovers::join(tables, file, &self.actor, &self.gaps)?;
         let is_alone = !writers::has_other_live_writer(tables, file, self.lease)?;
+        // A rank that has joined its lapsed siblings has taken nothing from them.
+        if change.truncates() || is_alone && !writers::has_lapsed_writer(tables, file)? {
+            lost_buffers::forget(tables, file)?;
+        }
         if is_alone || change.truncates() || takeovers::is_new_run(tables, file, &self.actor)? {
             let is_mere_open =
                 !creates && !change.truncates() && writers::fenced_at(tables, file)? != now.position;

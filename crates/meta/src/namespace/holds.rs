@@ -39,6 +39,11 @@ pub fn retake(edit: &mut Edit, Retake { lease, holds }: Retake) -> Result<(), St
     Ok(())
 }
 
+pub fn begin_lapse(edit: &mut Edit, lease: LeaseId) -> Result<(), Stop> {
+    super::lost_buffers::note_lapse(edit.tables, lease)?;
+    lapse_in_part(edit, lease, &BTreeSet::new(), &BTreeSet::new())
+}
+
 pub fn lapse(edit: &mut Edit, lease: LeaseId) -> Result<(), Stop> {
     let rows: Vec<_> =
         edit.tables.range(HOLDS, (lease.0, 0)..=(lease.0, u64::MAX)).collect::<Result<_, _>>()?;

@@ -413,7 +413,7 @@ impl Leases {
         self.cluster.note_lapses(&leases)?;
         let revoke = |&lease| async move {
             let propose = |change| self.leader.propose(None, Command::new(&self.leader, change));
-            propose(Change::LapseInPart { lease, settled: BTreeSet::new(), kept: BTreeSet::new() }).await?;
+            propose(Change::BeginLapse(lease)).await?;
             propose(Change::Revoke(Revoke::of_lapsed(lease, self.leader.now()))).await
         };
         try_join_all(leases.iter().map(revoke)).await?;

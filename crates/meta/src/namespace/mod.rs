@@ -24,6 +24,7 @@ mod leases;
 mod limbo;
 mod lock_file;
 mod locks;
+mod lost_buffers;
 mod make;
 mod measurer;
 mod mount_service;
@@ -206,6 +207,9 @@ enum Change {
     /// See [`unwanted_locks`].
     LocksUnwanted(protocol::namespace::LeaseId, Vec<FileId>),
     LockPassedOn(FileId),
+    /// A first `LapseInPart`, which also notes the [`lost_buffers`].
+    BeginLapse(protocol::namespace::LeaseId),
+    ReportLosses(protocol::namespace::ReportLosses),
 }
 
 impl Change {
@@ -433,6 +437,8 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::Checked(era) => encode(restored::note_checked(edit.tables, era)),
         Change::LocksUnwanted(lease, files) => encode(unwanted_locks::note(edit.tables, lease, &files)),
         Change::LockPassedOn(file) => encode(unwanted_locks::forget(edit.tables, file).map_err(Stop::from)),
+        Change::BeginLapse(lease) => encode(holds::begin_lapse(edit, lease)),
+        Change::ReportLosses(call) => encode(lost_buffers::report(edit.tables, call)),
         Change::LeaveLimbo(ids) => encode(limbo::leave(edit, ids)),
     }
 }

@@ -87,6 +87,7 @@ pub fn finish(edit: &mut Edit, FinishRecode { copy, names }: FinishRecode) -> Re
         super::paths::add(edit.tables, copy, place.parent, cookie)?;
     }
     xattr::copy_all(edit.tables, id, copy)?;
+    super::lost_buffers::copy_all(edit.tables, id, copy)?;
     super::takeovers::copy_all(edit.tables, id, copy)?;
     node.attributes = Attributes { id: copy, mtime: node.attributes.mtime, ..original.attributes };
     if let (Detail::File { has_changed_owner: new, .. }, Detail::File { has_changed_owner: old, .. }) =

@@ -5,7 +5,7 @@ use protocol::FileId;
 use protocol::namespace::{Access, Cookie, Place, Refusal, Rename, RenameMode};
 
 use super::schema::{Child, Detail, Node};
-use super::{Edit, Stop, entries, quota, remove, require};
+use super::{Edit, Stop, entries, lost_buffers, quota, remove, require};
 
 /// The directories that a rename would move as things stand, and where to.
 pub fn directories(tables: &Tables, call: &Rename) -> Result<Vec<(FileId, Place)>, Stop> {
@@ -46,6 +46,7 @@ fn replace(edit: &mut Edit, call: &Rename, source: Child, target: Option<Child>)
             remove::require_empty_directory(edit.tables, target)?;
         } else {
             require(!target.is_directory(), Refusal::IsDirectory)?;
+            require_whole(edit, source)?;
         }
     }
     quota::check_move(edit, source.id, (Some(from.parent), to.parent), target.map(|it| it.id))?;
@@ -63,12 +64,18 @@ fn exchange(edit: &mut Edit, call: &Rename, source: Child, target: Child) -> Res
     let Rename { from, to, .. } = call;
     may_move(edit, source, from, to)?;
     may_move(edit, target, to, from)?;
+    require_whole(edit, source).and(require_whole(edit, target))?;
     quota::check_move(edit, source.id, (Some(from.parent), to.parent), Some(target.id))?;
     quota::check_move(edit, target.id, (Some(to.parent), from.parent), Some(source.id))?;
     edit.detach(from, source)?;
     edit.detach(to, target)?;
     arrive(edit, to, source, Some(target.cookie))?;
     arrive(edit, from, target, Some(source.cookie))
+}
+
+/// For a file that is to take another's place.
+fn require_whole(edit: &Edit, file: Child) -> Result<(), Stop> {
+    Ok(require(!lost_buffers::is_doubted(edit.tables, file.id)?, Refusal::MayLackWrites)?)
 }
 
 fn arrive(edit: &mut Edit, place: &Place, child: Child, freed: Option<Cookie>) -> Result<(), Stop> {

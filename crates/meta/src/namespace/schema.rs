@@ -166,6 +166,7 @@ impl Node {
                     closed,
                     allocation: super::allocation::bounds(tables, self.attributes.id)?,
                     is_at_rest,
+                    may_lack_writes: super::lost_buffers::is_doubted(tables, self.attributes.id)?,
                     only_writer: if knows_all_opens && !is_at_rest {
                         super::writers::only(tables, self.attributes.id)?
                     } else {

@@ -38,7 +38,9 @@ use super::takeovers::Actor;
 use super::trash;
 use super::unwritten::Sharing;
 use super::usage::{self, Step};
-use super::{Change, Command, Stake, Stop, answer, attributes, find, holds, ids, limbo, rename, xattr};
+use super::{
+    Change, Command, Stake, Stop, answer, attributes, find, holds, ids, limbo, lost_buffers, rename, xattr,
+};
 use crate::cluster::Need;
 use crate::{Leader, NotLeader, cluster};
 
@@ -273,7 +275,13 @@ impl Service {
                 return Ok(wire::encode(&self.cluster.fence(&groups).await?));
             }
             Request::DateLoss(call) => return Ok(wire::encode(&self.cluster.date_loss(call).await?)),
-            Request::AwaitRecall(call) => return Ok(wire::encode(&self.recalls.finish(call.0).await?)),
+            Request::AwaitRecall(call) => {
+                self.recalls.finish(call.0).await?;
+                return Ok(wire::encode(
+                    &self.leader.peek(|tables| lost_buffers::is_doubted(tables, call.0))?,
+                ));
+            }
+            Request::ReportLosses(call) => Change::ReportLosses(call),
             Request::AwaitNotices(call) => {
                 return Ok(wire::encode(&self.recalls.await_notices(call, &self.cluster).await?));
             }

@@ -222,7 +222,7 @@ pub fn may_be_forgotten(tables: &Tables, file: &Node) -> Result<bool, Error> {
 
 /// A forgotten writer counts as lapsed with the leases of its era.
 fn may_have_lapsed_writer(tables: &Tables, file: &Node) -> Result<bool, Error> {
-    Ok(writers(tables, file.attributes.id, true).next().transpose()?.is_some()
+    Ok(has_lapsed_writer(tables, file.attributes.id)?
         || may_be_forgotten(tables, file)? && !holds::has_lease_below(tables, history::era(tables)?.base())?)
 }
 
@@ -248,13 +248,16 @@ pub fn files(tables: &Tables, from: FileId, limit: usize) -> Result<Vec<FileId>,
 pub fn only(tables: &Tables, file: FileId) -> Result<Option<Hold>, Error> {
     let live = writers(tables, file, false).take(2).collect::<Result<Vec<_>, _>>()?;
     let [writer] = live[..] else { return Ok(None) };
-    let has_lapsed = writers(tables, file, true).next().transpose()?.is_some();
-    Ok((!has_lapsed && pending_token(tables, file)?.is_none()).then_some(writer))
+    Ok((!has_lapsed_writer(tables, file)? && pending_token(tables, file)?.is_none()).then_some(writer))
 }
 
 /// The leases that have a live writer of the file.
 pub fn live_leases(tables: &Tables, file: FileId) -> Result<BTreeSet<LeaseId>, Error> {
     writers(tables, file, false).map(|writer| Ok(writer?.lease)).collect()
+}
+
+pub fn has_lapsed_writer(tables: &Tables, file: FileId) -> Result<bool, Error> {
+    Ok(writers(tables, file, true).next().transpose()?.is_some())
 }
 
 pub fn has_live_writer(tables: &Tables, file: FileId) -> Result<bool, Error> {

@@ -28,6 +28,7 @@ mod late_truncates;
 mod leftovers;
 mod locks;
 mod losses;
+mod lost_buffers;
 mod migrations;
 mod networks;
 mod opens;

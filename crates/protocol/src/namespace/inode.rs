@@ -247,6 +247,8 @@ pub struct Contents {
     pub is_at_rest: bool,
     /// Its writer, if it had just one. That client knows what to add.
     pub only_writer: Option<super::Hold>,
+    /// Whether a node may have lost buffered writes to it, and no writer has taken it over since.
+    pub may_lack_writes: bool,
 }
 
 impl Contents {

@@ -51,7 +51,8 @@ pub use lock::{
 pub use origin::{Author, JobRun, Origin, Point, Process};
 pub use permission::{Access, Credentials, MAX_GROUPS, MODE_BITS, Protection, SET_ID_BITS};
 pub use permit::{
-    AwaitNotices, AwaitRecall, DateLoss, Exchange, Grant, Intent, Notices, Permit, PermitId, Usage,
+    AwaitNotices, AwaitRecall, DateLoss, Exchange, Grant, Intent, Notices, Permit, PermitId, ReportLosses,
+    Usage,
 };
 pub use quota::{
     FREEING_TIME, GetHeadroom, GetQuotas, Headroom, Headrooms, Limits, ListQuotas, OwnQuotas, Quota,
@@ -145,7 +146,7 @@ crate::calls! {
         ExcludeWriters => Answer<FencingToken>,
         Run => Answer<()>,
         Exchange => Answer<Grant>,
-        AwaitRecall => (),
+        AwaitRecall => bool,
         AwaitNotices => Notices,
         ConfirmLease => Option<FencingToken>,
         AwaitVerdict => Result<Option<Verdict>, LeaseError>,
@@ -167,6 +168,7 @@ crate::calls! {
         ListQuotas => Answer<QuotaPage>,
         GetHeadroom => Headrooms,
         RegainLocks => Vec<FileId>,
+        ReportLosses => Answer<()>,
     }
 }
 

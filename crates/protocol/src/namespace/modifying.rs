@@ -74,6 +74,7 @@ impl Request {
             | Self::ReadLink(_)
             | Self::RegainLocks(_)
             | Self::RenewLease(_)
+            | Self::ReportLosses(_)
             | Self::ResumeWriting(_)
             | Self::Retake(_)
             | Self::Revoke(_)

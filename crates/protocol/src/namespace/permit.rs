@@ -82,6 +82,8 @@ pub struct Exchange {
 }
 
 /// Recalls the permits on a file that its holds no longer allow, and waits until they have ended.
+///
+/// The reply is the new value of [`super::Contents::may_lack_writes`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitRecall(pub FileId);
 
@@ -122,4 +124,15 @@ pub struct DateLoss {
     pub age: std::time::Duration,
     /// Whether that clock is never frozen, so that the lease really stood.
     pub trusts_clock: bool,
+}
+
+/// Names all the files that lack writes which were buffered under a lease, so that no other node publishes one.
+///
+/// A client sends it before it gives up the permit on such a file, after a lapse, and when it has written one again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportLosses {
+    /// It may have lapsed.
+    pub lease: LeaseId,
+    /// These replace the files of any earlier report.
+    pub files: std::collections::BTreeSet<FileId>,
 }

@@ -103,6 +103,8 @@ pub enum Refusal {
     TakenOver,
     #[error("another node has moved the directory during the call")]
     Displaced,
+    #[error("a node may have lost buffered writes to it; write it again, or accept it as it is with `touch`")]
+    MayLackWrites,
 }
 
 impl Refusal {
@@ -134,6 +136,7 @@ impl Refusal {
             Self::OverQuota { .. } => libc::EDQUOT,
             Self::TextBusy => libc::ETXTBSY,
             Self::Recalling | Self::Displaced => libc::ESTALE,
+            Self::MayLackWrites => libc::EIO,
             Self::TooManyLocks => libc::ENOLCK,
             Self::Lapsed | Self::LockLost | Self::Forgotten | Self::UnknownGap | Self::TakenOver => libc::EIO,
         }

@@ -127,6 +127,7 @@ impl Sender {
             buffer.state.lock().land(offset..offset + length as u64, outcome);
             if let Some(mut state) = state.take() {
                 state.note_spoilt(file.id());
+                state.report_later([file.id()]);
                 session.lease_news.notify_waiters();
             }
             buffer.work.notify_one();

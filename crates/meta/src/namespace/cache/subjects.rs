@@ -81,6 +81,8 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         | Change::RevisePromises(_)
         | Change::Revoke(_)
         | Change::AdoptRules
+        | Change::BeginLapse(_)
+        | Change::ReportLosses(_)
         | Change::LocksUnwanted(..)
         | Change::LockPassedOn(_)
         | Change::SetQuota(_)

@@ -1,0 +1,71 @@
+//! The files that may lack buffered writes. No node may sync one through a read-only descriptor, or rename it over another file.
+//!
+//! So `sync new && mv new checkpoint` cannot destroy the last good checkpoint after the writer of `new` has died. A file is
+//! *doubted* once a lease lapses with a permit to buffer it, or its client [reports](ReportLosses) a loss. An `fsync` tells the service
+//! nothing, so a dead node's file is doubted even if all of it was synced. For that reason nothing else is refused.
+//!
+//! The doubt ends if the client comes back and has lost nothing. It also ends when a new writer takes the file over, because that
+//! is how a restarted job or a database recovers.
+
+use engine::{Error, Table, Tables};
+use protocol::FileId;
+use protocol::namespace::{LeaseId, ReportLosses};
+
+use super::{Stop, holds, permits};
+use crate::rollback::history;
+
+/// By file and lease.
+const BY_FILE: Table<(u64, u64), ()> = Table::new(211);
+/// The same, by lease and file.
+const BY_LEASE: Table<(u64, u64), ()> = Table::new(212);
+
+pub fn is_doubted(tables: &Tables, file: FileId) -> Result<bool, Error> {
+    Ok(tables.range(BY_FILE, (file.0, 0)..=(file.0, u64::MAX)).next().transpose()?.is_some())
+}
+
+/// For a lease that is about to lapse. The permits that a restore has brought back may have ended long ago, and do not count.
+pub fn note_lapse(tables: &mut Tables, lease: LeaseId) -> Result<(), Error> {
+    if holds::exists(tables, lease)? && history::era(tables)?.contains(lease.0) {
+        permits::files_of(tables, lease)?.into_iter().for_each(|file| add(tables, file.0, lease.0));
+    }
+    Ok(())
+}
+
+/// Without a permit the client can only end doubts, because another may have written the file again.
+pub fn report(tables: &mut Tables, ReportLosses { lease, files }: ReportLosses) -> Result<(), Stop> {
+    for file in listed_under(tables, BY_LEASE, lease.0)? {
+        if !files.contains(&FileId(file)) {
+            remove(tables, file, lease.0);
+        }
+    }
+    for file in permits::files_of(tables, lease)?.into_iter().filter(|file| files.contains(file)) {
+        add(tables, file.0, lease.0);
+    }
+    Ok(())
+}
+
+/// For a file that has been taken over, or is being buried.
+pub fn forget(tables: &mut Tables, file: FileId) -> Result<(), Error> {
+    listed_under(tables, BY_FILE, file.0)?.into_iter().for_each(|lease| remove(tables, file.0, lease));
+    Ok(())
+}
+
+/// A migration's copy lacks whatever its original does.
+pub fn copy_all(tables: &mut Tables, original: FileId, copy: FileId) -> Result<(), Error> {
+    listed_under(tables, BY_FILE, original.0)?.into_iter().for_each(|lease| add(tables, copy.0, lease));
+    Ok(())
+}
+
+fn listed_under(tables: &Tables, table: Table<(u64, u64), ()>, id: u64) -> Result<Vec<u64>, Error> {
+    tables.range(table, (id, 0)..=(id, u64::MAX)).map(|row| Ok(row?.0.1)).collect()
+}
+
+fn add(tables: &mut Tables, file: u64, lease: u64) {
+    tables.put(BY_FILE, &(file, lease), &());
+    tables.put(BY_LEASE, &(lease, file), &());
+}
+
+fn remove(tables: &mut Tables, file: u64, lease: u64) {
+    tables.delete(BY_FILE, &(file, lease));
+    tables.delete(BY_LEASE, &(lease, file));
+}

@@ -1,0 +1,117 @@
+//! What other nodes may do with a file whose buffered writes may have been lost.
+
+use client::namespace::{Access, LEASE_TIME, OpenOptions, ROOT, RenameMode};
+use client::{Client, Handle, Options};
+use tokio::time::sleep;
+
+use crate::site::{Site, await_leader, scenario, seconds};
+
+/// A buffering client, its descriptor on `new`, which is synced, and a client on another machine.
+async fn begin(site: &mut Site) -> (Client, Handle, Client) {
+    await_leader(&site.cluster(5).await, "m0").await;
+    let options = Options { buffered: true, deadline: seconds(10), ..Options::default() };
+    let (writer, other) = (site.client_with("a", options).await, site.client("b").await);
+    let file = writer.create_path("new", OpenOptions::default()).await.unwrap();
+    file.write(0, b"saved").await.unwrap();
+    file.sync().await.unwrap();
+    (writer, file, other)
+}
+
+/// Cuts the writer off from these daemons for two leases, and runs `first` as that begins.
+async fn cut_off(site: &Site, daemons: &str, first: impl Future, last: impl Future) {
+    let (machine, daemons) = (site.world.node("a"), daemons.split(' ').map(|name| site.world.node(name)));
+    daemons.clone().for_each(|daemon| site.world.cut(&machine, &daemon));
+    first.await;
+    sleep(LEASE_TIME * 2).await;
+    last.await;
+    daemons.for_each(|daemon| site.world.mend(&machine, &daemon));
+    sleep(LEASE_TIME * 2).await;
+}
+
+const SERVERS: &str = "s0 s1 s2 s3 s4";
+const ALL: &str = "m0 s0 s1 s2 s3 s4";
+
+async fn write(file: &Handle) {
+    file.write(5, b"lost").await.unwrap();
+}
+
+/// Whether `sync new` succeeds, and whether `mv new checkpoint` does. The file gets its name back.
+async fn can_sync_and_publish(client: &Client) -> [bool; 2] {
+    let rename = |from, to| client.rename(ROOT, from, ROOT, to, RenameMode::Replace);
+    client.create_path("checkpoint", OpenOptions::default()).await.unwrap();
+    let reader = client.open_for(client.resolve("new").await.unwrap(), Access::READ).await.unwrap();
+    let outcomes = [reader.sync().await.is_ok(), rename(b"new", b"checkpoint").await.is_ok()];
+    if outcomes[1] {
+        rename(b"checkpoint", b"new").await.unwrap();
+    }
+    outcomes
+}
+
+#[test]
+fn no_node_syncs_or_publishes_a_file_whose_buffer_was_lost_until_it_is_written_again() {
+    for (daemons, mender) in [(ALL, "other"), (ALL, "truncate"), (ALL, "writer"), (SERVERS, "writer")] {
+        scenario(async |site| {
+            let (writer, file, other) = begin(site).await;
+            let while_away = async {
+                if daemons == ALL {
+                    assert_eq!(can_sync_and_publish(&other).await, [false; 2]);
+                }
+            };
+            cut_off(site, daemons, write(&file), while_away).await;
+            assert_eq!(can_sync_and_publish(&other).await, [false; 2], "{daemons}");
+            match mender {
+                "other" => write(&other.open(file.id()).await.unwrap()).await,
+                "truncate" => other.truncate(file.id(), 0).await.unwrap(),
+                _ => {
+                    file.sync().await.unwrap_err();
+                    let again = writer.open(file.id()).await.unwrap();
+                    write(&again).await;
+                    again.sync().await.unwrap();
+                }
+            }
+            assert_eq!(can_sync_and_publish(&other).await, [true; 2], "{daemons} {mender}");
+        });
+    }
+}
+
+#[test]
+fn a_loss_outlives_its_writer_and_the_file_can_still_be_read_and_moved_aside() {
+    for closes_first in [true, false] {
+        scenario(async |site| {
+            let (writer, file, other) = begin(site).await;
+            cut_off(site, SERVERS, write(&file), async {}).await;
+            let id = file.id();
+            let _kept = Some(file).filter(|_| !closes_first);
+            sleep(seconds(2)).await;
+            writer.shutdown().await;
+            assert_eq!(can_sync_and_publish(&other).await, [false; 2]);
+            assert_eq!(other.open_for(id, Access::READ).await.unwrap().read(0, 5).await.unwrap(), "saved");
+            other.rename(ROOT, b"new", ROOT, b"aside", RenameMode::Replace).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_node_that_returns_with_nothing_lost_leaves_no_doubt() {
+    scenario(async |site| {
+        let (_writer, _file, other) = begin(site).await;
+        cut_off(site, ALL, async {}, async {}).await;
+        assert_eq!(can_sync_and_publish(&other).await, [true; 2]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "EX4: a file that lacks writes was published")]
+fn known_bug_ex4_a_publisher_that_opens_the_file_for_writing_is_refused_too() {
+    scenario(async |site| {
+        let (_writer, file, other) = begin(site).await;
+        let publish = async {
+            let _writable = other.open(file.id()).await.unwrap();
+            assert!(
+                can_sync_and_publish(&other).await != [true; 2],
+                "EX4: a file that lacks writes was published"
+            );
+        };
+        cut_off(site, ALL, write(&file), publish).await;
+    });
+}
