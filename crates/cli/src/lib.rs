@@ -12,6 +12,7 @@ mod check;
 mod daemon;
 mod demo;
 mod format;
+mod gap_file;
 mod huge_pages;
 mod key;
 mod local;

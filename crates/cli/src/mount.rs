@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use client::{Client, MetaError};
 
 use crate::access::{Access, Entrance};
+use crate::gap_file::{self, GapFile};
 use crate::process::{self, Threads};
 use crate::values;
 use crate::web::Web;
@@ -107,8 +108,16 @@ impl Mount {
                 () = &mut terminated => return Ok(()),
             };
             site.serve_mount(client.meta(), client.servers().clone());
-            let served = self.serve(&client, terminated).await;
+            let gaps = GapFile::inherit(&client, &entrance.key, &self.name().directory)
+                .inspect_err(gap_file::warn)
+                .ok();
+            let served = tokio::select! {
+                biased;
+                Some(never) = async { Some(gaps.as_ref()?.keep(&client).await) } => match never {},
+                served = self.serve(&client, terminated) => served,
+            };
             client.shutdown().await;
+            gaps.and_then(|it| it.save(&client).err()).inspect(gap_file::warn);
             served
         })
     }

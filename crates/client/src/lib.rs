@@ -41,6 +41,6 @@ pub use rpc::deadline::with_shorter_deadline;
 pub use rpc::peer::RpcError;
 pub use rpc::servers::{Contact, Options, Servers};
 pub use session::{
-    Admitted, AppendTurn, Buffering, Handle, InodeLeases, LockHolder, NameCache, Running, Sequel,
+    Admitted, AppendTurn, Buffering, Gaps, Handle, InodeLeases, LockHolder, NameCache, Running, Sequel,
     on_behalf_of, opening,
 };

@@ -51,9 +51,9 @@ impl Client {
                     handle.note_inode(&inode);
                 }
                 if access.includes(Access::WRITE) && Box::pin(self.session().has_caller_slept()).await {
-                    Box::pin(handle.become_writer(true)).await?;
+                    Box::pin(handle.become_writer(true, None)).await?;
                 }
-                return ready_for(handle, access).await;
+                return ready_for(handle, access, None).await;
             }
             let committed = match self.open_on_spare_hold(id, access).await? {
                 Some(committed) => committed,
@@ -275,7 +275,7 @@ impl Client {
             self.set_written_elsewhere(id, true);
         }
         handle.note_inode(&inode);
-        ready_for(handle, access).await.map(Some)
+        ready_for(handle, access, token).await.map(Some)
     }
 
     pub(super) async fn adopt_or_open(&self, committed: Committed<'_>, access: Access) -> Result<Handle> {
@@ -286,16 +286,20 @@ impl Client {
             None => {
                 let _held = self.as_user(Credentials::ROOT).open_for(id, access).await?;
                 let handle = Handle::reopen(self, id).ok_or(Refusal::NotFound)?;
-                ready_for(handle, access).await
+                ready_for(handle, access, None).await
             }
         }
     }
 }
 
-/// The last step of every open.
-async fn ready_for(handle: Handle, access: Access) -> Result<Handle> {
+/// The last step of every open. It has a token if the service has `admitted` this caller as a writer.
+async fn ready_for(
+    handle: Handle,
+    access: Access,
+    admitted: Option<protocol::FencingToken>,
+) -> Result<Handle> {
     if access.includes(Access::WRITE) {
-        handle.become_writer(false).await?;
+        handle.become_writer(false, admitted).await?;
     }
     handle.declare_access(access).await.map(|()| handle)
 }

@@ -85,7 +85,12 @@ impl Client {
         let &Truncate { id, size, through } = truncate;
         let open_for_writing = matches!(through, Through::Descriptor(_));
         let meta = self.meta().with_deadline(Some(self.servers().options().deadline + BAR_REQUEST_HOLD));
-        let (mut shortens_by, mut has_fenced) = (None, false);
+        // The service demands a fence only for other nodes' writers.
+        let (mut shortens_by, mut has_fenced) =
+            (None, !open_for_writing && self.session().end_callers_earlier_runs(id).await);
+        if has_fenced {
+            self.session().fence_writers(id).await?;
+        }
         loop {
             Liveness::check()?;
             let (caller, lease) = (self.credentials().clone(), self.session().lease().await?);

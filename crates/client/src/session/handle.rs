@@ -46,6 +46,8 @@ pub(super) struct Watch {
     pub opened: Sample,
     /// That of its writer, if it is open for writing.
     pub standing: OnceLock<Arc<Standing>>,
+    /// That of its opener's run, if it is open for writing and the opener is in a Slurm job.
+    pub run: OnceLock<Arc<super::job_runs::RunStanding>>,
 }
 
 impl Handle {
@@ -117,6 +119,7 @@ impl Handle {
         let token = file.token();
         if right == Right::Write {
             watch.check_token(token).ok()?;
+            watch.run.get().is_none_or(|run| run.is_allowed(token)).then_some(())?;
         }
         let is_allowed =
             || watch.allows_guests(right) && watch.buffer.is_empty() && !watch.buffer.is_spoilt();
@@ -223,8 +226,8 @@ impl Handle {
     fn new(client: &Client, id: FileId, (descriptor, file, buffer): (Descriptor, File, Arc<Buffer>)) -> Self {
         let user = client.credentials().uid;
         let (session, opened) = (client.session().clone(), buffer.losses(|losses| losses.sample()));
-        let standing = OnceLock::new();
-        let watch = Arc::new(Watch { session, id, descriptor, user, buffer, opened, standing });
+        let (standing, run) = Default::default();
+        let watch = Arc::new(Watch { session, id, descriptor, user, buffer, opened, standing, run });
         let file = file.guarded(watch.clone()).for_user(user);
         Self(Arc::new(Opened { client: client.clone(), file, watch, only_owner: OnceLock::new() }))
     }
@@ -272,6 +275,7 @@ impl Drop for Opened {
 impl Watch {
     /// See [`Standing::check`].
     pub fn check_token(&self, token: FencingToken) -> Result<()> {
+        self.run.get().map_or(Ok(()), |run| run.check())?;
         self.standing.get().map_or(Ok(()), |standing| standing.check(token))
     }
 
@@ -316,6 +320,9 @@ impl Guard for Watch {
         Box::pin(async move {
             self.check_token(token)?;
             self.session.outlast_token(token).await;
+            if let Some(run) = self.run.get() {
+                run.admit_token(&self.session, self.id, token).await?;
+            }
             self.check_token(token)
         })
     }

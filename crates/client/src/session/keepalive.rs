@@ -81,7 +81,9 @@ impl Session {
         for holds in closed.chunks(MAX_HOLDS) {
             link.call(CloseAndReport::new(lease, holds.iter().cloned())).await??;
         }
-        Ok(link.call(EndLease(lease)).await??)
+        link.call(EndLease(lease)).await??;
+        self.note_farewell();
+        Ok(())
     }
 
     /// Takes a new lease, with a hold on each file that is open here.
@@ -188,11 +190,12 @@ impl Session {
         }
         state.files.values_mut().for_each(|open| open.holdings.lose());
         let spoilt = state.files.iter().filter(|(_, open)| open.buffer.lose_lease());
-        Vec::from_iter(spoilt.map(|(&id, _)| id)).into_iter().for_each(|id| state.note_spoilt(id));
+        let spoilt = Vec::from_iter(spoilt.map(|(&id, _)| id));
+        spoilt.iter().for_each(|&id| state.note_spoilt(id));
         if state.permits.is_listening {
             // The service doubts every file that had a permit, until a report leaves it out.
             let unsent = state.files.iter().filter(|(_, open)| !open.buffer.is_empty()).map(|(id, _)| id);
-            state.report_later(Vec::from_iter(unsent.chain(state.spoilt.keys()).copied()));
+            state.report_later(Vec::from_iter(unsent.chain(&spoilt).copied()));
         }
         Self::lose_permits(state);
         self.lease_news.notify_waiters();

@@ -13,6 +13,7 @@ mod gather;
 mod grants;
 mod handle;
 mod inode_leases;
+mod job_runs;
 mod keepalive;
 mod lock_table;
 mod locks;
@@ -54,7 +55,7 @@ pub use handle::Handle;
 pub use inode_leases::InodeLeases;
 use lock_table::Holdings;
 pub use name_cache::NameCache;
-pub use origin::{on_behalf_of, opening};
+pub use origin::{Gaps, on_behalf_of, opening};
 pub(crate) use permits::Granted;
 use permits::{FilePermit, Permits};
 pub use programs::Running;
@@ -138,7 +139,7 @@ struct State {
     is_ending: bool,
     permits: Permits,
     evictions: Evictions,
-    gaps: origin::Gaps,
+    gaps: Gaps,
     grants: grants::Grants,
     spares: spare_holds::SpareHolds,
 }
@@ -214,7 +215,7 @@ impl Session {
             is_ending: false,
             permits: Permits::default(),
             evictions: Evictions::default(),
-            gaps: Default::default(),
+            gaps: Gaps::new(meta.identity().id()),
             grants: grants::Grants::default(),
             spares: Default::default(),
         };

@@ -2,14 +2,15 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use protocol::FileId;
 use protocol::namespace::{
-    Answer, Author, Credentials, FenceWriters, LeaseId, Origin, Place, Point, Process,
+    Answer, Author, Credentials, FenceWriters, JobRun, LEASE_TIME, LeaseId, Origin, Place, Point, Process,
 };
+use protocol::{ClientId, FileId};
+use serde::{Deserialize, Serialize};
 
 use super::{Session, State};
 use crate::{Liveness, Result};
@@ -18,8 +19,14 @@ use crate::{Liveness, Result};
 const GAPS_MAX: usize = 32;
 
 tokio::task_local! {
-    static DESCRIBE: Arc<dyn Fn() -> BoxFuture<'static, Process> + Send + Sync>;
+    static CALLER: Caller;
     static APPENDS: bool;
+}
+
+struct Caller {
+    describe: Box<dyn Fn() -> BoxFuture<'static, Process> + Send + Sync>,
+    /// From the first description.
+    job: OnceLock<Option<JobRun>>,
 }
 
 /// Runs `work` on behalf of a process. `describe` is called only if the work changes a name or an attribute, or opens a file
@@ -28,7 +35,7 @@ pub fn on_behalf_of<F: Future>(
     describe: impl Fn() -> BoxFuture<'static, Process> + Send + Sync + 'static,
     work: F,
 ) -> impl Future<Output = F::Output> {
-    DESCRIBE.scope(Arc::new(describe), work)
+    CALLER.scope(Caller { describe: Box::new(describe), job: OnceLock::new() }, work)
 }
 
 /// Runs an open that does not truncate. One that only `appends` undoes nobody's work, so its caller's gaps do not count.
@@ -37,24 +44,90 @@ pub fn opening<F: Future>(appends: bool, open: F) -> impl Future<Output = F::Out
 }
 
 async fn caller() -> Process {
-    match DESCRIBE.try_with(|describe| describe()) {
-        Ok(process) => process.await,
-        Err(_) => Process::default(),
+    let Ok(process) = CALLER.try_with(|caller| (caller.describe)()) else { return Process::default() };
+    let process = process.await;
+    CALLER.with(|caller| _ = caller.job.get_or_init(|| process.job));
+    process
+}
+
+pub(super) async fn callers_job() -> Option<JobRun> {
+    match CALLER.try_with(|caller| caller.job.get().copied()).ok()? {
+        Some(known) => known,
+        None => caller().await.job,
     }
 }
 
-/// The times in which this client had no lease.
-#[derive(Default)]
-pub(super) struct Gaps {
-    /// When it last heard from the service while its lease stood.
+/// The times in which a client had no lease. A job can outlive its mount, so the next mount at that place
+/// [inherits](crate::Client::inherit_gaps) them. They are good until the machine reboots.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Gaps {
+    /// Sets this mount's sessions apart from those of other mounts.
+    salt: u64,
+    /// When it last heard from the service while its lease stood. None once it has given the lease back.
     last_contact: Option<Contact>,
-    ended: VecDeque<Range<Contact>>,
+    ended: VecDeque<Gap>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Gap {
+    start: Contact,
+    end: Contact,
+    /// The sessions that began before this uptime have slept through it.
+    sleepers_until: Duration,
+    is_inherited: bool,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Contact {
     point: Point,
     uptime: Duration,
+}
+
+impl Contact {
+    /// By the service's clock, because this machine's may have been frozen.
+    fn is_a_lease_before(self, later: Self) -> bool {
+        Duration::from_nanos(later.point.time.0.saturating_sub(self.point.time.0)) > LEASE_TIME
+    }
+}
+
+impl Gaps {
+    /// Whether there is nothing to inherit.
+    pub fn is_empty(&self) -> bool {
+        self.last_contact.is_none() && self.ended.is_empty()
+    }
+
+    pub(super) fn new(client: ClientId) -> Self {
+        Self { salt: client.0, last_contact: None, ended: VecDeque::new() }
+    }
+
+    fn add(&mut self, start: Contact, end: Contact, sleepers_until: Duration, is_inherited: bool) {
+        self.ended.push_back(Gap { start, end, sleepers_until, is_inherited });
+        while self.ended.len() > GAPS_MAX {
+            self.ended[1].start = self.ended[0].start;
+            self.ended.pop_front();
+        }
+    }
+}
+
+impl crate::Client {
+    /// Its gaps so far, for the mount that may follow it.
+    pub fn gaps(&self) -> Gaps {
+        self.session().state.lock().gaps.clone()
+    }
+
+    /// Takes over the gaps of an earlier mount. Call it before any change.
+    ///
+    /// If that mount's lease has run out since, that is one more gap. A session that began with no mount to use did not sleep through it.
+    pub fn inherit_gaps(&self, mut earlier: Gaps) {
+        let gaps = &mut self.session().state.lock().gaps;
+        earlier.ended.iter_mut().for_each(|gap| gap.is_inherited = true);
+        if let Some((last, now)) = earlier.last_contact.zip(gaps.last_contact)
+            && last.is_a_lease_before(now)
+        {
+            earlier.add(last, now, now.uptime.min(last.uptime + LEASE_TIME), true);
+        }
+        *gaps = Gaps { last_contact: gaps.last_contact, ..earlier };
+    }
 }
 
 impl Session {
@@ -68,11 +141,14 @@ impl Session {
     /// Call it as a new lease comes into use.
     pub(super) fn end_gap(&self, state: &mut State) {
         let (gaps, now) = (&mut state.gaps, self.contact());
-        gaps.ended.extend(gaps.last_contact.replace(now).map(|last| last..now));
-        if gaps.ended.len() > GAPS_MAX {
-            gaps.ended[1].start = gaps.ended[0].start;
-            gaps.ended.pop_front();
+        if let Some(last) = gaps.last_contact.replace(now) {
+            gaps.add(last, now, now.uptime, false);
         }
+    }
+
+    /// The lease has been given back. No gap begins, unless it had run out already.
+    pub(super) fn note_farewell(&self) {
+        self.state.lock().gaps.last_contact.take_if(|last| !last.is_a_lease_before(self.contact()));
     }
 
     fn contact(&self) -> Contact {
@@ -91,8 +167,14 @@ impl Session {
             return Vec::new();
         }
         let (began, state) = (self.host.uptime().saturating_sub(process.session_age), self.state.lock());
-        let slept = state.gaps.ended.iter().filter(|gap| began < gap.end.uptime);
-        let from_its_start = |Range { start, end }: &Range<Contact>| {
+        // Callers that cannot be seen all look old, so only a new mount can ever let a new job in.
+        let is_seen = process.session_age != Process::UNSEEN.session_age;
+        let slept = state
+            .gaps
+            .ended
+            .iter()
+            .filter(|gap| began < gap.sleepers_until && (is_seen || !gap.is_inherited));
+        let from_its_start = |Gap { start, end, .. }: &Gap| {
             let mut from = start.point;
             from.time.0 = from.time.0.saturating_add(began.saturating_sub(start.uptime).as_nanos() as u64);
             from..end.point
@@ -115,7 +197,7 @@ impl Session {
     ) -> Result<Origin> {
         let lease = self.lease().await?;
         let mut process = caller().await;
-        process.session ^= self.meta.identity().id().0;
+        process.session ^= self.state.lock().gaps.salt;
         let author = Author { lease, process, gaps: self.gaps_of(process), doomed };
         let (call, attempt) =
             last.map_or_else(|| (self.state.lock().next(), 0), |it| (it.call, it.attempt + 1));

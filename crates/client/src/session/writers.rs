@@ -14,7 +14,7 @@ use protocol::allocation::WriterReport;
 use protocol::history::Era;
 use protocol::namespace::{
     Attributes, BeginWriting, Credentials, Describe, EndAndReport, EndWriting, Headrooms, Hold, HoldId,
-    LeaseId, Refusal, ResumeWriting,
+    JobRun, LeaseId, Refusal, ResumeWriting,
 };
 use protocol::{FencingToken, FileId};
 
@@ -31,6 +31,7 @@ pub(super) struct Writer {
     pub hold: Hold,
     descriptors: BTreeSet<Descriptor>,
     pub standing: Arc<Standing>,
+    pub runs: super::job_runs::Runs,
 }
 
 /// Whether a writer has been fenced. Its descriptors keep this after the file has got a new writer.
@@ -204,7 +205,8 @@ let end = EndAndReport(EndWriting { file, writer: Hold { lease, id }, written },
         let Some(open) = state.files.get_mut(&file) else { return };
         open.file.learn_token(token);
         open.has_had_writer = true;
-        let writer = Writer { hold, descriptors: BTreeSet::new(), standing: Arc::default() };
+        let writer =
+            Writer { hold, descriptors: BTreeSet::new(), standing: Arc::default(), runs: Default::default() };
         writer.standing.set_id.lock().learn(attributes);
         if let (own, Some(fenced)) = (open.hold, open.writer.replace(writer)) {
             self.end_writer(state, file, own, fenced.hold.id, None);
@@ -216,18 +218,34 @@ let end = EndAndReport(EndWriting { file, writer: Hold { lease, id }, written },
 impl Handle {
     /// Makes this descriptor one of its file's writer, and registers that first if need be. With `must_ask` it asks the
     /// service even if there is a writer to join, so that the service can refuse this caller.
-    pub(crate) async fn become_writer(&self, mut must_ask: bool) -> Result<()> {
+    ///
+    /// It also asks for the first descriptor of a job's run, unless the service has just `admitted` the caller with that token.
+    pub(crate) async fn become_writer(
+        &self,
+        mut must_ask: bool,
+        mut admitted: Option<FencingToken>,
+    ) -> Result<()> {
         let (session, file) = (&self.0.watch.session, self.id());
+        let job = Box::pin(super::origin::callers_job()).await;
+        if job
+            .is_some_and(|job| session.end_earlier_runs(file, job) || self.0.watch.buffer.has_run_before(job))
+        {
+            // The fence would make those writes fail, and the new run's with them.
+            self.0.watch.buffer.drain().await;
+        }
         // A new descriptor must not join a writer that has been fenced unawares.
         let earlier = session.state.lock().live_writer(file).map(|writer| writer.standing.clone());
         if let Some(earlier) = earlier {
             let _now_known = earlier.check(self.forgotten_token(&earlier).await?);
         }
-        while std::mem::take(&mut must_ask) || !self.join_writer(&mut session.state.lock()) {
+        while std::mem::take(&mut must_ask)
+            || !self.join_writer(&mut session.state.lock(), job, admitted.take())
+        {
             let mut reservation = session.reserve_hold().await?;
             let writer = reservation.hold;
             match session.call(&Credentials::ROOT, BeginWriting { file, writer }).await? {
                 Ok(registered) => {
+                    admitted = Some(registered.0);
                     let state = &mut *session.state.lock();
                     // If another open came first, the reservation stays in doubt, and so is closed.
                     if state.lease == Some(writer.lease) && state.live_writer(file).is_none() {
@@ -246,8 +264,13 @@ impl Handle {
         Ok(())
     }
 
-    fn join_writer(&self, state: &mut State) -> bool {
+    fn join_writer(&self, state: &mut State, job: Option<JobRun>, admitted: Option<FencingToken>) -> bool {
         let Some(writer) = state.live_writer(self.id()) else { return false };
+        if let Some(job) = job {
+            let admitted = admitted.map(|token| writer.runs.admit(job, token));
+            let Some(run) = admitted.or_else(|| writer.runs.find(job)) else { return false };
+            self.0.watch.run.get_or_init(|| run);
+        }
         writer.descriptors.insert(self.0.watch.descriptor);
         self.0.watch.standing.get_or_init(|| writer.standing.clone());
         true

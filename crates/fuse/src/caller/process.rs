@@ -34,7 +34,10 @@ impl Caller {
         // Reading an environment can wait for a page fault, and the rule is safe without it.
         let (process, job) = futures::join!(
             blocking_pool::run(self.uid, JOB_TIMEOUT, move || describe(thread)),
-            blocking_pool::run(self.uid, OPTIONAL_JOB_TIMEOUT, move || job_run(&environment_of(thread)?)),
+            blocking_pool::run(self.uid, OPTIONAL_JOB_TIMEOUT, move || job_run(
+                self.uid,
+                &environment_of(thread)?
+            )),
         );
         Process { job: job.flatten(), ..process.map_or(TIMED_OUT, |it| it.unwrap_or(Process::UNSEEN)) }
     }
@@ -59,10 +62,13 @@ fn describe(thread: Thread) -> Option<Process> {
     })
 }
 
-fn job_run(environment: &[u8]) -> Option<JobRun> {
-    let number = |name| str::from_utf8(variable_in(environment, name)?).ok()?.parse().ok();
+fn job_run(user: u32, environment: &[u8]) -> Option<JobRun> {
+    let number = |name| str::from_utf8(variable_in(environment, name)?).ok()?.parse::<u64>().ok();
+    // Two clusters can share the file system, and each counts its own jobs.
+    let cluster = variable_in(environment, "SLURM_CLUSTER_NAME").map_or(0, layout::Fingerprint::of);
     Some(JobRun {
-        id: number(JOB_ID)?,
+        user,
+        id: number(JOB_ID)? ^ cluster << 32,
         restarts: number("SLURM_RESTART_COUNT").unwrap_or(0),
         step: number("SLURM_STEP_ID"),
     })

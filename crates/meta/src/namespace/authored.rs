@@ -1,4 +1,4 @@
-//! A change together with the process that makes it, so that it can be checked against [takeovers](super::takeovers).
+//! A change together with the process that makes it, so that it can be checked against [`takeovers`] and [`runs`].
 
 use std::ops::Range;
 
@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::schema::Node;
 use super::takeovers::{self, Actor, Lineage, Takeover, Use};
-use super::{Change, Outcome, Stop, answer, cache, encode, entries, holds, lost_buffers, require, writers};
+use super::{
+    Change, Outcome, Stop, answer, cache, encode, entries, holds, lost_buffers, require, runs, writers,
+};
 
 /// As the log holds it.
 #[derive(Serialize, Deserialize)]
@@ -39,6 +41,7 @@ pub fn apply(tables: &mut Tables, Command { signature, mut inner }: Command) -> 
     if let Err(stop) = signature.check(tables, &change) {
         return encode::<()>(Err(stop));
     }
+    runs::begin(tables, &signature.actor, written_by(tables, &change)?)?;
     if let Change::BeginWriting(call) = &change
         && signature.joins(tables, call.file)?
     {
@@ -60,6 +63,7 @@ pub fn apply(tables: &mut Tables, Command { signature, mut inner }: Command) -> 
 impl Signature {
     fn check(&self, tables: &mut Tables, change: &Change) -> Result<(), Stop> {
         require(holds::exists(tables, self.lease)?, Refusal::UnknownGap)?;
+        require(!runs::is_over(tables, &self.actor)?, Refusal::TakenOver)?;
         if let Some((place, id)) = &self.doomed
             && answer(Node::load(tables, *id))?.is_ok()
         {
@@ -70,7 +74,7 @@ impl Signature {
             }
             require(present == Some(*id), Refusal::Displaced)?;
         }
-        if !self.gaps.is_empty() || self.actor.is_in_job() {
+        if !self.gaps.is_empty() {
             for (id, usage) in uses(tables, change)? {
                 takeovers::check(tables, id, usage, &self.actor, &self.gaps)?;
             }
@@ -106,14 +110,13 @@ impl Signature {
             Change::Move(call, _) => {
                 return arrive(&call.to, replaced).and(arrive(&call.from, Lineage::default()));
             }
-            Change::Create(call) => entries::id_at(tables, &call.place)?.filter(|_| call.intent.is_writer),
-            Change::Open(call) if call.intent.is_writer => Some(call.id),
-            Change::BeginWriting(call) => Some(call.file),
-            _ => change.truncated_file(),
+            _ => written_by(tables, change)?,
         };
         let Some(file) = written else { return Ok(()) };
-        // An open that must wait for a fence makes no writer yet.
-        if !change.truncates() && !writers::is_written_under(tables, file, self.lease)? {
+        if writers::is_written_under(tables, file, self.lease)? {
+            runs::note_writer(tables, file, &self.actor)?;
+        } else if !change.truncates() {
+            // An open that must wait for a fence makes no writer yet.
             return Ok(());
         }
         takeovers::join(tables, file, &self.actor, &self.gaps)?;
@@ -129,6 +132,16 @@ impl Signature {
         }
         Ok(())
     }
+}
+
+/// The file that a change opens for writing or truncates, if that exists.
+fn written_by(tables: &Tables, change: &Change) -> Result<Option<FileId>, Error> {
+    Ok(match change {
+        Change::Create(call) if call.intent.is_writer => entries::id_at(tables, &call.place)?,
+        Change::Open(call) if call.intent.is_writer => Some(call.id),
+        Change::BeginWriting(call) => Some(call.file),
+        _ => change.truncated_file(),
+    })
 }
 
 /// What a change would do to the inodes that exist. A new name does not count as a use of its directory.

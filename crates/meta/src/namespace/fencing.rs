@@ -24,7 +24,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::time::{sleep, timeout};
 
 use super::takeovers::{self, Actor};
-use super::{Change, Command, layout_of, sizes, writers};
+use super::{Change, Command, layout_of, runs, sizes, writers};
 use crate::{Leader, NotLeader, cluster};
 
 /// A client reports its closes after 100 ms. So the ranks of a job that has just been killed still look live for that long,
@@ -202,6 +202,11 @@ impl Fencing<'_> {
         actor: Option<Actor>,
     ) -> Result<Bytes, NotLeader> {
         self.call_roll(file, None, actor).await?;
+        if let Some(actor) = actor
+            && self.leader.peek(|tables| runs::must_fence(tables, file, &actor))?
+        {
+            self.propose(None, Change::FenceEarlierRuns(file, actor)).await?;
+        }
         let outcome = self.propose(Some(id), Change::FenceWriters(file)).await?;
         self.deliver(file, None).await.map(|()| outcome)
     }

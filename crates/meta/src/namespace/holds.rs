@@ -328,6 +328,7 @@ pub fn release_all(tables: &mut Tables, file: FileId) -> Result<(), engine::Erro
 fn end_uses(tables: &mut Tables, hold: Hold, file: FileId) -> Result<(), engine::Error> {
     delete_holder(tables, hold, file)?;
     writers::take(tables, file, hold, None)?;
+    super::runs::tidy(tables, file)?;
     programs::end(tables, file, hold)?;
     permits::end(tables, file, hold)
 }

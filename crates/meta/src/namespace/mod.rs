@@ -44,11 +44,13 @@ mod replaced;
 mod restored;
 mod revocations;
 mod rules;
+mod runs;
 mod salvage;
 mod schema;
 mod service;
 mod sizes;
 mod stored_attributes;
+mod taken_trees;
 mod takeovers;
 #[cfg(test)]
 mod tests;
@@ -210,6 +212,10 @@ enum Change {
     /// A first `LapseInPart`, which also notes the [`lost_buffers`].
     BeginLapse(protocol::namespace::LeaseId),
     ReportLosses(protocol::namespace::ReportLosses),
+    /// See [`runs`].
+    FenceEarlierRuns(FileId, takeovers::Actor),
+    /// Stands for a move that [`taken_trees`] has refused, as `Raced` does for a late one.
+    TakenOver,
 }
 
 impl Change {
@@ -439,6 +445,10 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::LockPassedOn(file) => encode(unwanted_locks::forget(edit.tables, file).map_err(Stop::from)),
         Change::BeginLapse(lease) => encode(holds::begin_lapse(edit, lease)),
         Change::ReportLosses(call) => encode(lost_buffers::report(edit.tables, call)),
+        Change::FenceEarlierRuns(file, actor) => {
+            encode(runs::begin(edit.tables, &actor, Some(file)).map_err(Stop::from))
+        }
+        Change::TakenOver => encode::<()>(Err(Refusal::TakenOver.into())),
         Change::LeaveLimbo(ids) => encode(limbo::leave(edit, ids)),
     }
 }

@@ -90,6 +90,7 @@ pub fn erase(tables: &mut Tables, id: FileId) -> Result<(), engine::Error> {
         tables.delete(schema::SALVAGED, &id.0);
     }
     writers::forget(tables, id)?;
+    super::runs::forget(tables, id)?;
     super::lost_buffers::forget(tables, id)?;
     super::unwanted_locks::forget(tables, id)?;
     super::takeovers::forget(tables, id)?;

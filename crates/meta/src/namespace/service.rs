@@ -39,7 +39,8 @@ use super::trash;
 use super::unwritten::Sharing;
 use super::usage::{self, Step};
 use super::{
-    Change, Command, Stake, Stop, answer, attributes, find, holds, ids, limbo, lost_buffers, rename, xattr,
+    Change, Command, Stake, Stop, answer, attributes, find, holds, ids, limbo, lost_buffers, rename, runs,
+    taken_trees, xattr,
 };
 use crate::cluster::Need;
 use crate::{Leader, NotLeader, cluster};
@@ -212,8 +213,12 @@ impl Service {
 
     async fn serve(&self, asker: Asker, request: Request) -> Result<Bytes, NotLeader> {
         let (id, caller) = (asker.id, asker.caller.clone());
-        // A process of no known age cannot show that it belongs to a job.
-        let process = asker.origin.as_ref().map(|it| it.author.process).filter(|it| !it.age.is_zero());
+        // A process of no known age cannot show that it began together with others.
+        let process = asker
+            .origin
+            .as_ref()
+            .map(|it| it.author.process)
+            .filter(|it| !it.age.is_zero() || it.job.is_some());
         let actor = process.map(|it| Actor::new(it, asker.arrived));
         // Root has no limit, because leases, locks and closes are sent as root, and some of those wait for long.
         let _permit = if caller.is_root() { None } else { Some(self.in_progress.acquire(caller.uid).await) };
@@ -265,6 +270,9 @@ impl Service {
                 return Ok(wire::encode(&renewed.map(|(position, recalls)| (position, recalls, revision))));
             }
             Request::ConfirmLease(call) => return Ok(wire::encode(&self.leases.confirm(call.0).await?)),
+            Request::CheckRun(call) => {
+                return Ok(wire::encode(&self.leader.read(|tables| runs::is_fenced(tables, &call)).await?));
+            }
             Request::RegainLocks(call) => return Ok(wire::encode(&self.leases.regain(call).await?)),
             Request::Declare(call) => return Ok(wire::encode(&self.leases.declare(call).await?)),
             Request::AwaitVerdict(call) => return Ok(wire::encode(&self.leases.await_verdict(call).await?)),
@@ -573,9 +581,17 @@ impl Service {
             (true, true) => change,
         };
         let (ticket, may_be_late) = self.order.admit(&change, asker.origin.as_ref()).await?;
-        let change = if may_be_late { Change::Raced } else { change };
         let (signature, Asker { id, caller, origin, .. }) =
             (asker.signature(self.cluster.have_voters_room()), asker);
+        let change = match (&change, &signature) {
+            _ if may_be_late => Change::Raced,
+            (Change::Move(call, _), Some(author))
+                if taken_trees::would_move_any(&self.leader, call, author).await? =>
+            {
+                Change::TakenOver
+            }
+            _ => change,
+        };
         let (can_open, stake) = (change.can_open(), change.stake_test());
         let may_permit = self.cluster.is_sure(cluster::Doubt::Opens)?;
         let duty = self.duty_after(&change);

@@ -15,6 +15,8 @@
 //! An open that neither makes, truncates nor fences the file is a *mere open*, as of a log or a lock file. It counts as having
 //! begun when its session did.
 //!
+//! An earlier run of the taker's own Slurm job is refused before it comes to this: see [`super::runs`].
+//!
 //! A rename hands the takeovers of what it replaces on to the new inode. So a successor's later checkpoints are safe too.
 
 use std::ops::{Range, RangeInclusive};
@@ -45,9 +47,9 @@ const RETURN_SKEW: Duration = Duration::from_secs(60);
 pub struct Actor {
     /// None in a takeover that has refused a sleeper, and so is known to matter.
     session: Option<u64>,
-    session_began: Timestamp,
-    began: Timestamp,
-    job: Option<JobRun>,
+    pub(super) session_began: Timestamp,
+    pub(super) began: Timestamp,
+    pub(super) job: Option<JobRun>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -91,7 +93,7 @@ impl Actor {
         Self { session: Some(process.session), session_began, began, job: process.job }
     }
 
-    pub fn is_in_job(&self) -> bool {
+    fn is_in_job(&self) -> bool {
         self.job.is_some()
     }
 
@@ -153,11 +155,6 @@ impl Takeover {
 
     fn taker(&self, sleeper: &Actor, gaps: &[Range<Point>], fenced_at: protocol::FencingToken) -> Taker {
         let (by, (first, last)) = (self.by, self.when.clone().into_inner());
-        let is_requeue =
-            by.job.zip(sleeper.job).is_some_and(|(new, old)| new.id == old.id && new.restarts > old.restarts);
-        if is_requeue && sleeper.session_began < by.began {
-            return Taker::Successor;
-        }
         let began = if self.is_mere_open() { by.session_began } else { by.began };
         let mut taker = Taker::Harmless;
         for Range { start, end } in gaps {
@@ -205,15 +202,41 @@ pub fn check(
     actor: &Actor,
     gaps: &[Range<Point>],
 ) -> Result<(), Stop> {
-    let fenced_at = writers::fenced_at(tables, id)?;
-    let mut all = load(tables, id)?;
+    let (mut all, fenced_at) = (load(tables, id)?, writers::fenced_at(tables, id)?);
+    let Some(index) = obstacle(&all, fenced_at, usage, actor, gaps) else { return Ok(()) };
+    if all[index].taker(actor, gaps, fenced_at) == Taker::Successor && all[index].by.session.take().is_some()
+    {
+        tables.put(TAKEOVERS, &id.0, &all);
+    }
+    Err(Refusal::TakenOver.into())
+}
+
+/// Whether [`check`] would refuse.
+pub fn forbid(
+    tables: &Tables,
+    id: FileId,
+    usage: Use,
+    actor: &Actor,
+    gaps: &[Range<Point>],
+) -> Result<bool, Error> {
+    Ok(obstacle(&load(tables, id)?, writers::fenced_at(tables, id)?, usage, actor, gaps).is_some())
+}
+
+/// The first of an inode's takeovers that a use would undo.
+fn obstacle(
+    all: &[Takeover],
+    fenced_at: protocol::FencingToken,
+    usage: Use,
+    actor: &Actor,
+    gaps: &[Range<Point>],
+) -> Option<usize> {
     // A caller of unknown age is taken for an old job only where its mount was at work.
     if actor.is_unseen()
         && !actor.is_in_job()
         && all.iter().all(|it| it.by.session != actor.session || !gaps.iter().any(|gap| it.precedes(gap)))
         && gaps.iter().all(|gap| fenced_at <= gap.start.position)
     {
-        return Ok(());
+        return None;
     }
     let allows = |takeover: &Takeover| match takeover.taker(actor, gaps, fenced_at) {
         Taker::Harmless => true,
@@ -221,11 +244,7 @@ pub fn check(
         Taker::Contemporary => matches!(usage, Use::Write | Use::Move),
         Taker::Successor => false,
     };
-    let Some(obstacle) = all.iter_mut().find(|it| !allows(it)) else { return Ok(()) };
-    if obstacle.taker(actor, gaps, fenced_at) == Taker::Successor && obstacle.by.session.take().is_some() {
-        tables.put(TAKEOVERS, &id.0, &all);
-    }
-    Err(Refusal::TakenOver.into())
+    all.iter().position(|it| !allows(it))
 }
 
 /// Notes that a session with these gaps has been let in as a writer.
@@ -270,7 +289,6 @@ fn least_telling(all: &[Takeover], fenced_at: protocol::FencingToken) -> usize {
         all.iter().rposition(|it| it.by.session.is_none()),
         all.iter().position(|it| fenced_at <= it.when.end().position),
         all.iter().rposition(|it| it.was_alone),
-        all.iter().rposition(|it| it.by.job.is_some_and(|job| job.restarts > 0)),
         all.iter().rposition(|it| !it.is_mere_open()),
     ];
     let worth = |&index: &usize| {

@@ -98,7 +98,7 @@ pub fn end(
     footprint: Option<Footprint>,
 ) -> Result<(), Stop> {
     take(tables, file, writer, written.map(|written| (written, footprint)))?;
-    Ok(())
+    Ok(super::runs::tidy(tables, file)?)
 }
 
 pub fn resume(tables: &mut Tables, call: ResumeWriting) -> Result<FencedWriters, Stop> {
@@ -166,7 +166,8 @@ pub fn fence(tables: &mut Tables, file: FileId) -> Result<(), Stop> {
     Ok(())
 }
 
-fn renew_token(tables: &mut Tables, file: FileId, is_exclusive: bool) -> Result<FencingToken, Error> {
+/// Gives the file a new token, which is pending.
+pub fn renew_token(tables: &mut Tables, file: FileId, is_exclusive: bool) -> Result<FencingToken, Error> {
     drop_lapsed(tables, file)?;
     let value = position(tables)?;
     tables.put(TOKENS, &file.0, &Token { value, is_pending: true, is_exclusive });

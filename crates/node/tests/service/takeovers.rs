@@ -3,6 +3,7 @@
 use client::namespace::{JobRun, LEASE_TIME, Place, Process, ROOT, Recode, Refusal, RenameMode};
 use client::{Client, Error, Result};
 use futures::FutureExt;
+use protocol::guest::Right;
 use tokio::time::{Instant, sleep};
 
 use crate::forgotten::{add_second_code, second_code};
@@ -19,7 +20,7 @@ struct Job {
 
 impl Job {
     fn start(site: &Site, client: &Client, restarts: Option<u64>) -> Self {
-        let run = restarts.map(|restarts| JobRun { id: 7, restarts, step: Some(0) });
+        let run = restarts.map(|restarts| JobRun { user: 0, id: 7, restarts, step: Some(0) });
         Self {
             client: client.clone(),
             session: site.world.elapsed().as_nanos() as u64,
@@ -36,6 +37,10 @@ impl Job {
 
     async fn act(&self, script: &str) -> Result<()> {
         self.scope(act(&self.client, "run", script)).await
+    }
+
+    async fn open(&self, name: &str) -> Result<client::Handle> {
+        self.scope(self.client.open_path(&format!("run/{name}"))).await
     }
 
     /// Acts through a new process, as a shell does.
@@ -151,6 +156,52 @@ fn a_later_run_of_a_slurm_job_shuts_out_an_earlier_one_with_no_lapse() {
         let (old, other) = begin(site, Some(0)).await;
         Job::start(site, &other, Some(1)).act("save ckpt").await.unwrap();
         old.assert_refused(&format!("{UNDOING}; save ckpt")).await;
+    });
+}
+
+#[test]
+fn a_later_run_fences_an_earlier_ones_descriptors_with_no_lapse_and_nobody_elses() {
+    for (takeover, on_same_node) in
+        [("save ckpt", false), ("save ckpt", true), ("empty ckpt", false), ("empty ckpt", true)]
+    {
+        scenario(async |site| {
+            let (old, other) = begin(site, Some(0)).await;
+            let run = old.run.map(|run| JobRun { id: 8, ..run });
+            let neighbour = Job { run, ..Job::start(site, &old.client, None) };
+            let outsider = old.client.open_path("run/ckpt").await.unwrap();
+            let (shared, stale) = (neighbour.open("ckpt").await.unwrap(), old.open("ckpt").await.unwrap());
+            stale.write(0, b"early").await.unwrap();
+            let new = Job::start(site, if on_same_node { &old.client } else { &other }, Some(1));
+            new.act(takeover).await.unwrap();
+            for file in [&outsider, &shared] {
+                file.write(5, b"live").await.unwrap();
+            }
+            assert!(stale.pass(0, Right::Write).is_none() && shared.pass(0, Right::Write).is_some());
+            assert!(
+                matches!(stale.write(0, b"stale").await, Err(Error::Fenced)),
+                "{takeover} {on_same_node}"
+            );
+            assert!(stale.append(b"stale").await.is_err() && old.open("ckpt").await.is_err());
+            assert_ne!(shared.read(0, 5).await.unwrap(), "stale");
+            new.act("save ckpt").await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn an_earlier_run_can_change_nothing_through_any_mount_once_a_later_one_has_begun() {
+    scenario(async |site| {
+        let (old, other) = begin(site, Some(0)).await;
+        let run = old.run.map(|run| JobRun { user: 1000, restarts: 1, ..run });
+        Job { run, ..Job::start(site, &other, None) }.act("save forged").await.unwrap();
+        old.act("save ckpt").await.expect("another user's job is another job");
+        Job::start(site, &other, Some(1)).act("save next").await.unwrap();
+        let old = Job { client: site.client("remounted").await, ..old };
+        old.assert_refused(&format!("{UNDOING}; save ckpt; save done; mkdir step")).await;
+        old.scope(old.client.rename(ROOT, b"run", ROOT, b"previous", RenameMode::Replace)).await.unwrap_err();
+        // A login to the job's node has its id, but no restart count.
+        sleep(seconds(1)).await;
+        Job::start(site, &other, Some(0)).act("save ckpt").await.unwrap();
     });
 }
 
@@ -324,23 +375,82 @@ fn known_bug_rq3_a_new_unseen_caller_deletes_what_was_taken_from_its_mount() {
 }
 
 #[test]
-#[should_panic(expected = "RQ4: the old job moved its successor's checkpoint away")]
-fn known_bug_rq4_an_old_job_cannot_swap_the_directory_of_its_successors_checkpoint() {
+fn an_old_job_cannot_swap_the_directory_of_its_successors_checkpoint() {
     scenario(async |site| {
         let old = replaced_job(site).await;
         let swap = old.scope(old.client.rename(ROOT, b"run", ROOT, b"previous", RenameMode::Replace));
-        assert!(swap.await.is_err(), "RQ4: the old job moved its successor's checkpoint away");
+        assert!(matches!(swap.await, Err(Error::Refused(Refusal::TakenOver))));
     });
 }
 
 #[test]
-#[should_panic(expected = "RQ5: the old job wrote over its successor")]
-fn known_bug_rq5_an_old_job_is_refused_through_a_new_mount_too() {
+fn it_can_move_only_the_trees_in_which_its_successor_took_nothing() {
+    scenario(async |site| {
+        let (old, other) = begin(site, None).await;
+        old.act("mkdir own; save own/f; mkdir top; mkdir top/sub").await.unwrap();
+        for entry in 0..300 {
+            old.act(&format!("mkdir top/sub/{entry}")).await.unwrap();
+        }
+        old.act("save top/sub/299/state").await.unwrap();
+        let rewrite = async { Job::start(site, &other, None).act("empty top/sub/299/state").await };
+        in_gap(site, rewrite).await.unwrap();
+        old.assert_refused("rename top previous").await;
+        old.act("rename own previous").await.unwrap();
+        Job::start(site, &old.client, None).act("rename top kept").await.unwrap();
+    });
+}
+
+#[test]
+fn an_old_job_is_refused_through_a_new_mount_too() {
     scenario(async |site| {
         let old = replaced_job(site).await;
-        let old = Job { client: site.client("remounted").await, ..old };
-        old.act("empty ckpt").await.expect_err("RQ5: the old job wrote over its successor");
+        let old = Job { client: remount(site, &old.client).await, ..old };
+        old.assert_refused("empty ckpt").await;
+        let old = Job { client: remount(site, &old.client).await, ..old };
+        old.assert_refused(&format!("{UNDOING}; unlink out")).await;
+        old.act("save tmp; unlink tmp").await.unwrap();
+        act_as(Process::UNSEEN, &old.client, "empty ckpt").await.unwrap();
+        Job::start(site, &old.client, None).act("unlink ckpt").await.unwrap();
     });
+}
+
+#[test]
+fn the_time_after_an_unmount_is_no_gap() {
+    scenario(async |site| {
+        let (shell, other) = begin(site, None).await;
+        shell.client.shutdown().await;
+        in_gap(site, async { Job::start(site, &other, None).act("empty ckpt").await }).await.unwrap();
+        Job { client: remount(site, &shell.client).await, ..shell }.act("unlink ckpt").await.unwrap();
+    });
+}
+
+/// A new client on the machine `old`, which begins as a mount does.
+async fn remount(site: &Site, earlier: &Client) -> Client {
+    let (gaps, client) = (earlier.gaps(), site.client("old").await);
+    client.inherit_gaps(gaps);
+    client
+}
+
+#[test]
+fn an_earlier_runs_buffered_write_does_not_land_over_a_later_runs() {
+    for (disjoint, on_same_node) in [(false, false), (true, false), (false, true)] {
+        scenario(async |site| {
+            let (old, _) = begin(site, Some(0)).await;
+            let options = client::Options { buffered: true, disjoint, ..Default::default() };
+            let old = Job { client: site.client_with("a", options.clone()).await, ..old };
+            let other = if on_same_node { old.client.clone() } else { site.client_with("b", options).await };
+            let stale = old.open("ckpt").await.unwrap();
+            stale.write(9, b"early").await.unwrap();
+            let new = Job::start(site, &other, Some(1));
+            new.act("save ckpt").await.unwrap();
+            sleep(seconds(10)).await;
+            assert!(stale.write(0, b"stale").await.and(stale.sync().await).is_err());
+            drop(stale);
+            sleep(seconds(1)).await;
+            new.act("rename ckpt tmp").await.unwrap();
+            assert_eq!(new.open("tmp").await.unwrap().read(0, 5).await.unwrap(), "saved");
+        });
+    }
 }
 
 #[test]

@@ -48,6 +48,7 @@ impl Request {
             | Self::AwaitTurn(_)
             | Self::AwaitVerdict(_)
             | Self::BeginLease(_)
+            | Self::CheckRun(_)
             | Self::CheckUsage(_)
             | Self::CloseAndReport(_)
             | Self::ConfirmLease(_)

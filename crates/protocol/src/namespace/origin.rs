@@ -71,10 +71,23 @@ impl Process {
 /// One run of a Slurm job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobRun {
-    /// `SLURM_JOB_ID`, which a requeue keeps.
+    /// The caller's uid. Anybody can set these variables, so one user's job says nothing of another's.
+    pub user: u32,
+    /// `SLURM_JOB_ID`, which a requeue keeps. Its upper half stands for `SLURM_CLUSTER_NAME`.
     pub id: u64,
     /// `SLURM_RESTART_COUNT`, which a requeue raises.
     pub restarts: u64,
     /// `SLURM_STEP_ID`. The batch script has none.
     pub step: Option<u64>,
+}
+
+/// Asks whether a later run of a job has fenced this run's descriptors on a file. They ask once for each new fencing token.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckRun {
+    /// The file.
+    pub file: FileId,
+    /// The run that opened it.
+    pub job: JobRun,
+    /// The last token that the descriptors were allowed.
+    pub token: FencingToken,
 }

@@ -98,7 +98,7 @@ pub enum Refusal {
     #[error("this client's lease has lapsed, and it must take a new one first")]
     UnknownGap,
     #[error(
-        "another job took it over while this node was out of reach; change it from a new session, as with `setsid`"
+        "this job was requeued, or another took the file over while this node was out of reach; change it from a new session, as with `setsid`"
     )]
     TakenOver,
     #[error("another node has moved the directory during the call")]

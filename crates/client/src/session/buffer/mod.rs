@@ -43,6 +43,7 @@ use losses::{Losses, Moment};
 pub(super) use memory::Memory;
 use runs::{Runs, Waiting};
 
+use super::job_runs::RunStanding;
 use crate::{Error, File, Result};
 
 /// How long to try to find out whether a file that lacks writes has been emptied. Without an answer it still lacks them.
@@ -88,6 +89,8 @@ struct State {
     accepted_at: Option<Moment>,
     /// The file's latest truncate at that time. No other client can truncate it while this one has a permit.
     generation: Generation,
+    /// The runs of Slurm jobs that have written since the buffer was last empty.
+    authors: Vec<Arc<RunStanding>>,
     has_sender: bool,
     /// Runs that will never be sent. The sender drops them, because it can do so with no lock held.
     discarded: Vec<Waiting>,
@@ -214,6 +217,11 @@ impl Buffer {
 
     pub fn is_empty(&self) -> bool {
         self.state.lock().runs.is_empty()
+    }
+
+    /// Whether it may hold writes of an earlier run of this job.
+    pub(super) fn has_run_before(&self, job: protocol::namespace::JobRun) -> bool {
+        self.state.lock().authors.iter().any(|run| run.precedes(job))
     }
 
     /// Returns once every write that has been accepted so far is on the servers, or has failed.

@@ -6,16 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use layout::Layout;
 use parking_lot::Mutex;
-use protocol::FencingToken;
+use protocol::{FencingToken, FileId};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::runs::Waiting;
 use super::{Buffer, Cache, Memory, State};
 use crate::data::file::Guard;
+use crate::session::job_runs::RunStanding;
 use crate::session::{Change, Session};
 use crate::{Error, File, Liveness, Result};
 
@@ -98,8 +98,9 @@ impl Sender {
         let admission = self.session.buffer_memory.admit_record(user, length * code.n() / code.k());
         // Without a deadline here, on a dead cluster a file would wait one for each batch of other files' records.
         let permits = timeout(self.session.deadline, admission).await;
-        let file =
-            self.file.guarded(Arc::new(Begun(self.session.clone(), Mutex::new(Some(change))))).for_user(user);
+        let (authors, change) = (self.buffer.state.lock().authors.clone(), Mutex::new(Some(change)));
+        let guard = Begun { session: self.session.clone(), file: self.file.id(), authors, change };
+        let file = self.file.guarded(Arc::new(guard)).for_user(user);
         let (session, buffer) = (self.session.clone(), self.buffer.clone());
         let liveness = {
             let (buffer, number) = (buffer.clone(), buffer.state.lock().runs.in_flight[&offset].number);
@@ -123,11 +124,13 @@ impl Sender {
             if let Err(error) = &outcome {
                 tracing::warn!(rare = "buffered write failed", %error, file = %file.id(), offset, "buffered writes were lost");
             }
+            // A fenced file is its successor's now, and lacks nothing that anybody wants.
+            let is_missed = !matches!(outcome, Err(Error::Fenced));
             let mut state = outcome.is_err().then(|| session.state.lock());
             buffer.state.lock().land(offset..offset + length as u64, outcome);
             if let Some(mut state) = state.take() {
                 state.note_spoilt(file.id());
-                state.report_later([file.id()]);
+                state.report_later(is_missed.then_some(file.id()));
                 session.lease_news.notify_waiters();
             }
             buffer.work.notify_one();
@@ -190,16 +193,27 @@ impl State {
 }
 
 /// The guard of one record, whose change began when its bytes were accepted.
-struct Begun(Arc<Session>, Mutex<Option<Change>>);
+struct Begun {
+    session: Arc<Session>,
+    file: FileId,
+    authors: Vec<Arc<RunStanding>>,
+    change: Mutex<Option<Change>>,
+}
 
 impl Guard for Begun {
     fn begin_change(&self) -> Result<Option<Change>> {
-        Ok(Some(self.1.lock().take().expect("a record is written once")))
+        Ok(Some(self.change.lock().take().expect("a record is written once")))
     }
 
     /// The change then fails unless that was the lease under which the bytes were accepted.
     fn admit_token(&self, token: FencingToken) -> BoxFuture<'_, Result<()>> {
-        Box::pin(self.0.outlast_token(token).map(Ok))
+        Box::pin(async move {
+            self.session.outlast_token(token).await;
+            for run in &self.authors {
+                run.admit_token(&self.session, self.file, token).await?;
+            }
+            Ok(())
+        })
     }
 
     fn admit_read(&self) -> BoxFuture<'_, Result<()>> {

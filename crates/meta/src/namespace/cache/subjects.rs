@@ -81,6 +81,8 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         | Change::RevisePromises(_)
         | Change::Revoke(_)
         | Change::AdoptRules
+        | Change::FenceEarlierRuns(..)
+        | Change::TakenOver
         | Change::BeginLapse(_)
         | Change::ReportLosses(_)
         | Change::LocksUnwanted(..)
