@@ -122,7 +122,7 @@ impl Signature {
         takeovers::join(tables, file, &self.actor, &self.gaps)?;
         let is_alone = !writers::has_other_live_writer(tables, file, self.lease)?;
         // A rank that has joined its lapsed siblings has taken nothing from them.
-        if change.truncates() || is_alone && !writers::has_lapsed_writer(tables, file)? {
+        if change.truncates() || !writers::has_lapsed_writer(tables, file)? {
             lost_buffers::forget(tables, file)?;
         }
         if is_alone || change.truncates() || takeovers::is_new_run(tables, file, &self.actor)? {

@@ -11,7 +11,7 @@ use engine::{Error, Table, Tables};
 use protocol::FileId;
 use protocol::namespace::{LeaseId, ReportLosses};
 
-use super::{Stop, holds, permits};
+use super::{Stop, holds, permits, writers};
 use crate::rollback::history;
 
 /// By file and lease.
@@ -26,7 +26,7 @@ pub fn is_doubted(tables: &Tables, file: FileId) -> Result<bool, Error> {
 /// For a lease that is about to lapse. The permits that a restore has brought back may have ended long ago, and do not count.
 pub fn note_lapse(tables: &mut Tables, lease: LeaseId) -> Result<(), Error> {
     if holds::exists(tables, lease)? && history::era(tables)?.contains(lease.0) {
-        permits::files_of(tables, lease)?.into_iter().for_each(|file| add(tables, file.0, lease.0));
+        at_stake(tables, lease)?.into_iter().for_each(|file| add(tables, file.0, lease.0));
     }
     Ok(())
 }
@@ -38,7 +38,7 @@ pub fn report(tables: &mut Tables, ReportLosses { lease, files }: ReportLosses) 
             remove(tables, file, lease.0);
         }
     }
-    for file in permits::files_of(tables, lease)?.into_iter().filter(|file| files.contains(file)) {
+    for file in at_stake(tables, lease)?.into_iter().filter(|file| files.contains(file)) {
         add(tables, file.0, lease.0);
     }
     Ok(())
@@ -54,6 +54,17 @@ pub fn forget(tables: &mut Tables, file: FileId) -> Result<(), Error> {
 pub fn copy_all(tables: &mut Tables, original: FileId, copy: FileId) -> Result<(), Error> {
     listed_under(tables, BY_FILE, original.0)?.into_iter().for_each(|lease| add(tables, copy.0, lease));
     Ok(())
+}
+
+/// The files that a lease may buffer, but for those that a new writer is already waiting to take over.
+fn at_stake(tables: &Tables, lease: LeaseId) -> Result<Vec<FileId>, Error> {
+    let mut files = Vec::new();
+    for file in permits::files_of(tables, lease)? {
+        let is_awaited =
+            permits::is_exclusive(tables, file)? && writers::has_other_live_writer(tables, file, lease)?;
+        files.extend((!is_awaited).then_some(file));
+    }
+    Ok(files)
 }
 
 fn listed_under(tables: &Tables, table: Table<(u64, u64), ()>, id: u64) -> Result<Vec<u64>, Error> {

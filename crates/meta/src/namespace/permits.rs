@@ -110,6 +110,11 @@ pub fn is_in_conflict(tables: &Tables, file: FileId) -> Result<bool, Error> {
     Ok(holds::has_reader(tables, file)? && !sabotaged(Sabotage::BufferBesideReader))
 }
 
+/// Whether the file's first permit is exclusive, so that every other client's hold is newer.
+pub fn is_exclusive(tables: &Tables, file: FileId) -> Result<bool, Error> {
+    Ok(matches!(on(tables, file).next().transpose()?, Some(Issued { permit: Permit::Exclusive, .. })))
+}
+
 /// Refuses a truncate while another client may have buffered writes, because they would land after the cut.
 pub fn check_truncate(tables: &Tables, file: FileId, caller: Option<LeaseId>) -> Result<(), Stop> {
     for issued in on(tables, file).filter(|_| !sabotaged(Sabotage::TruncateUnderBuffers)) {
