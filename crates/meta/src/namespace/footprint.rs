@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use engine::{Error, Tables};
 use protocol::FileId;
-use protocol::namespace::{Close, CloseAndReport, LeaseId, MAX_DEPTH, Place, ROOT, SetUnderLock};
+use protocol::namespace::{Close, CloseAndReport, LeaseId, MAX_DEPTH, Place, ROOT, Request, SetUnderLock};
 
 use super::schema::{HOLDS, INODES};
 use super::{Change, cache, entries, holds, paths, trash, writers};
@@ -24,6 +24,25 @@ pub enum Item {
     Tree(FileId),
     /// Any quota, or any setting of the trash.
     Settings,
+}
+
+impl Item {
+    /// What a request shows its caller, even if it alters nothing.
+    pub fn shown_by(request: &Request) -> Option<Self> {
+        let name = |place: &Place| Self::Name(place.parent, place.name.clone());
+        Some(match request {
+            Request::Find(call) => name(&call.0),
+            Request::FindLeased(call) => name(&call.0),
+            Request::Create(call) => name(&call.place),
+            Request::Make(call) => name(&call.place),
+            Request::MakeLeased(call) => name(&call.0.place),
+            Request::Describe(call) => Self::Inode(call.0),
+            Request::Open(call) => Self::Inode(call.id),
+            Request::List(call) => Self::Listing(call.directory),
+            Request::ListInodes(call) => Self::Listing(call.0.directory),
+            _ => return None,
+        })
+    }
 }
 
 #[derive(Default)]

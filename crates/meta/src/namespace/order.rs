@@ -12,7 +12,9 @@
 //! its place for a short while, which is its *turn*. So the second attempt succeeds however busy the item is.
 //!
 //! Writes through open descriptors do not pass the service. A change that may undo those is accepted only in its turn, which
-//! shows that its caller lived a moment ago.
+//! shows that its caller lived after the turn began. The change then counts as made at that moment, and so before any write that
+//! followed its caller's end. Nothing may contradict that: a new mtime is dated then, and an unlink or rename *hides* its names, so
+//! that lookups wait for its outcome.
 //!
 //! All this is in memory. A new leader takes everything for altered at the position at which it began.
 
@@ -24,10 +26,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use protocol::namespace::{Answer, LeaseId, Origin, Refusal};
-use protocol::{FencingToken, wire};
+use protocol::{FencingToken, Timestamp, wire};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
+use super::cache::Expectation;
 use super::footprint::{Footprint, Item};
 use super::{Change, writers};
 use crate::{Leader, NotLeader};
@@ -55,6 +58,8 @@ struct State {
     altered_at: Vec<FencingToken>,
     /// The changes that wait, are being committed or have a turn.
     queues: BTreeMap<(Item, Role), BTreeSet<Rank>>,
+    /// The items that are hidden, each with the arrival of the change that hides it.
+    hidden: BTreeSet<(Item, u64)>,
     arrivals: u64,
 }
 
@@ -77,12 +82,16 @@ pub struct Ticket {
     order: Arc<Order>,
     rank: Rank,
     footprint: Footprint,
+    /// What it hides, and what keeps that out of the clients' caches.
+    hiding: Option<(BTreeSet<Item>, Expectation)>,
+    turn_began: Option<Timestamp>,
 }
 
 impl Order {
     pub fn new(leader: Leader) -> Result<Self, NotLeader> {
         let altered_at = vec![leader.peek(writers::position)?; SLOTS];
-        let state = Mutex::new(State { altered_at, queues: BTreeMap::new(), arrivals: 0 });
+        let state =
+            Mutex::new(State { altered_at, queues: BTreeMap::new(), hidden: BTreeSet::new(), arrivals: 0 });
         Ok(Self { leader, state, departure: Notify::new(), turns: Mutex::default() })
     }
 
@@ -102,7 +111,7 @@ impl Order {
             }
             departure.await;
         }
-        let is_in_turn = turn_end.is_some_and(|end| Instant::now() < end);
+        let is_in_turn = turn_end.is_some_and(|end| Instant::now() < end) && !ticket.must_hide();
         let latest =
             ticket.footprint.may_undo.iter().map(|item| self.state.lock().altered_at[slot(item)]).max();
         let may_be_late = origin
@@ -110,22 +119,65 @@ impl Order {
         Ok((ticket, may_be_late))
     }
 
+    /// Waits for the outcome of the changes that hide an item now. Later ones cannot have been made before this call began.
+    pub async fn await_visible(&self, item: Item) {
+        let all = (item.clone(), 0)..=(item, u64::MAX);
+        let awaited = Vec::from_iter(self.state.lock().hidden.range(all).cloned());
+        for hidden in awaited {
+            loop {
+                let departure = self.departure.notified();
+                if !self.state.lock().hidden.contains(&hidden) {
+                    break;
+                }
+                departure.await;
+            }
+        }
+    }
+
     fn new_ticket(self: &Arc<Self>) -> Ticket {
         let mut state = self.state.lock();
         state.arrivals += 1;
         let rank = Rank { is_waiting: true, arrival: state.arrivals };
-        Ticket { order: self.clone(), rank, footprint: Footprint::default() }
+        Ticket { order: self.clone(), rank, footprint: Footprint::default(), hiding: None, turn_began: None }
     }
 }
 
 impl Ticket {
+    /// Whether it takes a name from a file that has a writer, and has yet to hide that.
+    pub fn must_hide(&self) -> bool {
+        let Footprint { alters, may_undo_writes, .. } = &self.footprint;
+        let is_hidden = |item| self.hiding.as_ref().is_some_and(|(items, _)| items.contains(item));
+        *may_undo_writes && alters.iter().any(|item| matches!(item, Item::Name(..)) && !is_hidden(item))
+    }
+
+    /// Call it before the change is refused, once no cache can show what it alters.
+    pub fn hide(&mut self, uncached: Expectation) {
+        let (items, order) = (self.footprint.alters.clone(), self.order.clone());
+        let _earlier = self.reveal(&mut order.state.lock());
+        order.state.lock().hidden.extend(items.iter().map(|item| (item.clone(), self.rank.arrival)));
+        self.hiding = Some((items, uncached));
+    }
+
+    fn reveal(&mut self, state: &mut State) -> Option<Expectation> {
+        let (items, uncached) = self.hiding.take()?;
+        items.into_iter().for_each(|item| _ = state.hidden.remove(&(item, self.rank.arrival)));
+        self.order.departure.notify_waiters();
+        Some(uncached)
+    }
+
+    /// The time at which a new mtime counts as set, if that is not now.
+    pub fn backdated_to(&self) -> Option<Timestamp> {
+        self.turn_began.filter(|_| self.footprint.may_undo_writes && self.hiding.is_none())
+    }
+
     /// Call it once the change has been applied, and before its reply is sent.
-    pub fn conclude(self, outcome: &Bytes, origin: Option<&Origin>) {
+    pub fn conclude(mut self, outcome: &Bytes, origin: Option<&Origin>) {
         let order = self.order.clone();
         match (wire::decode::<Answer<()>>(outcome), origin) {
             (Ok(Err(Refusal::Raced)), Some(origin)) => {
                 let id = (origin.author.lease, origin.call, origin.attempt.saturating_add(1));
                 let end = Instant::now() + TURN * (1 << origin.attempt.min(TURN_DOUBLINGS_MAX));
+                self.turn_began = Some(order.leader.now());
                 order.turns.lock().insert(id, (end, self));
                 order.leader.host().clone().detach(async move {
                     sleep_until(end).await;
@@ -188,6 +240,7 @@ impl Ticket {
 
 impl Drop for Ticket {
     fn drop(&mut self) {
+        let _uncached = self.reveal(&mut self.order.clone().state.lock());
         self.leave(&mut self.order.state.lock());
     }
 }

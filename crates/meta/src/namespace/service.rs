@@ -220,6 +220,10 @@ impl Service {
             .map(|it| it.author.process)
             .filter(|it| !it.age.is_zero() || it.job.is_some());
         let actor = process.map(|it| Actor::new(it, asker.arrived));
+        // This wait takes none of the user's share, which the awaited change may need.
+        if let Some(item) = super::footprint::Item::shown_by(&request) {
+            self.order.await_visible(item).await;
+        }
         // Root has no limit, because leases, locks and closes are sent as root, and some of those wait for long.
         let _permit = if caller.is_root() { None } else { Some(self.in_progress.acquire(caller.uid).await) };
         let fencing =
@@ -580,7 +584,10 @@ impl Service {
             (true, false) => change.without_room(),
             (true, true) => change,
         };
-        let (ticket, may_be_late) = self.order.admit(&change, asker.origin.as_ref()).await?;
+        let (mut ticket, may_be_late) = self.order.admit(&change, asker.origin.as_ref()).await?;
+        if may_be_late && ticket.must_hide() {
+            ticket.hide(Box::pin(self.caches.expect(asker.id, &change)).await?);
+        }
         let (signature, Asker { id, caller, origin, .. }) =
             (asker.signature(self.cluster.have_voters_room()), asker);
         let change = match (&change, &signature) {
@@ -595,7 +602,8 @@ impl Service {
         let (can_open, stake) = (change.can_open(), change.stake_test());
         let may_permit = self.cluster.is_sure(cluster::Doubt::Opens)?;
         let duty = self.duty_after(&change);
-        let command = Command { caller, may_grow, may_permit, ..Command::new(&self.leader, change) };
+        let mut command = Command { caller, may_grow, may_permit, ..Command::new(&self.leader, change) };
+        command.now = ticket.backdated_to().unwrap_or(command.now);
         let duties = move |outcome: &Bytes| {
             ticket.conclude(outcome, origin.as_ref());
             duty();

@@ -1,6 +1,8 @@
 //! A change to a name or an attribute that is over, because it failed or its caller died, never undoes one that began afterwards.
 
-use client::namespace::{Changes, Cookie, OpenOptions, Permissions, RenameMode, SetTime, XattrMode};
+use client::namespace::{
+    Changes, Cookie, OpenOptions, Permissions, ROOT, RenameMode, SetAttributes, SetTime, XattrMode,
+};
 use client::{Client, Result};
 use futures::future::try_join_all;
 use protocol::{FileId, Timestamp};
@@ -163,26 +165,60 @@ fn a_distant_client_gets_its_turn_at_an_inode_that_near_ones_keep_changing() {
     });
 }
 
+/// Kills a call on machine `a` with its second attempt held up, and lets that go once `successor` has ended.
+async fn kill_in_its_turn(site: &Site, call: impl Future, successor: impl Future) {
+    sleep(seconds(5)).await;
+    let (machine, leader) = (site.world.node("a"), site.world.node("m0"));
+    site.world.cut(&leader, &machine);
+    let hold_up_second_attempt = async {
+        sleep(seconds(1) / 10).await;
+        site.world.cut(&machine, &leader);
+        site.world.mend(&leader, &machine);
+    };
+    assert!(futures::join!(timeout(seconds(1) / 5, call), hold_up_second_attempt).0.is_err());
+    successor.await;
+    site.world.mend(&machine, &leader);
+    sleep(seconds(5)).await;
+}
+
 #[test]
-#[should_panic(expected = "HI5: a dead caller's unlink deleted a later write")]
-fn known_bug_hi5_a_second_attempt_that_is_held_up_briefly_undoes_no_write() {
+fn a_second_attempt_that_is_held_up_briefly_undoes_no_write() {
+    for (renames, lists) in [(false, false), (false, true), (true, false), (true, true)] {
+        scenario(async |site| {
+            let (a, b) = two_clients(site).await;
+            b.create_path("g", OpenOptions::default()).await.unwrap();
+            let file = b.create_path("f", OpenOptions::default()).await.unwrap();
+            let is_there = async || match lists {
+                true => {
+                    b.readdir(ROOT, Cookie::DOT_DOT, 9).await.unwrap().iter().any(|it| it.id == file.id())
+                }
+                false => b.resolve("f").await.ok() == Some(file.id()),
+            };
+            let call = async {
+                match renames {
+                    true => a.rename(ROOT, b"g", ROOT, b"f", RenameMode::Replace).await,
+                    false => a.unlink(ROOT, b"f").await,
+                }
+            };
+            let successor = async {
+                file.write(0, b"later").await.unwrap();
+                assert!(is_there().await);
+            };
+            kill_in_its_turn(site, call, successor).await;
+            assert!(is_there().await, "a dead caller deleted a later write");
+        });
+    }
+}
+
+#[test]
+fn nor_does_it_hide_a_writes_time() {
     scenario(async |site| {
         let (a, b) = two_clients(site).await;
         let file = b.create_path("f", OpenOptions::default()).await.unwrap();
-        sleep(seconds(5)).await;
-        let (machine, leader) = (site.world.node("a"), site.world.node("m0"));
-        site.world.cut(&leader, &machine);
-        let hold_up_second_attempt = async {
-            sleep(seconds(1) / 10).await;
-            site.world.cut(&machine, &leader);
-            site.world.mend(&leader, &machine);
-        };
-        let unlink = timeout(seconds(1) / 5, a.unlink(client::namespace::ROOT, b"f"));
-        assert!(futures::join!(unlink, hold_up_second_attempt).0.is_err());
-        file.write(0, b"later").await.unwrap();
-        b.resolve("f").await.unwrap();
-        site.world.mend(&machine, &leader);
-        sleep(seconds(5)).await;
-        b.resolve("f").await.expect("HI5: a dead caller's unlink deleted a later write");
+        let changes = Changes { mtime: Some(SetTime::At(Timestamp(1).into())), ..Changes::default() };
+        let (id, (written, open_for_writing, lease, bar, token)) = (file.id(), Default::default());
+        let call = a.ask(SetAttributes { id, changes, written, open_for_writing, lease, bar, token });
+        kill_in_its_turn(site, call, async { file.write(0, b"later").await.unwrap() }).await;
+        assert_ne!(b.stat(id).await.unwrap().mtime, Timestamp(1).into());
     });
 }

@@ -54,6 +54,9 @@ pub struct Caches {
 /// Dropping it lets its subjects be leased again.
 struct Admission(Arc<Caches>, Vec<FileId>);
 
+/// Like an [`Admission`], for a change that is yet to be sent again. Its own client may renew the leases that it has kept.
+pub struct Expectation(Arc<Caches>, Vec<FileId>);
+
 /// Keeps a request's report at hand.
 struct Serving<'a>(&'a Caches, RequestId);
 
@@ -129,11 +132,9 @@ impl Caches {
         signature: Option<authored::Signature>,
         duty: impl FnOnce(&Bytes) + Send + 'static,
     ) -> Result<Bytes, NotLeader> {
-        let (subjects, began) =
-            (self.leader.peek(|tables| subjects(tables, &command.change))?, Instant::now());
-        let changer = id.and_then(|id| self.reports.lock().get(&id).cloned());
-        subjects.iter().for_each(|&inode| self.table.lock().begin_change(inode, changer.as_ref(), began));
-        let admission = Admission(self.clone(), subjects.clone());
+        let (changer, began) = (id.and_then(|id| self.reports.lock().get(&id).cloned()), Instant::now());
+        let admission = self.admit(changer.as_ref(), &command.change)?;
+        let subjects = admission.1.clone();
         if !subjects.is_empty()
             && self.outlast_holders(&subjects).await?
             && changer.is_some()
@@ -153,6 +154,29 @@ impl Caches {
             }
             None => self.leader.propose_then(id, command, duties).await,
         }
+    }
+
+    /// Returns once no other client's cache can show what a change would alter.
+    pub(super) async fn expect(
+        self: &Arc<Self>,
+        id: RequestId,
+        change: &Change,
+    ) -> Result<Expectation, NotLeader> {
+        let changer = self.reports.lock().get(&id).cloned();
+        let admission = self.admit(changer.as_ref(), change)?;
+        self.outlast_holders(&admission.1).await?;
+        admission.1.iter().for_each(|&inode| self.table.lock().begin_expecting(inode));
+        Ok(Expectation(self.clone(), admission.1.clone()))
+    }
+
+    fn admit(
+        self: &Arc<Self>,
+        changer: Option<&CacheReport>,
+        change: &Change,
+    ) -> Result<Admission, NotLeader> {
+        let subjects = self.leader.peek(|tables| subjects(tables, change))?;
+        subjects.iter().for_each(|&inode| self.table.lock().begin_change(inode, changer, Instant::now()));
+        Ok(Admission(self.clone(), subjects))
     }
 
     /// Returns whether it had to wait.
@@ -210,6 +234,12 @@ impl Caches {
 impl Drop for Admission {
     fn drop(&mut self) {
         self.1.iter().for_each(|&inode| self.0.table.lock().end_change(inode));
+    }
+}
+
+impl Drop for Expectation {
+    fn drop(&mut self) {
+        self.1.iter().for_each(|&inode| self.0.table.lock().end_expecting(inode));
     }
 }
 

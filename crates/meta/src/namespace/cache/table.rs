@@ -28,6 +28,8 @@ pub struct CacheTable {
     debts: BTreeMap<(FileId, LeaseId), (CacheVersion, Instant)>,
     /// How many changes of each inode are admitted and not yet committed.
     changing: BTreeMap<FileId, usize>,
+    /// How many are to be sent again in their turns.
+    expected: BTreeMap<FileId, usize>,
     /// Since when, and for how long.
     cooling: BTreeMap<FileId, (Instant, Duration)>,
 }
@@ -118,7 +120,8 @@ impl CacheTable {
         sabotaged(Sabotage::CacheDuringChange)
             || !self.changing.contains_key(&inode)
                 && (self.holders.contains(&(inode, lease))
-                    || self.cooling.get(&inode).is_none_or(|&(since, time)| since + time <= now))
+                    || !self.expected.contains_key(&inode)
+                        && self.cooling.get(&inode).is_none_or(|&(since, time)| since + time <= now))
     }
 
     pub fn grant(&mut self, Holder { lease, serial }: Holder, inode: FileId) {
@@ -158,8 +161,15 @@ impl CacheTable {
     }
 
     pub fn end_change(&mut self, inode: FileId) {
-        let count = self.changing.remove(&inode).expect("a change ends once, after it has begun");
-        self.changing.extend((count > 1).then(|| (inode, count - 1)));
+        count_down(&mut self.changing, inode);
+    }
+
+    pub fn begin_expecting(&mut self, inode: FileId) {
+        *self.expected.entry(inode).or_default() += 1;
+    }
+
+    pub fn end_expecting(&mut self, inode: FileId) {
+        count_down(&mut self.expected, inode);
     }
 
     /// Keeps new leases away until a change has been sent again.
@@ -195,6 +205,11 @@ impl CacheTable {
         self.debts.extend(client.term_end.map(|end| ((inode, lease), (client.version, end))));
         client.bell.send_replace(());
     }
+}
+
+fn count_down(changes: &mut BTreeMap<FileId, usize>, inode: FileId) {
+    let count = changes.remove(&inode).expect("a change ends once, after it has begun");
+    changes.extend((count > 1).then(|| (inode, count - 1)));
 }
 
 #[cfg(test)]
