@@ -47,6 +47,9 @@ impl Handle {
         if let Some(standing) = self.0.watch.standing.get() {
             turn.0.watch.standing.get_or_init(|| standing.clone());
         }
+        if let Some(run) = self.0.watch.run.get() {
+            turn.0.watch.run.get_or_init(|| run.clone());
+        }
         let owner = LockOwner(turn.0.watch.descriptor.0);
         let lock = Lock {
             family: LockFamily::Append,

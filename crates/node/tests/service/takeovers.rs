@@ -189,6 +189,16 @@ fn a_later_run_fences_an_earlier_ones_descriptors_with_no_lapse_and_nobody_elses
 }
 
 #[test]
+fn an_earlier_runs_descriptor_cannot_append_either() {
+    scenario(async |site| {
+        let (old, other) = begin(site, Some(0)).await;
+        let stale = old.open("ckpt").await.unwrap();
+        Job::start(site, &other, Some(1)).act("save ckpt").await.unwrap();
+        assert!(matches!(stale.append(b"stale").await, Err(Error::Fenced)));
+    });
+}
+
+#[test]
 fn an_earlier_run_can_change_nothing_through_any_mount_once_a_later_one_has_begun() {
     scenario(async |site| {
         let (old, other) = begin(site, Some(0)).await;

@@ -44,6 +44,11 @@ fn as_root_a_file_whose_buffer_was_lost_is_not_published() {
 }
 
 #[test]
+fn as_root_an_old_job_is_refused_after_its_mount_is_restarted() {
+    play_up_to(1, "RQ5");
+}
+
+#[test]
 #[should_panic(expected = "EX5: ")]
 fn known_bug_ex5_as_root_an_unseen_append_lands_at_the_end() {
     play("EX5");
