@@ -2,6 +2,13 @@
 
 A second reading of the existing tests that were changed or deleted after `1ce8a0a3`, by a reader who changed none of them.
 
+## Old jobs and lost buffers
+
+| change | why |
+|---|---|
+| RQ5's test hands the first client's gaps to the second, on the same machine | A mount now does that. The second client used to be on another machine, which no process can move to. `rq5.py` restarts a real mount. |
+| HI5's test also tries a rename and a listing | Stricter. |
+
 ## The cluster's tests
 
 These are in `testing/sim`, `testing/simhost`, `crates/node/tests` and `meta/src/cluster/tests`. The checker did not change, no seed count fell, and no wrong answer gained an excuse.

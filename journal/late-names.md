@@ -26,7 +26,6 @@ A refusal goes through the log, so that a retry of a request that has succeeded 
 
 A descriptor that is open already writes without a request. So the end of a writer counts as a change to its file, and an unlink, rename or `utimes` of a file that has a writer always takes two attempts.
 
-## What is left
-
-That second attempt is good for its whole turn. If it is held up for less than that, or its commit is, and its caller dies, a descriptor that was open already can write in between. Only a bar on the storage servers would close that.
-A file could then not be deleted while its servers are down or full, so it was not built.
+That second attempt is good for its whole turn, so its caller can die and a write come in between ([HI5](bugs/HI5-late-unlink-beside-an-open-writer.md)).
+We first thought that only a bar on the storage servers could close that, and a file could then not be deleted while its servers are down or full.
+But the write need not be stopped. A write to a file that has just been unlinked is legal, so it is enough that nobody sees the name during the turn.

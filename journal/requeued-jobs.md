@@ -66,9 +66,24 @@ It also made the row longer at each truncate, and stopped a full metadata node i
 That version also stopped live jobs (RQ1, RQ2, RQ3, RQ7 and RQ9 in [bugs](bugs)). The wrong guess was that a stricter rule is always safe. Merging old takeovers made up successors, and lost restart counts too (RQ8), so an inode now forgets one instead.
 Forgetting by spacing alone lost the successor's after about ten later sessions, in `an_old_job_can_change_nothing_…`. So one that has refused a sleeper is kept.
 
+## Runs of a Slurm job
+
+A restart count was first one more case in each inode's takeovers. That left open descriptors, directories, new names and forgotten takeovers to be closed one by one. But a requeue ends the whole run, so the service now keeps one row for each restarted job (`runs.rs`).
+
+| how to stop the run's descriptors | verdict |
+|---|---|
+| Fence the node's writer, as after a lapse | It is shared, so another task that appends to the same log would fail (`successors-whole-node-stopped` in the model). |
+| A writer for each job on a node | Sizes, quotas and permits all assume one. Not built. |
+| Send the ended runs with each renewal | Every other way to learn a token would have to carry them too. Not built. |
+| **A new token, about which each job's descriptors ask once** | Chosen. That one write needs the service, unlike those of a writer outside Slurm. |
+
+An append has a descriptor of its own, which at first had no run. Only a trial on real mounts showed that, because the simulated test wrote before it appended.
+
+No such rule exists without a restart count: [EX17](bugs/EX17-old-job-looks-like-a-rank.md#what-is-left) and [RQ1](bugs/RQ1-live-job-is-taken-for-an-old-one.md#what-is-left) have the arguments. So the cases by age stay.
+
 ## What is left
 
-- A node that returns before its lapse is a live writer, and its descriptors go on.
+- A node that returns before its lapse is a live writer, and its descriptors go on, unless Slurm has requeued their job.
 - Outside Slurm, a successor that was running before the silence began looks like a rank. The old job may open its file without `O_TRUNC` and write it. If the two began together, only a lapse fences, and only descriptors.
 - Outside Slurm, a rank that is the only one to have the file open when it is paused looks like an old job to a rank that began over 4 s apart from it. That rank's open waits for its lapse, and fences it.
 - A file that the successor makes under a new name after the old node is back is covered only if the successor's process or session began in the gap, or Slurm counts the restart.

@@ -8,18 +8,32 @@ By reasoning while EX1 and EX2 were fixed, and then in simulated time.
 
 ## Cause
 
-A paused rank of a live job must carry on, and these kinds of old job send the same requests. [requeued-jobs.md](../requeued-jobs.md#what-is-left) has the rules.
+A paused rank of a live job must carry on, and some old jobs send the same requests. [requeued-jobs.md](../requeued-jobs.md) has the rules.
 
-- Its node is heard again before its lease lapses. Its open descriptors are then those of a live writer.
-- Its successor was running before the silence, and has no higher `SLURM_RESTART_COUNT`. The old job may then open the file without `O_TRUNC`. If the two began within 4 s of each other, it may do anything, and the successor does not wait for its lapse.
-- Its successor is a new process in an older session, outside Slurm. It either rewrote a closed file in place, or came within 60 s of its own node's lapse.
+## What is fixed
 
-An inode also keeps only six takeovers, so it can [forget the successor's](RQ7-merged-takeovers-cover-a-gap.md).
+A job that Slurm has requeued is now told exactly, with or without a lapse (`meta/src/namespace/runs.rs`). The later run's first change ends the earlier runs for every inode, and its open or truncate of a file fences their descriptors on it. Other jobs' descriptors on the same node go on.
 
-## What would fix it
+## What is left
 
-Under Slurm, a later run could fence an earlier one's live writers. That needs a writer for each job on a node, where there is now one for the node. Without a job's identity, the only fix is to fail paused ranks too.
+These old jobs get through, if the successor has no higher `SLURM_RESTART_COUNT` or the mount cannot read it:
+
+- Its node is heard again before its lease lapses.
+- Its successor was running before the silence. The old job may then open the file without `O_TRUNC`. If the two began within 4 s of each other, it may do anything.
+- Its successor is a new process in an older session. It either rewrote a closed file in place, or came within 60 s of its own node's lapse.
+- Its mount cannot see it, and has been restarted.
+
+No rule can stop those and spare live jobs. Take any such history, and call the successor a rank of the same job, a worker that joined it, or in the last case call the old job a new one.
+Every process starts at the same time and makes the same calls, and every message is delayed alike. Only the scheduler's intention differs, and that reaches no node.
+So a rule that refuses the old job's write, or makes it wait for good, does the same to the live job. In the first case that would fail every job which is joined during a pause of a few seconds. A program can state the intention with a lock.
+
+One more case has no such proof. An inode keeps only six takeovers, so it can [forget the successor's](RQ7-merged-takeovers-cover-a-gap.md).
 
 ## Test
 
-The two `known_bug_ex17_…` tests in `crates/node/tests/service/takeovers.rs`.
+In `crates/node/tests/service/takeovers.rs`, `a_later_run_fences_…` and the three `an_earlier_run…`. The two `known_bug_ex17_…` have what is left.
+
+## Cost
+
+Under Slurm, a file that is being written has one more row. A run's first open of a file that its node writes already costs a commit. Every open for writing reads the caller's environment.
+After a file has been fenced, each job's next write there asks the service once for each node, and so waits during an outage. None of this was measured.

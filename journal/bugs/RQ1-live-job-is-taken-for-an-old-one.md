@@ -17,6 +17,10 @@ An open that neither makes, truncates nor fences the file is judged by its sessi
 ## What is left
 
 A file that a new process made, emptied or renamed in the gap is still refused. So is one that a session which began in the gap took at any time. A requeued job's successor sends the same requests ([EX2](EX2-old-job-reopens-or-renames.md)).
+The same goes for renaming a directory above such a file ([RQ4](RQ4-old-job-swaps-a-directory.md)).
+
+For example, a new session makes `x` during the gap, and the sleeper then renames `x` to `y` and deletes it. That is a worker that claims a task. It is also an old job that had saved nothing yet, and now rotates its successor's checkpoint away.
+Nothing else in the two histories need differ, even under Slurm, since a job that is submitted again gets a new id. So one of them gets the wrong answer, and we keep the bytes.
 
 ## Test
 

@@ -17,6 +17,7 @@ Such a caller is checked only on a file that its mount had taken before the gap 
 ## What is left
 
 On those files a new caller still looks like the old job, until the mount restarts. A time limit would let a job with rare checkpoints overwrite its successor, so there is none.
+The kernel gives such a mount only the caller's uid and gid, which a requeue keeps. So the old job's request and the new one's are the same, and we keep the bytes.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # RQ4. An old job can replace its successor's checkpoint by swapping its directory
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -10,10 +10,16 @@ Independent testing of the fixes for requeued jobs, by a model, at b0f8b60. The 
 
 A rename checks only the takeovers of the inodes that it names.
 
-## What is left
+## Fix
 
-No fix has been tried. A search below the directory has no bound. Noting each takeover on the parent would cover one level, and would refuse more live jobs ([RQ1](RQ1-live-job-is-taken-for-an-old-one.md)).
+If a session that slept through a gap renames a directory, the leader first searches the whole tree for a successor's takeover (`meta/src/namespace/taken_trees.rs`). An earlier run of a Slurm job is refused without that.
+
+Noting each takeover on the directories above was not built. Every create would pay for it, and a busy directory would soon forget the one that matters.
 
 ## Test
 
-`known_bug_rq4_…` in `crates/node/tests/service/takeovers.rs`.
+`an_old_job_cannot_swap_…` in `crates/node/tests/service/takeovers.rs`, and the test after it.
+
+## Cost
+
+Such a rename takes time in proportion to the tree, and changes in that tree wait for it. Not measured. A live job can be refused the rename too ([RQ1](RQ1-live-job-is-taken-for-an-old-one.md)).

@@ -13,6 +13,7 @@ The newest takeover was merged with the old run's last, and the merge belonged t
 ## Fix
 
 Takeovers of different runs are never merged. The newest is always kept, and so is the last by a restarted run, unless a voter is short of room.
+The service has since come to remember restarts [by job](EX17-old-job-looks-like-a-rank.md#what-is-fixed), so no inode needs to.
 
 ## Test
 
