@@ -14,8 +14,8 @@ CN2's rule assumed that a program repeats a failed write or truncates. SQLite ab
 
 ## Fix
 
-A failed `pwrite` is forgotten once its open file has written wholly below it. The runtimes that drop errors all write at the position, and those failures stay, because gfortran also goes back, to fill in a record's length.
-If the later write is at byte 0, or the mount did not see the call, one more `fsync` fails. Doing that always would report a stored commit as failed.
+A failed `pwrite` is forgotten once an `fsync` has reported it, and its open file has then written wholly below it. The failures of writes at the position stay, because gfortran also goes back, to fill in a record's length.
+The first fix waited for no `fsync`, and lost data ([US2](US2-rewritten-header-hides-a-failed-write.md)).
 
 ## Test
 
@@ -23,4 +23,4 @@ If the later write is at byte 0, or the mount did not see the call, one more `fs
 
 ## Cost
 
-A program that ignores the error of its own `pwrite`, and then writes further back, is not told again. An untraced SQLite has one more commit fail.
+SQLite has one more commit fail.

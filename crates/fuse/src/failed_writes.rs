@@ -8,8 +8,8 @@
 //!
 //! - stdio drops a buffer that it could not write, and puts the *next* one in its place. So if other bytes take the place of failed
 //!   ones, one more `fsync` fails. The failed bytes are gone by then, so each write's [`Fingerprint`] is taken as it arrives.
-//! - A database sees the error, and abandons the end of its log by writing further back. No runtime drops the error of a `pwrite`, so
-//!   after one of those that is enough. To rewrite the file's header is not: one more `fsync` fails.
+//! - A database sees the error, and abandons the end of its log by writing further back. But Open MPI drops the error, and PnetCDF
+//!   then goes back to its header. So a write further back abandons only those failures that an `fsync` has already reported.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -92,6 +92,8 @@ struct Missing {
     at_end: u64,
     errno: Errno,
     manner: Manner,
+    /// Whether an `fsync` has failed since the last write did.
+    is_reported: bool,
     unrepeated: Vec<Unrepeated>,
     /// How many bytes it has appended since its first failure.
     appended: u64,
@@ -145,13 +147,8 @@ impl Missing {
 
     /// For a write through the same open file.
     fn abandon_if_rewound(&mut self, written: &Range<u64>) {
-        if self.manner == Manner::AtPosition || self.ranges.meets(&(0..written.end)) {
-            return;
-        }
-        if let Some(first) = self.ranges.take(&(0..u64::MAX)).first()
-            && (self.manner == Manner::Unknown || written.start == 0)
-        {
-            self.doubt(first.start);
+        if self.is_reported && self.manner != Manner::AtPosition && !self.ranges.meets(&(0..written.end)) {
+            self.ranges.take(&(0..u64::MAX));
         }
     }
 }
@@ -219,7 +216,7 @@ impl FailedWrites {
         let mut outcome = Ok(());
         self.reduce(file.handle.id(), |missing| {
             if missing.is_of(file) {
-                (outcome, missing.doubted_from) = (Err(missing.errno), None);
+                (outcome, missing.doubted_from, missing.is_reported) = (Err(missing.errno), None, true);
             }
         });
         outcome
@@ -252,13 +249,14 @@ impl FailedWrites {
                 at_end: 0,
                 errno,
                 manner,
+                is_reported: false,
                 unrepeated: Vec::new(),
                 appended: 0,
                 doubted_from: None,
             });
             all.len() - 1
         });
-        all[place].manner = manner.max(all[place].manner);
+        (all[place].manner, all[place].is_reported) = (manner.max(all[place].manner), false);
         if let Some(expected) = fingerprint.filter(|_| manner != Manner::AtOffset) {
             all[place].expect_repeat(&target, expected);
         }

@@ -119,7 +119,7 @@ os.fsync(file)
     .unwrap();
 }
 
-/// DI1.
+/// DI1 and US2.
 #[test]
 fn a_log_may_abandon_a_failed_pwrite_by_writing_further_back() {
     let site = Site::new();
@@ -136,10 +136,12 @@ fn a_log_may_abandon_a_failed_pwrite_by_writing_further_back() {
         file.write_all_at(b"back", offset).unwrap();
         [(); 2].map(|()| file.sync_all().is_ok())
     };
-    assert_eq!(syncs_after(&log, 32), [true, true]);
-    assert_eq!(syncs_after(&with_header, 0), [false, true]);
+    for (file, offset) in [(&log, 32), (&with_header, 0)] {
+        assert_eq!(syncs_after(file, offset), [false, false], "no fsync had reported the failure");
+        assert_eq!(syncs_after(file, offset), [true, true]);
+    }
     // gfortran goes back to fill in a record's length.
-    assert_eq!(syncs_after(&stream, 32), [false, false]);
+    assert_eq!([(); 2].map(|()| syncs_after(&stream, 32)), [[false, false]; 2]);
 }
 
 /// DI2.
