@@ -69,7 +69,7 @@ offset, before the answer and after it. It must write both at the offset, or ref
 
 ## Test
 
-`cli/tests/cluster/mounted/appends.rs`: the tests with `rwf_append` and `rwf_noappend` in their names, `as_root_an_unseen_write_at_an_old_end_is_refused_…`, and `as_root_an_unseen_writer_fills_its_slab_…`.
+`cli/tests/cluster/mounted/appends.rs`: the tests with `rwf_append` and `rwf_noappend` in their names, `as_root_an_unseen_append_…` in `blind.rs`, and `as_root_an_unseen_writer_fills_its_slab_…`.
 
 ## Cost
 

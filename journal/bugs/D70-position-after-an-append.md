@@ -52,4 +52,6 @@ The promise check met this in 1 of 1,477 appends: the mount was killed 3 ms befo
 ## Still open
 
 Independent testing of the documented limits, by a model, at e16078b, counted the remainder as a wrong answer. A mount that cannot see its callers could refuse an appender while another node writes the file, at the price of shared logs. For `io_uring`, every mount would have to.
-That was not reached. `known_bug_d70_…` plays [`d70.py`](../../testing/scenes/tests/d70.py).
+
+Instead a blind mount's size now [follows the file's end](../blind-mounts.md), so an append through `O_APPEND` gets the right position unless it races with another node's write or comes during a pause. [`d70.py`](../../testing/scenes/tests/d70.py) shows that.
+Those two cases stay, with `io_uring` and an `RWF_APPEND` at a far size. `known_bug_d70_…` in `mounted/blind.rs` shows the last.

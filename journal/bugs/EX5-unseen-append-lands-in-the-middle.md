@@ -1,6 +1,6 @@
 # EX5. A synced append lands in the middle of a file, and is overwritten
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -15,13 +15,15 @@ and the other node's next write replaces it. 2 of 2 runs.
 
 A FUSE request does not carry `RWF_APPEND` ([D4](D4-append-flags.md)). Beside an `O_APPEND` descriptor the kernel keeps a near size, so the append looks like a plain write at the old end, and `fuse/src/kernel/append/placement.rs` guesses that it is one.
 
-## Proposed fix
+## Fix
 
-A mount that cannot see its callers keeps a near size only while no other node has the file open for writing. Where both are needed, the later open gives `ETXTBSY`.
-On such mounts, that refuses a reader or a plain writer beside `>>` while a second node writes the file.
-
-It was not reached, so nothing has been tried.
+A blind mount's near size now [follows the file's end](../blind-mounts.md). An append that still finds a gap took its offset before the other write returned, so it counts as the earlier of the two.
+If other nodes have stopped waiting for the mount, such a write gives `EBUSY`, and succeeds when it is repeated.
 
 ## Test
 
-`known_bug_ex5_…` plays [`ex5.py`](../../testing/scenes/tests/ex5.py).
+`as_root_an_unseen_append_lands_after_…` and `as_root_an_unseen_append_that_was_placed_…` in `cli/tests/cluster/mounted/blind.rs`, and [`ex5.py`](../../testing/scenes/tests/ex5.py).
+
+## Cost
+
+That of the push. A plain write at exactly the old end gets that `EBUSY` too.

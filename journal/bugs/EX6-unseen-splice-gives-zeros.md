@@ -1,6 +1,6 @@
 # EX6. A splice gives zeros that nobody wrote
 
-Status: open
+Status: fixed, but for [a race that was not seen](#what-is-left)
 
 ## Who found it
 
@@ -13,15 +13,28 @@ One node appends. On a mount in a container, a process follows with `sendfile` w
 
 ## Cause
 
-The mount serves the last page padded with zeros, and any `stat` may then raise the kernel's size over the padding while a splice still holds that page.
+A splice takes a page, reads the kernel's size, and hands on every byte below that. The mount let that size pass a page's padding in three ways:
 
-## Proposed fix
+- It raised the size beyond an unfinished [sweep](../sweeps.md), and then served a page that was cut off at the sweep.
+- After eight tries at a growing file, it served the last page whatever the size was.
+- It raised the size just after evicting the padded page, or by a `stat` of its own with no eviction.
 
-Raise the size only once no splice holds the padded page. `POSIX_FADV_DONTNEED` leaves a page alone while it is held, and `cachestat` shows whether it went. A mapping or an unread pipe also holds it, so the wait needs a limit that fails the call.
-None of this is needed on a kernel whose FUSE splices bypass the page cache, which the mount could probe for.
+## Fix
 
-Those two calls were tried on a local disk. The fix itself was not reached.
+For a file with a blind caller, each is closed (`fuse/src/kernel/pages/padding.rs`). A raise waits for sweeps. A read is padded only at the kernel's very size, and goes before the next raise if one has spoilt it.
+A larger size is given only 0.1 s after the padded page was evicted.
+
+## What is left
+
+A splice that loses its processor for over 0.1 s, between taking the page and reading the size, still gives zeros. The far size at a lapse follows the eviction with no such wait.
+
+`POSIX_FADV_DONTNEED` and `cachestat` can show that nobody holds a page. But a mapped page looks held for ever, and a local write evicts the page before the mount hears of it. So that wait would need the same limit, unless mapped files were refused growth.
+The cure is a kernel whose FUSE splices bypass the page cache.
 
 ## Test
 
-`known_bug_ex6_…` plays [`ex6.py`](../../testing/scenes/tests/ex6.py).
+`as_root_an_unseen_splice_gives_no_zeros_…` in `cli/tests/cluster/mounted/blind.rs`.
+
+## Cost
+
+While a blind caller keeps reading a file's last page by a splice or a mapping, that file's size moves at most ten times a second, and appends on all nodes wait for it. Plain reads cost nothing.

@@ -1,6 +1,6 @@
 # EX7. A copy ends early, with success
 
-Status: open
+Status: open, beside an appender on a mount that is paused or cut off. It is fixed on a healthy one.
 
 ## Who found it
 
@@ -14,12 +14,19 @@ A process reads a file to its end, beside a local appender or mapping. Another n
 
 The appender keeps the kernel's size near (`fuse/src/kernel/size/state.rs`), and `generic_copy_file_checks` cuts the length to that size before the mount gets any request. See [D13](D13-kernel-answers-from-its-caches.md).
 
-## Proposed fix
+## Fix
 
-The rule of [EX5](EX5-unseen-append-lands-in-the-middle.md#proposed-fix). Or push each new size to such mounts before the write returns.
+A blind mount's near size now [follows the file's end](../blind-mounts.md). If other nodes stop waiting for the mount, the size becomes far.
 
-It was not reached, so nothing has been tried.
+## What is left
+
+It cannot become far beside a descriptor with `O_APPEND`, whose position would be 6 EiB, nor during a seek or a resize. A copy that begins then still stops at the old end. Other nodes also stop waiting if one append here takes over 1.7 s.
+The gate cannot refuse that copy without refusing plain reads, and with no gate the mount hears nothing.
 
 ## Test
 
-`known_bug_ex7_…` plays [`ex7.py`](../../testing/scenes/tests/ex7.py).
+`as_root_a_copy_from_the_old_end_…` and `known_bug_ex7_…` in `cli/tests/cluster/mounted/blind.rs`, and [`ex7.py`](../../testing/scenes/tests/ex7.py).
+
+## Cost
+
+That of the push.

@@ -1,6 +1,6 @@
 # K1. Rare stale sizes and attributes
 
-Status: fixed, but for the zeros of a splice, which are open as [EX6](EX6-unseen-splice-gives-zeros.md)
+Status: fixed. For the zeros of a splice, see [EX6](EX6-unseen-splice-gives-zeros.md).
 
 ## How it showed
 

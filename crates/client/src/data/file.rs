@@ -416,14 +416,14 @@ impl File {
                 Sequel::IfAtEnd(start) if start == now => start,
                 Sequel::Surely(start) if now.end <= start.end => start,
                 Sequel::Surely(start) if Box::pin(self.is_vacant(start, bytes.len())).await? => start,
-                Sequel::IfVacant(end) if end == now.end => now,
-                Sequel::IfVacant(end)
+                Sequel::IfVacant { offset, .. } if offset == now.end => now,
+                Sequel::IfVacant { offset: end, is_hole_enough: true }
                     if end < now.end
                         && Box::pin(self.is_vacant(Reach { end, ..now }, bytes.len())).await? =>
                 {
                     Reach { end, ..now }
                 }
-                Sequel::IfAtEnd(_) | Sequel::Surely(_) | Sequel::IfVacant(_) => return Ok(None),
+                Sequel::IfAtEnd(_) | Sequel::Surely(_) | Sequel::IfVacant { .. } => return Ok(None),
             };
             let has_sent_record = AtomicBool::new(matches!(sequel, Sequel::Surely(_)));
             let pinned = Arc::new(Pinned { generation, has_sent_record, began });

@@ -198,18 +198,24 @@ impl Watch {
         Watching { watch: self, own: file.own_writes() }
     }
 
-    /// Measures the file and gives its size to `take`. The cache is told if the file grows beyond that, or beyond any size
-    /// that this client measures later. It must then call this again, and so it must after a lapse.
-    pub async fn follow_end<F, E>(self: &Arc<Self>, file: &File, take: impl FnOnce(u64) -> F) -> Result<(), E>
+    /// Measures the file and gives `take` its size, and whether it has been truncated since the last size that was taken.
+    /// The cache is told of a truncate, and if the file grows beyond that size or any that this client measures later. It must
+    /// then call this again, and so it must after a lapse.
+    pub async fn follow_end<F, T, E>(
+        self: &Arc<Self>,
+        file: &File,
+        take: impl FnOnce(u64, bool) -> F,
+    ) -> Result<T, E>
     where
-        F: Future<Output = Result<(), E>>,
+        F: Future<Output = Result<T, E>>,
         E: From<crate::Error>,
     {
         let reach = file.measure_watched(self).await?;
-        take(reach.end).await?;
+        let was_cut = reach.generation > self.known_end.lock().generation;
+        let taken = take(reach.end, was_cut).await?;
         let mut known = self.known_end.lock();
         *known = reach.max(*known);
-        Ok(())
+        Ok(taken)
     }
 }
 

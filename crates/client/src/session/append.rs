@@ -28,8 +28,13 @@ pub enum Sequel {
     /// It does, and goes there unless it would replace a write that has come since. A truncate that came between two pieces is
     /// ordered after the whole append. So this would lose the bytes of a call that began after that truncate.
     Surely(Reach),
-    /// It may be a plain write at this offset. It is written there if that is the end, or if it lies in a hole.
-    IfVacant(u64),
+    /// It may be a plain write at this offset. It is written there if that is the end, or perhaps if it lies in a hole.
+    IfVacant {
+        /// Where it belongs if it is a plain write.
+        offset: u64,
+        /// Whether a hole will do.
+        is_hole_enough: bool,
+    },
 }
 
 impl Handle {

@@ -467,23 +467,9 @@ impl Filesystem for Dispatcher {
         &self, _: &Request, node: INodeNo, file: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
-        if file == EVENT_FILE {
-            return reply.ok();
+        if file != EVENT_FILE {
+            self.volume.release(node, file);
         }
-        let files = &self.volume.files;
-        files.mappings.forget_if(node, || {
-            let was_last = files.opens.unlist(node, file);
-            if was_last {
-                files.inodes.if_open(node, |open| (open.has_pages, open.is_followed) = (false, false));
-            }
-            was_last
-        });
-        files.opens.close(file);
-        let is_closed = || files.opens.any_of(node, None).is_err();
-        if is_closed() {
-            self.volume.gate.exemptions.end(node);
-        }
-        files.turns.end_if(node, is_closed);
         reply.ok();
     }
 

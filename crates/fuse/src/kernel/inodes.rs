@@ -52,19 +52,34 @@ pub(crate) struct OpenInode {
     pub was_linked: bool,
     /// Whether the gate has let a read go on that ends at the kernel's size.
     pub has_sized_reads: bool,
-    /// Whether the kernel's size follows the file's end, for a mapping.
+    /// Whether the kernel's size follows the file's end, for a mapping or a [blind](super::size::blind) caller.
     pub is_followed: bool,
     /// Lets the watchdog make the size far, with how often it had done such a thing at the last look.
     listed: Option<(Row, u64)>,
+    /// Lives during a read of the last page that is to go before the next raise.
+    pub urgent_read: Weak<()>,
     /// The turns of [`super::size::moves`].
-    pub(super) raising: Arc<tokio::sync::Mutex<()>>,
+    pub raising: Arc<tokio::sync::Mutex<()>>,
     pub(super) lowering: Arc<tokio::sync::Mutex<()>>,
+    /// That of [`super::files::Files::catch_up`].
+    pub(super) catching_up: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Inode {
     /// Whether the size is to become far if other nodes stop waiting for this one.
     pub(crate) fn may_lose_end(&self) -> bool {
         self.open.as_ref().is_some_and(|open| open.is_followed) && self.size.may_turn_far()
+    }
+
+    /// Whether a blind caller would go by a near size that nobody keeps true then.
+    pub(crate) fn lags_at_lapse(&self) -> bool {
+        self.open.as_ref().is_some_and(|open| open.is_followed)
+            && self.size.has_blind_caller
+            && !self.size.may_turn_far()
+    }
+
+    pub(crate) fn has_urgent_read(&self) -> bool {
+        self.open.as_ref().is_some_and(|open| open.urgent_read.strong_count() > 0)
     }
 
     /// Takes note of what the watchdog has done before the change, and tells it what it may do afterwards.

@@ -39,6 +39,10 @@ impl Volume {
             self.files.turns.end(node);
             self.files.inodes.size(node, |size| size.note_lock(Some(Holder::Seek)));
         }
+        // The kernel has no inode whose size could follow until a create has been answered. This request ends that call.
+        if handle.is_some() || !caller.is_ours() && !self.files.mappings.is_followed(node) {
+            self.files.follow_if_blind(node).await;
+        }
         let note_retry = |failure: &Failure| {
             if *failure == Failure(fuser::Errno::ESTALE) {
                 self.publications.note_retry_spent(caller);

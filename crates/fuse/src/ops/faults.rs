@@ -23,7 +23,6 @@ impl Volume {
         let notices = self.connection.notices()?;
         let begin_fault = || self.files.mappings.begin_fault(notices, node, wanted.clone());
         let fault = self.files.mappings.has(node).then(begin_fault);
-        // A size that rises beside a splice can make it give zeros. So only a read that is surely a fault starts to follow.
         let starts_to_follow = match Call::of(caller).await? {
             // Advice to read ahead succeeds whatever the answer.
             Some(call) if matches!(call.number, libc::SYS_readahead | libc::SYS_fadvise64) => {
@@ -34,11 +33,14 @@ impl Volume {
                 if self.splices.will_restart(caller, &*self.files.opens.get(file)?).await? {
                     return Err(Errno::EIO.into());
                 }
-                false
+                self.files.has_blind_caller(node)
             }
             // Nobody can write a program that runs.
-            _ if self.files.mappings.is_followed(node) || self.files.opens.get(file)?.is_running() => false,
+            _ if self.files.opens.get(file)?.is_running() => false,
+            _ if self.files.has_blind_caller(node) => true,
+            _ if self.files.mappings.is_followed(node) => false,
             Some(_) => true,
+            // A size that rises beside a splice can make it give zeros.
             None => {
                 let thread = caller.thread;
                 blocking_pool::require(caller.uid, JOB_TIMEOUT, move || thread.is_some_and(Call::is_in_none))

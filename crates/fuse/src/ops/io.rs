@@ -272,6 +272,7 @@ impl Volume {
         if self.files.inodes.size(file.node(), |size| size.must_fall() && size.is_resizing()) == Some(true) {
             return Err(Failure::because("the kernel has not taken the file's true size"));
         }
+        self.files.follow_if_blind(file.node()).await;
         self.clear_set_id_unless_root(caller, handle).await?;
         let end = range.end;
         // The kernel checks the limit only for a call that goes beyond its own size, which may be far.

@@ -1,5 +1,6 @@
 //! Opening and closing files.
 
+use std::mem::ManuallyDrop;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +24,19 @@ use crate::volume::Volume;
 /// An exiting process stops waiting for a buffer that has stored nothing for this long. It counts from before the wait, so
 /// a process with many files does not wait this long for each.
 pub(crate) const EXIT_STALL_MAX: Duration = Duration::from_secs(5);
+
+/// An open file of which the kernel has not been told. It is released if its caller is killed first.
+struct Unanswered<'a> {
+    volume: &'a Volume,
+    node: INodeNo,
+    file: FileHandle,
+}
+
+impl Drop for Unanswered<'_> {
+    fn drop(&mut self) {
+        self.volume.release(self.node, self.file);
+    }
+}
 
 impl Volume {
     pub(crate) async fn open(
@@ -69,7 +83,27 @@ impl Volume {
         self.note_access(caller, file, flags);
         let file = OpenFile::new(slot, self.jobs.account(caller), handle, (inode, running), flags);
         self.files.prepare_size(caller, &file, flags).await;
-        Ok(self.files.opens.insert(file))
+        let unanswered = Unanswered { volume: self, node, file: self.files.opens.insert(file) };
+        self.files.follow_if_blind(node).await;
+        Ok(ManuallyDrop::new(unanswered).file)
+    }
+
+    /// For an open file's last close.
+    pub(crate) fn release(&self, node: INodeNo, file: FileHandle) {
+        let files = &self.files;
+        files.mappings.forget_if(node, || {
+            let was_last = files.opens.unlist(node, file);
+            if was_last {
+                files.inodes.if_open(node, |open| (open.has_pages, open.is_followed) = (false, false));
+            }
+            was_last
+        });
+        files.opens.close(file);
+        let is_closed = || files.opens.any_of(node, None).is_err();
+        if is_closed() {
+            self.gate.exemptions.end(node);
+        }
+        files.turns.end_if(node, is_closed);
     }
 
     pub(crate) async fn open_directory(

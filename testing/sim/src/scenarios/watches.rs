@@ -233,7 +233,7 @@ mod tests {
         passes(async |_, scene| {
             let evictions = || scene.page.0.lock().1;
             for end in [1000, 2000, 40 << 20, 90 << 20] {
-                let take = async |_| Ok::<_, client::Error>(());
+                let take = async |_, _was_cut| Ok::<_, client::Error>(());
                 // Servers learn what the watcher knows from its next measure.
                 for _ in 0..2 {
                     scene.watch.follow_end(&scene.reader, take).await.unwrap();

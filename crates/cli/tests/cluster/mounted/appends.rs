@@ -444,13 +444,12 @@ fn as_root_rwf_append_goes_to_the_end_if_the_mount_cannot_see_its_caller() {
 
 /// The other descriptor keeps the kernel's size near, so the request is the same to the bit as a plain write's.
 #[test]
-fn as_root_an_unseen_write_at_an_old_end_is_refused_rather_than_let_an_append_overwrite() {
+fn as_root_an_unseen_rwf_append_beside_an_appender_overwrites_nothing() {
     let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "near-append"));
     let (_log, own) = (appender(&mount.join("near-append")), open(&mount.join("near-append")));
     write_with(&own, b"a", 0, libc::RWF_APPEND);
     for other in [b"BB", b"\0\0"] {
         appender(&there).write_all(other).unwrap();
-        assert_eq!(pwritev2(&own, &[IoSlice::new(b"a")], 0, ReadWriteFlags::APPEND), Err(Errno::BUSY));
         write_with(&own, b"a", 0, libc::RWF_APPEND);
     }
     assert_eq!(fs::read_to_string(there).unwrap(), "aBBa\0\0a");
@@ -665,14 +664,14 @@ fn as_root_an_unseen_callers_append_is_cut_short_by_a_truncate_and_a_page_fault(
     assert!(written < HELD_APPEND.len() && log == b"a", "{written} written, {} left", log.len());
 }
 
-/// The fault model's case: the mount cannot hold this caller.
+/// D70. The mount cannot hold this caller.
 #[test]
-fn as_root_the_position_of_an_unseen_appender_counts_from_the_last_end_that_its_node_saw() {
+fn as_root_the_position_of_an_unseen_appender_counts_what_another_mount_has_appended() {
     let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "unseen-position"));
     let (mut own, mut end) = (appender(&mount.join("unseen-position")), 0);
     for length in [1, 300] {
         appender(&there).write_all(b"BBBB").unwrap();
-        for position in [end + length, end + 4 + 2 * length] {
+        for position in [end + 4 + length, end + 4 + 2 * length] {
             own.write_all(&vec![b'a'; length as usize]).unwrap();
             end = own.stream_position().unwrap();
             assert_eq!(end, position);

@@ -110,13 +110,11 @@ fn a_range_is_counted_from_the_true_end_after_another_mount_has_moved_that() {
 
 /// KE8.
 #[test]
-fn as_root_so_it_is_for_an_untraced_caller_or_else_it_is_refused_once() {
+fn as_root_so_it_is_for_an_untraced_caller() {
     let cluster = launch(&[]);
     let blind = OddMount::blind(&cluster);
     let lock = |name, flags| lock_from_a_moved_end(&blind.join(name), &on_both(&cluster, name)[1], flags);
-    assert_eq!(lock("plain", 0), AT_TRUE_ENDS);
-    let refused = String::from_iter(AT_TRUE_ENDS.lines().map(|line| format!("ENOLCK {line}\n")));
-    assert_eq!(lock("log", libc::O_APPEND), refused);
+    assert_eq!([lock("plain", 0), lock("log", libc::O_APPEND)], [AT_TRUE_ENDS; 2]);
 }
 
 /// DI5.

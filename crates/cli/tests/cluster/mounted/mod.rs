@@ -4,6 +4,7 @@ mod acls;
 mod appends;
 mod applications;
 mod atimes;
+mod blind;
 mod buffers;
 mod coherence;
 mod confinement;

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use harness::{Cluster, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use super::shell;
@@ -65,11 +66,12 @@ impl OddMount {
 
     /// Stops the daemon for the length of `work`.
     pub fn while_paused<T>(&self, work: impl FnOnce() -> T) -> T {
-        let signal = |name| super::succeed(&mut shell(&format!("kill -{name} {}", self.process.id()), &[]));
-        signal("STOP");
-        let outcome = work();
-        signal("CONT");
-        outcome
+        while_paused(self.process.id(), work)
+    }
+
+    /// The same for a [blind](Self::blind) mount.
+    pub fn while_blind_is_paused<T>(&self, work: impl FnOnce() -> T) -> T {
+        while_paused(self.blind_daemon(), work)
     }
 
     /// The daemon of a [blind](Self::blind) mount.
@@ -81,6 +83,15 @@ impl OddMount {
     pub fn join(&self, name: &str) -> PathBuf {
         self.directory.path().join("mount").join(name)
     }
+}
+
+fn while_paused<T>(daemon: u32, work: impl FnOnce() -> T) -> T {
+    // A child process would wait for the mount as it closed this one's files.
+    let signal = |signal| kill_process(Pid::from_raw(daemon.cast_signed()).unwrap(), signal).unwrap();
+    signal(Signal::STOP);
+    let outcome = work();
+    signal(Signal::CONT);
+    outcome
 }
 
 impl Drop for OddMount {

@@ -22,6 +22,7 @@ use crate::caller::descriptors::Kept;
 use crate::failure::Result;
 use crate::kernel::append::turns::{Held, NextPiece};
 use crate::kernel::append::{Append, Appends};
+use crate::kernel::size::state::Lag;
 use crate::kernel::write::Write;
 
 impl Appends {
@@ -78,12 +79,13 @@ impl Appends {
     }
 
     /// For a write that the mount cannot tell from an append, because its offset may be the kernel's size. It is written
-    /// there if both belong there. A hole will do too: appends leave none, so plain writes are filling the file, and
-    /// this one replaces nothing.
+    /// there if both belong there. A hole will do too, unless that size lags: the writes beyond it had not returned
+    /// when the kernel chose the offset, so this one counts as earlier.
     pub(crate) async fn write_if_vacant(&self, write: &Write, bytes: &[u8]) -> Result<()> {
+        let is_hole_enough = self.files.lag(write.file.node()) < Some(Lag::Any);
+        let sequel = Sequel::IfVacant { offset: write.offset, is_hole_enough };
         let turn = self.take_turn(write, bytes.len() >= self.files.connection.least_full_request).await?.turn;
-        let (place, turn) =
-            write.file.handle.append_in_turn(turn, bytes, Sequel::IfVacant(write.offset)).await?;
+        let (place, turn) = write.file.handle.append_in_turn(turn, bytes, sequel).await?;
         self.files.turns.keep(write.file.node(), Held { turn, next: None });
         if place.is_none() {
             tracing::warn!(
@@ -113,9 +115,13 @@ impl Appends {
         }
         if may_go_on {
             self.files.queue_for_lock(&write.caller, node).await?;
+        }
+        // Raises go on until then, because the append before this one may be waiting for one.
+        let turn = write.file.handle.await_append_turn().await?;
+        if may_go_on {
             self.files.client.servers().in_time(self.files.turns.begin(node).map(Ok)).await?;
         }
-        Ok(Held { turn: write.file.handle.await_append_turn().await?, next: None })
+        Ok(Held { turn, next: None })
     }
 
     /// Whether a request at the `expected` offset is a later piece of the last call, and not the start of a new one.

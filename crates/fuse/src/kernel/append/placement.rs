@@ -146,7 +146,7 @@ impl Appends {
             .with(write.file.node(), |inode| (inode.size.most(), inode.size.may_hold(write.offset)));
         match write.offset_is {
             Offset::Far => {}
-            Offset::Near if !write.has_append_flag() => return Ok(Intent::Either),
+            Offset::Near if may_be_size && !write.has_append_flag() => return Ok(Intent::Either),
             _ if !write.has_append_flag() => {
                 // Otherwise this write would end at the kernel's size, and the next in order would be in doubt.
                 if write.offset > most && !write.may_buffer() {

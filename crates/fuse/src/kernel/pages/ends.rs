@@ -1,4 +1,4 @@
-//! Has the kernel's size follow the end of a file that is mapped.
+//! Has the kernel's size follow the end of a file that is mapped, or has a [blind](crate::kernel::size::blind) caller.
 //!
 //! A fault beyond the kernel's size gives `SIGBUS` with no request. So from a mapping's first fault the file's end is
 //! watched too, and the size is raised before a write that passes it returns.
@@ -27,16 +27,13 @@ use crate::kernel::open_files::OpenFile;
 use crate::kernel::pages::mappings::{Mapped, PATIENCE};
 use crate::kernel::size::bounds::Bounds;
 use crate::kernel::size::resizes::may_be_programs_stat;
-use crate::kernel::size::state::FAR;
+use crate::kernel::size::state::{FAR, Lag};
 use crate::nodes::file_of;
 
 impl Files {
     /// If this is the node's first fault, it has the kernel's size follow the file's from now on.
     pub(crate) async fn begin_following(self: &Arc<Self>, user: u32, node: INodeNo) {
-        let files = Arc::downgrade(self);
-        let follower = Box::new(move |cause| Some(files.upgrade()?.hear_of(cause, node)));
-        if self.mappings.pages(node).is_some_and(|pages| pages.follower.set(follower).is_ok()) {
-            self.inodes.if_open(node, |open| open.is_followed = true);
+        if self.set_follower(node) {
             self.clone().follow_end(node).await;
             if self.inodes.size(node, |size| size.may_be_in_use()) == Some(true) {
                 self.settle_soon(user, node);
@@ -44,18 +41,31 @@ impl Files {
         }
     }
 
+    /// Returns whether the node had a watch, and no follower.
+    pub(crate) fn set_follower(self: &Arc<Self>, node: INodeNo) -> bool {
+        let files = Arc::downgrade(self);
+        let follower = Box::new(move |cause| Some(files.upgrade()?.hear_of(cause, node)));
+        let is_new = self.mappings.pages(node).is_some_and(|pages| pages.follower.set(follower).is_ok());
+        self.inodes.if_open(node, |open| open.is_followed |= is_new);
+        is_new
+    }
+
     fn hear_of(self: Arc<Self>, cause: Cause, node: INodeNo) -> BoxFuture<'static, ()> {
         Box::pin(async move {
             if cause == Cause::Lapse || !self.clone().follow_end(node).await {
-                self.lose_end(node);
+                self.clone().lose_end(node);
             }
+            self.stop_following_if_far(node);
         })
     }
 
     /// For when writes may return without this mount. The size is far until the end is watched again.
-    fn lose_end(self: Arc<Self>, node: INodeNo) {
+    pub(crate) fn lose_end(self: Arc<Self>, node: INodeNo) {
         self.mappings.pages(node).inspect(|pages| pages.note_end_lost());
         self.inodes.if_known(node, |inode| {
+            if inode.lags_at_lapse() {
+                inode.size.note_lag(Lag::Any);
+            }
             if let Some(kernel) = self.connection.fuse.get().filter(|_| inode.may_lose_end()) {
                 inode.size.note_end_lost();
                 // As in `Files::rise`, no program can keep this store's page locked.
@@ -64,6 +74,9 @@ impl Files {
                 }
             }
         });
+        if self.has_blind_caller(node) {
+            return self.catch_up(node);
+        }
         tokio::spawn(async move {
             if let Some((user, size)) = self.reach_end(node).await {
                 let _next_fault_tries_again = self.lower_guarded(user, node, size).await;
@@ -72,18 +85,23 @@ impl Files {
     }
 
     /// Starts [`Self::reach_end`]. Nobody waits for that longer than a lapse would take, and the result is then false.
-    pub(super) fn follow_end(self: Arc<Self>, node: INodeNo) -> BoxFuture<'static, bool> {
+    pub(crate) fn follow_end(self: Arc<Self>, node: INodeNo) -> BoxFuture<'static, bool> {
         let reached = tokio::spawn(async move { self.reach_end(node).await });
         timeout(WATCHER_TERM, reached).map(|reached| reached.is_ok()).boxed()
     }
 
     /// Raises the kernel's size to the file's, and goes on trying until the node is closed. Returns an opener and that size.
-    async fn reach_end(self: &Arc<Self>, node: INodeNo) -> Option<(u32, u64)> {
+    pub(crate) async fn reach_end(self: &Arc<Self>, node: INodeNo) -> Option<(u32, u64)> {
         loop {
             let open = self.opens.any_of(node, None).ok()?;
             let user = open.user;
-            match self.raise_to_end(&open).await {
-                Ok(size) if self.covers(node, size) || self.is_surely_far(node) || !self.is_guarded(node) => {
+            match self.raise_to_end(&open, false).await {
+                Ok(size)
+                    if self.covers(node, size)
+                        || self.is_left_to_append(node, size)
+                        || self.is_surely_far(node)
+                        || !self.is_guarded(node) =>
+                {
                     return Some((user, size));
                 }
                 Ok(size) => {
@@ -96,19 +114,35 @@ impl Files {
         }
     }
 
-    async fn raise_to_end(&self, open: &OpenFile) -> Result<u64> {
+    /// A caller that `may_hold_lock` of the inode leaves out the steps that need that lock.
+    pub(crate) async fn raise_to_end(self: &Arc<Self>, open: &OpenFile, may_hold_lock: bool) -> Result<u64> {
         let (node, caller) = (open.node(), Caller::on_account_of(open.user));
         let followed = self.mappings.get(node).filter(|it| it.pages.follower.get().is_some());
-        let Some(Mapped { watch, pages }) = followed else { return self.catch_up_size(&caller, open).await };
-        let (_raising, mut measured) = (self.raises.begin(node), 0);
-        let raise = |size| {
-            measured = size;
-            pages.note_end_watched(size);
-            self.inodes.bounds(node, |bounds| bounds.mark(size));
-            // To go beyond a reply that is on its way would only give that something to sweep.
-            self.cover(&caller, node, self.sweep_below(node, size).map_or(size, |sweep| sweep.size))
+        let Some(Mapped { watch, pages, .. }) = followed else {
+            return self.catch_up_size(&caller, open).await;
         };
-        watch.follow_end(open.handle.file(), raise).await.map(|()| measured)
+        let (raising, began, user) = (self.raises.begin(node), Instant::now(), open.user);
+        let raise = move |size, was_cut| async move {
+            pages.note_end_watched(size);
+            self.inodes.note_measured(node, size, began);
+            self.go_far_if_shared(node, size);
+            self.inodes.bounds(node, |bounds| bounds.mark(size));
+            if !self.is_left_to_append(node, size) {
+                // To go beyond a reply that is on its way would only give that something to sweep.
+                self.cover(&caller, node, self.sweep_below(node, size).map_or(size, |sweep| sweep.size))
+                    .await?;
+            }
+            drop(raising);
+            if may_hold_lock {
+                return Ok(size);
+            }
+            if was_cut {
+                self.follow_cut(user, node, size).await;
+            }
+            self.rule_out_old_sizes(user, node).await;
+            Ok(size)
+        };
+        watch.follow_end(open.handle.file(), raise).await
     }
 
     /// Like [`Self::raise_size`], but it waits for nothing if the size is known to be large enough.
@@ -134,6 +168,9 @@ impl Files {
             // A sweep would make the pages from before a truncate differ from their twins.
             if own_stat_of(caller).is_some() && self.covers(node, size.saturating_add(1)) {
                 self.mappings.evict_from(node, size).await;
+            }
+            if own_stat_of(caller).is_some() && self.may_be_spliced(node) {
+                self.outlast_padding(node, size).await;
             }
             return Ok(());
         }
@@ -165,8 +202,9 @@ impl Files {
         let files = self.mappings.has(node).then(|| self.clone())?;
         Some(async move {
             // The kernel's size must stand still between the pieces of an append.
-            if !files.turns.has(node) {
-                files.extend_guarded(user, node, end).await;
+            match files.turns.has(node) {
+                true => files.outlast_padding(node, end).await,
+                false => files.extend_guarded(user, node, end).await,
             }
             OptionFuture::from(files.mappings.evict_written(file_of(node), changed)).await;
         })

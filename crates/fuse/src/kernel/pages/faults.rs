@@ -35,7 +35,7 @@ impl Fault {
 
     /// The bytes must be given to the kernel at once.
     pub(crate) async fn read(mut self, files: &Arc<Files>, file: &OpenFile) -> Result<Bytes> {
-        let (Mapped { watch, pages }, range) = (self.mapped.clone(), self.range.clone());
+        let (Mapped { watch, pages, .. }, range) = (self.mapped.clone(), self.range.clone());
         if files.may_be_stored_to(pages.node) {
             files.mappings.storable.lock().insert(pages.node);
         }
@@ -49,12 +49,16 @@ impl Fault {
                 state.reads.remove(&self.date);
                 self.date = state.begin_read(range.clone());
             }
+            let mut urgency = (tries > 1 && files.may_be_spliced(pages.node))
+                .then(|| self.go_before_raises(files))
+                .flatten();
             let (began, mut fit) = (Instant::now(), Fit::Whole);
             let mut read = file
                 .handle
                 .read_watched(watch.clone(), range.start, (range.end - range.start) as usize)
                 .await;
             if let Ok(bytes) = &mut read {
+                urgency.take_if(|_| !self.clip_at_kernel_size(files, bytes));
                 match self.fit(files, file.user, bytes, began).await {
                     Ok(Fit::Blocked) => {
                         return Err(Failure::because(
@@ -76,6 +80,12 @@ impl Fault {
                     .await?;
                 Box::pin(pages.clone().trim_twins()).await;
             }
+            let end = range.start + read.as_ref().map_or(0, Bytes::len) as u64;
+            let still_size = match tries > TRIES && files.may_be_spliced(pages.node) {
+                true => Box::pin(files.hold_size_at(file.user, pages.node, end)).await,
+                false => None,
+            };
+            let makes_do = still_size.is_some() || tries > TRIES && !files.may_be_spliced(pages.node);
             outlast_lapse().await;
             let mut state = pages.state.lock();
             let is_outdated = state.reads.remove(&self.date).is_none_or(|read| read.is_outdated);
@@ -85,7 +95,7 @@ impl Fault {
                 ));
             }
             match read {
-                Ok(bytes) if !is_outdated && self.admit(files, bytes.len(), fit, tries > TRIES)? => {
+                Ok(bytes) if !is_outdated && self.admit(files, bytes.len(), fit, makes_do)? => {
                     state.withdrawn.take(&range);
                     state.refused.take(&range);
                     state.served.add(range);
@@ -100,6 +110,24 @@ impl Fault {
             }
             self.date = state.begin_read(range.clone());
         }
+    }
+
+    /// For a read that may be [padded](super::padding) only at the kernel's very size, which a busy writer keeps raising.
+    /// Raises wait until the result is dropped.
+    fn go_before_raises(&self, files: &Files) -> Option<Arc<()>> {
+        let (node, urgency) = (self.mapped.pages.node, Arc::new(()));
+        files.inodes.bounds(node, |bounds| bounds.given()).filter(|&given| given < self.range.end)?;
+        files.inodes.if_open(node, |open| open.urgent_read = Arc::downgrade(&urgency))?;
+        Some(urgency)
+    }
+
+    /// Leaves out the bytes that would need a raise, if their writes are still waiting for this mount. Returns whether they are.
+    fn clip_at_kernel_size(&self, files: &Files, bytes: &mut Bytes) -> bool {
+        let node = self.mapped.pages.node;
+        let given = files.inodes.bounds(node, |bounds| bounds.given());
+        let given =
+            given.filter(|&given| LEDGER.is_in_time() && files.mappings.is_watched_beyond(node, given));
+        given.map(|given| bytes.truncate(given.saturating_sub(self.range.start) as usize)).is_some()
     }
 
     /// Moves the kernel's size to suit the bytes of a read that began at `began`.
@@ -141,7 +169,9 @@ impl Fault {
         // The kernel lowers its size at a short read, but not if an eviction has come between. It would then show zeros
         // up to the old size. If the file has grown since the read, it is enough to read again.
         let is_too_large = |bounds: &mut Bounds| end < bounds.most() && bounds.marked_since(began) <= end;
-        if end < self.range.end && files.inodes.bounds(node, is_too_large) == Some(true) {
+        let is_exact =
+            || files.may_be_spliced(node) && files.inodes.bounds(node, |bounds| bounds.given()) <= Some(end);
+        if end < self.range.end && !is_exact() && files.inodes.bounds(node, is_too_large) == Some(true) {
             self.await_watch(files).await;
             files.lower_guarded(user, node, end).await?;
         }
@@ -158,9 +188,10 @@ impl Fault {
     }
 
     /// Applies the rule of [`crate::kernel::size::bounds`], in the step that counts the pages as served. A file's end may never
-    /// stand still, so in the end the read `makes_do` with a size that is too large.
+    /// stand still, so in the end the read `makes_do` with a size that may be too large.
     fn admit(&self, files: &Files, length: usize, fit: Fit, makes_do: bool) -> Result<bool> {
         let (node, end) = (self.mapped.pages.node, self.range.start + length as u64);
+        let may_be_spliced = files.may_be_spliced(node);
         let (is_short, is_inexact) = (end < self.range.end, makes_do || fit == Fit::Clipped);
         if is_short && is_inexact {
             // The short read must not take back a raise.
@@ -169,14 +200,18 @@ impl Fault {
         let admit = |bounds: &mut Bounds| {
             let is_end_right = match fit {
                 Fit::Clipped => bounds.sweeps().iter().any(|sweep| sweep.size <= end),
-                _ => !is_short || makes_do || bounds.most() <= end,
+                _ => {
+                    !is_short
+                        || makes_do
+                        || end >= if may_be_spliced { bounds.given() } else { bounds.most() }
+                }
             };
             let is_admitted = is_end_right && (length == 0 || end <= bounds.least());
             if is_admitted && length > 0 {
                 bounds.mark(end);
             }
             if is_admitted && is_short {
-                bounds.cap(end);
+                bounds.pad(end);
             }
             is_admitted
         };

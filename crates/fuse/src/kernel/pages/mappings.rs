@@ -43,7 +43,7 @@ const STAT_TIME: Duration = Duration::from_millis(800);
 /// How often the mount makes a `stat` of its own for one request, before it makes do with a size that is large enough.
 pub(super) const TRIES: usize = 8;
 
-/// The open nodes that have been read into the page cache.
+/// The open nodes that have been read into the page cache, or whose ends are [followed](super::ends).
 pub(crate) struct Mappings {
     watcher: Watcher,
     /// If not, pages are written back whole.
@@ -73,6 +73,7 @@ impl Mappings {
 pub(super) struct Mapped {
     pub(super) watch: Arc<Watch>,
     pub(super) pages: Arc<Pages>,
+    was_read: bool,
 }
 
 /// One node's page cache.
@@ -130,6 +131,11 @@ pub(crate) struct Fault {
 impl Mappings {
     /// Whether the node has been read under a watch since it was opened.
     pub(crate) fn has(&self, node: INodeNo) -> bool {
+        self.nodes.lock().get(&node).is_some_and(|mapped| mapped.was_read)
+    }
+
+    /// The same, or its end is followed.
+    pub(crate) fn is_watched(&self, node: INodeNo) -> bool {
         self.nodes.lock().contains_key(&node)
     }
 
@@ -138,29 +144,41 @@ impl Mappings {
         self.pages(node).is_some_and(|pages| pages.follower.get().is_some())
     }
 
+    /// Gives a node a watch, though it may have no pages.
+    pub(crate) fn watch_if(&self, kernel: &Notices, node: INodeNo, is_open: impl FnOnce() -> bool) {
+        let mut nodes = self.nodes.lock();
+        if is_open() {
+            nodes.entry(node).or_insert_with(|| self.watch(kernel, node));
+        }
+    }
+
+    fn watch(&self, kernel: &Notices, node: INodeNo) -> Mapped {
+        let (state, read_ended, lapsed, turn, settling) = Default::default();
+        let pages = Arc::new(Pages {
+            node,
+            _row: LEDGER.list(node.0, Use::Leased),
+            kernel: kernel.clone(),
+            state,
+            read_ended,
+            lapsed,
+            turn,
+            settling,
+            follower: OnceLock::new(),
+            twins: Arc::default(),
+            write_backs: Arc::default(),
+        });
+        Mapped {
+            watch: Arc::new(self.watcher.watch(file_of(node), ToldAfterwards, pages.clone())),
+            pages,
+            was_read: false,
+        }
+    }
+
     /// Call it as soon as the kernel asks for pages.
     pub(crate) fn begin_fault(&self, kernel: &Notices, node: INodeNo, range: Range<u64>) -> Fault {
         let mut nodes = self.nodes.lock();
-        let mapped = nodes.entry(node).or_insert_with(|| {
-            let (state, read_ended, lapsed, turn, settling) = Default::default();
-            let pages = Arc::new(Pages {
-                node,
-                _row: LEDGER.list(node.0, Use::Leased),
-                kernel: kernel.clone(),
-                state,
-                read_ended,
-                lapsed,
-                turn,
-                settling,
-                follower: OnceLock::new(),
-                twins: Arc::default(),
-                write_backs: Arc::default(),
-            });
-            Mapped {
-                watch: Arc::new(self.watcher.watch(file_of(node), ToldAfterwards, pages.clone())),
-                pages,
-            }
-        });
+        let mapped = nodes.entry(node).or_insert_with(|| self.watch(kernel, node));
+        mapped.was_read = true;
         let mut state = mapped.pages.state.lock();
         let evictions = LEDGER.evictions();
         if std::mem::replace(&mut state.watchdog_evictions, evictions) != evictions {
@@ -237,6 +255,14 @@ impl Mappings {
     pub(crate) fn forget_if(&self, node: INodeNo, is_closed: impl FnOnce() -> bool) {
         let mut nodes = self.nodes.lock();
         if is_closed() {
+            nodes.remove(&node);
+        }
+    }
+
+    /// One that has no pages may be done with it sooner.
+    pub(crate) fn forget_unread_if(&self, node: INodeNo, is_done: impl FnOnce() -> bool) {
+        let mut nodes = self.nodes.lock();
+        if nodes.get(&node).is_some_and(|mapped| !mapped.was_read) && is_done() {
             nodes.remove(&node);
         }
     }

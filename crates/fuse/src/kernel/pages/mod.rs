@@ -6,6 +6,7 @@ pub(crate) mod exemptions;
 pub(crate) mod fanotify;
 pub(crate) mod faults;
 pub(crate) mod mappings;
+mod padding;
 mod pins;
 pub(crate) mod read_gate;
 pub(crate) mod runs;

@@ -11,6 +11,7 @@
 //! So there is one rule: **a page is given no byte at or beyond [`Bounds::least`].** That is a size which the kernel surely
 //! has, and below which no unfinished sweep reaches. [`super::moves`] acts on it.
 
+use std::ops::RangeInclusive;
 use std::sync::Weak;
 use std::time::Instant;
 
@@ -49,6 +50,9 @@ pub(crate) struct Bounds {
     /// None until the kernel has been given a size.
     least: Option<u64>,
     most: u64,
+    given: u64,
+    /// Where the zeros begin in the pages that have been served short.
+    padding: Option<RangeInclusive<u64>>,
     /// What `least` may become when the present raise ends.
     rising: u64,
     sweeps: Vec<Sweep>,
@@ -68,6 +72,30 @@ impl Bounds {
         if self.least.is_some() { self.most } else { u64::MAX }
     }
 
+    /// The same, without the sizes that the file has been seen to have but that are not on their way to the kernel yet.
+    pub(crate) fn given(&self) -> u64 {
+        if self.least.is_some() { self.given } else { u64::MAX }
+    }
+
+    /// For a size that is about to be on its way. Returns where the padding begins, if that is below it.
+    pub(crate) fn give(&mut self, size: u64) -> Option<u64> {
+        self.mark(size);
+        self.given = self.given.max(size);
+        self.padding.as_ref().map(|padding| *padding.start()).filter(|&padding| padding < size)
+    }
+
+    /// For a short read that ends there.
+    pub(crate) fn pad(&mut self, end: u64) {
+        self.cap(end);
+        let (lowest, highest) = self.padding.take().map_or((end, end), RangeInclusive::into_inner);
+        self.padding = Some(lowest.min(end)..=highest.max(end));
+    }
+
+    pub(crate) fn forget_padding_below(&mut self, size: u64) {
+        self.padding =
+            self.padding.take().map(|it| size.max(*it.start())..=*it.end()).filter(|it| !it.is_empty());
+    }
+
     /// The size that a reply can carry with no sweep, if there is one.
     pub(crate) fn exact(&mut self) -> Option<u64> {
         let is_at_rest = self.sweeps().is_empty();
@@ -78,7 +106,7 @@ impl Bounds {
     pub(crate) fn allow(&mut self, size: u64) {
         self.least.get_or_insert(size);
         self.cap(size);
-        self.mark(size);
+        self.give(size);
     }
 
     /// The kernel's size may fall to this.
@@ -98,7 +126,7 @@ impl Bounds {
     }
 
     pub(crate) fn note_far(&mut self) {
-        (self.most, self.made_far) = (u64::MAX, Some(Instant::now()));
+        (self.most, self.given, self.made_far) = (u64::MAX, u64::MAX, Some(Instant::now()));
     }
 
     /// A size that was measured after `since` is out of date if it is below this.
@@ -114,12 +142,13 @@ impl Bounds {
         let on_its_way = self.sweeps().iter().map(|sweep| sweep.size).max().unwrap_or(0);
         self.least.get_or_insert(0);
         self.most = size.max(on_its_way).max(self.marked_since(since));
+        self.given = self.given.max(size).min(self.most);
         self.cap(self.most);
     }
 
     /// Only one raise may be under way.
     pub(crate) fn begin_raise(&mut self, size: u64) {
-        self.mark(size);
+        self.give(size);
         self.rising = self.below_sweeps(size);
     }
 
@@ -128,8 +157,13 @@ impl Bounds {
         self.sweeps().iter().map(|sweep| sweep.size).fold(size, u64::min)
     }
 
+    /// Whether a reply that is on its way may sweep below this size.
+    pub(crate) fn has_reply_below(&mut self, size: u64) -> bool {
+        self.sweeps().iter().any(|sweep| sweep.size < size && !matches!(sweep.until, Until::OpenReturns(_)))
+    }
+
     pub(crate) fn end_raise(&mut self) {
-        self.most = self.most();
+        (self.most, self.given) = (self.most(), self.given());
         self.least = Some(self.least().max(self.rising));
     }
 

@@ -11,7 +11,7 @@ use fuser::{Errno, FileHandle, INodeNo, OpenFlags, PollEvents};
 use futures::FutureExt;
 use protocol::guest::Right;
 
-use crate::caller::apart::{apart, run_apart};
+use crate::caller::apart::apart;
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::last_request::Caller;
 use crate::caller::syscall::{Call, can_probably_trace};
@@ -106,6 +106,7 @@ impl Files {
         }
         let (is_guarded, own_stat) = (self.is_guarded(node), caller.and_then(own_stat_of));
         let is_watched = own_stat.is_some() && self.mappings.was_end_watched(node, came);
+        let may_be_spliced = own_stat.is_some() && self.may_be_spliced(node);
         let (told, before) = self.inodes.with(node, |inode| {
             let is_guarded =
                 is_guarded || inode.open.as_ref().is_some_and(|open| open.has_pages || open.has_sized_reads);
@@ -114,6 +115,7 @@ impl Files {
                 (Some(far), _) if size < FAR => Told::Far(far),
                 (_, None) if is_guarded => kept.bounds.exact().map_or(Told::Nothing, Told::Kept),
                 (_, Some(_)) if is_guarded && kept.bounds.marked_since(came) > size => Told::Nothing,
+                (_, Some(_)) if may_be_spliced && kept.bounds.has_reply_below(size) => Told::Nothing,
                 (_, own_stat) => {
                     kept.note_told(size, came);
                     kept.bounds.allow(size);
@@ -147,6 +149,7 @@ impl Files {
         let must_fall = self.inodes.with(file.node(), |inode| {
             let size = &mut inode.size;
             file.note_open(size, flags);
+            size.has_blind_caller |= is_wanted;
             if O_LARGEFILE != 0 && !has(flags, O_LARGEFILE) {
                 size.keep_near();
             }
@@ -173,8 +176,9 @@ impl Files {
             let size = &mut inode.size;
             file.note_use(size, write.open_flags);
             let kind = size.classify(*offset);
-            size.note_lock(None);
+            size.note_write(offset + write.length as u64);
             if self.is_blind_to(caller) {
+                size.has_blind_caller = true;
                 size.is_far_wanted =
                     size.is_far_wanted || size.appenders == 0 && !is_lone_and_limited(size, caller);
             } else {
@@ -206,7 +210,15 @@ impl Files {
 
     /// Before the reply to a write or a copy, which holds the inode's lock. So no seek or resize is under way.
     pub(crate) fn note_written(&self, node: INodeNo, offset: u64, end: u64) {
-        let far = self.inodes.size(node, |size| (size.note_written(offset, end), size.follow()).1);
+        // The later pieces of a call go on from its offset, whatever the size is by then.
+        let is_call_over = !self.turns.has(node);
+        let far = self.inodes.size(node, |size| {
+            size.note_written(offset, end);
+            if is_call_over {
+                size.end_write();
+            }
+            size.follow()
+        });
         let Some((far, connection)) = far.flatten().zip(self.connection.fuse.get()) else { return };
         if let Err(error) = grow(connection, node, far) {
             tracing::warn!("cannot raise a file's size in the kernel: {error}");
@@ -221,11 +233,14 @@ impl Files {
     /// Makes the size far if that does no harm, for a call that will go by it. Returns whether it is.
     pub(crate) async fn want_far(&self, caller: &Caller, node: INodeNo) -> bool {
         if self.start_rise(caller, node) {
-            let alias = self.connection.alias(node);
-            let probe = move || alias.pinned(|path| Ok(rustix::fs::removexattr(path, LOCK_PROBE).ok()));
-            let _already_logged = self.await_alias(caller, move || run_apart(probe)).await;
+            let _already_logged = self.pass_lock(caller, node).await;
         }
         self.is_surely_far(node)
+    }
+
+    /// Returns once the mount has had the inode's lock.
+    pub(super) async fn pass_lock(&self, caller: &Caller, node: INodeNo) -> Result<()> {
+        self.through_alias(caller, node, |path| rustix::fs::removexattr(path, LOCK_PROBE).or(Ok(()))).await
     }
 
     /// The same for a copy's source. The copy holds its target's lock, and a source that is open for writing may be that
@@ -278,9 +293,12 @@ impl Files {
 
     /// Has [`Self::note_lock_probe`] called once the present holder of the inode's lock has gone, if that would help.
     pub(crate) fn settle_soon(self: &Arc<Self>, user: u32, node: INodeNo) {
-        let is_followed = self.mappings.is_followed(node);
+        let (is_followed, may_be_spliced) = (self.mappings.is_followed(node), self.may_be_spliced(node));
         let is_due = |size: &mut KernelSize| {
-            size.needs_lock() || size.is_resizing() || is_followed && size.may_be_in_use()
+            size.needs_lock()
+                || size.is_resizing()
+                || is_followed && size.may_be_in_use()
+                || may_be_spliced && size.bounds.has_reply_below(u64::MAX)
         };
         if self.inodes.size(node, is_due) == Some(true) {
             self.probe_lock(user, node);
@@ -317,21 +335,23 @@ impl Files {
     }
 
     /// No seek, resize or append is under way on this node until this returns.
-    pub(crate) async fn note_lock_probe(&self, caller: &Caller, node: INodeNo) -> Result<()> {
+    pub(crate) async fn note_lock_probe(self: &Arc<Self>, caller: &Caller, node: INodeNo) -> Result<()> {
         self.turns.end(node);
         self.inodes.withdraw_announcement(node);
         let must_fall = self.inodes.size(node, |size| {
             size.is_lock_awaited = false;
             size.note_lock(None);
+            size.forget_old_sizes();
             self.rise(node, size, true);
             size.must_fall()
         });
+        Box::pin(self.settle_under_lock(caller.uid, node)).await;
         if must_fall == Some(true) { self.fall(caller.uid, node).await } else { Ok(()) }
     }
 
     /// The store is made under the table's lock, so that it cannot come after a seek has lowered the size. It waits for
     /// nothing but the last page, which no program can guess and keep locked.
-    fn rise(&self, node: INodeNo, size: &mut KernelSize, is_quiet: bool) {
+    pub(super) fn rise(&self, node: INodeNo, size: &mut KernelSize, is_quiet: bool) {
         let Some(connection) =
             self.connection.fuse.get().filter(|_| self.connection.stores_raise_sizes.get() != Some(&false))
         else {

@@ -1,13 +1,15 @@
 //! Puts a lock that counts from `SEEK_END` at the file's true end.
 //!
 //! The kernel turns such a range into offsets by the size that it keeps, and the request does not say that it has. If that size is
-//! far, the offsets show it. Otherwise the mount reads the caller's `struct flock`. If it cannot, and the kernel's size is out of
-//! date, it refuses a lock near that end and corrects that size, so that the call succeeds when it is repeated.
+//! far, the offsets show it. Otherwise the mount reads the caller's `struct flock`. If it cannot, that size usually
+//! [follows the file's end](super::blind). Where it may not have, the mount refuses the lock and corrects the size, so that the call
+//! succeeds when it is repeated.
 
 use std::io;
 use std::mem::offset_of;
 use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
+use std::time::Instant;
 
 use fuser::Errno;
 
@@ -19,7 +21,7 @@ use crate::failure::Result;
 use crate::kernel::files::Files;
 use crate::kernel::leads::own_stat;
 use crate::kernel::open_files::OpenFile;
-use crate::kernel::size::far::LOCK_PROBE;
+use crate::kernel::size::state::Lag;
 
 /// The last byte of a range that has no end.
 const ENDLESS: u64 = i64::MAX as u64;
@@ -72,26 +74,37 @@ impl Files {
     ) -> Result<()> {
         let node = file.node();
         let kept = || self.inodes.size(node, |size| size.likely()).flatten().unwrap_or(0);
-        // For such callers the size is otherwise far, except under `ulimit -f`. MPI-IO must work there too, and repeats no lock.
-        if self.inodes.size(node, |size| size.appenders) == Some(0) && !self.inodes.may_have_pages(node) {
-            return Ok(());
-        }
-        // Programs lock fixed bytes near the start or far beyond the end, and repeat no such lock either.
-        let before = kept();
-        if before.checked_sub(first).is_none_or(|distance| distance >= first.min(TAIL)) {
+        let (before, lag, came) = (kept(), self.lag(node), Instant::now());
+        // Otherwise the caller may be MPI-IO, which repeats no lock.
+        let stays_near =
+            self.inodes.size(node, |size| size.appenders) != Some(0) || self.inodes.may_have_pages(node);
+        let is_in_doubt = match lag {
+            Some(Lag::Any) => true,
+            Some(Lag::TooLarge) => stays_near,
+            None if self.has_blind_caller(node) => false,
+            // A 32-bit call on a mount that sees the others. Programs lock fixed bytes near the start or far beyond the end.
+            None => {
+                stays_near && before.checked_sub(first).is_some_and(|distance| distance < first.min(TAIL))
+            }
+        };
+        if !is_in_doubt {
             return Ok(());
         }
         let size = file.handle.measure().await?.size;
         let covers_either_meaning = last == ENDLESS && size > before;
-        if size == before || covers_either_meaning {
+        // The size may have caught up between the call and its request.
+        let corrected = || self.inodes.size(node, |size| size.corrected).flatten();
+        let was_corrected = || lag.is_some() && corrected().is_some_and(|when| when + JOB_TIMEOUT > came);
+        if (size == before || covers_either_meaning) && !was_corrected() {
             return Ok(());
         }
         // This node's own writes may have changed the size meanwhile. They are over once the inode's lock has been free.
-        self.through_alias(caller, node, |path| Ok(rustix::fs::removexattr(path, LOCK_PROBE).ok())).await?;
-        if (before.min(kept())..=before.max(kept())).contains(&size) {
+        self.pass_lock(caller, node).await?;
+        if (before.min(kept())..=before.max(kept())).contains(&size) && !was_corrected() {
             return Ok(());
         }
         self.through_alias(caller, node, |path| own_stat(|| path.metadata())).await?;
+        self.outlast_lag(node).await?;
         tracing::warn!(
             "refused a lock that may count from an old end of the file, because its caller cannot be traced; repeat it"
         );

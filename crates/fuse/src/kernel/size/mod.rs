@@ -1,5 +1,6 @@
 //! The kernel's cached file size. [`state`] has the rules.
 
+pub(crate) mod blind;
 pub(crate) mod bounds;
 pub(crate) mod far;
 pub(crate) mod lock_ranges;

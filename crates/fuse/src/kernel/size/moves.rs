@@ -47,7 +47,7 @@ impl Files {
 
     /// Whether the kernel answers anything from its size with no further request.
     fn is_relied_on(&self, node: INodeNo) -> bool {
-        self.mappings.has(node) || self.inodes.if_open(node, |open| open.has_sized_reads) == Some(true)
+        self.mappings.is_watched(node) || self.inodes.if_open(node, |open| open.has_sized_reads) == Some(true)
     }
 
     /// For a read that waits at the gate, and gives nothing if it starts at the kernel's size or beyond. Returns the file's
@@ -103,11 +103,12 @@ impl Files {
             self.inodes.bounds(node, |bounds| bounds.mark(size));
             let turn = self.inodes.if_open(node, |open| open.raising.clone());
             let Some(turn) = turn.filter(|_| !self.covers(node, size)) else { return Ok(()) };
-            let _turn = turn.lock().await;
+            let _turn = self.take_turn_to_raise(node, &turn, size).await;
             let held = (held, self.inodes.note_raise(node, size));
             let old_end = self.inodes.bounds(node, |bounds| (bounds.begin_raise(size), bounds.least()).1);
             let Some(old_end) = old_end.filter(|&old_end| old_end < size) else { return Ok(()) };
             self.mappings.evict_from(node, old_end).await;
+            self.outlast_padding(node, size).await;
             self.connection.void_replies(node)?;
             let stored =
                 self.connection.notices()?.send_holding(held, move |kernel| grow(kernel, node, size));
@@ -178,9 +179,12 @@ impl Files {
         (mut size, mut came): (u64, Instant),
         is_resize: bool,
     ) -> u64 {
+        if is_resize {
+            self.follow_if_blind(node).await;
+        }
         // Another node may have written since the cut, and been told that the kernel's old size covers its bytes.
         if is_resize
-            && self.mappings.has(node)
+            && self.mappings.is_watched(node)
             && let (Ok(open), began) = (self.opens.any_of(node, None), Instant::now())
             && let Ok(measure) = open.handle.measure().await
         {
@@ -314,6 +318,6 @@ impl Files {
     }
 }
 
-fn pauses() -> impl Iterator<Item = Duration> {
+pub(super) fn pauses() -> impl Iterator<Item = Duration> {
     std::iter::successors(Some(PAUSE_MIN), |pause| Some(PAUSE_MAX.min(*pause * 2)))
 }

@@ -84,7 +84,7 @@ impl Files {
         if self.is_guarded(node) {
             self.raise_guarded(caller.uid, node, size, admission).await?;
         } else {
-            self.inodes.bounds(node, |bounds| bounds.mark(size));
+            self.inodes.bounds(node, |bounds| bounds.give(size));
             let (notices, raising) = (self.connection.notices()?.clone(), self.inodes.note_raise(node, size));
             let raise = move || {
                 let _held = (raising, admission);

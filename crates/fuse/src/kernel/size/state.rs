@@ -54,6 +54,15 @@ pub(crate) enum Holder {
     Change,
 }
 
+/// How a near size may be wrong, although it [follows the file's end](super::blind).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lag {
+    /// Another node's truncate has returned before the size could be lowered.
+    TooLarge,
+    /// Other nodes have stopped waiting for this one.
+    Any,
+}
+
 #[derive(Default)]
 pub(crate) struct KernelSize {
     pub bounds: Bounds,
@@ -63,6 +72,16 @@ pub(crate) struct KernelSize {
     pub appenders: usize,
     /// Those with `O_TRUNC` that may not have returned. The kernel sets its size to 0 unasked on their way out.
     pub truncators: usize,
+    /// See [`super::blind`].
+    pub has_blind_caller: bool,
+    /// A size to which the mount is to lower the kernel's, when it next has the inode's lock.
+    pub must_fall_to: Option<u64>,
+    /// The worst lag that has not ended, and when the last began.
+    lag: Option<(Lag, Instant)>,
+    /// When the mount last gave the kernel a size that this node's writes did not account for.
+    pub corrected: Option<Instant>,
+    /// Where the last write ends, until it has succeeded or the inode's lock has passed on.
+    writing: Option<u64>,
     /// Whether any call since the first open has had a use for the far size.
     pub is_far_wanted: bool,
     /// Who last wrote the file or opened it for writing, and where that may have left the position.
@@ -105,6 +124,33 @@ impl KernelSize {
 
     pub(crate) fn likely(&self) -> Option<u64> {
         self.likely.map(|(size, _)| size)
+    }
+
+    /// The likeliest size once the write that is under way has returned.
+    pub(crate) fn after_writes(&self) -> u64 {
+        self.likely().max(self.writing).unwrap_or(0)
+    }
+
+    pub(crate) fn is_in_write(&self) -> bool {
+        self.writing.is_some()
+    }
+
+    /// Whether there is at most one near size that a request can have gone by.
+    pub(crate) fn is_exact(&self) -> bool {
+        self.near.as_ref().is_none_or(|near| near.start() == near.end())
+    }
+
+    pub(crate) fn lag(&self) -> Option<Lag> {
+        self.lag.map(|(lag, _)| lag)
+    }
+
+    pub(crate) fn note_lag(&mut self, lag: Lag) {
+        self.lag = Some((self.lag().map_or(lag, |earlier| earlier.max(lag)), Instant::now()));
+    }
+
+    /// For a check of the size that began at `since`.
+    pub(crate) fn end_lag(&mut self, since: Instant) {
+        self.lag.take_if(|(_, began)| *began <= since);
     }
 
     /// The far size from which the kernel has counted this offset, as it does for a lock with `SEEK_END`. Far sizes are
@@ -227,12 +273,38 @@ impl KernelSize {
     /// For a request that holds the inode's lock. Whoever held it before has finished.
     pub(crate) fn note_lock(&mut self, holder: Option<Holder>) {
         self.note_lock_passed();
-        self.holder = holder;
+        (self.holder, self.writing) = (holder, None);
         self.is_far &= !matches!(holder, Some(Holder::Seek | Holder::Resize));
         self.was_resized |= holder == Some(Holder::Resize);
     }
 
-    /// The same for a request that may be part of a seek or a resize.
+    /// The same for a write that ends there.
+    pub(crate) fn note_write(&mut self, end: u64) {
+        self.note_lock(None);
+        self.writing = Some(end);
+    }
+
+    pub(crate) fn end_write(&mut self) {
+        self.writing = None;
+        self.forget_old_sizes();
+    }
+
+    /// For the end of a request that holds the inode's lock. The next append takes the size that the kernel has by then.
+    pub(crate) fn forget_old_sizes(&mut self) {
+        if let Some(near) = self.near.as_mut().filter(|_| self.has_blind_caller) {
+            *near = self.bounds.least().clamp(*near.start(), *near.end())..=*near.end();
+        }
+    }
+
+    /// For a try to lower the size that was made under the inode's lock, so that no write can be about to raise it again.
+    pub(crate) fn note_fallen_to(&mut self, end: u64) {
+        self.must_fall_to.take_if(|wanted| *wanted == end);
+        if let Some(near) = &mut self.near {
+            *near = *near.start()..=self.bounds.most().clamp(*near.start(), *near.end());
+        }
+    }
+
+    /// Like [`Self::note_lock`], for a request that may be part of a seek or a resize.
     pub(crate) fn note_lock_passed(&mut self) {
         self.bounds.end_sweeps(|sweep| matches!(sweep.until, Until::LockPasses));
     }
@@ -271,8 +343,10 @@ impl KernelSize {
     }
 
     pub(crate) fn note_last_close(&mut self) {
+        self.bounds.forget_padding_below(u64::MAX);
+        self.must_fall_to = None;
         (self.is_far, self.is_far_wanted, self.needs_near) = (false, false, false);
-        self.is_limited = false;
+        (self.is_limited, self.has_blind_caller, self.lag, self.writing) = (false, false, None, None);
     }
 
     pub(crate) fn classify(&self, offset: u64) -> Offset {
@@ -299,6 +373,7 @@ impl KernelSize {
     /// For a store, which makes the size at least this.
     pub(crate) fn note_raised(&mut self, size: u64) {
         self.allow(size);
+        self.bounds.mark(size);
         self.likely = Some((size.max(self.likely().unwrap_or(0)), Instant::now()));
     }
 
@@ -333,7 +408,7 @@ impl KernelSize {
             self.may_be_far = true;
             return self.bounds.note_far();
         }
-        self.bounds.mark(end);
+        self.bounds.give(end);
         self.near = self.near.as_ref().map(|near| end.max(*near.start())..=end.max(*near.end()));
         self.likely = Some((end.max(self.likely().unwrap_or(0)), Instant::now()));
         if end >= FAR {
@@ -345,6 +420,9 @@ impl KernelSize {
         let (least, most) = self.near.as_ref().map_or((size, size), |near| (*near.start(), *near.end()));
         self.near = Some(size.min(least)..=size.max(most));
         self.changes += 1;
+        if !(self.likely().unwrap_or(0)..=self.after_writes()).contains(&size) {
+            self.corrected = Some(Instant::now());
+        }
         if least == most || self.given.len() > GIVEN_SIZES_MAX {
             (self.given, self.forgot_given) = (BTreeSet::new(), least != most);
         }
