@@ -14,19 +14,22 @@ Found by independent testing of the fixes for restores, by a model, at b0f8b60.
 
 ## Fix, in part
 
-Leaders keep adding to the storage servers' backups. If one of those is from after the recovery, the node waits up to 2 minutes for a leader to join, and otherwise refuses to start.
+Each storage server notes on disk when it last got a new leader. If that, or a server's backup, is from after the recovery, the node waits up to 2 minutes for a leader to join, and otherwise refuses to start.
+
+The node tells nobody of its recovery until the silent voters are no majority, or over half of the servers answer. So it hears from a server that such a leader had. With no answer at all, it waits for good.
+Unless `--from` named the backup, it also gives a quorum of old voters 30 s to elect a leader, which needs no clock. With `--from` that would lose the recovery whenever all nodes start together.
 
 ## What is left
 
-The node still takes over if no such backup is reported. That is so when the other nodes are all stopped or cut off, when no change has reached a backup yet, or when the leader's clock is behind by more than the time since `recover`.
+The node goes on once too few servers have answered for 30 s, because a [salvage](../../docs/RUNBOOK.md#most-servers-are-gone-for-good) begins just so. If all of those were off while the old voters served, it takes over. With `--from`, so it does if their clocks are behind by more than the time since `recover`.
 
-Waiting whenever a quorum of old voters answers would need no clock. It was not built, because `recover --from` followed by starting all nodes together would then lose the recovery by a race.
-A whole fix has each server compare its backup with the recovery before it follows that.
+Having each server refuse a recovery that is older than its last leader was reasoned through, and not built. The servers that had followed it could not go back, and one wrong clock would then leave neither side able to serve.
 
 ## Test
 
-`a_recovery_that_was_never_used_takes_no_name_from_a_service_that_is_between_leaders` and `known_bug_rs1_an_unused_recovery_that_starts_first_undoes_later_names`, in `cli/tests/cluster/recovery.rs`.
+In `cli/tests/cluster/recovery.rs`: `a_recovery_that_was_never_used_takes_no_name_from_a_service_that_is_between_leaders`, `a_recovery_that_was_never_used_takes_no_name_though_its_node_starts_first`, and `known_bug_rs1_…`.
 
 ## Cost
 
-If the lost leader's clock was ahead, a good recovery can be refused, and `recover` must be run again. Not measured.
+A recovered node does not listen until a few servers run, and needs `--meta` if they have all moved. It can start 30 s later. A clock that is ahead can have a good recovery refused, and `recover` must be run again.
+Each server replaces one small file at each change of leader. Not measured.

@@ -91,9 +91,14 @@ impl Daemon {
         start: impl AsyncFnOnce(&Host, Config) -> Result<node::Daemon, node::Error>,
     ) -> Result<()> {
         self.threads.serve(threads, async {
-            let terminated = process::termination()?;
+            let mut terminated = std::pin::pin!(process::termination()?);
             let site = self.web.listen().await?;
-            let mut node = start(&Host::real(), config).await?;
+            let host = Host::real();
+            // A recovered node can wait for the others for a long time.
+            let mut node = tokio::select! {
+                node = start(&host, config) => node?,
+                () = &mut terminated => return Ok(()),
+            };
             site.serve_node(node.meta_link(), node.meter());
             tokio::select! {
                 error = node.failed() => return Err(error.into()),

@@ -200,6 +200,7 @@ impl RpcHandler {
             peers,
             awaits_voters: self.replica.awaits_voters(),
             leftovers: self.replica.leftovers(),
+            led_since: *self.context.link.led_since().borrow(),
         }
     }
 

@@ -221,6 +221,7 @@ fn host_of(address: &str) -> String {
 /// A link that starts from the addresses that were given, and the voters that were last seen.
 fn link(host: &Host, config: &Config, home: &Home) -> MetaLink {
     let link = MetaLink::new(host, config.meta.clone(), config.key.clone());
+    link.led_since().send_replace(home.led_since);
     if let Some(directory) = home.identity().directory.clone() {
         link.adopt(directory);
     }
@@ -259,16 +260,17 @@ async fn start_meta(
 
 /// Keeps the directory on disk, so that after a restart the node can do without the addresses it was given.
 async fn remember_voters(mut home: Home, address: String, link: MetaLink, mut stop: oneshot::Receiver<()>) {
-    let mut directory = link.directory();
+    let (mut directory, mut led_since) = (link.directory(), link.led_since().subscribe());
     loop {
-        let latest = directory.borrow_and_update().clone();
-        let written = home.remember(&address, latest).await;
+        let (latest, since) = (directory.borrow_and_update().clone(), *led_since.borrow_and_update());
+        let written = home.remember(&address, latest).await.and(home.remember_leader(since).await);
         if let Err(error) = &written {
             tracing::warn!(%error, "cannot write the node's identity");
         }
         tokio::select! {
             biased;
             _ = directory.changed() => {}
+            _ = led_since.changed() => {}
             _ = &mut stop => return,
             () = sleep(RETRY), if written.is_err() => {}
         }

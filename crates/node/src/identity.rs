@@ -11,7 +11,7 @@ use std::sync::Arc;
 use engine::DISK_VERSION;
 use host::{Access, Disk, Host};
 use protocol::meta::{Directory, Edition, Process};
-use protocol::{ProcessId, ServerId, wire};
+use protocol::{ProcessId, ServerId, Timestamp, wire};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,7 @@ const MAGIC: &[u8; 16] = b"stripeline node\n";
 const COPIES: [&str; 2] = ["identity", "identity.spare"];
 const DRAFT: &str = "identity.new";
 pub(crate) const RECOVERED: &str = "recovered";
+const LED_SINCE: &str = "led-since";
 const MAX_BYTES: usize = 64 << 10;
 
 /// What a node is.
@@ -69,6 +70,8 @@ pub(crate) struct Home {
     process: ProcessId,
     /// The last `stripeline recover` that was run on this directory.
     pub recovered: Option<Edition>,
+    /// See [`protocol::meta::NodeReport::led_since`].
+    pub led_since: Timestamp,
 }
 
 impl Home {
@@ -108,6 +111,7 @@ impl Home {
         Ok(Self {
             process: ProcessId(host.random()),
             recovered: read_note(&*disk, RECOVERED),
+            led_since: read_note(&*disk, LED_SINCE).unwrap_or_default(),
             host,
             disk,
             identity,
@@ -133,6 +137,16 @@ impl Home {
         if identity != self.identity {
             let disk = self.disk.clone();
             self.identity = self.host.unblock(move || write(&*disk, &identity).map(|()| identity)).await?;
+        }
+        Ok(())
+    }
+
+    /// Stores [`Self::led_since`], if it has changed.
+    pub async fn remember_leader(&mut self, since: Timestamp) -> io::Result<()> {
+        if since != self.led_since {
+            let disk = self.disk.clone();
+            self.host.unblock(move || write_note(&*disk, LED_SINCE, &since)).await?;
+            self.led_since = since;
         }
         Ok(())
     }

@@ -95,6 +95,8 @@ pub struct Recovery {
     /// None if no node has started on the directory.
     node: Option<ServerId>,
     id: RecoveryId,
+    /// Whether the operator has named the backup.
+    is_named: bool,
     /// The copy that will be used.
     pub copy: CopyInfo,
     /// Where it is.
@@ -192,6 +194,7 @@ impl Recovery {
             disk: lock,
             node,
             id,
+            is_named,
             copy,
             source,
             silent_voters,
@@ -213,7 +216,7 @@ impl Recovery {
         let filled = self.fill(&engine, &new).await;
         filled.and(engine.close().await.map_err(in_engine(&new)))?;
 
-        unused::note(&self.host, &*self.disk, self.id, &self.copy).map_err(at(&self.dir))?;
+        unused::note(self).map_err(at(&self.dir))?;
         let kept = put_voter_aside(&self.dir, OLD_VOTER).map_err(at(&voter))?;
         move_folder(&new, &voter).map_err(at(&voter))?;
         self.disk.sync().map_err(at(&self.dir))?;

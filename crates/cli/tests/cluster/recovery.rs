@@ -203,14 +203,46 @@ fn a_recovery_that_was_never_used_takes_no_name_from_a_service_that_is_between_l
     assert_holds(&cluster, "later", b"kept");
 }
 
+/// Starts the recovered node, and waits until it leads or has logged why it does not.
+fn start_recovered(cluster: &Cluster, reason: &str) {
+    cluster.start(META).unwrap();
+    await_decision(cluster, reason);
+}
+
+fn await_decision(cluster: &Cluster, reason: &str) {
+    let has_decided = |log: String| log.contains(reason) || log.contains("so it was restored");
+    wait_until("the recovered node to decide", || Ok(has_decided(cluster.log(META)))).unwrap();
+}
+
+#[test]
+fn a_recovery_that_was_never_used_takes_no_name_though_its_node_starts_first() {
+    let cluster = cluster_that_has_outlived_a_recovery();
+    await_status(&cluster, "every server", |it| {
+        it["servers"].as_array().is_some_and(|all| all.iter().all(|server| server["state"] == "up"))
+    });
+    for node in (0..5).map(Node::Store) {
+        cluster.stop(node).unwrap();
+        fs::remove_file(cluster.home(node).join("backups/latest")).ok();
+    }
+    start_recovered(&cluster, "waits for the storage servers");
+    start_all(&cluster, (0..2).map(Node::Store));
+    await_decision(&cluster, "waits for an election");
+    start_all(&cluster, (2..5).map(Node::Store));
+    await_voters(&cluster);
+    assert_holds(&cluster, "later", b"kept");
+}
+
 #[test]
 #[should_panic(expected = "RS1: an unused recovery took a name")]
-fn known_bug_rs1_an_unused_recovery_that_starts_first_undoes_later_names() {
+fn known_bug_rs1_an_unused_recovery_that_hears_only_an_uninformed_server_undoes_later_names() {
     let cluster = cluster_that_has_outlived_a_recovery();
     cluster.kill_all((0..5).map(Node::Store)).unwrap();
-    cluster.start(META).unwrap();
-    await_status(&cluster, "the metadata node to lead", |it| it["leader"] == cluster.address(META));
-    start_all(&cluster, (0..5).map(Node::Store));
+    // A server that was off meanwhile has no such note.
+    fs::remove_file(cluster.home(Node::Store(0)).join("led-since")).ok();
+    fs::remove_file(cluster.home(Node::Store(0)).join("backups/latest")).ok();
+    cluster.start(Node::Store(0)).unwrap();
+    start_recovered(&cluster, "gives its recovery up");
+    start_all(&cluster, (1..5).map(Node::Store));
     await_voters(&cluster);
     assert!(read(&cluster, "later").is_ok(), "RS1: an unused recovery took a name");
 }

@@ -88,6 +88,8 @@ struct Shared {
     directory: watch::Sender<Option<Directory>>,
     /// See [`MetaLink::stamp`].
     stamp: Mutex<Option<Stamp>>,
+    /// See [`MetaLink::led_since`].
+    led_since: watch::Sender<protocol::Timestamp>,
     /// See [`Ask::seen`].
     seen: Mutex<Option<Stamp>>,
     neighbours: Arc<Neighbours>,
@@ -111,6 +113,7 @@ impl MetaLink {
             neighbours: Arc::new(Neighbours::new(directory.subscribe())),
             directory,
             stamp: Mutex::default(),
+            led_since: watch::Sender::default(),
             seen: Mutex::default(),
             time: Mutex::default(),
             searching: tokio::sync::Mutex::new(()),
@@ -233,7 +236,15 @@ impl MetaLink {
 
     /// Sets [`Self::stamp`].
     pub fn set_stamp(&self, stamp: Option<Stamp>) {
-        *self.shared.stamp.lock() = stamp;
+        let before = std::mem::replace(&mut *self.shared.stamp.lock(), stamp);
+        if before.zip(stamp).is_some_and(|(before, new)| !before.has_leader_of(&new)) {
+            self.led_since().send_replace(protocol::Timestamp(self.shared.host.wall_nanos()));
+        }
+    }
+
+    /// See [`protocol::meta::NodeReport::led_since`]. The node keeps it on disk.
+    pub fn led_since(&self) -> &watch::Sender<protocol::Timestamp> {
+        &self.shared.led_since
     }
 
     /// Names a way to list the storage servers, which are asked for the leader when no other known node answers.

@@ -1,21 +1,30 @@
 //! Checks a recovery once more when its node first starts, before it would supersede every other voter.
 //!
 //! `stripeline recover` saw no quorum, but the service may have come back since: by its old voters, or by a recovery on another
-//! node. To take over would then undo every later change to names. So the node gives its recovery up if a leader answers. If none
-//! does, but a server has a backup from after the recovery, the node waits for an election. The service may also have run and been
-//! stopped again, with nobody left to tell of it. So a recovery is good only for a short time.
+//! node. To take over would then undo every later change to names. So the node asks the others, and tells nobody of its recovery
+//! until it has decided:
+//!
+//! | It finds | It |
+//! |---|---|
+//! | A leader | Gives its recovery up, and joins. |
+//! | A server that has had a leader since the recovery | Waits for an election, and then refuses to start. |
+//! | Too few servers to include one of those, if there is one | Waits for more. |
+//! | A quorum of voters, though no backup was named | Gives them time to elect a leader. This needs no clock. |
+//!
+//! For example, four of six voters have served again, and are all stopped. Any two of the other five include one of those four. So
+//! the node decides once two answer, which is before they can elect a leader and spoil a return to an older backup.
 
 use std::io;
 use std::time::Duration;
 
 use client::{Inspection, MetaLink};
-use host::{Disk, Host};
-use protocol::backup::CopyInfo;
+use host::Host;
 use protocol::history::RecoveryId;
-use protocol::meta::{ClusterId, Directory};
+use protocol::meta::{ClusterId, Directory, Voter};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use super::Recovery;
 use crate::identity::{self, Home, RECOVERED};
 use crate::{Config, Error};
 
@@ -25,8 +34,10 @@ const KEPT_VOTER: &str = "voter.unused-recovery";
 const SHELF_LIFE: Duration = Duration::from_secs(15 * 60);
 /// How long a node waits for a service that has outlived its recovery to elect a leader. Then it refuses to start.
 const ELECTION_WAIT: Duration = Duration::from_secs(120);
-const ELECTION_POLL: Duration = Duration::from_secs(1);
-/// A backup from further in the future shows only that a clock was wrong, and must not forbid every recovery until then.
+/// How long a mere doubt holds a node back, once some server answers. The rest may be gone for good.
+const DOUBT_WAIT: Duration = Duration::from_secs(30);
+const POLL_PERIOD: Duration = Duration::from_millis(200);
+/// A time from further in the future shows only that a clock was wrong, and must not forbid every recovery until then.
 const SKEW_MAX: Duration = Duration::from_secs(60);
 /// Enough to meet one that knows the leader.
 const ADDRESSES_MAX: usize = 128;
@@ -37,50 +48,68 @@ struct UnusedRecovery {
     id: RecoveryId,
     /// By this machine's clock.
     made_nanos: u64,
+    /// Whether the operator asked for this very backup, and so to undo what the voters have.
+    is_named: bool,
     /// Where the cluster's nodes were, since the directory may have had no identity.
-    addresses: Vec<String>,
+    voters: Vec<Voter>,
+    servers: Vec<String>,
 }
 
-pub(super) fn note(host: &Host, disk: &dyn Disk, id: RecoveryId, copy: &CopyInfo) -> io::Result<()> {
-    let addresses = copy.voters.iter().map(|(_, voter)| &voter.address).chain(&copy.servers);
-    let addresses = addresses.take(ADDRESSES_MAX).cloned().collect();
-    identity::write_note(
-        disk,
-        FILE,
-        &UnusedRecovery { cluster: copy.cluster, id, made_nanos: host.wall_nanos(), addresses },
-    )
+pub(super) fn note(recovery: &Recovery) -> io::Result<()> {
+    let Recovery { host, disk, id, is_named, copy, .. } = recovery;
+    let note = UnusedRecovery {
+        cluster: copy.cluster,
+        id: *id,
+        made_nanos: host.wall_nanos(),
+        is_named: *is_named,
+        voters: copy.voters.iter().map(|(_, voter)| voter.clone()).collect(),
+        servers: copy.servers.iter().take(ADDRESSES_MAX).cloned().collect(),
+    };
+    identity::write_note(&**disk, FILE, &note)
 }
 
 /// Lets a node start, if need be without its recovered voter.
 pub(crate) async fn check_first_start(host: &Host, config: &Config, home: &mut Home) -> Result<(), Error> {
     let disk = home.disk();
-    let Some(UnusedRecovery { cluster, id, made_nanos, addresses }) = identity::read_note(&*disk, FILE)
-    else {
-        return Ok(());
-    };
+    let Some(recovery) = identity::read_note::<UnusedRecovery>(&*disk, FILE) else { return Ok(()) };
     let trouble = |error| Error::Disk { dir: config.dir.clone(), error };
     // The note outlasts the first start, which may fail before anyone has heard of the recovery.
-    let is_settled = |directory: &Option<Directory>| directory.as_ref().is_some_and(|it| it.recovery >= id);
+    let is_settled =
+        |directory: &Option<Directory>| directory.as_ref().is_some_and(|it| it.recovery >= recovery.id);
     if !is_settled(&home.identity().directory) {
         let link = MetaLink::new(host, config.meta.clone(), config.key.clone());
         home.identity().directory.iter().for_each(|directory| link.adopt(directory.clone()));
-        let (began, mut is_outlived) = (Instant::now(), false);
+        let addresses =
+            Vec::from_iter(recovery.voters.iter().map(|it| &it.address).chain(&recovery.servers).cloned());
+        let age = || Duration::from_nanos(host.wall_nanos().saturating_sub(recovery.made_nanos));
+        let is_fresh = age() <= SHELF_LIFE;
+        let (mut outlived, mut first_answer, mut has_warned) = (None::<Instant>, None, false);
         let leader = loop {
-            let others = link.inspect_all(Some(cluster), addresses.clone()).await;
-            let age = Duration::from_nanos(host.wall_nanos().saturating_sub(made_nanos));
-            if !is_outlived && has_later_backup(&others, id, made_nanos, age) {
+            let others = link.inspect_all(Some(recovery.cluster), addresses.clone()).await;
+            let is_answered = others.reports.values().any(|report| report.directory.is_some());
+            first_answer = is_answered.then(|| first_answer.unwrap_or_else(Instant::now));
+            if outlived.is_none() && recovery.is_outlived(&others, age()) {
                 tracing::warn!(
                     "the metadata service has run since `stripeline recover`, so this node waits for an election"
                 );
-                is_outlived = true;
+                outlived = Some(Instant::now());
             }
             match others.leader() {
                 _ if is_settled(&others.directory) => return Ok(()),
                 Some(leader) => break leader.to_owned(),
-                None if is_outlived && began.elapsed() < ELECTION_WAIT => sleep(ELECTION_POLL).await,
-                None if !is_outlived && age <= SHELF_LIFE => return Ok(()),
-                None => return Err(Error::StaleRecovery(config.dir.clone())),
+                None if outlived.is_some_and(|since| since.elapsed() < ELECTION_WAIT) => {}
+                None if outlived.is_some() || !is_fresh => {
+                    return Err(Error::StaleRecovery(config.dir.clone()));
+                }
+                None if !recovery.is_in_doubt(&others, &config.advertise) => return Ok(()),
+                None if first_answer.is_some_and(|since| since.elapsed() >= DOUBT_WAIT) => return Ok(()),
+                None if std::mem::replace(&mut has_warned, true) => {}
+                None => tracing::warn!(
+                    "this recovered node waits for the storage servers to show that the metadata service has not run since \
+                     `stripeline recover`; start them, or name one with --meta if they have all moved"
+                ),
             }
+            sleep(POLL_PERIOD).await;
         };
         let kept = super::put_voter_aside(&config.dir, KEPT_VOTER).map_err(trouble)?;
         tracing::error!(
@@ -96,12 +125,32 @@ pub(crate) async fn check_first_start(host: &Host, config: &Config, home: &mut H
     disk.remove(FILE).map_err(trouble)
 }
 
-/// Whether a leader that knew nothing of the recovery has added to a backup since the recovery was made, `age` ago.
-fn has_later_backup(others: &Inspection, id: RecoveryId, made_nanos: u64, age: Duration) -> bool {
-    others.backups().iter().any(|(_, backup)| {
-        let later_by = backup.taken.0.checked_sub(made_nanos).map(Duration::from_nanos);
-        backup.progress.recovery < id && later_by.is_some_and(|time| time <= age + SKEW_MAX)
-    })
+impl UnusedRecovery {
+    /// Whether a leader has taken a server on, or added to a backup, since the recovery was made, `age` ago.
+    fn is_outlived(&self, others: &Inspection, age: Duration) -> bool {
+        let backups = others.backups().into_iter().filter(|(_, it)| it.progress.recovery < self.id);
+        let times = backups.map(|(_, it)| it.taken).chain(others.reports.values().map(|it| it.led_since));
+        times
+            .filter_map(|time| time.0.checked_sub(self.made_nanos))
+            .any(|later_by| Duration::from_nanos(later_by) <= age + SKEW_MAX)
+    }
+
+    /// Whether the service may have run, although no answer shows that. This node, at `own`, had no part in it.
+    fn is_in_doubt(&self, others: &Inspection, own: &str) -> bool {
+        let is_heard = |address: &String| {
+            address == own || others.reports.get(address).is_some_and(|report| report.directory.is_some())
+        };
+        // Only a storage server remembers its leaders, and a node without a voter's files cannot have voted.
+        let may_have_voted_unnoticed = |voter: &&Voter| {
+            let report = others.reports.get(&voter.address);
+            voter.address != own && report.is_none_or(|it| voter.server.is_none() && it.voter.is_some())
+        };
+        // To change a name takes most voters, and half of the servers.
+        let could_be_hidden = self.voters.iter().filter(may_have_voted_unnoticed).count() * 2
+            > self.voters.len()
+            && self.servers.iter().filter(|it| !is_heard(it)).count() * 2 >= self.servers.len();
+        could_be_hidden || !self.is_named && super::check_no_quorum(others, Some(self.cluster), &[]).is_err()
+    }
 }
 
 #[cfg(test)]
@@ -121,7 +170,9 @@ mod tests {
                 cluster: ClusterId(1),
                 id: RecoveryId(1),
                 made_nanos,
-                addresses: Vec::new(),
+                is_named: false,
+                voters: Vec::new(),
+                servers: Vec::new(),
             };
             identity::write_note(&*home.disk(), FILE, &note).unwrap();
             assert_eq!(check_first_start(&host, &config, &mut home).await.is_ok(), may_start);
