@@ -1,6 +1,6 @@
 # RS5. An earlier release's backup lets the trash delete a live file
 
-Status: open
+Status: fixed
 
 Found by independent testing of the fixes for restores, by a model, at b0f8b60.
 
@@ -12,10 +12,15 @@ Under e16078b, two files were in the trash at the backup, and were then restored
 
 [TO2](TO2-restore-expires-a-live-file.md)'s fix goes by the servers' notes, which disk format 11 does not have. Without one, only a write after the deletion pins an entry, and only once `fsck` has run.
 
-## What would fix it
+## Fix
 
-Nothing shows that a file was restored and only read. So every entry of such a backup must be pinned, with a command for the operator to release them. That was not tried, nor was pinning by a truncate.
+Nothing shows that a file was restored and only read. So a leader that begins an era on tables which lack format 12's rules for the trash pins every entry that they have.
+None expires, is evicted or is emptied until the operator runs `fsck --release-trash`. Each `fsck` says so until then. Entries that `fsck` pinned for a later write stay pinned.
 
 ## Test
 
-`known_bug_rs5_a_file_that_left_the_trash_without_a_note_expires`, in `node/tests/service/forgotten.rs`. It runs no earlier release, but puts back the servers' disks from before the note.
+`the_trash_of_an_earlier_releases_backup_is_kept_until_it_is_released`, in `node/tests/service/forgotten.rs`. It runs no earlier release, but puts back the servers' disks from before the note, and deletes the row for those rules.
+
+## Cost
+
+That trash holds its space until it is released. One table, two commands and one request.

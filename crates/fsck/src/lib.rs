@@ -145,6 +145,7 @@ pub async fn check_inode(
     }
 
     report.silent_servers = members.silent();
+    report.trash_held = members.is_trash_held;
     let status = client.meta().call(GetStatus).await?;
     let awaited = status.servers.iter().filter(|server| server.awaited);
     report.awaited_servers =

@@ -34,11 +34,14 @@ pub struct Members {
     pub unreported_groups: u32,
     /// See [`GroupList::unchecked_era`].
     pub unchecked_era: Option<protocol::history::Era>,
+    /// See [`GroupList::is_trash_held`].
+    pub is_trash_held: bool,
 }
 
 impl Members {
     pub async fn fetch(client: &Client) -> Result<Self> {
-        let GroupList { ids, unreported, unchecked_era } = client.meta().call(ListGroups).await?;
+        let GroupList { ids, unreported, unchecked_era, is_trash_held } =
+            client.meta().call(ListGroups).await?;
         let (groups, silent) = Default::default();
         let members = Self {
             servers: client.servers().clone(),
@@ -46,6 +49,7 @@ impl Members {
             silent,
             unreported_groups: unreported,
             unchecked_era,
+            is_trash_held,
         };
         members.add_unknown(client, &ids).await?;
         Ok(members)
@@ -75,6 +79,7 @@ impl Members {
             silent: BTreeMap::from_iter(silent).into(),
             unreported_groups: 0,
             unchecked_era: None,
+            is_trash_held: false,
         }
     }
 

@@ -27,6 +27,8 @@ pub struct Report {
     pub linked: Vec<String>,
     /// The old paths of the files that may have left the trash since then. They stay there until they are restored.
     pub rescued: Vec<String>,
+    /// Whether all that was in the trash of an earlier release's backup stays there until it is restored or released.
+    pub trash_held: bool,
     /// The names that it has removed, because their files were deleted after the restored metadata was copied.
     pub removed: Vec<String>,
     /// The addresses of servers that did not answer.

@@ -264,6 +264,8 @@ pub struct GroupList {
     pub unreported: u32,
     /// The present era, if it began with a restore that no [check](crate::namespace::ConcludeCheck) has followed yet.
     pub unchecked_era: Option<crate::history::Era>,
+    /// Whether entries of the trash wait for a [release](crate::namespace::ReleaseTrash).
+    pub is_trash_held: bool,
 }
 
 /// A server's report. The service holds the reply for up to a second, unless it has news or wants a fresh

@@ -11,7 +11,7 @@ use fsck::{Progress, Report};
 use fuse::control::{Channel, Identify};
 use protocol::FileId;
 use protocol::meta::ClusterId;
-use protocol::namespace::{GetPaths, ROOT};
+use protocol::namespace::{GetPaths, ROOT, ReleaseTrash};
 use serde_json::json;
 
 use super::Admin;
@@ -30,6 +30,9 @@ pub struct Fsck {
     /// The same, after counting every file again. Until that is done, quotas go by totals that are too low
     #[arg(long, conflicts_with = "path")]
     recount: bool,
+    /// After `recover` from an earlier release's backup: let its trash expire, with any live file that is still in it
+    #[arg(long)]
+    release_trash: bool,
     #[command(flatten)]
     admin: Admin,
 }
@@ -64,6 +67,9 @@ impl Fsck {
             bar.set_message(what);
         };
         let check = async {
+            if self.release_trash {
+                client.ask(ReleaseTrash).await?;
+            }
             if self.recount {
                 bar.set_message("counting");
                 fsck::recount(&client).await?;
@@ -137,6 +143,11 @@ fn summary(report: &Report) -> String {
     );
     lines.extend(report.rescued.iter().map(|path| {
         format!("{path}: stays in the trash until `trash restore`, because it was restored or written after its deletion")
+    }));
+    lines.extend(report.trash_held.then(|| {
+        "The trash is from an earlier release's backup, and may hold files that were restored since, so it is kept. \
+         Take those out with `stripeline trash restore`, and then run `stripeline fsck --release-trash`."
+            .to_owned()
     }));
     lines.push(format!("Files checked: {files}, with {} in {records} records.", bytes(report.bytes)));
     let notes = [

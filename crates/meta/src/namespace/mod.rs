@@ -78,7 +78,7 @@ pub use ids::disown_old_ids;
 pub use mount_service::Mounts;
 pub use recode::{cancel_all as cancel_recodes, orphan_copies};
 pub use reopened::reopened_after;
-pub use restored::{learn_notes, unchecked_era};
+pub use restored::{has_old_trash, hold_old_trash, is_old_trash_held, learn_notes, unchecked_era};
 pub use revocations::revocations;
 pub use schema::Node;
 pub use service::{Asker, Service};
@@ -200,6 +200,7 @@ enum Change {
     Rescue(protocol::namespace::trash::TrashId),
     /// `fsck` has compared this era's tables with the storage servers.
     Checked(protocol::history::Era),
+    ReleaseTrash,
     /// See [`rules`].
     AdoptRules,
     /// A `BeginWriting` that fences nobody, because the file's lapsed writers are paused ranks of the opener's own job.
@@ -440,6 +441,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::DisownOldIds => encode(ids::disown(edit.tables)),
         Change::LearnNotes(notes) => encode(restored::learn(edit.tables, notes)),
         Change::Rescue(entry) => encode(restored::pin(edit.tables, entry)),
+        Change::ReleaseTrash => encode(restored::release_old_trash(edit)),
         Change::Checked(era) => encode(restored::note_checked(edit.tables, era)),
         Change::LocksUnwanted(lease, files) => encode(unwanted_locks::note(edit.tables, lease, &files)),
         Change::LockPassedOn(file) => encode(unwanted_locks::forget(edit.tables, file).map_err(Stop::from)),

@@ -9,7 +9,7 @@ use protocol::namespace::Refusal;
 use protocol::namespace::trash::TrashId;
 
 use super::schema::{Detail, INODES, REOPENED, SALVAGED};
-use super::{Change, Command, Node, Stop, require, trash};
+use super::{Change, Command, Edit, Node, Stop, require, rules, trash};
 use crate::rollback::history;
 use crate::{Leader, NotLeader, cluster};
 
@@ -17,6 +17,8 @@ use crate::{Leader, NotLeader, cluster};
 const CHECKED: Table<(), (Era, u64)> = Table::new(126);
 /// By inode in the trash: its [`FileNote::left_trash`], or the entry that `fsck` has pinned.
 const LEFT_TRASH: Table<u64, TrashId> = Table::new(127);
+/// The last entry that [`hold_old_trash`] has pinned.
+const HELD_UP_TO: Table<(), TrashId> = Table::new(217);
 
 /// See [`protocol::cluster::GroupList::unchecked_era`].
 pub fn unchecked_era(tables: &Tables) -> Result<Option<Era>, Error> {
@@ -44,7 +46,31 @@ pub fn pinned_up_to(tables: &Tables, file: FileId) -> Result<Option<TrashId>, Er
 /// Whether a file may have left the trash since it got this entry, by a change that the tables have forgotten. Such an entry
 /// leaves only by being restored.
 pub fn is_pinned(tables: &Tables, entry: TrashId, file: FileId) -> Result<bool, Error> {
-    Ok(pinned_up_to(tables, file)? >= Some(entry) && !cluster::is_buried(tables, file)?)
+    let last = pinned_up_to(tables, file)?.max(tables.get(HELD_UP_TO, &())?);
+    Ok(last >= Some(entry) && !cluster::is_buried(tables, file)?)
+}
+
+/// Whether the trash was last run by a release that had the servers note nothing of a `trash restore`.
+pub fn has_old_trash(tables: &Tables) -> Result<bool, Error> {
+    Ok(trash::is_in_use(tables)? && !rules::are_adopted(tables)?)
+}
+
+/// Pins every entry of an [old trash](has_old_trash) that has been restored, because nothing shows which had left it.
+pub fn hold_old_trash(tables: &mut Tables) -> Result<(), Error> {
+    let last = trash::last_id(tables)?;
+    tables.put(HELD_UP_TO, &(), &last);
+    Ok(())
+}
+
+pub fn is_old_trash_held(tables: &Tables) -> Result<bool, Error> {
+    let Some(last) = tables.get(HELD_UP_TO, &())? else { return Ok(false) };
+    Ok(trash::entries_from(tables, TrashId(0), 1)?.iter().any(|&(oldest, _)| oldest <= last))
+}
+
+pub fn release_old_trash(edit: &mut Edit) -> Result<(), Stop> {
+    require(edit.caller.is_root(), Refusal::NotPermitted)?;
+    edit.tables.delete(HELD_UP_TO, &());
+    Ok(())
 }
 
 /// Pins an entry, and returns the path that it was deleted from.
@@ -52,7 +78,7 @@ pub fn pin(tables: &mut Tables, entry: TrashId) -> Result<String, Stop> {
     let file = trash::inode_of(tables, entry)?;
     require(!cluster::is_buried(tables, file)?, Refusal::NotFound)?;
     let path = trash::path_of(tables, entry)?;
-    if !is_pinned(tables, entry, file)? {
+    if pinned_up_to(tables, file)? < Some(entry) {
         tables.put(LEFT_TRASH, &file.0, &entry);
     }
     Ok(path)

@@ -330,6 +330,7 @@ impl Service {
             Request::FinishRecode(call) => Change::ReplaceWithCopy(call),
             Request::LinkOrphan(call) => return Box::pin(self.link_orphan(asker, call)).await,
             Request::UnlinkDeleted(call) => Change::UnlinkBuried(call),
+            Request::ReleaseTrash(_) => Change::ReleaseTrash,
             Request::ConcludeCheck(call) => {
                 return Ok(wire::encode(&Box::pin(self.conclude_check(&caller, call)).await?));
             }

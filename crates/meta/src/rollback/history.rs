@@ -52,6 +52,8 @@ pub enum Command {
     Remind(Remind),
     /// Most storage servers have stored a stamp of this era.
     Establish(Era),
+    /// A `TakeOver` that also [holds the trash](crate::namespace::hold_old_trash), if it begins an era.
+    TakeOverOldTrash { leadership: u64, recovery: RecoveryId, stamps: Vec<Stamp>, announced: Era },
 }
 
 impl crate::Proposal for Command {
@@ -108,6 +110,12 @@ pub(crate) fn apply(tables: &mut Tables, command: Command) -> Result<Stamp, Erro
             tables.put(LEADERSHIPS, &before.stamp.leadership, &before.stamp.position.saturating_sub(1));
             tables.put(PRESENT, &(), &Present { stamp: Stamp { leadership, ..before.stamp }, recovery });
             move_past(tables, forgotten)?;
+        }
+        Command::TakeOverOldTrash { leadership, recovery, stamps, announced } => {
+            let before = era(tables)?;
+            if apply(tables, Command::TakeOver { leadership, recovery, stamps, announced })?.era != before {
+                crate::namespace::hold_old_trash(tables)?;
+            }
         }
         Command::Establish(era) => {
             tables.put(ESTABLISHED, &(), &era);
@@ -183,7 +191,11 @@ pub(crate) async fn take_over(context: &Context, tenure: &Leadership) -> Result<
         return Err(NotLeader);
     }
     let announced = context.directory().map(|directory| directory.era).unwrap_or_default();
-    let command = Command::TakeOver { leadership: context.host.random(), recovery, stamps, announced };
+    let leadership = context.host.random();
+    let command = match tenure.peek(crate::namespace::has_old_trash)? {
+        true => Command::TakeOverOldTrash { leadership, recovery, stamps, announced },
+        false => Command::TakeOver { leadership, recovery, stamps, announced },
+    };
     tenure.propose(None, wire::encode(&crate::command::Command::from(command))).await?;
     tenure.peek(present)
 }

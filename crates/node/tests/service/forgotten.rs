@@ -220,10 +220,10 @@ fn a_full_cluster_evicts_the_rest_of_the_trash_and_spares_a_file_that_had_left_i
     });
 }
 
-/// Up to disk format 11, `trash restore` wrote nothing on the storage servers. Copies of their disks from just before it stand for that.
+/// Up to disk format 11, `trash restore` wrote nothing on the storage servers. Copies of their disks from just before it stand for that,
+/// with tables that lack the row which adopts the later rules.
 #[test]
-#[should_panic(expected = "RS5: a live file has expired")]
-fn known_bug_rs5_a_file_that_left_the_trash_without_a_note_expires() {
+fn the_trash_of_an_earlier_releases_backup_is_kept_until_it_is_released() {
     scenario(async |site| {
         let (link, client) = cluster_with_trash(site, b"old").await;
         let (backup, all) = (download_backup(&link).await, everyone(site));
@@ -233,10 +233,24 @@ fn known_bug_rs5_a_file_that_left_the_trash_without_a_note_expires() {
         assert_eq!(restore_all(&client, ROOT).await.len(), 1);
         site.power_off(&all.join(" "));
         copies.into_iter().for_each(|(name, image)| site.world.node(&name).restore(image));
-        go_back(site, &link, &backup).await;
-        assert_eq!(check(site).await.problems, []);
+        recover_on_m0(site, &backup).await;
+        let (m0, options) = (site.world.node("m0"), stripeline_node::Tuning::default().voter.engine);
+        let voter = engine::Engine::open(&m0.boot(), "/node/voter".as_ref(), options).await.unwrap();
+        voter.lock().delete(engine::Table::<(), ()>::new(141), &());
+        voter.close().await.unwrap();
+        m0.kill();
+        site.start(&all.join(" ")).await;
+        await_health(&link).await;
+        sleep(seconds(60)).await;
+
+        let (report, client) = (check(site).await, site.client("other").await);
         sleep(seconds(500)).await;
-        assert!(!trash(&site.client("other").await).await.is_empty(), "RS5: a live file has expired");
+        assert_eq!(trash(&client).await.len(), 1, "a live file has expired");
+        assert!(report.problems.is_empty() && report.trash_held, "{report:?}");
+        assert_eq!(empty_trash(&client).await, 0);
+        client.ask(protocol::namespace::ReleaseTrash).await.unwrap();
+        sleep(seconds(500)).await;
+        assert!(trash(&client).await.is_empty());
     });
 }
 

@@ -138,6 +138,7 @@ crate::calls! {
         FinishRecode => Answer<()>,
         UnlinkDeleted => Answer<()>,
         ConcludeCheck => Answer<Vec<String>>,
+        ReleaseTrash => Answer<()>,
         Fence => (),
         OpenLockFile => Answer<Opened>,
         MakeLeased => Answer<Inode>,
@@ -561,6 +562,10 @@ pub struct LinkOrphan {
 /// For `fsck`: removes a name that a restore has brought back, if its file has a tombstone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UnlinkDeleted(pub Place);
+
+/// For `fsck`: lets the trash of an earlier release's backup expire again. Only root may ask.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReleaseTrash;
 
 /// For `fsck`: says that it has compared all the restored metadata with the storage servers. Until then nothing leaves the trash
 /// unasked, and no code can be removed. The reply has the old paths of the files that may be in the trash wrongly, and so are kept there.

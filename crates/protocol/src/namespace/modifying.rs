@@ -11,6 +11,7 @@ impl Request {
             | Self::BeginRecode(_)
             | Self::BeginWriting(_)
             | Self::ConcludeCheck(_)
+            | Self::ReleaseTrash(_)
             | Self::Create(_)
             | Self::DiscardTrash(_)
             | Self::ExcludeWriters(_)

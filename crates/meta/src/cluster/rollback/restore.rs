@@ -304,7 +304,12 @@ pub fn list_groups(tables: &Tables) -> Result<GroupList, Error> {
     let stamp = history::stamp(tables)?;
     let is_given_up = tables.get(UNREPORTED_GIVEN_UP, &())? == Some(stamp.era);
     let unreported = if is_given_up { 0 } else { stamp.groups.saturating_sub(known as u32) };
-    Ok(GroupList { ids, unreported, unchecked_era: namespace::unchecked_era(tables)? })
+    Ok(GroupList {
+        ids,
+        unreported,
+        unchecked_era: namespace::unchecked_era(tables)?,
+        is_trash_held: namespace::is_old_trash_held(tables)?,
+    })
 }
 
 pub fn give_up_unreported(tables: &mut Tables) -> Result<(), Error> {

@@ -71,6 +71,7 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         | Change::LearnNotes(_)
         | Change::Rescue(_)
         | Change::Checked(_)
+        | Change::ReleaseTrash
         | Change::ResumeWriting(_)
         | Change::EndWriting(_)
         | Change::FenceWriters(_)

@@ -67,7 +67,7 @@ impl Service {
             first = TrashId(last.0 + 1);
             for (entry, file) in page {
                 if !written.contains(&file)
-                    && !self.leader.peek(|tables| restored::is_pinned(tables, entry, file))?
+                    && self.leader.peek(|tables| restored::pinned_up_to(tables, file))? < Some(entry)
                 {
                     continue;
                 }

@@ -31,7 +31,7 @@ pub use eviction::Evictor;
 pub use keeper::Keeper;
 pub use lifetime::take_in;
 pub use listing::{find, get, list};
-pub use tables::{clock, entries_from, inode_of, is_in_use, path_of, span};
+pub use tables::{clock, entries_from, inode_of, is_in_use, last_id, path_of, span};
 
 use super::{Command, Edit, encode, rules};
 use crate::{Leader, NotLeader, cluster};

@@ -167,6 +167,10 @@ pub fn clock(tables: &Tables) -> Result<u64, Error> {
     Ok(state(tables)?.clock)
 }
 
+pub fn last_id(tables: &Tables) -> Result<TrashId, Error> {
+    Ok(TrashId(state(tables)?.last_id))
+}
+
 pub fn inode_of(tables: &Tables, entry: TrashId) -> Result<FileId, Stop> {
     Ok(Item::load(tables, entry)?.inode)
 }
