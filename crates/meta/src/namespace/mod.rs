@@ -426,7 +426,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::FenceWriters(file) => encode(writers::fence(edit.tables, file)),
         Change::ExcludeWriters(call) => encode(writers::exclude(edit.tables, call)),
         Change::TokenComplete(file, token) => encode(writers::complete(edit.tables, file, token)),
-        Change::Promise(proposal) => encode(promises::make(edit.tables, &proposal)),
+        Change::Promise(proposal) => encode(promises::make(edit.tables, &proposal, edit.now)),
         Change::Measured(findings) => encode(allocation::note_findings(edit.tables, &findings)),
         Change::SweepAllocations => encode(allocation::sweep(edit.tables)),
         Change::RevisePromises(findings) => encode(promises::revise(edit.tables, findings)),

@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use engine::{Table, Tables};
 use futures::{StreamExt, stream};
-use protocol::FileId;
 use protocol::namespace::{Allocate, Refusal};
+use protocol::{FileId, Timestamp};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::schema::Node;
-use super::{Change, Command, Stop, layout_of, trash};
+use super::{Change, Command, Stop, answer, layout_of, quota, rules, trash};
 use crate::{Leader, NotLeader, cluster};
 
 /// By inode.
@@ -91,6 +91,11 @@ impl Proposal {
         Ok(if growth == 0 { 0 } else { growth.saturating_add(total(tables)?).saturating_sub(self.free) })
     }
 
+    fn check_quotas(&self, tables: &Tables, now: Timestamp) -> Result<(), Stop> {
+        let (old, new) = self.change(tables)?;
+        quota::check_promise(tables, self.call.id, new.outstanding().saturating_sub(old.outstanding()), now)
+    }
+
     fn change(&self, tables: &Tables) -> Result<(Promise, Promise), engine::Error> {
         let old = of(tables, self.call.id)?;
         let mut new = old.with(&self.call.range);
@@ -104,6 +109,11 @@ impl Proposal {
 /// The bytes that are promised, and not known to be written.
 pub fn total(tables: &Tables) -> Result<u64, engine::Error> {
     Ok(tables.get(PROMISED, &())?.unwrap_or_default())
+}
+
+/// The same for each file.
+pub fn outstanding(tables: &Tables) -> impl Iterator<Item = Result<(FileId, u64), engine::Error>> {
+    tables.range(PROMISES, ..).map(|row| row.map(|(file, promise)| (FileId(file), promise.outstanding())))
 }
 
 fn of(tables: &Tables, file: FileId) -> Result<Promise, engine::Error> {
@@ -125,8 +135,9 @@ fn replace(tables: &mut Tables, file: FileId, new: Promise) -> Result<(), engine
     Ok(())
 }
 
-pub fn make(tables: &mut Tables, proposal: &Proposal) -> Result<(), Stop> {
+pub fn make(tables: &mut Tables, proposal: &Proposal, now: Timestamp) -> Result<(), Stop> {
     Node::load(tables, proposal.call.id)?.layout()?;
+    proposal.check_quotas(tables, now)?;
     let (_, new) = proposal.judge(tables)?.ok_or(Refusal::DoesNotFit)?;
     Ok(replace(tables, proposal.call.id, new)?)
 }
@@ -165,7 +176,11 @@ impl Reviewer<'_> {
         let cluster::Capacity { total, free, .. } = self.cluster.capacity().await?;
         let mut proposal = Proposal { call, counted: None, free };
         let Allocate { id, range } = proposal.call.clone();
-        if self.leader.read(|tables| proposal.judge(tables)).await?.is_none() && length(&range) <= total {
+        let lacks_room =
+            self.leader.read(|tables| proposal.judge(tables)).await?.is_none() && length(&range) <= total;
+        rules::ensure_adopted(self.leader).await?;
+        // Bytes that have been written since the last review count twice.
+        if lacks_room || self.is_over_quota(&proposal)? {
             let review = async {
                 self.review().await?;
                 let hull = self.leader.peek(|tables| of(tables, id))?.with(&range).hull;
@@ -173,6 +188,8 @@ impl Reviewer<'_> {
                 Ok(())
             };
             timeout(REVIEW_TIMEOUT, review).await.unwrap_or(Ok(()))?;
+        }
+        if lacks_room {
             self.await_room(&mut proposal).await?;
             // The trash counts as room, but gives way only to the writes. They may never come.
             if let shortfall @ 1.. = self.leader.peek(|tables| proposal.shortfall(tables))? {
@@ -187,6 +204,11 @@ impl Reviewer<'_> {
         let judged = self.leader.peek(|tables| proposal.judge(tables))?;
         let is_needless = judged.is_some_and(|(old, new)| old == new || range.end < free / COUNTED_PARTS);
         Ok((!is_needless).then_some(proposal))
+    }
+
+    fn is_over_quota(&self, proposal: &Proposal) -> Result<bool, NotLeader> {
+        let now = self.leader.now();
+        Ok(self.leader.peek(|tables| answer(proposal.check_quotas(tables, now)))?.is_err())
     }
 
     /// Like a write, a promise that does not fit waits for the space of what has been deleted.

@@ -53,6 +53,30 @@ async fn write_file(client: &Client, path: &str, pieces: u64) -> u64 {
 }
 
 #[test]
+fn an_account_is_promised_no_more_room_than_its_limit_leaves() {
+    scenario(async |site| {
+        let (client, _) = limited(site, 10_000, 0).await;
+        (0..7).for_each(|nth| site.world.node(&format!("s{nth}")).set_capacity(1 << 30));
+        sleep(seconds(5)).await;
+        let allocate = async |path| client.allocate(create(&client, path).await?.id(), 0..4000 * PIECE).await;
+        let outcomes = futures::future::join_all(["d/a", "d/b", "d/c", "d/d"].map(allocate)).await;
+        assert_eq!(outcomes.into_iter().map(is_over).filter(|&it| it).count(), 2);
+        for path in ["d/a", "d/b", "d/c", "d/d"] {
+            client.truncate(client.resolve(path).await.unwrap(), 0).await.unwrap();
+        }
+
+        // What is written does not count twice, and neither does a promise that is repeated.
+        allocate("d/a").await.unwrap();
+        create(&client, "d/a").await.unwrap().write_all(0, &vec![7; 4000 * PIECE as usize]).await.unwrap();
+        sleep(seconds(3)).await;
+        for path in ["d/b", "d/b", "d/a", "outside"] {
+            allocate(path).await.unwrap();
+        }
+        assert!(is_over(allocate("d/c").await));
+    });
+}
+
+#[test]
 fn a_limit_on_files_is_exact_and_a_delete_makes_room_at_once() {
     scenario(async |site| {
         let (client, d) = limited(site, 0, 3).await;

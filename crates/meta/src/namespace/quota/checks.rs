@@ -4,13 +4,13 @@
 //! A check that passes may [revise](limits::revise) the quotas. If its command is refused after all, that only makes clients ask again.
 
 use engine::{Error, Tables};
-use protocol::FileId;
 use protocol::namespace::{Account, Amount, Kind, Refusal};
+use protocol::{FileId, Timestamp};
 
 use super::edges;
 use super::limits::{self, Row, limited};
 use crate::namespace::schema::Node;
-use crate::namespace::{Edit, Stop, holds, usage, writers};
+use crate::namespace::{Edit, Stop, holds, promises, rules, usage, writers};
 
 /// For an inode of so many bytes that comes into being in `parent`.
 pub fn check_new(edit: &Edit, parent: FileId, (uid, gid): (u32, u32), bytes: u64) -> Result<(), Stop> {
@@ -55,6 +55,24 @@ pub fn check_move(
     announce(edit.tables, id, &gainers)
 }
 
+/// For an `fallocate` that adds so many bytes to what is [promised](promises) and not written. All of an account's promises must fit.
+pub fn check_promise(tables: &Tables, id: FileId, growth: u64, now: Timestamp) -> Result<(), Stop> {
+    let rows = limited(tables, || usage::accounts_of(tables, id))?;
+    let mut sums =
+        Vec::from_iter(rows.iter().filter(|row| row.limits.bytes.is_some()).map(|row| (row, growth)));
+    if sums.is_empty() || growth == 0 || !rules::are_adopted(tables)? {
+        return Ok(());
+    }
+    for promise in promises::outstanding(tables) {
+        let (file, bytes) = promise?;
+        let accounts = usage::accounts_of(tables, file)?;
+        for (_, sum) in sums.iter_mut().filter(|(row, _)| accounts.contains(&row.account)) {
+            *sum = sum.saturating_add(bytes);
+        }
+    }
+    sums.into_iter().try_for_each(|(row, bytes)| check_at(tables, now, row, Amount { bytes, files: 0 }))
+}
+
 /// The limited directories that such a move enters.
 pub fn entered(tables: &Tables, id: FileId, from: Option<FileId>, to: FileId) -> Result<Vec<Row>, Error> {
     if from == Some(to) {
@@ -80,13 +98,17 @@ pub fn note_unlink(edit: &mut Edit, id: FileId) -> Result<(), Error> {
 }
 
 fn check(edit: &Edit, row: &Row, growth: Amount) -> Result<(), Stop> {
-    let used = usage::used(edit.tables, row.account)?;
+    check_at(edit.tables, edit.now, row, growth)
+}
+
+fn check_at(tables: &Tables, now: Timestamp, row: &Row, growth: Amount) -> Result<(), Stop> {
+    let used = usage::used(tables, row.account)?;
     let fits =
         |growth, used, limit: Option<u64>| limit.is_none_or(|limit| growth <= limit.saturating_sub(used));
     if fits(growth.bytes, used.bytes, row.limits.bytes) && fits(growth.files, used.files, row.limits.files) {
         return Ok(());
     }
-    Err(Refusal::OverQuota { is_freeing: row.is_freeing(edit.now) }.into())
+    Err(Refusal::OverQuota { is_freeing: row.is_freeing(now) }.into())
 }
 
 /// Nothing, if the inode has another name.
