@@ -1,6 +1,6 @@
 # OP8. Under the shipped units, a refused clone takes over when the original reboots
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -15,12 +15,14 @@ That is one old disk, and a load saw no error or wrong byte. Two such clones cou
 
 The refusal exits with 1. The units have `Restart=always`, and `RestartPreventExitStatus=2`.
 
-## Proposed fix
+## Fix
 
-Give the refusal a status that the units do not restart. Also leave a marker in the refused directory, so that a reboot does not try it again.
-
-It was not reached, so nothing has been tried.
+A node that is refused as a copy leaves the file `refused-copy` in its directory, and does not start while that is there. An exit status that the units do not restart would not have outlasted a reboot.
 
 ## Test
 
-`known_bug_op8_…` plays [`op8.py`](../../testing/scenes/tests/op8.py). It runs no systemd, but restarts the clone by the unit's settings.
+`as_root_a_refused_clone_does_not_take_over` plays [`op8.py`](../../testing/scenes/tests/op8.py). It runs no systemd, but restarts the clone by the unit's settings.
+
+## Cost
+
+To use a refused directory after all, an operator must delete that file.

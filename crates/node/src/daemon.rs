@@ -1,12 +1,12 @@
 //! A running node: a directory, a port, a part in the metadata service, and for a storage server its store.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use client::MetaLink;
 use engine::upgrade::Progress;
 use futures::future::OptionFuture;
-use host::{Host, Task};
+use host::{Disk, Host, Task};
 use meta::MetaService;
 use protocol::ServerId;
 use protocol::meta::{AddressError, Process, Voter};
@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use transport::{Endpoint, Service};
 
 use crate::folders::Folders;
-use crate::identity::Home;
+use crate::identity::{Home, note_refusal};
 use crate::own_runtime::handle_on;
 use crate::supervisor::{Keeper, StoreHandler};
 use crate::upgrade::{self, Outdated};
@@ -39,8 +39,8 @@ pub struct Daemon {
     displaced: Task<Error>,
     /// Only a storage server has one.
     keeper: Option<Keeper>,
-    /// The last reason for which the metadata service refused a storage server's address.
-    refused: watch::Receiver<Option<AddressError>>,
+    /// Ends if the metadata service finds that this is a copy.
+    duplicated: Task<Error>,
 }
 
 impl Daemon {
@@ -104,7 +104,9 @@ impl Daemon {
         // The voter and the store open later, by when the node would have changed its directory.
         let outdated = Outdated::find(host, &config, role).await?;
         let previous = home.identity().address.as_ref().unwrap_or(&config.advertise);
-        meta::check_vacant(host, &config.key, id, &config.advertise, previous).await?;
+        if let Err(error) = meta::check_vacant(host, &config.key, id, &config.advertise, previous).await {
+            return Err(note_refusal(host, home.disk(), error).await);
+        }
         let folders = Folders::new(&config.dir, home.disk(), id, link.directory());
         let host = &folders.host(host);
         outdated.check(host).await?;
@@ -146,6 +148,7 @@ impl Daemon {
             migrations,
         ));
         let displaced = host.spawn(Folders::watch(Arc::downgrade(&folders), host.clone()));
+        let duplicated = host.spawn(await_duplicate(host.clone(), Arc::downgrade(&home.disk()), refused));
         let (stop_scribe, stop) = oneshot::channel();
         let scribe = host.spawn(remember_voters(home, config.advertise, link.clone(), stop));
         Ok(Self {
@@ -160,7 +163,7 @@ impl Daemon {
             folders,
             displaced,
             keeper: None,
-            refused,
+            duplicated,
         })
     }
 
@@ -186,7 +189,7 @@ impl Daemon {
             biased;
             error = self.meta.failed() => error.into(),
             error = &mut self.displaced => error,
-            Some(error) = duplicated(&mut self.refused) => error.into(),
+            error = &mut self.duplicated => error,
         }
     }
 
@@ -203,14 +206,21 @@ impl Daemon {
 
 /// Resolves when the metadata service finds another process with this node's directory. This one must then stop,
 /// or it would take over as soon as the other restarted. Any other refusal may pass, as when DNS catches up.
-async fn duplicated(refused: &mut watch::Receiver<Option<AddressError>>) -> Option<AddressError> {
-    loop {
-        refused.changed().await.ok()?;
-        match refused.borrow_and_update().clone()? {
-            error @ AddressError::Copy { .. } => return Some(error),
-            error => tracing::error!("this storage server was refused, and will try again: {error}"),
+async fn await_duplicate(
+    host: Host,
+    disk: Weak<dyn Disk>,
+    mut refused: watch::Receiver<Option<AddressError>>,
+) -> Error {
+    while refused.changed().await.is_ok()
+        && let Some(disk) = disk.upgrade()
+    {
+        let Some(error) = refused.borrow_and_update().clone() else { continue };
+        if matches!(error, AddressError::Copy { .. }) {
+            return note_refusal(&host, disk, error).await;
         }
+        tracing::error!("this storage server was refused, and will try again: {error}");
     }
+    std::future::pending().await
 }
 
 /// The `HOST` of `HOST:PORT`.

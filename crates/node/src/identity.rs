@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use engine::DISK_VERSION;
 use host::{Access, Disk, Host};
-use protocol::meta::{Directory, Edition, Process};
+use protocol::meta::{AddressError, Directory, Edition, Process};
 use protocol::{ProcessId, ServerId, Timestamp, wire};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,8 @@ const MAGIC: &[u8; 16] = b"stripeline node\n";
 const COPIES: [&str; 2] = ["identity", "identity.spare"];
 const DRAFT: &str = "identity.new";
 pub(crate) const RECOVERED: &str = "recovered";
+/// Its presence keeps a node from starting, because another process has run on a copy of its directory.
+const REFUSED: &str = "refused-copy";
 const LED_SINCE: &str = "led-since";
 const MAX_BYTES: usize = 64 << 10;
 
@@ -87,7 +89,11 @@ impl Home {
             _ => Error::Disk { dir: dir.clone(), error },
         };
         let disk = host.open_disk(&dir).map_err(trouble)?;
-        if let Some(owner) = disk.list().map_err(trouble)?.iter().find_map(|name| Owner::from_name(name)) {
+        let names = disk.list().map_err(trouble)?;
+        if names.iter().any(|name| name == REFUSED) {
+            return Err(Error::RefusedCopy(dir.join(REFUSED)));
+        }
+        if let Some(owner) = names.iter().find_map(|name| Owner::from_name(name)) {
             return Err(Error::Folder { dir, owner: owner.to_string() });
         }
         let copies = read(&*disk).map_err(trouble)?;
@@ -163,13 +169,25 @@ pub(crate) fn note_recovery(disk: &dyn Disk, edition: Edition) -> io::Result<()>
     write_note(disk, RECOVERED, &edition)
 }
 
+/// Marks the directory, if its node is stopping for a copy. Otherwise a supervisor would start it until the other one reboots.
+pub(crate) async fn note_refusal(host: &Host, disk: Arc<dyn Disk>, error: AddressError) -> Error {
+    if let AddressError::Copy { address, .. } = error.clone()
+        && let Err(error) = host.unblock(move || write_note(&*disk, REFUSED, &address)).await
+    {
+        tracing::error!(%error, "cannot mark this directory as a copy; see that its node is not started again");
+    }
+    error.into()
+}
+
 /// Replaces a small file in one step.
 pub(crate) fn write_note(disk: &dyn Disk, name: &str, value: &impl Serialize) -> io::Result<()> {
-    let (body, draft) = (wire::encode(value), disk.open(DRAFT, Access::Cached)?);
+    // The identity may be being written meanwhile, so each note has a draft of its own.
+    let draft_name = format!("{name}.new");
+    let (body, draft) = (wire::encode(value), disk.open(&draft_name, Access::Cached)?);
     draft.set_length(0)?;
     draft.write_at(0, &[&body[..], &checksum(&body)].concat())?;
     draft.sync()?;
-    disk.rename(DRAFT, name)?;
+    disk.rename(&draft_name, name)?;
     disk.sync()
 }
 

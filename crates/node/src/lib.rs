@@ -119,6 +119,13 @@ pub enum Error {
         .0.display()
     )]
     StaleRecovery(PathBuf),
+    /// The directory has been refused as a copy, and has this file to show it.
+    #[error(
+        "this directory was refused because the same node ran elsewhere, so it may be out of date; give a new node an empty \
+         directory, or delete {} if the other one is gone for good",
+        .0.display()
+    )]
+    RefusedCopy(PathBuf),
     /// The directory is another cluster's.
     #[error(transparent)]
     WrongCluster(#[from] meta::WrongCluster),

@@ -117,9 +117,8 @@ fn known_bug_op10_as_root_a_full_cluster_upgrades_whole_or_not_at_all() {
 }
 
 #[test]
-#[should_panic(expected = "OP8: ")]
-fn known_bug_op8_as_root_a_refused_clone_does_not_take_over() {
-    play("OP8");
+fn as_root_a_refused_clone_does_not_take_over() {
+    play_up_to(1, "OP8");
 }
 
 #[test]
