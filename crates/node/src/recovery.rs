@@ -29,10 +29,12 @@ use crate::folders::Owner;
 use crate::{BACKUPS, RECORDS, VOTER, identity};
 
 const NEW_VOTER: &str = "voter.new";
+/// The new voter once it is whole. From then on the recovery is finished by whoever next uses the directory.
+const READY_VOTER: &str = "voter.ready";
 const OLD_VOTER: &str = "voter.before-recovery";
 const FETCHED: &str = "backup.fetched";
 /// What a recovery opens by path in the node's directory, and so must be nobody else's.
-pub const TRUSTED_ENTRIES: [&str; 5] = [VOTER, NEW_VOTER, BACKUPS, RECORDS, FETCHED];
+pub const TRUSTED_ENTRIES: [&str; 6] = [VOTER, NEW_VOTER, READY_VOTER, BACKUPS, RECORDS, FETCHED];
 
 /// Why there will be no recovery. The node's directory is as it was.
 #[derive(Debug, thiserror::Error)]
@@ -125,6 +127,7 @@ impl Recovery {
             io::ErrorKind::WouldBlock => Refusal::InUse(dir.into()),
             _ => at(dir)(error),
         })?;
+        swap_voters(dir, &*lock).map_err(at(dir))?;
         let identity = identity::last(&*lock).map_err(at(dir))?;
         let (node, directory) = (identity.as_ref().map(|it| it.server), identity.and_then(|it| it.directory));
         check_owners(dir, node, directory.as_ref().map(|it| it.cluster))?;
@@ -217,11 +220,8 @@ impl Recovery {
         filled.and(engine.close().await.map_err(in_engine(&new)))?;
 
         unused::note(self).map_err(at(&self.dir))?;
-        let kept = put_voter_aside(&self.dir, OLD_VOTER).map_err(at(&voter))?;
-        move_folder(&new, &voter).map_err(at(&voter))?;
-        self.disk.sync().map_err(at(&self.dir))?;
-        note_recovery(&*self.disk, &self.copy, self.id).map_err(at(&self.dir))?;
-        Ok(kept)
+        fs::rename(&new, self.dir.join(READY_VOTER)).and_then(|()| self.disk.sync()).map_err(at(&new))?;
+        swap_voters(&self.dir, &*self.disk).map_err(at(&voter))
     }
 
     async fn fill(&self, engine: &Engine, path: &Path) -> Result<(), Refusal> {
@@ -237,6 +237,26 @@ impl Recovery {
         found(&self.host, engine, &self.copy, self.id);
         Ok(())
     }
+}
+
+/// Puts the ready voter in the old one's place, if there is one. It can be repeated after a crash at any point. Returns where the
+/// old one is kept.
+fn swap_voters(dir: &Path, disk: &dyn Disk) -> io::Result<Option<PathBuf>> {
+    let Some(edition) = unused::edition(disk) else { return Ok(None) };
+    let (ready, mut kept) = (dir.join(READY_VOTER), None);
+    if files_in(&ready).iter().any(|name| is_format_file(name)) {
+        identity::note_recovery(disk, edition)?;
+        kept = put_voter_aside(dir, OLD_VOTER)?;
+        move_folder(&ready, &dir.join(VOTER))?;
+    }
+    if ready.exists() {
+        fs::remove_dir_all(&ready)?;
+    }
+    disk.sync().map(|()| kept)
+}
+
+fn is_format_file(name: &str) -> bool {
+    name.starts_with("format")
 }
 
 /// Empties a directory's `voter` folder. Returns where its files are kept, if it had any.
@@ -260,7 +280,7 @@ fn move_folder(from: &Path, to: &Path) -> io::Result<()> {
     }
     // An engine cannot be opened without its format files. They come last and go first, so a crash leaves no half that would open.
     let mut names = files_in(from);
-    names.sort_by_key(|name| name.starts_with("format"));
+    names.sort_by_key(|name| is_format_file(name));
     fs::DirBuilder::new().recursive(true).mode(0o700).create(to)?;
     for name in &names {
         fs::copy(from.join(name), to.join(name))?;
@@ -291,7 +311,7 @@ pub async fn install_backup(
     let copy = load_pages(opened, dir, &engine, &path).await?;
     found(host, &engine, &copy, id);
     engine.close().await.map_err(in_engine(&path))?;
-    note_recovery(&*disk, &copy, id).map_err(at(dir))?;
+    identity::note_recovery(&*disk, edition(&copy, id)).map_err(at(dir))?;
     Ok(id)
 }
 
@@ -304,11 +324,8 @@ fn found(host: &Host, engine: &Engine, copy: &CopyInfo, id: RecoveryId) {
     consensus::recovery::found(&mut engine.lock(), VoterId(host.random()), id, last);
 }
 
-fn note_recovery(disk: &dyn Disk, copy: &CopyInfo, recovery: RecoveryId) -> io::Result<()> {
-    identity::note_recovery(
-        disk,
-        Edition { cluster: copy.cluster, recovery, era: copy.progress.era, version: 0 },
-    )
+fn edition(copy: &CopyInfo, recovery: RecoveryId) -> Edition {
+    Edition { cluster: copy.cluster, recovery, era: copy.progress.era, version: 0 }
 }
 
 /// The copies that a stopped node holds, and the addresses that its records lead to.

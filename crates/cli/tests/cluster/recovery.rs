@@ -248,6 +248,25 @@ fn known_bug_rs1_an_unused_recovery_that_hears_only_an_uninformed_server_undoes_
 }
 
 #[test]
+fn a_recovery_that_stops_while_it_swaps_the_voters_is_finished_when_its_node_starts() {
+    let cluster = launch(plan(5, "2+2", "1h"));
+    write(&cluster, "kept", 0, b"kept");
+    cluster.kill_all(daemons(5)).unwrap();
+    (0..5).for_each(|nth| fs::remove_dir_all(cluster.home(Node::Store(nth)).join("voter")).unwrap());
+    let [folder, disk] = ["voter", "disk"].map(|name| cluster.home(META).join(name));
+    fs::rename(&folder, &disk).and_then(|()| std::os::unix::fs::symlink(&disk, &folder)).unwrap();
+    // This looks like a free name, but the old voter cannot be moved to it.
+    let obstacle = cluster.home(META).join("voter.before-recovery-1");
+    std::os::unix::fs::symlink("nowhere", &obstacle).unwrap();
+    assert_eq!(Running::start(&mut recover(&cluster, META, "--yes")).finish().status, Some(1));
+    fs::remove_file(&obstacle).unwrap();
+    // So it would be if the command had been killed after that move.
+    fs::rename(&disk, &obstacle).and_then(|()| fs::create_dir(&disk)).unwrap();
+    start_all(&cluster, daemons(5));
+    assert_holds(&cluster, "kept", b"kept");
+}
+
+#[test]
 fn a_recovered_voter_stays_on_the_disk_that_its_folder_leads_to() {
     let cluster = launch(plan(5, "2+2", "1h"));
     write(&cluster, "kept", 0, b"kept");

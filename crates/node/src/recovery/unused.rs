@@ -18,9 +18,8 @@ use std::io;
 use std::time::Duration;
 
 use client::{Inspection, MetaLink};
-use host::Host;
-use protocol::history::RecoveryId;
-use protocol::meta::{ClusterId, Directory, Voter};
+use host::{Disk, Host};
+use protocol::meta::{Directory, Edition, Voter};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -44,8 +43,7 @@ const ADDRESSES_MAX: usize = 128;
 
 #[derive(Serialize, Deserialize)]
 struct UnusedRecovery {
-    cluster: ClusterId,
-    id: RecoveryId,
+    edition: Edition,
     /// By this machine's clock.
     made_nanos: u64,
     /// Whether the operator asked for this very backup, and so to undo what the voters have.
@@ -58,8 +56,7 @@ struct UnusedRecovery {
 pub(super) fn note(recovery: &Recovery) -> io::Result<()> {
     let Recovery { host, disk, id, is_named, copy, .. } = recovery;
     let note = UnusedRecovery {
-        cluster: copy.cluster,
-        id: *id,
+        edition: super::edition(copy, *id),
         made_nanos: host.wall_nanos(),
         is_named: *is_named,
         voters: copy.voters.iter().map(|(_, voter)| voter.clone()).collect(),
@@ -68,14 +65,21 @@ pub(super) fn note(recovery: &Recovery) -> io::Result<()> {
     identity::write_note(&**disk, FILE, &note)
 }
 
+/// The recovery that [`note`] has noted.
+pub(super) fn edition(disk: &dyn Disk) -> Option<Edition> {
+    identity::read_note::<UnusedRecovery>(disk, FILE).map(|note| note.edition)
+}
+
 /// Lets a node start, if need be without its recovered voter.
 pub(crate) async fn check_first_start(host: &Host, config: &Config, home: &mut Home) -> Result<(), Error> {
     let disk = home.disk();
     let Some(recovery) = identity::read_note::<UnusedRecovery>(&*disk, FILE) else { return Ok(()) };
     let trouble = |error| Error::Disk { dir: config.dir.clone(), error };
+    super::swap_voters(&config.dir, &*disk).map_err(trouble)?;
     // The note outlasts the first start, which may fail before anyone has heard of the recovery.
-    let is_settled =
-        |directory: &Option<Directory>| directory.as_ref().is_some_and(|it| it.recovery >= recovery.id);
+    let is_settled = |directory: &Option<Directory>| {
+        directory.as_ref().is_some_and(|it| it.recovery >= recovery.edition.recovery)
+    };
     if !is_settled(&home.identity().directory) {
         let link = MetaLink::new(host, config.meta.clone(), config.key.clone());
         home.identity().directory.iter().for_each(|directory| link.adopt(directory.clone()));
@@ -85,7 +89,7 @@ pub(crate) async fn check_first_start(host: &Host, config: &Config, home: &mut H
         let is_fresh = age() <= SHELF_LIFE;
         let (mut outlived, mut first_answer, mut has_warned) = (None::<Instant>, None, false);
         let leader = loop {
-            let others = link.inspect_all(Some(recovery.cluster), addresses.clone()).await;
+            let others = link.inspect_all(Some(recovery.edition.cluster), addresses.clone()).await;
             let is_answered = others.reports.values().any(|report| report.directory.is_some());
             first_answer = is_answered.then(|| first_answer.unwrap_or_else(Instant::now));
             if outlived.is_none() && recovery.is_outlived(&others, age()) {
@@ -128,7 +132,8 @@ pub(crate) async fn check_first_start(host: &Host, config: &Config, home: &mut H
 impl UnusedRecovery {
     /// Whether a leader has taken a server on, or added to a backup, since the recovery was made, `age` ago.
     fn is_outlived(&self, others: &Inspection, age: Duration) -> bool {
-        let backups = others.backups().into_iter().filter(|(_, it)| it.progress.recovery < self.id);
+        let backups =
+            others.backups().into_iter().filter(|(_, it)| it.progress.recovery < self.edition.recovery);
         let times = backups.map(|(_, it)| it.taken).chain(others.reports.values().map(|it| it.led_since));
         times
             .filter_map(|time| time.0.checked_sub(self.made_nanos))
@@ -149,12 +154,16 @@ impl UnusedRecovery {
         let could_be_hidden = self.voters.iter().filter(may_have_voted_unnoticed).count() * 2
             > self.voters.len()
             && self.servers.iter().filter(|it| !is_heard(it)).count() * 2 >= self.servers.len();
-        could_be_hidden || !self.is_named && super::check_no_quorum(others, Some(self.cluster), &[]).is_err()
+        could_be_hidden
+            || !self.is_named && super::check_no_quorum(others, Some(self.edition.cluster), &[]).is_err()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use protocol::history::{Era, RecoveryId};
+    use protocol::meta::ClusterId;
+
     use super::*;
     use crate::Role;
 
@@ -167,8 +176,7 @@ mod tests {
         let mut home = Home::open(&host, dir.path(), Role::Metadata).await.unwrap();
         for (made_nanos, may_start) in [(host.wall_nanos(), true), (0, false)] {
             let note = UnusedRecovery {
-                cluster: ClusterId(1),
-                id: RecoveryId(1),
+                edition: Edition { cluster: ClusterId(1), recovery: RecoveryId(1), era: Era(0), version: 0 },
                 made_nanos,
                 is_named: false,
                 voters: Vec::new(),
