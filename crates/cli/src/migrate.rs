@@ -1,11 +1,12 @@
 //! `migrate`: moves a file or a tree to another erasure code, through a path inside a mount. It needs no key.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard};
 
 use anyhow::{Context, Result, ensure};
 use fuse::pinned::Pinned;
@@ -18,6 +19,9 @@ use serde_json::json;
 
 use crate::output::emit;
 use crate::progress;
+
+/// How many walks may find work, before the command gives up on a tree that keeps changing.
+const WALKS_MAX: usize = 8;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -43,6 +47,9 @@ struct Tally {
     unchanged: AtomicU64,
     failed: AtomicU64,
     bytes: AtomicU64,
+    /// The inodes that a later walk leaves alone.
+    done: Mutex<HashSet<u64>>,
+    failed_paths: Mutex<HashSet<PathBuf>>,
     spinner: ProgressBar,
 }
 
@@ -50,19 +57,21 @@ impl Migrate {
     pub fn run(self) -> Result<()> {
         let top = Pinned::open(&self.path).context("cannot find what to migrate")?.real_path()?;
         fuse::striping::get(&top)?;
-        let (copied, unchanged, failed, bytes) = Default::default();
-        let tally = &Tally { copied, unchanged, failed, bytes, spinner: progress::spinner("") };
-        let (queue, files) = std::sync::mpsc::sync_channel::<(PathBuf, Recode)>(0);
-        let files = &std::sync::Mutex::new(files);
-        let next = || files.lock().ok()?.recv().ok();
-        std::thread::scope(|scope| {
-            for _ in 0..recoding::FILES_AT_ONCE {
-                scope.spawn(|| {
-                    std::iter::from_fn(next).for_each(|(path, order)| tally.recode_file(&path, order))
-                });
+        let (copied, unchanged, failed, bytes, done, failed_paths) = Default::default();
+        let tally =
+            &Tally { copied, unchanged, failed, bytes, done, failed_paths, spinner: progress::spinner("") };
+        self.migrate_tree(&top, tally)?;
+        // A walk misses what is renamed to where it has been already. A later one also meets the copies, which are not counted.
+        let (unchanged, mut is_settled) = (tally.unchanged.load(Relaxed), false);
+        for _ in 1..WALKS_MAX {
+            let before = tally.copied.load(Relaxed);
+            self.migrate_tree(&top, tally)?;
+            is_settled = tally.copied.load(Relaxed) == before;
+            if is_settled {
+                break;
             }
-            self.walk(&top, tally, move |file| queue.send(file).expect("the receiver outlives the walk"))
-        })?;
+        }
+        tally.unchanged.store(unchanged, Relaxed);
 
         tally.spinner.finish_and_clear();
         let [copied, unchanged, failed, bytes] =
@@ -78,7 +87,22 @@ impl Migrate {
             failed == 0,
             "{failed} files or directories were left as they were; see above, and run this again"
         );
+        ensure!(is_settled, "files of another code keep arriving in {}; run this again", top.display());
         Ok(())
+    }
+
+    fn migrate_tree(&self, top: &Path, tally: &Tally) -> Result<()> {
+        let (queue, files) = std::sync::mpsc::sync_channel::<(PathBuf, Recode)>(0);
+        let files = &Mutex::new(files);
+        let next = || lock(files).recv().ok();
+        std::thread::scope(|scope| {
+            for _ in 0..recoding::FILES_AT_ONCE {
+                scope.spawn(|| {
+                    std::iter::from_fn(next).for_each(|(path, order)| tally.recode_file(&path, order))
+                });
+            }
+            self.walk(top, tally, move |file| queue.send(file).expect("the receiver outlives the walk"))
+        })
     }
 
     /// Changes each directory before it is listed, so that a file which the listing misses is made with the new code. Gives each
@@ -130,6 +154,10 @@ impl Migrate {
     }
 }
 
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no thread has panicked")
+}
+
 fn is_gone(path: &Path) -> bool {
     path.symlink_metadata().is_err_and(|error| is_not_found(&error))
 }
@@ -140,6 +168,10 @@ fn is_not_found(error: &std::io::Error) -> bool {
 
 impl Tally {
     fn recode_file(&self, path: &Path, order: Recode) {
+        let inode = order.id.0;
+        if !lock(&self.done).insert(inode) {
+            return;
+        }
         let count = |bytes| {
             self.bytes.fetch_add(bytes, Relaxed);
             self.spinner.set_message(self.summary());
@@ -147,14 +179,16 @@ impl Tally {
         match recoding::recode(path.parent().unwrap_or(path), order, count) {
             Ok(true) => _ = self.copied.fetch_add(1, Relaxed),
             Ok(false) => _ = self.unchanged.fetch_add(1, Relaxed),
-            Err(_) if is_gone(path) => {}
+            Err(_) if is_gone(path) => _ = lock(&self.done).remove(&inode),
             Err(error) => self.fail(path, &error.into()),
         }
     }
 
     fn fail(&self, path: &Path, error: &anyhow::Error) {
-        self.failed.fetch_add(1, Relaxed);
-        self.spinner.suspend(|| eprintln!("{path:?}: {error:#}"));
+        if lock(&self.failed_paths).insert(path.to_owned()) {
+            self.failed.fetch_add(1, Relaxed);
+            self.spinner.suspend(|| eprintln!("{path:?}: {error:#}"));
+        }
     }
 
     fn summary(&self) -> String {

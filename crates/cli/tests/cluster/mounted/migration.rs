@@ -45,3 +45,18 @@ fn a_tree_moves_to_another_code_with_no_key_and_the_old_code_is_removed() {
     assert_eq!(json(&cluster, "code remove 3+1")["groups_by_code"], serde_json::json!({ "2+2": 4 }));
     assert!(cluster.run(&["code", "remove", "3+1"]).unwrap_err().to_string().contains("no groups of 3+1"));
 }
+
+#[test]
+fn files_that_are_renamed_during_a_migration_are_not_passed_over() {
+    let cluster = fixture::launch(Plan { code: Some("3+1".into()), ..Plan::servers(4).mounts(2) });
+    let [tree, _] = on_both(&cluster, "tree");
+    succeed(&mut shell(r#"mkdir -p "$1/old"; cd "$1/old"; seq 200 | xargs touch"#, &[&tree]));
+    json(&cluster, "code set 2+2");
+    let script = r#"cd "$1"; before=$(ls -i old)
+        "$2" migrate . --code 2+2 &
+        while [ "$(ls -i old)" = "$before" ]; do kill -0 $!; done
+        mv old new; wait $!
+        "$2" migrate . --code 2+2 | tail -n 1"#;
+    let said = succeed(&mut shell(script, &[&tree, BINARY.as_ref()]));
+    assert!(said.contains("200 had the code already"), "{said}");
+}
