@@ -134,7 +134,7 @@ fn as_root_the_mount_helper_and_the_config_file_confine_a_mount() {
         printf '%s\n' 'meta = ["{meta}"]' 'key = {key:?}' 'read_only = true' 'subdir = "from-fstab"' 'root-squash = true' >config
         trap 'umount -cl "$PWD/mnt" || :' EXIT
         try() {{
-            sh sbin/mount.stripeline "$1" "$PWD/mnt" -o "$2,log=log,wait=300"
+            sh sbin/mount.stripeline "$1" "$PWD/mnt" -o "$2,log=log,wait=0309"
             cat mnt/file; refused read-only 'touch mnt/new'; refused denied 'cat mnt/secret'
             umount -cl "$PWD/mnt"
         }}
