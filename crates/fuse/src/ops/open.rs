@@ -80,7 +80,7 @@ impl Volume {
             self.files.opens.failed_writes.note_truncated(file, 0);
             self.trails.leave(caller, Step::OpenedTruncated);
         }
-        self.note_access(caller, file, flags);
+        self.note_access(caller, file, flags).await;
         let file = OpenFile::new(slot, self.jobs.account(caller), handle, (inode, running), flags);
         self.files.prepare_size(caller, &file, flags).await;
         let unanswered = Unanswered { volume: self, node, file: self.files.opens.insert(file) };
@@ -115,15 +115,21 @@ impl Volume {
         let opened = self.backlog.open_directory();
         if !caller.is_ours() {
             self.open_directories.open(self.client_for(caller), opened.0, id, flags).await?;
-            self.note_access(caller, id, flags);
+            self.note_access(caller, id, flags).await;
         }
         Ok(opened)
     }
 
     /// Has an open that has succeeded set the atime, if a program has made it in order to read.
-    fn note_access(&self, caller: &Caller, file: FileId, flags: OpenFlags) {
-        let reads = flags.acc_mode() != OpenAccMode::O_WRONLY && !has(flags, libc::O_NOATIME | libc::O_TRUNC);
-        if reads && !self.options.no_atime && !caller.is_ours() {
+    async fn note_access(&self, caller: &Caller, file: FileId, flags: OpenFlags) {
+        let reads = flags.acc_mode() != OpenAccMode::O_WRONLY && !has(flags, libc::O_TRUNC);
+        if !reads || self.options.no_atime || caller.is_ours() {
+            return;
+        }
+        // Only the owner may use `O_NOATIME`, but the kernel does not know that root is squashed.
+        let is_owner =
+            async || Box::pin(self.client.describe(file)).await.is_ok_and(|it| it.uid == caller.uid);
+        if !has(flags, libc::O_NOATIME) || caller.may_be_squashed() && !is_owner().await {
             self.client.note_read(file);
         }
     }

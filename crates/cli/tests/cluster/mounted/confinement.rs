@@ -172,6 +172,16 @@ fn as_root_a_squashed_root_has_only_nobodys_rights() {
 }
 
 #[test]
+fn as_root_a_squashed_root_hides_its_reads_only_of_nobodys_files() {
+    let setup = "touch -d @1000 own roots; chown 65534 own";
+    let (whole, mount) = confined("squashed reader", setup, "--root-squash");
+    run_in(&mount.join(""), "dd if=own iflag=noatime; dd if=roots iflag=noatime");
+    let is_read = |name| whole.join(name).metadata().unwrap().atime() > 1000;
+    harness::wait_until("a new atime", || Ok(is_read("roots"))).unwrap();
+    assert!(!is_read("own"));
+}
+
+#[test]
 fn as_root_the_calls_that_only_the_kernel_judges_take_a_squashed_root_for_nobody() {
     let setup = "mkdir -m 700 private named; mkdir -m 744 listed; mkdir -m 777 open private/below; touch roots private/file
         setfacl -m u:65534:rwx named; install -m 700 /dev/null secret; mkfifo -m 600 fifo; ln -s private/file link";
