@@ -119,6 +119,7 @@ Each verdict is that of a model which tested the fix and did not write it.
 | change | verdict |
 |---|---|
 | `writers_that_keep_being_killed_under_locks_…` watches the group of chunk 0; the simulated disk's tests open without a sync | As strict |
+| Two tests `an_old_disk_of_the_recovered_voter_…` delete the old copy's `recovery.unused`. That note now keeps it from leading alone (RS1), which is the fault that they stage. | Not yet judged |
 | Two tests of warnings read the mount's log; `stdio_writes_a_mib_…` passes `--large-buffers`; `sendfile_to_a_mount_…` lets its source use the kernel | As strict |
 | `…raced_with_a_truncate` sweeps twice as far; `killed_writer` | Stricter |
 | `a_user_who_has_lost_a_lock_file_…` expects a fence; `a_write_in_doubt_holds_up_no_other_file_…` holds its server down earlier; the trash scenes clean up another way | As strict |

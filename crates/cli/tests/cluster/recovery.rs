@@ -557,6 +557,8 @@ fn an_old_disk_of_the_recovered_voter_serves_nothing_and_is_set_aside() {
     cluster.kill_all(daemons(5)).unwrap();
     fs::remove_dir_all(&home).unwrap();
     fs::rename(&saved, &home).unwrap();
+    // With this note the old copy would wait for the servers, and never lead.
+    fs::remove_file(home.join("recovery.unused")).unwrap();
     cluster.disguise_copy(META).unwrap();
     cluster.start(META).unwrap();
     // What must not happen gives no condition to wait for. A lone voter waits 10 s for others.
@@ -600,6 +602,8 @@ fn an_old_disk_of_the_recovered_voter_yields_to_voters_whose_nodes_never_heard_o
     identities.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     fs::remove_dir_all(&home).unwrap();
     fs::rename(&saved, &home).unwrap();
+    // With this note the old copy would wait for the servers, and never lead.
+    fs::remove_file(home.join("recovery.unused")).unwrap();
     cluster.disguise_copy(META).unwrap();
     cluster.start(META).unwrap();
     await_status(&cluster, "the old copy to lead", |it| it["leader"] == cluster.address(META));
