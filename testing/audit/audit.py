@@ -1,18 +1,24 @@
 """Records what clients send and get back while nodes fail, and then judges the record against PROMISES.md."""
 import argparse, contextlib, glob, itertools, json, os, random, re, shutil, subprocess as sp, sys, threading, time, traceback
-from cluster import BIN, SCRATCH, Cluster, group, must, say, sh
+from collections.abc import Iterable, Iterator
+from cluster import BIN, CONFINEMENTS, MOUNT_KINDS, SCRATCH, Cluster, group, must, say, sh
+from data import owner
 import judge, ways
+sys.path.append(os.path.dirname(os.path.abspath(__file__)) + '/../scenes')
+from network import PORT, Proxy
 
 ROLES = ('slab over relay blind cut heir heir heir grow grow-b grow-c watch watch seek calm ahead own intrude sweep '
          'shrink shrink shrink shrink counter append names').split()
 OF_SERVERS = 'restart pause cutoff leader wipe old-disk old-voter drain grow stall outage loss+restart loss+drain blackout'.split()
 OF_MOUNTS = 'client-kill mount-kill mount-pause mount-freeze mount-cutoff hold hold-long hold-step'.split()
-DISASTERS = 'recover by-hand misplaced late-mount unmounted two-old-disks old-disks fill migrate maintenance shutdown reboot route'.split()  # these, and the next two, only if asked for
-OF_DATA = 'hold-data mount-kill-held mount-lapse mount-evict'.split()
+DISASTERS = 'recover by-hand misplaced late-mount unmounted two-old-disks old-disks fill migrate maintenance shutdown reboot route'.split()  # these, and the next three, only if asked for
+OF_DATA = 'hold-data hold-names mount-kill-held mount-kill-names mount-lapse mount-evict'.split()
 OF_DISKS = 'blackout-step rot'.split()
+LASTING = 'leader-uncalled leader-mute leader-partial narrow-leader narrow-server delay jitter'.split()
+SHIPPED_DEADLINE = 300
 p = argparse.ArgumentParser(description=__doc__)
 p.add_argument('--seed', type=int, default=1)
-p.add_argument('--seconds', type=int, default=120, help='no fault begins after this')
+p.add_argument('--seconds', type=int, default=120, help='no fault begins after this, once each has been staged')
 p.add_argument('--servers', type=int, default=12)
 p.add_argument('--mounts', type=int, default=3)
 p.add_argument('--deadline', type=int, default=20)
@@ -22,15 +28,21 @@ p.add_argument('--trust-clocks', action='store_true', help='for the mounts')
 p.add_argument('--preload', action='store_true', help="run the first mount's clients under `stripeline run`")
 p.add_argument('--no-operator', action='store_true', help='never tell the cluster that a server is lost')
 p.add_argument('--signals', action='store_true', help='the clients catch 20 signals a second')
-p.add_argument('--faults', nargs='*', choices=OF_SERVERS + OF_MOUNTS + DISASTERS + OF_DATA + OF_DISKS, default=OF_SERVERS + OF_MOUNTS)
+p.add_argument('--faults', nargs='*', choices=OF_SERVERS + OF_MOUNTS + DISASTERS + OF_DATA + OF_DISKS + LASTING, default=OF_SERVERS + OF_MOUNTS)
 p.add_argument('--roles', nargs='*', default=ROLES, help="each mount's clients: see client.py")
 p.add_argument('--also', nargs='*', default=[], help='more roles')
 p.add_argument('--trash', action='store_true', help='keep all that is deleted')
 p.add_argument('--quotas', type=int, default=0, help='limit so many pairs of directories, which `spend` fills at one a minute')
+p.add_argument('--accounts', choices=['dir', 'user', 'group'], default='dir', help='what those limits are set on')
+p.add_argument('--mount-kinds', nargs='+', choices=MOUNT_KINDS, default=['plain'], help='for the mounts in turn')
+p.add_argument('--confined', action='store_true', help='add a mount with each confinement, for `trespass`')
+p.add_argument('--shipped', action='store_true', help='leave the deadline, the grace and the threads at their defaults')
+p.add_argument('--power-cuts', action='store_true', help='a daemon that is killed loses what it had not synced')
 p.add_argument('--disk', type=int, help='give each server a disk of so many MiB, in memory')
 p.add_argument('--record', default=SCRATCH + '/record', help='a new directory in which to keep the record')
 A = p.parse_args()
 ROLES = A.roles + A.also
+if A.shipped: A.deadline = SHIPPED_DEADLINE
 os.makedirs(A.record)
 PARITIES, last_loss = int(A.code.split('+')[1]) if A.code else 2, None
 MIGRATED_CODES = '2+2', '3+2'
@@ -58,12 +70,12 @@ def kill_clients(slots):
         process.wait()
         note(op='reaped', client=n, t1=now(), place=place)
     for m, i in slots:
-        if not ROLES[i].startswith(('heir', 'shrink', 'fumble', 'requeue', 'stamp', 'outlive', 'regret')):  # these use two mounts, and go on
+        if not ROLES[i].startswith(('heir', 'shrink', 'fumble', 'requeue', 'stamp', 'outlive', 'regret', 'trespass')):  # these use two mounts, and go on
             threading.Thread(target=reap, args=(*clients.pop((m, i)), m), daemon=True).start()
 
 
 def start_clients():
-    for slot in [slot for slot, (_, process) in clients.items() if process.poll() == -9]:  # the judge asks whether a mount held it
+    for slot in [slot for slot, (_, process) in clients.items() if process.poll() == -9]:
         note(op='reaped', client=clients.pop(slot)[0], t1=now(), unasked=True)
     for m, (i, role) in itertools.product(range(A.mounts), enumerate(ROLES)):
         if (m, i) not in clients: clients[m, i] = spawn(role, m)
@@ -87,17 +99,25 @@ def flag(name):
 
 
 @contextlib.contextmanager
-def dark(x, to=None):
-    """Drops a node's packets both ways, or only those that it sends `to` some nodes. TCP delivers them once the rule is gone."""
+def dropping(x: str, rules: str) -> Iterator[str]:
+    """Applies nft rules to every packet that arrives. The set `@dark` has the addresses and ports from which `x` has sent."""
     t = f't{next(tables)}'
-    drop = 'ip daddr . tcp dport @dark drop; ip saddr . tcp sport @dark drop'
-    if to: drop = 'ip daddr { %s } ip saddr . tcp sport @dark drop' % ','.join(c.addr[y].split(':')[0] for y in to)
-    elif x in c.addr: drop += '; ip daddr %s drop' % c.addr[x].split(':')[0]
     must(sh(f"""nft -f - <<END\ntable ip {t} {{ set dark {{ type ipv4_addr . inet_service; flags dynamic; }}
         chain o {{ type filter hook output priority 0; meta skgid {group(x)} add @dark {{ ip saddr . tcp sport }}; }}
-        chain i {{ type filter hook input priority 0; {drop}; }}\n}}\nEND"""))
+        chain i {{ type filter hook input priority 0; {rules}; }}\n}}\nEND"""))
     yield t
     must(sh(f'nft delete table ip {t}'))
+
+
+def hosts(xs: Iterable[str]) -> str: return '{ %s }' % ','.join(c.addr[x].split(':')[0] for x in xs)
+
+
+def dark(x, to=None):
+    """Drops a node's packets both ways, or only those that it sends `to` some nodes. TCP delivers them once the rule is gone."""
+    drop = 'ip daddr . tcp dport @dark drop; ip saddr . tcp sport @dark drop'
+    if to: drop = f'ip daddr {hosts(to)} ip saddr . tcp sport @dark drop'
+    elif x in c.addr: drop += f'; ip daddr {hosts([x])} drop'
+    return dropping(x, drop)
 
 
 def lockstep(table, steps):
@@ -129,7 +149,7 @@ def grow():
     x = f's{len(c.addr) - 1}'
     c.addr[x] = f'127.0.1.{len(c.addr)}:7400'
     c.stores.append(x)
-    with fault('grow'): c.start(x), sleep(3)
+    with fault('grow'): c.add_disk(x), c.start(x), sleep(3)
 
 
 @contextlib.contextmanager
@@ -331,6 +351,34 @@ def break_route(kind: str, r: random.Random) -> None:
 
 
 @contextlib.contextmanager
+def delayed(seconds: float, jitter: float) -> Iterator[None]:
+    for proxy in proxies: proxy.delay(seconds, jitter)
+    yield
+    for proxy in proxies: proxy.delay(0)
+
+
+def start_proxies() -> list[Proxy]:
+    """Sends every node's connections through a proxy, because many kernels have no `netem`."""
+    must(sh(f"""ip link set lo up; nft 'add table ip slow; add chain ip slow o {{ type nat hook output priority -100; }};
+        add rule ip slow o meta skgid >= {group('m')} tcp dport {PORT} dnat to :{PORT + 1}'"""))
+    return [Proxy(f'127.0.1.{n}', PORT + 1) for n in (200, *range(1, A.servers + 1))]
+
+
+def degrade_network(kind: str, r: random.Random) -> None:
+    """A fault that stays for three leases. Work must go on meanwhile."""
+    if not healthy(kind): return
+    x = r.choice(c.stores) if kind == 'narrow-server' else c.name(c.status(15)['leader'])
+    others, it = [y for y in c.addr if y != x], hosts([x])
+    def calls_to(ys: list[str]) -> str: return f'ip daddr {hosts(ys)} tcp dport {PORT} ip saddr . tcp sport @dark drop'
+    if kind in ('delay', 'jitter'): nodes, how = [], delayed(.65, 0) if kind == 'delay' else delayed(0, 1)
+    elif kind == 'leader-uncalled': nodes, how = [x], dropping(x, f'ip daddr {it} tcp dport {PORT} drop')
+    elif kind == 'leader-mute': nodes, how = [x], dropping(x, calls_to(others))
+    elif kind == 'leader-partial': nodes, how = [x], dropping(x, calls_to(r.sample(others, r.randint(2, len(others) - 1))))
+    else: nodes, how = [x], dropping(x, f'ip daddr {it} meta length > 1400 drop; ip saddr {it} meta length > 1400 drop')
+    with fault(kind, *nodes) as more, how: more.update(lasting=True), sleep(45)
+
+
+@contextlib.contextmanager
 def next_round_misses(x, some, r):
     """Lets a mount's calls gather at the end of a round, the first or the second, and keeps their next round from some servers."""
     with contextlib.ExitStack() as cut:
@@ -356,6 +404,7 @@ def fill(kind, r):
 
 def hit_servers(kind, r):
     global last_loss
+    if kind in LASTING: return degrade_network(kind, r)
     if kind in DISASTERS:
         if kind in ('misplaced', 'late-mount', 'unmounted'):
             if not healthy(kind): return
@@ -454,13 +503,15 @@ def hit_mounts(kind, r):
                     times.update(woke=now())
             sleep(6)
         elif kind == 'mount-evict': evict(kind, m, r)
-        elif kind in OF_DATA:  # its writes are held up, and TCP delivers them after their callers, or the mount too, have been killed
+        elif kind in OF_DATA:  # its writes, or all its requests, are held up, and TCP delivers them after their callers, or the mount too, have been killed
             with fault(kind, x):
-                with flag(f'soon{m}'), dark(x, c.stores), flag(f'held{m}'):
+                with flag(f'soon{m}'), contextlib.ExitStack() as hold:
+                    if kind.endswith('names'): sleep(.25)  # for the jobs to reach their next change of a name
+                    hold.enter_context(dark(x, list(c.addr) if kind.endswith('names') else c.stores)), hold.enter_context(flag(f'held{m}'))
                     sleep(.5)
-                    if kind == 'mount-kill-held': c.kill(x)
+                    if kind.startswith('mount-kill'): c.kill(x)
                     sleep(r.uniform(1.5, 3))
-                if kind == 'mount-kill-held': revive([x])
+                if kind.startswith('mount-kill'): revive([x])
         elif kind == 'mount-cutoff': out(dark(x), r.choice([4, 19]))
         else:
             leader = c.name(c.status().get('leader') or c.addr['m'])
@@ -474,9 +525,9 @@ def lane(hit, kinds):
     r = random.Random(f'{A.seed} {hit.__name__}')
     kinds = [k for k in kinds if k in A.faults]
     try:
-        for kind in itertools.cycle(r.sample(kinds, len(kinds))):
+        for n, kind in enumerate(itertools.cycle(r.sample(kinds, len(kinds)))):
             sleep(r.uniform(1, 4))
-            if now() > start + A.seconds: return
+            if n >= len(kinds) and now() > start + A.seconds: return
             hit(kind, random.Random(r.random()))
     except Exception:
         traceback.print_exc(), say('INCONCLUSIVE: the nemesis failed'), os._exit(2)
@@ -488,46 +539,66 @@ def finish(processes, seconds):
         with contextlib.suppress(sp.TimeoutExpired): process.wait(max(0, end - now()))
 
 
-c = Cluster(A.servers, A.code, A.deadline, A.mounts, lambda **e: note(op='exit', **e), A.disk, A.trust_clocks)
+def complete(processes: list[tuple[int, sp.Popen]], seconds: float) -> None:
+    """A client that fails, or has not ended in time, leaves the run with no verdict."""
+    finish(processes, seconds)
+    for n, process in processes:
+        if process.poll() != 0: note(op='crashed', client=n)
+
+
+def give_up_losses() -> None:
+    """After too many old disks, health may wait until the damaged files are deleted and the losses accepted, but no longer."""
+    sh(f'rm -rf {c.mnt[0]}/w'), operate('accept-losses')
+    note(op='heal', what='health after the losses were accepted', ok=c.until_ok(120), says=c.brief())
+
+
+proxies = start_proxies() if {'delay', 'jitter'} & {*A.faults} else []
+c = Cluster(A.servers, A.code, A.deadline, A.mounts, lambda **e: note(op='exit', **e), A.disk, A.trust_clocks, A.mount_kinds, A.shipped, A.power_cuts)
 os.mkdir(c.mnt[0] + '/w'), os.chmod(c.mnt[0] + '/w', 0o777)
 if A.buffered: must(sh(f'{BIN} setstripe {c.mnt[0]}/w --buffered'))
-for folder in 'names', 'race', 'slabs', 'moving', 'cached', 'spare': os.mkdir(f'{c.mnt[0]}/w/{folder}')
+for folder in 'names', 'race', 'slabs', 'moving', 'cached', 'spare', 'late-names', 'jail': os.mkdir(f'{c.mnt[0]}/w/{folder}')
+os.makedirs(c.mnt[0] + '/w/batons/folder/0'), os.mkdir(c.mnt[0] + '/w/batons/file'), os.mknod(c.mnt[0] + '/w/batons/file/0')
+confined = {name: A.mounts + 2 + i for i, name in enumerate(CONFINEMENTS) if A.confined}
+for name, i in confined.items(): c.mount(i, *CONFINEMENTS[name])
 for code in MIGRATED_CODES if 'migrate' in A.faults else []: operate(f'code add {code}')
 if A.buffered and '--disjoint' in sh(f'{BIN} setstripe --help'):  # true of the slabs alone
     must(sh(f'{BIN} setstripe {c.mnt[0]}/w/slabs --buffered --disjoint'))
 if A.trash: ways.tool(BIN, 'trash', 'set', c.mnt[0] + '/w', '--keep', '1d')
 for (unit, limit), n in itertools.product(judge.LIMITS.items(), range(A.quotas)):
-    os.makedirs(folder := f'{c.mnt[0]}/w/quotas/{unit}{n}'), ways.tool(BIN, 'quota', 'set', '--dir', folder, f'--{unit}', str(limit))
+    os.makedirs(folder := f'{c.mnt[0]}/w/quotas/{unit}{n}'), os.chmod(folder, 0o777)
+    account = folder if A.accounts == 'dir' else str(owner(f'{unit}{n}'))
+    ways.tool('env', '-C', folder, BIN, 'quota', 'set', f'--{A.accounts}', account, f'--{unit}', str(limit))
 start = now()
-json.dump(dict(vars(A), root=c.root, start=start), open(A.record + '/run.json', 'w'))
+json.dump(dict(vars(A), root=c.root, start=start, confined=confined), open(A.record + '/run.json', 'w'))
 start_clients(), sleep(4)
-lanes = [threading.Thread(target=lane, args=a) for a in ((hit_servers, OF_SERVERS + DISASTERS + OF_DISKS), (hit_mounts, OF_MOUNTS + OF_DATA))]
+lanes = [threading.Thread(target=lane, args=a) for a in ((hit_servers, OF_SERVERS + DISASTERS + OF_DISKS + LASTING), (hit_mounts, OF_MOUNTS + OF_DATA))]
 for t in lanes: t.start()
 for t in lanes: t.join()
 sleep(max(8, start + A.seconds - now()))
 
 say('the faults are over')
 open(A.record + '/stop', 'w').close()
-finish(clients.values(), 3 * A.deadline)
-for n, process in clients.values():
-    if process.poll(): note(op='crashed', client=n)
-healed = heal(10 if 'old-disks' in A.faults else 120)
-note(op='heal', what='health', ok=healed, says=c.brief())
+complete([*clients.values()], max(60, 3 * A.deadline))
+has_losses = 'old-disks' in A.faults
+healed = heal(10 if has_losses else 120)
+if not has_losses: note(op='heal', what='health', ok=healed, says=c.brief())
 if healed: confirm_losses()
 so_far = judge.load(A.record)
 restored = any('copied' in e for e in so_far.events)
 if restored: c.attempt('fsck')  # which links the files that lost their names
 changes = [e for e in so_far.calls if e['op'] in judge.CHANGES and e['ok']]
 written = {(e['file'], restored and e['inode']) for e in changes if not restored or e['op'] != 'truncate'}
+written |= {(e['file'], False) for e in so_far.calls if e['file'].startswith('late-names/')}
 json.dump(sorted(written), open(A.record + '/files.json', 'w'))
 note(op='final', t0=now())
-patience = 250 if healed else 60
-c.mount(A.mounts), finish([spawn('final', A.mounts)], patience)
-if A.quotas: finish([spawn('tally', A.mounts)], patience)
+patience = 250
+c.mount(A.mounts), complete([spawn('final', A.mounts)], patience)
+if A.quotas: complete([spawn('tally', A.mounts)], patience)
 sound, says = c.attempt('fsck')
-note(op='heal', what='fsck', ok=sound, says=says)
+if not has_losses: note(op='heal', what='fsck', ok=sound, says=says)
 c.mount(A.mounts + 1)
-with dead('last', 'm', random.Random(A.seed).choice(c.stores)): finish([spawn('final', A.mounts + 1)], patience)
+with dead('last', 'm', random.Random(A.seed).choice(c.stores)): complete([spawn('final', A.mounts + 1)], patience)
+if has_losses: give_up_losses()
 c.roll_call(list(c.p))
 note(op='end', t0=now(), nodes=len(c.p))
 c.kill(*c.p)

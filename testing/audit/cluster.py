@@ -1,7 +1,10 @@
 """Real daemons and mounts, each a process that is started by hand, so that an operator's mistakes can be made."""
-import collections, json, os, signal, subprocess as sp, time
+import collections, fcntl, json, os, signal, struct, subprocess as sp, time
 
 BIN, SCRATCH, BEGAN = os.environ['STRIPELINE'], os.environ['SCRATCH'], time.monotonic()
+EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587d, struct.pack('I', 2)
+MOUNT_KINDS = {'plain': [], 'no-gate': ['--no-read-gate'], 'unseen': []}  # the last has a process namespace of its own, as in a container
+CONFINEMENTS = {'read-only': ['--read-only'], 'subdir': ['--subdir', '/w/jail'], 'squashed': ['--root-squash']}
 
 
 def say(*words): print(f'[{time.monotonic() - BEGAN:6.1f}]', *words, flush=True)
@@ -16,7 +19,8 @@ def sh(command, seconds=120):
 
 class Cluster:
     """`m` is the metadata node, `s0`.. are storage servers and `f0`.. are mounts. Each has a gid of its own, by which nft knows its packets."""
-    def __init__(s, servers, code, deadline, mounts, on_exit, disk=None, trust_clocks=False):
+    def __init__(s, servers, code, deadline, mounts, on_exit, disk=None, trust_clocks=False, kinds=('plain',), shipped=False, power_cuts=False):
+        s.kinds, s.shipped, s.power_cuts = kinds, shipped, power_cuts
         s.trust = ['--trust-clocks'] * trust_clocks
         assert os.getpid() == 1, 'start this through testing/audit/run'
         s.root, s.deadline, s.on_exit, s.p = SCRATCH + '/cluster', deadline, on_exit, {}
@@ -25,12 +29,12 @@ class Cluster:
         os.makedirs(s.root + '/logs')
         must(sh('ip link set lo up')), sh(f'{BIN} keygen {s.key}')
         for x in s.stores if disk else []: must(sh(f'mkdir {s.dir(x)} && mount -t tmpfs -o size={disk}m disk {s.dir(x)}'))
-        for x in s.addr: s.start(x)
+        for x in s.addr: s.add_disk(x), s.start(x)
         say(s.cli(f'format --servers {servers}' + (f' --code {code}' if code else ''))[:60])
         s.mnt = [s.mount(i) for i in range(mounts)]
         s.until_ok(90)
 
-    def dir(s, x): return f'{s.root}/{x}'
+    def dir(s, x): return f'{s.root}/{x}' + '/node' * s.power_cuts
     def log(s, x): return f'{s.root}/logs/{x}.log'
     def name(s, address): return next((x for x, a in s.addr.items() if a == address), address)
     def reach(s): return ['--meta', ','.join(s.addr.values()), '--key', s.key]
@@ -41,17 +45,33 @@ class Cluster:
         r = sp.run(['timeout', str(seconds), BIN, *command.split(), *s.reach()], stdin=sp.DEVNULL, capture_output=True, text=True)
         return not r.returncode, (r.stdout + r.stderr)[-400:]
 
-    def launch(s, x, *args):
-        s.p[x] = sp.Popen(['setpriv', f'--regid={group(x)}', '--clear-groups', BIN, *args, *s.reach()],
+    def add_disk(s, x: str) -> None:
+        if s.power_cuts: must(sh(f'cd {s.root} && mkdir {x} && truncate -s 8G {x}.image && mkfs.ext4 -q -N 4096 -E lazy_journal_init=1 {x}.image')), s.power_on(x)
+
+    def power_on(s, x: str) -> None: must(sh(f'mount -o loop,discard,noinit_itable {s.root}/{x}.image {s.root}/{x}'))
+
+    def cut_power(s, x: str) -> None:
+        """Drops all that a dead daemon had not synced."""
+        disk = os.open(f'{s.root}/{x}', os.O_RDONLY)
+        fcntl.ioctl(disk, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING), os.close(disk)
+        must(sh(f'until umount {s.root}/{x} 2>/dev/null; do sleep .1; done')), s.power_on(x)
+
+    def tuned(s, *flags: str) -> tuple[str, ...]: return () if s.shipped else flags
+
+    def launch(s, x, *args, wrapper=()):
+        s.p[x] = sp.Popen(['setpriv', f'--regid={group(x)}', '--clear-groups', *wrapper, BIN, *args, *s.reach()],
                           stdout=sp.DEVNULL, stderr=open(s.log(x), 'a'))
 
     def start(s, x):
-        s.launch(x, 'meta' if x == 'm' else 'store', '--dir', s.dir(x), '--listen', s.addr[x], '--anchor-dir', s.dir(x) + '/anchors', '--threads', '1', '--grace', '10s')
+        s.launch(x, 'meta' if x == 'm' else 'store', '--dir', s.dir(x), '--listen', s.addr[x], '--anchor-dir', s.dir(x) + '/anchors', *s.tuned('--threads', '1', '--grace', '10s'))
 
-    def mount(s, i):
+    def kind(s, x: str) -> str | None: return s.kinds[int(x[1:]) % len(s.kinds)] if x[0] == 'f' else None
+
+    def mount(s, i, *flags):
         d, x = f'{s.root}/mnt{i}', f'f{i}'
         if x not in s.p: os.mkdir(d)
-        s.launch(x, 'mount', d, '--deadline', f'{s.deadline}s', '--keep-page-limit', '--threads', '2', *s.trust)
+        flags = *flags, *MOUNT_KINDS[s.kind(x)], *s.tuned('--deadline', f'{s.deadline}s', '--threads', '2'), *s.trust
+        s.launch(x, 'mount', d, '--keep-page-limit', *flags, wrapper=['unshare', '--pid', '--fork'] * (s.kind(x) == 'unseen'))
         for _ in range(300):  # a dead mount stays listed until the new one has cleared it
             if not sh(f'stat -f {d} >/dev/null && grep -q "{d} " /proc/mounts || echo no', 5): break
             time.sleep(.2)
@@ -59,7 +79,9 @@ class Cluster:
 
     def send(s, sig, xs):
         s.roll_call(xs)
-        for x in xs: s.p[x].send_signal(sig)
+        for x in xs:
+            if s.kind(x) != 'unseen': s.p[x].send_signal(sig)
+            elif s.p[x].poll() is None: os.kill(int(sh(f'ps -o pid= --ppid {s.p[x].pid}')), sig)
 
     def stop(s, *xs): s.send(signal.SIGSTOP, xs)
     def cont(s, *xs): s.send(signal.SIGCONT, xs)
@@ -67,6 +89,7 @@ class Cluster:
     def kill(s, *xs):
         s.send(signal.SIGKILL, xs)
         for x in xs: s.p[x].wait(), s.may_exit(x)
+        for x in s.addr.keys() & xs if s.power_cuts else []: s.cut_power(x)
 
     def may_exit(s, x): s.p[x].accounted = True
 

@@ -2,24 +2,27 @@
 
 Each segment of a file is a register, and so is "the file reaches this segment's end". A call may take effect from its start (t0) until
 it returns, fails, or its killed process is reaped (t1). A read may show any call that no other had replaced before the read began."""
-import bisect, collections, glob, json, re, sys, types
+import bisect, collections, glob, itertools, json, re, sys, types
+from causes import NEVER, SHORTEST_LAPSE, Causes, ends_mount
 from data import ZERO, cuts, line, pattern, tag, unpack
 
 RULES = ('saved disjoint fresh size garbage outage woken old-disk late buffered readable zeros agree locks append names '
          'no-error deadline killable alive heals write-only restored misplaced full advice async flags caches unsynced ranges rot '
-         'fenced mapped migrated position mtime shared gathered wide cached planned holes trashed limited usage immutable acl evicted').split()
-NUMBERS = [*range(1, 23), 34, 46, 33, 47, 48, 49, 40, 39, 66, 31, 70, 71, 72, 73, 74, 64, 84, 85, 86, 87, *range(89, 96)]
+         'fenced mapped migrated position mtime shared gathered wide cached planned holes trashed limited usage immutable acl evicted '
+         'progress late-names renames confined').split()
+NUMBERS = [*range(1, 23), 34, 46, 33, 47, 48, 49, 40, 39, 66, 31, 70, 71, 72, 73, 74, 64, 84, 85, 86, 87, *range(89, 96), *range(122, 126)]
 OF_ANSWERS = 'saved disjoint fresh size garbage outage woken old-disk zeros agree append unsynced'.split()
 OF_SUFFIXES = 'async flags ranges fenced mapped migrated shared gathered wide trashed limited evicted'.split()
 OF_FAULTS = {'wipe': 'old-disk', 'old-disk': 'old-disk', 'old-voter': 'old-disk', 'loss': 'old-disk', 'two-old-disks': 'old-disk',
              'recover': 'restored', 'by-hand': 'restored', 'misplaced': 'misplaced', 'late-mount': 'misplaced', 'unmounted': 'misplaced',
              'rot': 'rot', 'old-disks': 'old-disk'}
-NEVER = float('inf')
-SHORTEST_LAPSE = 10  # seconds; a lease lasts 15 from its last renewal
+LOOKUP = 5  # seconds that a call may spend on its path, beyond its two deadlines
+LONGEST_PAUSE = 20  # seconds for which a lasting fault of the network may stop a mount's work
 CLOCK_SLACK = .02  # seconds by which the clocks that date files may differ
 LIMITS = dict(bytes=16 << 20, files=60)  # of the directories that `spend` fills
 QUOTA_LAG = 10  # seconds for which writes may go on beyond a limit
 UNREPORTED = 3  # seconds of a dead mount's writes that may not have been counted yet
+RECOUNT = 60  # seconds after which they have been
 ELECTION = 5  # seconds for which the fault of one daemon may silence the metadata service
 CHANGES = ('write', 'truncate', 'fallocate', 'add', 'append')
 EMPTY = dict(id=0, op='truncate', how='the empty file', size=0, t0=-2, t1=-2, ok=True, buffered=False, done=-2, synced=-2)
@@ -58,7 +61,6 @@ def possible(changes, read):
 
 
 def covers(x, at): return x['at'] <= at < x['size'] if x['op'] == 'write' else x['op'] == 'truncate' and x['size'] <= at
-def restarts(f, mount): return f'f{mount}' in f['nodes'] and f['kind'].startswith(('mount-kill', 'mount-evict', 'loss', 'blackout'))
 def overtaking(e): return 'write-only' if e['file'].startswith('blind') else 'buffered'
 
 
@@ -73,7 +75,8 @@ class Judge:
         s.run, s.calls, s.events = r.run, r.calls, collections.defaultdict(list)
         for e in r.events: s.events[e['op']].append(e)
         s.final = min([e['t0'] for e in s.events['final']], default=NEVER)
-        s.patient = s.run['deadline'] >= 20  # a shorter one may end a wait for a lease or an election
+        s.causes = Causes(s.run, s.calls, s.events['fault'], {e['client']: e['t1'] for e in s.events['reaped']})
+        s.excused = collections.Counter()
         s.judged, s.broken = collections.defaultdict(set), collections.defaultdict(dict)
         s.takeovers, s.refused, s.overshoots = 0, set(), []
         s.files = collections.defaultdict(list)
@@ -81,12 +84,13 @@ class Judge:
         s.restores, s.forgotten = [f for f in s.events['fault'] if 'copied' in f], {}
         for name, all_calls in s.files.items():
             kind = name.split('.')[0]
-            if name.startswith(('cached/', 'immutable/', 'acl/')): s.entry(name.split('/')[0], all_calls)
+            if name.startswith(('cached/', 'immutable/', 'acl/', 'late-names/')): s.entry(name.split('/')[0], all_calls)
+            if name.startswith('batons/'): s.baton(all_calls)
             for calls in s.lives(all_calls) if '.' in name else []:
                 if kind == 'counter': s.counter(calls)
                 elif kind == 'log': s.log(calls)
                 else: s.data(name, s.evict(s.fence(calls))), s.times(calls)
-        s.names(), s.quotas(), s.errors(), s.processes()
+        s.names(), s.quotas(), s.confinement(), s.errors(), s.progress(), s.processes()
 
     def undone(s, x, e):
         """Whether a restore before `e` may have undone `x`, a change to names. It may only if its copy lacks `x`."""
@@ -140,11 +144,13 @@ class Judge:
         for e in s.calls:
             if e['file'].endswith('.limited') and ('adds' in e or e['op'] == 'write'): accounts[e['file'].split('.')[0]].append(e)
         for account, calls in accounts.items():
-            unit = account.rstrip('0123456789')
+            unit = account[:5]
             def cost(x: dict) -> int: return int('adds' in x) if unit == 'files' else x.get('size', 0) - x.get('at', 0)
             used, full, lag, late = 0, NEVER, 0, 0
             deaths = [x for x in calls if not x['ok'] and x['error'] != 'EDQUOT' and s.mount_died(x)]
-            unreported = [x for x in calls if x['ok'] and any(y['file'] == x['file'] and x['t1'] > y['t0'] - UNREPORTED for y in deaths)]
+            def unreported(e: dict) -> int:
+                lately = [y for y in deaths if y['t0'] < e['t1'] and e['t0'] < y['t1'] + RECOUNT + QUOTA_LAG]
+                return sum(cost(x) for x in calls if x['ok'] and any(y['file'] == x['file'] and y['t0'] - UNREPORTED < x['t1'] < e['t0'] for y in lately))
             for e in sorted(calls, key=lambda e: e['t1']):
                 if e.get('error') in ('EDQUOT', 'EMSGSIZE'):  # the second is a short write
                     most = cost(e) + sum(cost(x) for x in calls if x is not e and x['t0'] < e['t1'] and (x.get('error') != 'EDQUOT' or x['t1'] > e['t0']))
@@ -155,7 +161,7 @@ class Judge:
                     daemons = [(f, sum(x[0] != 'f' for x in f['nodes'])) for f in s.faults(dict(e, t0=full), ELECTION)]
                     silence = sum(ELECTION + (f['t1'] - f['t0']) * (n > 1) for f, n in daemons if n)
                     late += cost(e) * (e['t0'] - full >= QUOTA_LAG + silence)
-                    good = used <= LIMITS[unit] or unit == 'bytes' and late <= sum(cost(x) for x in unreported if x['t1'] < e['t0'])
+                    good = used <= LIMITS[unit] or unit == 'bytes' and late <= unreported(e)
                     s.check('limited', e, good, lambda: f'makes {used} {unit}, {e["t0"] - full:.1f} s after the limit was reached')
                     if used >= LIMITS[unit]: full = min(full, e['t1'])
             if any(e['id'] in s.refused for e in calls): s.overshoots.append(f'{account} by {used - LIMITS[unit]} in {lag:.1f} s')
@@ -185,16 +191,21 @@ class Judge:
         """The times that too many disks went back in time before `e`, and were accepted after its file was made."""
         return [f for f in s.events['fault'] if f['kind'] == 'old-disks' and f['t0'] < e['t1'] and s.files[e['file']][0]['t0'] < f['t1']]
 
-    def meets_old_disks(s, e): return e.get('error') == 'EIO' and bool(s.old_disks_before(e))
+    def meets_old_disks(s, e: dict) -> bool:
+        """Whether `e` may have met a write that was lost with those disks. A read of bytes that have all been saved since has not."""
+        def is_saved_since(f: dict, at: int) -> bool: return any(covers(x, at) and f['t1'] < x['t0'] and x['synced'] < e['t0'] for x in s.files[e['file']])
+        def is_met(f: dict) -> bool: return e['op'] != 'read' or not all(is_saved_since(f, at) for at in cuts(e['file']) if e['at'] <= at < e['size'])
+        return e.get('error') == 'EIO' and any(map(is_met, s.old_disks_before(e)))
 
     def is_marked_as_lost(s, e: dict) -> bool:
         """Whether a size is one that `stat` gives for a file whose end may be lost: a length that the file has had, plus a byte that
         cannot be read. Any other size is judged as usual, so an old length with no such byte is wrong."""
         lengths = {0, *(x['size'] for x in s.files[e['file']] if x['op'] in CHANGES and x['t0'] < e['t1'])}
         probes = [x for x in s.files[e['file']] if x['op'] == 'last-byte' and x['of'] == e['id']]
-        def is_cut(x: dict) -> bool: return any(y['op'] == 'truncate' and y['t0'] < x['t1'] and e['t0'] < y['t1'] for y in s.files[e['file']])
-        def is_written(x: dict) -> bool: return any(y['op'] == 'write' and covers(y, x['at']) and y['t0'] < x['t1'] and e['t0'] < y['t1'] for y in s.files[e['file']])
-        return bool(s.old_disks_before(e)) and e['got'] - 1 in lengths and any(x.get('error') == 'EIO' or is_cut(x) or is_written(x) for x in probes)
+        def is_replaced(x: dict) -> bool:  # the probe shows what a change to that very byte has put there meanwhile
+            changes = [y for y in s.files[e['file']] if covers(y, x['at']) and y['t0'] < x['t1'] and e['t0'] < y['t1']]
+            return x['ok'] and any(unpack(x['got']) in ([pattern(y['id'], x['at'], 1)] if y['op'] == 'write' else [b'', bytes([ZERO])]) for y in changes)
+        return bool(s.old_disks_before(e)) and e['got'] - 1 in lengths and any(x.get('error') == 'EIO' or is_replaced(x) for x in probes)
 
     def say(s, e):
         def t(k): return f'{e[k] - s.run["start"]:.3f}'
@@ -246,7 +257,7 @@ class Judge:
             if e['op'] in ('blocks', 'extents') and e['ok']: s.holes(e, at, segments)
             if e['op'] != 'read': continue
             inside = range(at.index(e['at']), at.index(e['size']))
-            if s.patient and all(any(x['op'] == 'write' and x['synced'] < e['t0'] for x in segments[j]) for j in inside): s.readable(e)
+            if all(any(x['op'] == 'write' and x['synced'] < e['t0'] for x in segments[j]) for j in inside): s.readable(e)
             if not e['ok']: continue
             got = unpack(e['got'])
             end = e['at'] + len(got)
@@ -287,7 +298,7 @@ class Judge:
     def is_in_sight(s, x, e):
         """Whether `x` is a write that `e` must see before its sync: it was synced in the end, or `e` is on the mount that took it."""
         if not (x['buffered'] and x['ok'] and x['t1'] < e['t0'] < x['done']): return False
-        return x['synced'] < NEVER or x['mount'] == e['mount'] and not any(restarts(f, e['mount']) for f in s.faults(dict(e, t0=x['t0'])))
+        return x['synced'] < NEVER or x['mount'] == e['mount'] and not any(ends_mount(f, e['mount']) for f in s.faults(dict(e, t0=x['t0'])))
 
     def size(s, e, at, reaches, least, most):
         """`e` says that the size is from `least` to `most`."""
@@ -306,7 +317,7 @@ class Judge:
         """Whether `e` must be refused if a buffered write was lost: one that its mount took as a long fault cut it off, and never synced.
         The refusal ends once that mount has synced the file or been restarted, and for a read, once any node has saved those bytes anew."""
         mount = f'f{e["mount"]}'
-        def renews(f): return restarts(f, e['mount'])
+        def renews(f): return ends_mount(f, e['mount'])
         def cuts_off(f): return (mount in f['nodes'] or len(f['nodes']) > 1) and f['t1'] - f['t0'] >= SHORTEST_LAPSE and not renews(f)
         def is_over(x):
             syncs = [y for y in s.files[e['file']] if y['op'] == 'fsync' and y['ok'] and y['mount'] == e['mount']]
@@ -318,16 +329,12 @@ class Judge:
             return not s.run.get('trust_clocks') and any(cuts_off(f) and y['t0'] < f['t1'] + 5 for f in s.faults(dict(x, t1=x['t1'] + 5)))
         def is_latest(x, at): return x in possible([EMPTY, *(y for y in s.files[e['file']] if covers(y, at) and (y is x or not is_undated(x, y)))], e)
         def is_met(x): return e['op'] != 'read' or any(is_latest(x, at) for at in cuts(e['file']) if e['at'] <= at < e['size'])
-        return e.get('error') == 'EIO' and e['op'] in ('read', 'fsync', 'unlock') and any(is_lost(x) and is_met(x) for x in s.files[e['file']])
+        return e.get('error') == 'EIO' and e['op'] in ('read', 'write', 'add', 'append', 'fsync', 'close', 'unlock') and any(is_lost(x) and is_met(x) for x in s.files[e['file']])
 
     def readable(s, e):
-        if s.passes_a_loss(e) or s.meets_old_disks(e): return
-        if e.get('error') == 'EFAULT' and 'mapped' in e and s.mount_died(dict(e, t0=e['mapped'])): return
-        faults = s.faults(e)
-        down = {x for f in faults for x in f['nodes'] if x[0] == 's'}
-        if len(down) > 1 or any(f'f{e["mount"]}' in f['nodes'] for f in faults) or e.get('error') in ('killed', 'ENOTCONN'): return
-        if e['t1'] > s.forgotten.get(e['inode'], NEVER): return  # its descriptor may be stale, and it is read back from lost+found
-        s.check('readable', e, e['ok'], lambda: f'with only {sorted(down)} down, during {sorted({f["kind"] for f in faults})}')
+        s.check('readable', e, e['ok'] or bool(s.cause(e)), lambda: s.beside(e))
+
+    def beside(s, e: dict) -> str: return f'during or after {[(f["kind"], f["nodes"]) for f in s.faults(e, 30)]}'
 
     def counter(s, calls):
         adds = {e['id']: e for e in calls if e['op'] == 'add'}
@@ -385,35 +392,83 @@ class Judge:
                 rivals = [x for x in s.files[e['file']] if x['ok'] and x is not e and not s.undone(x, e) and not s.undone(e, x)]
                 s.answer('names', e, not rivals, lambda: 'is not the only winner')
 
+    def baton(s, calls: list[dict]) -> None:
+        """A directory has one entry, which all mounts try to rename at once. No name is used twice, so each is renamed at most once."""
+        passes = {e['target']: e for e in calls if e['op'] == 'pass' and e.get('error') != 'ENOENT'}
+        tries, seen = collections.defaultdict(list), {name for e in calls if e['op'] == 'get' and e['ok'] for name in e['got']}
+        for e in passes.values(): tries[e['source']].append(e)
+        for e in calls:
+            if e['op'] == 'pass' and (e['ok'] or e['target'] in seen):
+                rivals = [x for x in tries[e['source']] if x is not e and (x['ok'] or x['target'] in seen)]
+                s.answer('renames', e, e['target'] in passes and not rivals, lambda: f'took effect, as did {[*map(s.say, rivals)]}')
+            elif e['op'] == 'pass' and e['error'] == 'ENOENT' and not s.mount_died(e):
+                s.answer('renames', e, any(x['t0'] < e['t1'] for x in tries[e['source']]), lambda: 'though nobody else had renamed it')
+                s.refused.add(e['id'])
+            elif e['op'] == 'get' and e['ok']:
+                is_quiet = not any(x['t0'] < e['t1'] and e['t0'] < x['t1'] + (not x['ok']) * LONGEST_PAUSE for x in passes.values())
+                is_old = any(x['done'] < e['t0'] for name in e['got'] for x in tries[name])
+                s.answer('renames', e, not is_old and (len(e['got']) == 1 or not is_quiet), lambda: f'lists {e["got"]}')
+
+    def confinement(s) -> None:
+        """What a confined mount must refuse, it refuses with the documented error, unless a fault comes first."""
+        for e in (e for e in s.calls if 'refusal' in e):
+            s.check('confined', e, not e['ok'] and (e['error'] == e['refusal'] or bool(s.cause(e))), lambda: f'should give {e["refusal"]}')
+            s.refused.add(e['id'])
+
+    def progress(s) -> None:
+        """While a fault of the network lasts, each mount keeps making names, writing and reading."""
+        for f, mount, op in itertools.product(s.events['fault'], range(s.run['mounts']), ('create', 'write', 'read')):
+            if not f.get('lasting'): continue
+            ends = sorted(e['t1'] for e in s.calls if e['ok'] and (e['mount'], e['op']) == (mount, op) and f['t0'] < e['t1'] < f['t1'])
+            pause = max(b - a for a, b in zip([f['t0'], *ends], [*ends, f['t1']]))
+            s.judged['progress'].add(key := (f['t0'], mount, op))
+            if pause > LONGEST_PAUSE: s.broken['progress'][key] = f'no {op} succeeded on mount {mount} for {pause:.1f} s of {f["kind"]} {f["nodes"]}'
+
     def entry(s, rule: str, calls: list[dict]) -> None:
-        """A name or an attribute is a register too. A change that failed may take effect at any later time, unless it was refused."""
+        """A name or an attribute is a register too. A change that failed may appear later, but not after one that began after it.
+        To clear what is clear, or to set a flag that is set, is no change."""
         changes = [EMPTY, *(e for e in calls if e['op'] != 'get' and e.get('error') != 'ETXTBSY')]
+        for before, e in zip(changes, changes[1:]):
+            is_new = e['op'] == 'set' and rule in ('cached', 'late-names') or before['ok'] and {before['op'], e['op']} == {'set', 'clear'}
+            if e['ok'] and is_new: e['synced'] = e['t1']
         for e in (e for e in calls if e['op'] == 'get' and e['ok']):
             may = possible(changes, e)
             good = any(e['got'] in ((x['id'], None) if x['op'] == 'set' else (0,)) for x in may)
             s.answer(rule, e, good, lambda: f'gives {e["got"]}, and may show only {[*map(s.say, may)]}')
 
-    def mount_died(s, e):
-        return e.get('error') in ('ENOTCONN', 'ECONNABORTED') or any(restarts(f, e['mount']) for f in s.faults(e))
+    def mount_died(s, e): return s.causes.mount_died(e)
 
     def frozen(s, e):
         return sum(max(0, min(f.get('resumed', f['t1']), e['t1']) - max(f['t0'], e['t0'])) for f in s.faults(e)
                    if (f['kind'] in ('mount-pause', 'mount-freeze') or 'resumed' in f) and f'f{e["mount"]}' in f['nodes'])
 
+    def left_the_trash(s, e: dict) -> bool:
+        """Whether the disks were filled while the file of `e` was in the trash."""
+        deletes = [x for x in s.files[e['file']] if x['op'] == 'delete']
+        is_back = any(x['op'] == 'undelete' and x['done'] < e['t0'] for x in s.files[e['file']])
+        return not is_back and any(f['kind'] == 'fill' for x in deletes for f in s.faults(dict(e, t0=x['t0'])))
+
+    def cause(s, e: dict) -> str | None:
+        """Why a failed call may fail, if it may."""
+        answers = ('race', 'EEXIST'), ('fumble', 'EFAULT')
+        if e['error'] == 'killed': return 'killed'
+        if (e['op'], e['error']) in answers or e['id'] in s.refused or (e.get('how'), e['error']) == ('chattr +i', 'ETXTBSY'): return 'refused'
+        if s.passes_a_loss(e): return 'buffer_was_lost'
+        if s.meets_old_disks(e): return 'disks_were_old'
+        if e['error'] in ('ESTALE', 'EIO') and e['t1'] > s.forgotten.get(e['inode'], NEVER): return 'file_was_forgotten'
+        if (e['op'] == 'undelete' or e['error'] == 'ENOENT') and s.left_the_trash(e): return 'left_the_trash'
+        return s.causes.of(e) if e['t0'] < s.final else None
+
     def errors(s):
         for e in s.calls:
-            fine = e['ok'] or e['error'] == 'killed' or e['op'] == 'race' and e['error'] == 'EEXIST'
-            fine |= s.passes_a_loss(e) or s.meets_old_disks(e) or e['id'] in s.refused
-            fine |= e.get('how') == 'chattr +i' and e.get('error') == 'ETXTBSY'
-            fine |= e['op'] == 'fumble' and e.get('error') == 'EFAULT'
-            takes_room = e['op'] in ('open', 'create', 'rename', 'race', 'write', 'add', 'append', 'fallocate') or e['op'] == 'truncate' and e['size']
-            fine |= bool(takes_room and e.get('error') == 'ENOSPC' and s.run.get('disk'))
-            if e['op'] == 'free': s.check('full', e, e['ok'], lambda: 'on disks that had been filled')
-            elif e['t0'] > s.final: s.check('saved', e, fine, lambda: 'after healing')
-            elif s.patient and all(len(f['nodes']) < 2 and not f['kind'].startswith(('mount', 'hold')) for f in s.faults(e, 30)):
-                s.check('no-error', e, fine, lambda: f'during or after {[(f["kind"], f["nodes"]) for f in s.faults(e, 30)]}')
-            waits = e['op'] in ('lock', 'unlock', 'append', 'truncate', 'free')
-            s.check('deadline', e, e['t1'] < NEVER and (waits or e['t1'] - e['t0'] - s.frozen(e) < 3 * s.run['deadline'] + 15))
+            cause = None if e['ok'] else s.cause(e)
+            if cause: s.excused[cause] += 1
+            if e['op'] in ('free', 'refill'): s.check('full', e, e['ok'], lambda: 'on disks that had been filled')
+            elif e['t0'] > s.final: s.check('saved', e, e['ok'] or bool(cause), lambda: 'after healing')
+            else: s.check('no-error', e, e['ok'] or bool(cause), lambda: s.beside(e))
+            over = e['t1'] - e['t0'] - e.get('retries_for', 0) - 2 * s.run['deadline'] - LOOKUP
+            if 0 < over < NEVER: over -= s.causes.lock_wait(e) if e['op'] == 'lock' else s.frozen(e)
+            s.check('deadline', e, over <= 0, lambda: s.beside(e))
 
     def processes(s):
         reaped = {e['client']: e['t1'] for e in s.events['reaped']}
@@ -423,12 +478,11 @@ class Judge:
             s.check('killable', e, e['t1'] - e['t0'] - s.frozen(e) < 10, lambda: f'took {e["t1"] - e["t0"]:.1f} s to die in {places.get(e["client"])}, after ' + next(
                 (s.say(x) for x in reversed(s.calls) if x['client'] == e['client']), 'no call'))
         for e in (e for e in s.events['reaped'] if e.get('unasked')):
-            writes = [x for x in s.calls if x['client'] == e['client'] and x['op'] in ('write', 'append') and x.get('error') == 'killed']
-            s.check('alive', e, any(map(s.mount_died, writes)), lambda: f'client {e["client"]} was killed, though no write of its own met the death of a mount')
+            s.check('alive', e, False, lambda: f'client {e["client"]} was killed, and not by this check')
         for e in s.events['end']: s.judged['alive'].update(range(e['nodes'] - len(s.events['exit'])))
         for e in s.events['exit']: s.check('alive', e, False, lambda: f'{e["node"]} ended with {e["code"]}: {e["log"]}')
-        has_lost_writes = any(f['kind'] == 'old-disks' for f in s.events['fault'])
-        for e in s.events['heal'] * (not has_lost_writes): s.check('heals', e, e['ok'], lambda: f'{e["what"]}: {e["says"]}')
+        for e in s.events['heal']: s.check('heals', e, e['ok'], lambda: f'{e["what"]}: {e["says"]}')
+        for e in s.events['skipped']: s.check('heals', e, False, lambda: f'{e["kind"]} was skipped: {e["says"]}')
         for e in s.events['maintained']:
             s.check('planned', e, e['after'] == e['before'], lambda: f'{e["node"]} had {e["before"]} seats, and {e["after"]} in its maintenance')
         for e in s.events['filled']: s.check('full', e, e['error'] == 'ENOSPC', lambda: f'filling the disks ended with {e["error"]}')
@@ -436,11 +490,20 @@ class Judge:
             if e['owed']: s.check('advice', e, e['ok'], lambda: f'`{e["command"]}` failed: {e["says"]}')
 
 
+def unfinished(j: Judge) -> str | None:
+    """What a record lacks for a verdict."""
+    missing = set(j.run['faults']) - {f['kind'] for f in j.events['fault']}
+    if not j.events['end']: return 'the run did not reach its end'
+    if j.events['crashed']: return f'clients crashed or did not end: {[e["client"] for e in j.events["crashed"]]}'
+    if missing: return f'these faults were not staged: {sorted(missing)}'
+    return None if j.judged['saved'] else 'nothing was read back'
+
+
 def report(r, witnesses=1):
     j = Judge(r)
     kinds = collections.Counter(f['kind'] for f in j.events['fault'])
     print(f'{len(r.calls)} calls; not ok: {dict(collections.Counter(e["error"] for e in r.calls if not e["ok"]))}')
-    print(f'faults: {dict(kinds)}; skipped: {[e["kind"] for e in j.events["skipped"]]}')
+    print(f'faults: {dict(kinds)}\nerrors with a cause: {dict(j.excused)}')
     if j.events['operator']: print('operator:', [(e['command'], e['ok']) for e in j.events['operator']])
     for n, rule in sorted(zip(NUMBERS, RULES)):
         judged, broken = len(j.judged[rule]), list(j.broken[rule].values())
@@ -452,7 +515,7 @@ def report(r, witnesses=1):
     if any(j.broken.values()): return 1
     if r.run.get('quotas') and not (j.overshoots and j.judged['usage']): return print('INCONCLUSIVE: no limit was met, or no tally made') or 2
     if kinds['migrate'] and swaps < 1 or kinds['mount-lapse'] and not j.takeovers: return print('INCONCLUSIVE: no swap or takeover') or 2
-    if j.events['crashed'] or not j.judged['saved']: return print('INCONCLUSIVE: a client crashed, or nothing was read back') or 2
+    if lack := unfinished(j): return print('INCONCLUSIVE:', lack) or 2
     return 0
 
 
