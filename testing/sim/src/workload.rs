@@ -288,7 +288,7 @@ pub(crate) struct Worker {
     descriptor: u64,
     /// Whether it is killed at random, as the plan says.
     is_mortal: bool,
-    /// For a staged scenario: how it is killed in each of its changes.
+    /// For a staged scenario: how it is killed in each of its changes to a file.
     pub(crate) kill: Option<Kill>,
 }
 

@@ -7,7 +7,8 @@
 //! - `size`: does every size, and every end of file, fit the writes and truncates around it?
 //! - `names`: did creates, renames and unlinks each happen once or not at all, in some order?
 //!
-//! [`check_growth`] also rules out holes in a file that is written in order.
+//! [`check_growth`] also rules out holes in a file that is written in order, and [`check_late_names`] a failed change
+//! to a name that lands over a later one.
 //! A [`LockedFile`] is stricter, for a file that is only used under a lock.
 //!
 //! It allows all that the design leaves open. A call that failed, or whose process was killed, may take effect in
@@ -59,6 +60,12 @@ pub fn check_growth(history: &History) -> Result<(), Violation> {
     by_file.into_values().try_for_each(|events| growth::check(&Timeline::new(events)))
 }
 
+/// Demands, beyond [`check`], that a failed change to a name never lands over one that began after its end.
+pub fn check_late_names(history: &History) -> Result<(), Violation> {
+    let on_names = history.events().iter().filter(|event| event.call.file().is_none());
+    names::check(on_names.collect(), names::Late::UntilOvertaken)
+}
+
 /// Judges a history in which every file began empty and every name absent.
 pub fn check(history: &History) -> Result<Summary, Violation> {
     let mut by_file = BTreeMap::<u64, Vec<&Event>>::new();
@@ -77,6 +84,6 @@ pub fn check(history: &History) -> Result<Summary, Violation> {
         bytes::check(&timeline)?;
         size::check(&timeline)?;
     }
-    names::check(on_names)?;
+    names::check(on_names, names::Late::Forever)?;
     Ok(Summary::of(history))
 }

@@ -1,5 +1,5 @@
 //! Judges creates, lookups, renames and unlinks: some order of them, which respects real time, must
-//! give every outcome. A call that failed takes effect once, at any later time, or never.
+//! give every outcome. A call that failed takes effect once, at a later time that [`Late`] allows, or never.
 //!
 //! Names that no rename links are judged apart. The search is depth first. It places a call only when
 //! some call's return forces it to, tries failed calls last, and never visits a state twice. Failed calls that
@@ -11,11 +11,19 @@ use std::collections::{BTreeMap, HashMap};
 /// How many states the search may visit, beyond a few for each call.
 const PATIENCE: usize = 2_000_000;
 
-pub(crate) fn check(mut events: Vec<&Event>) -> Result<(), Violation> {
+/// Until when a call that failed may take effect.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Late {
+    Forever,
+    /// Until one of its names is changed by a call that began after its end.
+    UntilOvertaken,
+}
+
+pub(crate) fn check(mut events: Vec<&Event>, late: Late) -> Result<(), Violation> {
     events.retain(|event| event.is_definite() || !matches!(event.call, Call::Lookup { .. }));
     events.sort_by_key(|event| event.start);
     ids_are_not_reused(&events)?;
-    families(&events).into_iter().try_for_each(|family| Search::new(&family).run())
+    families(&events).into_iter().try_for_each(|family| Search::new(&family, late).run())
 }
 
 fn names_in(event: &Event) -> [&str; 2] {
@@ -115,6 +123,7 @@ fn sorts(events: &[&Event], failed: Vec<usize>) -> Vec<Vec<usize>> {
 
 struct Search<'a> {
     events: &'a [&'a Event],
+    late: Late,
     /// Each definite call, in order of return, with the definite calls that are running then.
     returns: Vec<(usize, Vec<usize>)>,
     failed: Vec<Vec<usize>>,
@@ -122,7 +131,7 @@ struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
-    fn new(events: &'a [&'a Event]) -> Search<'a> {
+    fn new(events: &'a [&'a Event], late: Late) -> Search<'a> {
         let (definite, failed): (Vec<_>, Vec<_>) =
             (0..events.len()).partition(|&call| events[call].is_definite());
         let mut by_end = definite.clone();
@@ -136,7 +145,13 @@ impl<'a> Search<'a> {
             running.retain(|&other| other != call);
             (call, running.clone())
         });
-        Search { events, returns: returns.collect(), failed: sorts(events, failed), visited: HashMap::new() }
+        Search {
+            events,
+            late,
+            returns: returns.collect(),
+            failed: sorts(events, failed),
+            visited: HashMap::new(),
+        }
     }
 
     fn run(mut self) -> Result<(), Violation> {
@@ -189,9 +204,28 @@ impl<'a> Search<'a> {
             {
                 let mut early = position.early.clone();
                 early.insert(place, call);
-                stack.push((Position { directory, early, ..position }, spent.clone()));
+                let spent = self.spent_after(self.events[call], &position.directory, &spent);
+                stack.push((Position { directory, early, ..position }, spent));
             }
         }
+    }
+
+    /// Counts as spent the failed calls that can no longer take effect, once `event` has in the directory `before`.
+    fn spent_after(&self, event: &Event, before: &Directory, spent: &[usize]) -> Vec<usize> {
+        let is_change = match &event.call {
+            _ if self.late == Late::Forever => return spent.to_vec(),
+            Call::Create { name, .. } => !before.contains_key(name.as_str()),
+            Call::Rename { from, to } if from == to => false,
+            _ => event.outcome == Outcome::Done,
+        };
+        let is_over = |call: &&usize| {
+            let failed = self.events[**call];
+            is_change
+                && failed.precedes(event)
+                && names_in(failed).iter().any(|name| names_in(event).contains(name))
+        };
+        let sorts = self.failed.iter().zip(spent);
+        sorts.map(|(calls, &spent)| spent + calls[spent..].iter().take_while(is_over).count()).collect()
     }
 
     fn explain(&self, kind: Kind, stuck_at: usize) -> Violation {

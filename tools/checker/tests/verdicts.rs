@@ -185,6 +185,22 @@ fn a_file_shows_zeros_only_once_a_change_has_been_out_of_order() {
 }
 
 #[test]
+fn a_failed_unlink_may_show_late_but_not_remove_a_file_that_was_renamed_into_place_after_its_end() {
+    let is_accepted = |end| {
+        let events = [
+            create(1..2, "a", Outcome::File(1)),
+            create(3..4, "b", Outcome::File(2)),
+            failed(unlink(5..end, "a")),
+            lookup(7..8, "a", Some(1)),
+            rename(10..11, "b", "a"),
+            lookup(13..14, "a", None),
+        ];
+        stripeline_checker::check_late_names(&events.into_iter().collect()).is_ok()
+    };
+    assert!(is_accepted(12) && !is_accepted(6));
+}
+
+#[test]
 fn hundreds_of_failed_creates_do_not_keep_the_checker_from_a_verdict() {
     let names = ["a", "b", "c"];
     let mut events: Vec<_> =

@@ -13,6 +13,7 @@ impl Workload {
     /// Judges the history by the contract that the plan's files have.
     pub(crate) fn check(&self) -> Result<Summary, Violation> {
         let ledger = self.0.ledger.lock();
+        checker::check_late_names(&ledger.history)?;
         if !self.0.plan.buffered {
             let summary = checker::check(&ledger.history)?;
             return checker::check_growth(&ledger.history).map(|()| summary);

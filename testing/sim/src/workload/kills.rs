@@ -80,10 +80,12 @@ impl Drop for Process<'_> {
 impl Worker {
     /// What is to happen to the caller of this call.
     pub(super) fn fate_of(&self, call: &Call) -> Option<Kill> {
-        if !matches!(call, Call::Write { .. } | Call::Truncate { .. } | Call::Allocate { .. }) {
-            return None;
-        }
+        let staged = match call {
+            Call::Write { .. } | Call::Truncate { .. } | Call::Allocate { .. } => self.kill,
+            Call::Create { .. } | Call::Rename { .. } | Call::Unlink { .. } => None,
+            _ => return None,
+        };
         let (share, dice) = (self.workload.0.plan.kill_share, &self.workload.0.dice);
-        self.kill.or_else(|| (self.is_mortal && share > 0.0 && dice.chance(share)).then(|| Kill::draw(dice)))
+        staged.or_else(|| (self.is_mortal && share > 0.0 && dice.chance(share)).then(|| Kill::draw(dice)))
     }
 }
