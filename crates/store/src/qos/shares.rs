@@ -462,6 +462,45 @@ mod tests {
         );
     }
 
+    /// Two users each keep so many connections busy, with requests of that cost. Returns the time that each was served for.
+    async fn time_served(
+        loads: [(u32, Duration); 2],
+        share_of: fn(&Shares, u32) -> Arc<Share>,
+    ) -> [Duration; 2] {
+        let (shares, served) = (Shares::default(), Arc::new(Mutex::new([Duration::ZERO; 2])));
+        let mut connections = tokio::task::JoinSet::new();
+        for (user, (count, cost)) in loads.into_iter().enumerate() {
+            for _ in 0..count {
+                let (share, served) = (share_of(&shares, user as u32), served.clone());
+                share.note_active();
+                connections.spawn(async move {
+                    while served.lock().iter().sum::<Duration>() < Duration::from_secs(1) {
+                        // One read of a socket brings this many requests.
+                        for _ in 0..32 {
+                            assert!(share.has_turn() || share.await_turn_unless_backlogged(0).await);
+                            share.begin_request(|| share.account.lock().charge(cost));
+                            served.lock()[user] += cost;
+                        }
+                        yield_now().await;
+                    }
+                });
+            }
+        }
+        connections.join_next().await.unwrap().unwrap();
+        *served.lock()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn neither_many_connections_nor_costly_requests_get_a_user_more_time_than_another() {
+        let cheap = Duration::from_micros(100);
+        for share_of in [Shares::of, Shares::of_guest] {
+            for greedy in [(32, cheap), (1, cheap * 20), (32, cheap * 20)] {
+                let [greedy, modest] = time_served([greedy, (1, cheap)], share_of).await;
+                assert!(greedy < modest * 3 / 2 && modest < greedy * 3 / 2, "{greedy:?} against {modest:?}");
+            }
+        }
+    }
+
     fn processor_time() -> Duration {
         Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap()
     }
