@@ -14,7 +14,7 @@ use futures::future::{BoxFuture, join};
 use protocol::guest::Right;
 use tokio::time::{sleep, timeout};
 
-use crate::site::{Site, await_leader, scenario, seconds};
+use crate::site::{Site, await_leader, scenario, scenario_without_relays, seconds};
 
 const OWNER: LockOwner = LockOwner(1);
 const SLOW: simhost::Latency = simhost::Latency { usual: 100, slow_share: 0.0, slow: 0 };
@@ -217,7 +217,7 @@ fn a_write_that_was_on_its_way_when_a_lock_file_was_lost_never_lands() {
 #[test]
 fn a_file_that_is_opened_while_the_lease_lapses_gets_no_late_write() {
     for buffered in [false, true] {
-        scenario(async |site| {
+        scenario_without_relays(async |site| {
             let (a, b) = clients(site, buffered).await;
             let striping = client::namespace::Striping { count: Some(1), ..Default::default() };
             a.set_default_striping(ROOT, striping).await.unwrap();

@@ -9,7 +9,7 @@ use client::{Error, Handle};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use crate::site::{Site, scenario, seconds};
+use crate::site::{Site, scenario, scenario_without_relays, seconds};
 
 const OWNER: LockOwner = LockOwner(1);
 
@@ -143,7 +143,7 @@ fn a_write_that_was_held_up_while_its_lock_lapsed_fails_and_changes_nothing() {
 
 #[test]
 fn a_truncate_that_was_held_up_while_its_lock_lapsed_fails_and_changes_nothing() {
-    scenario(async |site| {
+    scenario_without_relays(async |site| {
         let [holder, successor, _] = shared_file(site).await;
         let truncate = |size| holder.set_attributes(Changes { size: Some(size), ..Changes::default() });
         holder.lock(everything()).await.unwrap();

@@ -9,7 +9,7 @@ use protocol::FileId;
 use protocol::meta::Counters;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::site::{Site, await_leader, scenario, seconds};
+use crate::site::{Site, await_leader, scenario, scenario_without_relays, seconds};
 
 /// Clients of a cluster whose root directory is buffered.
 async fn clients<const N: usize>(site: &mut Site) -> [Client; N] {
@@ -298,7 +298,7 @@ fn disjoint_mounts_buffer_beside_each_other_but_not_beside_a_mount_that_made_no_
 #[test]
 fn nobody_buffers_behind_the_back_of_a_node_whose_lease_lapsed_with_the_file_open() {
     for has_unannounced_reader in [false, true] {
-        scenario(async |site| {
+        scenario_without_relays(async |site| {
             let [a, b] = clients(site).await;
             // With a disjoint descriptor first, the hold is write-only, and the exclusive permit covers the second.
             let first = if has_unannounced_reader { Some(open_disjoint(&a).await) } else { None };

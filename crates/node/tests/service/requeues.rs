@@ -10,7 +10,7 @@ use protocol::guest::Right;
 use simhost::{Image, Node};
 use tokio::time::{sleep, timeout};
 
-use crate::site::{Site, await_leader, scenario, seconds};
+use crate::site::{Site, await_leader, scenario, scenario_without_relays, seconds};
 use crate::voters::await_health;
 
 const DAEMONS: &str = "m0 s0 s1 s2 s3 s4";
@@ -151,6 +151,8 @@ fn a_live_writer_goes_on_though_it_is_cut_off_from_the_service_during_a_fence() 
             [("second", "m0"), ("m0", "second")].map(|(a, b)| (site.world.node(a), site.world.node(b)));
         let mend = async {
             sleep(seconds(3)).await;
+            let write = timeout(seconds(1), rank.write(0, b"cut off")).await;
+            write.expect("a live writer waited for a fence that it has not heard of").unwrap();
             links.iter().for_each(|(from, to)| site.world.mend(from, to));
             std::future::pending::<()>().await
         };
@@ -239,7 +241,7 @@ fn a_write_that_was_under_way_never_lands_over_the_successors() {
 
 #[test]
 fn a_fence_outlives_the_replacement_of_every_member() {
-    scenario(async |site| {
+    scenario_without_relays(async |site| {
         let (client, old) = old_job(site).await;
         let (machine, next, link) = (site.world.node("old"), site.client("next").await, site.link("m0"));
         site.world.cut(&machine, &site.world.node("m0"));

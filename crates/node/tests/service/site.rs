@@ -17,15 +17,27 @@ pub const fn seconds(count: u64) -> Duration {
 }
 
 /// Runs a scenario from each of several seeds. `SEEDS=N` runs more, `FROM=N` others, and `SEED=N` traces one.
+///
+/// The first seed is run again with relays, as shipped. If that defeats the test's cut, use [`scenario_without_relays`].
 pub fn scenario(test: impl AsyncFn(&mut Site)) {
+    run_seeds(false, usize::MAX, &test);
+    run_seeds(true, 1, &test);
+}
+
+/// For a test whose fault is a cut that a relay would get around.
+pub fn scenario_without_relays(test: impl AsyncFn(&mut Site)) {
+    run_seeds(false, usize::MAX, &test);
+}
+
+fn run_seeds(relays: bool, most: usize, test: &impl AsyncFn(&mut Site)) {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().expect("a number"));
     let from = number("FROM").unwrap_or(0);
     let (seeds, tracing) = match number("SEED") {
         Some(seed) => (seed..seed + 1, Tracing::Debug),
         None => (from..from + number("SEEDS").unwrap_or(3), Tracing::Off),
     };
-    for seed in seeds {
-        println!("seed {seed}");
+    for seed in seeds.take(most) {
+        println!("seed {seed}, relays: {relays}");
         let run = simhost::run(seed, tracing, async |world| {
             let (store, engine) = (Tuning::default().store, engine::Options::tiny());
             let (pile_limit, page_limit) = (store.pile_limit, store.page_limit);
@@ -36,7 +48,7 @@ pub fn scenario(test: impl AsyncFn(&mut Site)) {
                 pile_limit,
                 page_limit,
                 leader_trusts_clock: false,
-                relays: false,
+                relays,
                 grace: Tuning::default().cluster.grace,
                 engine,
                 key: key(),
@@ -55,7 +67,7 @@ pub struct Site {
     pub pile_limit: usize,
     pub page_limit: usize,
     pub leader_trusts_clock: bool,
-    /// Off unless a test sets it, because most stage their faults by cutting single paths.
+    /// Off in most runs, because most tests stage their faults by cutting single paths.
     pub relays: bool,
     pub grace: Duration,
     /// Likewise, for all nodes.
