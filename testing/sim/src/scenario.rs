@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use checker::{Summary, Violation};
-use futures::future::OptionFuture;
+use futures::future::{LocalBoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
 use protocol::cluster::{Retire, Retirement};
@@ -83,6 +83,39 @@ fn play(
     plan: impl FnOnce(&Dice) -> Plan,
     trouble: impl AsyncFnOnce(&Cluster, &Workload) -> Result<(), Failure>,
 ) -> Report {
+    play_boxed(seed, tracing, Box::new(plan), Box::new(trouble))
+}
+
+/// What happens between the format and the calm. It is boxed, or a whole run would be compiled for each of hundreds of scenes.
+trait Trouble {
+    fn strike<'a>(
+        self: Box<Self>,
+        cluster: &'a Cluster,
+        workload: &'a Workload,
+    ) -> LocalBoxFuture<'a, Result<(), Failure>>
+    where
+        Self: 'a;
+}
+
+impl<F: AsyncFnOnce(&Cluster, &Workload) -> Result<(), Failure>> Trouble for F {
+    fn strike<'a>(
+        self: Box<Self>,
+        cluster: &'a Cluster,
+        workload: &'a Workload,
+    ) -> LocalBoxFuture<'a, Result<(), Failure>>
+    where
+        Self: 'a,
+    {
+        Box::pin(async move { Box::pin((*self)(cluster, workload)).await })
+    }
+}
+
+fn play_boxed(
+    seed: u64,
+    tracing: Tracing,
+    plan: Box<dyn FnOnce(&Dice) -> Plan + '_>,
+    trouble: Box<dyn Trouble + '_>,
+) -> Report {
     let scenario = async |world: World| Box::pin(run(&world, plan(world.dice()), trouble)).await;
     let simhost::Run { outcome, rare, fingerprint, elapsed } = simhost::run(seed, tracing, scenario);
     // The store survives this by opening its records again, so no other check might notice.
@@ -93,17 +126,13 @@ fn play(
     Report { outcome, rare, fingerprint, elapsed }
 }
 
-async fn run(
-    world: &World,
-    plan: Plan,
-    trouble: impl AsyncFnOnce(&Cluster, &Workload) -> Result<(), Failure>,
-) -> Result<Summary, Failure> {
+async fn run(world: &World, plan: Plan, trouble: Box<dyn Trouble + '_>) -> Result<Summary, Failure> {
     tracing::debug!("{plan:?}");
     let cluster = Cluster::start(world, &plan);
     let workload = Workload::new(world, &plan, cluster.excuses.clone());
     let life = async {
         Box::pin(begin(&cluster, &workload)).await?;
-        Box::pin(trouble(&cluster, &workload)).await?;
+        trouble.strike(&cluster, &workload).await?;
         Box::pin(calm(&cluster, &workload)).await
     };
     let ended = tokio::select! {
