@@ -51,7 +51,7 @@ async fn give_up_voters(cluster: &Cluster) -> Infallible {
             _ => cluster.scrapped.borrow().contains(address),
         };
         let stranded = Vec::from_iter(outage.iter().flat_map(|it| &it.stranded));
-        let may_force = stranded.iter().all(|it| is_beyond_repair(&it.0, &it.1));
+        let may_force = stranded.iter().all(|it| is_beyond_repair(&it.0, &it.1) || is_old_copy(&it.1));
         let named: BTreeSet<_> =
             outage.into_iter().flat_map(|it| it.voters).filter(is_lost).map(|it| it.0).collect();
         let lost: Vec<_> = named.intersection(&named_before).cloned().collect();
@@ -61,6 +61,11 @@ async fn give_up_voters(cluster: &Cluster) -> Infallible {
         }
         named_before = named;
     }
+}
+
+/// No repair brings back what an old copy lacks, so it is not worth waiting for.
+fn is_old_copy(leftovers: &Leftovers) -> bool {
+    matches!(leftovers, Leftovers::Unreadable(why) if why.contains("it is an old copy"))
 }
 
 async fn remove_servers(cluster: &Cluster) -> Infallible {

@@ -58,6 +58,7 @@ mod tests {
     use super::*;
     use crate::cluster::Role;
     use crate::scenario::stage;
+    use crate::scenarios::props;
 
     fn passes(trouble: impl AsyncFn(&Cluster, &Workload) -> Result<(), Failure>) {
         for seed in 0..2 {
@@ -118,6 +119,47 @@ mod tests {
             };
             assert_eq!(read_after(cluster, workload, swap).await.as_deref(), Some(&b"new"[..]));
             assert!(cluster.world.count_rare("old copy noticed") > 0);
+            Ok(())
+        });
+    }
+
+    /// The three voters that are left after a power cut wait for `server give-up --force`. A former voter's old copy is
+    /// listed as a folder that its node cannot use, but it is no reason to withhold that command.
+    #[test]
+    fn a_destroyed_voter_of_four_is_given_up_after_a_power_cut_though_a_former_voter_has_an_old_copy() {
+        let plan = |dice: &Dice| Plan { buffered: false, ..Plan::quiet(dice, "2+2", 4) };
+        crate::scenarios::regressions::passes(2, plan, async |cluster, workload| {
+            let votes = async || {
+                let voters = props::status(cluster).await.voters;
+                assert_eq!(voters.len(), 4);
+                Vec::from_iter(
+                    cluster.with_role(Role::Store).into_iter().filter(|it| voters.contains(&it.address())),
+                )
+            };
+            let former = votes().await.remove(0);
+            let old = former.node.snapshot();
+            props::write_a_file(cluster, workload).await.0.client.shutdown().await;
+            former.node.power_off();
+            let lose_a_voter_and_the_power = async {
+                sleep(cluster.plan.grace * 3).await;
+                cluster.add(Role::Store);
+                sleep(SECOND * 120).await;
+                let voters = votes().await;
+                assert!(voters.iter().all(|it| it.node != former.node));
+                cluster.scrap(&voters[0]);
+                cluster.daemons().iter().for_each(|daemon| daemon.node.power_off());
+                cluster.may_be_old_copies.set(true);
+                former.node.restore_directory_alone(&old, &format!("{DIR}/voter"));
+            };
+            cluster.hold_down_while(&former, lose_a_voter_and_the_power).await;
+            cluster.add(Role::Store);
+            sleep(SECOND * 60).await;
+            let outage = cluster.service().inspect_voters().await.outage().expect("the service waits");
+            assert!(
+                outage.is_awaiting && outage.stranded.iter().any(|it| it.0 == former.address()),
+                "{outage:?}"
+            );
+            cluster.has_operator.set(true);
             Ok(())
         });
     }
