@@ -154,14 +154,14 @@ impl Session {
     }
 
     /// Bounds a wait for a recall. It outlasts the lease of a holder that has died, however short the deadline is,
-    /// because one dead node must not make the calls of others fail.
+    /// because one dead node must not make the calls of others fail. Beyond that, it takes two deadlines at most.
     pub async fn despite_a_lapse<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
-        timeout(crate::rpc::deadline::shortened(self.deadline.saturating_add(LEASE_TIME * 2)), wait)
-            .await
-            .map_err(|_| {
-                tracing::warn!("gave up waiting for other nodes to answer a recall");
-                Error::Unavailable
-            })
+        let lapse = LEASE_TIME * 2;
+        let limit = self.deadline.saturating_add(self.deadline.min(lapse)).max(lapse);
+        timeout(crate::rpc::deadline::shortened(limit), wait).await.map_err(|_| {
+            tracing::warn!("gave up waiting for other nodes to answer a recall");
+            Error::Unavailable
+        })
     }
 
     /// Acts on the answer to the open that has just added `file` to the state.

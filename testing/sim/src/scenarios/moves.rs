@@ -181,6 +181,20 @@ mod tests {
         });
     }
 
+    #[test]
+    fn a_rename_that_waits_for_another_mount_ends_within_two_deadlines() {
+        let plan = |dice: &Dice| Plan { deadline: SECOND * 20, ..plan(dice) };
+        passes(1, plan, async |cluster, workload| {
+            let [mover, other] = two_mounts(cluster, workload).await;
+            let stuck_kernel = other.kernel.lock.lock().await;
+            let renamed = timeout(cluster.plan.deadline * 2 + SECOND, mover.rename("old", "new", &[])).await;
+            assert!(renamed.expect("it has outlasted two deadlines").is_err());
+            drop(stuck_kernel);
+            mover.client.remove_path("new").await.unwrap();
+            Ok(())
+        });
+    }
+
     /// A silent third mount keeps both renames waiting until the leader has died.
     #[test]
     fn two_renames_of_one_directory_do_not_wait_for_each_other_under_a_new_leader() {
