@@ -4,6 +4,7 @@
 //! it: one that reached that client, during that call or shortly before. So a partition of `client0` in the first
 //! minute excuses nothing on `client1`, and nothing on `client0` in the third minute.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,11 +36,11 @@ pub(crate) enum Target {
     Client(Arc<str>),
     /// No fault, but a worker on this machine that has locked a file and has not yet closed it.
     LockHolder(Arc<str>),
-    /// A staged scenario does its own harm, and judges its own errors. That excuses no lack of space.
+    /// A staged scenario does its own harm, and judges its own errors. That excuses no lack of space, and no suspect bytes.
     Everything,
     /// The metadata service's history. A restore ends every lease, however soon it is over.
     History,
-    /// The operator forces a server out.
+    /// The operator forces a server out, or accepts an old disk. Nothing else makes bytes suspect.
     Force,
 }
 
@@ -107,23 +108,24 @@ impl Excuses {
             !plan.is_patient()
                 && call.open.is_some_and(|(file, _)| self.has_stuck_change(file, call, history))
         };
+        // A client's clock may run a tenth fast.
+        let has_waited = self.world.elapsed() - call.began >= plan.deadline * 9 / 10;
         match call.error {
             Error::Full | Error::Refused(Refusal::NoSpace | Refusal::ServersFull) => {
                 call.needs_space && met(&Target::Space)
             }
-            Error::Unavailable | Error::Meta(_) => was_delayed() || awaited_a_peer(),
+            Error::Unavailable | Error::Meta(_) => has_waited && (was_delayed() || awaited_a_peer()),
             // The first is also the error of a call under a lock that waited in vain for a renewal.
             Error::Refused(Refusal::Lapsed) | Error::NoAppendTurn => may_have_lapsed() || was_delayed(),
             // An open file is deleted only if it has no name, and its client's lease has lapsed.
             Error::Stale | Error::Refused(Refusal::NotFound) => {
-                may_have_lapsed() && history.events().iter().any(may_remove_a_name)
+                may_have_lapsed() && may_be_nameless(history, call)
             }
             Error::Unwritten(range) => call
                 .open
                 .is_some_and(|(file, _)| has_unfinished_write(history, file, range.start, call.began, plan)),
             Error::Fenced => !call.only_looks && may_have_lapsed() && may_have_a_successor(history, call),
-            // Only force makes bytes suspect.
-            Error::Suspect(_) => met(&Target::Everything) || self.was_forced_since_emptied(history, call),
+            Error::Suspect(byte) => self.was_forced_since_written(history, call, *byte, plan),
             Error::Refused(Refusal::LockLost) => self.may_have_lost_a_lock(call.machine, call.began),
             Error::Refused(Refusal::Forgotten) => met(&Target::History),
             Error::Lost(file) => self
@@ -186,14 +188,18 @@ impl Excuses {
                 .is_some_and(|time| time >= SHORTEST_LAPSE)
     }
 
-    /// Whether a server has been forced out since the call's file was created, or last emptied.
-    fn was_forced_since_emptied(&self, history: &History, call: &FailedCall) -> bool {
+    /// Whether a server has been forced out since the call's file was created or emptied, or this byte of it was stored.
+    fn was_forced_since_written(&self, history: &History, call: &FailedCall, byte: u64, plan: &Plan) -> bool {
         let Some((file, _)) = call.open else { return false };
         let events = || history.events().iter();
         let created = events().find(|it| matches!(it.call, Call::Create { .. }) && may_name(it, file));
-        let emptied = events()
-            .rfind(|it| it.call == Call::Truncate { file, size: 0 } && it.outcome == checker::Outcome::Done);
-        let since = Duration::from_nanos(emptied.or(created).map_or(0, |event| event.start));
+        let renews = |it: &Event| {
+            it.call == Call::Truncate { file, size: 0 } || !plan.buffered && writes_to(it, file, byte)
+        };
+        let renewed = events().rfind(|it| {
+            renews(it) && it.outcome == checker::Outcome::Done && Duration::from_nanos(it.end) < call.began
+        });
+        let since = Duration::from_nanos(renewed.or(created).map_or(0, |event| event.start));
         self.disturbed_for(&Target::Force, since).is_some()
     }
 
@@ -209,7 +215,9 @@ impl Excuses {
     /// For how long in all the faults that were felt after `since` have lasted. `None` if there was none.
     fn disturbed_for(&self, target: &Target, since: Duration) -> Option<Duration> {
         let (now, episodes) = (self.world.elapsed(), self.episodes.lock());
-        let is_staged = |it: &Episode| it.target == Target::Everything && *target != Target::Space;
+        let is_staged = |it: &Episode| {
+            it.target == Target::Everything && !matches!(target, Target::Space | Target::Force)
+        };
         let aimed = episodes.iter().filter(|it| it.target == *target || is_staged(it));
         let spans = aimed.map(|episode| episode.began..episode.ended.unwrap_or(now));
         spans
@@ -238,16 +246,15 @@ impl Excuses {
     }
 }
 
+fn writes_to(event: &Event, file: u64, byte: u64) -> bool {
+    matches!(event.call, Call::Write { file: written, offset, len, .. } if written == file && (offset..offset + len).contains(&byte))
+}
+
 /// Whether a write to this byte has not succeeded, and the byte was neither written again nor cut off before `now`.
 /// A write that was buffered may have been lost after it returned.
 fn has_unfinished_write(history: &History, file: u64, byte: u64, now: Duration, plan: &Plan) -> bool {
     let events = || history.events().iter();
-    let writes_it = |event: &Event| match event.call {
-        Call::Write { file: written, offset, len, .. } => {
-            written == file && (offset..offset + len).contains(&byte)
-        }
-        _ => false,
-    };
+    let writes_it = |event: &Event| writes_to(event, file, byte);
     let is_done = |event: &Event| event.outcome == checker::Outcome::Done;
     let is_stored = |event: &Event| writes_it(event) && is_done(event) && !plan.buffered;
     let cuts_it = |event: &Event| {
@@ -259,21 +266,54 @@ fn has_unfinished_write(history: &History, file: u64, byte: u64, now: Duration, 
     events().any(|event| writes_it(event) && !is_stored(event) && event.end >= repaired)
 }
 
-/// Whether the call's file may have been truncated, or opened again, since its descriptor was opened.
+/// Whether another client may have truncated or opened the call's file since its descriptor was opened.
 fn may_have_a_successor(history: &History, call: &FailedCall) -> bool {
     let Some((file, opened)) = call.open else { return false };
-    let since = || history.events().iter().filter(|event| event.end >= opened.as_nanos() as u64);
-    since().any(|event| matches!(event.call, Call::Truncate { file: cut, .. } if cut == file))
-        || since().filter(|it| matches!(it.call, Call::Create { .. }) && may_name(it, file)).count() > 1
+    effective_since(history, opened).filter(|event| event.client != call.client).any(|event| {
+        match event.call {
+            Call::Truncate { file: cut, .. } => cut == file,
+            Call::Create { .. } => may_name(event, file),
+            _ => false,
+        }
+    })
+}
+
+/// Whether some name that the call's file may have had was removed or replaced since its descriptor was opened.
+fn may_be_nameless(history: &History, call: &FailedCall) -> bool {
+    let Some((file, opened)) = call.open else { return false };
+    // A rename does not replace the file that it moves.
+    let names_apart_from = |judged: &Event| {
+        let mut names = BTreeSet::from_iter(history.events().iter().filter_map(|event| match &event.call {
+            Call::Create { name, .. } if event.outcome == checker::Outcome::File(file) => Some(name),
+            _ => None,
+        }));
+        let others = || effective_since(history, opened).filter(|event| !std::ptr::eq(*event, judged));
+        while let Some(gained) = others().find_map(|event| match &event.call {
+            Call::Rename { from, to } if names.contains(from) && !names.contains(to) => Some(to),
+            _ => None,
+        }) {
+            names.insert(gained);
+        }
+        names
+    };
+    effective_since(history, opened).any(|event| match &event.call {
+        Call::Rename { from, to } if from == to => false,
+        Call::Unlink { name } | Call::Rename { to: name, .. } => names_apart_from(event).contains(name),
+        _ => false,
+    })
+}
+
+/// The calls that may have taken effect after `since`. One that failed may do so after its end.
+fn effective_since(history: &History, since: Duration) -> impl Iterator<Item = &Event> {
+    history.events().iter().filter(move |event| match event.outcome {
+        checker::Outcome::NotFound | checker::Outcome::Exists => false,
+        _ => !event.is_definite() || Duration::from_nanos(event.end) >= since,
+    })
 }
 
 fn may_name(event: &Event, file: u64) -> bool {
     use checker::Outcome::{Failed, File, Pending};
     event.outcome == File(file) || matches!(event.outcome, Pending | Failed(_))
-}
-
-fn may_remove_a_name(event: &Event) -> bool {
-    matches!(event.call, Call::Rename { .. } | Call::Unlink { .. })
 }
 
 #[cfg(test)]
@@ -303,6 +343,7 @@ mod tests {
             tokio::time::sleep(Duration::from_secs(1)).await;
             let (error, machine, began) = (&error, &"client0".into(), world.elapsed());
             let open = Some((1, began));
+            tokio::time::sleep(plan.deadline).await;
             let call = FailedCall { error, needs_space: false, only_looks, machine, client: 0, began, open };
             excuses.cover(&call, &plan, &history)
         });
@@ -325,6 +366,26 @@ mod tests {
     fn suspect_bytes_need_a_forced_removal_and_a_fence_needs_a_lapse() {
         let cut = [(1, Call::Truncate { file: 1, size: 1 }, Outcome::Done)];
         assert!(!is_excused(Error::Suspect(0), true, &cut) && !is_excused(Error::Fenced, false, &cut));
+    }
+
+    #[test]
+    fn a_fence_needs_another_clients_call_and_a_stale_file_needs_the_loss_of_its_own_name() {
+        let judge = |calls: &[(u32, Call)]| {
+            let create = (0, Call::Create { name: "a".into(), exclusive: false }, Outcome::File(1));
+            let calls = calls.iter().map(|(client, call)| (*client, call.clone(), Outcome::Done));
+            let event = |(client, call, outcome)| Event { client, start: 1, end: 2, call, outcome };
+            let history = [create].into_iter().chain(calls).map(event).collect();
+            let (error, machine, began) = (&Error::Fenced, &"client0".into(), Duration::ZERO);
+            let open = Some((1, began));
+            let call =
+                FailedCall { error, needs_space: false, only_looks: false, machine, client: 0, began, open };
+            (may_have_a_successor(&history, &call), may_be_nameless(&history, &call))
+        };
+        let (cut, unlink) = (Call::Truncate { file: 1, size: 0 }, Call::Unlink { name: "b".into() });
+        let rename = Call::Rename { from: "a".into(), to: "b".into() };
+        assert_eq!(judge(&[(0, cut.clone()), (1, unlink.clone())]), (false, false));
+        assert_eq!(judge(&[(1, cut), (1, rename.clone())]), (true, false));
+        assert_eq!(judge(&[(1, rename), (1, unlink)]), (false, true));
     }
 
     #[test]

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::Plan;
 use crate::cluster::Cluster;
-use crate::scenarios::regressions::{SECOND, passes, servers};
+use crate::scenarios::regressions::{SECOND, passes, passes_without_relays, servers};
 use crate::workload::{Worker, Workload};
 
 const SERVERS: usize = 24;
@@ -54,7 +54,7 @@ fn a_crowd_shares_a_few_surveys() {
 
 #[test]
 fn clients_ask_the_groups_themselves_only_if_both_proxies_are_silent() {
-    passes(2, wide, async |cluster, workload| {
+    passes_without_relays(2, wide, async |cluster, workload| {
         let crowd = crowd(cluster, workload, 3).await;
         let (proxies, clients) = (proxies(cluster, &crowd[0]), cluster.world.node("admin"));
         sleep(SECOND).await;

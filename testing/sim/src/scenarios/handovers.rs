@@ -16,7 +16,7 @@ use crate::cluster::{Cluster, Role};
 use crate::plan::IMPATIENCE;
 use crate::scenario::demand;
 use crate::scenarios::props;
-use crate::scenarios::regressions::{fill, passes};
+use crate::scenarios::regressions::{fill, passes, passes_without_relays};
 use crate::traps::{self, SECOND, members_then_spares, servers, set_paths};
 use crate::workload::Worker;
 use crate::{Plan, inspection};
@@ -163,7 +163,7 @@ fn a_former_can_follow_a_lost_member_though_it_alone_holds_a_record() {
 #[test]
 fn a_replacement_takes_no_fill_while_it_is_fenced() {
     let plan = |dice: &Dice| Plan::quiet(dice, "2+2", 5);
-    passes(1, plan, async |cluster, workload| {
+    passes_without_relays(1, plan, async |cluster, workload| {
         let mut worker = workload.worker(cluster).await;
         worker.create("a", false).await.expect("all is well");
         let (all, file) =

@@ -358,7 +358,7 @@ pub(crate) async fn lose_marks_on_two_old_disks(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::scenarios::regressions::passes;
+    use crate::scenarios::regressions::{passes, passes_without_relays};
 
     #[test]
     fn a_killed_holders_write_does_not_land_under_the_next_holder() {
@@ -380,8 +380,8 @@ mod tests {
     #[test]
     fn a_killed_holders_narrow_record_does_not_land_under_the_next_holder() {
         let plan = |dice: &Dice| Plan::quiet(dice, "6+2", 8);
-        passes(1, plan, write_after_unlock);
-        passes(2, plan, revive_after_unlock);
+        passes_without_relays(1, plan, write_after_unlock);
+        passes_without_relays(2, plan, revive_after_unlock);
     }
 
     #[test]
@@ -422,7 +422,7 @@ mod tests {
 
     #[test]
     fn a_truncate_does_not_land_after_its_lease_has_lapsed() {
-        passes(3, plan, truncate_after_lapse);
+        passes_without_relays(3, plan, truncate_after_lapse);
     }
 
     #[test]

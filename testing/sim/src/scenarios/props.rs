@@ -9,6 +9,7 @@ use simhost::{Dice, Node};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, Daemon};
+use crate::excuses::Target;
 use crate::traps::{SECOND, members_then_spares};
 use crate::workload::{Worker, Workload};
 use crate::{Plan, inspection};
@@ -42,6 +43,8 @@ pub(crate) async fn row(cluster: &Cluster, node: &Node) -> ServerStatus {
 }
 
 pub(crate) async fn retire(cluster: &Cluster, server: ServerId, how: Retirement) -> Result<(), DrainError> {
+    let is_forced = matches!(how, Retirement::Force | Retirement::ForceTrustingClocks);
+    let _forcing = is_forced.then(|| cluster.excuses.disturb(Target::Force));
     cluster.service().call(Retire { server, how }).await.expect("the service is up")
 }
 

@@ -20,17 +20,29 @@ use crate::workload::{Worker, Workload};
 use crate::{Failure, Plan, Report, inspection, traps};
 
 /// A seed in which the service has recognised one old disk is run again with that disk unnoticed, as it would be if it had
-/// gone back by only a second. The quorum rules must hold either way.
-pub(crate) fn passes(
+/// gone back by only a second. The quorum rules must hold either way. `SEEDS=N` runs another number of seeds.
+pub(crate) fn passes_without_relays(
     seeds: u64,
     plan: impl Fn(&Dice) -> Plan,
     trouble: impl AsyncFn(&Cluster, &Workload) -> Result<(), Failure>,
 ) {
+    let seeds = std::env::var("SEEDS").map_or(seeds, |seeds| seeds.parse().expect("a number of seeds"));
     for seed in 0..seeds {
         if pass_seed(seed, &plan, &trouble).rare.get(FOUND_OLD) == Some(&1) {
             with_old_disks_unnoticed(|| drop(pass_seed(seed, &plan, &trouble)));
         }
     }
+}
+
+/// The same, and one more seed with relays, as shipped. Most plans have none, so that their cuts hold.
+pub(crate) fn passes(
+    seeds: u64,
+    plan: impl Fn(&Dice) -> Plan,
+    trouble: impl AsyncFn(&Cluster, &Workload) -> Result<(), Failure>,
+) {
+    passes_without_relays(seeds, &plan, &trouble);
+    println!("with relays");
+    pass_seed(seeds, &|dice| Plan { relays: true, ..plan(dice) }, &trouble);
 }
 
 pub(crate) fn pass_seed(
@@ -375,7 +387,7 @@ fn a_dropped_record_does_not_keep_coming_back_from_a_former_whose_own_former_is_
 /// A second reading would bring back the headers that the settler had dropped since the first.
 #[test]
 fn a_successor_that_cannot_catch_up_reads_its_formers_shard_only_once() {
-    passes(
+    passes_without_relays(
         4,
         |dice| Plan::quiet(dice, "2+2", 5),
         async |cluster, workload| {

@@ -20,7 +20,9 @@ use crate::{Failure, Plan};
 pub(crate) fn plan(code: &str, servers: usize) -> impl Fn(&Dice) -> Plan {
     move |dice| {
         let plan = props::plan(code, servers)(dice);
-        let (unit, chunk) = (4096, 4096 * plan.code.k() as u32);
+        // At a wide code a smaller record would be narrow, and leave some seats out.
+        let unit = if plan.code.k() > 4 { 16384 } else { 4096 };
+        let chunk = unit * plan.code.k() as u32;
         Plan { unit, chunk, span: chunk.into(), ..plan }
     }
 }
@@ -132,7 +134,7 @@ mod tests {
     use super::*;
     use crate::inspection::await_health;
     use crate::scenarios::props::row;
-    use crate::scenarios::regressions::passes;
+    use crate::scenarios::regressions::{passes, passes_without_relays};
 
     async fn seating(cluster: &Cluster) -> Vec<protocol::ServerId> {
         let ids = cluster.service().call(ListGroups).await.expect("the service is up").ids;
@@ -170,7 +172,7 @@ mod tests {
 
     #[test]
     fn fragments_that_are_being_decoded_when_the_owner_returns_are_not_stored() {
-        passes(4, plan("2+2", 8), async |cluster, workload| {
+        passes_without_relays(4, plan("2+2", 8), async |cluster, workload| {
             let (worker, _) = write_a_file(cluster, workload).await;
             let (before, group) = (seating(cluster).await, group_of(cluster, &worker).await);
             let others = [1, 2, 3].map(|seat| node_in(cluster, &group, Seat(seat)));

@@ -186,7 +186,7 @@ mod tests {
 
     use super::*;
     use crate::scenarios::props::status;
-    use crate::scenarios::regressions::passes;
+    use crate::scenarios::regressions::{passes, passes_without_relays};
 
     #[test]
     fn servers_that_are_forced_out_serve_no_old_bytes_behind_a_partition() {
@@ -320,7 +320,7 @@ mod tests {
 
     #[test]
     fn force_ends_a_lease_that_peers_have_been_renewing() {
-        passes(2, plan("2+2", 24, true), force_out_servers_that_their_peers_hear);
+        passes_without_relays(2, plan("2+2", 24, true), force_out_servers_that_their_peers_hear);
     }
 
     /// The three are a small part of the cluster by then, but a majority of the list that two of them hold.

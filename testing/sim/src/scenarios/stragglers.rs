@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::Plan;
 use crate::cluster::{Cluster, Role};
 use crate::inspection::status;
-use crate::scenarios::regressions::{SECOND, passes, servers};
+use crate::scenarios::regressions::{SECOND, passes, passes_without_relays, servers};
 use crate::traps::members_then_spares;
 use crate::workload::{Deed, Workload};
 
@@ -269,7 +269,7 @@ fn what_one_more_loss_would_destroy_is_healed_first() {
 
 #[test]
 fn a_holder_that_is_only_late_calls_for_no_rescue() {
-    passes(
+    passes_without_relays(
         3,
         |dice| Plan { span: 40_000, ..Plan::quiet(dice, "2+2", 4) },
         async |cluster, workload| {

@@ -43,13 +43,17 @@ async fn restore(client: &Client, into: FileId, entry: &TrashEntry) -> client::R
 
 /// Replaces, deletes and restores checkpoints. In a storm any call may fail, and may take effect all the same.
 pub(crate) async fn churn(cluster: &Cluster, workload: &Workload) -> Written {
+    churn_keeping(DAY, cluster, workload).await
+}
+
+async fn churn_keeping(keep: Duration, cluster: &Cluster, workload: &Workload) -> Written {
     let (client, dice) = (connect(cluster, workload, "deleter").await, cluster.world.dice());
     let mut written = Written::new();
     for round in 0..ROUNDS {
         sleep(dice.millis(0..=8000)).await;
         let step = async {
             let (top, name) = (client.mkdir_path(DIRECTORY).await?, round.to_string());
-            client.ask(SetTrash { top, keep: Some(DAY) }).await?;
+            client.ask(SetTrash { top, keep: Some(keep) }).await?;
             let bytes = Vec::from_iter((1..=251).cycle().skip(round).take(cluster.plan.span as usize));
             let file = client.create_path(&format!("{DIRECTORY}/{name}"), OpenOptions::default()).await?;
             file.write_all(0, &bytes).await?;
@@ -187,7 +191,8 @@ mod tests {
     #[test]
     fn a_backup_has_the_trash_but_for_what_the_servers_have_freed_since() {
         passes(2, plan, async |cluster, workload| {
-            let mut written = churn(cluster, workload).await;
+            // The entry that the recovery hides must expire, while `judge` waits for the trash to empty.
+            let mut written = churn_keeping(SECOND * 360, cluster, workload).await;
             let backup = take_backup(cluster).await.expect("the service is up");
             let client = connect(cluster, workload, "owner").await;
             let top = client.resolve(DIRECTORY).await.unwrap();
@@ -204,8 +209,6 @@ mod tests {
             assert!(!entries(&client, top).await.unwrap().iter().any(|entry| entry.id == freed.id));
             let report = fsck::check(&client, "/", |_| {}).await.unwrap();
             assert!(report.problems.is_empty() && report.linked.is_empty(), "{report:?}");
-            // The hidden entry would keep its directory in the trash for a day.
-            client.ask(DiscardTrash { top, entries: vec![freed.id] }).await.unwrap();
             judge(cluster, workload, written).await
         });
     }

@@ -54,7 +54,7 @@ mod tests {
     use tokio::time::{sleep, timeout};
 
     use super::*;
-    use crate::scenarios::regressions::passes;
+    use crate::scenarios::regressions::{passes, passes_without_relays};
     use crate::traps::{SECOND, servers, set_paths};
 
     #[test]
@@ -161,7 +161,7 @@ mod tests {
 
     #[test]
     fn a_fenced_writer_cannot_write_to_a_group_that_its_fence_has_not_reached() {
-        passes(2, plan("2+2"), async |cluster, workload| {
+        passes_without_relays(2, plan("2+2"), async |cluster, workload| {
             sleep(SECOND * 30).await;
             let mut old = opener(cluster, workload, "old").await;
             old.write(0, 10).await.expect("all is well");
