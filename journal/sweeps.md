@@ -22,7 +22,7 @@ This is from `fs/fuse/file.c` and `notify.c` of Linux 7, and from excerpts of `i
 | `fuse_file_fallocate` | A hole is punched | Discards the range | That mode was always refused. |
 | `fuse_open`, `fuse_file_mmap`, `fuse_direct_io`, `fuse_direct_write_iter`, `fuse_reverse_inval_inode` | An open, each `mmap`, each write, each notification | Writes back and evicts, even a **pinned** page | Opens keep the cache. The rest cannot be held back, so [reads are repaired](bugs/KE2-read-into-a-mapping-is-lost.md). |
 | `fuse_get_user_pages` | Each read and write | Pins the caller's buffer until the reply | The same |
-| `fuse_writepage_end` | A write-back fails | Keeps the page, clean, with its stores | After a fence it evicts the page, and refuses it until then. |
+| `fuse_writepage_end` | A write-back fails | Keeps the page, clean, with its stores | After a fence it evicts the page, and refuses it until then. Otherwise it [keeps the stores](bugs/US7-full-cluster-ruins-sqlite.md). |
 | `fuse_write_file_get` | Each write-back | Names the file that was mapped last | It checks every `O_RDWR` description. |
 
 ## The rule

@@ -70,6 +70,12 @@ impl Handle {
         self.check_not_fenced().await
     }
 
+    /// Whether it is refused for good, and not only while some other descriptor that has lost a lock stays open.
+    pub async fn is_spent(&self) -> bool {
+        self.0.watch.lease_of_locks().is_err()
+            || self.check_not_fenced().await.is_err_and(|error| !matches!(error, Error::Unavailable))
+    }
+
     /// Returns once every other node's mappings show what has been written back to this range.
     pub async fn await_mappings(&self, range: Range<u64>) -> Result<()> {
         if sabotaged(Sabotage::WriteBackUntold) {

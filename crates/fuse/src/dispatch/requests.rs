@@ -448,8 +448,10 @@ impl Filesystem for Dispatcher {
             volume.files.note_lock_passed(node);
             volume.files.note_fsync(&caller, node).await;
             let file = volume.files.opens.get(file)?;
+            Box::pin(volume.files.mappings.repeat_write_backs(node, || volume.files.opens.read_write(node))).await?;
             file.handle.sync().await?;
             volume.files.mappings.finish_write_backs(&file).await?;
+            volume.files.mappings.check_written(node)?;
             Ok(volume.files.opens.failed_writes.check(&file)?)
         });
     }

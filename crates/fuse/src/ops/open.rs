@@ -10,6 +10,7 @@ use fuser::{Errno, FileHandle, INodeNo, LockOwner, OpenAccMode, OpenFlags};
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use protocol::FileId;
+use protocol::guest::Right;
 
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::descriptors::unreached;
@@ -99,6 +100,9 @@ impl Volume {
             was_last
         });
         files.opens.close(file);
+        if !files.may_be_stored_to(node) {
+            files.mappings.drop_unwritten(node);
+        }
         let is_closed = || files.opens.any_of(node, None).is_err();
         if is_closed() {
             self.gate.exemptions.end(node);
@@ -193,7 +197,8 @@ impl Volume {
             drained = handle.drain() => drained.map_err(Failure::from),
             () = until_exit_is_stuck(caller, handle) => Err(Errno::EIO.into()),
         };
-        drained.and(unlocked).and(self.files.mappings.finish_write_backs(&file).await)
+        drained.and(unlocked).and(self.files.mappings.finish_write_backs(&file).await)?;
+        if file.allows(Right::Write) { self.files.mappings.check_written(file.node()) } else { Ok(()) }
     }
 }
 

@@ -16,6 +16,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use fuser::Errno;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
@@ -34,10 +35,17 @@ impl Volume {
         if !write.is_of_mapped_pages() {
             return self.take_in_now(write, bytes);
         }
+        let (volume, node) = (self.clone(), write.file.node());
+        let pages = (write.offset, Bytes::copy_from_slice(bytes));
+        let written = self.take_in_pages(write, pages.1.clone());
+        Box::pin(async move { volume.files.mappings.keep_on_failure(node, pages, written).await })
+    }
+
+    fn take_in_pages(self: &Arc<Self>, write: Write, bytes: Bytes) -> BoxFuture<'static, Result<()>> {
         if let Some(turn) = self.writebacks.try_acquire(write.file.user) {
-            return holding(turn, self.take_in_now(write, bytes));
+            return holding(turn, self.take_in_now(write, &bytes));
         }
-        let (volume, bytes) = (self.clone(), bytes.to_vec());
+        let volume = self.clone();
         Box::pin(async move {
             let _turn = volume.writebacks.acquire(write.file.user).await;
             volume.write_copy(write, bytes).await
@@ -65,7 +73,7 @@ impl Volume {
         }
         if write.is_of_mapped_pages() {
             // A refusal would lose them.
-            return self.clone().write_copy(write, bytes.to_vec()).boxed();
+            return self.clone().write_copy(write, Bytes::copy_from_slice(bytes)).boxed();
         }
         // Any user can fill the directory. Only if there is none, which is the operator's doing, do others have to wait.
         let loan = if !has_room && self.recent_users.share_the_mount() {
@@ -85,7 +93,7 @@ impl Volume {
         holding(loan, self.start_write(&write, bytes))
     }
 
-    async fn write_copy(self: Arc<Self>, write: Write, bytes: Vec<u8>) -> Result<()> {
+    async fn write_copy(self: Arc<Self>, write: Write, bytes: Bytes) -> Result<()> {
         let _loan = self.writes.borrow_in_time(&self.client, write.file.user, write.cost()).await?;
         self.start_write(&write, &bytes).await
     }

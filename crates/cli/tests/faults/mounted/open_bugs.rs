@@ -185,3 +185,13 @@ fn known_bug_co2_as_root_a_write_beside_a_seek_needs_no_metadata_service() {
 fn as_root_a_fault_after_a_pause_needs_no_metadata_service() {
     play_up_to(3, "PG3");
 }
+
+#[test]
+fn as_root_mapped_stores_and_sqlite_commits_outlast_an_outage() {
+    play_up_to(2, "US6");
+}
+
+#[test]
+fn as_root_sqlite_commits_outlast_a_full_cluster() {
+    play_up_to(2, "US7");
+}

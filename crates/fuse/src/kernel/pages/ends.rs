@@ -200,6 +200,9 @@ impl Files {
         end: u64,
     ) -> Option<impl Future<Output = ()> + use<>> {
         let files = self.mappings.has(node).then(|| self.clone())?;
+        if let Some(pages) = self.mappings.pages(node).filter(|_| changed.end == end) {
+            pages.state.lock().note_written(changed.clone());
+        }
         Some(async move {
             // The kernel's size must stand still between the pieces of an append.
             match files.turns.has(node) {

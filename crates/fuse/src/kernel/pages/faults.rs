@@ -49,6 +49,8 @@ impl Fault {
                 state.reads.remove(&self.date);
                 self.date = state.begin_read(range.clone());
             }
+            Box::pin(files.mappings.drop_spent_stores(pages.node, || files.opens.read_write(pages.node)))
+                .await;
             let mut urgency = (tries > 1 && files.may_be_spliced(pages.node))
                 .then(|| self.go_before_raises(files))
                 .flatten();
@@ -68,6 +70,14 @@ impl Fault {
                     Ok(found) => fit = found,
                     Err(DISPLACED) => return Err(DISPLACED),
                     Err(_) => read = Err(client::Error::Unavailable),
+                }
+            }
+            if let Ok(bytes) = &mut read {
+                let unwritten = &mut pages.state.lock().unwritten;
+                if !unwritten.pages_in(range.clone()).0.is_empty() {
+                    let mut restored = bytes.to_vec();
+                    unwritten.lay_over(range.start, &mut restored);
+                    *bytes = restored.into();
                 }
             }
             if let Ok(bytes) = &read
@@ -93,6 +103,9 @@ impl Fault {
                 return Err(Failure::because(
                     "a mapped page has lost its stores, because a descriptor of the file on this node has been fenced or has lost a lock",
                 ));
+            }
+            if state.unwritten.is_lost(&range) {
+                return Err(Failure::because("a mapped page has lost stores that could not be written"));
             }
             match read {
                 Ok(bytes) if !is_outdated && self.admit(files, bytes.len(), fit, makes_do)? => {

@@ -31,6 +31,7 @@ use crate::kernel::notices::{Notices, invalidate};
 use crate::kernel::open_files::OpenFile;
 use crate::kernel::pages::runs::Runs;
 use crate::kernel::pages::twins::{TwinFile, Twins};
+use crate::kernel::pages::unwritten::Unwritten;
 use crate::limits::parking::Parking;
 use crate::nodes::{file_of, node_of};
 
@@ -114,6 +115,9 @@ pub(super) struct State {
     pub(super) refused: Runs,
     /// The open files whose programs may rely on stores to those pages. While any is left, the pages are not read in again.
     pub(super) robbed: Vec<Weak<OpenFile>>,
+    pub(super) unwritten: Unwritten,
+    /// How many lapses there have been.
+    pub(super) lapses: u64,
 }
 
 pub(super) struct Read {
@@ -190,12 +194,12 @@ impl Mappings {
 
     /// For a write of this mount's, once it has ended or been buffered. None if the file has no pages.
     pub(crate) fn evict_written(&self, file: FileId, range: Range<u64>) -> Option<BoxFuture<'static, ()>> {
-        Some(self.pages(node_of(file))?.evict(range, Cause::Write))
+        Some(self.pages(node_of(file))?.evict_pages(range, Cause::Write))
     }
 
     /// Leaves nothing for the notices of earlier changes to evict.
     pub(crate) fn evict_all(&self, node: INodeNo) -> Option<BoxFuture<'static, ()>> {
-        Some(self.pages(node)?.evict(0..u64::MAX, Cause::Write))
+        Some(self.pages(node)?.evict_pages(0..u64::MAX, Cause::Write))
     }
 
     /// Writes back and evicts the served pages from the one that holds `offset` on. Reads that are under way are left alone,
@@ -275,6 +279,14 @@ impl State {
         self.date
     }
 
+    /// A read that is under way may have missed those stores at the servers, and would now miss them here too.
+    pub(super) fn note_written(&mut self, range: Range<u64>) {
+        if !self.unwritten.pages_in(whole_pages(range.clone())).0.is_empty() {
+            self.reads_by(u64::MAX, &range).for_each(|read| read.is_outdated = true);
+            self.unwritten.forget(range);
+        }
+    }
+
     /// The reads of these bytes that had begun by that date. A later one sees the change, or will be told of it again.
     fn reads_by(&mut self, date: u64, range: &Range<u64>) -> impl Iterator<Item = &mut Read> {
         let reads = self.reads.range_mut(..=date).map(|(_, read)| read);
@@ -284,6 +296,21 @@ impl State {
 
 impl Cache for Pages {
     fn evict(self: Arc<Self>, range: Range<u64>, cause: Cause) -> BoxFuture<'static, ()> {
+        match (cause, &mut *self.state.lock()) {
+            (Cause::Write, state) => state.unwritten.note_write(range.clone()),
+            (Cause::Truncation, state) => state.unwritten.forget(range.clone()),
+            (Cause::Lapse, state) => {
+                state.lapses += 1;
+                state.unwritten.note_lapse(range.clone());
+            }
+            (Cause::Growth, _) => {}
+        }
+        self.evict_pages(range, cause)
+    }
+}
+
+impl Pages {
+    pub(super) fn evict_pages(self: Arc<Self>, range: Range<u64>, cause: Cause) -> BoxFuture<'static, ()> {
         let follow = OptionFuture::from(match cause {
             Cause::Growth | Cause::Lapse => self.follower.get().and_then(|follow| follow(cause)),
             Cause::Write | Cause::Truncation => None,
@@ -315,7 +342,7 @@ impl Cache for Pages {
 
 pub(super) fn whole_pages(range: Range<u64>) -> Range<u64> {
     let page = rustix::param::page_size() as u64;
-    range.start - range.start % page..range.end.min(MAX_FILE_SIZE).next_multiple_of(page)
+    range.start.min(MAX_FILE_SIZE) / page * page..range.end.min(MAX_FILE_SIZE).next_multiple_of(page)
 }
 
 impl Pages {
@@ -342,7 +369,7 @@ impl Pages {
 
     pub(super) async fn trim_twins(self: Arc<Self>) {
         while let Some(surplus) = { self.twins.lock().await.surplus() } {
-            self.clone().evict(surplus.clone(), Cause::Write).await;
+            self.clone().evict_pages(surplus.clone(), Cause::Write).await;
             // Another eviction may have taken pages that it has yet to write back.
             let (_turn, mut twins) = (self.turn.lock().await, self.twins.lock().await);
             let state = self.state.lock();
@@ -422,6 +449,8 @@ pub(super) struct WriteBacks {
     pub(super) evictions: watch::Sender<usize>,
     /// How many write-backs were answered early, and the bytes that other nodes may not show yet.
     pub(super) untold: Mutex<(u64, Runs)>,
+    /// The kernel's write-backs share it. A repeat has it alone, because its bytes may be older than theirs.
+    pub(super) turn: tokio::sync::RwLock<()>,
 }
 
 impl WriteBacks {

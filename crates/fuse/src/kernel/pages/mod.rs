@@ -13,4 +13,5 @@ pub(crate) mod runs;
 pub(crate) mod splices;
 pub(crate) mod truncates;
 pub(crate) mod twins;
+mod unwritten;
 mod write_backs;

@@ -10,19 +10,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::{Cache, Cause};
+use client::Cause;
 use fuser::{Errno, INodeNo};
 use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
 
 use crate::failure::{Failure, Result};
 use crate::kernel::open_files::OpenFile;
-use crate::kernel::pages::mappings::{Mappings, whole_pages};
+use crate::kernel::pages::mappings::{Mappings, Pages, WriteBacks, whole_pages};
 use crate::kernel::pages::runs::Runs;
 use crate::kernel::pages::twins::{TwinFile, Twins};
 
 /// The kernel reports a last `close` only after it has returned. An open waits for that, in so many steps of this length.
 const CLOSE_WAIT: (usize, Duration) = (200, Duration::from_millis(10));
+
+/// How many bytes of pages are repeated at a time.
+const REPEAT_MAX: u64 = 1 << 20;
 
 impl Mappings {
     /// Refuses an `O_RDWR` open of a mapped file while write-backs are refused, since the opener's stores would be lost too.
@@ -54,6 +57,8 @@ impl Mappings {
     ) -> Result<()> {
         let range = offset..offset + pages.len() as u64;
         self.admit_write_back(file.node(), storers(), &range).await?;
+        let state = self.write_backs(file.node()).unwrap_or_default();
+        let turn = state.turn.read().await;
         let written = match self.has_twins {
             true => self.write_differences(file, offset, pages).await,
             false => file.handle.write_back(offset, &pages, None).await.map_err(Failure::from),
@@ -62,16 +67,15 @@ impl Mappings {
             // It may be this write that has found out.
             return self.admit_write_back(file.node(), storers(), &range).await.and(written);
         }
-        let state = self.write_backs(file.node()).unwrap_or_default();
+        self.pages(file.node()).inspect(|pages| pages.state.lock().note_written(range.clone()));
+        drop(turn);
         let mut evictions = state.evictions.subscribe();
         tokio::select! {
             biased;
             _ = evictions.wait_for(|&count| count > 0) => {}
             told = file.handle.await_mappings(range.clone()) => return Ok(told?),
         }
-        let (count, untold) = &mut *state.untold.lock();
-        *count += 1;
-        untold.add(range);
+        state.note_untold(range);
         Ok(())
     }
 
@@ -84,21 +88,105 @@ impl Mappings {
         storers: Vec<Arc<OpenFile>>,
         range: &Range<u64>,
     ) -> Result<()> {
-        let checks = check_each(&storers).await;
-        let is_any_healthy = checks.iter().any(|it| it.is_ok());
-        let checked: client::Result<()> = checks.into_iter().collect();
+        let checked: client::Result<()> = check_each(&storers).await.into_iter().collect();
         let Some(pages) = self.pages(node) else { return Ok(checked?) };
         if checked.is_ok() && !pages.state.lock().refused.overlaps(range) {
             return Ok(());
         }
-        if is_any_healthy {
+        if !are_spent(&storers).await {
             pages.state.lock().robbed = storers.iter().map(Arc::downgrade).collect();
         }
         pages.state.lock().refused.add(whole_pages(range.clone()));
-        drop(pages.evict(range.clone(), Cause::Write));
+        pages.state.lock().unwritten.forget(whole_pages(range.clone()));
+        drop(pages.evict_pages(range.clone(), Cause::Write));
         Err(Failure::because(
             "mapped pages were not written, because a descriptor of the file on this node has been fenced or has lost a lock",
         ))
+    }
+
+    /// Runs a write-back of these bytes, and keeps their stores as [unwritten](super::unwritten) if it fails, wherever that is.
+    pub(crate) async fn keep_on_failure(
+        &self,
+        node: INodeNo,
+        (offset, bytes): (u64, Bytes),
+        write_back: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let Some(pages) = self.pages(node) else { return write_back.await };
+        let (range, lapses) = (offset..offset + bytes.len() as u64, pages.state.lock().lapses);
+        let Err(failure) = write_back.await else { return Ok(()) };
+        if pages.state.lock().refused.overlaps(&range) {
+            return Err(failure);
+        }
+        let (write_backs, new) = (self.write_backs(node).unwrap_or_default(), bytes.clone());
+        let _turn = write_backs.turn.read().await;
+        let swap = self.with_twins(node, move |twins, home| {
+            twins.of(offset, &new).and_then(|old| twins.set(home, offset, &new).map(|()| old))
+        });
+        let twin = if self.has_twins { swap.await.map(Some) } else { Ok(None) };
+        let mut state = pages.state.lock();
+        match twin {
+            Ok(twin) => state.unwritten.keep(offset, &bytes, twin.as_deref(), failure),
+            Err(_) => state.unwritten.lose(range.clone(), failure),
+        }
+        // The notice that an eviction is acting on has come too early to count.
+        if state.lapses != lapses || *write_backs.evictions.borrow() > 0 {
+            state.unwritten.note_lapse(range.clone());
+        }
+        if state.unwritten.is_lost(&range) {
+            drop(state);
+            drop(pages.clone().evict_pages(range, Cause::Write));
+        }
+        Err(failure)
+    }
+
+    /// For an `msync` or `fsync`, which must not vouch for stores that an earlier write-back has left unwritten.
+    pub(crate) async fn repeat_write_backs(
+        &self,
+        node: INodeNo,
+        storers: impl Fn() -> Vec<Arc<OpenFile>>,
+    ) -> Result<()> {
+        let (Some(pages), Some(state)) = (self.pages(node), self.write_backs(node)) else { return Ok(()) };
+        let due = pages.state.lock().unwritten.pages_in(0..u64::MAX);
+        for (start, end) in due.0 {
+            for offset in (start..end).step_by(REPEAT_MAX as usize) {
+                let (range, _turn) = (offset..end.min(offset + REPEAT_MAX), state.turn.write().await);
+                let Some(file) = storers().pop() else { return Ok(()) };
+                self.admit_write_back(node, storers(), &range).await?;
+                let mut bytes = file.handle.read_parts(offset, (range.end - offset) as usize).await?.concat();
+                let twin = {
+                    let unwritten = &mut pages.state.lock().unwritten;
+                    unwritten.lay_over(offset, &mut bytes);
+                    let mut twin = bytes.clone();
+                    unwritten.mark_in(offset, &bytes, &mut twin);
+                    twin
+                };
+                file.handle.write_back(offset, &bytes, Some(&twin)).await?;
+                pages.state.lock().note_written(range.clone());
+                state.note_untold(range);
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails while any store is unwritten or lost.
+    pub(crate) fn check_written(&self, node: INodeNo) -> Result<()> {
+        self.pages(node).map_or(Ok(()), |pages| pages.state.lock().unwritten.check())
+    }
+
+    /// Unwritten stores end once nobody is left who could write them.
+    pub(super) async fn drop_spent_stores(
+        &self,
+        node: INodeNo,
+        storers: impl FnOnce() -> Vec<Arc<OpenFile>>,
+    ) {
+        if self.check_written(node).is_err() && are_spent(&storers()).await {
+            self.drop_unwritten(node);
+        }
+    }
+
+    pub(crate) fn drop_unwritten(&self, node: INodeNo) {
+        let had_any = |pages: &Arc<Pages>| std::mem::take(&mut pages.state.lock().unwritten).check().is_err();
+        drop(self.pages(node).filter(had_any).map(|pages| pages.evict_pages(0..u64::MAX, Cause::Write)));
     }
 
     /// Returns once other nodes' mappings show every write-back that has been answered.
@@ -115,7 +203,8 @@ impl Mappings {
 
     pub(super) async fn write_differences(&self, file: &OpenFile, offset: u64, pages: Bytes) -> Result<()> {
         let asked = pages.clone();
-        let twin = self.with_twins(file.node(), move |twins, _| twins.of(offset, &asked)).await?;
+        let mut twin = self.with_twins(file.node(), move |twins, _| twins.of(offset, &asked)).await?;
+        self.pages(file.node()).inspect(|it| it.state.lock().unwritten.mark_in(offset, &pages, &mut twin));
         file.handle.write_back(offset, &pages, Some(&twin)).await?;
         self.with_twins(file.node(), move |twins, home| twins.set(home, offset, &pages)).await
     }
@@ -151,6 +240,18 @@ impl Mappings {
             Errno::EIO.into()
         })
     }
+}
+
+impl WriteBacks {
+    fn note_untold(&self, range: Range<u64>) {
+        let (count, untold) = &mut *self.untold.lock();
+        *count += 1;
+        untold.add(range);
+    }
+}
+
+async fn are_spent(storers: &[Arc<OpenFile>]) -> bool {
+    !join_all(storers.iter().map(|file| file.handle.is_spent())).await.contains(&false)
 }
 
 async fn check_each(storers: &[Arc<OpenFile>]) -> Vec<client::Result<()>> {

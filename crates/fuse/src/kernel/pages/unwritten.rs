@@ -1,0 +1,198 @@
+//! Keeps the stores that a failed write-back has left unwritten. Nothing here does I/O.
+//!
+//! The kernel counts such a page as clean, and may drop it at any time. If the next fault gave the servers' bytes, a program's
+//! memory would go back under it. SQLite never calls `msync` on its index, and would then overwrite its own commits.
+//!
+//! So the mount lays those stores over the page whenever it is read in, and writes them with the page's next write-back or the
+//! file's next `fsync`. If they cannot be kept, or somebody else may have written the same bytes, the page is *lost*: it gives `SIGBUS`.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::Range;
+
+use rustix::param::page_size;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::failure::{Failure, Result};
+use crate::kernel::pages::mappings::whole_pages;
+use crate::kernel::pages::runs::Runs;
+
+/// Bytes of pages that one file may have here. Each takes three of memory.
+const FILE_MAX: usize = 32 << 20;
+/// The same for the mount.
+static ROOM: Semaphore = Semaphore::const_new(2 * FILE_MAX);
+
+#[derive(Default)]
+pub(super) struct Unwritten {
+    pages: BTreeMap<u64, Page>,
+    lost: Runs,
+    cause: Option<Failure>,
+}
+
+struct Page {
+    stores: Vec<Option<Store>>,
+    /// Whether another node may have written it with no notice.
+    has_lapsed: bool,
+    _room: SemaphorePermit<'static>,
+}
+
+#[derive(Clone, Copy)]
+struct Store {
+    old: u8,
+    new: u8,
+}
+
+impl Unwritten {
+    /// Keeps the bytes that differ from their twin, or all if they have none.
+    pub(super) fn keep(&mut self, offset: u64, pages: &[u8], twin: Option<&[u8]>, cause: Failure) {
+        self.cause = Some(cause);
+        for (first, bytes) in (0..).step_by(page_size()).zip(pages.chunks(page_size())) {
+            let (start, twin) = (offset + first as u64, twin.map(|twin| &twin[first..][..bytes.len()]));
+            let has_room = self.pages.len() < FILE_MAX / page_size();
+            let page = match (self.pages.entry(start), ROOM.try_acquire_many(page_size() as u32)) {
+                _ if twin == Some(bytes) => continue,
+                (Entry::Occupied(page), _) => page.into_mut(),
+                (Entry::Vacant(place), Ok(_room)) if has_room => {
+                    place.insert(Page { stores: vec![None; page_size()], has_lapsed: false, _room })
+                }
+                _ => {
+                    self.lose(start..start + 1, cause);
+                    continue;
+                }
+            };
+            for ((store, &new), &old) in page.stores.iter_mut().zip(bytes).zip(twin.unwrap_or(bytes)) {
+                if new != old || twin.is_none() {
+                    store.get_or_insert(Store { old, new }).new = new;
+                }
+            }
+        }
+    }
+
+    pub(super) fn lose(&mut self, range: Range<u64>, cause: Failure) {
+        self.cause = Some(cause);
+        self.forget(whole_pages(range.clone()));
+        self.lost.add(whole_pages(range));
+    }
+
+    /// For bytes that have been written since, or cut off.
+    pub(super) fn forget(&mut self, range: Range<u64>) {
+        self.stores_in(range.clone()).for_each(|(_, store, _)| *store = None);
+        let is_empty = |_: &u64, page: &mut Page| page.stores.iter().all(Option::is_none);
+        self.pages.extract_if(whole_pages(range), is_empty).for_each(drop);
+    }
+
+    /// For the notice of a write, which may or may not take effect.
+    pub(super) fn note_write(&mut self, range: Range<u64>) {
+        let met = self.stores_in(range).filter(|(_, store, _)| store.is_some());
+        let mut met = Vec::from_iter(met.map(|(at, ..)| at - at % page_size() as u64));
+        met.dedup();
+        met.into_iter().for_each(|start| self.lose(start..start + 1, OVERWRITTEN));
+    }
+
+    pub(super) fn note_lapse(&mut self, range: Range<u64>) {
+        self.pages.range_mut(range).for_each(|(_, page)| page.has_lapsed = true);
+    }
+
+    /// Lays the stores over bytes that have been read from the servers.
+    pub(super) fn lay_over(&mut self, offset: u64, bytes: &mut [u8]) {
+        let mut overwritten = Runs::default();
+        for (at, store, has_lapsed) in self.stores_in(offset..offset + bytes.len() as u64) {
+            let Some(store) = store else { continue };
+            let found = std::mem::replace(&mut bytes[(at - offset) as usize], store.new);
+            if has_lapsed && found != store.old && found != store.new {
+                overwritten.add(whole_pages(at..at + 1));
+            }
+            store.old = found;
+        }
+        overwritten.iter().for_each(|run| self.lose(run, OVERWRITTEN));
+    }
+
+    /// Makes a twin differ from its pages at each store, so that a write-back includes those bytes.
+    pub(super) fn mark_in(&mut self, offset: u64, pages: &[u8], twin: &mut [u8]) {
+        let stores = self.stores_in(offset..offset + pages.len() as u64);
+        for (at, ..) in stores.filter(|(_, store, _)| store.is_some()) {
+            twin[(at - offset) as usize] = !pages[(at - offset) as usize];
+        }
+    }
+
+    /// The pages that have stores.
+    pub(super) fn pages_in(&self, range: Range<u64>) -> Runs {
+        let mut runs = Runs::default();
+        self.pages.range(range).for_each(|(&start, _)| runs.add(whole_pages(start..start + 1)));
+        runs
+    }
+
+    pub(super) fn is_lost(&self, range: &Range<u64>) -> bool {
+        self.lost.overlaps(range)
+    }
+
+    /// Fails unless every store has been written.
+    pub(super) fn check(&self) -> Result<()> {
+        self.cause.filter(|_| !self.pages.is_empty() || !self.lost.0.is_empty()).map_or(Ok(()), Err)
+    }
+
+    /// Each place for a store, with its offset and whether its page has lapsed.
+    fn stores_in(&mut self, range: Range<u64>) -> impl Iterator<Item = (u64, &mut Option<Store>, bool)> {
+        let pages = self.pages.range_mut(whole_pages(range.clone()));
+        let places = pages.flat_map(|(&start, &mut Page { ref mut stores, has_lapsed, .. })| {
+            (start..).zip(stores).map(move |(at, store)| (at, store, has_lapsed))
+        });
+        places.filter(move |(at, ..)| range.contains(at))
+    }
+}
+
+const OVERWRITTEN: Failure = Failure(fuser::Errno::EIO);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FULL: Failure = Failure(fuser::Errno::ENOSPC);
+
+    fn with_stores() -> Unwritten {
+        let mut unwritten = Unwritten::default();
+        unwritten.keep(0, b"aXYd", Some(b"abcd"), FULL);
+        unwritten
+    }
+
+    fn fault(unwritten: &mut Unwritten, mut bytes: [u8; 4]) -> Option<[u8; 4]> {
+        unwritten.lay_over(0, &mut bytes);
+        (!unwritten.is_lost(&(0..4))).then_some(bytes)
+    }
+
+    #[test]
+    fn stores_stay_beside_other_writes_until_they_are_written() {
+        let mut unwritten = with_stores();
+        unwritten.note_write(3..4);
+        unwritten.note_lapse(0..u64::MAX);
+        assert_eq!((fault(&mut unwritten, *b"aXcD"), unwritten.check()), (Some(*b"aXYD"), Err(FULL)));
+        unwritten.forget(2..u64::MAX);
+        assert_eq!(fault(&mut unwritten, *b"aX.."), Some(*b"aX.."));
+        unwritten.forget(0..2);
+        assert_eq!(unwritten.check(), Ok(()));
+    }
+
+    #[test]
+    fn a_store_that_is_taken_back_is_written_because_the_first_may_have_landed() {
+        let (mut unwritten, mut twin) = (with_stores(), *b"abYd");
+        unwritten.keep(0, b"abYd", Some(b"aXYd"), FULL);
+        unwritten.mark_in(0, b"abYd", &mut twin);
+        assert_eq!(twin, [b'a', !b'b', !b'Y', b'd']);
+    }
+
+    #[test]
+    fn a_page_is_lost_if_another_node_may_have_written_the_same_bytes() {
+        let (mut told, mut untold) = (with_stores(), with_stores());
+        told.note_write(2..3);
+        untold.note_lapse(0..u64::MAX);
+        assert_eq!([fault(&mut told, *b"abcd"), fault(&mut untold, *b"ab!d")], [None; 2]);
+        assert!(told.check().is_err() && told.pages_in(0..u64::MAX).0.is_empty());
+    }
+
+    #[test]
+    fn pages_beyond_the_limit_are_lost() {
+        let (mut unwritten, end) = (Unwritten::default(), FILE_MAX as u64);
+        unwritten.keep(0, &vec![1; FILE_MAX + 1], None, FULL);
+        assert_eq!([0..end, end..end + 1].map(|range| unwritten.is_lost(&range)), [false, true]);
+    }
+}
