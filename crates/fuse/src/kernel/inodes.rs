@@ -48,6 +48,8 @@ pub(crate) struct OpenInode {
     pub rises: Rises,
     /// Whether the file has been read into the page cache.
     pub has_pages: bool,
+    /// See [`super::files::Files::spare_untouched`].
+    pub was_cut_elsewhere: bool,
     /// Whether the file has been seen with several names.
     pub was_linked: bool,
     /// Whether the gate has let a read go on that ends at the kernel's size.

@@ -54,6 +54,7 @@ impl Volume {
         self.check_for_kernel(caller, &attributes).await?;
         self.directories.observe(&attributes);
         self.open_directories.outlast_echoes(attributes.id).await;
+        self.files.spare_untouched(caller, node, attributes.size, came);
         if let Some(handle) = handle {
             let file = self.files.opens.get(handle)?;
             self.files.settle_size(caller, &file, attributes.size).await?;
@@ -156,7 +157,9 @@ impl Volume {
         let changed = match (truncated, origin) {
             (Some(file), Origin::Either(movers)) => {
                 self.clear_set_id_unless_root(caller, &file.handle).await?;
-                file.handle.set_attributes_at_same_size(caller.credentials(), changes(wanted), movers).await
+                let set =
+                    || file.handle.set_attributes_at_same_size(caller.credentials(), changes(wanted), movers);
+                self.client.despite_late_closes(set).await
             }
             (Some(file), _) if file.allows(Right::Write) => {
                 self.client

@@ -1,5 +1,7 @@
 //! Lookups, and the requests that make names.
 
+use std::time::Instant;
+
 use client::namespace::{Attributes, Inode, Kind, Permissions, Place, RenameMode, Serial};
 use fuser::{Errno, FileType, INodeNo, Mode, Owner, RenameFlags};
 
@@ -41,7 +43,7 @@ impl Volume {
                 }
                 return Ok(self.found(attributes));
             }
-            let node = node_of(attributes.id);
+            let (node, began) = (node_of(attributes.id), Instant::now());
             let measured = match self.files.is_surely_far(node) {
                 true => None,
                 false => {
@@ -59,7 +61,11 @@ impl Volume {
                 // A file that is buried before it is measured has lost the name, perhaps to another. If the
                 // name still leads to it, the metadata was restored from before the file was deleted.
                 Err(client::Error::Stale) if buried.replace(attributes.id) != Some(attributes.id) => {}
-                measured => return Ok(self.found(measured?)),
+                measured => {
+                    let measured = measured?;
+                    self.files.spare_untouched(caller, node, measured.size, began);
+                    return Ok(self.found(measured));
+                }
             }
         }
     }

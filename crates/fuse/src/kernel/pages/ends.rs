@@ -21,6 +21,7 @@ use crate::caller::blocking_pool::JOB_TIMEOUT;
 use crate::caller::last_request::Caller;
 use crate::failure::Result;
 use crate::kernel::files::Files;
+use crate::kernel::inodes::Inode;
 use crate::kernel::leads::own_stat_of;
 use crate::kernel::notices::grow;
 use crate::kernel::open_files::OpenFile;
@@ -38,6 +39,27 @@ impl Files {
             if self.inodes.size(node, |size| size.may_be_in_use()) == Some(true) {
                 self.settle_soon(user, node);
             }
+        }
+    }
+
+    /// Before the kernel is told a size that was measured after `since`.
+    ///
+    /// An open file may have a mapping that has not been touched, and so is not followed. If the kernel kept a size from the
+    /// middle of a rewrite, the first touch would give `SIGBUS` with no request. So the size becomes far until then.
+    pub(crate) fn spare_untouched(
+        self: &Arc<Self>,
+        caller: &Caller,
+        node: INodeNo,
+        size: u64,
+        since: Instant,
+    ) {
+        let is_due = |inode: &mut Inode| {
+            let open =
+                inode.open.as_mut().filter(|open| !open.has_pages && inode.size.is_cut_by(size, since));
+            open.map(|open| open.was_cut_elsewhere = true).is_some()
+        };
+        if self.inodes.if_known(node, is_due) == Some(true) && self.start_rise(caller, node) {
+            self.settle_soon(caller.uid, node);
         }
     }
 

@@ -254,7 +254,7 @@ impl Files {
     }
 
     /// Returns whether it takes the inode's lock to finish.
-    fn start_rise(&self, caller: &Caller, node: INodeNo) -> bool {
+    pub(crate) fn start_rise(&self, caller: &Caller, node: INodeNo) -> bool {
         self.inodes.with(node, |inode| {
             let size = &mut inode.size;
             size.is_far_wanted |= !is_lone_and_limited(size, caller);
@@ -286,6 +286,7 @@ impl Files {
     pub(crate) fn settle_if_blind(self: &Arc<Self>, caller: &Caller, node: INodeNo) {
         if self.is_blind_to(caller) && self.inodes.size(node, KernelSize::needs_lock) == Some(true)
             || self.mappings.is_followed(node)
+            || self.inodes.if_open(node, |open| open.was_cut_elsewhere) == Some(true)
         {
             self.settle_soon(caller.uid, node);
         }

@@ -225,6 +225,11 @@ impl KernelSize {
         }
     }
 
+    /// Whether a size that was measured after `since` shows a truncate of which the kernel has not heard.
+    pub(crate) fn is_cut_by(&self, size: u64, since: Instant) -> bool {
+        size < self.bounds.least() && self.bounds.marked_since(since) <= size
+    }
+
     fn suits_far(&self) -> bool {
         self.is_far_wanted && !self.needs_near && !self.is_limited && self.appenders == 0
     }
