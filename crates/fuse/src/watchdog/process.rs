@@ -3,8 +3,8 @@
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, OwnedFd, RawFd};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -42,6 +42,10 @@ pub fn run_watchdog() -> io::Result<()> {
     // As for the daemon: see `block_device::mount`.
     std::mem::forget(File::open("/proc/self/ns/mnt")?);
     let (connection, daemon) = (Arc::new(io::stdout().as_fd().try_clone_to_owned()?), io::stderr());
+    // It starts now, because the machine may have no thread to spare when it is needed.
+    let ((evictor, lapses), kernel) = (mpsc::channel(), connection.clone());
+    thread::Builder::new()
+        .spawn(move || evict_around_locks(&kernel, &lapses, || make_sizes_far(&kernel, ledger)))?;
     write!(&daemon, "{READY}")?;
 
     let mut handled = None;
@@ -54,10 +58,7 @@ pub fn run_watchdog() -> io::Result<()> {
         }
         if left.is_zero() {
             ledger.evictions.fetch_add(1, SeqCst);
-            let (connection, nodes) = (connection.clone(), ledger.listed(Use::Leased));
-            thread::Builder::new().spawn(move || {
-                evict_around_locks(&connection, nodes, || make_sizes_far(&connection, ledger));
-            })?;
+            evictor.send(ledger.listed(Use::Leased)).map_err(io::Error::other)?;
             handled = deadline;
         }
         // With no event asked for, only the end of either is reported.
