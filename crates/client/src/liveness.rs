@@ -35,6 +35,11 @@ impl Liveness {
         Self { has_returned: true, ..Self::new(is_alive) }
     }
 
+    /// For a write that must fail with [`Error::CallerGone`] rather than overwrite anything.
+    pub(crate) fn if_vacant() -> Self {
+        Self::of_buffered(|| false)
+    }
+
     pub(crate) fn has_returned(&self) -> bool {
         self.has_returned
     }

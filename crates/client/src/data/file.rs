@@ -230,8 +230,8 @@ impl File {
     }
 
     /// The same descriptor, with writes that do not wait for other nodes' mappings.
-    pub(crate) fn for_write_back(&self) -> Self {
-        Self { is_write_back: true, ..self.clone() }
+    pub(crate) fn for_write_back(&self, guard: Arc<dyn Guard>) -> Self {
+        Self { is_write_back: true, guard: Some(guard), ..self.clone() }
     }
 
     /// The same descriptor, beside which this client makes no other write to the file. `None` if one is stuck, or a guest may

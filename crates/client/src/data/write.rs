@@ -434,6 +434,10 @@ impl Writer {
         let mut is_first = !sabotaged(Sabotage::SkipSecondRound);
         let mut to_beat = |own: Version, heard: &Heard| match mem::take(&mut is_first) {
             _ if draft.precedes(heard.floor) => Err(Error::Overtaken),
+            // A later generation's record may be another write-back's, with zeros that nobody has stored.
+            true if draft.precedes(heard.highest) && draft.held_back.lock().is_write_back => {
+                Err(Error::Overtaken)
+            }
             true => Ok(draft.highest_within_reach(own, heard).max(heard.floor)),
             false => Ok(heard.floor),
         };

@@ -55,18 +55,25 @@ impl Handle {
         if let Some(run) = self.0.watch.run.get() {
             turn.0.watch.run.get_or_init(|| run.clone());
         }
-        let owner = LockOwner(turn.0.watch.descriptor.0);
-        let lock = Lock {
+        let asked = Some(Instant::now());
+        self.0
+            .watch
+            .session
+            .in_time(turn.lock(turn.append_lock()))
+            .await
+            .map_err(|_| Error::NoAppendTurn)??;
+        Ok(AppendTurn { handle: turn, asked })
+    }
+
+    pub(super) fn append_lock(&self) -> Lock {
+        Lock {
             family: LockFamily::Append,
-            owner,
+            owner: LockOwner(self.0.watch.descriptor.0),
             mode: LockMode::Exclusive,
             range: Lock::EVERYTHING,
             pid: 0,
             uid: 0,
-        };
-        let asked = Some(Instant::now());
-        self.0.watch.session.in_time(turn.lock(lock)).await.map_err(|_| Error::NoAppendTurn)??;
-        Ok(AppendTurn { handle: turn, asked })
+        }
     }
 
     /// Appends one piece, and returns where it went, unless its [`Sequel`] has kept it from being written.

@@ -6,27 +6,34 @@
 //!
 //! Such a *merge* carries bytes that nobody has stored, so it must never land once another writer has been let in. It stops
 //! when its hold's lease lapses. If it has no outcome, its groups are fenced before the hold is closed or a new lease is taken.
+//!
+//! Other writers cannot be kept out while they have the file open. Runs with only zeros between them are then merged on condition
+//! that the range is vacant, as a buffered write is once its caller has gone. Every other write then lands above the merge.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{BoxFuture, try_join_all};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use protocol::namespace::{Fence, Refusal};
 use protocol::size::Reach;
 use protocol::watch::WrittenBack;
-use protocol::{Sabotage, sabotaged};
+use protocol::{FencingToken, Sabotage, sabotaged};
 use tokio::time::{sleep, timeout};
 
+use super::handle::Watch;
 use super::keepalive::PAUSE;
 use super::programs::RunHold;
 use super::{Change, Handle, Session};
 use crate::data::file::Guard;
-use crate::{Error, File, MetaLink, Result};
+use crate::{Error, File, Liveness, MetaLink, Result};
 
 /// Up to this many runs are cheaper than a hold and a read.
 const RUNS_MAX: usize = 16;
+/// This many zeros between two runs stay a hole.
+const HOLE_MIN: usize = 4096;
 /// How many runs are written at a time.
 const PIPELINE: usize = 64;
 /// The runs are written one by one if others cannot be kept out in this time. So `msync` needs no metadata service.
@@ -38,7 +45,22 @@ impl Handle {
     ///
     /// A store never makes a file longer, so the bytes beyond its end are left out, even if a truncate comes meanwhile.
     pub async fn write_back(&self, offset: u64, pages: &[u8], twin: Option<&[u8]>) -> Result<()> {
-        let file = self.file().for_write_back();
+        self.write_back_beside(&[], offset, pages, twin).await
+    }
+
+    /// The same for pages that may also have stores through `others`. It fails if any of those is fenced.
+    pub async fn write_back_beside(
+        &self,
+        others: &[Self],
+        offset: u64,
+        pages: &[u8],
+        twin: Option<&[u8]>,
+    ) -> Result<()> {
+        let storers = Storers {
+            own: self.0.watch.clone(),
+            others: others.iter().map(|it| it.0.watch.clone()).collect(),
+        };
+        let file = self.file().for_write_back(Arc::new(storers));
         let runs = twin.map_or_else(|| Vec::from_iter(Some(0..pages.len())), |twin| differences(pages, twin));
         let try_once = || async {
             let reach = file.measure_reach().await?;
@@ -47,7 +69,20 @@ impl Handle {
             }
             let write =
                 |run: Range<usize>| file.write_within(reach, offset + run.start as u64, &pages[run], None);
-            stream::iter(runs.clone()).map(Ok).try_for_each_concurrent(PIPELINE, write).await
+            let stretches = stretches(pages, &runs, reach.end.saturating_sub(offset));
+            let may_fill = stretches.iter().any(|it| it.len() > RUNS_MAX) && self.may_fill_holes().await;
+            let fill = |stretch: Vec<Range<usize>>| async move {
+                if stretch.len() <= RUNS_MAX || !may_fill {
+                    return Ok(stretch);
+                }
+                match Liveness::if_vacant().scope(write(span_of(&stretch))).await {
+                    Err(Error::CallerGone) => Ok(stretch),
+                    filled => filled.map(|()| Vec::new()),
+                }
+            };
+            let fills = stream::iter(stretches).map(fill);
+            let left = fills.buffer_unordered(PIPELINE).try_concat().await?;
+            stream::iter(left).map(Ok).try_for_each_concurrent(PIPELINE, write).await
         };
         let store = async {
             loop {
@@ -87,6 +122,12 @@ impl Handle {
         self.servers().tell_watchers(written, &Vec::from_iter(groups)).await
     }
 
+    /// Call it after measuring. An append that is under way may be in an earlier generation, and could not land above a merge.
+    async fn may_fill_holes(&self) -> bool {
+        let appender = timeout(EXCLUSION_TIMEOUT, self.test_lock(self.append_lock()));
+        !self.file().has_suspect_end() && matches!(appender.await, Ok(Ok(None)))
+    }
+
     /// Returns false if somebody else may be writing the file. The runs must then still be written.
     async fn try_merge(
         &self,
@@ -100,7 +141,7 @@ impl Handle {
         let hold = timeout(EXCLUSION_TIMEOUT, session.take_run_hold(self.id(), true)).await;
         let Ok(Ok(hold)) = hold else { return Ok(false) };
         let Some(file) = file.for_sole_writer(EXCLUSION_TIMEOUT).await else { return Ok(false) };
-        let span = runs[0].start..runs[runs.len() - 1].end;
+        let span = span_of(runs);
         let (start, mut merged) = (offset + span.start as u64, vec![0; span.len()]);
         let length = file.read_into(start, &mut merged).await?;
         for run in runs {
@@ -116,6 +157,27 @@ impl Handle {
             Err(error) => return Err(error),
         }
         Ok(true)
+    }
+}
+
+/// The guard of a write-back. A descriptor learns that it is fenced only when it is asked about a new token, so each is asked.
+struct Storers {
+    own: Arc<Watch>,
+    others: Vec<Arc<Watch>>,
+}
+
+impl Guard for Storers {
+    fn begin_change(&self) -> Result<Option<Change>> {
+        self.own.begin_change()
+    }
+
+    fn admit_token(&self, token: FencingToken) -> BoxFuture<'_, Result<()>> {
+        let each = self.others.iter().chain([&self.own]).map(|watch| watch.admit_token(token));
+        Box::pin(try_join_all(each).map_ok(drop))
+    }
+
+    fn admit_read(&self) -> BoxFuture<'_, Result<()>> {
+        self.own.admit_read()
     }
 }
 
@@ -153,9 +215,23 @@ impl Session {
     /// After a lapse. Whoever opens a file fences a writer that has lapsed, but not one that has been resumed.
     pub(super) async fn fence_merges(&self, link: &MetaLink) -> Result<()> {
         let fences = Vec::from_iter(self.state.lock().merges.values().cloned());
-        futures::future::try_join_all(fences.into_iter().map(|fence| link.call(fence))).await?;
+        try_join_all(fences.into_iter().map(|fence| link.call(fence))).await?;
         Ok(())
     }
+}
+
+fn span_of(runs: &[Range<usize>]) -> Range<usize> {
+    runs[0].start..runs[runs.len() - 1].end
+}
+
+/// Groups the runs that have only a few zeros between them. One that reaches the file's `end` stays apart, because programs such as
+/// `numpy.memmap` give a new file its size by writing the last byte.
+fn stretches(pages: &[u8], runs: &[Range<usize>], end: u64) -> Vec<Vec<Range<usize>>> {
+    let are_joined = |first: &Range<usize>, next: &Range<usize>| {
+        let gap = &pages[first.end..next.start];
+        (next.end as u64) < end && gap.len() < HOLE_MIN && gap.iter().all(|&byte| byte == 0)
+    };
+    runs.chunk_by(are_joined).map(<[_]>::to_vec).collect()
 }
 
 fn differences(new: &[u8], old: &[u8]) -> Vec<Range<usize>> {

@@ -71,3 +71,82 @@ fn a_merge_that_outlives_its_lease_undoes_no_later_write() {
         assert_eq!(file.read(0, 100).await.unwrap(), page[..]);
     });
 }
+
+/// How many records it takes to write a page of small numbers back at this offset, while another node may write.
+async fn records_beside_a_writer(site: &mut Site, offset: u64) -> u64 {
+    let (_mapper, file, other) = start(site).await;
+    let writer = open(&other).await;
+    writer.write(8191, &[0]).await.unwrap();
+    let twin = file.read(offset, 4096).await.unwrap();
+    let page = Vec::from_iter((0..4096).map(|at| if at % 8 == 7 { 1 } else { twin[at] }));
+    let staged = || site.world.count_rare("fragments sent to be staged");
+    let before = staged();
+    file.write_back(offset, &page, Some(&twin)).await.unwrap();
+    let records = staged() - before;
+    assert_eq!(writer.read(offset, 4096).await.unwrap(), page);
+    records
+}
+
+#[test]
+fn stores_to_a_hole_take_few_records_beside_another_writer() {
+    scenario(async |site| assert!((1..10).contains(&records_beside_a_writer(site, 4096).await)));
+}
+
+#[test]
+#[should_panic(expected = "US1: each run of changed bytes took a record")]
+fn known_bug_us1_stores_over_data_take_few_records_beside_another_writer() {
+    scenario(async |site| {
+        assert!(records_beside_a_writer(site, 0).await < 10, "US1: each run of changed bytes took a record");
+    });
+}
+
+/// The second node's write-back begins at any time around the first's. In every other round, a truncate comes between them.
+#[test]
+fn the_zeros_between_stores_to_a_hole_hide_no_other_nodes_stores() {
+    scenario(async |site| {
+        let (mapper, file, other) = start(site).await;
+        let rival = open(&other).await;
+        let resize =
+            |size| mapper.set_attributes(file.id(), Changes { size: Some(size), ..Changes::default() });
+        let every_other = |first| std::array::from_fn::<u8, 100, _>(|at| u8::from(at % 2 == first));
+        let servers = || (0..5).map(|nth| site.world.node(&format!("s{nth}")));
+        for round in 1..40 {
+            let (offset, ours, theirs) = (round * 4096, every_other(0), every_other(1));
+            resize(offset + 200).await.unwrap();
+            let first = async {
+                if round % 2 == 0 {
+                    site.world.next_rare("fragments sent to be staged").await;
+                    servers().for_each(|server| site.world.cut(&site.world.node("other"), &server));
+                    resize(offset + 150).await.unwrap();
+                } else {
+                    sleep(seconds(round * round) / 100_000).await;
+                }
+                file.write_back(offset, &ours, Some(&[0; 100])).await.unwrap();
+                servers().for_each(|server| site.world.mend(&site.world.node("other"), &server));
+            };
+            join(first, rival.write_back(offset, &theirs, Some(&[0; 100]))).await.1.unwrap();
+            assert_eq!(file.read(offset, 100).await.unwrap(), [1; 100][..], "round {round}");
+        }
+    });
+}
+
+#[test]
+fn nor_do_they_hide_an_append_that_is_held_up_while_the_file_is_lengthened() {
+    scenario(async |site| {
+        let (mapper, file, other) = start(site).await;
+        let (appender, node) = (open(&other).await, site.world.node("other"));
+        let servers = || (0..5).map(|nth| site.world.node(&format!("s{nth}")));
+        let meanwhile = async {
+            site.world.next_rare("fragments sent to be staged").await;
+            servers().for_each(|server| site.world.cut(&node, &server));
+            mapper
+                .set_attributes(file.id(), Changes { size: Some(500), ..Changes::default() })
+                .await
+                .unwrap();
+            file.write_back(100, &b"s\0".repeat(50), Some(&[0; 100])).await.unwrap();
+            servers().for_each(|server| site.world.mend(&node, &server));
+        };
+        let place = join(meanwhile, appender.append_through(b"sa")).await.1.unwrap();
+        assert_eq!(file.read(place, 2).await.unwrap(), b"sa"[..]);
+    });
+}

@@ -195,3 +195,23 @@ fn as_root_mapped_stores_and_sqlite_commits_outlast_an_outage() {
 fn as_root_sqlite_commits_outlast_a_full_cluster() {
     play_up_to(2, "US7");
 }
+
+#[test]
+fn as_root_an_earlier_runs_stores_do_not_land_through_a_neighbours_mapping() {
+    play_up_to(1, "CT7");
+}
+
+#[test]
+fn as_root_an_unseen_caller_can_resize_a_mapping_that_it_has_stored_to() {
+    play_up_to(1, "PG5");
+}
+
+#[test]
+fn as_root_an_untouched_mapping_outlasts_a_stat_during_a_rewrite() {
+    play_up_to(1, "RC3");
+}
+
+#[test]
+fn as_root_lapses_at_several_servers_take_no_more_threads_than_one() {
+    play_up_to(1, "PG2");
+}

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::Cause;
+use client::{Cause, Handle};
 use fuser::{Errno, INodeNo};
 use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
@@ -58,17 +58,19 @@ impl Mappings {
         let range = offset..offset + pages.len() as u64;
         self.admit_write_back(file.node(), storers(), &range).await?;
         let state = self.write_backs(file.node()).unwrap_or_default();
-        let turn = state.turn.read().await;
+        let (turn, others) = (state.turn.read().await, handles(&storers()));
         let written = match self.has_twins {
-            true => self.write_differences(file, offset, pages).await,
-            false => file.handle.write_back(offset, &pages, None).await.map_err(Failure::from),
+            true => self.write_differences(file, &others, offset, pages).await,
+            false => {
+                file.handle.write_back_beside(&others, offset, &pages, None).await.map_err(Failure::from)
+            }
         };
         if written.is_err() {
             // It may be this write that has found out.
             return self.admit_write_back(file.node(), storers(), &range).await.and(written);
         }
         self.pages(file.node()).inspect(|pages| pages.state.lock().note_written(range.clone()));
-        drop(turn);
+        drop((turn, others));
         let mut evictions = state.evictions.subscribe();
         tokio::select! {
             biased;
@@ -160,7 +162,7 @@ impl Mappings {
                     unwritten.mark_in(offset, &bytes, &mut twin);
                     twin
                 };
-                file.handle.write_back(offset, &bytes, Some(&twin)).await?;
+                file.handle.write_back_beside(&handles(&storers()), offset, &bytes, Some(&twin)).await?;
                 pages.state.lock().note_written(range.clone());
                 state.note_untold(range);
             }
@@ -201,11 +203,17 @@ impl Mappings {
         Ok(())
     }
 
-    pub(super) async fn write_differences(&self, file: &OpenFile, offset: u64, pages: Bytes) -> Result<()> {
+    async fn write_differences(
+        &self,
+        file: &OpenFile,
+        others: &[Handle],
+        offset: u64,
+        pages: Bytes,
+    ) -> Result<()> {
         let asked = pages.clone();
         let mut twin = self.with_twins(file.node(), move |twins, _| twins.of(offset, &asked)).await?;
         self.pages(file.node()).inspect(|it| it.state.lock().unwritten.mark_in(offset, &pages, &mut twin));
-        file.handle.write_back(offset, &pages, Some(&twin)).await?;
+        file.handle.write_back_beside(others, offset, &pages, Some(&twin)).await?;
         self.with_twins(file.node(), move |twins, home| twins.set(home, offset, &pages)).await
     }
 
@@ -248,6 +256,10 @@ impl WriteBacks {
         *count += 1;
         untold.add(range);
     }
+}
+
+fn handles(storers: &[Arc<OpenFile>]) -> Vec<Handle> {
+    storers.iter().map(|file| file.handle.clone()).collect()
 }
 
 async fn are_spent(storers: &[Arc<OpenFile>]) -> bool {
