@@ -43,7 +43,7 @@ An idle watchdog has 1.8 MiB of memory of its own.
 
 - **Both are stopped or killed**, as by a freeze or a kill of their cgroup, or with their process namespace. The watchdog does not leave the cgroup, because that would escape the limits and the clean-up that an administrator has set.
 - **The connection is aborted** (`umount -f`). The kernel may then refuse notifications.
-- **Half a second is not enough**, for want of CPU, or for gigabytes of pages. The watchdog also stops at 8,192 threads, which is about 4,000 locked pages.
+- **Half a second is not enough**, for want of CPU, or for gigabytes of pages. The watchdog also stops at [4,608 threads](bugs/PG2-watchdog-starts-thousands-of-threads.md), which is about 4,000 locked pages.
 - **A reply in the instant of the pause.** The daemon checks the deadline, and then writes the page to the kernel. If it is paused between the two, it writes old bytes when it wakes. That page was locked all along, so one of the watchdog's
   threads is already waiting for it, and evicts it as soon as it runs. Until then it can be read. To close this, the watchdog must be able to spoil the reply, for instance if the reply's header lay in the shared memory. `fuser` builds that header itself.
 - **A copy in the instant of a death**, whose event the daemon has read but not yet listed, can still return 0.

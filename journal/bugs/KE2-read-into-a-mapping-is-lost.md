@@ -24,6 +24,9 @@ Those still lose bytes if the page is evicted meanwhile: by a write to it on any
 
 No request tells such a read from one into plain memory. To refuse it, a blind mount would have to refuse every read, or every fault of a file that is open with `O_RDWR`, which SQLite needs.
 
+One more way was worked out, and not built. A pin dirties its page, so every loss follows a write-back. The mount could hold that until the reads under way are answered, and then fetch the page again (`FUSE_NOTIFY_RETRIEVE`).
+But a read of several pages pins the first, and faults on the second, before it sends its request. The mount would not know to wait for it.
+
 ## Test
 
 `cli/tests/cluster/mounted/mapped_stores.rs`: `a_read_into_a_mapping_…`. `known_bug_ke2_…` shows what is left.

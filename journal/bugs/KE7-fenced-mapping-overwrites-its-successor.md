@@ -20,6 +20,8 @@ A write-back is refused while any `O_RDWR` description of the file on that node 
 
 `cli/tests/cluster/mounted/mapped_stores.rs`: `a_fenced_jobs_stores_…`.
 
+The script that found it now stops at the new rank's open, which gives `EIO`. With that error caught, the old job's `pwrite` and `msync` give `EIO`, and the successor's bytes stand.
+
 ## Cost
 
 The new job on that node [gets `EIO` or `SIGBUS`](PG1-refused-write-back-ruins-sqlite.md), until the old job has closed the file. The two share their pages, so their stores cannot be told apart.

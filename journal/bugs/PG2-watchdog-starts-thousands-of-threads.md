@@ -1,6 +1,6 @@
 # PG2. Unsynced stores make the watchdog start thousands of threads
 
-Status: open
+Status: open, for one thread a page, up to 4,608 for a mount.
 
 Found by independent testing of the fixes for mappings, by a model, at b0f8b60.
 
@@ -14,15 +14,17 @@ An eviction sleeps at each dirty page until the mount answers, so reaching the p
 
 ## Fix
 
-Sizes become far after 100 ms at the latest. This was not tried at the size that showed it.
+Sizes become far after 100 ms at the latest. Each server's session lapses by itself, and each lapse started its own threads. They are now shared, under one limit, and 16 pages are split at once. The watchdog no longer ends if it cannot start one.
+
+With 64 dirty pages and four servers paused in turn, it had 397 threads, and now has 80. This was not tried at the size that showed it.
 
 ## What is left
 
-The threads. A smaller limit would leave stale pages readable behind the dirty ones.
+The threads. No notification passes a locked page, and each holds its page until the mount answers. Beyond about 4,000 dirty pages, those behind stay readable and stale, and a smaller limit would make that likelier.
 
 ## Test
 
-`known_bug_pg2_…` counts the threads for 32 pages.
+`known_bug_pg2_…` counts the threads for 32 pages. `as_root_lapses_at_several_servers_…` plays [`pg2.py`](../../testing/scenes/tests/pg2.py).
 
 ## Cost
 
