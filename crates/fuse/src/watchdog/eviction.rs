@@ -112,8 +112,8 @@ impl Eviction {
 
 /// Most files are small beside the whole range, so a wide one is cut at its geometric mean.
 fn parts((node, Range { start, end }): Target) -> Vec<Target> {
-    let geometric = (u128::from(start.max(FEW_PAGES)) * u128::from(end)).isqrt() as u64;
-    let middle = if end / 4 > start.max(FEW_PAGES) { geometric } else { start.midpoint(end) };
+    let geometric = (u128::from(start.max(1)) * u128::from(end)).isqrt() as u64;
+    let middle = if end / 4 > start { geometric } else { start.midpoint(end) };
     let middle = middle.next_multiple_of(FEW_PAGES);
     match end - start {
         1 => Vec::new(),
