@@ -35,7 +35,7 @@ A directory gets the same request when a path merely passes through it. So if it
 It goes name by name, because `/` and `/proc/self` must be the caller's. It takes the caller's ids, because otherwise the errno would reveal names in private directories. As after any `setfsuid`, the daemon's core dumps then depend on `fs.suid_dumpable`.
 A review found that the first version still went through other users' links in `/proc`, since `setfsuid` leaves `CAP_SYS_PTRACE`. The walk now ends at such a link, and the kernel refuses it.
 A second review reproduced two more faults. Through an overlay with the mount as a layer, the walk waited for the caller's own lookup until the deadline, so it now takes only cached steps on an overlay.
-And `/proc/self/../..` led to the mount's own root, which showed whether names exist that the caller's mounts hide. Where the walk now gives up, the kernel judges alone, as for an untraced caller.
+And `/proc/self/../..` led to the mount's own root, which showed whether names exist that the caller's mounts hide. At both places the walk then gave up, which was [K12](bugs/K12-access-ignores-an-immutable-flag.md).
 
 We did not fail a squashed root's lookups, because Linux 6.1 then drops the name under other users. That is done only for an untraced caller, for whom nothing else works.
 

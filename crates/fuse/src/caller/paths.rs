@@ -24,11 +24,12 @@ pub(crate) struct PathArgument {
 }
 
 impl PathArgument {
-    /// Where the path leads, for the caller and with its rights. `device` is the mount's.
+    /// Where the path leads, for the caller and with its rights. `device` is the mount's. None if the caller's
+    /// request comes from an overlay, which has the mount as a layer and judges by rules of its own.
     ///
     /// It goes name by name, because the kernel would take `/` and `/proc/self` for the mount's own.
     /// Run it [apart](super::apart), on a thread that then ends: it waits for the mount, and changes the thread's ids.
-    pub(crate) fn follow(self, thread: Thread, user: &Credentials, device: Dev) -> io::Result<Kept> {
+    pub(crate) fn follow(self, thread: Thread, user: &Credentials, device: Dev) -> io::Result<Option<Kept>> {
         let home = format!("/proc/{}", thread.0);
         let of_caller = |name: &str| rustix::fs::open(format!("{home}/{name}"), OFlags::PATH, Mode::empty());
         let (path, root) = (self.read(thread)?, of_caller("root")?);
@@ -37,6 +38,10 @@ impl PathArgument {
             libc::AT_FDCWD => of_caller("cwd")?,
             start => of_caller(&format!("fd/{start}"))?,
         };
+        let home_directory = of_caller("")?;
+        // Only root on the host may read this.
+        let is_in_overlay =
+            std::fs::read_to_string(format!("{home}/stack")).map(|it| it.contains(" ovl_")).ok();
         // Root is squashed only inside the mount.
         let is_root = user.uid == crate::confinement::squashed(0) && std::fs::metadata(&home)?.uid() == 0;
         if rustix::process::geteuid().is_root() {
@@ -44,27 +49,34 @@ impl PathArgument {
             let _a_container_may_forbid_it = rustix::thread::set_thread_groups(&groups);
         }
         let (mut names, mut links) = (names_backwards(&path), 0);
-        // A process may always look into its own directory in `/proc`, whoever owns that.
-        let mut is_home = false;
+        // The caller's `/proc`, while the walk is in or below its own directory there. That is taken from the mount's `/proc`,
+        // and what lies above it may be hidden from the caller.
+        let mut above_home = None;
         while let Some(name) = names.pop() {
             let is_inside = Kept::at(&path_of(&here))?.device == device;
-            if is_home && name == b".." {
-                // This is the mount's `/proc`, and what lies above it may be hidden from the caller.
-                break;
+            if name == b".."
+                && position(&here)? == position(&home_directory)?
+                && let Some(above) = above_home.take()
+            {
+                here = above;
+                continue;
             }
+            // A process may always look into its own directory, whoever owns that.
+            let is_home = above_home.is_some();
             act_as(if is_home || is_root && !is_inside { 0 } else { user.uid }, user.gid);
             if name == b".." && position(&here)? == position(&root)? {
                 continue;
             }
             let step = |flags| rustix::fs::openat(&here, &name[..], OFlags::PATH | flags, Mode::empty());
             let is_on = |magic| !is_inside && rustix::fs::fstatfs(&here).is_ok_and(|it| it.f_type == magic);
-            let next = if is_on(libc::OVERLAYFS_SUPER_MAGIC) {
+            let next = if is_on(libc::OVERLAYFS_SUPER_MAGIC) && is_in_overlay != Some(false) {
                 // The caller may be inside this very lookup, waiting for the mount as one of the overlay's layers.
                 let (flags, cached) = (OFlags::PATH | OFlags::NOFOLLOW, ResolveFlags::CACHED);
-                let Ok(next) = rustix::fs::openat2(&here, &name[..], flags, Mode::empty(), cached) else {
-                    break;
-                };
-                next
+                match rustix::fs::openat2(&here, &name[..], flags, Mode::empty(), cached) {
+                    Ok(next) => next,
+                    Err(_) if is_in_overlay == Some(true) => return Ok(None),
+                    Err(_) => return Err(Errno::ACCESS.into()),
+                }
             } else {
                 step(OFlags::NOFOLLOW)?
             };
@@ -73,12 +85,17 @@ impl PathArgument {
                 here = next;
             } else if is_on(rustix::fs::PROC_SUPER_MAGIC) {
                 let is_own = is_home || is_root || kept(&next)?.stx_uid == user.uid;
-                is_home = name == b"self" || name == b"thread-self";
-                if !is_home && !is_own {
-                    // This thread may still look into other users' processes. The caller's own walk ends here.
-                    break;
+                if name == b"self" || name == b"thread-self" {
+                    if name != b"self" {
+                        names.extend(names_backwards(format!("task/{}", thread.0).as_bytes()));
+                    }
+                    above_home = Some(std::mem::replace(&mut here, home_directory.try_clone()?));
+                } else if is_own {
+                    (here, above_home) = (step(OFlags::empty())?, None);
+                } else {
+                    // This thread may still look into other users' processes, which the caller may not.
+                    return Err(Errno::ACCESS.into());
                 }
-                here = if is_home { of_caller("")? } else { step(OFlags::empty())? };
             } else if links == LINKS_MAX {
                 return Err(Errno::LOOP.into());
             } else {
@@ -90,7 +107,7 @@ impl PathArgument {
                 links += 1;
             }
         }
-        Kept::at(&path_of(&here))
+        Kept::at(&path_of(&here)).map(Some)
     }
 
     /// A null pointer stands for the empty path.

@@ -66,7 +66,7 @@ impl Volume {
         let (user, deadline) = (caller.credentials(), self.client.servers().options().deadline);
         let follow = move || run_apart(move || path.follow(thread, &user, device));
         let target = blocking_pool::require(caller.uid, deadline, follow).await?.map_err(Errno::from)?;
-        Ok((target.device == device).then_some(target.file))
+        Ok(target.filter(|target| target.device == device).map(|target| target.file))
     }
 
     /// The kernel lets root search any directory, so the mount checks that for a squashed one.

@@ -260,6 +260,23 @@ fn as_root_access_answers_through_an_overlay_on_an_immutable_directory() {
     );
 }
 
+/// K12. No step on this overlay is cached, because its lower layer must be asked each time.
+#[test]
+fn as_root_access_heeds_an_immutable_directory_by_any_path() {
+    run(
+        "detours",
+        r#"
+        mkdir -p pinned/free low scratch; chattr +i pinned; ln -s "$PWD" low/back
+        unshare -m sh -ecx '
+            mount -t tmpfs none scratch; mkdir scratch/upper scratch/work scratch/merged
+            mount -t overlay none -o lowerdir=low,upperdir=scratch/upper,workdir=scratch/work scratch/merged
+            for way in scratch/merged/back "/proc/self/../..$PWD" "/proc/thread-self/../../../..$PWD" /proc/self/fd/../cwd; do
+                test ! -w "$way/pinned"; test -w "$way/pinned/free"
+            done'
+        "#,
+    );
+}
+
 #[test]
 fn as_root_access_reveals_nothing_that_the_callers_mounts_hide() {
     run(

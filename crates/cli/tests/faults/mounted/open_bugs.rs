@@ -87,12 +87,6 @@ fn known_bug_ke12_as_root_a_reader_sets_off_no_close_write_event() {
 }
 
 #[test]
-#[should_panic(expected = "K12: ")]
-fn known_bug_k12_as_root_access_heeds_an_immutable_flag_by_any_path() {
-    play("K12");
-}
-
-#[test]
 #[should_panic(expected = "RE1: ")]
 fn known_bug_re1_as_root_a_small_file_does_not_fill_the_cluster() {
     play("RE1");
