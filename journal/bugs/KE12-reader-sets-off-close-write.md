@@ -1,6 +1,6 @@
 # KE12. A reader sets off `IN_CLOSE_WRITE` for a file that is half written
 
-Status: open
+Status: fixed, but for [two corners](#what-is-left)
 
 ## Who found it
 
@@ -14,12 +14,20 @@ A node watches a file that another node has open for writing. Any program on the
 
 To break leases, the mount mirrors another node's writer with a real open for writing ([N4](N4-read-lease-outlives-a-write.md)). That open ends with the reader's close (`fuse/src/kernel/file_leases.rs`).
 
-## Proposed fix
+## Fix
 
-Keep the mirror until the other node's writer has ended. Check `fanotify`'s close events too.
+The mirror is now an open that never finishes. `do_dentry_open` counts the writer and breaks leases before it asks the mount, and an open that fails sets off no event of `inotify` or `fanotify`. So the mount keeps that request, and refuses it when the mirror ends.
 
-It was not reached, so nothing has been tried.
+To keep a real open until the other node's writer ends, as was proposed, would keep the file system busy with no program using it, and no message tells of that end. The files of `fanotify`'s events are silent too, but only root on the host can have those.
+
+## What is left
+
+A mirror is a finished open, as before, beyond a user's first 256 on a node, and if `fs.fuse.default_request_timeout` or `max_request_timeout` is set. The kernel would then end the mount over the unanswered request.
 
 ## Test
 
-`known_bug_ke12_…` plays [`ke12.py`](../../testing/scenes/tests/ke12.py).
+`a_reader_beside_another_mounts_writer_sets_off_no_close_write_event` in `cli/tests/cluster/mounted/file_leases.rs`.
+
+## Cost
+
+A sleeping thread for each mirror. It cannot be stopped or frozen, so a debugger or a freezer waits for it until the file is closed.

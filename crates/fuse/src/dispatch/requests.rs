@@ -19,8 +19,8 @@ use crate::dispatch::tasks::Dispatcher;
 use crate::failure::Failure;
 use crate::kernel::aliases::{HIDDEN_DIRECTORY, echo_root_if_slow, hidden_attributes};
 use crate::kernel::claims::outlast_any_claim;
-use crate::kernel::file_leases::is_mirror;
-use crate::kernel::pages::read_gate::EVENT_FILE;
+use crate::kernel::file_leases::keep_if_mirror;
+use crate::kernel::pages::read_gate::{EVENT_FILE, open_quietly};
 use crate::kernel::release_barrier::PROBE;
 use crate::kernel::size::state::Offset;
 use crate::kernel::write::{Placement, Write};
@@ -323,10 +323,10 @@ impl Filesystem for Dispatcher {
     // Open files.
 
     fn open(&self, request: &Request, node: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        if is_mirror(&Caller::of(request), flags) || self.volume.gate.listeners.note_open(Caller::of(request).thread, node) {
-            let quietly = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
+        let Some(reply) = keep_if_mirror(Caller::of(request).thread, reply) else { return };
+        if self.volume.gate.listeners.note_open(Caller::of(request).thread, node) {
             self.volume.gate.exemptions.count_held_read(node).into_iter().for_each(|work| drop(self.runtime.spawn(work)));
-            return reply.opened(EVENT_FILE, quietly);
+            return open_quietly(reply);
         }
         self.answer_here(("open", node, request), reply, async move |volume, caller| {
             let file = volume.open(&caller, node, flags).await?;

@@ -2,24 +2,104 @@
 //!
 //! The kernel grants them without telling the mount, and only an open for writing breaks or bars them. So the mount *mirrors*
 //! another node's writer with such an open of its own, until the file is closed here. See `journal/bugs/N4-*`.
+//!
+//! A finished open would end with `IN_CLOSE_WRITE`, which tells a watcher that the file is complete. But the kernel counts a
+//! writer, and breaks leases, before it sends its request, and reports nothing of an open that fails. So the mount leaves that
+//! request unanswered while it needs the mirror, and then refuses it.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::sync::mpsc;
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, LazyLock, mpsc};
+use std::thread::JoinHandle;
 
-use fuser::{INodeNo, OpenFlags};
+use client::PerUser;
+use fuser::{Errno, INodeNo, ReplyOpen};
+use host::Charge;
+use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags};
 
 use crate::caller::blocking_pool;
 use crate::caller::descriptors::path_of;
-use crate::caller::last_request::Caller;
-use crate::kernel::dentry::flock_guards::Mirror;
+use crate::caller::thread::Thread;
+use crate::kernel::dentry::flock_guards::GuardThread;
 use crate::kernel::files::Files;
+use crate::kernel::pages::read_gate::open_quietly;
+use crate::kernel::root::Alias;
 use crate::nodes::file_of;
 
-/// No other open of the mount's has these.
-const FLAGS: i32 = libc::O_WRONLY | libc::O_DSYNC;
+/// Each unanswered open keeps a thread. A user's further mirrors are finished opens.
+static UNANSWERED: PerUser = PerUser::new(256);
 
-pub(crate) fn is_mirror(caller: &Caller, flags: OpenFlags) -> bool {
-    flags.0 & FLAGS == FLAGS && caller.is_ours()
+/// Whether the kernel would end the mount over a request that it leaves unanswered.
+static REQUESTS_TIME_OUT: LazyLock<bool> = LazyLock::new(|| {
+    let setting = |kind| std::fs::read_to_string(format!("/proc/sys/fs/fuse/{kind}_request_timeout"));
+    ["default", "max"].into_iter().any(|kind| setting(kind).is_ok_and(|seconds| seconds.trim() != "0"))
+});
+
+/// Takes a mirror's request, or the error that kept the kernel from sending one.
+type Recipient = mpsc::Sender<io::Result<Request>>;
+
+/// The threads whose opens are on their way to the mount.
+static OPENERS: Mutex<BTreeMap<u32, Recipient>> = Mutex::new(BTreeMap::new());
+
+/// Gives the reply back, unless this open is a mirror's.
+pub(crate) fn keep_if_mirror(thread: Option<Thread>, reply: ReplyOpen) -> Option<ReplyOpen> {
+    let Some(recipient) = thread.and_then(|thread| OPENERS.lock().remove(&thread.0)) else {
+        return Some(reply);
+    };
+    let _is_otherwise_refused = recipient.send(Ok(Request(Some(reply))));
+    None
+}
+
+/// It is refused when it is dropped.
+struct Request(Option<ReplyOpen>);
+
+impl Drop for Request {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(|reply| reply.error(Errno::ECANCELED));
+    }
+}
+
+/// An open that stands for another node's writer.
+pub(crate) struct Mirror {
+    /// The opener shares this thread's table of descriptors, so only this thread may close what that has opened.
+    guards: Arc<GuardThread>,
+    opener: Option<JoinHandle<Option<OwnedFd>>>,
+    unanswered: Option<(Request, Charge)>,
+}
+
+impl Mirror {
+    /// This blocks until the leases' holders have given them up.
+    fn place(guards: Arc<GuardThread>, alias: Alias, user: u32) -> io::Result<Self> {
+        let ((recipient, requests), (start, started)) = (mpsc::channel(), mpsc::channel());
+        let open = move || {
+            OPENERS.lock().insert(Thread::current().0, recipient);
+            let opened = alias
+                .pin_uncovered()
+                .and_then(|pin| Ok(rustix::fs::open(path_of(&pin), OFlags::WRONLY, Mode::empty())?));
+            let recipient = OPENERS.lock().remove(&Thread::current().0);
+            opened.map_err(|error| recipient.map(|recipient| recipient.send(Err(error)))).ok()
+        };
+        guards
+            .send(move |_| drop(start.send(std::thread::Builder::new().name("mirror".into()).spawn(open))))?;
+        let opener = Some(started.recv().map_err(io::Error::other)??);
+        let mut mirror = Self { guards, opener, unanswered: None };
+        let mut request = requests.recv().map_err(io::Error::other)??;
+        match UNANSWERED.try_acquire(user).filter(|_| !*REQUESTS_TIME_OUT) {
+            Some(thread) => mirror.unanswered = Some((request, thread)),
+            None => request.0.take().into_iter().for_each(open_quietly),
+        }
+        Ok(mirror)
+    }
+}
+
+impl Drop for Mirror {
+    fn drop(&mut self) {
+        self.unanswered = None;
+        let opener = self.opener.take();
+        let _has_no_thread = self.guards.send(move |_| drop(opener.map(JoinHandle::join)));
+    }
 }
 
 impl Files {
@@ -29,20 +109,8 @@ impl Files {
         else {
             return;
         };
-        let (thread, alias) = (self.connection.guards.clone(), self.connection.alias(node));
-        let place = move || {
-            let (owner, (finish, finished)) = (thread.clone(), mpsc::channel());
-            let open = move || {
-                let flags = rustix::fs::OFlags::from_bits_retain(FLAGS.unsigned_abs());
-                let file =
-                    rustix::fs::open(path_of(&alias.pin_uncovered()?), flags, rustix::fs::Mode::empty())?;
-                Ok(Mirror(owner, Some(file.into())))
-            };
-            // The open waits for the leases' holders, so it gets a thread that shares the table.
-            thread
-                .send(move |_| drop(std::thread::Builder::new().spawn(move || drop(finish.send(open())))))?;
-            finished.recv().map_err(io::Error::other)?
-        };
+        let (guards, alias) = (self.connection.guards.clone(), self.connection.alias(node));
+        let place = move || Mirror::place(guards, alias, user);
         let placed = blocking_pool::require(user, self.deadline(), place);
         let placed = async || placed.await.unwrap_or(Err(io::ErrorKind::TimedOut.into()));
         if let Err::<_, io::Error>(error) = mirror.get_or_try_init(placed).await

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, RwLock};
 
 use crate::caller::thread::Thread;
-use crate::kernel::dentry::flock_guards::Mirror;
+use crate::kernel::file_leases::Mirror;
 use crate::kernel::ledger::{LEDGER, Row, Use};
 use crate::kernel::size::bounds::Bounds;
 use crate::kernel::size::rises::Rises;

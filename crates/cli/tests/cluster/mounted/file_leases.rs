@@ -78,3 +78,22 @@ def is_granted():
 assert any(is_granted() for _ in range(600))";
     check("leased-again", statements);
 }
+
+/// KE12. A lease is granted only once the mount has ended its own open for writing.
+#[test]
+fn a_reader_beside_another_mounts_writer_sets_off_no_close_write_event() {
+    let statements = "
+import ctypes, select
+libc, IN_CLOSE_WRITE = ctypes.CDLL(None), 8
+watch = libc.inotify_init()
+assert libc.inotify_add_watch(watch, here.encode(), IN_CLOSE_WRITE) > 0
+with open(there, 'w'), open(here) as file: assert not lease(file)
+def is_granted():
+    time.sleep(0.1)
+    with open(here) as file: return lease(file)
+assert any(is_granted() for _ in range(600))
+assert not select.select([watch], [], [], 0)[0]
+open(here, 'w').close()
+assert select.select([watch], [], [], 60)[0]";
+    check("leased-watched", statements);
+}

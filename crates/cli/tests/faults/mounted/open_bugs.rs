@@ -81,12 +81,6 @@ fn known_bug_n4_as_root_a_write_breaks_a_read_lease_on_a_paused_mount() {
 }
 
 #[test]
-#[should_panic(expected = "KE12: ")]
-fn known_bug_ke12_as_root_a_reader_sets_off_no_close_write_event() {
-    play("KE12");
-}
-
-#[test]
 #[should_panic(expected = "RE1: ")]
 fn known_bug_re1_as_root_a_small_file_does_not_fill_the_cluster() {
     play("RE1");

@@ -140,14 +140,3 @@ impl Guards {
         File::open(path_of(&descend(&uncovered(way.root.open()?), &way.up)?))
     }
 }
-
-/// An open that [stands for another node's writer](crate::kernel::file_leases). Its descriptor is in the guard thread's table,
-/// so only that thread may close it.
-pub(crate) struct Mirror(pub Arc<GuardThread>, pub Option<File>);
-
-impl Drop for Mirror {
-    fn drop(&mut self) {
-        let file = self.1.take();
-        let _has_no_thread = self.0.send(move |_| drop(file));
-    }
-}

@@ -18,7 +18,7 @@ use std::sync::{Arc, LazyLock, mpsc};
 use std::time::Duration;
 
 use client::PerUser;
-use fuser::{Errno, FileHandle};
+use fuser::{Errno, FileHandle, FopenFlags, ReplyOpen};
 use futures::future::OptionFuture;
 use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Handle;
@@ -39,6 +39,14 @@ use crate::nodes::file_of;
 
 /// What the kernel is given for the file that it opens with each event.
 pub(crate) const EVENT_FILE: FileHandle = FileHandle(u64::MAX);
+
+/// Answers an open through which nothing will be read or written.
+pub(crate) fn open_quietly(reply: ReplyOpen) {
+    reply.opened(
+        EVENT_FILE,
+        FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH,
+    );
+}
 
 /// The kernel checks permissions on the mount point first, which fails while the cluster is down.
 const WATCH_RETRY: Duration = Duration::from_millis(100);
