@@ -59,7 +59,9 @@ impl Volume {
             let fallen = self.files.fall(caller.uid, node).await;
             fallen.or_else(|failure| if fault.must_outwait_deadline() { Ok(()) } else { Err(failure) })?;
         }
-        super::mapped_quota::admit_fault(caller, &self.files.opens.get(file)?.handle, wanted.clone()).await?;
+        if self.files.may_be_stored_to(node) {
+            super::mapped_quota::admit_fault(caller, &*self.files.opens.get(file)?, wanted.clone()).await?;
+        }
         let read = self.read_for_fault(file, fault, (wanted.end - wanted.start) as usize).await?;
         let short_end = Some(wanted.start + read.len() as u64).filter(|&end| end < wanted.end);
         short_end.inspect(|&end| self.files.note_lowered_size(node, end));

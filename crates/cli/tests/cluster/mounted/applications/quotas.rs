@@ -1,8 +1,10 @@
 //! Quotas, as programs meet them.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 
+use super::super::odd_mounts::OddMount;
 use super::super::{shell, succeed};
 use super::Site;
 use crate::fixture::{assert_refused, command, json};
@@ -51,16 +53,31 @@ fn every_way_to_write_ends_in_edquot_and_a_delete_makes_room() {
 #[test]
 fn stores_through_a_mapping_end_with_sigbus_and_those_that_were_made_are_kept() {
     let site = Site::new();
-    let (directory, file) = (site.mount(0).join("d"), site.mount(0).join("d/f"));
+    fill_by_stores(&site, &site.mount(0).join("d/f"), "O_RDWR");
+}
+
+/// BL1.
+#[test]
+fn as_root_so_do_those_of_a_caller_that_the_mount_cannot_see() {
+    let site = Site::new();
+    fill_by_stores(&site, &OddMount::blind(&site.cluster).join("d/f"), "O_RDONLY");
+}
+
+/// Fills the quota of `d`. A read-only mapping, of a descriptor with `readers_flag`, must then still show a hole.
+fn fill_by_stores(site: &Site, file: &Path, readers_flag: &str) {
+    let directory = site.mount(0).join("d");
     fs::create_dir(&directory).unwrap();
     json(&site.cluster, &format!("quota set --dir {} --bytes 4MiB", directory.display()));
     let script = r#"truncate -s 256M "$1"; ulimit -c 0
-        mapped() { python3 -c "import mmap, os; f = os.open('$1', os.O_RDWR); $2" || echo $?; }
+        mapped() { python3 -c "import mmap, os; f = os.open('$1', os.${3:-O_RDWR}); $2" || echo $?; }
         mapped "$1" 'm = mmap.mmap(f, 0)
 for _ in range(256): m.write(b"x" * 2**20); m.flush()'
         mapped "$1" 'm = mmap.mmap(f, 0); m[0] = 121; m.flush()'
-        mapped "$1" 'assert mmap.mmap(f, 0, prot=mmap.PROT_READ)[-1] == 0'"#;
-    assert_eq!(succeed(&mut shell(script, &[&file])), format!("{}\n", 128 + libc::SIGBUS));
+        mapped "$1" 'assert mmap.mmap(f, 0, prot=mmap.PROT_READ)[-1] == 0' $2"#;
+    assert_eq!(
+        succeed(&mut shell(script, &[file, readers_flag.as_ref()])),
+        format!("{}\n", 128 + libc::SIGBUS)
+    );
     let stored = fs::read(site.mount(1).join("d/f")).unwrap();
     assert!(stored[0] == b'y' && stored[1..LIMIT as usize].iter().all(|&byte| byte == b'x'));
 }
