@@ -137,3 +137,4 @@ Each verdict is that of a model which tested the fix and did not write it.
 | Three tests of untraced callers demanded `EBUSY` for an append, `ENOLCK` for a lock and a wrong position. They now demand success and the right position. `mounted/blind.rs` demands the two refusals after a pause. | Not yet judged |
 | EX6's scene raced for 120 s when it passed. A test of 12 fresh files replaces it, and also demands every byte. | Not yet judged |
 | KE7's test let the successor store beside the fenced job and ignored the result. Since PG1, two tests demand `SIGBUS` for a mapper that was there first, and `EIO` for a later open. Both still demand that only the successor's stores land. | As strict about the bytes. Weaker about the successor, whose mapping had to work again once the old job closed. That is by design: the two share one page, so the only other outcomes are to land the old stores or to drop the new ones in silence. |
+| `as_root_a_held_write_does_not_return_if_its_mount_is_killed` demanded the writer's death, which was EX9. It now demands `ECONNABORTED`, of a long call too. | Not yet judged |

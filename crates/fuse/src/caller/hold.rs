@@ -20,12 +20,14 @@ use crate::caller::thread::Thread;
 pub(crate) struct Stopped {
     thread: Thread,
     pub call: Call,
+    options: usize,
 }
 
 /// Returns the caller's call, if the caller will stop. `finish` then runs [`apart`], and is given nothing if the caller has died.
 /// It takes a call that is about this file, and that `is_such`.
 ///
-/// If `is_vital`, the caller is killed unless `finish` succeeds, even if the mount is killed first.
+/// If `is_vital`, the caller is killed unless `finish` succeeds, even if the mount is killed first. So any wait
+/// in `finish` belongs in [`Stopped::sparing`].
 pub(crate) async fn hold(
     (caller, file): (&Caller, MountedFile),
     is_such: fn(&Call) -> bool,
@@ -38,13 +40,14 @@ pub(crate) async fn hold(
         if !Kept::behind(thread, call.subject())?.is(file) {
             return Ok(());
         }
-        trace(libc::PTRACE_SEIZE, thread, 0, if is_vital { libc::PTRACE_O_EXITKILL as usize } else { 0 })?;
+        let options = if is_vital { libc::PTRACE_O_EXITKILL as usize } else { 0 };
+        trace(libc::PTRACE_SEIZE, thread, 0, options)?;
         trace(libc::PTRACE_INTERRUPT, thread, 0, 0)?;
         let _ = report.send(());
         let signal = wait(thread, 0)
             .filter(|&status| libc::WIFSTOPPED(status))
             .map(|status| if status >> 16 == libc::PTRACE_EVENT_STOP { 0 } else { libc::WSTOPSIG(status) });
-        let finished = finish(signal.map(|_| Stopped { thread, call }).as_ref());
+        let finished = finish(signal.map(|_| Stopped { thread, call, options }).as_ref());
         if finished.is_ok() || !is_vital {
             trace(libc::PTRACE_DETACH, thread, 0, signal.unwrap_or(0) as usize)?;
         }
@@ -63,6 +66,16 @@ impl Stopped {
     /// Its parent cannot learn of that before this has.
     pub(crate) fn has_died(&self) -> bool {
         wait(self.thread, libc::WNOHANG).is_some()
+    }
+
+    /// If the mount dies during `wait`, the caller lives, and its 64-bit call fails as an unanswered one would.
+    pub(crate) fn sparing<T>(&self, wait: impl FnOnce() -> T) -> io::Result<T> {
+        let mut result = -i64::from(libc::ECONNABORTED);
+        self.change_result(|true_result| std::mem::replace(&mut result, true_result))?;
+        trace(libc::PTRACE_SETOPTIONS, self.thread, 0, 0)?;
+        let outcome = wait();
+        trace(libc::PTRACE_SETOPTIONS, self.thread, 0, self.options)?;
+        self.change_result(|_| result).map(|()| outcome)
     }
 
     /// Changes what a 64-bit call returns.

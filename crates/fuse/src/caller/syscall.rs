@@ -186,6 +186,11 @@ impl Call {
             || self.number == libc::SYS_pwritev2 && has_no_offset
     }
 
+    /// Where a 64-bit write that is under way began, unless it appends. This can block.
+    pub(crate) fn start_of_write(&self, thread: Thread) -> Option<u64> {
+        if self.writes_at_position() { thread.position(self.descriptor(0)) } else { Some(self.argument(3)) }
+    }
+
     /// Whether it is a write that names its offset.
     pub(crate) fn writes_at_offset(&self) -> bool {
         self.is_64_bit_write() && !self.writes_at_position()

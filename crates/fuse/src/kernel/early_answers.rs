@@ -3,11 +3,11 @@
 //! Before Linux 6.2 it always does, and later ones do for writers whose `ulimit -f` rules out the far size.
 //! So if a file has several writers, the mount answers
 //! such a request at once, which frees the lock, and [holds](crate::caller::hold) the caller until its bytes are on disk.
-//! If they fail, the mount puts that in the call's result. If the mount dies, so does the caller. So no program sees a
+//! If they fail, or the mount dies, the call's result says so. So no program sees a
 //! write return early. A caller that cannot be held takes its turn.
 //!
 //! Even a write that shares the lock keeps an `fsync` or a rename waiting. So one that is slow is answered in the same way,
-//! but only if other users are active, since a held caller dies with its mount.
+//! but only if other users are active, since a caller is killed if the mount dies just as its hold begins or ends.
 
 use std::collections::HashMap;
 use std::io;
@@ -19,9 +19,13 @@ use fuser::Errno;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rustix::fs::SeekFrom;
+use rustix::param::page_size;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
+use crate::caller::apart::run_apart;
+use crate::caller::blocking_pool::{self, OPTIONAL_JOB_TIMEOUT};
+use crate::caller::buffers::{Asked, Memory, total};
 use crate::caller::hold::{Stopped, hold};
 use crate::caller::syscall::Call;
 use crate::caller::thread::Thread;
@@ -31,7 +35,8 @@ use crate::kernel::open_files::SharedPosition;
 use crate::kernel::write::{Placement, Write};
 use crate::limits::recent_users::RecentUsers;
 
-/// How many requests of one call may have been answered and not stored. A longer call keeps the lock meanwhile.
+/// How many requests of one call may have been answered and not stored. A longer call is held only for its last ones,
+/// because it cannot be [spared](Stopped::sparing) while it waits in the kernel.
 const PIECES_AHEAD: usize = 8;
 
 /// A write that has taken this long is waiting for a server that is away or at a limit.
@@ -149,8 +154,31 @@ impl EarlyAnswers {
         Box::pin(self.answer_early((write, thread), store, answer)).await
     }
 
+    /// Whether this request is surely among the last [`PIECES_AHEAD`] of its call.
+    async fn is_near_end_of_call(&self, write: &Write, thread: Thread) -> Option<bool> {
+        let (call, offset) = (write.call().await.ok()??, write.offset);
+        let room = (PIECES_AHEAD * self.files.connection.full_request.get()?) as u64;
+        // A request's limit counts pages, and each buffer can begin and end inside one.
+        let fits = move |length: u64, buffers: usize| {
+            length.saturating_add((2 * buffers * page_size()) as u64) <= room
+        };
+        let memory = Asked::by(call)?.memory;
+        if matches!(memory, Memory::Whole(span) if fits(span.length, 1)) {
+            return Some(true);
+        }
+        let look = move || {
+            let spans = memory.spans(&thread.memory()?)?;
+            let done = call.start_of_write(thread).and_then(|start| offset.checked_sub(start));
+            Ok(fits(total(&spans).saturating_sub(done.unwrap_or(0)), spans.len()))
+        };
+        blocking_pool::run(write.caller.uid, OPTIONAL_JOB_TIMEOUT, move || run_apart(look).ok()).await?
+    }
+
     /// Returns false if the caller cannot be held.
     async fn hold_writer(&self, write: &Write, thread: Thread) -> bool {
+        if self.is_near_end_of_call(write, thread).await != Some(true) {
+            return false;
+        }
         let calls = self.held_calls.clone();
         let finish = move |stopped: Option<&Stopped>| {
             let call = calls.lock().remove(&thread);
@@ -197,25 +225,29 @@ impl EarlyAnswers {
 }
 
 fn finish(stopped: &Stopped, call: HeldCall) -> io::Result<()> {
-    let (answered, mut stored) = (call.pieces.iter().map(|(length, _)| length).sum::<u64>(), 0);
+    let Some((lost, errno)) = stopped.sparing(|| await_pieces(stopped, &call))? else { return Ok(()) };
+    if let Some(position) = &call.position {
+        position.0.lock().iter_mut().for_each(|(_, has_failed)| *has_failed = true);
+        rustix::fs::seek(stopped.file()?, SeekFrom::Current(-lost))?;
+    }
+    stopped.change_result(|count| if count > lost { count - lost } else { -i64::from(errno.code()) })
+}
+
+/// How many of the answered bytes have failed, and why. None if all are stored, or the caller has died.
+fn await_pieces(stopped: &Stopped, call: &HeldCall) -> Option<(i64, Errno)> {
+    let mut unstored = call.pieces.iter().map(|(length, _)| length).sum::<u64>();
     for (length, outcome) in &call.pieces {
         let outcome = loop {
             match outcome.recv_timeout(DEATH_POLL) {
-                Err(mpsc::RecvTimeoutError::Timeout) if stopped.has_died() => return Ok(()),
+                Err(mpsc::RecvTimeoutError::Timeout) if stopped.has_died() => return None,
                 Err(mpsc::RecvTimeoutError::Timeout) => {}
                 outcome => break outcome.unwrap_or(Err(Errno::EIO)),
             }
         };
         if let Err(errno) = outcome {
-            let lost = (answered - stored) as i64;
-            if let Some(position) = &call.position {
-                position.0.lock().iter_mut().for_each(|(_, has_failed)| *has_failed = true);
-                rustix::fs::seek(stopped.file()?, SeekFrom::Current(-lost))?;
-            }
-            return stopped
-                .change_result(|count| if count > lost { count - lost } else { -i64::from(errno.code()) });
+            return Some((unstored as i64, errno));
         }
-        stored += length;
+        unstored -= length;
     }
-    Ok(())
+    None
 }

@@ -78,12 +78,7 @@ impl Files {
         let (offset, piece) = (write.offset, piece.clone());
         let file = self.connection.locate(write.file.node());
         let read = move || {
-            let start = if call.writes_at_position() {
-                thread.position(call.descriptor(0))?
-            } else {
-                call.argument(3)
-            };
-            let done = offset.checked_sub(start)?;
+            let done = offset.checked_sub(call.start_of_write(thread)?)?;
             // The kernel cuts a call short at 2 GiB, and at the caller's limit on the size of files.
             let length = length.min((1 << 31) - page_size() as u64).checked_sub(done)?;
             let length = length.min(most).min(thread.size_limit().ok()?.checked_sub(offset)?);

@@ -77,16 +77,21 @@ fn beside_an_appender(cluster: &Cluster) -> (PathBuf, File) {
 
 /// When it is told to, it writes 9 MiB, which is several requests. It prints the call's outcome and its position.
 fn start_writer(path: &Path, rank: u64) -> Child {
+    start_writer_of(9, path, rank)
+}
+
+fn start_writer_of(mebibytes: u64, path: &Path, rank: u64) -> Child {
     let script = "
 import os, sys
-file, rank = os.open(sys.argv[1], os.O_WRONLY), int(sys.argv[2])
-start = os.lseek(file, rank * (9 << 20), os.SEEK_SET)
+file, rank, length = os.open(sys.argv[1], os.O_WRONLY), int(sys.argv[2]), int(sys.argv[3]) << 20
+start = os.lseek(file, rank * length, os.SEEK_SET)
 print(flush=True), input()
-try: print(os.write(file, bytes([rank + 1]) * (9 << 20)), end=' ')
+try: print(os.write(file, bytes([rank + 1]) * length), end=' ')
 except OSError as error: print(-error.errno, end=' ')
 print(os.lseek(file, 0, os.SEEK_CUR) - start)";
     let mut writer = Command::new("python3");
-    writer.args(["-c", script]).arg(path).arg(rank.to_string()).stdin(Stdio::piped()).stdout(Stdio::piped());
+    writer.args(["-c", script]).arg(path).args([rank, mebibytes].map(|it| it.to_string()));
+    writer.stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut writer = writer.spawn().unwrap();
     writer.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     writer
@@ -149,14 +154,22 @@ fn as_root_a_held_write_that_fails_gives_its_error_and_leaves_the_position() {
     assert!(log.lines().any(is_named), "{log}");
 }
 
+/// EX9. The second call has too many requests to leave the kernel while the servers are frozen.
 #[test]
-fn as_root_a_held_write_does_not_return_if_its_mount_is_killed() {
+fn as_root_a_held_write_fails_if_its_mount_is_killed() {
     let cluster = launch(&[]);
     let (path, _appender) = beside_an_appender(&cluster);
-    let mut writers = [start_writer(&path, 1)];
-    hold_all(&cluster, &mut writers);
+    let [other, _] = on_both(&cluster, "other");
+    fs::write(&other, "").unwrap();
+    let mut writers = [start_writer(&path, 1), start_writer_of(100, &other, 0)];
+    freeze(&cluster);
+    writers[1].stdin.as_mut().unwrap().write_all(b"\n").unwrap();
+    wait_until_in(libc::SYS_write, writers[1].id());
+    hold_all(&cluster, &mut writers[..1]);
     cluster.kill(Node::Mount(0)).unwrap();
-    assert_eq!(writers.map(printed), [""]);
+    for said in writers.map(printed) {
+        assert!(said.starts_with(&format!("{} ", -libc::ECONNABORTED)), "a writer said {said:?}");
+    }
 }
 
 /// The second starts from the position that the first has left, before the first has failed.

@@ -87,12 +87,6 @@ fn known_bug_re1_as_root_a_small_file_does_not_fill_the_cluster() {
 }
 
 #[test]
-#[should_panic(expected = "EX9: ")]
-fn known_bug_ex9_as_root_writers_outlive_their_mount() {
-    play("EX9");
-}
-
-#[test]
 #[should_panic(expected = "D90: ")]
 fn known_bug_d90_as_root_a_short_append_under_a_size_limit_succeeds() {
     play("D90");
