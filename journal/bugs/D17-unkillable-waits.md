@@ -53,4 +53,13 @@ None.
 
 Independent testing of the documented limits, by a model, at e16078b, saw a process take 48 to 89 s to die behind another's create or append, at a deadline of 40 s, in 5 of 5 runs.
 
-It proposed to fail a user's stalled requests that hold a lock, once one of that same user's sleepers has had `SIGKILL` pending for 5 s. Those calls would get `EIO` early. It was not reached.
+It proposed to fail a user's stalled requests that hold a lock, once one of that same user's sleepers has had `SIGKILL` pending for 5 s. Those calls would get `EIO` early.
+
+We judged that by reading, and did not build it, because it fails a live process's call on account of another's death:
+
+- A user is not a job. Cancelling one job would fail another's create in a shared directory, or its append to a shared log, in an outage that both would have outlasted.
+- The list of sleepers does not say which lock each waits for, or even on which file system. A process that is stuck on NFS would fail a checkpoint here.
+- The test above demands that the first appender succeeds once the servers are back, and so it should.
+
+That is no proof that the bug must stay. Two ways would fail nobody, for a holder that the mount can trace, and neither has been tried.
+A plain write could be answered early for a lone user too, now that a held writer [outlives its mount](EX9-held-writers-die-with-their-mount.md). And a call that has sent nothing yet could be refused and then restarted with `ptrace`, as a splice is.

@@ -48,7 +48,7 @@ Neither `setrlimit` nor `fcntl(F_SETFL)` sends a request. So up to the call in q
 The first two need S to be the true size: any larger S fails under a limit just above the true size. The others need S to be larger:
 
 - For a caller that the mount cannot see, the third needs S to be an offset that no plain write uses. The true end is the commonest offset of all. Guessing overwrites other nodes' bytes (D4), and refusing stops MPI-IO.
-- Writers that grow a file run in parallel only if S is beyond all their ends. Holding them instead makes them die with their mount, so that is kept for writers that are known to have a limit.
+- Writers that grow a file run in parallel only if S is beyond all their ends. Holding them instead frees the lock only for the end of each call, so that is kept for writers that are known to have a limit.
 - Another node may have made the file longer, so the last row gives a false end of file unless S is beyond any size that the file may have (D13).
 
 The size is now far only in those three cases. Of the two harms, we take the one that changes no byte: statx(2) allows `AT_STATX_DONT_SYNC` an approximate answer, and the append fails with an error.
@@ -62,4 +62,5 @@ The size is now far only in those three cases. Of the two harms, we take the one
 ## Still open
 
 Independent testing of the documented limits, by a model, at e16078b, counted the `SIGXFSZ` as a crash: it killed the third writer of a log of 1 KB, under a limit of 1 GiB. A near size ends it, but writers that grow a file would take turns, so measure a checkpoint first.
-That was not reached. `known_bug_d90_…` plays [`d90.py`](../../testing/scenes/tests/d90.py).
+That was not tried. The kernel takes the inode's lock for a whole call before the first request, so a size that became far only at a large write would still make the other ranks wait for one rank's slab.
+`known_bug_d90_…` plays [`d90.py`](../../testing/scenes/tests/d90.py).

@@ -46,4 +46,6 @@ None for a file that only one node has open, or that nobody writes. A mirror tak
 ## Still open
 
 Independent testing of the documented limits, by a model, at e16078b, counted those cases as wrong answers. Only `fs.leases-enable=0` closes them, so `stripeline check` should demand it.
-That was not reached. `known_bug_n4_…` plays [`n4.py`](../../testing/scenes/tests/n4.py).
+That was not done. `check` decides whether a node is drained, so it would drain every node that has the kernel's default, and a warning would change no answer.
+A mirror on every open file would refuse every read lease, but each mirror now [takes a thread](KE12-reader-sets-off-close-write.md).
+`known_bug_n4_…` plays [`n4.py`](../../testing/scenes/tests/n4.py).
