@@ -1,6 +1,6 @@
 # CO2. An `io_uring` write waited for the metadata service
 
-Status: open, for a seek to the end and the writes behind it. It is fixed for `io_uring`.
+Status: open, for the writes behind a call that changes the inode. It is fixed for `io_uring` and for seeks.
 
 Found by independent testing of the core promises, by a model, at e16078b.
 
@@ -16,12 +16,16 @@ The mount reaches a file's alias through its own root. The kernel asks for the r
 
 If the service has not answered such a walk within a second, the mount repeats what it last told the kernel. That covers every use of an alias.
 
-A seek to the end still needs the service, as `fstat` and `chmod` do, because the kernel takes a mode and an owner from its reply. The seek and `chmod` hold the inode's lock meanwhile, so the node's writes to that file wait for them. That part is not fixed.
-Its finder proposed to answer the seek with a measured size, and the last known mode and owner.
+A seek to the end holds the inode's lock, so the node's writes waited with it. After half a second it is now answered with a measured size, and the attributes that the kernel was last sent.
+
+## What is left
+
+`chmod`, `link`, `unlink`, an append and their like need the service, and the kernel holds the inode's lock until they are answered. Only an error would free it sooner.
+The mount does not hear of the writes that wait, so it would have to fail every such call on an open file early, in any outage. That would turn a wait into an error, and was not built.
 
 ## Test
 
-`as_root_a_files_first_write_through_io_uring_needs_no_metadata_service`. For what is left, `known_bug_co2_…` plays [`co2.py`](../../testing/scenes/tests/co2.py).
+`as_root_a_files_first_write_through_io_uring_needs_no_metadata_service` and `as_root_a_seek_to_the_end_needs_no_metadata_service`. For what is left, `known_bug_co2_…` plays [`co2.py`](../../testing/scenes/tests/co2.py).
 
 ## Cost
 

@@ -103,8 +103,8 @@ impl Inode {
 /// See [`super::dentry::modes`].
 #[derive(Default)]
 pub(crate) struct Rights {
-    /// The mode and the owners that the kernel was last sent.
-    pub(super) last: Option<(u16, u32, u32)>,
+    /// The attributes that the kernel was last sent.
+    pub(super) last: Option<client::namespace::Attributes>,
     /// Counts the replies in which those had changed, and which the kernel may have dropped.
     pub(super) changes: u64,
     /// How many of them it has surely taken.

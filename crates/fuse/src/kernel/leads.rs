@@ -2,7 +2,7 @@
 //!
 //! The mount is then a caller of its own, so each act runs [apart](crate::caller::apart).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 
 use crate::caller::apart::run_apart;
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
@@ -46,21 +46,19 @@ fn size_by_stat(path: &Path) -> io::Result<u64> {
     own_stat(|| Ok(path.metadata()?.len()))
 }
 
-/// The threads that are in [`stat_for_pages`], with the attributes that the kernel had before.
-static STATS_FOR_PAGES: Mutex<BTreeMap<u32, Statx>> = Mutex::new(BTreeMap::new());
+/// The threads that are in [`stat_for_size`].
+static STATS_FOR_SIZES: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
 
-/// A page fault may be waiting for this one, so it is answered even without the metadata service.
-fn stat_for_pages(path: &Path) -> io::Result<u64> {
-    let kept = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS)?;
-    STATS_FOR_PAGES.lock().insert(Thread::current().0, kept);
+/// A page fault or a seek may be waiting for this one, so it is answered even without the metadata service.
+fn stat_for_size(path: &Path) -> io::Result<u64> {
+    STATS_FOR_SIZES.lock().insert(Thread::current().0);
     let size = size_by_stat(path);
-    STATS_FOR_PAGES.lock().remove(&Thread::current().0);
+    STATS_FOR_SIZES.lock().remove(&Thread::current().0);
     size
 }
 
-/// If the caller is in [`stat_for_pages`], the attributes that the kernel had before.
-pub(crate) fn kept_before_stat_of(caller: &Caller) -> Option<Box<Statx>> {
-    STATS_FOR_PAGES.lock().get(&caller.thread?.0).copied().map(Box::new)
+pub(crate) fn is_stat_for_size(caller: &Caller) -> bool {
+    caller.thread.is_some_and(|thread| STATS_FOR_SIZES.lock().contains(&thread.0))
 }
 
 /// A way in which the mount can reach a caller's file. Its acts block.
@@ -130,7 +128,7 @@ impl Lead {
     /// Calls `stat` until the size that the kernel keeps is no more than the file's.
     pub(crate) fn lower_size(self) -> io::Result<()> {
         let lower = |path: &Path| {
-            while size_by_stat(path)? < Kept::at(path)?.size {}
+            while stat_for_size(path)? < Kept::at(path)?.size {}
             Ok(())
         };
         run_apart(move || self.pinned(lower))
@@ -165,7 +163,7 @@ impl Lead {
     pub(crate) fn size_after_stat(self) -> io::Result<u64> {
         let watch = |path: &Path| {
             let (before, own_path, since) = (Kept::at(path)?.size, path.to_owned(), Instant::now());
-            let stat = std::thread::Builder::new().spawn(move || stat_for_pages(&own_path))?;
+            let stat = std::thread::Builder::new().spawn(move || stat_for_size(&own_path))?;
             while !stat.is_finished() && Kept::at(path)?.size == before && since.elapsed() < JOB_TIMEOUT {
                 std::thread::sleep(GLANCE);
             }

@@ -4,14 +4,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use client::Handle;
-use client::namespace::{Attributes, Changes, Kind, SetTime, Time};
+use client::namespace::{Attributes, Changes, SetTime};
 use fuser::{FileHandle, INodeNo, SetAttr, TimeOrNow};
 use protocol::guest::Right;
-use rustix::fs::{Statx, StatxTimestamp};
 
 use crate::caller::last_request::{Caller, Step};
 use crate::failure::{Failure, Result};
-use crate::kernel::leads::kept_before_stat_of;
+use crate::kernel::leads::is_stat_for_size;
 use crate::kernel::size::rollbacks::Origin;
 use crate::kernel::size::state::Holder;
 use crate::nodes::file_of;
@@ -20,7 +19,7 @@ use crate::volume::Volume;
 /// A request that comes later than this after a create may be from another system call.
 const SAME_CALL: Duration = Duration::from_secs(1);
 
-/// How long a `stat` that a page fault may need waits for the metadata service alone.
+/// How long a request that needs only the size waits for the metadata service alone.
 const SERVICE_PATIENCE: Duration = Duration::from_millis(500);
 
 impl Volume {
@@ -48,8 +47,13 @@ impl Volume {
                 self.publications.note_retry_spent(caller);
             }
         };
-        let attributes =
-            self.current(caller, node).await.map_err(Failure::of_inode).inspect_err(note_retry)?;
+        // A seek holds the inode's lock, so the node's writes would wait for the service too.
+        let needs_only_size = handle.is_some() || is_stat_for_size(caller);
+        let (attributes, is_stand_in) = tokio::select! {
+            biased;
+            current = self.current(caller, node) => (current.map_err(Failure::of_inode).inspect_err(note_retry)?, false),
+            Some(stand_in) = self.stand_in(node), if needs_only_size => (stand_in, true),
+        };
         self.moves.follow_move(caller, &attributes).await?;
         self.check_for_kernel(caller, &attributes).await?;
         self.directories.observe(&attributes);
@@ -63,7 +67,11 @@ impl Volume {
             self.files.outlast_resize(caller, node, attributes.size).await?;
             self.files.settle_attributes(caller, node, &attributes, came).await.inspect_err(note_retry)?;
         }
-        Ok(attributes)
+        // A newer mode may have been sent meanwhile.
+        Ok(is_stand_in
+            .then(|| self.files.inodes.last_sent(node, attributes.size))
+            .flatten()
+            .unwrap_or(attributes))
     }
 
     /// Attributes that were true during the caller's system call, which may have just made the file.
@@ -77,42 +85,15 @@ impl Volume {
             return Ok(made);
         }
         let is_dense = self.files.may_have_dirty_pages(node);
-        let stand_in = async {
-            if let Some(kept) = kept_before_stat_of(caller) {
-                Box::pin(tokio::time::sleep(SERVICE_PATIENCE)).await;
-                return Box::pin(self.with_measured_size(node, &kept)).await;
-            }
-            None
-        };
-        let reader = self.reader_for(caller);
-        let attributes = tokio::select! {
-            biased;
-            attributes = reader.stat(file_of(node)) => attributes?,
-            Some(attributes) = stand_in => attributes,
-        };
+        let attributes = self.reader_for(caller).stat(file_of(node)).await?;
         Ok(Attributes { allocated: attributes.allocated.filter(|_| !is_dense), ..attributes })
     }
 
-    /// What the kernel already knows of an open file, but with the size that the storage servers give.
-    async fn with_measured_size(&self, node: INodeNo, kept: &Statx) -> Option<Attributes> {
-        let size = self.files.opens.any_of(node, None).ok()?.handle.measure().await.ok()?.size;
-        let (mode, uid, gid) = self.files.inodes.last_rights(node)?;
-        let time = |time: StatxTimestamp| Time { seconds: time.tv_sec, nanos: time.tv_nsec };
-        Some(Attributes {
-            id: file_of(node),
-            kind: Kind::File,
-            mode,
-            links: kept.stx_nlink,
-            uid,
-            gid,
-            device: 0,
-            size,
-            atime: time(kept.stx_atime),
-            mtime: time(kept.stx_mtime),
-            ctime: time(kept.stx_ctime),
-            flags: Default::default(),
-            allocated: None,
-        })
+    /// For when the service is slow: what the kernel already knows of an open file, with the size that the storage servers give.
+    async fn stand_in(&self, node: INodeNo) -> Option<Attributes> {
+        Box::pin(tokio::time::sleep(SERVICE_PATIENCE)).await;
+        let size = Box::pin(self.files.opens.any_of(node, None).ok()?.handle.measure()).await.ok()?.size;
+        self.files.inodes.last_sent(node, size)
     }
 
     /// How long the kernel may keep these attributes.

@@ -158,8 +158,13 @@ fn known_bug_ex15_as_root_queued_opens_end_by_their_deadline() {
 
 #[test]
 #[should_panic(expected = "CO2: ")]
-fn known_bug_co2_as_root_a_write_beside_a_seek_needs_no_metadata_service() {
+fn known_bug_co2_as_root_a_write_beside_a_chmod_needs_no_metadata_service() {
     play("CO2");
+}
+
+#[test]
+fn as_root_a_seek_to_the_end_needs_no_metadata_service() {
+    play_up_to(1, "CO2_SEEK");
 }
 
 /// This bug is fixed, and its scene keeps it so.

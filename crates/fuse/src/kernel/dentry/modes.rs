@@ -22,12 +22,12 @@ const LULL: Duration = Duration::from_secs(2);
 impl Inodes {
     /// For a change of this mount's, whose reply the kernel always takes.
     pub(crate) fn note_rights_set(&self, node: INodeNo, attributes: &Attributes) {
-        self.rights(node, |sent| sent.last = Some(rights_in(attributes)));
+        self.rights(node, |sent| sent.last = Some(*attributes));
     }
 
-    /// The mode, user and group that the kernel was last sent.
-    pub(crate) fn last_rights(&self, node: INodeNo) -> Option<(u16, u32, u32)> {
-        self.rights(node, |sent| sent.last)?
+    /// The attributes that the kernel was last sent, but with this size.
+    pub(crate) fn last_sent(&self, node: INodeNo, size: u64) -> Option<Attributes> {
+        self.rights(node, |sent| sent.last)?.map(|last| Attributes { size, ..last })
     }
 
     pub(crate) fn rights_changes(&self, node: INodeNo) -> u64 {
@@ -58,12 +58,12 @@ impl Inodes {
         if matches!(attributes.kind, Kind::Directory | Kind::Symlink) {
             return;
         }
-        let rights = rights_in(attributes);
         self.with(node, |inode| {
             let (sent, is_open) = (&mut inode.rights, inode.open.is_some());
             inode.is_special = attributes.kind != Kind::File;
             sent.has_had_acl |= attributes.flags.intersects(Acls::FLAGS);
-            let has_new_rights = sent.last.replace(rights).is_some_and(|old| old != rights);
+            let has_new_rights =
+                sent.last.replace(*attributes).is_some_and(|old| rights_in(&old) != rights_in(attributes));
             let has_changed = has_new_rights || inode.size.is_new_to_readers(attributes.size, is_open);
             if has_new_rights && is_open || has_changed && sent.invalidations > sent.outlasted {
                 sent.changes += 1;
