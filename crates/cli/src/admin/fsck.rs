@@ -30,7 +30,7 @@ pub struct Fsck {
     /// The same, after counting every file again. Until that is done, quotas go by totals that are too low
     #[arg(long, conflicts_with = "path")]
     recount: bool,
-    /// After `recover` from an earlier release's backup: let its trash expire, with any live file that is still in it
+    /// If `recover` has held the backup's whole trash: let it expire, with any live file that is still in it
     #[arg(long)]
     release_trash: bool,
     #[command(flatten)]
@@ -145,7 +145,7 @@ fn summary(report: &Report) -> String {
         format!("{path}: stays in the trash until `trash restore`, because it was restored or written after its deletion")
     }));
     lines.extend(report.trash_held.then(|| {
-        "The trash is from an earlier release's backup, and may hold files that were restored since, so it is kept. \
+        "The trash of this backup may hold files that have been in use since, so it is kept. \
          Take those out with `stripeline trash restore`, and then run `stripeline fsck --release-trash`."
             .to_owned()
     }));

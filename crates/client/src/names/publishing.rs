@@ -124,9 +124,10 @@ impl Client {
 
     /// Returns whether the file is known to have no name left.
     pub(super) async fn forget_loss_if_deleted(&self, id: FileId) -> bool {
-        let links = self.describe(id).await.map(|attributes| attributes.links);
-        let is_deleted = matches!(links, Ok(0) | Err(Error::Refused(Refusal::NotFound)));
-        if is_deleted {
+        let found = self.describe(id).await.map(|attributes| (attributes.links, attributes.is_trashed()));
+        let is_deleted = matches!(found, Ok((0, _)) | Err(Error::Refused(Refusal::NotFound)));
+        // A file in the trash can come back.
+        if is_deleted && !matches!(found, Ok((_, true))) {
             self.session().forget_spoilt(id);
         }
         is_deleted

@@ -34,6 +34,7 @@ impl Client {
             }
         };
         let Body::File(contents) = &original.body else { return Err(Refusal::Invalid.into()) };
+        self.check_unspoilt(order.id).await?;
         // An open of the original would cancel the swap, and reading needs none.
         let source = self.file(order.id, contents).await?;
         let attributes = self.measured(original).await?;

@@ -49,6 +49,15 @@ pub fn dissolve(tables: &mut Tables, code: Code, attempt: u64) -> Result<(), Err
     Ok(())
 }
 
+/// Brings back a dissolved group that a forgotten era has used.
+pub fn revive(tables: &mut Tables, group: GroupId) -> Result<(), Error> {
+    let mut all = dissolved(tables)?;
+    if all.remove(&group) {
+        tables.put(DISSOLVED, &(), &all);
+    }
+    Ok(())
+}
+
 fn is_default(tables: &Tables, code: Code) -> Result<bool, Error> {
     Ok(tables.get(CHARTER, &())?.is_some_and(|charter| charter.codes().contains(&code)))
 }

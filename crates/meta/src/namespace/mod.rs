@@ -78,7 +78,9 @@ pub use ids::disown_old_ids;
 pub use mount_service::Mounts;
 pub use recode::{cancel_all as cancel_recodes, orphan_copies};
 pub use reopened::reopened_after;
-pub use restored::{has_old_trash, hold_old_trash, is_old_trash_held, learn_notes, unchecked_era};
+pub use restored::{
+    has_old_trash, hold_old_trash, is_old_trash_held, learn_notes, spare_deleted_files, unchecked_era,
+};
 pub use revocations::revocations;
 pub use schema::Node;
 pub use service::{Asker, Service};

@@ -168,8 +168,10 @@ fn idle_edition(tables: &Tables, file: &Node) -> Result<Edition, Stop> {
 
 /// Whether a file was open when some lease lapsed, and some mount has yet to return. The tables do not say whose lease it was.
 pub fn may_be_open_on_silent_mount(tables: &Tables, file: FileId) -> Result<bool, Error> {
+    // A restore brings back mounts that have been unmounted since.
+    let era = history::era(tables)?;
     Ok(tables.get(ABANDONED, &file.0)?.is_some()
-        && super::mounts::all(tables)?.iter().any(|(_, it)| it.lapsed.is_some()))
+        && super::mounts::all(tables)?.iter().any(|(_, it)| it.lapsed.is_some() && era.contains(it.lease.0)))
 }
 
 /// The entries at these places, which must be all the names of the file.

@@ -8,8 +8,8 @@ use protocol::history::Era;
 use protocol::namespace::Refusal;
 use protocol::namespace::trash::TrashId;
 
-use super::schema::{Detail, INODES, REOPENED, SALVAGED};
-use super::{Change, Command, Edit, Node, Stop, require, rules, trash};
+use super::schema::{Detail, HOLDS, INODES, LIMBO, REOPENED, SALVAGED};
+use super::{Change, Command, Edit, Node, Stop, holds, remove, require, rules, trash};
 use crate::rollback::history;
 use crate::{Leader, NotLeader, cluster};
 
@@ -60,6 +60,65 @@ pub fn hold_old_trash(tables: &mut Tables) -> Result<(), Error> {
     let last = trash::last_id(tables)?;
     tables.put(HELD_UP_TO, &(), &last);
     Ok(())
+}
+
+/// For tables that have missed a whole era. Its older backup may have brought their deleted files back, and jobs may have written
+/// those. So the trash is held, and the other nameless files are forgotten instead of buried. `fsck` links those that have bytes.
+pub fn spare_deleted_files(tables: &mut Tables) -> Result<(), Error> {
+    let held = tables.range(HOLDS, ..).filter_map(|row| row.map(|(_, file)| file).transpose());
+    let files: Vec<_> =
+        tables.range(LIMBO, ..).map(|row| Ok(FileId(row?.0))).chain(held).collect::<Result<_, Error>>()?;
+    let is_nameless =
+        |node: Node| node.attributes.links == 0 && !node.attributes.is_trashed() && node.layout().is_ok();
+    for file in files {
+        if tables.get(INODES, &file.0)?.is_some_and(is_nameless) {
+            holds::release_all(tables, file)?;
+            tables.delete(LIMBO, &file.0);
+            remove::erase(tables, file)?;
+        }
+    }
+    hold_old_trash(tables)
+}
+
+/// Keeps the note of a `trash restore`, for [`spread_notes`].
+pub fn note_left_trash(tables: &mut Tables, file: FileId, entry: TrashId) -> Result<(), Error> {
+    if rules::are_adopted(tables)? && pinned_up_to(tables, file)? < Some(entry) {
+        tables.put(LEFT_TRASH, &file.0, &entry);
+    }
+    Ok(())
+}
+
+/// Sends all notes again whenever a server has joined or restarted, because its disk may lack them. Runs while this node leads.
+pub async fn spread_notes(leader: &Leader, cluster: &cluster::Service) -> Result<(), NotLeader> {
+    let mut informed = Vec::new();
+    loop {
+        tokio::time::sleep_until(leader.next_second()).await;
+        let runs = cluster.note_keepers()?;
+        let mut next = runs.iter().any(|run| !informed.contains(run)).then_some(0);
+        while let Some(first) = next {
+            let notes = leader.peek(|tables| notes_from(tables, first))?;
+            next = notes.last().map(|(last, _)| last.0 + 1);
+            cluster.store_notes(notes).await?;
+        }
+        informed = runs;
+    }
+}
+
+/// A page of the notes that the tables imply.
+fn notes_from(tables: &Tables, first: u64) -> Result<Vec<(FileId, FileNote)>, Error> {
+    const PAGE: usize = 128;
+    let left = tables.range(LEFT_TRASH, first..).take(PAGE).map(|row| Ok(row?.0));
+    let salvaged = tables.range(SALVAGED, first..).take(PAGE).map(|row| Ok(row?.0));
+    let files: std::collections::BTreeSet<u64> = left.chain(salvaged).collect::<Result<_, Error>>()?;
+    let era = history::era(tables)?;
+    let note = |file| {
+        let layout = tables.get(SALVAGED, &file)?.and(super::layout_of(tables, FileId(file))?);
+        Ok((
+            FileId(file),
+            FileNote { inferred: layout.map(|it| (era, it)), left_trash: tables.get(LEFT_TRASH, &file)? },
+        ))
+    };
+    files.into_iter().take(PAGE).map(note).collect()
 }
 
 pub fn is_old_trash_held(tables: &Tables) -> Result<bool, Error> {

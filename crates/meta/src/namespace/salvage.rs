@@ -5,7 +5,8 @@ use engine::Tables;
 use layout::Layout;
 use protocol::FileId;
 use protocol::namespace::{
-    Blueprint, Credentials, Kind, LinkOrphan, Make, Permissions, Place, PlanOrphan, ROOT, Refusal, Striping,
+    Blueprint, Cookie, Credentials, Kind, LinkOrphan, Make, Permissions, Place, PlanOrphan, ROOT, Refusal,
+    Striping,
 };
 
 use super::schema::{self, Child, Detail, Node};
@@ -101,6 +102,19 @@ fn lost_and_found(edit: &mut Edit) -> Result<(FileId, String), Stop> {
         return Ok((found, name));
     }
     let place = Place { parent: ROOT, name: name.clone().into() };
+    // No quota may keep the orphans from getting names.
+    if super::rules::are_adopted(edit.tables)? {
+        let directory = schema::Directory {
+            parent: ROOT,
+            height: 0,
+            last_cookie: Cookie::DOT_DOT,
+            striping: Striping::default(),
+        };
+        let id =
+            make::add_inode(edit, Kind::Directory, 0, DIRECTORY, Detail::Directory(directory))?.attributes.id;
+        edit.attach(&place, id, Kind::Directory, None)?;
+        return Ok((id, name));
+    }
     let made = make::make(edit, Make { place, permissions: DIRECTORY, blueprint: Blueprint::Directory })?;
     Ok((made.attributes.id, name))
 }

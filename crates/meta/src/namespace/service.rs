@@ -122,6 +122,7 @@ async fn keep_time(
             limbo::keep(&leader).await
         },
         super::replaced::keep(&leader, &cluster),
+        super::restored::spread_notes(&leader, &cluster),
         recalls.keep_tidy(),
         inode_leases.keep_tidy(),
         caches.keep_tidy()

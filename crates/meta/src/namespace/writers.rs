@@ -109,9 +109,11 @@ pub fn resume(tables: &mut Tables, call: ResumeWriting) -> Result<FencedWriters,
         take(tables, file, earlier, None)?;
         tables.delete(WRITERS, &key(file, true, earlier));
         let node = tables.get(INODES, &file.0)?;
-        // A restore can bring back a set-id bit that the writer believes to be cleared.
+        // A restore can bring back a set-id bit or an immutable flag that the writer believes to be cleared.
         let has_unknown_bits = !history::era(tables)?.contains(earlier.lease.0)
-            && node.as_ref().is_some_and(|node| node.attributes.mode & SET_ID_BITS != 0);
+            && node.as_ref().is_some_and(|node| {
+                node.attributes.mode & SET_ID_BITS != 0 || node.attributes.require_mutable().is_err()
+            });
         let is_overtaken =
             token(tables, file)?.value > call.stood_at && !sabotaged(Sabotage::ResumeFencedWriter);
         // An inode that a migration has replaced, or a restore forgotten, has no token left that would stop the writer.

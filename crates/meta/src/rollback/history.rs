@@ -163,6 +163,9 @@ fn move_past(tables: &mut Tables, forgotten: Option<Era>) -> Result<(), Error> {
     update(tables, |present| present.stamp.era = era)?;
     crate::namespace::begin_era(tables, era);
     crate::namespace::orphan_copies(tables)?;
+    if forgotten > tables.get(ESTABLISHED, &())?.unwrap_or_default() {
+        crate::namespace::spare_deleted_files(tables)?;
+    }
     cluster::begin_era(tables, era)
 }
 

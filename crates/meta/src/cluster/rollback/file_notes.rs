@@ -15,6 +15,12 @@ use crate::cluster::truncate::delivery::ATTEMPT;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 impl Service {
+    /// The present runs of the servers that [`Self::store_notes`] sends to.
+    pub fn note_keepers(&self) -> Result<Vec<(protocol::ServerId, protocol::Boot)>, NotLeader> {
+        let roster = self.roster()?;
+        Ok(roster.witnesses().into_values().map(|id| (id, roster.servers[&id].boot)).collect())
+    }
+
     /// Returns once half of the witnesses have these notes on disk. The others are still sent them.
     pub async fn store_notes(&self, notes: Vec<(FileId, FileNote)>) -> Result<(), NotLeader> {
         while !notes.is_empty() {

@@ -154,6 +154,9 @@ pub fn learn(tables: &mut Tables, reported: Vec<Group>, buried: &[Tombstone]) ->
         let own = tables::groups(tables, &[group.id])?.pop();
         if own.as_ref().is_none_or(|own| own.code == group.code && own.lineage.last() < group.lineage.last())
         {
+            if own.as_ref().is_some_and(|own| own.lineage.last().0 < group.lineage.last().0) {
+                crate::cluster::code_removal::revive(tables, group.id)?;
+            }
             adopt(tables, group, own.map(|own| own.epoch).unwrap_or_default())?;
         }
     }

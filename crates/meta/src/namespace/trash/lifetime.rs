@@ -11,7 +11,9 @@ use protocol::namespace::{Access, InodeFlags, Kind, Place, ROOT, Refusal};
 use protocol::{FileId, Sabotage, sabotaged};
 
 use super::gaps::{self, Cause};
-use super::tables::{self, BY_AGE, Bin, ITEMS, Item, POLICIES, POLICY_KEYS, Policy, STATE, State, millis};
+use super::tables::{
+    self, BY_AGE, Bin, ITEMS, Item, POLICIES, POLICY_KEYS, POLICY_OWNERS, Policy, STATE, State, millis,
+};
 use crate::cluster;
 use crate::namespace::schema::{Detail, Node};
 use crate::namespace::{Edit, Stop, answer, promises, remove, require, restored, rules};
@@ -38,8 +40,20 @@ pub fn set(edit: &mut Edit, SetTrash { top, keep }: SetTrash) -> Result<(), Stop
         turn_off(edit.tables, bin)?;
         key = tables::spare_policy_key(edit.tables)?;
         edit.tables.put(POLICY_KEYS, &bin, &key);
+        edit.tables.put(POLICY_OWNERS, &key, &bin);
     }
     edit.tables.put(POLICIES, &key, &Policy { keep, is_on: true });
+    Ok(lengthen_earlier(edit.tables, bin, keep)?)
+}
+
+/// Keeps the entries of a bin's earlier settings for at least this long.
+fn lengthen_earlier(tables: &mut Tables, bin: Bin, keep: Duration) -> Result<(), Error> {
+    let spare: Vec<_> = tables.range(POLICY_OWNERS, ..).collect::<Result<_, _>>()?;
+    for key in spare.into_iter().filter(|&(_, owner)| owner == bin).map(|(key, _)| key).chain([bin]) {
+        if let Some(policy) = tables.get(POLICIES, &key)?.filter(|it| it.keep < keep) {
+            tables.put(POLICIES, &key, &Policy { keep, ..policy });
+        }
+    }
     Ok(())
 }
 
@@ -163,6 +177,7 @@ pub fn expire(tables: &mut Tables, bin: Bin) -> Result<(), Stop> {
     }
     if is_spent(tables, (bin, policy))? {
         tables.delete(POLICIES, &bin);
+        tables.delete(POLICY_OWNERS, &bin);
     }
     Ok(())
 }

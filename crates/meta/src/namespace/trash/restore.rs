@@ -55,6 +55,7 @@ fn restore_one(edit: &mut Edit, top: FileId, id: TrashId, place: &Place) -> Resu
             node.attributes.mode &= !SET_ID_BITS;
         }
         node.attributes.links = 1;
+        crate::namespace::restored::note_left_trash(edit.tables, item.inode, id)?;
         // Otherwise a migration could not bury it at once, and a late open could write to it.
         edit.tables.delete(LIMBO, &item.inode.0);
     }

@@ -35,6 +35,8 @@ const BINS: Table<u64, Bin> = Table::new(175);
 const DIRECTORIES: Table<Bin, FileId> = Table::new(176);
 /// By bin, for a setting that is on and has been shortened. Its earlier entries stay under the earlier policy.
 pub const POLICY_KEYS: Table<Bin, Bin> = Table::new(142);
+/// By [spare key](spare_policy_key): the bin whose setting that policy is or was.
+pub const POLICY_OWNERS: Table<Bin, Bin> = Table::new(218);
 /// By [`TrashId`]: the entries whose names a later inode has had and lost.
 const SUPERSEDED: Table<u64, ()> = Table::new(143);
 
