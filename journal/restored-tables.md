@@ -16,7 +16,7 @@ None was measured. The first three were reasoned through, and not built.
 | Make files fail after a second restore, until `fsck` has looked for misplaced chunks | It stops every job for the sake of a few files. |
 | Rescue from the trash only what was written after its deletion | It loses a file that was restored and then only read. It remains as a second test, for files that an earlier release restored. |
 | Move what had left the trash to `lost+found` | Built, and taken out. It lost the names of a tree, and failed at a quota ([RS2](bugs/RS2-fsck-scatters-a-trashed-tree.md)). |
-| Notes on half of the servers | Chosen. Only rare commands pay. They come back before names are served, like tombstones. A server that joins later gets no earlier note, so a backup from before most servers were replaced is not covered. |
+| Notes on half of the servers | Chosen. Only rare commands pay. They come back before names are served, like tombstones. The leader sends them again when a server joins ([OR5](bugs/OR5-notes-are-never-healed.md)). |
 
 ## Each table, when it is a day old
 
@@ -40,7 +40,7 @@ This is from reading the code. The rows that name a bug have tests.
 
 | Worker | What happens |
 |---|---|
-| Limbo, and the burial of files at a lapse | They free only files that had lost their last name outside the trash, which no later change could undo. |
+| Limbo, and the burial of files at a lapse | They free only files that had lost their last name outside the trash, which only another restore could undo (OR4). |
 | The trash's keeper | It neither expires nor evicts until `fsck`. |
 | The reconciler | It moves no seat of an unconfirmed group. |
 | The measurer, the counter and the reviewer of promises | They free no bytes. |

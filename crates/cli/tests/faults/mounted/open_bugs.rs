@@ -99,6 +99,82 @@ fn known_bug_op10_as_root_a_full_cluster_upgrades_whole_or_not_at_all() {
 }
 
 #[test]
+fn as_root_files_of_a_revived_code_get_names_after_a_second_restore() {
+    play_up_to(1, "OR1");
+}
+
+#[test]
+fn as_root_a_second_restore_frees_no_file_that_the_first_brought_back() {
+    play_up_to(1, "OR4");
+}
+
+#[test]
+fn as_root_notes_on_files_outlast_a_change_of_every_disk() {
+    play_up_to(1, "OR5");
+}
+
+#[test]
+fn as_root_a_file_with_lost_writes_stays_spoilt_through_the_trash() {
+    play_up_to(1, "OR6");
+}
+
+#[test]
+fn as_root_a_restore_that_makes_a_file_immutable_fences_its_writers() {
+    play_up_to(1, "OR7");
+}
+
+#[test]
+fn as_root_a_used_up_quota_does_not_stop_lost_and_found() {
+    play_up_to(1, "OR8");
+}
+
+#[test]
+fn as_root_a_mount_that_only_the_backup_has_does_not_block_migrate() {
+    play_up_to(1, "OR10");
+}
+
+#[test]
+fn as_root_a_longer_keep_saves_entries_of_earlier_settings() {
+    play_up_to(1, "OR11");
+}
+
+#[test]
+#[should_panic(expected = "OR2: ")]
+fn known_bug_or2_as_root_a_restore_lets_no_old_job_overwrite_its_successor() {
+    play("OR2");
+}
+
+#[test]
+#[should_panic(expected = "OR3: ")]
+fn known_bug_or3_as_root_a_migrated_empty_file_survives_a_restore() {
+    play("OR3");
+}
+
+#[test]
+#[should_panic(expected = "OR12: ")]
+fn known_bug_or12_as_root_a_rename_that_waits_through_a_restore_frees_no_kept_file() {
+    play("OR12");
+}
+
+#[test]
+#[should_panic(expected = "OR13: ")]
+fn known_bug_or13_as_root_fsck_passes_a_rewritten_file_after_a_restore() {
+    play("OR13");
+}
+
+#[test]
+#[should_panic(expected = "OR14: ")]
+fn known_bug_or14_as_root_fsck_links_files_on_full_servers() {
+    play("OR14");
+}
+
+#[test]
+#[should_panic(expected = "OR9: ")]
+fn known_bug_or9_as_root_a_linked_file_keeps_no_unused_code_in_use() {
+    play("OR9");
+}
+
+#[test]
 fn as_root_a_refused_clone_does_not_take_over() {
     play_up_to(1, "OP8");
 }

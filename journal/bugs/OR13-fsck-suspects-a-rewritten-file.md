@@ -1,0 +1,21 @@
+# OR13. After a restore, `fsck` can call a sound file suspect
+
+Status: open
+
+Found by independent testing of the operator's tools, by a model, at e7a6d55.
+
+## How it showed
+
+A suspect file was rewritten after the backup. After the restore `fsck` named it, though it read right.
+
+## Cause
+
+`fsck` takes the file's generation from tables that have forgotten the truncate.
+
+## Proposed fix
+
+It could use the generation that the servers show. Nothing has been tried yet.
+
+## Test
+
+`known_bug_or13_as_root_fsck_passes_a_rewritten_file_after_a_restore` plays [`or13.py`](../../testing/scenes/tests/or13.py).

@@ -1,0 +1,47 @@
+"""A restore forgets that a paused job's file was taken over. The job wakes, opens it again, and destroys its successor's checkpoint.
+
+Control: no restore.
+"""
+
+import subprocess
+import sys
+import time
+
+from cluster import Cluster
+from runbook import MiB, backup, differ, must, read, restore
+from verdict import CONTROL, conclude
+
+cluster = Cluster(4).launch()
+a, b = cluster.mount("a"), cluster.mount("b")
+JOB = """
+import os, sys
+for line in sys.stdin:
+    fd = os.open(sys.argv[1], os.O_CREAT | os.O_WRONLY | os.O_TRUNC); os.write(fd, line[0].encode() * (1 << 20)); os.fsync(fd); os.close(fd)
+    print('saved', flush=True)
+"""
+
+
+def job(mount):
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+    return subprocess.Popen(
+        [sys.executable, "-c", JOB, mount / "checkpoint"], **pipes, text=True, start_new_session=True
+    )
+
+
+old = job(a)
+old.stdin.write("o\n")
+old.stdin.flush()
+old.stdout.readline()
+time.sleep(2)
+file = backup()
+cluster.pause("a")
+time.sleep(25)
+assert job(b).communicate("n\n")[0] == "saved\n"
+if not CONTROL:
+    restore(cluster, file)
+must("fsck")
+cluster.resume("a")
+time.sleep(5)
+said = old.communicate("O\n")[0].strip().rpartition("\n")[2]
+wrong = differ(read(cluster.mount("c") / "checkpoint"), b"n" * MiB)
+conclude(bool(wrong), f"the old job's next checkpoint: {said}; the successor's file: {wrong or 'whole'}")

@@ -1,0 +1,31 @@
+"""After a restore, a descriptor changes a file that the restore has made immutable again.
+
+Control: no restore.
+"""
+
+import os
+import time
+
+from cluster import Cluster, run
+from runbook import attempt, backup, must, read, restore, save
+from verdict import CONTROL, conclude
+
+cluster = Cluster(6).launch("2+2")
+mount = cluster.mount("a")
+must("code", "add", "4+2")
+path = mount / "f"
+save(path, b"old")
+time.sleep(2)
+run("chattr", "+i", path)
+file = backup()
+run("chattr", "-i", path)
+fd = os.open(path, os.O_WRONLY)
+if not CONTROL:
+    restore(cluster, file)
+must("fsck")
+other = cluster.mount("b")
+flags = run("lsattr", other / "f").split()[0]
+wrote = attempt(os.pwrite, fd, b"new", 0)
+conclude(
+    "i" in flags and read(other / "f") != b"old", f"lsattr: {flags}; write: {wrote}; the file: {read(other / 'f')}"
+)
