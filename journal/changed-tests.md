@@ -134,6 +134,7 @@ Each verdict is that of a model which tested the fix and did not write it.
 | Three tests that count the service's requests (`coherence`, `stragglers`, `failover`) accept one `RaiseFloors` for each `fsync` while a server is down (EX3). | Weaker, by design. Not yet judged |
 | `a_dead_write_that_only_an_unheard_member_knows_…` has the members free their fragments, since no pile is freed unsettled. | Not yet judged |
 | The model's `without-vouching-as-holder` and `without-copied-mark` now pass, because there is a third mark. Their rules stay as margin. | Not yet judged |
+| Drawn seeds need not reach `offer outvoted` or `staged for a fill`. Few of their writes are offers now, and 600 reached those once and never. Two sabotages' scenes demand them. | Weaker. Not yet judged |
 | Three tests of untraced callers demanded `EBUSY` for an append, `ENOLCK` for a lock and a wrong position. They now demand success and the right position. `mounted/blind.rs` demands the two refusals after a pause. | Not yet judged |
 | EX6's scene raced for 120 s when it passed. A test of 12 fresh files replaces it, and also demands every byte. | Not yet judged |
 | KE7's test let the successor store beside the fenced job and ignored the result. Since PG1, two tests demand `SIGBUS` for a mapper that was there first, and `EIO` for a later open. Both still demand that only the successor's stores land. | As strict about the bytes. Weaker about the successor, whose mapping had to work again once the old job closed. That is by design: the two share one page, so the only other outcomes are to land the old stores or to drop the new ones in silence. |

@@ -24,7 +24,7 @@ Both old disks are then recognised, and reads fail. [synced-evidence.md](../sync
 ## Test
 
 In `sim/src/scenarios/old_disks.rs`: `two_old_disks_hide_no_write_that_was_synced_just_before`, whose scene catches the sabotage `SyncWithoutEvidence`; `a_sync_needs_the_service_only_…`; and `known_bug_ex3_…` for what is left.
-On real processes, [`ex3.py`](../../testing/scenes/tests/ex3.py).
+On real processes, [`ex3.py`](../../testing/scenes/tests/ex3.py), `every_way_to_sync_…` and `a_guest_cannot_make_a_sound_disk_count_as_old`.
 
 ## Cost
 

@@ -44,6 +44,11 @@ const OUT_OF_REACH: &[(&str, &str)] = &[
         "needs a restored service that has placed a group anew; see the tests of membership.rs",
     ),
     (
+        "offer outvoted",
+        "needs a dead offer beside restarts: about 1 seed in 600; the scene of `NeverOutvote` demands it",
+    ),
+    ("staged for a fill", "needs a dead offer on exactly k members; the scene of `FillUnstaged` demands it"),
+    (
         "write has waited for room",
         "needs room to come back during a write: about 1 seed in 100; staged in the node's tests of full disks",
     ),

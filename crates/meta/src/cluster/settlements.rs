@@ -32,14 +32,22 @@ const SWEEP_PERIOD: Duration = Duration::from_secs(2);
 pub type Item = (GroupId, FileId, Epoch);
 
 pub fn note(tables: &mut Tables, sealed: &[(At, FileId, Epoch)]) -> Result<(), Error> {
-    for &(at, file, epoch) in sealed {
-        let key = (at.group.0, file.0);
-        let is_current = tables::groups(tables, &[at.group])?.iter().any(|group| group.at() == at);
-        if is_current && tables.get(SETTLED, &key)? < Some(epoch) {
-            tables.put(SETTLED, &key, &epoch);
+    for (at, file, epoch) in without_notes(tables, sealed)? {
+        if tables::groups(tables, &[at.group])?.iter().any(|group| group.at() == at) {
+            tables.put(SETTLED, &(at.group.0, file.0), &epoch);
         }
     }
     Ok(())
+}
+
+fn without_notes(tables: &Tables, sealed: &[(At, FileId, Epoch)]) -> Result<Vec<(At, FileId, Epoch)>, Error> {
+    let mut unnoted = Vec::new();
+    for &(at, file, epoch) in sealed {
+        if tables.get(SETTLED, &(at.group.0, file.0))? < Some(epoch) {
+            unnoted.push((at, file, epoch));
+        }
+    }
+    Ok(unnoted)
 }
 
 pub fn forget(tables: &mut Tables, announced: &[Item]) -> Result<(), Error> {
@@ -64,10 +72,12 @@ impl Service {
             while !left.is_empty() {
                 self.learn_groups_of(&left)?;
                 let sealed = match self.servers.seal(&left).await {
-                    Ok(sealed) if sealed.is_empty() => break,
-                    Ok(sealed) => sealed,
+                    Ok(sealed) => self.leader.peek(|tables| without_notes(tables, &sealed))?,
                     Err(error) => return Ok(Err(error)),
                 };
+                if sealed.is_empty() {
+                    break;
+                }
                 tracing::debug!(rare = "staged fragments sealed", items = sealed.len());
                 self.leader.propose(None, Command::NoteSettled(sealed.clone())).await?;
                 tracing::debug!(rare = "settlement committed");

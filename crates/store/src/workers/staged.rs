@@ -98,6 +98,9 @@ async fn free_unknown(context: &ShardContext, headers: &[Header]) -> Answer<()> 
         let request = SettleFiles(latest.into_iter().map(|(file, epoch)| (group.id, file, epoch)).collect());
         let outcome = context.server.config.meta.call(request).await;
         tracing::debug!(rare = "files settled to free their leftovers", group = %group.id, ?outcome);
+        if !matches!(outcome, Ok(true)) {
+            sleep(context.server.config.tuning.settle_after).await;
+        }
     }
     Ok(())
 }

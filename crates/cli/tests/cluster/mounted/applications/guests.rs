@@ -467,3 +467,15 @@ async fn a_member_gives_no_receipt_for_a_record_that_it_did_not_keep() {
     client.servers().ask(&guest.group, Seat(0), compaction, Bytes::new()).await.unwrap();
     assert_eq!(guest.write(Seat(0), &header).await.unwrap().receipt, Receipt::default());
 }
+
+#[test]
+fn a_guest_cannot_make_a_sound_disk_count_as_old() {
+    let guest = Guest::new(Right::Write);
+    guest._own.sync_all().unwrap();
+    let before = guest.site.floors_raised();
+    let invented = protocol::position::Position { run: u64::MAX, count: 0 };
+    let positions = guest.group.members.iter().map(|member| (member.server, invented.into())).collect();
+    ask(&guest._own, Question::Exposed(positions)).unwrap();
+    guest._own.sync_all().unwrap();
+    assert_eq!(guest.site.floors_raised(), before);
+}

@@ -75,6 +75,11 @@ impl Site {
         command
     }
 
+    /// How often a client has told the metadata service how far disks have got.
+    fn floors_raised(&self) -> u64 {
+        self.cluster.status().unwrap()["requests"]["RaiseFloors"].as_u64().unwrap_or(0)
+    }
+
     /// How many bytes pass between the kernel and the mounts while `work` runs.
     fn through_mounts(&self, work: impl FnOnce()) -> u64 {
         let pids = [0, 1].map(|mount| self.cluster.pid(Node::Mount(mount)).unwrap());

@@ -306,3 +306,26 @@ fn a_program_with_too_few_descriptors_for_the_servers_writes_through_the_mount()
         assert!(fs::read(site.mount(1).join(limit.to_string())).unwrap() == bytes);
     }
 }
+
+/// EX3.
+#[test]
+fn every_way_to_sync_tells_the_service_of_a_write_that_a_member_has_missed() {
+    let site = Site::new();
+    let source = site.workshop.path().join("source");
+    fs::write(&source, noise(1 << 20)).unwrap();
+    succeed(Command::new(BINARY).arg("setstripe").arg(site.mount(0).join("file")).arg("--count=1"));
+    let layout = Command::new(BINARY).args(["getstripe", "--json"]).arg(site.mount(0).join("file")).output();
+    let layout: serde_json::Value = serde_json::from_slice(&layout.unwrap().stdout).unwrap();
+    let is_member = |&node: &Node| layout["servers"][0]["address"] == site.cluster.address(node);
+    site.cluster.kill((0..).map(Node::Store).find(is_member).unwrap()).unwrap();
+    for is_direct in [false, true] {
+        for (flag, syncs) in [("conv=notrunc", false), ("conv=fsync", true), ("oflag=dsync", true)] {
+            let mut dd = if is_direct { site.run("dd") } else { Command::new("dd") };
+            dd.current_dir(site.mount(0)).arg(format!("if={}", source.display()));
+            dd.args(["of=file", "bs=1M", "conv=notrunc", "status=none", flag]);
+            let before = site.floors_raised();
+            assert_eq!(site.through_mounts(|| _ = succeed(&mut dd)) < 1 << 20, is_direct, "{flag}");
+            assert_eq!(site.floors_raised() > before, syncs, "{flag}, direct: {is_direct}");
+        }
+    }
+}
