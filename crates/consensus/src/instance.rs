@@ -1,6 +1,7 @@
 //! One run of one voter, from the opening of its engine to its failure or its stop.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use engine::Engine;
 use futures::TryFutureExt;
@@ -14,11 +15,12 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::addresses::AddressBook;
+use crate::election_timer::{ElectionTimer, HEARTBEAT_PERIOD};
 use crate::leadership::{self, Failure, Leadership};
 use crate::log::Log;
 use crate::machine::{Machine, Raft};
 use crate::messages::{Body, RaftMessage};
-use crate::network::{Attested, Network, Reply};
+use crate::network::{Attested, Network, PATIENCE, Reply};
 use crate::proof::Proof;
 use crate::read_index::Allegiance;
 use crate::snapshot::{self, Image, Snapshot, Stage};
@@ -28,10 +30,9 @@ use crate::types::{Silence, Types, Vote, VoterId};
 use crate::validate::{check_own, is_credible};
 use crate::{Config, LastStamp, ancestry, transfer};
 
-/// A follower stands for election once it has heard nothing for the greater of these, and then for a random
-/// time between them: about two seconds, or six heartbeats.
-const ELECTION_MILLIS: (u64, u64) = (700, 1200);
-const HEARTBEAT_MILLIS: u64 = 300;
+/// Raft refuses writes unless a majority has answered something that was sent within this time. Just before a reply comes,
+/// the latest such request is two round trips old.
+const LEADER_LEASE: Duration = PATIENCE.saturating_mul(2);
 
 pub(crate) struct Seat {
     pub id: VoterId,
@@ -42,6 +43,7 @@ pub(crate) struct Seat {
     voting: tokio::sync::Mutex<()>,
     /// When a leader last called, or this run began.
     contact: Mutex<Instant>,
+    election_timer: ElectionTimer,
     stage: Stage,
     last_stamp: LastStamp,
 }
@@ -89,9 +91,11 @@ impl Seat {
         let machine = Machine::new(engine.clone(), config.apply);
         let settings = Arc::new(settings(config.tuning.snapshot_every));
         let raft = Raft::new(id, settings, network.clone(), log, machine).await;
+        let raft = raft.map_err(|error| Failure::Raft(error.to_string()))?;
         Ok(Self {
             id,
-            raft: raft.map_err(|error| Failure::Raft(error.to_string()))?,
+            election_timer: ElectionTimer::new(raft.clone(), network.clone()),
+            raft,
             engine: engine.clone(),
             network,
             voting: tokio::sync::Mutex::default(),
@@ -115,7 +119,12 @@ impl Seat {
 
     /// Publishes each tenure that this voter wins, until Raft fails.
     pub async fn run(&self, tenures: &watch::Sender<Option<Leadership>>) -> Failure {
-        leadership::lead(&self.raft, &self.network, &self.engine, tenures).await
+        tokio::select! {
+            biased;
+            failure = leadership::lead(&self.raft, &self.network, &self.engine, tenures) => failure,
+            // This ends only when Raft stops, and the other branch says why.
+            Ok(never) = self.election_timer.run() => match never {},
+        }
     }
 
     /// Stops Raft.
@@ -159,7 +168,10 @@ impl Seat {
                 Ok(wire::encode(&()))
             }
             Body::Append(request) => self.append(request).await,
-            Body::PreVote(request) => self.attest(self.raft.pre_vote(request)).await,
+            Body::PreVote(request) => match self.election_timer.release_if_silent().await? {
+                true => self.attest(self.raft.pre_vote(request)).await,
+                false => Err(Silence::failed("it follows a leader")),
+            },
             Body::Vote(request) => self.vote(request).await,
             Body::TakeOver(request) => reply(self.raft.handle_transfer_leader(request).await),
             Body::Headroom => Ok(wire::encode(&crate::space::room(&self.engine))),
@@ -180,12 +192,14 @@ impl Seat {
             tracing::debug!(rare = "ballot refused again", voter = %self.id, ballot = %request.vote);
             return Err(Silence::AlreadyGranted);
         }
+        self.election_timer.release_if_silent().await?;
         self.attest(self.raft.vote(request)).await
     }
 
     async fn append(&self, mut request: AppendEntriesRequest<Types>) -> Reply {
         *self.contact.lock() = Instant::now();
         self.check_leader(request.vote)?;
+        self.election_timer.hear(request.vote);
         // Only so much is shown to be in this log. `openraft` would remember the rest on trust.
         request.leader_commit = request.leader_commit.min(request.last_log_id());
         let narrow =
@@ -215,9 +229,9 @@ fn reply(result: Result<impl Serialize, impl ToString>) -> Reply {
 
 fn settings(snapshot_every: u64) -> openraft::Config {
     openraft::Config {
-        heartbeat_interval: HEARTBEAT_MILLIS,
-        election_timeout_min: ELECTION_MILLIS.0,
-        election_timeout_max: ELECTION_MILLIS.1,
+        heartbeat_interval: HEARTBEAT_PERIOD.as_millis() as u64,
+        election_timeout_min: PATIENCE.as_millis() as u64,
+        election_timeout_max: LEADER_LEASE.as_millis() as u64,
         enable_pre_vote: Some(true),
         // A leader whose disk has gone back does not know what it wrote in its term.
         enable_leader_restore: Some(false),

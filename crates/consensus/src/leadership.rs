@@ -26,7 +26,7 @@ use crate::read_index::{Muster, Witnesses};
 use crate::tables::{INSTALLING, TENURE};
 use crate::types::{Step, Vote};
 
-/// A leader that no majority has answered for this long has probably been replaced.
+/// A leader that no majority has answered for this long, and for two round trips more, has probably been replaced.
 const SILENCE: Duration = Duration::from_millis(2200);
 /// How often that is checked.
 const WATCH: Duration = Duration::from_millis(500);
@@ -264,7 +264,7 @@ async fn hold(
     let holder = Holder { tenure: Leadership(Arc::new(spell)), published };
     tracing::info!(tenure = number, "leads the metadata service");
     published.send_replace(Some(holder.tenure.clone()));
-    while !holder.tenure.is_over() && has_majority(raft) {
+    while !holder.tenure.is_over() && has_majority(raft, network) {
         sleep(WATCH).await;
     }
 }
@@ -282,9 +282,11 @@ async fn begin(raft: &Raft, salt: u64) -> u64 {
 }
 
 /// A founder is its own majority. It has nobody to hear from, so Raft's record of that only ages.
-fn has_majority(raft: &Raft) -> bool {
+fn has_majority(raft: &Raft, network: &Network) -> bool {
     let metrics = raft.metrics();
     let metrics = metrics.borrow_watched();
     metrics.membership_config.voter_ids().eq([metrics.id])
-        || metrics.last_quorum_acked.is_none_or(|acked| acked.elapsed() < SILENCE)
+        || metrics
+            .last_quorum_acked
+            .is_none_or(|acked| acked.elapsed() < SILENCE + 2 * network.round_trips.slowest())
 }

@@ -30,6 +30,7 @@
 mod addresses;
 mod ancestry;
 mod disk_watchdog;
+mod election_timer;
 mod forgery;
 mod instance;
 mod leadership;
@@ -43,6 +44,7 @@ mod read_index;
 pub mod recovery;
 mod replica;
 mod reply_cache;
+mod round_trips;
 mod runtime;
 mod snapshot;
 mod space;

@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,19 +27,20 @@ use protocol::meta::Voter;
 use protocol::wire;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use transport::{ClusterKey, Link, Message, Service};
 
 use crate::addresses::AddressBook;
 use crate::ancestry::{self, Anchor};
 use crate::messages::{Body, RaftMessage};
 use crate::proof::{self, Doubt, Election, Proof};
+use crate::round_trips::RoundTrips;
 use crate::snapshot::{Image, Page, Snapshot};
 use crate::summary::Summary;
 use crate::types::{Silence, Types, Vote, VoterId};
 use crate::validate::{fit_to, is_reachable};
 
-/// How long a voter has to answer. This bounds no failover: it only starts a lost exchange again.
+/// How long a voter has to answer. This bounds no failover, but one whose round trip is longer counts as cut off.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
 /// How long it has to install a snapshot, and how much longer for each page.
 const INSTALL_PATIENCE: Duration = Duration::from_secs(600);
@@ -70,6 +73,9 @@ pub(crate) struct Network {
     links: Arc<Mutex<BTreeMap<String, Link>>>,
     engine: Engine,
     pub proof: Arc<Proof>,
+    /// Whether a voter with a better log has answered since this one last stood.
+    pub is_outranked: Arc<AtomicBool>,
+    pub round_trips: Arc<RoundTrips>,
     /// This voter's latest.
     election: Arc<Mutex<Option<Arc<Election>>>>,
     /// The members that hold another history, each with the vote by which this voter led when it found that out.
@@ -95,6 +101,8 @@ impl Network {
             links: Arc::default(),
             engine: engine.clone(),
             proof: Arc::new(proof),
+            is_outranked: Arc::default(),
+            round_trips: Arc::default(),
             election: Arc::default(),
             diverged: Arc::default(),
         }
@@ -173,11 +181,13 @@ impl Peer {
         patience: Duration,
         is_credible: impl FnOnce(&T) -> bool,
     ) -> Result<T, Silence> {
+        let sent = matches!(body, Body::Append(_) | Body::PreVote(_) | Body::Vote(_)).then(Instant::now);
         let letter =
             RaftMessage { to: self.id, from: self.network.id, address: self.network.address.clone(), body };
         let link = self.network.link(&self.network.locate(self.id, &self.recorded));
         let call = link.call(Message::new(wire::encode(&letter)));
         let message = timeout(patience, call).await.map_err(Silence::failed)?.map_err(Silence::failed)?;
+        sent.inspect(|sent| self.network.round_trips.record(self.id, sent.elapsed()));
         let reply = wire::decode::<Reply>(&message.head).map_err(Silence::failed)??;
         let reply = wire::decode(&reply).map_err(Silence::failed)?;
         self.network.proof.hear_from(self.id);
@@ -205,6 +215,7 @@ impl Peer {
         let is_credible = |it: &Attested<VoteResponse<Types>>| is_reachable(&it.reply.vote);
         let mut answer = self.ask(body, PATIENCE, is_credible).await?;
         answer.reply.vote = self.disown(answer.reply.vote, sent);
+        self.network.is_outranked.fetch_or(answer.reply.last_log_id > self.network.summary()?.last, Relaxed);
         if answer.reply.vote_granted && !self.network.holds(answer.anchor)? {
             return Err(Silence::Contradicts);
         }

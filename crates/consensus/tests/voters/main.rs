@@ -70,6 +70,27 @@ fn queues_slow_disks_and_a_voter_that_comes_and_goes_cause_no_election() {
 }
 
 #[test]
+fn a_slow_network_keeps_its_leader_and_replaces_a_lost_one() {
+    for usual in [1000, 1400] {
+        scenario(6, async move |cluster| {
+            cluster.world.set_latency(Latency { usual, ..Latency::QUICK });
+            sleep(seconds(30)).await;
+            let (leader, tenure) = timeout(seconds(1), cluster.leader()).await.unwrap();
+            timeout(seconds(90), cluster.append_all(0..10)).await.unwrap();
+            sleep(seconds(60)).await;
+            assert!(!tenure.is_over());
+            cluster.machines[leader].power_off();
+            assert_eq!(timeout(seconds(60), cluster.list()).await, Ok(numbers(10)));
+
+            cluster.world.set_latency(Latency::QUICK);
+            sleep(seconds(15)).await;
+            cluster.machines[cluster.leader().await.0].power_off();
+            assert_eq!(timeout(seconds(3), cluster.append(10)).await, Ok(10));
+        });
+    }
+}
+
+#[test]
 fn a_leader_that_is_cut_off_answers_nothing() {
     scenario(6, async |cluster| {
         let (_, old) = cluster.leader().await;
