@@ -267,6 +267,19 @@ async fn an_administrator_can_switch_capabilities_off_for_the_cluster_and_a_rest
     assert!(matches!(guest.refusal(guest.lookup(guest.file())).await, Some(Refusal::Ahead(_))));
 }
 
+#[test]
+fn switching_capabilities_off_names_a_server_that_has_not_heard() {
+    let site = Site::new();
+    let (cluster, server) = (&site.cluster, harness::Node::Store(4));
+    cluster.pause(server).unwrap();
+    let complaint = cluster.run(&["capabilities", "off"]).unwrap_err().to_string();
+    cluster.resume(server);
+    assert!(
+        complaint.contains("until they do") && complaint.contains(&cluster.address(server)),
+        "{complaint}"
+    );
+}
+
 #[tokio::test]
 async fn a_reader_can_change_nothing() {
     let mut guest = Guest::new(Right::Read);
