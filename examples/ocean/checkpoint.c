@@ -41,6 +41,8 @@ void checkpoint_write(const struct ocean *ocean, const char *path) {
     for (int field = 0; field < FIELDS; field++)
         CHECK(ncmpi_put_vara_all(file, variables[field], part.start, part.size, ocean->field[field], 1, part.cells));
     MPI_Type_free(&part.cells);
+    // Open MPI drops the errors of writes, so only a sync tells that one has failed.
+    CHECK(ncmpi_sync(file));
     CHECK(ncmpi_close(file));
 }
 
