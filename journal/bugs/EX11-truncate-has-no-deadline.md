@@ -1,6 +1,6 @@
 # EX11. A truncate has no deadline
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -14,12 +14,17 @@ Half of the storage servers pause. An `open` with `O_TRUNC` that is under way wa
 
 `client/src/names/truncate.rs` asks for its bar for ever, and waits for the cut with no deadline.
 
-## Proposed fix
+## Fix
 
-One deadline for the whole call. A truncate that is committed may fail too, because its bar holds later writes back.
+The wait for the bar and the wait for the cut each end at the deadline, with a few seconds more for a dead truncater's bar. A truncate that is committed may fail too, as it does when its process is killed: its bar holds later writes back.
+The opens behind it are [EX15](EX15-queued-opens-outlast-their-deadline.md).
 
-Bounding only the first wait was tried, and ended four of seven stuck opens. The rest was not reached.
+Every other use of a link with no deadline was read. Each is in a background task, waits for a lock, or is inside a time-out of its own.
 
 ## Test
 
-`known_bug_ex11_…` plays [`ex11.py`](../../testing/scenes/tests/ex11.py).
+`as_root_a_truncate_ends_by_its_deadline` plays [`ex11.py`](../../testing/scenes/tests/ex11.py).
+
+## Cost
+
+A truncate can give `EIO` and still take effect.

@@ -1,4 +1,5 @@
-"""Twelve processes keep opening files of their own with O_TRUNC. Half of the storage servers pause for eight
+"""Twelve processes keep opening files of their own with O_TRUNC, and twelve more all open one.
+Half of the storage servers pause for eight
 deadlines, and the metadata service runs on. No open should last much over two deadlines.
 
 Control: they open without O_TRUNC.
@@ -24,7 +25,7 @@ names = [str(number) for number in range(12)]
 for name in names:
     os.write(os.open(there / name, os.O_WRONLY | os.O_CREAT), b"x")
 paused = cluster.voters_last(cluster.servers)[:4]
-openers = [opener(name) for name in names]
+openers = [opener(name) for name in names + names[:1] * 12]
 wait_until("the first opens", lambda: all(loop.successes() > 2 for loop in openers))
 cluster.pause(*paused)
 time.sleep(8 * DEADLINE)

@@ -1,4 +1,5 @@
-"""On a mount in a container, 24 processes keep creating files in one directory. The cluster pauses for eight
+"""On a plain mount and on one in a container, 24 processes each keep creating files in one directory.
+The cluster pauses for eight
 deadlines. No open should last much over two.
 
 Control: there is one process.
@@ -14,15 +15,17 @@ from verdict import CONTROL, conclude, wait_until
 DEADLINE = 5
 
 
-def creator(rank):
+def creator(directory, rank):
+    os.chdir(directory)
     return Loop(lambda turn: os.close(os.open(f"{rank}.{turn}", os.O_WRONLY | os.O_CREAT)))
 
 
 cluster = Cluster(4).launch()
-directory = cluster.mount("mount", deadline=DEADLINE, in_container=True) / "directory"
-directory.mkdir()
-os.chdir(directory)
-creators = [creator(rank) for rank in range(1 if CONTROL else 24)]
+creators = []
+for name in ["seen", "unseen"]:
+    directory = cluster.mount(name, deadline=DEADLINE, in_container=name == "unseen") / name
+    directory.mkdir()
+    creators += [creator(directory, rank) for rank in range(1 if CONTROL else 24)]
 wait_until("the first files", lambda: all(loop.successes() > 2 for loop in creators))
 cluster.pause(*cluster.daemons)
 time.sleep(8 * DEADLINE)

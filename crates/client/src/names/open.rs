@@ -207,7 +207,7 @@ impl Client {
     /// Takes a hold that ends other clients' permits to buffer a file, and waits for their buffers.
     pub(super) async fn recall_permits(&self, id: FileId) -> Result<Committed<'_>> {
         tracing::debug!(rare = "truncate recalls permits", file = %id);
-        // The service has checked the caller's right to truncate already.
+        // The caller gets nothing from this open, and may have no right to read.
         let (root, access) = (self.as_user(Credentials::ROOT), Access::READ);
         let open = |hold, intent| root.ask(Open { id, access, truncate: false, hold, intent, bar: None });
         self.with_hold(Intent::default(), open).await

@@ -40,13 +40,20 @@ impl Client {
     /// It is refused with [`Refusal::Recalling`] if it could keep this client from acting on a recall. The caller must then
     /// let those go ahead, wait for [`Self::take_turn`], and say so in `has_turn`.
     pub async fn rename_prepared(&self, rename: Rename, has_turn: bool) -> Result<Vec<(FileId, Place)>> {
+        let mut recalls = Vec::new();
         let Moved { directories, wait } = loop {
             let mover = self.session().current_lease();
             match self.ask(Move { rename: rename.clone(), mover, has_turn }).await {
                 Err(Error::Refused(Refusal::Recalling)) if self.await_turn(true).await? => {}
+                Err(Error::Refused(Refusal::Buffered(id))) => match Box::pin(self.recall_permits(id)).await {
+                    // The name may lead to another file by now.
+                    Err(Error::Refused(Refusal::NotFound)) => {}
+                    recall => recalls.push(recall?),
+                },
                 moved => break moved?,
             }
         };
+        drop(recalls);
         if let Some(wait) = wait {
             self.session().despite_a_lapse(self.meta().with_deadline(None).call(wait)).await??;
         }

@@ -11,6 +11,8 @@ use tokio::time::{Instant, timeout};
 
 use super::open::Committed;
 use super::{Client, Through};
+use crate::data::write::BAR_GRACE;
+use crate::rpc::deadline::shortened;
 use crate::{Error, Liveness, Result};
 
 /// How long to try to measure a file, where a truncate can go on in another way.
@@ -80,11 +82,10 @@ impl Client {
         }
     }
 
-    /// Like the wait for a cut, this waits for as long as one of the file's groups is down.
     async fn raise_bar(&self, truncate: &Truncate<'_>, missed: u8) -> Result<WriteBarrier> {
         let &Truncate { id, size, through } = truncate;
         let open_for_writing = matches!(through, Through::Descriptor(_));
-        let meta = self.meta().with_deadline(Some(self.servers().options().deadline + BAR_REQUEST_HOLD));
+        let mut left = shortened(self.truncate_deadline());
         // The service demands a fence only for other nodes' writers.
         let (mut shortens_by, mut has_fenced) =
             (None, !open_for_writing && self.session().end_callers_earlier_runs(id).await);
@@ -107,9 +108,14 @@ impl Client {
                 has_fenced,
                 shortens_by,
             };
-            match meta.call(call).await? {
+            let asked = Instant::now();
+            match self.meta().with_deadline(Some(self.truncate_deadline())).call(call).await? {
                 Ok(Some(bar)) => return Ok(bar),
-                Ok(None) => {}
+                // The service holds a request no longer, so any more time was a suspension of this process.
+                Ok(None) => {
+                    left =
+                        left.checked_sub(asked.elapsed().min(BAR_REQUEST_HOLD)).ok_or(Error::Unavailable)?
+                }
                 Err(Refusal::Lapsed) => self.session().note_lapse(lease),
                 Err(Refusal::Unfenced) => {
                     self.session().fence_writers(id).await?;
@@ -132,11 +138,17 @@ impl Client {
         }
     }
 
-    /// Waits for the truncate that a reply has committed. It will take effect, so there is no deadline.
+    /// For the bar, and again for the cut. Either may have to wait out a dead truncater's bar and a dead reader's lease.
+    fn truncate_deadline(&self) -> Duration {
+        self.servers().options().deadline.saturating_add(BAR_GRACE)
+    }
+
+    /// Waits for the truncate that a reply has committed. It takes effect even if this fails, but before any later write,
+    /// because its bar stands until then.
     pub(super) async fn await_cut(&self, inode: &Inode) -> Result<()> {
         let Body::File(contents) = &inode.body else { return Ok(()) };
         let cut = AwaitCut { id: inode.attributes.id, generation: contents.generation };
-        let outcome = self.meta().with_deadline(None).call(cut).await;
+        let outcome = self.meta().with_deadline(Some(self.truncate_deadline())).call(cut).await;
         self.session().buffer(inode.attributes.id).inspect(|buffer| buffer.forget_size());
         Ok(outcome??)
     }

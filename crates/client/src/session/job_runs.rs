@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use protocol::namespace::{CheckRun, JobRun};
 use protocol::{FencingToken, FileId};
+use tokio::time::Instant;
 
 use super::Session;
 use crate::{Error, Result};
@@ -19,6 +20,8 @@ pub(super) struct Runs(Vec<Arc<RunStanding>>);
 /// Whether one run's descriptors on a file may write.
 pub(super) struct RunStanding {
     job: JobRun,
+    /// When the job had that age.
+    admitted: Instant,
     /// The highest token that they may use.
     allowed: AtomicU64,
     is_over: AtomicBool,
@@ -31,7 +34,7 @@ impl Runs {
     pub fn admit(&mut self, job: JobRun, token: FencingToken) -> Arc<RunStanding> {
         self.0.retain(|run| Arc::strong_count(run) > 1);
         let (allowed, is_over, asking) = (token.0.into(), false.into(), Default::default());
-        let run = Arc::new(RunStanding { job, allowed, is_over, asking });
+        let run = Arc::new(RunStanding { job, admitted: Instant::now(), allowed, is_over, asking });
         self.0.push(run.clone());
         run
     }
@@ -50,9 +53,10 @@ impl RunStanding {
         if self.is_over.load(SeqCst) { Err(Error::Fenced) } else { Ok(()) }
     }
 
-    /// Whether it is an earlier run of that job.
+    /// Whether it is an earlier run of that job. One with no restart count must also have begun earlier.
     pub fn precedes(&self, job: JobRun) -> bool {
-        self.is_of(job) && self.job.restarts < job.restarts
+        let is_older = self.job.age.saturating_add(self.admitted.elapsed()) > job.age;
+        self.is_of(job) && self.job.restarts < job.restarts && (self.job.restarts > 0 || is_older)
     }
 
     fn is_of(&self, job: JobRun) -> bool {

@@ -312,8 +312,12 @@ impl Session {
             // The file has been closed here, or was deleted while this client had no lease.
             Err(_) => Grant::Nothing,
         };
-        if grant == Grant::AfterRecall && others_may_buffer && !usage.write_only {
-            self.patient.call(AwaitRecall(file)).await?;
+        if others_may_buffer && !usage.write_only {
+            if grant == Grant::AfterRecall {
+                self.patient.call(AwaitRecall(file)).await?;
+            }
+            // One of them may have lost writes since the open, so a reader's sync must ask.
+            self.state.lock().files.entry(file).and_modify(|open| open.may_lack_writes = true);
         }
         // Others may have truncated the file since it was opened. If writes are lost, that must not seem to have come after.
         if matches!(grant, Grant::Permit(_))

@@ -34,10 +34,7 @@ impl Caller {
         // Reading an environment can wait for a page fault, and the rule is safe without it.
         let (process, job) = futures::join!(
             blocking_pool::run(self.uid, JOB_TIMEOUT, move || describe(thread)),
-            blocking_pool::run(self.uid, OPTIONAL_JOB_TIMEOUT, move || job_run(
-                self.uid,
-                &environment_of(thread)?
-            )),
+            blocking_pool::run(self.uid, OPTIONAL_JOB_TIMEOUT, move || job_run(self.uid, thread)),
         );
         Process { job: job.flatten(), ..process.map_or(TIMED_OUT, |it| it.unwrap_or(Process::UNSEEN)) }
     }
@@ -51,18 +48,30 @@ fn describe(thread: Thread) -> Option<Process> {
     // If the session's leader has gone, as after `nohup`, the caller's oldest ancestor in the session stands for it.
     let ancestors = || std::iter::successors(Some(process), |child| member(child.stat_field(PARENT)?));
     let session_start = member(session).or_else(|| ancestors().last())?.stat_field(START).unwrap_or(start);
-    let now = Duration::try_from(clock_gettime(ClockId::Boottime)).ok()?;
-    // A start is rounded down, so it may have been up to a tick later.
-    let age = |start: u64| now.saturating_sub(Duration::from_millis((start + 1) * TICK.as_millis() as u64));
     Some(Process {
         session: session_start << 24 ^ session,
-        session_age: age(session_start),
-        age: age(start),
+        session_age: age(session_start)?,
+        age: age(start)?,
         job: None,
     })
 }
 
-fn job_run(user: u32, environment: &[u8]) -> Option<JobRun> {
+fn age(start: u64) -> Option<Duration> {
+    let now = Duration::try_from(clock_gettime(ClockId::Boottime)).ok()?;
+    // A start is rounded down, so it may have been up to a tick later.
+    Some(now.saturating_sub(Duration::from_millis((start + 1) * TICK.as_millis() as u64)))
+}
+
+fn job_run(user: u32, thread: Thread) -> Option<JobRun> {
+    let environment = &environment_of(thread)?;
+    let id = variable_in(environment, JOB_ID)?;
+    let parent_in_job = |child: &Thread| {
+        let parent = Thread(child.stat_field(PARENT)?.try_into().ok()?);
+        (variable_in(&environment_of(parent)?, JOB_ID)? == id).then_some(parent)
+    };
+    let process = Thread(thread.process().ok()?.as_raw_pid().unsigned_abs());
+    let start =
+        std::iter::successors(Some(process), parent_in_job).filter_map(|it| it.stat_field(START)).min()?;
     let number = |name| str::from_utf8(variable_in(environment, name)?).ok()?.parse::<u64>().ok();
     // Two clusters can share the file system, and each counts its own jobs.
     let cluster = variable_in(environment, "SLURM_CLUSTER_NAME").map_or(0, layout::Fingerprint::of);
@@ -71,6 +80,7 @@ fn job_run(user: u32, environment: &[u8]) -> Option<JobRun> {
         id: number(JOB_ID)? ^ cluster << 32,
         restarts: number("SLURM_RESTART_COUNT").unwrap_or(0),
         step: number("SLURM_STEP_ID"),
+        age: age(start)?,
     })
 }
 

@@ -22,6 +22,7 @@ use crate::failure::{self, Failure, Result};
 use crate::kernel::claims::outlast_claim;
 use crate::kernel::size::state::Offset;
 use crate::kernel::write::{Placement, Write};
+use crate::limits::kernel_queues::WRITE_BACK;
 use crate::nodes::file_of;
 use crate::ops::locks::LockRequest;
 use crate::volume::Volume;
@@ -120,7 +121,7 @@ impl Dispatcher {
             self.volume.recent_users.note(caller.uid);
         }
         let (work, span) = (work(self.volume.clone(), caller), span(asked));
-        let (volume, work, operation) = (self.volume.clone(), Box::pin(work), asked.0);
+        let (volume, work, operation) = (self.volume.clone(), Box::pin(work), (asked.0, asked.1));
         Box::pin(async move {
             let work = volume
                 .kernel_queues
@@ -241,9 +242,9 @@ impl Dispatcher {
             );
         }
         let _in_span = span(asked).entered();
-        let (liveness, give_up) = match write.is_of_mapped_pages() {
-            true => (Liveness::default(), GiveUpOn::Nothing),
-            false => (caller.liveness(), on_death(&caller)),
+        let (liveness, give_up, operation) = match write.is_of_mapped_pages() {
+            true => (Liveness::default(), GiveUpOn::Nothing, WRITE_BACK),
+            false => (caller.liveness(), on_death(&caller), "write"),
         };
         let (volume, stored) = (self.volume.clone(), self.volume.take_in(write.clone(), bytes));
         let (waiting, stored) = (volume.clone(), Box::pin(stored));
@@ -253,7 +254,7 @@ impl Dispatcher {
             }
             waiting
                 .kernel_queues
-                .within_deadline(waiting.files.deadline(), "write", caller.thread, stored)
+                .within_deadline(waiting.files.deadline(), (operation, node), caller.thread, stored)
                 .await
         };
         let work = unless(

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::schema::Node;
 use super::takeovers::{self, Actor, Lineage, Takeover, Use};
 use super::{
-    Change, Outcome, Stop, answer, cache, encode, entries, holds, lost_buffers, require, runs, writers,
+    Change, Outcome, Stop, answer, cache, encode, entries, holds, lost_buffers, permits, require, runs,
+    writers,
 };
 
 /// As the log holds it.
@@ -36,8 +37,9 @@ impl crate::Proposal for Command {
 }
 
 /// Applies a committed command.
-pub fn apply(tables: &mut Tables, Command { signature, mut inner }: Command) -> Result<Outcome, Error> {
+pub fn apply(tables: &mut Tables, Command { mut signature, mut inner }: Command) -> Result<Outcome, Error> {
     let (change, now) = (inner.change.clone(), inner.now);
+    runs::identify(tables, &mut signature.actor)?;
     if let Err(stop) = signature.check(tables, &change) {
         return encode::<()>(Err(stop));
     }
@@ -73,6 +75,16 @@ impl Signature {
                 super::remove::require_no_entries(tables, other)?;
             }
             require(present == Some(*id), Refusal::Displaced)?;
+        }
+        // Another node's buffer may yet be lost, and then the file must not have taken another's place.
+        if let Change::Move(call, _) = change
+            && matches!(call.mode, RenameMode::Replace | RenameMode::Exchange)
+            && let Some((source, target)) =
+                entries::id_at(tables, &call.from)?.zip(entries::id_at(tables, &call.to)?)
+        {
+            for file in [source].into_iter().chain((call.mode == RenameMode::Exchange).then_some(target)) {
+                permits::require_none_but(tables, file, Some(self.lease))?;
+            }
         }
         if !self.gaps.is_empty() {
             for (id, usage) in uses(tables, change)? {

@@ -117,7 +117,12 @@ pub fn is_exclusive(tables: &Tables, file: FileId) -> Result<bool, Error> {
 
 /// Refuses a truncate while another client may have buffered writes, because they would land after the cut.
 pub fn check_truncate(tables: &Tables, file: FileId, caller: Option<LeaseId>) -> Result<(), Stop> {
-    for issued in on(tables, file).filter(|_| !sabotaged(Sabotage::TruncateUnderBuffers)) {
+    if sabotaged(Sabotage::TruncateUnderBuffers) { Ok(()) } else { require_none_but(tables, file, caller) }
+}
+
+/// Has the caller recall the other clients' permits, if there are any.
+pub fn require_none_but(tables: &Tables, file: FileId, caller: Option<LeaseId>) -> Result<(), Stop> {
+    for issued in on(tables, file) {
         require(Some(issued?.hold.lease) == caller, Refusal::Buffered(file))?;
     }
     Ok(())

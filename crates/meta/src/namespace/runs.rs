@@ -23,13 +23,13 @@ const WRITING: Table<(u64, u64, u64), Writing> = Table::new(214);
 
 /// Beyond this many of a user's restarted jobs, the one that was restarted first is forgotten.
 const JOBS_PER_USER_MAX: usize = 4096;
-/// Slurm uses ids again. A job whose session begins this long after a restart takes that restart's row, whatever its count.
+/// Slurm uses ids again. A job that begins this long after a restart takes that restart's row, whatever its count.
 const ID_REUSE_AGE: Duration = Duration::from_hours(24);
 
 #[derive(Serialize, Deserialize)]
 struct Latest {
     restarts: u64,
-    /// When the first of its processes to make a change began.
+    /// When the script or task that made its first change began.
     began: Timestamp,
 }
 
@@ -42,12 +42,29 @@ struct Writing {
     token: FencingToken,
 }
 
-/// Whether the actor's run is over. A session that began after the restart is no part of an earlier run, though it may lack
-/// the count: think of a login to the job's node.
+impl Latest {
+    fn has_had_its_id_reused_by(&self, actor: &Actor) -> bool {
+        Duration::from_nanos(actor.job_began.0.saturating_sub(self.began.0)) >= ID_REUSE_AGE
+    }
+}
+
+/// An actor with no restart count belongs to the latest run if it joined the job after that began, as a login to its node does.
+pub fn identify(tables: &Tables, actor: &mut Actor) -> Result<(), Error> {
+    if let Some(job @ JobRun { restarts: 0, .. }) = actor.job
+        && let Some(latest) = tables.get(LATEST, &(job.user.into(), job.id))?
+        && latest.began <= actor.job_began
+        && !latest.has_had_its_id_reused_by(actor)
+    {
+        actor.job = Some(JobRun { restarts: latest.restarts, ..job });
+    }
+    Ok(())
+}
+
+/// Whether an [identified](identify) actor's run is over.
 pub fn is_over(tables: &Tables, actor: &Actor) -> Result<bool, Error> {
     let Some(job) = actor.job else { return Ok(false) };
     let latest = tables.get(LATEST, &(job.user.into(), job.id))?;
-    Ok(latest.is_some_and(|it| job.restarts < it.restarts && actor.session_began < it.began))
+    Ok(latest.is_some_and(|it| job.restarts < it.restarts && !it.has_had_its_id_reused_by(actor)))
 }
 
 /// Takes note of an actor that makes a change, and fences its earlier runs on the file that it is `to_write`.
@@ -74,8 +91,7 @@ fn note_restart(
 ) -> Result<(), Error> {
     let user = u64::from(user);
     if let Some(latest) = tables.get(LATEST, &(user, id))? {
-        let age = Duration::from_nanos(actor.session_began.0.saturating_sub(latest.began.0));
-        if restarts <= latest.restarts && age < ID_REUSE_AGE {
+        if restarts <= latest.restarts && !latest.has_had_its_id_reused_by(actor) {
             return Ok(());
         }
     } else {
@@ -86,7 +102,7 @@ fn note_restart(
             tables.delete(LATEST, oldest);
         }
     }
-    tables.put(LATEST, &(user, id), &Latest { restarts, began: actor.began });
+    tables.put(LATEST, &(user, id), &Latest { restarts, began: actor.job_began });
     Ok(())
 }
 

@@ -47,9 +47,11 @@ const RETURN_SKEW: Duration = Duration::from_secs(60);
 pub struct Actor {
     /// None in a takeover that has refused a sleeper, and so is known to matter.
     session: Option<u64>,
-    pub(super) session_began: Timestamp,
-    pub(super) began: Timestamp,
+    session_began: Timestamp,
+    began: Timestamp,
+    /// Without its age, so that the ranks of a step have equal ones.
     pub(super) job: Option<JobRun>,
+    pub(super) job_began: Timestamp,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -90,7 +92,9 @@ enum Taker {
 impl Actor {
     pub fn new(process: Process, now: Timestamp) -> Self {
         let [session_began, began] = [process.session_age, process.age].map(|age| before(now, age));
-        Self { session: Some(process.session), session_began, began, job: process.job }
+        let job_began = process.job.map_or(Timestamp(0), |job| before(now, job.age));
+        let job = process.job.map(|job| JobRun { age: Duration::ZERO, ..job });
+        Self { session: Some(process.session), session_began, began, job, job_began }
     }
 
     fn is_in_job(&self) -> bool {

@@ -20,7 +20,8 @@ struct Job {
 
 impl Job {
     fn start(site: &Site, client: &Client, restarts: Option<u64>) -> Self {
-        let run = restarts.map(|restarts| JobRun { user: 0, id: 7, restarts, step: Some(0) });
+        let run =
+            restarts.map(|restarts| JobRun { user: 0, id: 7, restarts, step: Some(0), age: seconds(0) });
         Self {
             client: client.clone(),
             session: site.world.elapsed().as_nanos() as u64,
@@ -30,8 +31,11 @@ impl Job {
     }
 
     fn scope<F: Future>(&self, work: F) -> impl Future<Output = F::Output> {
-        let &Self { session, began, run: job, .. } = self;
-        let process = move || Process { session, session_age: began.elapsed(), age: began.elapsed(), job };
+        let &Self { session, began, run, .. } = self;
+        let process = move || {
+            let age = began.elapsed();
+            Process { session, session_age: age, age, job: run.map(|run| JobRun { age, ..run }) }
+        };
         client::on_behalf_of(move || std::future::ready(process()).boxed(), work)
     }
 
@@ -46,7 +50,12 @@ impl Job {
     /// Acts through a new process, as a shell does.
     async fn spawn(&self, script: &str) -> Result<()> {
         let (session, session_age, age) = (self.session, self.began.elapsed(), seconds(1) / 100);
-        let child = Process { session, session_age, age, job: self.run };
+        let child = Process {
+            session,
+            session_age,
+            age,
+            job: self.run.map(|run| JobRun { age: session_age, ..run }),
+        };
         act_as(child, &self.client, script).await
     }
 

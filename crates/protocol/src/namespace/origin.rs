@@ -75,10 +75,12 @@ pub struct JobRun {
     pub user: u32,
     /// `SLURM_JOB_ID`, which a requeue keeps. Its upper half stands for `SLURM_CLUSTER_NAME`.
     pub id: u64,
-    /// `SLURM_RESTART_COUNT`, which a requeue raises.
+    /// `SLURM_RESTART_COUNT`, which a requeue raises. The first run lacks it, but so does a login to the job's node.
     pub restarts: u64,
     /// `SLURM_STEP_ID`. The batch script has none.
     pub step: Option<u64>,
+    /// How long ago the caller's oldest ancestor in the job began: the batch script, a step's task or a login.
+    pub age: Duration,
 }
 
 /// Asks whether a later run of a job has fenced this run's descriptors on a file. They ask once for each new fencing token.

@@ -15,10 +15,11 @@ fn play(id: &str) {
     play_up_to(PLAYS, id);
 }
 
+/// A play that could not set its scene up does not count.
 fn play_up_to(plays: usize, id: &str) {
     let began = Instant::now();
-    let mut has_passed = false;
-    for _ in (0..plays).take_while(|_| began.elapsed() < LAST_START) {
+    let mut passes = 0;
+    for _ in (0..PLAYS).take_while(|_| began.elapsed() < LAST_START) {
         let mut scene = Command::new(RUN);
         scene.arg(id.to_lowercase()).env("STRIPELINE", env!("CARGO_BIN_EXE_stripeline"));
         let output = scene.stderr(Stdio::inherit()).output().expect("the scene starts");
@@ -26,11 +27,14 @@ fn play_up_to(plays: usize, id: &str) {
         println!("{}: {said}", output.status);
         match said.lines().last().and_then(|line| line.split_once(": ")) {
             Some(("BUG", what)) => panic!("{id}: {what}"),
-            Some(("ok", _)) => has_passed = true,
+            Some(("ok", _)) => passes += 1,
             _ => {}
         }
+        if passes == plays {
+            break;
+        }
     }
-    assert!(has_passed, "no play reached a verdict");
+    assert!(passes > 0, "no play reached a verdict");
 }
 
 #[test]
@@ -46,6 +50,33 @@ fn as_root_a_file_whose_buffer_was_lost_is_not_published() {
 #[test]
 fn as_root_an_old_job_is_refused_after_its_mount_is_restarted() {
     play_up_to(1, "RQ5");
+}
+
+#[test]
+#[should_panic(expected = "CT1: ")]
+fn known_bug_ct1_as_root_a_requeued_jobs_processes_need_no_restart_count() {
+    play("CT1");
+}
+
+#[test]
+fn as_root_an_earlier_run_cannot_escape_into_a_new_session() {
+    play_up_to(1, "CT2");
+}
+
+#[test]
+fn as_root_a_rename_over_a_file_waits_for_a_dead_nodes_buffer() {
+    play_up_to(1, "CT9");
+}
+
+#[test]
+fn as_root_a_sync_beside_a_writer_reports_another_nodes_lost_buffer() {
+    play_up_to(1, "CT10");
+}
+
+#[test]
+#[should_panic(expected = "CT11: ")]
+fn known_bug_ct11_as_root_an_earlier_runs_write_costs_another_job_nothing() {
+    play("CT11");
 }
 
 #[test]
@@ -185,9 +216,8 @@ fn as_root_saved_bytes_under_a_dead_write_can_be_read_with_two_servers_down() {
 }
 
 #[test]
-#[should_panic(expected = "EX12: ")]
-fn known_bug_ex12_as_root_names_can_be_made_on_a_slow_network() {
-    play("EX12");
+fn as_root_names_can_be_made_on_a_slow_network() {
+    play_up_to(1, "EX12");
 }
 
 #[test]
@@ -227,9 +257,8 @@ fn known_bug_ex11_as_root_a_truncate_ends_by_its_deadline() {
 }
 
 #[test]
-#[should_panic(expected = "EX15: ")]
-fn known_bug_ex15_as_root_queued_opens_end_by_their_deadline() {
-    play("EX15");
+fn as_root_queued_opens_end_by_their_deadline() {
+    play_up_to(1, "EX15");
 }
 
 #[test]
@@ -277,4 +306,34 @@ fn as_root_an_untouched_mapping_outlasts_a_stat_during_a_rewrite() {
 #[test]
 fn as_root_lapses_at_several_servers_take_no_more_threads_than_one() {
     play_up_to(1, "PG2");
+}
+
+#[test]
+#[should_panic(expected = "CR1: ")]
+fn known_bug_cr1_as_root_a_synced_truncate_survives_two_old_disks() {
+    play("CR1");
+}
+
+#[test]
+#[should_panic(expected = "CR2: ")]
+fn known_bug_cr2_as_root_a_write_that_another_node_synced_survives_two_old_disks() {
+    play("CR2");
+}
+
+#[test]
+#[should_panic(expected = "CR3: ")]
+fn known_bug_cr3_as_root_a_sync_does_not_wait_for_a_paused_server() {
+    play("CR3");
+}
+
+#[test]
+#[should_panic(expected = "CR4: ")]
+fn known_bug_cr4_as_root_a_full_server_beside_a_dead_one_gives_enospc() {
+    play("CR4");
+}
+
+#[test]
+#[should_panic(expected = "CR5: ")]
+fn known_bug_cr5_as_root_a_full_cluster_can_grow() {
+    play("CR5");
 }
