@@ -7,7 +7,7 @@ A second reading of the existing tests that were changed or deleted after `1ce8a
 | change | why |
 |---|---|
 | RQ5's test hands the first client's gaps to the second, on the same machine | A mount now does that. The second client used to be on another machine, which no process can move to. `rq5.py` restarts a real mount. |
-| `a_log_may_abandon_…` demands that `fsync` fails before a failure is abandoned | The old expectation was the bug US2. It still demands that the log can go on. |
+| `a_log_may_abandon_…` demands that `fsync` fails before a failure is abandoned | The old expectation was the bug US2. It still demands that the log can go on, and `known_bug_ct12_…` keeps the old expectation. |
 | HI5's test also tries a rename and a listing | Stricter. |
 
 ## The cluster's tests

@@ -23,4 +23,4 @@ The first fix waited for no `fsync`, and lost data ([US2](US2-rewritten-header-h
 
 ## Cost
 
-SQLite has one more commit fail.
+SQLite has one more commit fail ([CT12](CT12-sqlite-has-one-more-commit-fail.md)).

@@ -26,7 +26,7 @@ use rustix::process::{
 
 use crate::descriptor::Descriptor;
 use crate::process::Process;
-use crate::{HeldSignals, Shortcut, lock};
+use crate::{HeldSignals, Shortcut, interposers, lock};
 
 /// How often the waiting thread looks for signals. It counts these and not the time, which also passes while it is suspended.
 const TICK: Duration = Duration::from_millis(250);
@@ -82,9 +82,13 @@ pub fn delegate<T: Send>(
     if IS_DEPUTY.get() || call.right == Right::Write && is_write_special(fd) {
         return None;
     }
+    if interposers::are_present() {
+        descriptor.report_obstacle(Obstacle::Interposer);
+        return None;
+    }
     // Our threads reserve hundreds of MiB that the program may need, and an allocation that fails would abort it.
     if [Resource::As, Resource::Data].into_iter().any(is_limited) {
-        Process::existing()?.report(&descriptor, Obstacle::MemoryLimit);
+        descriptor.report_obstacle(Obstacle::MemoryLimit);
         return None;
     }
     // No thread is started, and no descriptor copied, for a call that the mount would not allow.
@@ -107,7 +111,7 @@ pub fn delegate<T: Send>(
     let deputy = Deputy(handover.clone());
     process.start_thread(move || _ = deputy.serve(number, call, grant));
     if !handover.wait() {
-        process.report(&descriptor, Obstacle::NoThread);
+        descriptor.report_obstacle(Obstacle::NoThread);
     }
     outcome
 }

@@ -3,12 +3,12 @@
 use std::ffi::CStr;
 use std::io::{self, IoSlice};
 use std::os::fd::{AsRawFd, BorrowedFd};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use layout::Layout;
 use protocol::ServerId;
 use protocol::guest::{
-    self, AfterAppend, LARGE_BUFFER, Question, Right, SMALL_BUFFER, Shift, Told, Transfer,
+    self, AfterAppend, LARGE_BUFFER, Obstacle, Question, Right, SMALL_BUFFER, Shift, Told, Transfer,
 };
 use protocol::position::SignedPosition;
 use protocol::{Group, GroupId, wire};
@@ -73,9 +73,11 @@ pub fn sync_mount(fd: BorrowedFd) -> io::Result<()> {
         .map_or(Ok(()), |it| Ok(it.try_ask(&Question::SyncAll).map(drop)?))
 }
 
-/// Waits for a file's buffered writes, if it is on a mount.
+/// Waits for a file's buffered writes, if it is on a mount. If it fails, the next `fsync` still does.
 pub fn sync_file(fd: BorrowedFd) -> io::Result<()> {
-    Descriptor::recognize(fd).filter(Descriptor::is_of_mount).map_or(Ok(()), |_| Ok(fdatasync(fd)?))
+    let Some(descriptor) = Descriptor::recognize(fd).filter(Descriptor::is_of_mount) else { return Ok(()) };
+    descriptor.try_ask(&Question::Drain)?;
+    Ok(fdatasync(fd)?)
 }
 
 /// Corrects the position after an append, if the file is on a mount. It is safe in a signal handler, but may change `errno`.
@@ -269,6 +271,15 @@ impl<'a> Descriptor<'a> {
     /// Mappings, `copy_file_range` and asynchronous reads stop at the size that the kernel believes in.
     pub(crate) fn note_growth(&self, last: u64) {
         self.ask(&Question::Grown { last });
+    }
+
+    /// Has the mount log the first obstacle that this process meets. It allocates nothing.
+    pub(crate) fn report_obstacle(&self, obstacle: Obstacle) {
+        static REPORTER: AtomicU32 = AtomicU32::new(0);
+        let process = std::process::id();
+        if REPORTER.swap(process, Relaxed) != process && self.ask(&Question::Hindered(obstacle)).is_none() {
+            REPORTER.store(0, Relaxed);
+        }
     }
 
     /// Tells the mount of the tally, if that is due.

@@ -12,6 +12,7 @@
 
 mod deputy;
 mod descriptor;
+mod interposers;
 mod mount_liveness;
 mod mount_session;
 mod pool;

@@ -8,17 +8,17 @@
 //! the library, or one that has used it. The last keeper closes it, and waits for that, as it ends.
 
 use std::ffi::c_void;
-use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicPtr, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 use std::{mem, ptr};
 
-use protocol::guest::{Obstacle, Question};
+use protocol::guest::Obstacle;
 use rustix::process::{Resource, getrlimit};
 
 use crate::descriptor::{Descriptor, Pass};
 use crate::mount_session::{MountSession, Visit};
 use crate::runtime::Annex;
-use crate::{lock, uncancelled};
+use crate::{interposers, lock, uncancelled};
 
 static CURRENT: AtomicPtr<Process> = AtomicPtr::new(ptr::null_mut());
 
@@ -34,7 +34,9 @@ static KEPT: LazyLock<Option<libc::pthread_key_t>> = LazyLock::new(|| {
 #[unsafe(link_section = ".init_array")]
 static ON_LOAD: extern "C" fn() = {
     extern "C" fn on_load() {
-        Process::current();
+        if !interposers::are_present() {
+            Process::current();
+        }
     }
     on_load
 };
@@ -51,7 +53,6 @@ pub(crate) struct Process {
     keepers: AtomicUsize,
     annex: OnceLock<Option<Annex>>,
     stays: Mutex<Vec<Arc<MountSession>>>,
-    has_reported: AtomicBool,
     /// Those of all `stays`, whose lock a program's thread must not wait for.
     server_count: AtomicUsize,
     /// Each deputy has a clone.
@@ -72,18 +73,6 @@ impl Process {
             unsafe { libc::pthread_setspecific(key, ptr::from_ref(process).cast()) };
             Some(process)
         })
-    }
-
-    /// The same if there is one already. This allocates nothing, and makes no keeper.
-    pub(crate) fn existing() -> Option<&'static Self> {
-        Self::if_ours(CURRENT.load(SeqCst))
-    }
-
-    /// Has the mount log the first obstacle that this process meets.
-    pub(crate) fn report(&self, descriptor: &Descriptor, obstacle: Obstacle) {
-        if !self.has_reported.swap(true, SeqCst) && descriptor.ask(&Question::Hindered(obstacle)).is_none() {
-            self.has_reported.store(false, SeqCst);
-        }
     }
 
     /// Counts one more deputy, for as long as the result lives. `None` if stalled calls could then leave no descriptor for the
@@ -147,7 +136,7 @@ impl Process {
         let needed = self.descriptors_needed();
         let is_enough = allows_descriptors(needed);
         if !is_enough {
-            self.report(descriptor, Obstacle::DescriptorLimit(needed));
+            descriptor.report_obstacle(Obstacle::DescriptorLimit(needed));
         }
         is_enough
     }

@@ -8,6 +8,7 @@
 //!
 //! - stdio drops a buffer that it could not write, and puts the *next* one in its place. So if other bytes take the place of failed
 //!   ones, one more `fsync` fails. The failed bytes are gone by then, so each write's [`Fingerprint`] is taken as it arrives.
+//!   Only a whole repeat can match that, so a part of one counts as other bytes, even if the rest is cut off.
 //! - A database sees the error, and abandons the end of its log by writing further back. But Open MPI drops the error, and PnetCDF
 //!   then goes back to its header. So a write further back abandons only those failures that an `fsync` has already reported.
 
@@ -69,6 +70,11 @@ impl Unrepeated {
         (end == self.place.end).then_some(found == self.expected)
     }
 
+    /// Whether some of its place has been written again. Those bytes count as other bytes until the rest has come.
+    fn is_begun(&self) -> bool {
+        self.found_until > self.place.start
+    }
+
     fn offset(&self) -> u64 {
         if self.is_append { u64::MAX } else { self.place.start }
     }
@@ -107,8 +113,12 @@ impl Missing {
     }
 
     fn still_matters(&self) -> bool {
-        self.file.strong_count() > 0
-            && (self.at_end > 0 || !self.ranges.is_empty() || self.doubted_from.is_some())
+        let has_doubt = self.doubted_from.is_some() || self.unrepeated.iter().any(Unrepeated::is_begun);
+        self.file.strong_count() > 0 && (self.lacks_bytes() || has_doubt)
+    }
+
+    fn lacks_bytes(&self) -> bool {
+        self.at_end > 0 || !self.ranges.is_empty()
     }
 
     fn doubt(&mut self, from: u64) {
@@ -206,8 +216,15 @@ impl FailedWrites {
         self.reduce(file, |missing| {
             missing.ranges.take(&(size..u64::MAX));
             missing.at_end = 0;
-            missing.doubted_from.take_if(|from| *from >= size);
-            missing.unrepeated.retain(|failed| failed.offset() < size);
+            // Where appends have landed is not known, so only emptying the file is sure to remove them.
+            let keeps_appends = size > 0 && missing.appended > 0;
+            missing
+                .doubted_from
+                .take_if(|from| if *from == u64::MAX { !keeps_appends } else { *from >= size });
+            missing.unrepeated.retain(|failed| match failed.is_append {
+                true => size > 0 && missing.appended > failed.place.start,
+                false => failed.place.start < size,
+            });
         });
     }
 
@@ -217,9 +234,19 @@ impl FailedWrites {
         self.reduce(file.handle.id(), |missing| {
             if missing.is_of(file) {
                 (outcome, missing.doubted_from, missing.is_reported) = (Err(missing.errno), None, true);
+                if !missing.lacks_bytes() {
+                    missing.unrepeated.clear();
+                }
             }
         });
         outcome
+    }
+
+    /// The same for a call whose error may be ignored, such as `sync_file_range`. It does not count as a report.
+    pub(crate) fn peek(&self, file: &Arc<OpenFile>) -> Result<(), Errno> {
+        let files = self.0.lock();
+        let own = files.get(&file.handle.id()).into_iter().flatten().find(|missing| missing.is_of(file));
+        own.map_or(Ok(()), |missing| Err(missing.errno))
     }
 
     /// Whether the mount must see this file's writes, because they may make up for a failed one.

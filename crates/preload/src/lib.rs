@@ -8,6 +8,7 @@
 
 mod call;
 mod copies;
+mod next;
 mod opens;
 mod position;
 mod sequential;
@@ -16,11 +17,11 @@ mod streams;
 mod unasked;
 
 use std::ffi::{c_int, c_uint, c_void};
-use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
 use bypass::Right::{Read, Write};
 use call::{Memory, offer};
 use libc::{iovec, off_t, off64_t, size_t, ssize_t};
+use next::next;
 use position::after_kernel_write;
 use sequential::At;
 
@@ -28,29 +29,21 @@ unsafe extern "C-unwind" {
     fn pthread_testcancel();
 }
 
+/// By this symbol, `bypass` tells this library from one of the program's that replaces the same functions.
+#[unsafe(no_mangle)]
+pub extern "C" fn stripeline_preload_mark() {}
+
 /// Defines functions that try `$shortcut` first, each under all of its names. `$after` runs if the next library's has moved bytes,
 /// and says whether the call still succeeds.
 macro_rules! interpose {
     ($([$($name:ident),+] $arguments:tt => $shortcut:expr $(, then $after:expr)?;)*) => {
         $(interpose!(@all [$($name),+] $arguments => $shortcut, { true $(&& $after)? });)*
-
-        /// `dlsym` may not be called from a signal handler, as `write` may. So this runs as the library loads.
-        #[used]
-        #[unsafe(link_section = ".init_array")]
-        static LOOK_AHEAD: extern "C" fn() = {
-            extern "C" fn look_ahead() {
-                $($($name::NEXT.find();)+)*
-            }
-            look_ahead
-        };
     };
     (@all [$($name:ident),+] $arguments:tt => $shortcut:expr, $after:block) => {
         $(interpose!(@one $name $arguments => $shortcut, $after);)+
     };
     (@one $name:ident ($($argument:ident: $type:ty),*) => $shortcut:expr, $after:block) => {
-        mod $name {
-            pub(super) static NEXT: super::Next = super::Next::new(concat!(stringify!($name), "\0"));
-        }
+        next!($name);
 
         /// # Safety
         /// As for libc's function. A thread may be cancelled here, which unwinds through this one.
@@ -112,24 +105,3 @@ interpose! {
 
 const _: () =
     assert!(size_of::<off_t>() == size_of::<off64_t>(), "the plain and the 64 functions must be alike");
-
-/// The function that the program would have called without this library.
-struct Next {
-    /// Ends with a NUL.
-    name: &'static str,
-    address: AtomicPtr<c_void>,
-}
-
-impl Next {
-    const fn new(name: &'static str) -> Self {
-        Self { name, address: AtomicPtr::new(std::ptr::null_mut()) }
-    }
-
-    fn find(&self) -> *mut c_void {
-        if self.address.load(Relaxed).is_null() {
-            // SAFETY: the name is a C string.
-            self.address.store(unsafe { libc::dlsym(libc::RTLD_NEXT, self.name.as_ptr().cast()) }, Relaxed);
-        }
-        self.address.load(Relaxed)
-    }
-}

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bypass::{DISJOINT_VARIABLE, declare_disjoint, uncancelled};
 use libc::FILE;
 
-use crate::Next;
+use crate::next::next;
 use crate::streams::enlarge;
 
 static IS_DISJOINT: AtomicBool = AtomicBool::new(false);
@@ -22,12 +22,11 @@ macro_rules! after_open {
     ($([$($name:ident),+] $arguments:tt -> $result:ty => $descriptor:expr $(, then $after:expr)?;)*) => {
         $(after_open!(@all [$($name),+] $arguments -> $result => $descriptor, [$($after)?]);)*
 
-        /// Neither `dlsym` nor `getenv` may be called from a signal handler, as `open` may. So this runs as the library loads.
+        /// `getenv` may not be called from a signal handler, as `open` may. So this runs as the library loads.
         #[used]
         #[unsafe(link_section = ".init_array")]
         static PREPARE: extern "C" fn() = {
             extern "C" fn prepare() {
-                $($($name::NEXT.find();)+)*
                 // SAFETY: the name is a C string.
                 IS_DISJOINT.store(!unsafe { libc::getenv(DISJOINT_VARIABLE.as_ptr()) }.is_null(), Relaxed);
             }
@@ -38,9 +37,7 @@ macro_rules! after_open {
         $(after_open!(@one $name $arguments -> $result => $descriptor, $after);)+
     };
     (@one $name:ident ($($argument:ident: $type:ty),*) -> $result:ty => $descriptor:expr, [$($after:expr)?]) => {
-        mod $name {
-            pub(super) static NEXT: super::Next = super::Next::new(concat!(stringify!($name), "\0"));
-        }
+        next!($name);
 
         /// # Safety
         /// As for libc's function.

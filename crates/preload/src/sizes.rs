@@ -5,8 +5,6 @@ use std::os::fd::BorrowedFd;
 
 use libc::{iocb, off64_t, ssize_t};
 
-use crate::Next;
-
 /// `IOCB_CMD_PREAD` and `IOCB_CMD_PREADV`.
 const READS: [u16; 2] = [0, 7];
 
@@ -27,7 +25,7 @@ pub(crate) unsafe fn prepare(fd: c_int, start: *const off64_t) -> Option<ssize_t
     Some(-1)
 }
 
-/// libaio's function, which returns its error negated.
+/// libaio's function, which is the system call with its error negated. libaio may not be loaded yet, or be hidden in a plug-in.
 ///
 /// # Safety
 /// As for that one.
@@ -37,8 +35,7 @@ pub unsafe extern "C" fn io_submit(
     count: c_long,
     requests: *const *const iocb,
 ) -> c_int {
-    static NEXT: Next = Next::new("io_submit\0");
-    // SAFETY: the caller answers for the memory, and the next function has this one's signature.
+    // SAFETY: the caller answers for the memory, and `errno` is this thread's own.
     unsafe {
         let listed = 0..if requests.is_null() { 0 } else { count };
         let failed = listed.map_while(|nth| (*requests.offset(nth as isize)).as_ref()).position(|request| {
@@ -50,14 +47,9 @@ pub unsafe extern "C" fn io_submit(
             Some(0) => return -libc::EIO,
             failed => failed.map_or(count, |nth| nth as c_long),
         };
-        let next: Option<unsafe extern "C" fn(*mut c_void, c_long, *const *const iocb) -> c_int> =
-            std::mem::transmute(NEXT.find());
-        // A libaio that came with a plug-in is hidden from us.
-        next.map(|next| next(context, count, requests)).unwrap_or_else(|| {
-            match libc::syscall(libc::SYS_io_submit, context, count, requests) {
-                -1 => -*libc::__errno_location(),
-                submitted => submitted as c_int,
-            }
-        })
+        match libc::syscall(libc::SYS_io_submit, context, count, requests) {
+            -1 => -*libc::__errno_location(),
+            submitted => submitted as c_int,
+        }
     }
 }

@@ -6,16 +6,17 @@ use std::os::fd::BorrowedFd;
 
 use libc::off64_t;
 
-use crate::Next;
+use crate::next::next;
 
 /// Defines functions that run `$prepare` on their descriptor, and unless that fails call the next library's.
 macro_rules! prepared {
     ($($name:ident($fd:ident $(, $argument:ident: $type:ty)*) => $prepare:expr;)*) => {$(
+        next!($name);
+
         /// # Safety
         /// As for libc's function.
         #[unsafe(no_mangle)]
         pub unsafe extern "C-unwind" fn $name($fd: c_int $(, $argument: $type)*) -> c_int {
-            static NEXT: Next = Next::new(concat!(stringify!($name), "\0"));
             let prepare: &dyn Fn(BorrowedFd) -> io::Result<()> = &$prepare;
             // SAFETY: a number that is not open gives errors, `errno` is this thread's own, and the next function has
             // this one's signature.
@@ -26,7 +27,7 @@ macro_rules! prepared {
                     return -1;
                 }
                 *libc::__errno_location() = errno;
-                let next = std::mem::transmute::<*mut c_void, unsafe extern "C-unwind" fn(c_int $(, $type)*) -> c_int>(NEXT.find());
+                let next = std::mem::transmute::<*mut c_void, unsafe extern "C-unwind" fn(c_int $(, $type)*) -> c_int>($name::NEXT.find());
                 next($fd $(, $argument)*)
             }
         }
@@ -44,11 +45,12 @@ prepared! {
 /// Defines functions that give a path, and first have the working directory's corrected if `$is_needed`.
 macro_rules! located {
     ($($name:ident($($argument:ident: $type:ty),*) if $is_needed:expr;)*) => {$(
+        next!($name);
+
         /// # Safety
         /// As for libc's function.
         #[unsafe(no_mangle)]
         pub unsafe extern "C-unwind" fn $name($($argument: $type),*) -> *mut c_char {
-            static NEXT: Next = Next::new(concat!(stringify!($name), "\0"));
             // SAFETY: the caller answers for the memory, `errno` is this thread's own, and the next function has this
             // one's signature.
             unsafe {
@@ -58,7 +60,7 @@ macro_rules! located {
                     return std::ptr::null_mut();
                 }
                 *libc::__errno_location() = errno;
-                let next = std::mem::transmute::<*mut c_void, unsafe extern "C-unwind" fn($($type),*) -> *mut c_char>(NEXT.find());
+                let next = std::mem::transmute::<*mut c_void, unsafe extern "C-unwind" fn($($type),*) -> *mut c_char>($name::NEXT.find());
                 next($($argument),*)
             }
         }

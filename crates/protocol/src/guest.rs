@@ -205,6 +205,8 @@ pub enum Question {
     Hindered(Obstacle),
     /// A member has missed a write, so the next `fsync` must have these positions stored as floors.
     Exposed(Vec<(crate::ServerId, crate::position::SignedPosition)>),
+    /// Waits for the file's buffered writes. It gives the error that is kept for the next `fsync`, and leaves it there.
+    Drain,
 }
 
 /// Why a process cannot go straight to the servers.
@@ -226,6 +228,11 @@ pub enum Obstacle {
         "the library's threads have not started in time, or may not call `close_range` and `pidfd_getfd`"
     )]
     NoThread,
+    /// The program's code would run on the library's threads.
+    #[error(
+        "it replaces `malloc` or an I/O function of the C library, as allocators, profilers and sanitizers do"
+    )]
+    Interposer,
 }
 
 /// A move of the file position that happens in one step, or not at all.

@@ -139,6 +139,11 @@ impl Volume {
                 Told::Noted
             }
             Question::Hello | Question::SyncAll => Told::Noted,
+            Question::Drain => {
+                file.handle.drain().await?;
+                failed_writes.peek(&file)?;
+                Told::Noted
+            }
             Question::ReadsAhead if file.handle.reads_far_ahead() => Told::Noted,
             Question::ReadsAhead => return Err(Errno::EOPNOTSUPP.into()),
             Question::Transferred(transfers) => {

@@ -144,6 +144,76 @@ fn a_log_may_abandon_a_failed_pwrite_by_writing_further_back() {
     assert_eq!([(); 2].map(|()| syncs_after(&stream, 32)), [[false, false]; 2]);
 }
 
+#[test]
+#[should_panic(expected = "CT12: the next commit failed")]
+fn known_bug_ct12_a_log_that_abandons_a_failed_pwrite_has_one_more_commit_fail() {
+    let site = Site::new();
+    let account = Account::new(&site);
+    let log = open(&account.path.join("log"));
+    log.write_all_at(&[1; 100], 0).unwrap();
+    account.fill();
+    assert_eq!(errno(log.write_at(&[1; 9000], 100)), Some(libc::EDQUOT));
+    account.make_room();
+    log.write_all_at(b"back", 32).unwrap();
+    assert_eq!([(); 2].map(|()| log.sync_all().is_ok()), [true, true], "CT12: the next commit failed");
+}
+
+/// CT8.
+#[test]
+fn a_truncate_hides_no_other_bytes_that_it_leaves_in_the_place_of_a_failed_write() {
+    let site = Site::new();
+    let account = Account::new(&site);
+    // Whether it appends, how much it writes before the truncate, the new size, and how much it writes afterwards.
+    let cases = [
+        (false, 4000, 4000, 0),
+        (false, 0, 4000, 4000),
+        (false, 4000, 0, 0),
+        (true, 4000, 4000, 0),
+        (true, 9000, 9000, 0),
+        (true, 4000, 0, 0),
+        (true, 0, 4000, 0),
+    ];
+    let files = cases.map(|case| {
+        File::options()
+            .write(true)
+            .append(case.0)
+            .create_new(true)
+            .open(account.path.join(format!("{case:?}")))
+            .unwrap()
+    });
+    account.fill();
+    files.iter().for_each(|mut file| assert_eq!(errno(file.write(&[1; 9000])), Some(libc::EDQUOT)));
+    account.make_room();
+    for (mut file, case @ (_, before, size, after)) in files.into_iter().zip(cases) {
+        file.write_all(&vec![2; before]).unwrap();
+        file.set_len(size).unwrap();
+        file.write_all(&vec![2; after]).unwrap();
+        let has_other_bytes = size > 0 && before + after > 0;
+        assert_eq!(errno(file.sync_all()), has_other_bytes.then_some(libc::EDQUOT), "{case:?}");
+        file.sync_all().unwrap();
+    }
+}
+
+/// CT14.
+#[test]
+fn sync_file_range_leaves_a_failure_for_fsync_to_report() {
+    let script = r#"
+import ctypes, os
+libc, file = ctypes.CDLL(None), os.open("full/file", os.O_WRONLY)
+assert libc.write(file, b"a" * 9000, 9000) == -1
+print("ready", flush=True), input()
+os.write(file, b"b" * 9000)
+libc.sync_file_range(file, ctypes.c_long(0), ctypes.c_long(0), 7)
+assert libc.fsync(file) == -1
+os.fsync(file)
+"#;
+    let site = Site::new();
+    let account = Account::new(&site);
+    drop(open(&account.path.join("file")));
+    account.fill();
+    cue(site.run("python3").args(["-c", script]), || account.make_room(), |_| {});
+}
+
 /// DI2.
 #[test]
 fn fsync_fails_if_other_bytes_have_taken_the_place_of_a_failed_write() {

@@ -147,6 +147,49 @@ fn a_program_under_a_memory_limit_keeps_all_of_it() {
     play_both_ways("data_limit", "");
 }
 
+#[test]
+#[should_panic(expected = "CT13: the library's threads count against the limit")]
+fn known_bug_ct13_a_limit_that_is_set_after_a_direct_call_leaves_less_memory() {
+    let end = scene(&Site::new(), "late_address_limit", "").output().unwrap();
+    let lacked_memory = String::from_utf8_lossy(&end.stderr).contains("model");
+    assert!(!lacked_memory, "CT13: the library's threads count against the limit");
+    assert!(end.status.success(), "{end:?}");
+}
+
+/// CT3 and CT4.
+#[test]
+fn a_function_that_a_program_replaces_runs_only_on_its_own_threads() {
+    let site = Site::new();
+    for flags in ["-DOWN_MALLOC", "-DOWN_MALLOC -Wl,--hash-style=sysv", "-DOWN_CLOSE"] {
+        for way in [String::new(), with_api()] {
+            succeed(&mut scene(&site, "plain", &format!("{flags} {way}")));
+        }
+    }
+    assert_eq!(site.cluster.log(Node::Mount(0)).matches("it replaces `malloc`").count(), 6);
+}
+
+/// CT6.
+#[test]
+fn a_program_may_be_built_with_a_sanitizer() {
+    let site = Site::new();
+    for sanitizer in ["thread", "address"] {
+        let scene = scene(&site, "plain", &format!("-fsanitize={sanitizer}"));
+        // Older sanitizers fail by chance where addresses are as random as newer kernels make them.
+        succeed(site.run("setarch").arg("-R").args(scene.get_args().skip(2)));
+    }
+}
+
+#[test]
+fn a_program_that_only_takes_the_address_of_free_has_the_direct_path() {
+    assert_eq!(play_both_ways("address_of_free", "-fno-pie -no-pie"), 0);
+}
+
+/// CT5.
+#[test]
+fn no_call_takes_the_message_of_dlerror() {
+    succeed(&mut scene(&Site::new(), "loader_message", ""));
+}
+
 /// CN12.
 #[test]
 fn a_thread_with_a_tiny_stack_may_make_large_calls() {

@@ -28,6 +28,22 @@ static int file;
 __thread volatile char private_array[THREAD_LOCAL_BYTES];
 #endif
 
+/* Each of these replaces a function of libc's, and ends the program if a thread other than its only one comes there. */
+#if defined OWN_MALLOC || defined OWN_CLOSE
+static void expect_main_thread(void) {
+    if (syscall(SYS_gettid) != getpid()) _exit(77);
+}
+#endif
+
+#ifdef OWN_MALLOC
+void *__libc_malloc(size_t);
+void *malloc(size_t size) { return expect_main_thread(), __libc_malloc(size); }
+#endif
+
+#ifdef OWN_CLOSE
+int close(int fd) { return expect_main_thread(), syscall(SYS_close, fd); }
+#endif
+
 static int there;
 static unsigned char found[16 * MIB];
 
@@ -76,6 +92,26 @@ static void limit_memory(int resource) {
 static void address_limit(void) { limit_memory(RLIMIT_AS); }
 
 static void data_limit(void) { limit_memory(RLIMIT_DATA); }
+
+static void late_address_limit(void) {
+    plain();
+    address_limit();
+}
+
+/* In an executable with a fixed address, this gives `free` an address there. */
+static void address_of_free(void) {
+    void (*volatile release)(void *) = free;
+    release(NULL);
+    plain();
+}
+
+static void loader_message(void) {
+    EXPECT(!dlerror() && !dlopen("./missing.so", RTLD_NOW));
+    EXPECT(getcwd(NULL, 0) && get_current_dir_name() && realpath(".", NULL) && canonicalize_file_name("."));
+    EXPECT(syncfs(-1) == -1 && sync_file_range(-1, 0, 0, 0) == -1);
+    const char *message = dlerror();
+    EXPECT(message && strstr(message, "missing.so"));
+}
 
 /* The kernel keeps the size from before the other mount's truncate. */
 static void short_read(void) {
@@ -248,6 +284,9 @@ int main(int count, char **given) {
     SCENE(float_traps);
     SCENE(address_limit);
     SCENE(data_limit);
+    SCENE(late_address_limit);
+    SCENE(address_of_free);
+    SCENE(loader_message);
     SCENE(short_read);
     SCENE(closed_stderr);
     SCENE(rotation);

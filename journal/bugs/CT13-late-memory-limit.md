@@ -1,0 +1,21 @@
+# CT13. Under `stripeline run`, a memory limit that is set late leaves less room
+
+Status: open
+
+Found by independent testing of the clients and connectors, by a model, at e7a6d55.
+
+## How it showed
+
+A program made a large write, and then lowered its own `RLIMIT_AS`. Its next large `malloc` failed.
+
+## Cause
+
+[CN11](CN11-abort-under-a-memory-limit.md)'s fix starts no threads under a limit. Threads that have started earlier keep their stacks, and glibc has reserved an arena of 64 MiB of address space for each.
+
+## What was tried
+
+Nothing was built. Ending the threads in `setrlimit` would not help, because glibc never unmaps an arena. Nor would an allocator of our own, because a thread that starts calls `malloc` anyway. `M_ARENA_MAX` would make all the program's threads share one lock. The client would have to move to another process.
+
+## Test
+
+`known_bug_ct13_a_limit_that_is_set_after_a_direct_call_leaves_less_memory`.
