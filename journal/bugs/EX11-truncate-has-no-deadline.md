@@ -1,6 +1,6 @@
 # EX11. A truncate has no deadline
 
-Status: fixed
+Status: open
 
 ## Who found it
 
@@ -17,13 +17,13 @@ Half of the storage servers pause. An `open` with `O_TRUNC` that is under way wa
 ## Fix
 
 The wait for the bar and the wait for the cut each end at the deadline, with a few seconds more for a dead truncater's bar. A truncate that is committed may fail too, as it does when its process is killed: its bar holds later writes back.
-The opens behind it are [EX15](EX15-queued-opens-outlast-their-deadline.md).
+Opens that queue behind it on the same file still fail one after another. Carrying their wait over, as for [EX15](EX15-queued-opens-outlast-their-deadline.md), was tried twice and did not cure that.
 
 Every other use of a link with no deadline was read. Each is in a background task, waits for a lock, or is inside a time-out of its own.
 
 ## Test
 
-`as_root_a_truncate_ends_by_its_deadline` plays [`ex11.py`](../../testing/scenes/tests/ex11.py).
+`known_bug_ex11_as_root_a_truncate_ends_by_its_deadline` plays [`ex11.py`](../../testing/scenes/tests/ex11.py).
 
 ## Cost
 
