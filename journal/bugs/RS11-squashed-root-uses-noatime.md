@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Seen once in independent testing, by a model, and confirmed at e7a6d55.
+Seen once in independent testing, by a model, and confirmed by reading the code at e7a6d55.
 
 ## How it showed
 
