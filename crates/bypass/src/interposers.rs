@@ -16,10 +16,11 @@ use libc::{Elf64_Sym, dl_phdr_info};
 
 const ALLOCATOR: [&CStr; 5] = [c"malloc", c"calloc", c"realloc", c"posix_memalign", c"free"];
 
-/// The functions by which the annex gets or uses descriptors.
+/// The functions by which the annex gets or uses descriptors. `lseek` is left out, because tests replace it to step through a
+/// direct call. A tracer that wraps it wraps others too.
 #[rustfmt::skip]
-const DESCRIPTOR_CALLS: [&CStr; 18] = [
-    c"open", c"open64", c"close", c"read", c"pread64", c"write", c"writev", c"lseek", c"lseek64", c"ioctl", c"fcntl",
+const DESCRIPTOR_CALLS: [&CStr; 16] = [
+    c"open", c"open64", c"close", c"read", c"pread64", c"write", c"writev", c"ioctl", c"fcntl",
     c"socket", c"connect", c"setsockopt", c"send", c"recv", c"epoll_ctl", c"epoll_wait",
 ];
 
