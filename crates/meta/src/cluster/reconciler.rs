@@ -120,9 +120,11 @@ impl Reconciler {
     }
 
     /// The moves that would balance the cluster. There are none while a member is down: it may return.
-    pub fn plan(&mut self, survey: &ClusterSnapshot) -> &[Move] {
+    ///
+    /// A move that only evens out the load is left out while its taker has no room for the seat, which it could never fill.
+    pub fn plan(&mut self, survey: &ClusterSnapshot) -> Vec<Move> {
         if !survey.all_members_up() {
-            return &[];
+            return Vec::new();
         }
         let (revision, sites, returning) = (survey.roster.revision, survey.sites(), returns::pending(survey));
         if (revision, &sites, &returning) != (self.plan.0, &self.plan.1, &self.planned_returns) {
@@ -139,26 +141,35 @@ impl Reconciler {
             }
             (self.plan, self.planned_returns) = ((revision, sites, moves), returning);
         }
-        &self.plan.2
+        let is_worth_making = |step: &&Move| {
+            let group = &survey.roster.groups[step.group];
+            self.must_leave(group.member(step.seat).server)
+                || self.planned_returns.contains(step)
+                || survey.has_room_for(step.to, survey.seat_bytes(group))
+        };
+        self.plan.2.iter().filter(is_worth_making).copied().collect()
+    }
+
+    fn must_leave(&self, server: ServerId) -> bool {
+        let site = self.plan.1.iter().find(|site| site.id == server);
+        site.is_some_and(|site| matches!(site.appetite, Appetite::Shedding | Appetite::Nothing))
     }
 
     /// The first planned move of each group that is fit for it.
     fn moves(&mut self, survey: &ClusterSnapshot) -> Vec<(GroupId, GroupChange)> {
         let firsts: BTreeMap<usize, Move> =
             self.plan(survey).iter().rev().map(|step| (step.group, *step)).collect();
-        let sites = &self.plan.1;
         let mut promised: BTreeMap<ServerId, u64> = BTreeMap::new();
         let start = |Move { group, seat, to }: Move| {
             let group = &survey.roster.groups[group];
             // A full or failing server may never heal its seat. That is why it is leaving.
-            let leaver = sites.iter().find(|site| site.id == group.member(seat).server)?;
-            let must_leave = matches!(leaver.appetite, Appetite::Shedding | Appetite::Nothing);
-            let is_group_ready = match must_leave {
+            let leaver = group.member(seat).server;
+            let is_group_ready = match self.must_leave(leaver) {
                 true => others_ready(survey, group, seat) && survey.standing(group, seat).is_some(),
                 false => group.code.seats().all(|seat| survey.is_whole(group, seat)),
             };
             let fit = is_group_ready && !survey.has_leftovers(to, group);
-            if fit && survey.is_draining(leaver.id) {
+            if fit && survey.is_draining(leaver) {
                 let bytes = promised.get(&to).unwrap_or(&0).saturating_add(survey.seat_bytes(group));
                 survey.has_room_for(to, bytes).then(|| promised.insert(to, bytes))?;
             }

@@ -77,7 +77,7 @@ impl Service {
     fn describe(&self, survey: &ClusterSnapshot) -> Result<Status, NotLeader> {
         let voters = self.leader.voters();
         let voting: Vec<ServerId> = voters.iter().filter_map(|voter| voter.server).collect();
-        let plan = self.reconciler.lock().plan(survey).to_vec();
+        let plan = self.reconciler.lock().plan(survey);
         let mut status = Status {
             leader: self.leader.address().to_owned(),
             voters: voters.into_iter().map(|voter| voter.address).collect(),

@@ -194,7 +194,7 @@ impl Cluster {
 
     fn status(&mut self) -> Status {
         let survey = self.survey();
-        status::describe(&survey, &self.chronicle, self.reconciler.plan(&survey), &[])
+        status::describe(&survey, &self.chronicle, &self.reconciler.plan(&survey), &[])
     }
 
     fn seats(&self, server: u64) -> usize {
