@@ -15,11 +15,14 @@ checkpoint took new pages from the ballast. Each new leader began a backup at on
 
 A leader with less than 32 MiB free begins no backup, and drops the view of the one that is under way (`meta/src/backup/schedule.rs`). 20,000 files can then be deleted on disks with nothing free.
 
-`stripeline backup` and a snapshot for a lagging voter still hold a view for as long as they are read. What was still seen at tiny sizes is under [E4](E4-full-cluster-wedges.md#what-is-left).
+`stripeline backup` and a snapshot for a lagging voter still hold a view for as long as they are read.
+
+At first the leader looked at its room once a second. At 0a51b52, a burst of truncates beside a backup took 4 MB of pages in that second, and stopped it. It now looks every 50 ms while a view is held.
+Cutting Raft's log more often was tried first, and changed nothing.
 
 ## Test
 
-`backups_do_not_take_the_room_for_deletes_on_voters_that_have_none_free` in `node/tests/service/full_disks.rs`.
+`backups_do_not_take_the_room_for_deletes_on_voters_that_have_none_free` and `emptying_thousands_of_files_…` in `node/tests/service/full_disks.rs`.
 
 ## Cost
 

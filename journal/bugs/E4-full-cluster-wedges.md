@@ -58,7 +58,6 @@ None of these loses data or gives a wrong answer.
   whenever a server's ballast was spent, was built and taken out: a single `O_TRUNC` then failed beside a full disk (seed 770009).
   A second trial admitted a file's first cut like a hold. Without it, emptying 6,000 files spent the ballast of a metadata node that had nothing free. With it the node kept its ballast, but 2,265 of 2,500 truncates
   were refused, also where the other voters had room and would have gone on without that node.
-- **A backup's view is dropped only once a second** ([E21](E21-backups-wedge-full-voters.md)). With the tests' tiny reserve and 64 KiB free, that second was still enough to stop the leaders on one seed of three. It was not seen with the shipped sizes.
 - **A commit needs a block from somewhere.** If another program takes every block the moment that it is free, for long enough to outlast the ballast, the node waits until that program's files are removed.
   A log that is reused in place would not be enough, since the index and the row log need new blocks too. Giving all three room of their own was not built.
   A trial kept three quarters of the log's ballast for batches that free fragments, and spent it block by block. That passes the known test, which frees everything in one commit. But with a tombstone before each free,

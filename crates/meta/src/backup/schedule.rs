@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use protocol::ServerId;
 use protocol::backup::{BackupKept, BackupStatus};
 use protocol::meta::{Question, Voter};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::Views;
 use crate::rollback::history;
@@ -52,8 +52,7 @@ impl Schedule {
         candidates: impl Fn() -> Vec<Candidate>,
     ) -> Result<std::convert::Infallible, NotLeader> {
         loop {
-            sleep(TICK).await;
-            views.expire(leader.tenure.is_out_of_room());
+            views.watch(leader, TICK).await;
             let position = leader.peek(history::stamp)?.position;
             let due = self.0.lock().due(position, candidates(), &leader.voters());
             join_all(due.iter().map(|address| leader.ask(address, Question::KeepBackup))).await;

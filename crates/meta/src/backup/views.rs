@@ -8,13 +8,15 @@ use engine::Frozen;
 use parking_lot::Mutex;
 use protocol::Timestamp;
 use protocol::backup::{BackupView, ReadBackup, Row};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use super::PAGE_BYTES;
 use crate::{Leader, NotLeader};
 
 /// The index cannot reuse its pages while a view is held. So there are few, and one that nobody reads is dropped.
 const VIEWS_MAX: usize = 8;
+/// While a view is held, each checkpoint takes new pages. On a full disk, a second of that could use up the ballast.
+const WATCH_PERIOD: Duration = Duration::from_millis(50);
 const IDLE_MAX: Duration = Duration::from_secs(30);
 /// Once its reader has reached the end, a view stays this long, for a request that is retried.
 const IDLE_WHEN_READ: Duration = Duration::from_secs(1);
@@ -74,8 +76,18 @@ impl Views {
         Some(rows)
     }
 
-    /// Drops the views that are done with, and those that a full disk cannot afford.
-    pub fn expire(&self, is_out_of_room: bool) {
+    /// For so long, drops the views that are done with, and those that a full disk cannot afford.
+    pub async fn watch(&self, leader: &Leader, time: Duration) {
+        let end = Instant::now() + time;
+        while Instant::now() < end {
+            sleep_until(end.min(Instant::now() + WATCH_PERIOD)).await;
+            if !self.0.lock().is_empty() {
+                self.expire(leader.tenure.is_out_of_room());
+            }
+        }
+    }
+
+    fn expire(&self, is_out_of_room: bool) {
         let limit = |view: &View| if view.is_read { IDLE_WHEN_READ } else { IDLE_MAX };
         self.0
             .lock()
