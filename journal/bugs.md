@@ -19,7 +19,7 @@ node too seldom to be noticed. Any node that is out of touch with its leader now
 ## A committed truncate failed at the deadline
 
 Found by the fault test with too many servers down. One request both committed the truncate and waited for its cut, under
-the mount's deadline. The wait is now a request of its own, with none: `a_committed_truncate_outwaits_the_deadline`.
+the mount's deadline. The wait became a request of its own, with none. That was [EX11](bugs/EX11-truncate-has-no-deadline.md), so it now has a deadline of its own.
 
 ## Opening a name that was being renamed over gave ESTALE
 

@@ -139,3 +139,7 @@ Each verdict is that of a model which tested the fix and did not write it.
 | EX6's scene raced for 120 s when it passed. A test of 12 fresh files replaces it, and also demands every byte. | Not yet judged |
 | KE7's test let the successor store beside the fenced job and ignored the result. Since PG1, two tests demand `SIGBUS` for a mapper that was there first, and `EIO` for a later open. Both still demand that only the successor's stores land. | As strict about the bytes. Weaker about the successor, whose mapping had to work again once the old job closed. That is by design: the two share one page, so the only other outcomes are to land the old stores or to drop the new ones in silence. |
 | `as_root_a_held_write_does_not_return_if_its_mount_is_killed` demanded the writer's death, which was EX9. It now demands `ECONNABORTED`, of a long call too. | Not yet judged |
+| Two tests demanded that a truncate outwait its deadline, which was EX11. They now demand an error by then, success if the servers return in time, and that a committed truncate which failed takes effect before a later write. | Not yet judged |
+| `a_reader_need_not_ask_again_…` gets no extra seed with relays, which get around its cut. Its four seeds are as before. | Not yet judged |
+| The simulator lets a store set a segment aside if a write to it had failed, none had succeeded since, and a sector of it was then spoilt. In seed 190 those two faults took both copies of a batch that was never acknowledged. | Not yet judged |
+| `the_ocean_fails_if_…` writes 4.5 MB, as in US3, instead of 72 MB, at which Open MPI deadlocks. It also demands the example's own message. | Not yet judged |

@@ -18,7 +18,8 @@ The example calls `ncmpi_sync`, and the manual says to.
 
 ## Test
 
-`the_ocean_fails_if_its_checkpoint_does_not_fit`.
+`the_ocean_fails_if_its_checkpoint_does_not_fit`, at the size that showed the bug. At 72 MB, OMPIO needs several rounds for a variable. Its aggregator then leaves the collective call at the failed write, and the other ranks wait for it for ever.
+The ranks' stacks show that deadlock inside Open MPI, with no call on the mount. The manual warns of it.
 
 ## Cost
 

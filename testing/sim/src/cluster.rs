@@ -38,6 +38,8 @@ pub(crate) struct Daemon {
     /// Whether bits flip on its disk, without limit.
     pub(crate) rots: Cell<bool>,
     pub(crate) has_bad_sector: Cell<bool>,
+    /// The segment of a log whose end has had both a failed write and that bad sector.
+    pub(crate) twice_damaged: RefCell<Option<String>>,
     /// Whether it runs without its disk, which is intact.
     pub(crate) is_unmounted: Cell<bool>,
     /// Its `SIGTERM`.
@@ -112,6 +114,7 @@ impl Cluster {
             holds: Cell::new(0),
             rots: Cell::new(false),
             has_bad_sector: Cell::new(false),
+            twice_damaged: RefCell::default(),
             is_unmounted: Cell::new(false),
             terminate: Arc::default(),
         }));

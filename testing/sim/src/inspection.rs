@@ -295,7 +295,7 @@ fn check_none_covered(piece: &Piece, found: &Found) -> Result<(), String> {
 
 /// Once every file is deleted, waits until no storage server keeps anything of any.
 pub(crate) async fn await_emptiness(cluster: &Cluster) -> Result<(), Failure> {
-    // Damaged files are kept on purpose. But only rot may lead to that: a tear or one bad sector may not.
+    // Damaged files are kept on purpose. But only rot, or two faults in one batch, may lead to that. A tear or one bad sector may not.
     // A voter from before a restore is kept under the same name.
     let was_restored = cluster.world.count_rare("service restored") > 0;
     let has_old_copy = cluster.world.count_rare("old copy noticed") > 0;
@@ -305,7 +305,10 @@ pub(crate) async fn await_emptiness(cluster: &Cluster) -> Result<(), Failure> {
     let was_restored = was_restored || has_old_copy;
     let is_leak = |path: &str| path.contains("damaged-") && !(was_restored && path.contains("/voter/"));
     for daemon in cluster.daemons().iter().filter(|daemon| !daemon.rots.get()) {
-        if let Some((path, _)) = daemon.node.files().iter().find(|(path, _)| is_leak(path)) {
+        let has_cause = |path: &str| Some(path.replace("damaged-1.", "")) == *daemon.twice_damaged.borrow();
+        if let Some((path, _)) =
+            daemon.node.files().iter().find(|(path, _)| is_leak(path) && !has_cause(path))
+        {
             return Err(Failure::Leaked(format!("{} set {path} aside with no rot", daemon.node.name())));
         }
     }

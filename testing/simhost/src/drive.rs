@@ -70,6 +70,8 @@ pub(crate) struct Drive {
     pub(crate) foreign_bytes: u64,
     /// The share of writes and syncs that fail.
     pub(crate) failing: f64,
+    /// The files that one of those has struck since they were last written.
+    struck: BTreeSet<Inode>,
     /// The error with which opening any file fails.
     pub(crate) open_error: Option<i32>,
     pub(crate) bytes_read: u64,
@@ -91,6 +93,7 @@ impl Drive {
             capacity: Node::DEFAULT_CAPACITY,
             foreign_bytes: 0,
             failing: 0.0,
+            struck: BTreeSet::new(),
             open_error: None,
             bytes_read: 0,
         }
@@ -159,6 +162,10 @@ impl Drive {
         let outcome = self.survive();
         let written = if outcome.is_ok() { bytes.len() } else { self.dice.range(0..=bytes.len()) };
         self.file(inode).write(offset, &bytes[..written]);
+        match outcome {
+            Ok(()) => self.struck.remove(&inode),
+            Err(_) => self.struck.insert(inode),
+        };
         outcome
     }
 
@@ -168,7 +175,10 @@ impl Drive {
         let (outcome, dice) = (self.survive(), self.dice.clone());
         match outcome {
             Ok(()) => self.file(inode).sync(),
-            Err(_) => self.file(inode).tear(&dice),
+            Err(_) => {
+                self.struck.insert(inode);
+                self.file(inode).tear(&dice);
+            }
         }
         outcome
     }
@@ -207,6 +217,10 @@ impl Drive {
     pub(crate) fn overwrite_block(&mut self, path: &str, offset: u64, bytes: &[u8; host::BLOCK]) {
         let found = self.image.paths().find(|(candidate, _)| candidate == path);
         self.file(found.expect("there is such a file").1).overwrite_block(offset, bytes);
+    }
+
+    pub(crate) fn is_struck(&self, path: &str) -> bool {
+        self.image.paths().any(|(candidate, inode)| candidate == path && self.struck.contains(&inode))
     }
 
     pub(crate) fn unreadable_blocks(&self) -> Vec<(String, u64)> {

@@ -271,6 +271,11 @@ impl Node {
         self.drive().failing = share;
     }
 
+    /// Whether a write or a sync of this file has failed, and no write has succeeded since.
+    pub fn has_failed_write(&self, path: &str) -> bool {
+        self.drive().is_struck(path)
+    }
+
     /// Makes every attempt to open a file fail with this error number, or none again.
     pub fn fail_opens(&self, code: Option<i32>) {
         self.drive().open_error = code;

@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use client::namespace::{Changes, OpenOptions, Permissions, ROOT, Refusal, SetTime, Time};
-use client::{Client, Error, MetaError};
+use client::{Client, Error, Handle, MetaError};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::FileId;
@@ -158,24 +158,51 @@ fn the_latest_of_a_write_and_a_utimens_sets_the_mtime_whatever_the_clocks_say() 
     });
 }
 
-#[test]
-fn a_committed_truncate_outwaits_the_deadline() {
-    scenario(async |site| {
-        site.cluster(6).await;
-        let client = site.client("a").await;
-        let handle = client.create_path("f", OpenOptions::default()).await.unwrap();
-        handle.write(0, b"too long").await.unwrap();
-        let voters = voters(client.meta()).await;
-        let idle =
-            ["s0", "s1", "s2", "s3", "s4", "s5"].into_iter().find(|name| !voters.contains(&name.to_string()));
-        let down = format!("{} {} {}", idle.unwrap(), voters[1], voters[2]);
-        site.power_off(&down);
+/// A file that holds "too long", and the three of its six servers that the metadata service can do without.
+async fn file_and_half_of_its_servers(site: &mut Site) -> (Client, Handle, String) {
+    site.cluster(6).await;
+    let client = site.client("a").await;
+    let handle = client.create_path("f", OpenOptions::default()).await.unwrap();
+    handle.write(0, b"too long").await.unwrap();
+    let voters = voters(client.meta()).await;
+    let idle =
+        ["s0", "s1", "s2", "s3", "s4", "s5"].into_iter().find(|name| !voters.contains(&name.to_string()));
+    let down = format!("{} {} {}", idle.unwrap(), voters[1], voters[2]);
+    (client, handle, down)
+}
 
+#[test]
+fn a_truncate_waits_for_its_servers_until_the_deadline() {
+    scenario(async |site| {
+        let (client, handle, down) = file_and_half_of_its_servers(site).await;
+        site.power_off(&down);
         let mut truncate = pin!(client.truncate(handle.id(), 3));
-        assert!(timeout(client::Options::default().deadline + seconds(10), &mut truncate).await.is_err());
+        assert!(timeout(client::Options::default().deadline - seconds(10), &mut truncate).await.is_err());
         site.start(&down).await;
         truncate.await.unwrap();
         assert_eq!(handle.read(0, 100).await.unwrap(), "too");
+    });
+}
+
+#[test]
+fn a_committed_truncate_that_failed_at_the_deadline_takes_effect_before_a_later_write() {
+    scenario(async |site| {
+        let (client, handle, down) = file_and_half_of_its_servers(site).await;
+        let truncate =
+            timeout(client::Options::default().deadline + seconds(10), client.truncate(handle.id(), 3));
+        let (outcome, ()) = tokio::join!(truncate, async {
+            site.world.next_rare("bar complete").await;
+            site.power_off(&down);
+        });
+        assert!(outcome.unwrap().is_err());
+        let successor = site.client("b").await;
+        let write = async { successor.open(handle.id()).await.unwrap().write(5, b"late").await.unwrap() };
+        tokio::join!(write, async {
+            sleep(seconds(5)).await;
+            site.start(&down).await;
+        });
+        sleep(seconds(60)).await;
+        assert_eq!(handle.read(0, 100).await.unwrap(), "too\0\0late");
     });
 }
 

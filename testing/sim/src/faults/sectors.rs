@@ -30,6 +30,10 @@ pub(super) fn cut_power_and_spoil(daemon: &Daemon, dice: &Dice) {
         return;
     }
     let (path, blocks) = dice.pick(&files);
+    // The failure may have taken one copy of the last batch, and this sector can hold the other.
+    if path.ends_with(".log") && node.has_failed_write(path) {
+        daemon.twice_damaged.replace(Some(path.clone()));
+    }
     let among_last = if is_records_log(path) { 1 } else { dice.pick(&[2, 4, blocks.len()]) };
     let (offset, how) =
         (dice.pick(&blocks[blocks.len().saturating_sub(among_last)..]), dice.pick(&Spoil::ALL));

@@ -7,13 +7,13 @@ use simhost::Dice;
 use tokio::time::{sleep, timeout};
 
 use crate::Plan;
-use crate::scenarios::regressions::{abandon_a_write, passes};
+use crate::scenarios::regressions::{abandon_a_write, passes, passes_without_relays};
 use crate::traps::{SECOND, servers};
 
 #[test]
 fn a_reader_need_not_ask_again_in_the_epoch_that_its_demand_brought_about() {
     let plan = |dice: &Dice| Plan { page: 2, span: 40_000, ..Plan::quiet(dice, "2+2", 4) };
-    passes(4, plan, async |cluster, workload| {
+    passes_without_relays(4, plan, async |cluster, workload| {
         let nodes = servers(cluster);
         abandon_a_write(cluster, workload, &nodes[2..]).await;
         let mut worker = workload.worker(cluster).await;

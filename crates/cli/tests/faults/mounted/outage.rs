@@ -50,7 +50,7 @@ fn every_write_that_returned_survives_a_power_cut_from_which_a_server_never_retu
 }
 
 #[test]
-fn with_too_many_servers_down_calls_fail_at_the_deadline_but_a_truncate_waits() -> Result<()> {
+fn with_too_many_servers_down_calls_fail_at_the_deadline() -> Result<()> {
     // Three servers tell a size only if they trust their clocks. Without one, the truncate would fail before it began.
     let plan = Plan { store_flags: vec!["--trust-clocks".into()], ..with_deadline("3s") };
     let mut trial = Trial::start(binary(), plan, PLAIN)?;
@@ -65,14 +65,16 @@ fn with_too_many_servers_down_calls_fail_at_the_deadline_but_a_truncate_waits() 
         thread::scope(|scope| {
             let truncate = scope.spawn(|| truncater.truncate(&truncated, 10));
             let outcomes = [user.read(&used, 0, MIB)?, user.write(&used, 0, MIB)?];
-            let waited = !truncate.is_finished();
+            let ended = wait_until("the truncate's end", || Ok(truncate.is_finished()));
             down.into_iter().try_for_each(|node| trial.cluster.start(node))?;
-            assert!(outcomes.iter().all(is_eio), "{outcomes:?}");
-            assert!(waited, "the truncate did not wait");
-            succeeded(truncate.join().unwrap()?)
+            let truncate = truncate.join().unwrap()?;
+            assert!(outcomes.iter().chain([&truncate]).all(is_eio), "{outcomes:?}, {truncate:?}");
+            anyhow::Ok(ended?)
         })?;
         trial.await_recovery()
     })?;
+    // The failed truncate must not cut this off.
+    succeeded(truncater.write(&truncated, 500, 100)?)?;
     trial.conclude().map(drop)
 }
 

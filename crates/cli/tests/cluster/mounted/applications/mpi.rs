@@ -195,13 +195,15 @@ fn the_ocean_restarts_with_another_rank_count_to_the_same_bits() {
 #[test]
 fn the_ocean_fails_if_its_checkpoint_does_not_fit() {
     let site = Site::new();
-    let (model, _) = site.ocean("1");
+    let model = site.build("make -C $2/examples/ocean OUT=$PWD/program");
     let small = site.mount(0).join("small");
     fs::create_dir(&small).unwrap();
     site.cluster.run(&["quota", "set", "--dir", small.to_str().unwrap(), "--bytes", "1MiB"]).unwrap();
     wait_until("a full quota", || Ok(fs::write(small.join("filler"), vec![1; 4 << 20]).is_err())).unwrap();
-    let ended = Running::start(site.mpirun(WAYS[1], 4, &model).args([GRID, "1", "small/first"])).finish();
-    assert_ne!(ended.status, Some(0), "{ended:#?}");
+    // OMPIO writes each of these variables in one round. If a write fails before its last round, its ranks deadlock.
+    let job = Running::start(site.mpirun(WAYS[1], 4, &model).args(["101x67x21", "1", "small/first"]));
+    let ended = job.finish();
+    assert!(ended.status != Some(0) && ended.stderr.contains("ocean: small/first: "), "{ended:#?}");
 }
 
 #[test]
