@@ -113,7 +113,12 @@ impl Signature {
         let takeover =
             |is_alone, is_mere_open| Takeover::new(self.actor, &self.gaps, now, is_alone, is_mere_open);
         let mut arrive = |place, lineage| match entries::id_at(tables, place)? {
-            Some(id) => takeovers::note(tables, id, takeover(false, false), self.has_room, lineage),
+            Some(id) => {
+                if matches!(change, Change::Move(..)) {
+                    takeovers::join(tables, id, &self.gaps)?;
+                }
+                takeovers::note(tables, id, takeover(false, false), self.has_room, lineage)
+            }
             None => Ok(()),
         };
         let written = match change {
@@ -131,7 +136,7 @@ impl Signature {
             // An open that must wait for a fence makes no writer yet.
             return Ok(());
         }
-        takeovers::join(tables, file, &self.actor, &self.gaps)?;
+        takeovers::join(tables, file, &self.gaps)?;
         let is_alone = !writers::has_other_live_writer(tables, file, self.lease)?;
         // A rank that has joined its lapsed siblings has taken nothing from them.
         if change.truncates() || !writers::has_lapsed_writer(tables, file)? {

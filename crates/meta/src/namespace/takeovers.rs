@@ -10,7 +10,7 @@
 //! | is in an old session that has just come back from a gap itself | do anything |
 //! | was running already, and began together with the sleeper | do anything, but set no attribute of a fenced file until it has opened it again |
 //! | began after the sleeper fell silent | change nothing |
-//! | was running already | write and move the inode. Once it has opened it for writing, it may do anything. |
+//! | was running already | write and move the inode. Once a sleeper has opened it for writing or renamed it, all may do anything. |
 //!
 //! An open that neither makes, truncates nor fences the file is a *mere open*, as of a log or a lock file. It counts as having
 //! begun when its session did.
@@ -61,7 +61,7 @@ pub struct Takeover {
     by: Actor,
     /// Whether it shut out every other node's writers.
     was_alone: bool,
-    /// Whether a session that slept through it has since been let in as a writer, or the taker had just slept too.
+    /// Whether a session that slept through it has since written or renamed the inode, or the taker had just slept too.
     is_joined: bool,
 }
 
@@ -147,6 +147,11 @@ impl Takeover {
         self.when.start().position < gap.end.position
     }
 
+    fn lies_in(&self, gap: &Range<Point>) -> bool {
+        let (first, last) = (self.when.start().position, self.when.end().position);
+        gap.start.position < last.max(first) && first <= gap.end.position
+    }
+
     fn is_mere_open(&self) -> bool {
         self.when.end().position < self.when.start().position
     }
@@ -158,10 +163,10 @@ impl Takeover {
     }
 
     fn taker(&self, sleeper: &Actor, gaps: &[Range<Point>], fenced_at: protocol::FencingToken) -> Taker {
-        let (by, (first, last)) = (self.by, self.when.clone().into_inner());
+        let by = self.by;
         let began = if self.is_mere_open() { by.session_began } else { by.began };
         let mut taker = Taker::Harmless;
-        for Range { start, end } in gaps {
+        for gap @ Range { start, end } in gaps {
             if by.session == sleeper.session
                 || by.is_in_step_with(sleeper, start.time)
                 || by.works_with(sleeper)
@@ -170,8 +175,7 @@ impl Takeover {
             }
             let is_new = |began| start.time < before(began, START_ALLOWANCE);
             let began_in_gap = [by.session_began, began].into_iter().any(|it| is_new(it) && it < end.time);
-            let is_in_gap =
-                start.position < last.position.max(first.position) && first.position <= end.position;
+            let is_in_gap = self.lies_in(gap);
             let has_fenced = start.position < fenced_at && fenced_at <= end.position;
             if by.is_sibling_of(sleeper, start.time) {
                 if is_in_gap && has_fenced && !self.is_joined {
@@ -251,13 +255,12 @@ fn obstacle(
     all.iter().position(|it| !allows(it))
 }
 
-/// Notes that a session with these gaps has been let in as a writer.
-pub fn join(tables: &mut Tables, id: FileId, actor: &Actor, gaps: &[Range<Point>]) -> Result<(), Error> {
+/// Notes that a session with these gaps has been let write or rename the inode, and so works with those who took it meanwhile.
+pub fn join(tables: &mut Tables, id: FileId, gaps: &[Range<Point>]) -> Result<(), Error> {
     let mut all = load(tables, id)?;
     if !gaps.is_empty() && !all.is_empty() {
-        let fenced_at = writers::fenced_at(tables, id)?;
         for takeover in &mut all {
-            takeover.is_joined |= takeover.taker(actor, gaps, fenced_at) != Taker::Harmless;
+            takeover.is_joined |= gaps.iter().any(|gap| takeover.lies_in(gap));
         }
         tables.put(TAKEOVERS, &id.0, &all);
     }

@@ -129,6 +129,40 @@ fn a_paused_rank_joins_and_publishes_a_checkpoint_that_its_job_began_meanwhile()
     });
 }
 
+/// RC4.
+#[test]
+fn a_paused_script_goes_on_rotating_the_checkpoints_that_its_ranks_write() {
+    for rotation in [
+        "rename next ckpt",
+        "rename ckpt tmp; rename next ckpt",
+        "rename next ckpt; unlink tmp; link ckpt tmp",
+    ] {
+        scenario(async |site| {
+            let (script, other) = begin(site, None).await;
+            let rank = Job::start(site, &other, None);
+            in_gap(site, rank.act("save next")).await.unwrap();
+            for _checkpoint in 0..4 {
+                script.spawn(rotation).await.unwrap();
+                sleep(seconds(10)).await;
+                rank.act("save next").await.unwrap();
+            }
+        });
+    }
+}
+
+/// RC4.
+#[test]
+fn a_paused_script_may_delete_a_checkpoint_once_a_rank_that_slept_with_it_has_written_that() {
+    scenario(async |site| {
+        let (script, other) = begin(site, None).await;
+        let [paused, rank] = [&script.client, &other].map(|client| Job::start(site, client, None));
+        in_gap(site, rank.act("save next")).await.unwrap();
+        script.spawn("unlink next").await.unwrap_err();
+        paused.act("save next").await.unwrap();
+        script.spawn("unlink next").await.unwrap();
+    });
+}
+
 #[test]
 fn the_ranks_of_one_slurm_step_neither_wait_for_a_paused_one_nor_fence_it() {
     scenario(async |site| {

@@ -53,6 +53,11 @@ fn as_root_an_old_job_is_refused_after_its_mount_is_restarted() {
 }
 
 #[test]
+fn as_root_a_paused_script_goes_on_publishing_its_checkpoints() {
+    play_up_to(1, "RC4");
+}
+
+#[test]
 #[should_panic(expected = "CT1: ")]
 fn known_bug_ct1_as_root_a_requeued_jobs_processes_need_no_restart_count() {
     play("CT1");
