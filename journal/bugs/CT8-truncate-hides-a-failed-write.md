@@ -15,6 +15,7 @@ A repeat was judged only once the whole failed range had been written again. The
 ## Fix
 
 A comparison that has begun and not ended counts as a mismatch, however the rest of the range went away. A truncate clears it only if it removes the new bytes. After an append, only a truncate to 0 is known to.
+Since [DI7](DI7-equal-buffer-passes-for-a-retry.md), every repeat counts as a mismatch.
 
 ## Test
 

@@ -14,17 +14,12 @@ stdio drops a buffer that it cannot write, and writes the next at the same offse
 
 ## Fix
 
-The mount keeps a CRC-64 of each failed write or append. If the same open file puts other bytes there, the next `fsync` fails.
-
-The first fix compared only the first KiB of the earliest failure, so a next buffer that also began with zeros passed. It compared nothing for a write under `stripeline run`, or one that was answered early.
-
-A next buffer that equals the dropped one in every byte still passes. The mount then sees `write(X)` fail, `write(X)` succeed and `fsync`, which is exactly what a program that retries sends.
-To fail that `fsync` would fail every retry, although the file holds all that any call was told it had written.
+The mount first kept a CRC-64 of each failed write, and failed the next `fsync` if other bytes took its place. That let an equal buffer through, so now that `fsync` fails whatever the bytes ([DI7](DI7-equal-buffer-passes-for-a-retry.md)).
 
 ## Test
 
-`fsync_fails_if_other_bytes_have_taken_the_place_of_a_failed_write`, and the two tests after it.
+`one_fsync_fails_whatever_has_taken_the_place_of_a_failed_write`.
 
 ## Cost
 
-A program that knowingly skips a failed write has one `fsync` fail. Every write through the kernel is checksummed once more, because its bytes are gone when it fails. Not measured.
+See DI7.

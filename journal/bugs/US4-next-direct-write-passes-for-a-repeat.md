@@ -14,12 +14,12 @@ A process that writes directly told its mount where it had failed, but not with 
 
 ## Fix
 
-It also sends their checksum, which the mount compares as for [DI2](DI2-next-write-hid-a-failed-one.md).
+It first sent their checksum too. Since [DI7](DI7-equal-buffer-passes-for-a-retry.md) it says only that the write was at the position, and one `fsync` fails whatever follows.
 
 ## Test
 
-`so_is_the_repeat_of_a_direct_write`.
+`one_fsync_fails_whatever_has_taken_the_place_of_a_direct_write`.
 
 ## Cost
 
-A failed direct write reads its buffer once more.
+See DI7.

@@ -300,9 +300,9 @@ impl<'a> Descriptor<'a> {
     }
 
     /// Has the open file's `fsync` fail too, as after a write through the kernel.
-    pub(crate) fn note_failure(&self, extent: &Extent, error: &io::Error, fingerprint: Option<u64>) {
+    pub(crate) fn note_failure(&self, extent: &Extent, error: &io::Error, is_at_position: bool) {
         let errno = error.raw_os_error().unwrap_or(libc::EIO);
-        self.tell(&Question::Failed { range: extent.offset..extent.end(), errno, fingerprint });
+        self.tell(&Question::Failed { range: extent.offset..extent.end(), errno, is_at_position });
     }
 
     /// Only a mount that has died or been evicted does not listen, and then every later call on the file fails.

@@ -106,12 +106,7 @@ impl<'a> Shortcut<'a> {
         };
         store().inspect_err(|error| {
             for extent in extents {
-                let is_compared =
-                    is_at_position && extent.len > 0 && error.raw_os_error() != Some(libc::EFAULT);
-                // SAFETY: the caller's promise.
-                let bytes =
-                    is_compared.then(|| unsafe { std::slice::from_raw_parts(extent.base, extent.len) });
-                descriptor.note_failure(extent, error, bytes.map(layout::Fingerprint::of));
+                descriptor.note_failure(extent, error, is_at_position && extent.len > 0);
             }
         })
     }

@@ -21,7 +21,7 @@ pub use chunks::{
     Chunk, DEFAULT_UNIT, GroupId, Layout, MAX_CHUNK, MAX_FILE_SIZE, MAX_GROUPS, Piece, SMALL_CHUNKS,
 };
 pub use code::{Code, MAX_SEATS, Seat};
-pub use fingerprint::Fingerprint;
+pub use fingerprint::fingerprint;
 pub use placement::Placement;
 pub use seal::{BLOCK, Corrupt, SEALED_BLOCK};
 pub use stripe::Stripe;

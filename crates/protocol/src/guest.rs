@@ -198,8 +198,8 @@ pub enum Question {
         range: Range<u64>,
         /// What its caller is told.
         errno: i32,
-        /// The [`layout::Fingerprint`] of its bytes, if it was at the open file's position.
-        fingerprint: Option<u64>,
+        /// Whether it was at the open file's position.
+        is_at_position: bool,
     },
     /// The process keeps to the kernel. The mount logs that, because a guest owns no descriptor to say it on.
     Hindered(Obstacle),

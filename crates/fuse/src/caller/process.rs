@@ -74,7 +74,7 @@ fn job_run(user: u32, thread: Thread) -> Option<JobRun> {
         std::iter::successors(Some(process), parent_in_job).filter_map(|it| it.stat_field(START)).min()?;
     let number = |name| str::from_utf8(variable_in(environment, name)?).ok()?.parse::<u64>().ok();
     // Two clusters can share the file system, and each counts its own jobs.
-    let cluster = variable_in(environment, "SLURM_CLUSTER_NAME").map_or(0, layout::Fingerprint::of);
+    let cluster = variable_in(environment, "SLURM_CLUSTER_NAME").map_or(0, layout::fingerprint);
     Some(JobRun {
         user,
         id: number(JOB_ID)? ^ cluster << 32,

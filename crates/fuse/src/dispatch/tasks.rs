@@ -18,6 +18,7 @@ use crate::caller::last_request::Caller;
 use crate::caller::syscall::Call;
 use crate::dispatch::interrupts::{GiveUpOn, Interrupts};
 use crate::dispatch::replies::Reply;
+use crate::failed_writes::Manner;
 use crate::failure::{self, Failure, Result};
 use crate::kernel::claims::outlast_claim;
 use crate::kernel::size::state::Offset;
@@ -174,14 +175,12 @@ impl Dispatcher {
         let changed =
             end.map(|end| if placement == Placement::AtOffset { write.offset..end } else { 0..u64::MAX });
         let (offset, is_far, appended) = (write.offset, write.offset_is == Offset::Far, file);
-        let attempt = write
-            .attempt()
-            .inspect(|it| volume.files.opens.failed_writes.begin(&write.file, &it.target, bytes));
+        let target = write.target();
         let conclude = move |outcome: std::result::Result<(), Errno>| {
             // A failure is noted with its caller's system call, and a look at that can take a wait.
-            let (failure, success) = if outcome.is_err() { (attempt, None) } else { (None, attempt) };
-            if let Some(attempt) = success {
-                volume.files.opens.failed_writes.conclude(&appended, None, attempt, outcome);
+            let (failure, success) = if outcome.is_err() { (target, None) } else { (None, target) };
+            if let Some(target) = success {
+                volume.files.opens.failed_writes.note_success(&appended, &target);
             }
             if let Some(end) = end.filter(|_| outcome.is_ok()) {
                 volume.files.note_written(node, offset, end);
@@ -211,9 +210,9 @@ impl Dispatcher {
             tokio::spawn(async move {
                 OptionFuture::from(eviction).await;
                 OptionFuture::from(volume.files.inodes.lull(node)).await;
-                if let Some(attempt) = failure {
+                if let Some(target) = failure {
                     let call = Call::soon(&caller).await.ok().flatten();
-                    volume.files.opens.failed_writes.conclude(&appended, call, attempt, outcome);
+                    volume.files.opens.failed_writes.note(&appended, target, Manner::of(call), outcome);
                 }
                 if has_drifted {
                     volume.correct_position(&caller, &appended).await;

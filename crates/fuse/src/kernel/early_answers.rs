@@ -29,6 +29,7 @@ use crate::caller::buffers::{Asked, Memory, total};
 use crate::caller::hold::{Stopped, hold};
 use crate::caller::syscall::Call;
 use crate::caller::thread::Thread;
+use crate::failed_writes::Manner;
 use crate::failure::Failure;
 use crate::kernel::files::Files;
 use crate::kernel::open_files::SharedPosition;
@@ -211,8 +212,8 @@ impl EarlyAnswers {
         // A failed call has written a prefix, so no piece follows one that has failed.
         let may_follow = OptionFuture::from(earlier).await.is_none_or(|earlier| earlier.is_ok());
         let outcome = if may_follow { store.await } else { Err(Errno::EIO) };
-        if let Some(attempt) = write.attempt() {
-            self.files.opens.failed_writes.conclude(&write.file, None, attempt, outcome);
+        if let Some(target) = write.target() {
+            self.files.opens.failed_writes.note(&write.file, target, Manner::Unknown, outcome);
         }
         if may_follow {
             let range = write.offset..write.offset + write.length as u64;

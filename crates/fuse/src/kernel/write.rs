@@ -8,7 +8,7 @@ use tokio::sync::OnceCell;
 
 use crate::caller::last_request::Caller;
 use crate::caller::syscall::Call;
-use crate::failed_writes::{Attempt, Target};
+use crate::failed_writes::Target;
 use crate::failure::Result;
 use crate::kernel::open_files::{OpenFile, Pieces, has};
 use crate::kernel::size::state::Offset;
@@ -30,8 +30,6 @@ pub(crate) struct Write {
     pub file: Arc<OpenFile>,
     pub offset: u64,
     pub length: usize,
-    /// See [`layout::Fingerprint`].
-    pub fingerprint: u64,
     pub write_flags: WriteFlags,
     pub open_flags: OpenFlags,
     /// Whether its caller has asked for `O_DSYNC`. The mount adds that to `open_flags` if it must not buffer.
@@ -46,12 +44,12 @@ pub(crate) struct Write {
 
 impl Write {
     /// `None` for mapped pages, whose failures the kernel itself keeps for `fsync`.
-    pub(crate) fn attempt(&self) -> Option<Attempt> {
+    pub(crate) fn target(&self) -> Option<Target> {
         let length = self.length as u64;
         let appends = has(self.open_flags, libc::O_APPEND) || self.offset_is == Offset::Far;
         let target =
             if appends { Target::End(length) } else { Target::Range(self.offset..self.offset + length) };
-        (!self.is_of_mapped_pages()).then_some(Attempt { target, fingerprint: Some(self.fingerprint) })
+        (!self.is_of_mapped_pages()).then_some(target)
     }
 
     /// The memory that it will hold until it is answered.

@@ -13,7 +13,7 @@ use protocol::mounts::Transfers;
 
 use crate::caller::last_request::{Caller, Step};
 use crate::caller::syscall::Call;
-use crate::failed_writes::Target;
+use crate::failed_writes::{Manner, Target};
 use crate::failure::{Failure, Result};
 use crate::kernel::append::placement::Intent;
 use crate::kernel::open_files::OpenFile;
@@ -215,7 +215,12 @@ impl Volume {
             };
             let written = written.await.map_err(|Failure(errno)| errno);
             let range = to.1..to.1.saturating_add(read.len() as u64);
-            self.files.opens.failed_writes.note(&target, Target::Range(range.clone()), written);
+            self.files.opens.failed_writes.note(
+                &target,
+                Target::Range(range.clone()),
+                Manner::AtOffset,
+                written,
+            );
             let end = if written.is_ok() { range.end } else { 0 };
             OptionFuture::from(self.files.show_written(caller.uid, target.node(), range, end)).await;
             written?;

@@ -12,7 +12,7 @@ use transport::Credential;
 use crate::caller::last_request::{Caller, Step};
 use crate::caller::lock_holders::ASK_LOST_LOCK;
 use crate::caller::signals::unless_guest_may_end;
-use crate::failed_writes::{Attempt, Target};
+use crate::failed_writes::{Manner, Target};
 use crate::failure::Result;
 use crate::kernel::open_files::OpenFile;
 use crate::ops::seeks::may_shift;
@@ -166,12 +166,12 @@ impl Volume {
                 file.claims.release(caller.thread);
                 Told::Noted
             }
-            Question::Failed { range, errno, fingerprint } => {
+            Question::Failed { range, errno, is_at_position } => {
                 // The guest must not choose what the kernel is told: after `ENOSYS` it would send nobody's `fsync` again.
                 let known = [Errno::EDQUOT, Errno::ENOSPC, Errno::EINTR, Errno::EFBIG, Errno::EINVAL];
                 let errno = known.into_iter().find(|known| known.code() == errno).unwrap_or(Errno::EIO);
-                let attempt = Attempt { target: Target::Range(range), fingerprint };
-                failed_writes.conclude(&file, None, attempt, Err(errno));
+                let manner = if is_at_position { Manner::AtPosition } else { Manner::AtOffset };
+                failed_writes.note(&file, Target::Range(range), manner, Err(errno));
                 Told::Noted
             }
             Question::Exposed(positions) => {

@@ -32,6 +32,11 @@ impl<'a> Account<'a> {
         self.limit("1MiB", Some(libc::EDQUOT));
     }
 
+    /// A new file, open only for writing.
+    fn create(&self, name: &str, appends: bool) -> File {
+        File::options().write(true).append(appends).create_new(true).open(self.path.join(name)).unwrap()
+    }
+
     fn make_room(&self) {
         self.limit("1GiB", None);
     }
@@ -45,8 +50,18 @@ impl<'a> Account<'a> {
     }
 }
 
-/// The servers are down from the script's "ready" until its "failed".
+/// The servers are down from the script's "ready" until its "failed". It can use `os`, and `fails` for a call that gives `EIO`.
 fn run_through_an_outage(script: &str) -> Site {
+    let prelude = r#"
+import errno, os
+def fails(call, *arguments):
+    try:
+        call(*arguments)
+    except OSError as error:
+        assert error.errno == errno.EIO
+        return True
+"#;
+    let script = &[prelude, script].concat();
     let site = Site::on(launch_in_memory(&["--deadline=5s"]));
     let kill = || site.cluster.kill_all((0..site.cluster.plan().servers).map(Node::Store)).unwrap();
     cue(site.run("python3").args(["-c", script]), kill, |next_line| {
@@ -63,7 +78,7 @@ fn fsync_fails_until_a_failed_write_is_repeated_or_cut_off() {
     let account = Account::new(&site);
     let [repeated, cut, emptied, copied] =
         ["repeated", "cut", "emptied", "copied"].map(|name| open(&account.path.join(name)));
-    let mut log = File::options().append(true).create(true).open(account.path.join("log")).unwrap();
+    let mut log = account.create("log", true);
     account.fill();
     for file in [&repeated, &cut, &emptied] {
         assert_eq!(errno(file.write_at(&[1; 9000], 1000)), Some(libc::EDQUOT));
@@ -94,12 +109,6 @@ fn fsync_fails_until_a_failed_write_is_repeated_or_cut_off() {
 #[test]
 fn so_it_does_after_a_direct_write_has_failed() {
     let script = r#"
-import errno, os, sys
-def fails(call, *arguments):
-    try:
-        call(*arguments)
-    except OSError as error:
-        return error.errno == errno.EIO
 file, block = os.open("file", os.O_RDWR | os.O_CREAT), b"x" * 200000
 os.write(file, block)
 print("ready", flush=True), input()
@@ -109,7 +118,7 @@ while fails(os.pwrite, file, block, 400000):
     pass
 assert fails(os.fsync, file)
 while fails(os.write, file, block):
-    pass
+    assert fails(os.fsync, file)
 os.fsync(file)
 "#;
     let site = run_through_an_outage(script);
@@ -173,14 +182,7 @@ fn a_truncate_hides_no_other_bytes_that_it_leaves_in_the_place_of_a_failed_write
         (true, 4000, 0, 0),
         (true, 0, 4000, 0),
     ];
-    let files = cases.map(|case| {
-        File::options()
-            .write(true)
-            .append(case.0)
-            .create_new(true)
-            .open(account.path.join(format!("{case:?}")))
-            .unwrap()
-    });
+    let files = cases.map(|case| account.create(&format!("{case:?}"), case.0));
     account.fill();
     files.iter().for_each(|mut file| assert_eq!(errno(file.write(&[1; 9000])), Some(libc::EDQUOT)));
     account.make_room();
@@ -214,62 +216,45 @@ os.fsync(file)
     cue(site.run("python3").args(["-c", script]), || account.make_room(), |_| {});
 }
 
-/// DI2.
+/// DI2 and DI7.
 #[test]
-fn fsync_fails_if_other_bytes_have_taken_the_place_of_a_failed_write() {
+fn one_fsync_fails_whatever_has_taken_the_place_of_a_failed_write() {
     let site = Site::new();
     let account = Account::new(&site);
-    let cases = [(false, 1), (false, 2), (true, 1), (true, 2)].map(|(appends, next)| {
-        let path = account.path.join(format!("{appends}-{next}"));
-        (File::options().write(true).append(appends).create_new(true).open(path).unwrap(), next)
-    });
+    let cases = [(false, 1), (false, 2), (true, 1), (true, 2)];
+    let files = cases.map(|case| account.create(&format!("{case:?}"), case.0));
     account.fill();
-    cases.iter().for_each(|(file, _)| assert_eq!(errno((&*file).write(&[1; 9000])), Some(libc::EDQUOT)));
+    files.iter().for_each(|mut file| assert_eq!(errno(file.write(&[1; 9000])), Some(libc::EDQUOT)));
     account.make_room();
-    for (mut file, next) in cases {
+    for (mut file, case @ (_, next)) in files.into_iter().zip(cases) {
         file.write_all(&[next; 9000]).unwrap();
-        assert_eq!(errno(file.sync_all()), (next != 1).then_some(libc::EDQUOT));
+        assert_eq!(errno(file.sync_all()), Some(libc::EDQUOT), "{case:?}");
         file.sync_all().unwrap();
     }
 }
 
-/// DI2.
 #[test]
-fn a_repeat_is_compared_to_its_last_byte_in_whatever_pieces_it_comes() {
+fn a_pwrite_that_is_repeated_fails_no_fsync() {
     let site = Site::new();
     let account = Account::new(&site);
-    let cases = [(false, 0), (false, 1), (true, 0), (true, 1)].map(|(appends, last)| {
-        let path = account.path.join(format!("{appends}-{last}"));
-        (File::options().write(true).append(appends).create_new(true).open(path).unwrap(), last)
-    });
+    let file = account.create("file", false);
     account.fill();
-    for length in [9000, 9000, 4000] {
-        cases.iter().for_each(|(file, _)| assert!((&*file).write(&vec![0; length]).is_err()));
-    }
+    assert_eq!(errno(file.write_at(&[1; 9000], 0)), Some(libc::EDQUOT));
     account.make_room();
-    for (mut file, last) in cases {
-        [&[0; 4000][..], &[0; 4999], &[last, 7]].iter().for_each(|piece| file.write_all(piece).unwrap());
-        assert_eq!(errno(file.sync_all()), (last != 0).then_some(libc::EDQUOT));
-        file.sync_all().unwrap();
-    }
+    file.write_all_at(&[1; 9000], 0).unwrap();
+    file.sync_all().unwrap();
 }
 
-/// DI2.
+/// DI2 and DI7.
 #[test]
-fn so_is_the_repeat_of_a_direct_write() {
+fn one_fsync_fails_whatever_has_taken_the_place_of_a_direct_write() {
     let script = r#"
-import os
-def fails(call, *arguments):
-    try:
-        call(*arguments)
-    except OSError:
-        return True
 file, block = os.open("file", os.O_RDWR | os.O_CREAT), bytes(200000)
 os.write(file, block)
 print("ready", flush=True), input()
-assert fails(os.write, file, block + b"a")
+assert fails(os.write, file, block)
 print("failed", flush=True)
-while fails(os.write, file, block + b"b"):
+while fails(os.write, file, block):
     pass
 assert fails(os.fsync, file)
 os.fsync(file)
