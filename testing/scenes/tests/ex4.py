@@ -6,39 +6,6 @@ Control: the write is synced before the node dies.
 
 import os
 
-from cluster import BINARY, Cluster, run
-from jobs import Job, read, save, show
-from verdict import CONTROL, conclude
+from lost_buffer import play
 
-GOOD, HEAD, REST = b"good" * 8192, b"head" * 4096, b"rest" * 4096
-
-
-def write_checkpoint():
-    fd = os.open(here / "new", os.O_WRONLY | os.O_CREAT)
-    os.ftruncate(fd, len(HEAD + REST))
-    save(fd, HEAD)
-    for proxy in proxies:
-        proxy.delay(0 if CONTROL else 300)
-    os.pwrite(fd, REST, len(HEAD))
-    if CONTROL:
-        os.fsync(fd)
-    return fd
-
-
-def publish():
-    os.fsync(os.open(there / "new", os.O_RDONLY))
-    os.rename(there / "new", there / "checkpoint")
-    return "success"
-
-
-cluster = Cluster(4).launch()
-proxies = [cluster.network.proxy(["here"], server) for server in cluster.voters_last(cluster.servers)[:3]]
-here, there = cluster.mount("here") / "run", cluster.mount("there") / "run"
-here.mkdir()
-run(BINARY, "setstripe", here, "--buffered")
-(there / "checkpoint").write_bytes(GOOD)
-writer = Job(os.close, write_checkpoint)
-cluster.kill("here")
-outcome = Job(publish).outcome()
-found = read(there / "checkpoint", len(REST), len(HEAD))
-conclude(found == bytes(len(REST)), f"sync and rename gave {outcome}, and the checkpoint ends in {show(found)}")
+play(lambda path: os.fsync(os.open(path, os.O_RDONLY)))
