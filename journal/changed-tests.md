@@ -144,3 +144,4 @@ Each verdict is that of a model which tested the fix and did not write it.
 | The simulator lets a store set a segment aside if a write to it had failed, none had succeeded since, and a sector of it was then spoilt. In seed 190 those two faults took both copies of a batch that was never acknowledged. | Not yet judged |
 | `the_ocean_fails_if_…` writes 4.5 MB, as in US3, instead of 72 MB, at which Open MPI deadlocks. It also demands the example's own message. | Not yet judged |
 | Three tests in `failed_writes.rs` let `fsync` pass after an exact repeat of a failed `write`. The two `one_fsync_fails_whatever_…` now demand an error there (DI7), and a new test demands none after a repeated `pwrite`. The direct test's retry loop demands a failed `fsync` after each failure. | Not yet judged |
+| EX4's expected failure opened the file for writing and wrote nothing. That is now refused, and has a test. The expected failure writes a header first. | Not yet judged |

@@ -1,6 +1,6 @@
 # CT1. A requeued job's process gets `EIO` if it lacks `SLURM_RESTART_COUNT`
 
-Status: open
+Status: partly fixed. It is left where Slurm gives no start time
 
 ## Who found it
 
@@ -16,8 +16,12 @@ A missing count was taken for the first run.
 
 ## Fix
 
-A process that joined the job after the latest run's first changer now belongs to that run. One that joined before it still looks like the first run, and is refused.
+A process with the latest run's `SLURM_JOB_START_TIME` belongs to that run, and its descriptors are not fenced ([RQ11](RQ11-first-runs-daemon-joins-the-later-run.md)). With no start time, it belongs there if it joined the job after that run's first changer.
+
+## What is left
+
+One with neither variable that joined before that changer is refused. No rule can let it in: a process of the first run has the same variables, and also began earlier, and it must be refused.
 
 ## Test
 
-[`ct1.py`](../../testing/scenes/tests/ct1.py).
+`slurms_start_time_decides_…` in `crates/node/tests/service/takeovers.rs`. `known_bug_ct1_…` plays [`ct1.py`](../../testing/scenes/tests/ct1.py), which has what is left.

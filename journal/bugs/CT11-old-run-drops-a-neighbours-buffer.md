@@ -1,6 +1,6 @@
 # CT11. An earlier Slurm run's write can make another job's buffered writes fail
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,8 +16,14 @@ A record fails if any author of the whole buffer is fenced.
 
 ## Fix
 
-None has been tried. Losses are reported by file, so keeping authors by record would not be enough.
+A buffer holds the writes of one run at a time. A write by another goes through to the servers, after those. If the run turns out to be fenced, its writes are dropped, and only its own descriptors are told.
+
+No read may have seen such a write. Beside other nodes' buffers, reads wait for the buffer anyway. Before a node buffers a file alone again, it asks whether its runs have been fenced.
 
 ## Test
 
-[`ct11.py`](../../testing/scenes/tests/ct11.py).
+`an_earlier_runs_buffered_write_fails_only_its_own_descriptors` in `crates/node/tests/service/takeovers.rs`, and [`ct11.py`](../../testing/scenes/tests/ct11.py) on real processes.
+
+## Cost
+
+Two jobs that write one file from one node at the same time are buffered less. Regaining an exclusive permit costs a request for each run that has the file open. Neither was measured.

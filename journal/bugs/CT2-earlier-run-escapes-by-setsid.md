@@ -16,7 +16,7 @@ Every session that began after the restart was exempt, for the sake of logins.
 
 ## Fix
 
-A lower restart count now decides. A caller with none is dated by its oldest ancestor in the job, so only a first run's daemon that has left its parents still escapes. Each change in a job reads its ancestors' environments. That cost was not measured.
+A lower restart count now decides. A caller with none is dated by its oldest ancestor in the job, so only a first run's daemon that has left its parents still escapes ([RQ11](RQ11-first-runs-daemon-joins-the-later-run.md)). Each change in a job reads its ancestors' environments. That cost was not measured.
 
 ## Test
 

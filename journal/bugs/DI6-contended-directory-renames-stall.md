@@ -1,6 +1,6 @@
 # DI6. Contended renames of a directory stalled both nodes
 
-Status: fixed for the winner. The loser's wait is in the known issues.
+Status: fixed for the winner. The loser's wait is [DI8](DI8-loser-of-a-directory-rename-waits.md).
 
 Found by independent testing of the fixes for the connectors, by a model, at fc5dff8.
 

@@ -1,6 +1,6 @@
 # EX11. A truncate has no deadline
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -17,13 +17,15 @@ Half of the storage servers pause. An `open` with `O_TRUNC` that is under way wa
 ## Fix
 
 The wait for the bar and the wait for the cut each end at the deadline, with a few seconds more for a dead truncater's bar. A truncate that is committed may fail too, as it does when its process is killed: its bar holds later writes back.
-Opens that queue behind it on the same file still fail one after another. Carrying their wait over, as for [EX15](EX15-queued-opens-outlast-their-deadline.md), was tried twice and did not cure that.
 
-Every other use of a link with no deadline was read. Each is in a background task, waits for a lock, or is inside a time-out of its own.
+Opens that queued behind it on the same file still failed one after another, and carrying their wait over, as for [EX15](EX15-queued-opens-outlast-their-deadline.md), was tried twice in vain.
+The kernel's stacks showed why. Before a resize the mount has the kernel refresh the size, by a `stat` of its own, and each truncate waited a whole deadline for that with the inode's lock held. It now waits only for what is left of its own.
+
+A truncate's wait for a fence had no deadline either. It now has that of any wait for a lapse.
 
 ## Test
 
-`known_bug_ex11_as_root_a_truncate_ends_by_its_deadline` plays [`ex11.py`](../../testing/scenes/tests/ex11.py).
+`as_root_a_truncate_ends_by_its_deadline` plays [`ex11.py`](../../testing/scenes/tests/ex11.py).
 
 ## Cost
 

@@ -17,7 +17,8 @@ The metadata service saw the permit to buffer lapse (`meta/src/namespace/permits
 ## What is fixed
 
 The service *doubts* a file whose permit lapses, or whose client reports a loss before it gives the permit up (`meta/src/namespace/lost_buffers.rs`). On every node, `fsync` of a read-only descriptor then gives `EIO`, and so does a rename over another file.
-The doubt ends if the client returns and has lost nothing, or if the file is truncated or opened for writing.
+The doubt ends if the client returns and has lost nothing, or if the file is truncated. It also ends once a new writer has opened the file, and then somebody begins to change it or sets its `mtime`.
+At first the open was enough, which let through a publisher that opens for writing only to sync. The writer reports its first change in the background, so no write waits for the service.
 
 | option | verdict |
 |---|---|
@@ -28,13 +29,22 @@ The doubt ends if the client returns and has lost nothing, or if the file is tru
 
 ## What is left
 
-A publisher that opens the file for writing gets through. It sends what SQLite sends when it recovers a log, or a restarted job that finds its file complete: an open, perhaps no write, and an `fsync`.
-The file can also be given a free name, or be moved with its directory, if nobody syncs it first.
+Nobody knows which bytes were lost, or whether any were, because that was only in the dead node's memory. So each case below sends the same calls as a program that must work, and a wait would never end.
+
+| gets through | the same calls come from |
+|---|---|
+| A publisher that writes something first, such as a header | A restarted job that writes its slabs again in place, as MPI-IO does. A file with holes is never written whole. |
+| `fsync` of a descriptor that is open for writing | SQLite, which syncs a dead process's journal before it plays that back |
+| A rename to a free name, or of the file's directory, with no sync | Moving the damaged file aside, or rotating a dead node's log. It destroys nothing by itself. |
+
+Refusing them until the file is emptied would close the bug, and would fail those programs after every crash of a buffering node, also when nothing was lost. A local disk lets all three through after a crash.
 
 ## Test
 
-`crates/node/tests/service/lost_buffers.rs`, where `known_bug_ex4_…` has what is left. [`ex4.py`](../../testing/scenes/tests/ex4.py) has the first case.
+`crates/node/tests/service/lost_buffers.rs`, where `known_bug_ex4_…` has what is left. [`ex4.py`](../../testing/scenes/tests/ex4.py) and [`ex4_writable.py`](../../testing/scenes/tests/ex4_writable.py) run on real processes.
 
 ## Cost
 
-A file that was synced is doubted too, if it was open for writing, or had been closed for under 100 ms, when its node died. A client that has buffered makes one more commit after a lapse and when it unmounts. Not measured.
+A file that was synced is doubted too, if it was open for writing, or had been closed for under 100 ms, when its node died. A client that has buffered makes one more commit after a lapse and when it unmounts.
+A writer of a doubted file makes one more commit, and one that has to ask for a file that was ever fenced makes one more request. None of this was measured.
+A restarted job that finds its file complete, and only renames it over another, must `touch` it first.

@@ -37,7 +37,7 @@ pub use paced::Paced;
 pub use per_user::PerUser;
 pub use protocol::namespace;
 pub use rpc::cap_cache::CapCache;
-pub use rpc::deadline::with_shorter_deadline;
+pub use rpc::deadline::{shortened, with_shorter_deadline};
 pub use rpc::peer::RpcError;
 pub use rpc::servers::{Contact, Options, Servers};
 pub use session::{

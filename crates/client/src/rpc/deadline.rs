@@ -21,7 +21,7 @@ pub fn with_shorter_deadline<F: Future>(limit: Duration, call: F) -> impl Future
 }
 
 /// The present call's deadline, if that is usually this long.
-pub(crate) fn shortened(deadline: Duration) -> Duration {
+pub fn shortened(deadline: Duration) -> Duration {
     LIMIT.try_with(|&limit| limit.min(deadline)).unwrap_or(deadline)
 }
 

@@ -86,7 +86,7 @@ impl Handle {
     ) -> Result<Attributes> {
         let session = &self.0.watch.session;
         self.check_not_fenced().await?;
-        Box::pin(session.despite_a_lapse(session.fence_writers(self.id()))).await??;
+        Box::pin(session.fence_writers(self.id())).await?;
         if movers == Movers::Any {
             let fence = Fence { file: self.id(), groups: self.layout().groups.clone() };
             let fencing = async { Ok(self.0.watch.session.patient.call(fence).await?) };
@@ -127,6 +127,7 @@ impl Handle {
         if right == Right::Write {
             watch.buffer.stop_tracking_size();
             file.note_guest();
+            watch.note_change();
         }
         let (generation, after) = file.learnt();
         let expires = Timestamp(client.host().wall_nanos().saturating_add(LIFETIME.as_nanos() as u64));
@@ -313,7 +314,10 @@ impl Guard for Watch {
         if matches!(change, Err(crate::Error::Refused(Refusal::LockLost))) {
             self.session.note_stopped(self.user);
         }
-        change.and_then(|change| self.check_token(FencingToken::default()).map(|()| change))
+        let change = change?;
+        self.check_token(FencingToken::default())?;
+        self.note_change();
+        Ok(change)
     }
 
     fn admit_token(&self, token: FencingToken) -> BoxFuture<'_, Result<()>> {

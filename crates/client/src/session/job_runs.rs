@@ -25,6 +25,8 @@ pub(super) struct RunStanding {
     /// The highest token that they may use.
     allowed: AtomicU64,
     is_over: AtomicBool,
+    /// Whether buffered writes of theirs were dropped, because the run was over.
+    has_lost_writes: AtomicBool,
     /// Held while the service is asked, so that a node's ranks share one question.
     asking: tokio::sync::Mutex<()>,
 }
@@ -33,17 +35,15 @@ impl Runs {
     /// The service has accepted an open by this run, while the file had this token.
     pub fn admit(&mut self, job: JobRun, token: FencingToken) -> Arc<RunStanding> {
         self.0.retain(|run| Arc::strong_count(run) > 1);
-        let (allowed, is_over, asking) = (token.0.into(), false.into(), Default::default());
-        let run = Arc::new(RunStanding { job, admitted: Instant::now(), allowed, is_over, asking });
+        let (admitted, allowed) = (Instant::now(), token.0.into());
+        let (is_over, has_lost_writes, asking) = Default::default();
+        let run = Arc::new(RunStanding { job, admitted, allowed, is_over, has_lost_writes, asking });
         self.0.push(run.clone());
         run
     }
 
     pub fn find(&self, job: JobRun) -> Option<Arc<RunStanding>> {
-        self.0
-            .iter()
-            .rfind(|run| run.is_of(job) && run.job.restarts == job.restarts && run.check().is_ok())
-            .cloned()
+        self.0.iter().rfind(|run| run.is_run(job) && run.check().is_ok()).cloned()
     }
 }
 
@@ -53,10 +53,30 @@ impl RunStanding {
         if self.is_over.load(SeqCst) { Err(Error::Fenced) } else { Ok(()) }
     }
 
+    /// Fails if the run's descriptors cannot vouch for the writes that have returned through them.
+    pub fn check_writes(&self) -> Result<()> {
+        if self.has_lost_writes.load(SeqCst) { Err(Error::Fenced) } else { Ok(()) }
+    }
+
+    pub fn lose_writes(&self) {
+        self.has_lost_writes.store(true, SeqCst);
+    }
+
+    pub fn is_same_run(&self, other: &Self) -> bool {
+        self.is_run(other.job)
+    }
+
     /// Whether it is an earlier run of that job. One with no restart count must also have begun earlier.
     pub fn precedes(&self, job: JobRun) -> bool {
-        let is_older = self.job.age.saturating_add(self.admitted.elapsed()) > job.age;
+        let is_older = match self.job.started.zip(job.started) {
+            Some((own, other)) => own < other,
+            None => self.job.age.saturating_add(self.admitted.elapsed()) > job.age,
+        };
         self.is_of(job) && self.job.restarts < job.restarts && (self.job.restarts > 0 || is_older)
+    }
+
+    fn is_run(&self, job: JobRun) -> bool {
+        self.is_of(job) && (self.job.restarts, self.job.started) == (job.restarts, job.started)
     }
 
     fn is_of(&self, job: JobRun) -> bool {
@@ -74,14 +94,20 @@ impl RunStanding {
         }
         let _turn = self.asking.lock().await;
         if self.check().is_ok() && !self.is_allowed(token) {
-            let call = CheckRun { file, job: self.job, token: FencingToken(self.allowed.load(SeqCst)) };
-            if Box::pin(session.patient.call(call)).await? {
-                self.end(file);
-            } else {
-                self.allowed.fetch_max(token.0, SeqCst);
-            }
+            self.review(session, file).await?;
+            self.check()?;
+            self.allowed.fetch_max(token.0, SeqCst);
         }
         self.check()
+    }
+
+    /// Asks the service whether the run has been fenced.
+    async fn review(&self, session: &Session, file: FileId) -> Result<()> {
+        let call = CheckRun { file, job: self.job, token: FencingToken(self.allowed.load(SeqCst)) };
+        if Box::pin(session.patient.call(call)).await? {
+            self.end(file);
+        }
+        Ok(())
     }
 
     fn end(&self, file: FileId) {
@@ -92,6 +118,16 @@ impl RunStanding {
 }
 
 impl Session {
+    /// Ends the runs that have been fenced unawares. Call it before an exclusive permit is used, because reads would then see
+    /// their buffered writes, which can never be stored.
+    pub(super) async fn review_runs(&self, file: FileId) -> Result<()> {
+        let runs = self.state.lock().live_writer(file).map(|writer| writer.runs.0.clone());
+        for run in runs.unwrap_or_default() {
+            run.review(self, file).await?;
+        }
+        Ok(())
+    }
+
     /// Lets no more writes begin through this node's descriptors of the job's earlier runs, because they share a buffer with
     /// the later one. Returns whether there are any.
     pub(super) fn end_earlier_runs(&self, file: FileId, job: JobRun) -> bool {

@@ -1,10 +1,12 @@
 //! Tells the service which files lack this client's buffered writes, and asks it about other clients': see [`ReportLosses`].
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::SeqCst;
 
 use protocol::FileId;
-use protocol::namespace::{Body, Contents, Describe, Inode, LeaseId, Refusal, ReportLosses};
+use protocol::namespace::{Body, Contents, Describe, Inode, LeaseId, Refusal, ReportLosses, ReportRewrite};
 
+use super::handle::Watch;
 use super::{Handle, Session, State};
 use crate::{MetaLink, Result};
 
@@ -27,7 +29,8 @@ impl State {
     }
 
     pub(super) fn has_reported(&self, file: FileId) -> bool {
-        self.loss_reports.values().any(|report| report.files.contains(&file))
+        self.rewritten.contains(&file)
+            || self.loss_reports.values().any(|report| report.files.contains(&file))
     }
 
     /// A file stays in a report while it has a record in flight, because that can still fail.
@@ -49,12 +52,37 @@ impl Session {
     /// Sends the reports that have changed. Call it before a permit is given up.
     pub(super) async fn report_losses(&self, link: &MetaLink) -> Result<()> {
         let _turn = self.loss_reporter.lock().await;
+        let rewritten = self.state.lock().rewritten.clone();
+        for file in rewritten {
+            Box::pin(link.call(ReportRewrite(file))).await??;
+            self.state.lock().rewritten.remove(&file);
+        }
         loop {
             let Some(call) = self.state.lock().next_loss_report() else { return Ok(()) };
             Box::pin(link.call(call.clone())).await??;
             if let Some(report) = self.state.lock().loss_reports.get_mut(&call.lease) {
                 report.is_delivered = report.files == call.files;
             }
+        }
+    }
+
+    /// Waits until the service knows of the files that this client has begun to write again.
+    pub(crate) async fn report_rewrites(&self) -> Result<()> {
+        let has_any = !self.state.lock().rewritten.is_empty();
+        if has_any { self.in_time(Box::pin(self.report_losses(&self.meta))).await? } else { Ok(()) }
+    }
+}
+
+impl Watch {
+    /// Call it as a change begins. It sends any [`ReportRewrite`] in the background, because no write waits for the service.
+    pub(super) fn note_change(&self) {
+        let Some(owes_report) = self.standing.get().map(|standing| &standing.owes_rewrite_report) else {
+            return;
+        };
+        if owes_report.load(SeqCst) && owes_report.swap(false, SeqCst) {
+            self.session.state.lock().rewritten.insert(self.id);
+            self.session.closes_due.notify_one();
+            self.session.closes_urgent.notify_one();
         }
     }
 }

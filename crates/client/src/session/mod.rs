@@ -131,6 +131,8 @@ struct State {
     /// Those about whose losses the service has yet to be asked, with their groups.
     undated: BTreeMap<FileId, Vec<GroupId>>,
     loss_reports: loss_reports::LossReports,
+    /// The files that need a [`protocol::namespace::ReportRewrite`].
+    rewritten: BTreeSet<FileId>,
     /// The truncates and changes of times that are under way, each with its bypass if the file has been open meanwhile.
     inode_changes: BTreeMap<(FileId, u64), Option<Bypass>>,
     /// What cancels each merge of mapped pages that may still land: see [`write_back`].
@@ -210,6 +212,7 @@ impl Session {
             spoilt: BTreeMap::new(),
             undated: BTreeMap::new(),
             loss_reports: BTreeMap::new(),
+            rewritten: BTreeSet::new(),
             inode_changes: BTreeMap::new(),
             merges: BTreeMap::new(),
             is_ending: false,

@@ -182,10 +182,11 @@ impl Session {
         slept.map(from_its_start).collect()
     }
 
-    /// Sends a [`FenceWriters`] for the current caller. It has no deadline.
+    /// Sends a [`FenceWriters`] for the current caller. It may have to wait for a silent writer's lease.
     pub(crate) async fn fence_writers(&self, file: FileId) -> Result<()> {
         let origin = Some(self.origin(None, None).await?);
-        let reply = self.patient.send_as(&Credentials::ROOT, FenceWriters(file).into(), origin).await?;
+        let (root, request) = (Credentials::ROOT, FenceWriters(file).into());
+        let reply = Box::pin(self.despite_a_lapse(self.patient.send_as(&root, request, origin))).await??;
         Ok(protocol::wire::decode::<Answer<()>>(&reply).map_err(crate::MetaError::from)??)
     }
 

@@ -319,6 +319,9 @@ impl Session {
             // One of them may have lost writes since the open, so a reader's sync must ask.
             self.state.lock().files.entry(file).and_modify(|open| open.may_lack_writes = true);
         }
+        if grant == Grant::Permit(Permit::Exclusive) {
+            self.review_runs(file).await?;
+        }
         // Others may have truncated the file since it was opened. If writes are lost, that must not seem to have come after.
         if matches!(grant, Grant::Permit(_))
             && let Ok(Inode { body: Body::File(contents), .. }) = self.patient.call(Describe(file)).await?

@@ -44,6 +44,8 @@ pub(super) struct Standing {
     /// storage servers know of a token from there.
     forgotten: Mutex<Vec<Range<FencingToken>>>,
     pub set_id: Mutex<SetIdBits>,
+    /// Whether it was opened on a file that may lack writes, and has begun no change since.
+    pub owes_rewrite_report: AtomicBool,
 }
 
 impl Writer {
@@ -238,6 +240,7 @@ impl Handle {
         if let Some(earlier) = earlier {
             let _now_known = earlier.check(self.forgotten_token(&earlier).await?);
         }
+        let mut may_have_fenced = false;
         while std::mem::take(&mut must_ask)
             || !self.join_writer(&mut session.state.lock(), job, admitted.take())
         {
@@ -246,6 +249,7 @@ impl Handle {
             match session.call(&Credentials::ROOT, BeginWriting { file, writer }).await? {
                 Ok(registered) => {
                     admitted = Some(registered.0);
+                    may_have_fenced = registered.0 > FencingToken::default();
                     let state = &mut *session.state.lock();
                     // If another open came first, the reservation stays in doubt, and so is closed.
                     if state.lease == Some(writer.lease) && state.live_writer(file).is_none() {
@@ -260,6 +264,13 @@ impl Handle {
                     }
                 }
             }
+        }
+        // The open may have waited for the lapse that has lost the writes.
+        if may_have_fenced && let Ok(inode) = Box::pin(session.meta.call(Describe(file))).await? {
+            self.note_losses(&inode);
+        }
+        if session.state.lock().files.get(&file).is_some_and(|open| open.may_lack_writes) {
+            self.0.watch.standing.get().inspect(|standing| standing.owes_rewrite_report.store(true, SeqCst));
         }
         Ok(())
     }

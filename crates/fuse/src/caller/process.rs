@@ -79,6 +79,7 @@ fn job_run(user: u32, thread: Thread) -> Option<JobRun> {
         user,
         id: number(JOB_ID)? ^ cluster << 32,
         restarts: number("SLURM_RESTART_COUNT").unwrap_or(0),
+        started: number("SLURM_JOB_START_TIME"),
         step: number("SLURM_STEP_ID"),
         age: age(start)?,
     })

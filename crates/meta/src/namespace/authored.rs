@@ -127,6 +127,9 @@ impl Signature {
             Change::Move(call, _) => {
                 return arrive(&call.to, replaced).and(arrive(&call.from, Lineage::default()));
             }
+            Change::SetAttributes(call) if call.changes.mtime.is_some() && !change.truncates() => {
+                return lost_buffers::note_rewrite(tables, call.id);
+            }
             _ => written_by(tables, change)?,
         };
         let Some(file) = written else { return Ok(()) };
@@ -138,9 +141,11 @@ impl Signature {
         }
         takeovers::join(tables, file, &self.gaps)?;
         let is_alone = !writers::has_other_live_writer(tables, file, self.lease)?;
-        // A rank that has joined its lapsed siblings has taken nothing from them.
-        if change.truncates() || !writers::has_lapsed_writer(tables, file)? {
+        if change.truncates() {
             lost_buffers::forget(tables, file)?;
+        } else if !writers::has_lapsed_writer(tables, file)? {
+            // A rank that has joined its lapsed siblings has taken nothing from them.
+            lost_buffers::note_takeover(tables, file)?;
         }
         if is_alone || change.truncates() || takeovers::is_new_run(tables, file, &self.actor)? {
             let is_mere_open =

@@ -4,8 +4,9 @@
 //! *doubted* once a lease lapses with a permit to buffer it, or its client [reports](ReportLosses) a loss. An `fsync` tells the service
 //! nothing, so a dead node's file is doubted even if all of it was synced. For that reason nothing else is refused.
 //!
-//! The doubt ends if the client comes back and has lost nothing. It also ends when a new writer takes the file over, because that
-//! is how a restarted job or a database recovers.
+//! The doubt ends if the client comes back and has lost nothing. It also ends when a new writer has taken the file over and
+//! changes it, because that is how a restarted job or a database recovers. An open is not enough: some publishers open for writing
+//! only to sync. Setting the file's `mtime` accepts it as it is.
 
 use engine::{Error, Table, Tables};
 use protocol::FileId;
@@ -14,8 +15,8 @@ use protocol::namespace::{LeaseId, ReportLosses};
 use super::{Stop, holds, permits, writers};
 use crate::rollback::history;
 
-/// By file and lease.
-const BY_FILE: Table<(u64, u64), ()> = Table::new(211);
+/// By file and lease: whether a new writer has taken the file over since.
+const BY_FILE: Table<(u64, u64), bool> = Table::new(211);
 /// The same, by lease and file.
 const BY_LEASE: Table<(u64, u64), ()> = Table::new(212);
 
@@ -26,7 +27,9 @@ pub fn is_doubted(tables: &Tables, file: FileId) -> Result<bool, Error> {
 /// For a lease that is about to lapse. The permits that a restore has brought back may have ended long ago, and do not count.
 pub fn note_lapse(tables: &mut Tables, lease: LeaseId) -> Result<(), Error> {
     if holds::exists(tables, lease)? && history::era(tables)?.contains(lease.0) {
-        at_stake(tables, lease)?.into_iter().for_each(|file| add(tables, file.0, lease.0));
+        for file in permits::files_of(tables, lease)? {
+            doubt(tables, file, lease)?;
+        }
     }
     Ok(())
 }
@@ -38,13 +41,29 @@ pub fn report(tables: &mut Tables, ReportLosses { lease, files }: ReportLosses) 
             remove(tables, file, lease.0);
         }
     }
-    for file in at_stake(tables, lease)?.into_iter().filter(|file| files.contains(file)) {
-        add(tables, file.0, lease.0);
+    for file in permits::files_of(tables, lease)?.into_iter().filter(|file| files.contains(file)) {
+        doubt(tables, file, lease)?;
     }
     Ok(())
 }
 
-/// For a file that has been taken over, or is being buried.
+/// For a file that a new writer has taken over.
+pub fn note_takeover(tables: &mut Tables, file: FileId) -> Result<(), Error> {
+    listed_under(tables, BY_FILE, file.0)?.into_iter().for_each(|lease| add(tables, file.0, lease, true));
+    Ok(())
+}
+
+/// For a file that a client has begun to change. A rank of the job that lost the writes ends no doubt by that.
+pub fn note_rewrite(tables: &mut Tables, file: FileId) -> Result<(), Error> {
+    for lease in listed_under(tables, BY_FILE, file.0)? {
+        if tables.get(BY_FILE, &(file.0, lease))? == Some(true) {
+            remove(tables, file.0, lease);
+        }
+    }
+    Ok(())
+}
+
+/// For a file that has been truncated, or is being buried.
 pub fn forget(tables: &mut Tables, file: FileId) -> Result<(), Error> {
     listed_under(tables, BY_FILE, file.0)?.into_iter().for_each(|lease| remove(tables, file.0, lease));
     Ok(())
@@ -52,27 +71,30 @@ pub fn forget(tables: &mut Tables, file: FileId) -> Result<(), Error> {
 
 /// A migration's copy lacks whatever its original does.
 pub fn copy_all(tables: &mut Tables, original: FileId, copy: FileId) -> Result<(), Error> {
-    listed_under(tables, BY_FILE, original.0)?.into_iter().for_each(|lease| add(tables, copy.0, lease));
+    listed_under(tables, BY_FILE, original.0)?
+        .into_iter()
+        .for_each(|lease| add(tables, copy.0, lease, false));
     Ok(())
 }
 
-/// The files that a lease may buffer, but for those that a new writer is already waiting to take over.
-fn at_stake(tables: &Tables, lease: LeaseId) -> Result<Vec<FileId>, Error> {
-    let mut files = Vec::new();
-    for file in permits::files_of(tables, lease)? {
-        let is_awaited =
-            permits::is_exclusive(tables, file)? && writers::has_other_live_writer(tables, file, lease)?;
-        files.extend((!is_awaited).then_some(file));
-    }
-    Ok(files)
+/// For a file that the lease may buffer. A new writer that is already waiting for that buffer has taken the file over.
+fn doubt(tables: &mut Tables, file: FileId, lease: LeaseId) -> Result<(), Error> {
+    let is_awaited =
+        permits::is_exclusive(tables, file)? && writers::has_other_live_writer(tables, file, lease)?;
+    add(tables, file.0, lease.0, is_awaited);
+    Ok(())
 }
 
-fn listed_under(tables: &Tables, table: Table<(u64, u64), ()>, id: u64) -> Result<Vec<u64>, Error> {
+fn listed_under<V: serde::Serialize + serde::de::DeserializeOwned>(
+    tables: &Tables,
+    table: Table<(u64, u64), V>,
+    id: u64,
+) -> Result<Vec<u64>, Error> {
     tables.range(table, (id, 0)..=(id, u64::MAX)).map(|row| Ok(row?.0.1)).collect()
 }
 
-fn add(tables: &mut Tables, file: u64, lease: u64) {
-    tables.put(BY_FILE, &(file, lease), &());
+fn add(tables: &mut Tables, file: u64, lease: u64, is_taken_over: bool) {
+    tables.put(BY_FILE, &(file, lease), &is_taken_over);
     tables.put(BY_LEASE, &(lease, file), &());
 }
 

@@ -29,6 +29,8 @@ const ID_REUSE_AGE: Duration = Duration::from_hours(24);
 #[derive(Serialize, Deserialize)]
 struct Latest {
     restarts: u64,
+    /// See [`JobRun::started`].
+    started: Option<u64>,
     /// When the script or task that made its first change began.
     began: Timestamp,
 }
@@ -43,16 +45,22 @@ struct Writing {
 }
 
 impl Latest {
+    /// Whether Slurm's start times put a caller in this run. `None` if one is missing.
+    fn has_started(&self, job: JobRun) -> Option<bool> {
+        Some(job.started? >= self.started?)
+    }
+
     fn has_had_its_id_reused_by(&self, actor: &Actor) -> bool {
         Duration::from_nanos(actor.job_began.0.saturating_sub(self.began.0)) >= ID_REUSE_AGE
     }
 }
 
-/// An actor with no restart count belongs to the latest run if it joined the job after that began, as a login to its node does.
+/// An actor with no restart count belongs to the latest run if it has that run's start time. Where start times are missing, it does
+/// if it joined the job after that run began, as a login to its node does.
 pub fn identify(tables: &Tables, actor: &mut Actor) -> Result<(), Error> {
     if let Some(job @ JobRun { restarts: 0, .. }) = actor.job
         && let Some(latest) = tables.get(LATEST, &(job.user.into(), job.id))?
-        && latest.began <= actor.job_began
+        && latest.has_started(job).unwrap_or(latest.began <= actor.job_began)
         && !latest.has_had_its_id_reused_by(actor)
     {
         actor.job = Some(JobRun { restarts: latest.restarts, ..job });
@@ -86,7 +94,7 @@ pub fn begin(tables: &mut Tables, actor: &Actor, to_write: Option<FileId>) -> Re
 
 fn note_restart(
     tables: &mut Tables,
-    JobRun { user, id, restarts, .. }: JobRun,
+    JobRun { user, id, restarts, started, .. }: JobRun,
     actor: &Actor,
 ) -> Result<(), Error> {
     let user = u64::from(user);
@@ -102,7 +110,7 @@ fn note_restart(
             tables.delete(LATEST, oldest);
         }
     }
-    tables.put(LATEST, &(user, id), &Latest { restarts, began: actor.job_began });
+    tables.put(LATEST, &(user, id), &Latest { restarts, started, began: actor.job_began });
     Ok(())
 }
 
@@ -127,9 +135,10 @@ pub fn note_writer(tables: &mut Tables, file: FileId, actor: &Actor) -> Result<(
 }
 
 pub fn is_fenced(tables: &Tables, &CheckRun { file, job, token }: &CheckRun) -> Result<bool, Error> {
-    Ok(tables
-        .get(WRITING, &key(file, job))?
-        .is_some_and(|it| job.restarts < it.fenced_by && token < it.token))
+    let latest = tables.get(LATEST, &(job.user.into(), job.id))?;
+    let is_latest = job.restarts == 0 && latest.is_some_and(|it| it.has_started(job) == Some(true));
+    let writing = tables.get(WRITING, &key(file, job))?;
+    Ok(!is_latest && writing.is_some_and(|it| job.restarts < it.fenced_by && token < it.token))
 }
 
 /// Call it when a writer has ended.

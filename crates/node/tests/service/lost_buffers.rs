@@ -1,6 +1,6 @@
 //! What other nodes may do with a file whose buffered writes may have been lost.
 
-use client::namespace::{Access, LEASE_TIME, OpenOptions, ROOT, RenameMode};
+use client::namespace::{Access, Changes, LEASE_TIME, OpenOptions, ROOT, RenameMode, SetTime};
 use client::{Client, Handle, Options};
 use tokio::time::sleep;
 
@@ -101,12 +101,67 @@ fn a_node_that_returns_with_nothing_lost_leaves_no_doubt() {
 }
 
 #[test]
+fn a_publisher_that_opens_the_file_for_writing_is_refused_until_it_writes_or_sets_the_time() {
+    for (daemons, accepts) in [(ALL, true), (ALL, false), (SERVERS, true), (SERVERS, false)] {
+        scenario(async |site| {
+            let (writer, file, other) = begin(site).await;
+            let publish = async {
+                let writable = other.open(file.id()).await.unwrap();
+                writable.sync().await.unwrap();
+                assert_eq!(can_sync_and_publish(&other).await, [false; 2]);
+                if accepts {
+                    let touch = Changes { mtime: Some(SetTime::Now), ..Changes::default() };
+                    other.set_attributes(file.id(), touch).await.unwrap();
+                } else {
+                    write(&writable).await;
+                }
+                other.rename(ROOT, b"new", ROOT, b"checkpoint", RenameMode::Replace).await.unwrap();
+            };
+            if daemons == ALL {
+                cut_off(site, daemons, write(&file), publish).await;
+            } else {
+                cut_off(site, daemons, write(&file), async {}).await;
+                writer.shutdown().await;
+                publish.await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_restarted_job_that_opens_before_the_lapse_may_publish_what_it_writes_from_any_node() {
+    for disjoint in [false, true] {
+        scenario(async |site| {
+            await_leader(&site.cluster(5).await, "m0").await;
+            let options = Options { buffered: true, disjoint, ..Options::default() };
+            let (old, new) =
+                (site.client_with("a", options.clone()).await, site.client_with("b", options).await);
+            let script = site.client("c").await;
+            let creating = OpenOptions { access: Access::WRITE, ..OpenOptions::default() };
+            let file = old.create_path("new", creating).await.unwrap();
+            let restart = async {
+                write(&file).await;
+                sleep(seconds(6)).await;
+                let again = new.open_for(file.id(), Access::WRITE).await.unwrap();
+                sleep(LEASE_TIME).await;
+                write(&again).await;
+                sleep(seconds(1)).await;
+                assert_eq!(can_sync_and_publish(&script).await, [true; 2]);
+            };
+            cut_off(site, ALL, restart, async {}).await;
+        });
+    }
+}
+
+#[test]
 #[should_panic(expected = "EX4: a file that lacks writes was published")]
-fn known_bug_ex4_a_publisher_that_opens_the_file_for_writing_is_refused_too() {
+fn known_bug_ex4_a_publisher_that_writes_only_a_header_is_refused_too() {
     scenario(async |site| {
         let (_writer, file, other) = begin(site).await;
         let publish = async {
-            let _writable = other.open(file.id()).await.unwrap();
+            let writable = other.open(file.id()).await.unwrap();
+            writable.write(0, b"done").await.unwrap();
+            writable.sync().await.unwrap();
             assert!(
                 can_sync_and_publish(&other).await != [true; 2],
                 "EX4: a file that lacks writes was published"

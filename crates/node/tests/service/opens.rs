@@ -184,6 +184,21 @@ fn a_truncate_waits_for_its_servers_until_the_deadline() {
     });
 }
 
+/// EX11.
+#[test]
+fn a_truncate_that_must_first_fence_a_lapsed_writer_has_a_deadline_too() {
+    scenario(async |site| {
+        let (_writer, handle, down) = file_and_half_of_its_servers(site).await;
+        let successor = site.client("b").await;
+        let truncate = async {
+            sleep(client::namespace::LEASE_TIME * 2).await;
+            site.power_off(&down);
+            timeout(client::Options::default().deadline * 2, successor.truncate(handle.id(), 3)).await
+        };
+        assert!(site.world.node("a").suspend(truncate).await.expect("it has a deadline").is_err());
+    });
+}
+
 #[test]
 fn a_committed_truncate_that_failed_at_the_deadline_takes_effect_before_a_later_write() {
     scenario(async |site| {

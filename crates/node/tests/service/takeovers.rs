@@ -1,6 +1,6 @@
 //! A session that slept through a takeover cannot undo it, and a paused rank of a live job carries on.
 
-use client::namespace::{JobRun, LEASE_TIME, Place, Process, ROOT, Recode, Refusal, RenameMode};
+use client::namespace::{Access, JobRun, LEASE_TIME, Place, Process, ROOT, Recode, Refusal, RenameMode};
 use client::{Client, Error, Result};
 use futures::FutureExt;
 use protocol::guest::Right;
@@ -20,8 +20,14 @@ struct Job {
 
 impl Job {
     fn start(site: &Site, client: &Client, restarts: Option<u64>) -> Self {
-        let run =
-            restarts.map(|restarts| JobRun { user: 0, id: 7, restarts, step: Some(0), age: seconds(0) });
+        let run = restarts.map(|restarts| JobRun {
+            user: 0,
+            id: 7,
+            restarts,
+            started: None,
+            step: Some(0),
+            age: seconds(0),
+        });
         Self {
             client: client.clone(),
             session: site.world.elapsed().as_nanos() as u64,
@@ -255,6 +261,44 @@ fn an_earlier_run_can_change_nothing_through_any_mount_once_a_later_one_has_begu
         // A login to the job's node has its id, but no restart count.
         sleep(seconds(1)).await;
         Job::start(site, &other, Some(0)).act("save ckpt").await.unwrap();
+    });
+}
+
+/// CT1 and RQ11.
+#[test]
+fn slurms_start_time_decides_the_run_of_a_process_that_has_no_restart_count() {
+    for on_same_node in [false, true] {
+        scenario(async |site| {
+            let (old, other) = begin(site, Some(0)).await;
+            let start = |client, restarts, started| Job {
+                run: old.run.map(|run| JobRun { restarts, started: Some(started), ..run }),
+                ..Job::start(site, client, None)
+            };
+            let stale = start(&old.client, 0, 100).open("ckpt").await.unwrap();
+            let step = start(&old.client, 0, 200);
+            let file = step.open("ckpt").await.unwrap();
+            sleep(seconds(5)).await;
+            start(if on_same_node { &old.client } else { &other }, 1, 200).act("save ckpt").await.unwrap();
+            file.write(0, b"live").await.unwrap();
+            step.act("save tmp").await.unwrap();
+            assert!(matches!(stale.write(0, b"stale").await, Err(Error::Fenced)));
+            sleep(seconds(5)).await;
+            let daemon = start(&old.client, 0, 100);
+            daemon.assert_refused(UNDOING).await;
+            assert!(daemon.open("ckpt").await.is_err());
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "RQ11: the first run wrote over its successor")]
+fn known_bug_rq11_a_first_runs_daemon_is_refused_without_start_times_too() {
+    scenario(async |site| {
+        let (old, other) = begin(site, Some(0)).await;
+        Job::start(site, &other, Some(1)).act("save ckpt").await.unwrap();
+        sleep(seconds(5)).await;
+        let daemon = Job::start(site, &old.client, Some(0));
+        daemon.act("rename tmp ckpt").await.expect_err("RQ11: the first run wrote over its successor");
     });
 }
 
@@ -502,6 +546,34 @@ fn an_earlier_runs_buffered_write_does_not_land_over_a_later_runs() {
             sleep(seconds(1)).await;
             new.act("rename ckpt tmp").await.unwrap();
             assert_eq!(new.open("tmp").await.unwrap().read(0, 5).await.unwrap(), "saved");
+        });
+    }
+}
+
+/// CT11.
+#[test]
+fn an_earlier_runs_buffered_write_fails_only_its_own_descriptors() {
+    for (disjoint, neighbours_id) in [(true, Some(8)), (true, None), (false, Some(8)), (false, None)] {
+        scenario(async |site| {
+            let (old, _) = begin(site, Some(0)).await;
+            let options = client::Options { buffered: true, disjoint, ..Default::default() };
+            let old = Job { client: site.client_with("a", options.clone()).await, ..old };
+            let run = old.run.zip(neighbours_id).map(|(run, id)| JobRun { id, ..run });
+            let neighbour = Job { run, ..Job::start(site, &old.client, None) };
+            let open = async |job: &Job| {
+                let id = job.client.resolve("run/ckpt").await.unwrap();
+                job.scope(job.client.open_for(id, Access::WRITE)).await.unwrap()
+            };
+            let (stale, live) = (open(&old).await, open(&neighbour).await);
+            let new = Job::start(site, &site.client_with("b", options).await, Some(1));
+            open(&new).await.write_through(0, b"newer").await.unwrap();
+            sleep(seconds(10)).await;
+            let accepted = stale.write(0, b"stale").await;
+            assert!(disjoint || accepted.is_err(), "a read could see a write that is never stored");
+            live.write(5, b"live").await.unwrap();
+            live.sync().await.unwrap();
+            assert!(accepted.is_err() || stale.sync().await.is_err() && stale.drain().await.is_err());
+            assert_eq!(neighbour.open("ckpt").await.unwrap().read(0, 9).await.unwrap(), "newerlive");
         });
     }
 }

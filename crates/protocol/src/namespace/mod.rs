@@ -52,7 +52,7 @@ pub use origin::{Author, CheckRun, JobRun, Origin, Point, Process};
 pub use permission::{Access, Credentials, MAX_GROUPS, MODE_BITS, Protection, SET_ID_BITS};
 pub use permit::{
     AwaitNotices, AwaitRecall, DateLoss, Exchange, Grant, Intent, Notices, Permit, PermitId, ReportLosses,
-    Usage,
+    ReportRewrite, Usage,
 };
 pub use quota::{
     FREEING_TIME, GetHeadroom, GetQuotas, Headroom, Headrooms, Limits, ListQuotas, OwnQuotas, Quota,
@@ -171,6 +171,7 @@ crate::calls! {
         RegainLocks => Vec<FileId>,
         ReportLosses => Answer<()>,
         CheckRun => bool,
+        ReportRewrite => Answer<()>,
     }
 }
 

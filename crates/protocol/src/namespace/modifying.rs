@@ -77,6 +77,7 @@ impl Request {
             | Self::RegainLocks(_)
             | Self::RenewLease(_)
             | Self::ReportLosses(_)
+            | Self::ReportRewrite(_)
             | Self::ResumeWriting(_)
             | Self::Retake(_)
             | Self::Revoke(_)

@@ -77,6 +77,8 @@ pub struct JobRun {
     pub id: u64,
     /// `SLURM_RESTART_COUNT`, which a requeue raises. The first run lacks it, but so does a login to the job's node.
     pub restarts: u64,
+    /// `SLURM_JOB_START_TIME`, which tells the runs apart where the count is missing. Slurm has set it since 23.02.
+    pub started: Option<u64>,
     /// `SLURM_STEP_ID`. The batch script has none.
     pub step: Option<u64>,
     /// How long ago the caller's oldest ancestor in the job began: the batch script, a step's task or a login.

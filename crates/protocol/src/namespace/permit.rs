@@ -136,3 +136,8 @@ pub struct ReportLosses {
     /// These replace the files of any earlier report.
     pub files: std::collections::BTreeSet<FileId>,
 }
+
+/// A client has begun to change a file that [may lack writes](super::Contents::may_lack_writes). If the file has been opened for
+/// writing since the loss, it is being written again, and may be published.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportRewrite(pub FileId);

@@ -28,8 +28,10 @@ pub(crate) fn plan(dice: &Dice) -> Plan {
 
 /// Runs `work` in one step of a batch job, whose opens do not wait for a rank that is paused with the file open.
 fn as_rank<F: Future>(work: F) -> impl Future<Output = F::Output> {
-    let (age, job) =
-        (SECOND * 1000, Some(JobRun { user: 0, id: 1, restarts: 0, step: Some(0), age: SECOND * 1000 }));
+    let (age, job) = (
+        SECOND * 1000,
+        Some(JobRun { user: 0, id: 1, restarts: 0, started: None, step: Some(0), age: SECOND * 1000 }),
+    );
     let rank = Process { session: 1, session_age: age, age, job };
     client::on_behalf_of(move || Box::pin(std::future::ready(rank)), work)
 }

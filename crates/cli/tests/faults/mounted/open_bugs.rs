@@ -48,6 +48,11 @@ fn as_root_a_file_whose_buffer_was_lost_is_not_published() {
 }
 
 #[test]
+fn as_root_a_publisher_that_only_opens_it_for_writing_is_refused_too() {
+    play_up_to(1, "EX4_WRITABLE");
+}
+
+#[test]
 fn as_root_an_old_job_is_refused_after_its_mount_is_restarted() {
     play_up_to(1, "RQ5");
 }
@@ -61,6 +66,23 @@ fn as_root_a_paused_script_goes_on_publishing_its_checkpoints() {
 #[should_panic(expected = "CT1: ")]
 fn known_bug_ct1_as_root_a_requeued_jobs_processes_need_no_restart_count() {
     play("CT1");
+}
+
+#[test]
+#[should_panic(expected = "DI8: ")]
+fn known_bug_di8_as_root_the_loser_of_a_directorys_rename_does_not_wait() {
+    play("DI8");
+}
+
+#[test]
+#[should_panic(expected = "RQ12: ")]
+fn known_bug_rq12_as_root_sqlite_is_not_killed_by_a_lapse() {
+    play("RQ12");
+}
+
+#[test]
+fn as_root_start_times_tell_runs_apart_without_a_restart_count() {
+    play_up_to(1, "RQ11");
 }
 
 #[test]
@@ -79,9 +101,8 @@ fn as_root_a_sync_beside_a_writer_reports_another_nodes_lost_buffer() {
 }
 
 #[test]
-#[should_panic(expected = "CT11: ")]
-fn known_bug_ct11_as_root_an_earlier_runs_write_costs_another_job_nothing() {
-    play("CT11");
+fn as_root_an_earlier_runs_write_costs_another_job_nothing() {
+    play_up_to(1, "CT11");
 }
 
 #[test]
@@ -256,9 +277,8 @@ fn known_bug_re7_as_root_stored_data_can_be_read_with_two_of_four_servers_down()
 }
 
 #[test]
-#[should_panic(expected = "EX11: ")]
-fn known_bug_ex11_as_root_a_truncate_ends_by_its_deadline() {
-    play("EX11");
+fn as_root_a_truncate_ends_by_its_deadline() {
+    play_up_to(1, "EX11");
 }
 
 #[test]

@@ -11,6 +11,7 @@
 //! - Nothing is read from it either, unless that lease is known to stand.
 //! - A run that makes the file longer is sent only once the older run before it has landed, so that a node which dies
 //!   leaves no hole in a file that it wrote in order. Nodes that share a file write it in no order, and do not wait.
+//! - All its writes are by one run of a Slurm job, or by no job. So those of a run that is over can be dropped by themselves.
 //! - A call that goes around the buffer (a [`Bypass`]) waits for all earlier writes, and no write to its range is
 //!   accepted until it ends.
 //!
@@ -89,7 +90,7 @@ struct State {
     accepted_at: Option<Moment>,
     /// The file's latest truncate at that time. No other client can truncate it while this one has a permit.
     generation: Generation,
-    /// The runs of Slurm jobs that have written since the buffer was last empty.
+    /// The standings of the job's run that has written since the buffer was last empty.
     authors: Vec<Arc<RunStanding>>,
     has_sender: bool,
     /// Runs that will never be sent. The sender drops them, because it can do so with no lock held.
@@ -181,6 +182,15 @@ impl State {
         self.size.is_exact.then(|| self.size.at_least.max(self.runs.end()))
     }
 
+    /// Whether a write by this run of a job, or by no job, may join those in the buffer.
+    fn admits_author(&self, run: Option<&Arc<RunStanding>>) -> bool {
+        self.runs.is_empty()
+            || match (self.authors.first(), run) {
+                (Some(author), Some(run)) => author.is_same_run(run),
+                (author, run) => author.is_none() && run.is_none(),
+            }
+    }
+
     /// Whether it holds writes that may never be stored, so that no read or size may count them.
     fn has_doubtful_runs(&self, has_lease: bool) -> bool {
         !self.runs.is_empty() && (!has_lease || self.lapsed > 0 && self.runs.has_any_of_first(self.lapsed))
@@ -191,6 +201,10 @@ impl State {
     fn fail(&mut self, error: Error, record: Option<Range<u64>>) {
         let waiting = self.runs.waiting.iter().map(|(&start, run)| start..start + run.bytes.len() as u64);
         self.losses.add(error, waiting.chain(record), self.generation, self.accepted_at);
+        self.discard_waiting();
+    }
+
+    fn discard_waiting(&mut self) {
         self.discarded.extend(mem::take(&mut self.runs.waiting).into_values());
         self.size.stop_tracking();
     }

@@ -124,13 +124,12 @@ impl Sender {
             if let Err(error) = &outcome {
                 tracing::warn!(rare = "buffered write failed", %error, file = %file.id(), offset, "buffered writes were lost");
             }
-            // A fenced file is its successor's now, and lacks nothing that anybody wants.
-            let is_missed = !matches!(outcome, Err(Error::Fenced));
-            let mut state = outcome.is_err().then(|| session.state.lock());
+            let is_missed = outcome.as_ref().is_err_and(|error| !matches!(error, Error::Fenced));
+            let mut state = is_missed.then(|| session.state.lock());
             buffer.state.lock().land(offset..offset + length as u64, outcome);
             if let Some(mut state) = state.take() {
                 state.note_spoilt(file.id());
-                state.report_later(is_missed.then_some(file.id()));
+                state.report_later([file.id()]);
                 session.lease_news.notify_waiters();
             }
             buffer.work.notify_one();
@@ -187,6 +186,11 @@ impl State {
         self.last_progress = Some(Instant::now());
         match outcome {
             Ok(()) => self.size.at_least = self.size.at_least.max(range.end),
+            // The file is a later run's now, and lacks nothing that anybody else wants.
+            Err(Error::Fenced) => {
+                self.authors.iter().for_each(|run| run.lose_writes());
+                self.discard_waiting();
+            }
             Err(error) => self.fail(error, Some(range)),
         }
     }

@@ -33,12 +33,13 @@ impl Files {
         }
         let resized = self.reach(caller, node).await?;
         let refresh = move || resized.refresh_size();
-        blocking_pool::require(caller.uid, self.deadline(), refresh).await?.map_err(|error| {
-            match error.raw_os_error() {
+        // The refresh is a call of the mount's own, with a whole deadline. This one may have used up its own in a queue.
+        blocking_pool::require(caller.uid, client::shortened(self.deadline()), refresh).await?.map_err(
+            |error| match error.raw_os_error() {
                 Some(libc::ESTALE) => Failure(fuser::Errno::ESTALE),
                 _ => untold("a file's size before a resize")(error),
-            }
-        })?;
+            },
+        )?;
         match self.inodes.size(node, KernelSize::must_fall) {
             Some(true) => self.fall(caller.uid, node).await,
             _ => Ok(()),

@@ -86,6 +86,7 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         | Change::TakenOver
         | Change::BeginLapse(_)
         | Change::ReportLosses(_)
+        | Change::ReportRewrite(_)
         | Change::LocksUnwanted(..)
         | Change::LockPassedOn(_)
         | Change::SetQuota(_)
