@@ -18,6 +18,8 @@ const HEAD_START: Duration = Duration::from_millis(200);
 const PAUSES: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(400));
 /// How long a node has to answer before it is asked again over a new connection.
 const PATIENCE: Duration = Duration::from_secs(4);
+/// A node that has been silent is also asked with this much. Connecting and asking take three round trips, of up to 3 s each.
+const LONG_PATIENCE: Duration = Duration::from_secs(12);
 /// The most addresses that one search tries at once.
 const MAX_PROBES: usize = 256;
 /// The most addresses that a message reports on.
@@ -79,6 +81,13 @@ struct Probe {
     address: String,
     link: Link,
     delay: Duration,
+    patience: Duration,
+}
+
+impl Probe {
+    fn new(address: String, link: Link, delay: Duration) -> Self {
+        Self { address, link, delay, patience: PATIENCE }
+    }
 }
 
 /// What a node said when it was last asked.
@@ -116,12 +125,12 @@ impl Shared {
         mut judge: impl FnMut(&str, &Link, &BTreeMap<String, Finding>) -> Option<T>,
     ) -> T {
         let mut probes = FuturesUnordered::new();
-        let mut probed = BTreeSet::new();
+        let (mut probed, mut silent) = (BTreeSet::new(), BTreeSet::new());
         let mut findings = BTreeMap::new();
         let mut delay = Duration::ZERO;
         if let Some(last) = self.map.lock().leader.clone() {
             probed.insert(last.address.to_string());
-            probes.push(self.probe(Probe { address: last.address.to_string(), link: last.link, delay }));
+            probes.push(self.probe(Probe::new(last.address.to_string(), last.link, delay)));
             delay = HEAD_START;
         }
         loop {
@@ -130,7 +139,7 @@ impl Shared {
                 if probed.len() < MAX_PROBES && probed.insert(address.clone()) {
                     let former = self.map.lock().former.take_if(|it| *it.address == address);
                     let link = former.map_or_else(|| self.link(&address), |it| it.link);
-                    probes.push(self.probe(Probe { link, address, delay }));
+                    probes.push(self.probe(Probe::new(address, link, delay)));
                 }
             }
             delay = Duration::ZERO;
@@ -139,6 +148,10 @@ impl Shared {
                 continue;
             };
             self.neighbours.note_probe(&probe.address, finding.is_ok() && !probe.link.is_relayed());
+            if matches!(finding, Err(None)) && silent.insert(probe.address.clone()) {
+                let second = Probe::new(probe.address.clone(), self.link(&probe.address), delay);
+                probes.push(self.probe(Probe { patience: LONG_PATIENCE, ..second }));
+            }
             if finding.is_err() {
                 probe.link = self.link(&probe.address);
             }
@@ -155,7 +168,7 @@ impl Shared {
         if !probe.delay.is_zero() {
             sleep(self.host.jittered(probe.delay)).await;
         }
-        let finding = match timeout(PATIENCE, self.ask(&probe.link, Question::Locate)).await {
+        let finding = match timeout(probe.patience, self.ask(&probe.link, Question::Locate)).await {
             Ok(Ok((verdict, _))) => Ok(verdict),
             Ok(Err(error)) => Err(Some(error)),
             Err(_) => Err(None),
