@@ -22,7 +22,7 @@ To keep a real open until the other node's writer ends, as was proposed, would k
 
 ## What is left
 
-A mirror is a finished open, as before, beyond a user's first 256 on a node, and if `fs.fuse.default_request_timeout` or `max_request_timeout` is set. The kernel would then end the mount over the unanswered request.
+A mirror is a finished open, as before, beyond a user's first 256 on a node or [the mount's share of threads](AP4-mirrors-use-up-threads.md), and if `fs.fuse.default_request_timeout` or `max_request_timeout` is set. The kernel would then end the mount over the unanswered request.
 
 ## Test
 

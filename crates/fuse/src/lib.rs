@@ -20,6 +20,7 @@
 mod caller;
 mod confinement;
 pub mod control;
+mod core_dumps;
 mod dispatch;
 mod failed_writes;
 mod failure;

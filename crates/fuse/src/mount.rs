@@ -75,6 +75,7 @@ pub fn mount(
         return Err(Error::Occupied(directory.to_owned()));
     }
 
+    crate::core_dumps::forgo();
     confinement::confine(subdirectory, options.root_squash);
     let is_read_only = client.servers().options().read_only;
     let options = Options { no_atime: options.no_atime || is_read_only, ..options };

@@ -18,6 +18,8 @@ use fuser::{Errno, INodeNo, ReplyOpen};
 use host::Charge;
 use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
+use rustix::process::{Resource, getrlimit};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::caller::blocking_pool;
 use crate::caller::descriptors::path_of;
@@ -30,6 +32,13 @@ use crate::nodes::file_of;
 
 /// Each unanswered open keeps a thread. A user's further mirrors are finished opens.
 static UNANSWERED: PerUser = PerUser::new(256);
+/// The same for all users together. An ordinary user's mount shares `ulimit -u` with their programs.
+static THREADS: LazyLock<Semaphore> = LazyLock::new(|| {
+    Semaphore::new(
+        getrlimit(Resource::Nproc).current.map_or(THREADS_MAX, |limit| THREADS_MAX.min(limit / 8)) as usize
+    )
+});
+const THREADS_MAX: u64 = 1024;
 
 /// Whether the kernel would end the mount over a request that it leaves unanswered.
 static REQUESTS_TIME_OUT: LazyLock<bool> = LazyLock::new(|| {
@@ -66,7 +75,7 @@ pub(crate) struct Mirror {
     /// The opener shares this thread's table of descriptors, so only this thread may close what that has opened.
     guards: Arc<GuardThread>,
     opener: Option<JoinHandle<Option<OwnedFd>>>,
-    unanswered: Option<(Request, Charge)>,
+    unanswered: Option<(Request, (Charge, SemaphorePermit<'static>))>,
 }
 
 impl Mirror {
@@ -86,7 +95,7 @@ impl Mirror {
         let opener = Some(started.recv().map_err(io::Error::other)??);
         let mut mirror = Self { guards, opener, unanswered: None };
         let mut request = requests.recv().map_err(io::Error::other)??;
-        match UNANSWERED.try_acquire(user).filter(|_| !*REQUESTS_TIME_OUT) {
+        match UNANSWERED.try_acquire(user).zip(THREADS.try_acquire().ok()).filter(|_| !*REQUESTS_TIME_OUT) {
             Some(thread) => mirror.unanswered = Some((request, thread)),
             None => request.0.take().into_iter().for_each(open_quietly),
         }

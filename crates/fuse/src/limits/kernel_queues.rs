@@ -112,7 +112,10 @@ impl KernelQueues {
         let outcome = loop {
             if is_late && self.begin_listing(deadline) {
                 let (queues, timeouts) = (self.clone(), self.timeouts.load(Relaxed));
-                drop(tokio::task::spawn_blocking(move || queues.end_listing(sleeping_threads(), timeouts)));
+                let list = move || queues.end_listing(sleeping_threads(), timeouts);
+                if std::thread::Builder::new().spawn(list).is_err() {
+                    self.list.lock().is_being_made = false;
+                }
             }
             match timeout(deadline / LISTS_PER_DEADLINE, client::with_shorter_deadline(left, &mut work)).await
             {
