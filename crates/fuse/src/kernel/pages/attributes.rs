@@ -4,7 +4,7 @@
 //! holds evictions back meanwhile. See also [`crate::kernel::dentry::modes`].
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use client::namespace::{Attributes, Kind};
 use fuser::INodeNo;
@@ -18,6 +18,9 @@ use crate::caller::last_request::Caller;
 use crate::failure::Result;
 use crate::kernel::files::Files;
 use crate::kernel::pages::mappings::{PATIENCE, TRIES};
+
+/// For a `stat` that has run out of time before. It can take five round trips, and the slowest network takes 3 s for each.
+const SLOW_STAT_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Files {
     /// Has the kernel take attributes that are no older than these, since it may drop the reply. It would then go by the old
@@ -45,7 +48,7 @@ impl Files {
             return Ok(());
         }
         let settle = async {
-            let (mut tries, mut settling, mut lull) = (0, None, None);
+            let (mut tries, mut settling, mut lull, mut limit) = (0, None, None, JOB_TIMEOUT);
             loop {
                 if settling.is_none() {
                     settling = OptionFuture::from(pages.as_ref().map(|pages| pages.settling.lock())).await;
@@ -76,7 +79,7 @@ impl Files {
                 }
                 let rights = self.inodes.rights_changes(node);
                 let invalidations = self.inodes.ended_invalidations(node);
-                let stat = blocking_pool::run(caller.uid, JOB_TIMEOUT, move || lead.takes_stat());
+                let stat = blocking_pool::run(caller.uid, limit, move || lead.takes_stat());
                 let taken = match &pages {
                     Some(pages) => pages.without_evictions(stat).await,
                     None => stat.await,
@@ -90,6 +93,7 @@ impl Files {
                     }
                     _ => {
                         (tries, settling, lull) = (TRIES, None, None);
+                        limit = SLOW_STAT_TIMEOUT;
                         sleep(PATIENCE).await;
                         continue;
                     }
