@@ -31,4 +31,4 @@ If it cannot keep them, or another node has written the same bytes, the page giv
 ## Cost
 
 Each write-back copies its pages once more; not measured. Failed ones take up to 192 MiB of the mount's memory. A program with over 32 MiB of them gets `SIGBUS` if it touches the rest again, where it used to get old bytes.
-After a lapse the mount knows another node's write only by its values, so one that repeats the old bytes does not cancel the stores.
+It missed later changes after a lapse, which was [AP2](AP2-unwritten-stores-land-late.md).

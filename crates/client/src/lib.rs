@@ -21,6 +21,7 @@ mod readiness;
 mod rpc;
 mod session;
 
+pub use data::changes::{Changes, Moment};
 pub use data::file::{File, Measure};
 pub use data::holes::{Allocated, Sought};
 pub use data::layout_check::LayoutCheck;

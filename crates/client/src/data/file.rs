@@ -24,6 +24,7 @@ use protocol::{
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use tokio::time::{Instant, timeout_at};
 
+use crate::data::changes::Moment;
 use crate::data::fan_out::StatCount;
 use crate::data::read::{self, Coverage, ReadOptions};
 use crate::data::read_ahead::{ReadAhead, Reader};
@@ -272,6 +273,12 @@ impl File {
     pub(crate) fn known_reach(&self) -> Reach {
         let (reach, (generation, _)) = (self.shared.writer.reach(), self.learnt());
         reach.max(Reach { generation, end: 0 })
+    }
+
+    /// Now. It counts every truncate that a read has met.
+    pub fn moment(&self) -> Moment {
+        let generation = self.shared.reach.lock().generation.max(self.known_reach().generation);
+        Moment { generation, counter: self.shared.writer.counter(self.servers()) }
     }
 
     /// Takes note of a truncate or a new mtime, which spares the next write its second round.
@@ -706,7 +713,7 @@ impl File {
         }
     }
 
-    async fn read_with_origins(&self, piece: &Piece) -> Result<(Vec<u8>, Coverage)> {
+    pub(super) async fn read_with_origins(&self, piece: &Piece) -> Result<(Vec<u8>, Coverage)> {
         let options = ReadOptions { lists_origins: true, ..ReadOptions::default() };
         let mut bytes = vec![0; piece.range.len()];
         let reading = read::read(self.servers(), self.id(), piece, options, &mut bytes);

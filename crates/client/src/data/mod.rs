@@ -1,5 +1,6 @@
 //! The data path.
 
+pub(crate) mod changes;
 pub(crate) mod compact;
 pub(crate) mod degraded_read;
 pub(crate) mod exposure;

@@ -64,6 +64,8 @@ pub(crate) struct Coverage {
     pub(crate) origins: Vec<(Range<u64>, Version)>,
     /// With the same option, the file offsets of each hole, in order.
     pub(crate) each_hole: Vec<Range<u64>>,
+    /// With the same option, the cuts that cover any byte.
+    pub(crate) cuts: Vec<protocol::Truncation>,
 }
 
 /// How a read is made.
@@ -223,6 +225,7 @@ impl Reading<'_> {
         let first_byte = self.piece.in_file().start;
         for cut in answers.values().flat_map(|(found, _)| &found.cuts) {
             coverage.cut_into_in = coverage.cut_into_in.max(cut.generation);
+            coverage.cuts.extend(self.options.lists_origins.then_some(*cut));
             if cut.from <= first_byte {
                 coverage.cut_off_in = coverage.cut_off_in.max(cut.generation);
             }

@@ -505,6 +505,11 @@ impl Writer {
         }
     }
 
+    /// Every version that it has drawn has this counter or less, and every later one has at least this.
+    pub(crate) fn counter(&self, servers: &Servers) -> u64 {
+        servers.host().wall_nanos().max(self.last.lock().counter)
+    }
+
     fn header(&self, servers: &Servers, roster: &GroupConns, draft: &Draft, above: Version) -> Header {
         let now = servers.host().wall_nanos();
         let mut last = self.last.lock();

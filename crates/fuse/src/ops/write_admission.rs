@@ -35,10 +35,10 @@ impl Volume {
         if !write.is_of_mapped_pages() {
             return self.take_in_now(write, bytes);
         }
-        let (volume, node) = (self.clone(), write.file.node());
+        let (volume, file) = (self.clone(), write.file.clone());
         let pages = (write.offset, Bytes::copy_from_slice(bytes));
         let written = self.take_in_pages(write, pages.1.clone());
-        Box::pin(async move { volume.files.mappings.keep_on_failure(node, pages, written).await })
+        Box::pin(async move { volume.files.mappings.keep_on_failure(&file, pages, written).await })
     }
 
     fn take_in_pages(self: &Arc<Self>, write: Write, bytes: Bytes) -> BoxFuture<'static, Result<()>> {

@@ -314,6 +314,46 @@ fn as_root_sqlite_commits_outlast_a_full_cluster() {
 }
 
 #[test]
+fn as_root_a_truncate_ends_the_stores_that_an_outage_left_unwritten() {
+    play_up_to(1, "AP1");
+}
+
+#[test]
+fn as_root_unwritten_stores_never_land_over_a_later_write() {
+    play_up_to(1, "AP2");
+}
+
+#[test]
+fn as_root_unwritten_stores_outlast_a_neighbours_write_back_of_their_page() {
+    play_up_to(1, "AP3");
+}
+
+#[test]
+fn as_root_fstat_shows_a_new_mode_over_a_slow_network() {
+    play_up_to(1, "RD1");
+}
+
+#[test]
+fn as_root_a_fault_ends_over_a_network_too_slow_for_its_lease() {
+    play_up_to(1, "RD3");
+}
+
+#[test]
+fn as_root_a_mount_finds_a_new_leader_over_a_slow_network() {
+    play_up_to(1, "RD4");
+}
+
+#[test]
+fn as_root_following_many_logs_leaves_a_user_processes_to_spare() {
+    play_up_to(1, "AP4");
+}
+
+#[test]
+fn as_root_a_mount_that_aborts_beside_another_nodes_writer_exits() {
+    play_up_to(1, "AP5");
+}
+
+#[test]
 fn as_root_an_earlier_runs_stores_do_not_land_through_a_neighbours_mapping() {
     play_up_to(1, "CT7");
 }

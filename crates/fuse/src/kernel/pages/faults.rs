@@ -17,6 +17,9 @@ use crate::kernel::open_files::OpenFile;
 use crate::kernel::pages::mappings::{Fault, Mapped, PATIENCE, TRIES};
 use crate::kernel::size::bounds::{Bounds, Sweep, Until};
 
+/// A fault fails at its deadline if lapses have overtaken so many of its tries. One pause of the mount overtakes fewer.
+const LAPSED_TRIES_MAX: u32 = 3;
+
 /// How the bytes of a read stand to the kernel's size.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Fit {
@@ -39,9 +42,10 @@ impl Fault {
         if files.may_be_stored_to(pages.node) {
             files.mappings.storable.lock().insert(pages.node);
         }
-        let mut tries = 0;
+        let (mut tries, mut lapsed_tries, came) = (0, 0, Instant::now());
         loop {
             tries += 1;
+            let lapses = pages.state.lock().lapses;
             while files.must_fault_wait(pages.node) {
                 pages.state.lock().reads.entry(self.date).and_modify(|read| read.is_outdated = true);
                 sleep(PATIENCE / 20).await;
@@ -72,13 +76,12 @@ impl Fault {
                     Err(_) => read = Err(client::Error::Unavailable),
                 }
             }
-            if let Ok(bytes) = &mut read {
-                let unwritten = &mut pages.state.lock().unwritten;
-                if !unwritten.pages_in(range.clone()).0.is_empty() {
-                    let mut restored = bytes.to_vec();
-                    unwritten.lay_over(range.start, &mut restored);
-                    *bytes = restored.into();
-                }
+            if let Ok(bytes) = &read
+                && !pages.state.lock().unwritten.pages_in(range.clone()).0.is_empty()
+            {
+                let mut restored = bytes.to_vec();
+                let laid = pages.lay_stores_over(&file.handle, range.clone(), &mut restored).await;
+                read = laid.map(|()| restored.into());
             }
             if let Ok(bytes) = &read
                 && files.mappings.has_twins
@@ -107,6 +110,7 @@ impl Fault {
             if state.unwritten.is_lost(&range) {
                 return Err(Failure::because("a mapped page has lost stores that could not be written"));
             }
+            lapsed_tries += u32::from(state.lapses != lapses);
             match read {
                 Ok(bytes) if !is_outdated && self.admit(files, bytes.len(), fit, makes_do)? => {
                     state.withdrawn.take(&range);
@@ -116,6 +120,15 @@ impl Fault {
                         drop(files.clone().follow_end(pages.node));
                     }
                     return Ok(bytes);
+                }
+                Ok(_)
+                    if lapsed_tries > LAPSED_TRIES_MAX
+                        && came.elapsed() > files.client.servers().options().deadline
+                        && !state.withdrawn.overlaps(&range) =>
+                {
+                    return Err(Failure::because(
+                        "a page cannot be mapped, because the storage servers answer too slowly to keep a lease on it",
+                    ));
                 }
                 Ok(_) => {}
                 Err(client::Error::Unavailable) if state.withdrawn.overlaps(&range) => {}

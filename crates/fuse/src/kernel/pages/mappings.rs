@@ -296,14 +296,10 @@ impl State {
 
 impl Cache for Pages {
     fn evict(self: Arc<Self>, range: Range<u64>, cause: Cause) -> BoxFuture<'static, ()> {
-        match (cause, &mut *self.state.lock()) {
-            (Cause::Write, state) => state.unwritten.note_write(range.clone()),
-            (Cause::Truncation, state) => state.unwritten.forget(range.clone()),
-            (Cause::Lapse, state) => {
-                state.lapses += 1;
-                state.unwritten.note_lapse(range.clone());
-            }
-            (Cause::Growth, _) => {}
+        match cause {
+            Cause::Truncation => self.state.lock().unwritten.cut(range.start),
+            Cause::Lapse => self.state.lock().lapses += 1,
+            Cause::Write | Cause::Growth => {}
         }
         self.evict_pages(range, cause)
     }

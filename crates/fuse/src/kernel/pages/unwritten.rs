@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
 
+use client::Moment;
 use rustix::param::page_size;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -31,8 +32,8 @@ pub(super) struct Unwritten {
 
 struct Page {
     stores: Vec<Option<Store>>,
-    /// Whether another node may have written it with no notice.
-    has_lapsed: bool,
+    /// When its last write-back failed.
+    since: Moment,
     _room: SemaphorePermit<'static>,
 }
 
@@ -44,7 +45,14 @@ struct Store {
 
 impl Unwritten {
     /// Keeps the bytes that differ from their twin, or all if they have none.
-    pub(super) fn keep(&mut self, offset: u64, pages: &[u8], twin: Option<&[u8]>, cause: Failure) {
+    pub(super) fn keep(
+        &mut self,
+        offset: u64,
+        pages: &[u8],
+        twin: Option<&[u8]>,
+        since: Moment,
+        cause: Failure,
+    ) {
         self.cause = Some(cause);
         for (first, bytes) in (0..).step_by(page_size()).zip(pages.chunks(page_size())) {
             let (start, twin) = (offset + first as u64, twin.map(|twin| &twin[first..][..bytes.len()]));
@@ -53,13 +61,14 @@ impl Unwritten {
                 _ if twin == Some(bytes) => continue,
                 (Entry::Occupied(page), _) => page.into_mut(),
                 (Entry::Vacant(place), Ok(_room)) if has_room => {
-                    place.insert(Page { stores: vec![None; page_size()], has_lapsed: false, _room })
+                    place.insert(Page { stores: vec![None; page_size()], since, _room })
                 }
                 _ => {
                     self.lose(start..start + 1, cause);
                     continue;
                 }
             };
+            page.since = since;
             for ((store, &new), &old) in page.stores.iter_mut().zip(bytes).zip(twin.unwrap_or(bytes)) {
                 if new != old || twin.is_none() {
                     store.get_or_insert(Store { old, new }).new = new;
@@ -76,30 +85,37 @@ impl Unwritten {
 
     /// For bytes that have been written since, or cut off.
     pub(super) fn forget(&mut self, range: Range<u64>) {
-        self.stores_in(range.clone()).for_each(|(_, store, _)| *store = None);
+        self.stores_in(range.clone()).for_each(|(_, store)| *store = None);
         let is_empty = |_: &u64, page: &mut Page| page.stores.iter().all(Option::is_none);
         self.pages.extract_if(whole_pages(range), is_empty).for_each(drop);
     }
 
-    /// For the notice of a write, which may or may not take effect.
+    /// For a truncate, which also ends the loss of the pages that it cuts off.
+    pub(super) fn cut(&mut self, from: u64) {
+        self.forget(from..u64::MAX);
+        self.lost.take(&(whole_pages(0..from).end..u64::MAX));
+    }
+
+    /// For another node's write. It may be a merge, which repeats bytes that nobody has stored, so it cannot replace a store.
     pub(super) fn note_write(&mut self, range: Range<u64>) {
-        let met = self.stores_in(range).filter(|(_, store, _)| store.is_some());
+        let met = self.stores_in(range).filter(|(_, store)| store.is_some());
         let mut met = Vec::from_iter(met.map(|(at, ..)| at - at % page_size() as u64));
         met.dedup();
         met.into_iter().for_each(|start| self.lose(start..start + 1, OVERWRITTEN));
     }
 
-    pub(super) fn note_lapse(&mut self, range: Range<u64>) {
-        self.pages.range_mut(range).for_each(|(_, page)| page.has_lapsed = true);
+    /// Each page that has stores, and when its last write-back failed.
+    pub(super) fn moments_in(&self, range: Range<u64>) -> Vec<(Range<u64>, Moment)> {
+        self.pages.range(range).map(|(&start, page)| (whole_pages(start..start + 1), page.since)).collect()
     }
 
     /// Lays the stores over bytes that have been read from the servers.
     pub(super) fn lay_over(&mut self, offset: u64, bytes: &mut [u8]) {
         let mut overwritten = Runs::default();
-        for (at, store, has_lapsed) in self.stores_in(offset..offset + bytes.len() as u64) {
+        for (at, store) in self.stores_in(offset..offset + bytes.len() as u64) {
             let Some(store) = store else { continue };
             let found = std::mem::replace(&mut bytes[(at - offset) as usize], store.new);
-            if has_lapsed && found != store.old && found != store.new {
+            if found != store.old && found != store.new {
                 overwritten.add(whole_pages(at..at + 1));
             }
             store.old = found;
@@ -110,7 +126,7 @@ impl Unwritten {
     /// Makes a twin differ from its pages at each store, so that a write-back includes those bytes.
     pub(super) fn mark_in(&mut self, offset: u64, pages: &[u8], twin: &mut [u8]) {
         let stores = self.stores_in(offset..offset + pages.len() as u64);
-        for (at, ..) in stores.filter(|(_, store, _)| store.is_some()) {
+        for (at, ..) in stores.filter(|(_, store)| store.is_some()) {
             twin[(at - offset) as usize] = !pages[(at - offset) as usize];
         }
     }
@@ -131,12 +147,10 @@ impl Unwritten {
         self.cause.filter(|_| !self.pages.is_empty() || !self.lost.0.is_empty()).map_or(Ok(()), Err)
     }
 
-    /// Each place for a store, with its offset and whether its page has lapsed.
-    fn stores_in(&mut self, range: Range<u64>) -> impl Iterator<Item = (u64, &mut Option<Store>, bool)> {
+    /// Each place for a store, with its offset.
+    fn stores_in(&mut self, range: Range<u64>) -> impl Iterator<Item = (u64, &mut Option<Store>)> {
         let pages = self.pages.range_mut(whole_pages(range.clone()));
-        let places = pages.flat_map(|(&start, &mut Page { ref mut stores, has_lapsed, .. })| {
-            (start..).zip(stores).map(move |(at, store)| (at, store, has_lapsed))
-        });
+        let places = pages.flat_map(|(&start, page)| (start..).zip(&mut page.stores));
         places.filter(move |(at, ..)| range.contains(at))
     }
 }
@@ -151,7 +165,7 @@ mod tests {
 
     fn with_stores() -> Unwritten {
         let mut unwritten = Unwritten::default();
-        unwritten.keep(0, b"aXYd", Some(b"abcd"), FULL);
+        unwritten.keep(0, b"aXYd", Some(b"abcd"), Moment::default(), FULL);
         unwritten
     }
 
@@ -164,7 +178,6 @@ mod tests {
     fn stores_stay_beside_other_writes_until_they_are_written() {
         let mut unwritten = with_stores();
         unwritten.note_write(3..4);
-        unwritten.note_lapse(0..u64::MAX);
         assert_eq!((fault(&mut unwritten, *b"aXcD"), unwritten.check()), (Some(*b"aXYD"), Err(FULL)));
         unwritten.forget(2..u64::MAX);
         assert_eq!(fault(&mut unwritten, *b"aX.."), Some(*b"aX.."));
@@ -175,7 +188,7 @@ mod tests {
     #[test]
     fn a_store_that_is_taken_back_is_written_because_the_first_may_have_landed() {
         let (mut unwritten, mut twin) = (with_stores(), *b"abYd");
-        unwritten.keep(0, b"abYd", Some(b"aXYd"), FULL);
+        unwritten.keep(0, b"abYd", Some(b"aXYd"), Moment::default(), FULL);
         unwritten.mark_in(0, b"abYd", &mut twin);
         assert_eq!(twin, [b'a', !b'b', !b'Y', b'd']);
     }
@@ -184,15 +197,18 @@ mod tests {
     fn a_page_is_lost_if_another_node_may_have_written_the_same_bytes() {
         let (mut told, mut untold) = (with_stores(), with_stores());
         told.note_write(2..3);
-        untold.note_lapse(0..u64::MAX);
         assert_eq!([fault(&mut told, *b"abcd"), fault(&mut untold, *b"ab!d")], [None; 2]);
         assert!(told.check().is_err() && told.pages_in(0..u64::MAX).0.is_empty());
+        told.cut(1);
+        assert!(told.check().is_err());
+        told.cut(0);
+        assert_eq!(told.check(), Ok(()));
     }
 
     #[test]
     fn pages_beyond_the_limit_are_lost() {
         let (mut unwritten, end) = (Unwritten::default(), FILE_MAX as u64);
-        unwritten.keep(0, &vec![1; FILE_MAX + 1], None, FULL);
+        unwritten.keep(0, &vec![1; FILE_MAX + 1], None, Moment::default(), FULL);
         assert_eq!([0..end, end..end + 1].map(|range| unwritten.is_lost(&range)), [false, true]);
     }
 }

@@ -109,13 +109,15 @@ impl Mappings {
     /// Runs a write-back of these bytes, and keeps their stores as [unwritten](super::unwritten) if it fails, wherever that is.
     pub(crate) async fn keep_on_failure(
         &self,
-        node: INodeNo,
+        file: &OpenFile,
         (offset, bytes): (u64, Bytes),
         write_back: impl Future<Output = Result<()>>,
     ) -> Result<()> {
+        let node = file.node();
         let Some(pages) = self.pages(node) else { return write_back.await };
-        let (range, lapses) = (offset..offset + bytes.len() as u64, pages.state.lock().lapses);
+        let (range, began) = (offset..offset + bytes.len() as u64, file.handle.moment());
         let Err(failure) = write_back.await else { return Ok(()) };
+        let since = began.until(file.handle.moment());
         if pages.state.lock().refused.overlaps(&range) {
             return Err(failure);
         }
@@ -127,12 +129,8 @@ impl Mappings {
         let twin = if self.has_twins { swap.await.map(Some) } else { Ok(None) };
         let mut state = pages.state.lock();
         match twin {
-            Ok(twin) => state.unwritten.keep(offset, &bytes, twin.as_deref(), failure),
+            Ok(twin) => state.unwritten.keep(offset, &bytes, twin.as_deref(), since, failure),
             Err(_) => state.unwritten.lose(range.clone(), failure),
-        }
-        // The notice that an eviction is acting on has come too early to count.
-        if state.lapses != lapses || *write_backs.evictions.borrow() > 0 {
-            state.unwritten.note_lapse(range.clone());
         }
         if state.unwritten.is_lost(&range) {
             drop(state);
@@ -155,13 +153,9 @@ impl Mappings {
                 let Some(file) = storers().pop() else { return Ok(()) };
                 self.admit_write_back(node, storers(), &range).await?;
                 let mut bytes = file.handle.read_parts(offset, (range.end - offset) as usize).await?.concat();
-                let twin = {
-                    let unwritten = &mut pages.state.lock().unwritten;
-                    unwritten.lay_over(offset, &mut bytes);
-                    let mut twin = bytes.clone();
-                    unwritten.mark_in(offset, &bytes, &mut twin);
-                    twin
-                };
+                pages.lay_stores_over(&file.handle, range.clone(), &mut bytes).await?;
+                let mut twin = bytes.clone();
+                pages.state.lock().unwritten.mark_in(offset, &bytes, &mut twin);
                 file.handle.write_back_beside(&handles(&storers()), offset, &bytes, Some(&twin)).await?;
                 pages.state.lock().note_written(range.clone());
                 state.note_untold(range);
@@ -247,6 +241,28 @@ impl Mappings {
             );
             Errno::EIO.into()
         })
+    }
+}
+
+impl Pages {
+    /// For the bytes of `range` that have just been read. It first asks what has happened to the stores' bytes, because no notice
+    /// comes during a lapse or for an own write, and that of another node's write-back names whole pages.
+    pub(super) async fn lay_stores_over(
+        &self,
+        handle: &Handle,
+        range: Range<u64>,
+        bytes: &mut [u8],
+    ) -> client::Result<()> {
+        let changes = Box::pin(handle.changes_in(range.clone())).await?;
+        let unwritten = &mut self.state.lock().unwritten;
+        for (page, since) in unwritten.moments_in(range.clone()) {
+            let inside =
+                |it: Range<u64>| it.start.clamp(page.start, page.end)..it.end.clamp(page.start, page.end);
+            changes.replaced_since(since).map(inside).for_each(|it| unwritten.forget(it));
+            changes.written_by_others_since(since).map(inside).for_each(|it| unwritten.note_write(it));
+        }
+        unwritten.lay_over(range.start, bytes);
+        Ok(())
     }
 }
 
