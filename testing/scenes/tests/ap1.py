@@ -7,6 +7,7 @@ Control: there is no outage.
 import mmap
 import os
 from contextlib import suppress
+from functools import partial
 
 from cluster import Cluster
 from jobs import Job
@@ -40,7 +41,7 @@ def start_over(opened: tuple[int, mmap.mmap]) -> str:
 
 
 (have_failed, failed), (healthy, is_healthy) = os.pipe(), os.pipe()
-jobs = [Job(start_over, lambda: store(number)) for number in range(8)]
+jobs = [Job(start_over, partial(store, number)) for number in range(8)]
 if not CONTROL:
     cluster.kill(*silent)
 for job in jobs:

@@ -8,6 +8,7 @@ import mmap
 import os
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from cluster import Cluster
@@ -55,7 +56,7 @@ def sync(name: str) -> None:
 
 names = ["emptied here", "rewritten there", "overwritten here", "overwritten there"]
 have_failed, failed = os.pipe()
-jobs = [Job(fail, lambda: store(name)) for name in names]
+jobs = [Job(fail, partial(store, name)) for name in names]
 if not CONTROL:
     cluster.kill(*silent)
 for job in jobs:
@@ -66,9 +67,9 @@ if not CONTROL:
     cluster.start(*silent)
     cluster.wait_until_healthy()
 assert [Job(empty_here).outcome(), Job(rewrite_there).outcome()] == [None, None]
-assert [Job(lambda: overwrite(file)).outcome() for file in (here / names[2], there / names[3])] == [None, None]
+assert [Job(partial(overwrite, file)).outcome() for file in (here / names[2], there / names[3])] == [None, None]
 assert read(there / names[1], 8192) == NEW
-said = [Job(lambda: sync(name)).outcome() for name in names]
+said = [Job(partial(sync, name)).outcome() for name in names]
 # The last has lost its page, which fsync reports.
 assert said[:3] == [None] * 3, said
 found = {name: read(there / name, 5) for name in names}

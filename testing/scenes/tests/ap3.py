@@ -7,6 +7,7 @@ Control: the slabs meet at a page's edge.
 import mmap
 import os
 from contextlib import suppress
+from functools import partial
 
 from cluster import Cluster
 from jobs import Job
@@ -59,7 +60,7 @@ def step(*ranks: int) -> None:
         os.read(have_failed, 1)
 
 
-jobs = [Job(lambda pages, rank=rank: checkpoint(rank, pages), lambda: touch(rank)).go() for rank in range(2)]
+jobs = [Job(partial(checkpoint, rank), partial(touch, rank)).go() for rank in range(2)]
 for job in jobs:
     os.read(have_failed, 1)
 step(0, 1)

@@ -8,6 +8,8 @@ import os
 import resource
 import subprocess
 from collections.abc import Callable
+from functools import partial
+from pathlib import Path
 
 from cluster import BINARY, SCRATCH, Cluster, run
 from jobs import Job, become
@@ -27,15 +29,20 @@ def log_in() -> None:
     become(USER)
 
 
-words = [home / "binary", "mount", here, "--threads=2", "--deadline=20s", f"--key={home}/key"]
-mount = subprocess.Popen(words, preexec_fn=log_in, stderr=cluster.log("here").open("w"))
-wait_until("the user's mount", lambda: f" {here} " in open("/proc/self/mounts").read())
+words: list[str | Path] = [home / "binary", "mount", here, "--threads=2", "--deadline=20s", f"--key={home}/key"]
+limited: list[str | Path] = ["prlimit", "--nproc=256", *words]
+mount = subprocess.Popen(limited, user=USER, group=USER, extra_groups=[], stderr=cluster.log("here").open("w"))
+wait_until("the user's mount", lambda: f" {here} " in Path("/proc/self/mounts").read_text())
 logs = [os.open(there / f"{rank}.log", os.O_WRONLY | os.O_CREAT) for rank in range(RANKS)]
 for log in logs:
     os.write(log, b"step 1\n")
     os.fchown(log, USER, USER)
     if CONTROL:
         os.close(log)
+
+
+def begin_to_follow(rank: int) -> bytes:
+    return os.read(os.open(here / f"{rank}.log", os.O_RDONLY), 99)
 
 
 def follow() -> dict[str, int]:
@@ -52,8 +59,8 @@ def follow() -> dict[str, int]:
             said[what] = said.get(what, 0) + 1
 
     for rank in range(RANKS):
-        attempt("following", lambda: os.read(os.open(here / f"{rank}.log", os.O_RDONLY), 99))
-    attempt("a new command", lambda: subprocess.run("true"))
+        attempt("following", partial(begin_to_follow, rank))
+    attempt("a new command", lambda: subprocess.run("true", check=False))
     attempt("a new file", lambda: (here / "0.log").open("ab", 0).write(b"x"))
     return said
 

@@ -19,5 +19,5 @@ job = Job(lambda pages: pages[:1], lambda: mmap.mmap(os.open(file, os.O_RDWR), 0
 for proxy in proxies:
     proxy.delay(0.1 if CONTROL else 0.4)
 time.sleep(3)
-outcome = job.go().outcome(160)
+outcome = job.go().outcome(120)
 conclude(outcome == NO_ANSWER, f"the fault gave {outcome}")
