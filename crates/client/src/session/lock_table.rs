@@ -33,6 +33,8 @@ pub struct Holdings {
     leaving: VecDeque<(u64, Lock)>,
     /// Whether a task is seeing to them.
     is_leaving_attended: bool,
+    /// How often a program has given up an exclusive lock.
+    pub(super) releases: u64,
 }
 
 impl Holdings {
@@ -173,6 +175,7 @@ impl Holdings {
     /// Returns whether there were any.
     fn give_up(&mut self, locks: Vec<Lock>) -> bool {
         let (any, changes) = (!locks.is_empty(), self.changes.begun());
+        self.releases += u64::from(locks.iter().any(Lock::guards_others));
         if self.must_wait() {
             self.leaving.extend(locks.into_iter().map(|lock| (changes, Lock { owner: LEAVING, ..lock })));
         }

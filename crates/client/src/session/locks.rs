@@ -62,7 +62,14 @@ impl Handle {
         self.check_whole().await
     }
 
-    /// The same for a close, which waits for the buffer by itself.
+    /// A number that changes whenever a program on this client gives up an exclusive lock on the file. None if none has one.
+    pub fn lock_turn(&self) -> Option<u64> {
+        let mut state = self.0.watch.session.state.lock();
+        let holdings = self.0.watch.holdings(&mut state).ok()?;
+        holdings.guarding_locks().next().map(|_| holdings.releases)
+    }
+
+    /// Like [`Self::unlock`], for a close, which waits for the buffer by itself.
     pub async fn unlock_on_close(
         &self,
         family: LockFamily,

@@ -354,6 +354,11 @@ fn as_root_a_mount_that_aborts_beside_another_nodes_writer_exits() {
 }
 
 #[test]
+fn as_root_unwritten_stores_are_not_repeated_under_the_next_holders_lock() {
+    play_up_to(1, "AP6");
+}
+
+#[test]
 fn as_root_an_earlier_runs_stores_do_not_land_through_a_neighbours_mapping() {
     play_up_to(1, "CT7");
 }

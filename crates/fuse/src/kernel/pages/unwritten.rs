@@ -30,10 +30,17 @@ pub(super) struct Unwritten {
     cause: Option<Failure>,
 }
 
+/// When a page's last write-back failed.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Since {
+    pub(super) moment: Moment,
+    /// See [`client::Handle::lock_turn`].
+    pub(super) lock_turn: Option<u64>,
+}
+
 struct Page {
     stores: Vec<Option<Store>>,
-    /// When its last write-back failed.
-    since: Moment,
+    since: Since,
     _room: SemaphorePermit<'static>,
 }
 
@@ -50,7 +57,7 @@ impl Unwritten {
         offset: u64,
         pages: &[u8],
         twin: Option<&[u8]>,
-        since: Moment,
+        since: Since,
         cause: Failure,
     ) {
         self.cause = Some(cause);
@@ -106,7 +113,10 @@ impl Unwritten {
 
     /// Each page that has stores, and when its last write-back failed.
     pub(super) fn moments_in(&self, range: Range<u64>) -> Vec<(Range<u64>, Moment)> {
-        self.pages.range(range).map(|(&start, page)| (whole_pages(start..start + 1), page.since)).collect()
+        self.pages
+            .range(range)
+            .map(|(&start, page)| (whole_pages(start..start + 1), page.since.moment))
+            .collect()
     }
 
     /// Lays the stores over bytes that have been read from the servers.
@@ -138,6 +148,13 @@ impl Unwritten {
         runs
     }
 
+    /// Whether any of these stores was made under a lock that has been given up. Another node may have that lock by now.
+    pub(super) fn has_outlived_lock(&self, range: Range<u64>, lock_turn: Option<u64>) -> bool {
+        self.pages
+            .range(range)
+            .any(|(_, page)| page.since.lock_turn.is_some_and(|then| Some(then) != lock_turn))
+    }
+
     pub(super) fn is_lost(&self, range: &Range<u64>) -> bool {
         self.lost.overlaps(range)
     }
@@ -165,7 +182,7 @@ mod tests {
 
     fn with_stores() -> Unwritten {
         let mut unwritten = Unwritten::default();
-        unwritten.keep(0, b"aXYd", Some(b"abcd"), Moment::default(), FULL);
+        unwritten.keep(0, b"aXYd", Some(b"abcd"), Since::default(), FULL);
         unwritten
     }
 
@@ -188,7 +205,7 @@ mod tests {
     #[test]
     fn a_store_that_is_taken_back_is_written_because_the_first_may_have_landed() {
         let (mut unwritten, mut twin) = (with_stores(), *b"abYd");
-        unwritten.keep(0, b"abYd", Some(b"aXYd"), Moment::default(), FULL);
+        unwritten.keep(0, b"abYd", Some(b"aXYd"), Since::default(), FULL);
         unwritten.mark_in(0, b"abYd", &mut twin);
         assert_eq!(twin, [b'a', !b'b', !b'Y', b'd']);
     }
@@ -208,7 +225,7 @@ mod tests {
     #[test]
     fn pages_beyond_the_limit_are_lost() {
         let (mut unwritten, end) = (Unwritten::default(), FILE_MAX as u64);
-        unwritten.keep(0, &vec![1; FILE_MAX + 1], None, Moment::default(), FULL);
+        unwritten.keep(0, &vec![1; FILE_MAX + 1], None, Since::default(), FULL);
         assert_eq!([0..end, end..end + 1].map(|range| unwritten.is_lost(&range)), [false, true]);
     }
 }

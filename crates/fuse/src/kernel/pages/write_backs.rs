@@ -20,6 +20,7 @@ use crate::kernel::open_files::OpenFile;
 use crate::kernel::pages::mappings::{Mappings, Pages, WriteBacks, whole_pages};
 use crate::kernel::pages::runs::Runs;
 use crate::kernel::pages::twins::{TwinFile, Twins};
+use crate::kernel::pages::unwritten::Since;
 
 /// The kernel reports a last `close` only after it has returned. An open waits for that, in so many steps of this length.
 const CLOSE_WAIT: (usize, Duration) = (200, Duration::from_millis(10));
@@ -116,8 +117,9 @@ impl Mappings {
         let node = file.node();
         let Some(pages) = self.pages(node) else { return write_back.await };
         let (range, began) = (offset..offset + bytes.len() as u64, file.handle.moment());
+        let lock_turn = file.handle.lock_turn();
         let Err(failure) = write_back.await else { return Ok(()) };
-        let since = began.until(file.handle.moment());
+        let since = Since { moment: began.until(file.handle.moment()), lock_turn };
         if pages.state.lock().refused.overlaps(&range) {
             return Err(failure);
         }
@@ -154,6 +156,12 @@ impl Mappings {
                 self.admit_write_back(node, storers(), &range).await?;
                 let mut bytes = file.handle.read_parts(offset, (range.end - offset) as usize).await?.concat();
                 pages.lay_stores_over(&file.handle, range.clone(), &mut bytes).await?;
+                let lock_turn = file.handle.lock_turn();
+                if pages.state.lock().unwritten.has_outlived_lock(range.clone(), lock_turn) {
+                    return Err(Failure::because(
+                        "stores whose msync failed under a lock are not written after the unlock, unless they are made again",
+                    ));
+                }
                 let mut twin = bytes.clone();
                 pages.state.lock().unwritten.mark_in(offset, &bytes, &mut twin);
                 file.handle.write_back_beside(&handles(&storers()), offset, &bytes, Some(&twin)).await?;
