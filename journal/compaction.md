@@ -36,3 +36,4 @@ A chunk that wastes room gets a version **floor** on every member. They store no
   all know it or m is 1. A failed write can still turn up beneath it, from a former or an old disk. Each member then takes
   whichever of the two it meets first and refuses the other, so at most one becomes complete. Taking the write raises the floor. If k <= m, where one old disk could tip the count, the compaction is then never filled in.
   An append that began before a truncate could not be stored beneath a new floor. So a chunk that is not crowded waits until a heartbeat's reply shows that such appends have ended (`store/src/appends.rs`).
+A steady writer always has an unmarked record, so the writers of a [bloated chunk](bugs/RE1-small-file-fills-the-cluster.md) are made to wait.

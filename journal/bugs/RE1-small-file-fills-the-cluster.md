@@ -1,6 +1,6 @@
 # RE1. A file of under 1 MB fills a healthy cluster, whatever its quota
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -17,12 +17,18 @@ The disks stay full after the writer has gone, until the file is deleted. 5 of 5
 2. A compaction gives up if a newer record overlaps its range (`store/src/shard/view.rs`), or an older one is unmarked on any member (`client/src/data/compact.rs`). A steady writer always has one.
 3. A full server begins no compaction (`store/src/workers/compact.rs`).
 
-## Proposed fix
+## Fix
 
-Make a chunk's writers wait for its compaction once it wastes too many bytes, and not only once it has too many records. Let a compaction that frees room use the reserve, and have a write that finds no room wait for it.
+A chunk that takes four times what it needs is *bloated*. Once a server's bloated chunks waste 64 MiB, or an eighth of its free room, it compacts the worst at once (`store/src/workers/bloat.rs`).
+It first has the members turn that chunk's new writes and its file's truncates away, so the compaction meets no unfinished write (`protocol/src/quiesce.rs`). That only delays calls, so no answer rests on it.
 
-It was not reached, so nothing has been tried.
+Such a compaction may use the reserve, and a write that finds no room waits for it.
+A compaction needs every member. While one is down, bloated chunks take no more writes once they waste more of a disk than is free, so other files keep their room.
+
+## Cost
+
+The writers of such a chunk pause for each compaction, for 5 s at most. While a member is down, they can wait and get `ENOSPC` though the disks are not full. Waste still counts toward no quota.
 
 ## Test
 
-`known_bug_re1_…` plays [`re1.py`](../../testing/scenes/tests/re1.py).
+[`re1.py`](../../testing/scenes/tests/re1.py), and `node/tests/service/busy_writers.rs`.

@@ -1,6 +1,6 @@
 # RE5. With one server down, a writer gets `EDQUOT` with no quota
 
-Status: open
+Status: partly fixed
 
 ## Who found it
 
@@ -14,12 +14,20 @@ A server is down and not replaced, as in a planned stop. A program adds 100 byte
 
 A chunk with that many overlapping records refuses writes until it is compacted (`store/src/shard/records.rs`), and a compaction needs every member.
 
-## Proposed fix
+## Fix
 
-Let a chunk at its limit be compacted without a silent member, or do not apply the limit while it cannot be compacted.
+The limit exists because a lookup's answer must hold all the records that share a byte. It was judged by the records' total length, which only bounds that number. Beyond that bound they are now counted, so the program above meets no limit.
+A write that does meet one gives `ENOSPC`, since no quota is involved.
 
-It was not reached, so nothing has been tried.
+## What is left
+
+With a server down, a chunk still refuses writes at a million live records, or at 16,384 that share a byte. Lifting those would leave its lookups and its reclaiming without a bound on memory.
+A compaction without every member is not safe: each member takes either the compaction or a failed write beneath it, and only a quorum of all keeps both from becoming complete ([compaction.md](../compaction.md)).
+
+## Cost
+
+In a chunk with over 16,384 records that add up to 64 MiB, each write reads the rows of those that share its first or last byte.
 
 ## Test
 
-`known_bug_re5_…` plays [`re5.py`](../../testing/scenes/tests/re5.py).
+[`re5.py`](../../testing/scenes/tests/re5.py), and `a_log_with_a_footer_meets_no_limit_…` in `node/tests/service/busy_writers.rs`. `known_bug_re5_…` there shows what is left.

@@ -75,7 +75,7 @@ impl Error {
             Self::Refused(refusal) => refusal.errno(),
             Self::Fenced | Self::Lost(_) | Self::Unwritten(_) | Self::Suspect(_) => libc::EIO,
             Self::Stale => libc::ESTALE,
-            Self::Full => libc::ENOSPC,
+            Self::Full | Self::OverLimit(protocol::users::Limit::Overlaps) => libc::ENOSPC,
             Self::OverLimit(_) => libc::EDQUOT,
             Self::TooLarge => libc::EFBIG,
             Self::Denied => libc::EACCES,

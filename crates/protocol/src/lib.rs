@@ -15,6 +15,7 @@ pub mod meta;
 pub mod mounts;
 pub mod namespace;
 pub mod position;
+pub mod quiesce;
 pub mod quorum;
 pub mod resolve;
 pub mod revocation;

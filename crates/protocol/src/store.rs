@@ -13,6 +13,7 @@ use crate::file_notes::KeepNotes;
 use crate::history::{KeepStamp, Stamp};
 use crate::ids::TombstoneCursor;
 use crate::position::{Position, SignedPosition};
+use crate::quiesce::Quiesce;
 use crate::quorum::MemberState;
 use crate::rights::Receipt;
 use crate::room::{AskRoom, Room};
@@ -71,6 +72,7 @@ crate::calls! {
         TellWatchers => Vec<Answer<MemberState>>,
         ListData => Vec<Answer<Listed>>,
         SyncMarks => Position,
+        Quiesce => bool,
     }
 }
 
@@ -143,8 +145,8 @@ pub enum Refusal {
     /// The request was for another server.
     #[error("another server is at its address")]
     Stranger,
-    /// A truncate of the file is under way: see [`FileEvent::WriteBarrier`]. Try again.
-    #[error("the file is being truncated")]
+    /// A truncate of the file is under way: see [`FileEvent::WriteBarrier`]. Or a compaction is: see [`Quiesce`]. Try again.
+    #[error("the file is being truncated or compacted")]
     Barred,
     /// The write's token is below the file's, which is this: see [`FileEvent::Fenced`].
     #[error("the file's earlier writers have been fenced")]

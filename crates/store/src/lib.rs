@@ -25,6 +25,7 @@ mod membership;
 mod narrow_room;
 mod position;
 mod qos;
+mod quiesced;
 mod revoked;
 mod rpc;
 mod screening;
@@ -92,6 +93,9 @@ pub struct Tuning {
     pub compact_after: Duration,
     /// A chunk that wastes fewer bytes than this, over its whole group, is not worth compacting.
     pub compact_slack: u64,
+    /// Once the chunks that it compacts waste this many bytes, their writers wait for it. Only those count that take several
+    /// times what they need.
+    pub bloat_budget: u64,
     /// The most records of about one size in the answer to one lookup.
     pub lookup_limit: usize,
     /// With more unmarked records than this in a chunk, or of one user in a group, further writes must wait. With more
@@ -126,6 +130,7 @@ impl Default for Tuning {
             settle_after: Duration::from_secs(15),
             compact_after: Duration::from_secs(5),
             compact_slack: 256 << 10,
+            bloat_budget: 64 << 20,
             lookup_limit: 2048,
             pile_limit: 16_384,
             scan_limit: 256,
@@ -146,7 +151,7 @@ const STATUS_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
 /// A running storage server. Dropping it without [`Store::close`] is like a crash.
 pub struct Store {
     server: Arc<Server>,
-    _workers: [Task; 12],
+    _workers: [Task; 13],
 }
 
 impl Store {

@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use crate::intents::Intents;
 use crate::leases::watches::LeaseHorizon;
 use crate::qos::unfinished::Unfinished;
+use crate::quiesced::Quiesced;
 use crate::server::{Server, refusal};
 use crate::shard;
 use crate::shard::{Effects, Result, ShardFlags, ShardId};
@@ -120,6 +121,7 @@ pub(crate) struct EpochState {
     /// By file: the last epoch of which it takes no fill, until it is told that this is settled.
     pub(crate) sealed: BTreeMap<protocol::FileId, Epoch>,
     pub(crate) intents: Intents,
+    pub(crate) quiesced: Quiesced,
     pub(crate) covered_prefixes: shard::CoveredPrefixes,
     pub(crate) wakers: Arc<Wakers>,
     _workers: [Task; 5],
@@ -517,6 +519,7 @@ impl Server {
             decisions: Decisions::default(),
             sealed: BTreeMap::new(),
             intents: Intents::default(),
+            quiesced: Quiesced::default(),
             covered_prefixes: shard::CoveredPrefixes::default(),
             _workers: workers::start_for_seat(&context),
             wakers: context.wakers,

@@ -280,6 +280,7 @@ impl Server {
             Request::Prime(call) => ready(reply(self.prime(call))).boxed(),
             Request::ProveLease(call) => async move { reply(self.prove_lease(call).await) }.boxed(),
             Request::AskRoom(call) => ready(reply(Ok(self.room_for(call)))).boxed(),
+            Request::Quiesce(call) => ready(reply(self.quiesce(call))).boxed(),
             Request::Vouch(call) => ready(reply(self.serving.lock().vouch(call))).boxed(),
             Request::KeepNotes(call) => async move { reply(self.keep_notes(call).await) }.boxed(),
             Request::KeepStamp(call) => async move { reply(self.keep_stamp(call).await) }.boxed(),
@@ -384,9 +385,8 @@ impl Server {
             share.await_turn().await;
         }
         let bytes = wanted.iter().map(|blocks| blocks.bytes).sum();
-        self.pace
-            .admit(if lookup.floor.is_some() { Priority::Background } else { Priority::Client }, bytes)
-            .await;
+        let priority = if lookup.floor.is_some() { Priority::Background } else { Priority::Client };
+        self.pace_chunk((lookup.at, lookup.file, lookup.chunk), priority, bytes).await;
         let room = caller.reserve(bytes + wanted.len() * PART_OVERHEAD).await;
 
         let headers = Vec::from_iter(found.records.iter().map(|it| &it.header));
@@ -530,6 +530,11 @@ impl Server {
                 let admitted = match (stamp, fact) {
                     (Some(stamp), _)
                         if !member.peer_stamps.is_empty() || !self.follow_leader(shard, stamp)? =>
+                    {
+                        Err(Refusal::NotReady)
+                    }
+                    (Some(_), FileEvent::WriteBarrier(_))
+                        if member.term.quiesced.stops_truncates(file) && !shard.is_barred(file)? =>
                     {
                         Err(Refusal::NotReady)
                     }

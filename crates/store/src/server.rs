@@ -75,6 +75,7 @@ pub(crate) struct Server {
     pub(crate) room_maker: crate::workers::RoomMaker,
     /// Wakes the worker that compacts.
     pub(crate) untidy: Notify,
+    pub(crate) bloated: crate::workers::BloatedChunks,
     /// Locked after the engine.
     pub(crate) appends: Mutex<Appends>,
     /// Wakes the worker that reclaims in crowded chunks.
@@ -129,6 +130,7 @@ impl Server {
             burials: Default::default(),
             room_maker: Default::default(),
             untidy: Notify::new(),
+            bloated: Default::default(),
             appends: Mutex::default(),
             unreclaimed: Notify::new(),
             stamp_turn: Default::default(),
@@ -218,6 +220,9 @@ impl Server {
         }
         if effects.untidy {
             self.untidy.notify_one();
+        }
+        if let Some(chunk) = effects.bloated {
+            self.bloated.note(chunk);
         }
         Ok(Seen { value: value.map_err(refusal)?, lsn: tables.lsn() })
     }

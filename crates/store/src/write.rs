@@ -7,6 +7,7 @@ use bytes::Bytes;
 use engine::{Growth, Prefetch};
 use futures::future::OptionFuture;
 use protocol::position::SignedPosition;
+use protocol::quiesce::Stops;
 use protocol::quorum::{MemberState, takes_offers};
 use protocol::store::{Ack, Answer, Kept, Prime, Primed, Priority, Refusal, Write, WriteMode};
 use protocol::users::Limit;
@@ -164,15 +165,24 @@ impl Server {
     ) -> Result<Ack, Rejection> {
         let (header, token) = (&write.header, self.admit_write(member, shard, write)?);
         let over_limit = |limit| Rejection::OverLimit(limit, header.file);
+        let stops = member.term.quiesced.stops(header.file, header.chunk()).unwrap_or(Stops::Nothing);
+        let is_overdrawn = self.bloated.is_overdrawn() && shard.is_bloated(header)?;
+        // Only staging is refused. An offer or a record that some members took and others refused would stay unmarked.
+        let may_wait = write.mode == WriteMode::Stage && !header.compacted;
         match write.mode {
+            _ if may_wait && stops == Stops::Writes => Err(Refusal::Barred.into()),
+            _ if may_wait && is_overdrawn => Err(over_limit(Limit::Overlaps)),
             WriteMode::Offer(cursor) => {
                 if header.compacted || header.range().is_empty() || !takes_offers(member.group.code) {
                     return Err(Refusal::Invalid("that record cannot be offered".into()).into());
                 }
                 let ack = member.first_ack(shard, header, Kept::Tentative)?;
                 let is_highest = ack.highest <= header.version || sabotaged(Sabotage::OfferBeneathHigher);
-                let may_take =
-                    ack.standing == MemberState::CaughtUp && is_highest && ack.floor <= header.version;
+                let may_take = ack.standing == MemberState::CaughtUp
+                    && is_highest
+                    && ack.floor <= header.version
+                    && stops == Stops::Nothing
+                    && !is_overdrawn;
                 if !may_take || !shard.is_vacant_for(header, cursor)? {
                     if sabotaged(Sabotage::StageDeclinedOffer) {
                         shard.stage(header, fragment)?;

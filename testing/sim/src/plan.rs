@@ -43,6 +43,7 @@ pub struct Plan {
     pub(crate) settle_after: Duration,
     pub(crate) compact_after: Duration,
     pub(crate) compact_slack: u64,
+    pub(crate) bloat_budget: u64,
     /// The most entries in one answer.
     pub(crate) page: usize,
     pub(crate) latency: Latency,
@@ -109,6 +110,7 @@ impl Plan {
         let plan = if dice.chance(0.3) { plan.with_defaults() } else { plan }.with_shipped_timers();
         let plan = if dice.chance(MIXED_SHARE) { plan.with_other_codes(dice) } else { plan };
         let plan = Self { buffered: dice.chance(0.2), kill_share: dice.pick(&KILL_SHARES), ..plan };
+        let plan = Self { bloat_budget: plan.compact_slack * 256, ..plan };
         // About half of all plans. A draw of its own would change the run of every seed.
         Self { trusts_clocks: plan.bursts.is_multiple_of(2), relays: plan.bursts % 4 < 2, ..plan }
     }
@@ -243,6 +245,7 @@ impl Plan {
             settle_after: Duration::from_secs(dice.pick(&[3, 15])),
             compact_after: Duration::from_millis(dice.pick(&[50, 500, 5000])),
             compact_slack: dice.pick(&[0, 0, 4 << 10, 256 << 10]),
+            bloat_budget: node::Tuning::default().store.bloat_budget,
             page: dice.pick(&[2, 7, 1024]),
             latency: latency(dice),
             disk_latency: latency(dice),
@@ -311,6 +314,7 @@ impl Plan {
         tuning.store.settle_after = self.settle_after;
         tuning.store.compact_after = self.compact_after;
         tuning.store.compact_slack = self.compact_slack;
+        tuning.store.bloat_budget = self.bloat_budget;
         tuning.store.lookup_limit = self.page;
         tuning.store.page_limit = self.page;
         tuning.store.scan_limit = self.page;

@@ -8,6 +8,7 @@ mod atimes;
 mod backups;
 mod buffered_truncates;
 mod buffers;
+mod busy_writers;
 mod capabilities;
 mod chaos;
 mod checks;

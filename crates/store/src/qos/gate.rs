@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use host::Charge;
-use protocol::ClientId;
 use protocol::store::{Answer, Priority, Write, WriteMode};
+use protocol::{At, ClientId};
 use serde::Serialize;
 use tokio::time::Instant;
 use transport::{Caller, Responder};
@@ -103,7 +103,8 @@ impl Server {
 
     async fn await_pass(&self, share: &Share, write: &Write, bytes: usize) -> Answer<Pass> {
         let registration = self.lease().await?;
-        self.pace.admit(write.priority, bytes).await;
+        let at = At { group: write.group, epoch: write.header.epoch };
+        self.pace_chunk((at, write.header.file, write.header.chunk()), write.priority, bytes).await;
         self.mark(share, &write.marks).await;
         let mut disk_window = None;
         if write.priority == Priority::Client {

@@ -54,7 +54,7 @@ pub(crate) use scrub::{last_scrubbed, next_to_scrub, note_scrubbed};
 pub(crate) use staged::staged;
 pub(crate) use view::{Blocks, SizeBudget};
 pub(crate) use votes::CoveredPrefixes;
-pub(crate) use waste::{last_writer, untidy_chunks};
+pub(crate) use waste::{Bloat, bloat, is_being_compacted, last_writer, untidy_chunks};
 
 use crate::Tuning;
 use crate::frontiers::FrontierSearches;
@@ -89,6 +89,8 @@ pub(crate) struct Effects {
     pub(crate) unmarked: bool,
     pub(crate) staged: bool,
     pub(crate) untidy: bool,
+    /// The last chunk that was found to be [bloated](Bloat).
+    pub(crate) bloated: Option<ChunkKey>,
     pub(crate) garbage: bool,
     pub(crate) unreclaimed: bool,
     /// The peers that may lack something that was logged, and where the log then ended.

@@ -3,14 +3,15 @@
 //! A record is in `UNMARKED` until it is marked, and in the log from then on. A marked record is in
 //! `WANTED` while its fragment is missing. No record is kept for long that marks and cuts cover entirely.
 //!
-//! No step looks at more than `scan_limit` records, whatever is piled on a chunk. A scan that stops short errs on the
-//! safe side: it takes a record for uncovered, takes the chunk's highest version for one that overlaps, and leaves the
+//! Apart from [`Shard::is_deep`], no step looks at more than `scan_limit` records, whatever is piled on a chunk.
+//! A scan that stops short errs on the safe side: it takes a record for uncovered, takes the chunk's highest version for one that overlaps, and leaves the
 //! rest to [`super::reclaim`]. Compactions are few, and are always all seen.
 //!
 //! A member that knows a compaction's record takes no unmarked record beneath it, and one that has taken such a
 //! record from a settler refuses the compactor. A compaction needs every member, so at most one of the two becomes
 //! complete: a failed write is never read and then hidden.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -25,16 +26,17 @@ use super::schema::{
     CHUNKS, CLASSES, COMPACTIONS, ChunkKey, Entry, HealQueue, LEDGERS, MissingReason, RECORDS, RecordKey,
     Summary, UNMARKED, UNRECLAIMED, UNTIDY, Unmarked, WANTED,
 };
+use super::view::LOOKUP_PILES;
 use super::{Arrival, Result, Shard, ledger};
 
 /// Looking up a chunk's summary and opening its scans takes about as long as reading this many records.
 pub(super) const SCAN_OVERHEAD: usize = 4;
 /// A chunk takes no more writes once it has this many times `pile_limit` records. Reclaiming holds them all in memory.
 const CHUNK_RECORDS_FACTOR: u64 = 64;
-/// Nor does one with more than `pile_limit` marked records, if their lengths add up to more than this. That bounds
-/// the records that a lookup finds on one byte, because d records that share a byte, and of which none is covered,
-/// are at least d * d / 4 bytes long in all. Records that do not overlap can never reach it.
-const CHUNK_LENGTH_MAX: u64 = 4 * MAX_CHUNK as u64;
+/// Nor may more than `pile_limit` records share a byte, because a lookup's answer must hold them all. They are counted only
+/// where the marked records' lengths add up to more than this: d records that share a byte, and of which none is covered,
+/// are at least d * d / 4 bytes long in all.
+const UNCOUNTED_LENGTH_MAX: u64 = 4 * MAX_CHUNK as u64;
 
 /// The records that overlap a range.
 pub(super) struct Scan {
@@ -91,10 +93,39 @@ impl Shard<'_, '_> {
         fragment: Supply,
     ) -> Result<std::result::Result<(Version, Version), Limit>> {
         let summary = self.summary_for(header)?;
-        match summary.exceeded(self.tuning.pile_limit as u64) {
+        match self.exceeded(&summary, header)? {
             Some(limit) if !header.compacted && self.entry(header)?.is_none() => Ok(Err(limit)),
             _ => self.write_in(&summary, header, fragment).map(Ok),
         }
+    }
+
+    /// The limit that keeps a new record out of its chunk, if any.
+    fn exceeded(&self, summary: &Summary, header: &Header) -> Result<Option<Limit>> {
+        let pile_limit = self.tuning.pile_limit as u64;
+        if summary.unmarked() > pile_limit {
+            return Ok(Some(Limit::Unfinished));
+        }
+        let is_crowded =
+            summary.records >= pile_limit * CHUNK_RECORDS_FACTOR || self.is_deep(summary, header)?;
+        Ok(is_crowded.then_some(Limit::Overlaps))
+    }
+
+    /// Whether too many records would share a byte of this one. Each of those has its first byte or its last, or else is covered by it.
+    fn is_deep(&self, summary: &Summary, header: &Header) -> Result<bool> {
+        let (limit, Range { start, end }) = (self.tuning.pile_limit, header.range());
+        if summary.marked <= limit as u64 || summary.marked_length <= UNCOUNTED_LENGTH_MAX || start == end {
+            return Ok(false);
+        }
+        let (chunk, mut sharers) = (RecordKey::of(self.shard_id, header).chunk, BTreeSet::new());
+        for byte in [start, end - 1] {
+            let scan =
+                self.overlapping(chunk, summary, byte..byte + 1, usize::MAX, &mut (LOOKUP_PILES * limit))?;
+            sharers.extend(scan.entries.iter().map(|entry| entry.header.version));
+            if scan.is_partial || sharers.len() > limit {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// What [`Self::write_if_room`] would return, with nothing stored.
@@ -227,7 +258,9 @@ impl Shard<'_, '_> {
                     taken.as_ref().map(|staged| staged.fragment)
                 }
                 (Supply::Sent(bytes), Arrival::Supplied) => Some(self.tables.append_urgent_blob(bytes)?),
-                (Supply::Sent(bytes) | Supply::Offered(bytes), _) => Some(self.tables.append_blob(bytes)?),
+                (Supply::Sent(bytes) | Supply::Offered(bytes), _) => {
+                    Some(self.append_fragment(header, bytes)?)
+                }
             };
             let Some(blob) = blob else {
                 return self.assert(false, "a record is stored only with its fragment");
@@ -642,16 +675,6 @@ impl Summary {
     pub(super) fn unmarked(&self) -> u64 {
         // `summarize` checks that this cannot go below zero.
         self.records.saturating_sub(self.marked)
-    }
-
-    /// The limit that keeps new records out of the chunk, if any.
-    fn exceeded(&self, pile_limit: u64) -> Option<Limit> {
-        let is_deep = self.marked > pile_limit && self.marked_length > CHUNK_LENGTH_MAX;
-        if self.unmarked() > pile_limit {
-            Some(Limit::Unfinished)
-        } else {
-            (is_deep || self.records >= pile_limit * CHUNK_RECORDS_FACTOR).then_some(Limit::Overlaps)
-        }
     }
 }
 

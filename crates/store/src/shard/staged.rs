@@ -46,7 +46,7 @@ impl Shard<'_, '_> {
         if self.has_fragment(header)? {
             return Ok(());
         }
-        let fragment = self.tables.append_blob(fragment)?;
+        let fragment = self.append_fragment(header, fragment)?;
         self.keep_staged(header, fragment)
     }
 

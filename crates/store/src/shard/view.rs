@@ -19,7 +19,7 @@ use super::schema::{
 use super::{Entry, Result, Shard};
 
 /// A lookup in a chunk that awaits reclaiming, and a question about a size, read this many times `pile_limit` rows.
-const LOOKUP_PILES: usize = 4;
+pub(super) const LOOKUP_PILES: usize = 4;
 
 /// What one question about a size may still take, over all the groups that it names.
 pub(crate) struct SizeBudget {

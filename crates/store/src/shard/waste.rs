@@ -5,7 +5,8 @@
 
 use std::ops::Bound;
 
-use engine::Tables;
+use bytes::Bytes;
+use engine::{Blob, Tables};
 use layout::{MAX_CHUNK, Piece, Stripe};
 use protocol::users::ROOT;
 use protocol::{FileId, Generation, Header, Truncation, Version, WriterId};
@@ -13,7 +14,8 @@ use protocol::{FileId, Generation, Header, Truncation, Version, WriterId};
 use super::schema::{
     CHUNKS, COMPACTIONS, CUTS, ChunkKey, Cost, RecordKey, Summary, UNMARKED, UNTIDY, object_key,
 };
-use super::{Result, Shard};
+use super::{Result, Shard, ShardId};
+use crate::Tuning;
 
 /// About what a record takes in each member's index.
 const INDEX_BYTES: u64 = 192;
@@ -29,6 +31,48 @@ impl Cost {
     fn needed(&self) -> u64 {
         room_for(&Stripe { code: self.code, chunk: self.chunk, range: self.hull.clone(), salt: 0 })
     }
+
+    fn is_wasteful(&self, tuning: &Tuning) -> bool {
+        let needed = self.needed();
+        needed > 0 && self.bytes > needed + needed / TOLERATED_SHARE + tuning.compact_slack
+    }
+
+    fn is_bloated(&self, tuning: &Tuning) -> bool {
+        // The first test is implied by the second, and spares nearly every mark the sums.
+        self.bytes >= self.hull.len() as u64 * URGENT_FACTOR
+            && self.bytes >= self.needed() * URGENT_FACTOR
+            && self.is_wasteful(tuning)
+    }
+
+    fn is_compacted_by(&self, shard_id: ShardId) -> bool {
+        usize::from(self.chunk.rotation) % self.code.core().n() == shard_id.seat.index()
+    }
+}
+
+/// The waste of a chunk that takes at least [`URGENT_FACTOR`] times what it needs.
+#[derive(Clone, Copy)]
+pub(crate) struct Bloat {
+    /// In bytes: on all the members' disks, and about how much of that is on this one.
+    pub(crate) in_group: u64,
+    pub(crate) here: u64,
+    /// Whether this member is the one to compact it.
+    pub(crate) is_compactor: bool,
+}
+
+pub(crate) fn bloat(
+    tables: &Tables,
+    chunk @ ((shard_id, _), _): ChunkKey,
+    tuning: &Tuning,
+) -> Result<Option<Bloat>> {
+    let cost = tables.get(CHUNKS, &chunk)?.and_then(|summary| summary.tally);
+    Ok(cost.filter(|cost| cost.is_bloated(tuning)).map(|cost| {
+        let in_group = cost.bytes - cost.needed();
+        Bloat {
+            in_group,
+            here: in_group / cost.code.n() as u64,
+            is_compactor: cost.is_compacted_by(shard_id),
+        }
+    }))
 }
 
 fn room_for(stripe: &Stripe) -> u64 {
@@ -47,6 +91,12 @@ pub(crate) fn last_writer(tables: &Tables, chunk: ChunkKey) -> Result<u32> {
     Ok(tables.get(CHUNKS, &chunk)?.and_then(|summary| summary.tally).map_or(ROOT, |cost| cost.user))
 }
 
+/// Whether the last compaction's record still waits for some member to take it.
+pub(crate) fn is_being_compacted(tables: &Tables, chunk: ChunkKey) -> Result<bool> {
+    let compactions = RecordKey::near(chunk, COMPACTIONS, MAX_CHUNK, &(0..MAX_CHUNK));
+    Ok(tables.range(UNMARKED, compactions).next().transpose()?.is_some())
+}
+
 impl Shard<'_, '_> {
     /// Looks at an untidy chunk. Returns what to compact and at which floor, if it is time. If it `should_wait`, only urgency counts.
     pub(crate) fn plan_compaction(
@@ -56,16 +106,16 @@ impl Shard<'_, '_> {
         should_wait: bool,
     ) -> Result<Option<(Piece, Version)>> {
         let summary = self.summary(key)?;
-        let Some(cost) = summary.tally.filter(|cost| self.is_wasteful(cost)) else {
+        let Some(cost) = summary.tally.filter(|cost| cost.is_wasteful(self.tuning)) else {
             self.tables.delete(UNTIDY, &key);
             return Ok(None);
         };
-        let is_urgent = cost.bytes >= cost.needed() * URGENT_FACTOR;
+        let is_urgent = cost.is_bloated(self.tuning);
         if self.tables.get(UNTIDY, &key)? != Some(true) && !is_urgent {
             self.tables.put(UNTIDY, &key, &true);
             return Ok(None);
         }
-        if should_wait && !is_urgent || self.is_being_compacted(key)? {
+        if should_wait && !is_urgent || is_being_compacted(self.tables, key)? {
             return Ok(None);
         }
         let generation = self.object(FileId(key.0.1))?.outline.generation;
@@ -98,12 +148,6 @@ impl Shard<'_, '_> {
         }
         let floor = summary.floor.map(|(floor, _)| floor.generation).unwrap_or_default();
         Ok((floor..present).contains(&past).then_some(past))
-    }
-
-    /// Whether the last compaction's record still waits for some member to take it.
-    fn is_being_compacted(&self, key: ChunkKey) -> Result<bool> {
-        let compactions = RecordKey::near(key, COMPACTIONS, MAX_CHUNK, &(0..MAX_CHUNK));
-        Ok(self.tables.range(UNMARKED, compactions).next().transpose()?.is_some())
     }
 
     /// Adds a marked record to its chunk's cost, or takes it out.
@@ -154,16 +198,35 @@ impl Shard<'_, '_> {
     }
 
     fn flag_if_wasteful(&mut self, key: ChunkKey, cost: &Cost) {
-        if usize::from(cost.chunk.rotation) % cost.code.core().n() == self.shard_id.seat.index()
-            && self.is_wasteful(cost)
-        {
+        if cost.is_compacted_by(self.shard_id) && cost.is_wasteful(self.tuning) {
             self.tables.put(UNTIDY, &key, &false);
             self.effects.untidy = true;
         }
+        if cost.is_bloated(self.tuning) {
+            self.effects.bloated = Some(key);
+        }
     }
 
-    fn is_wasteful(&self, cost: &Cost) -> bool {
-        let needed = cost.needed();
-        needed > 0 && cost.bytes > needed + needed / TOLERATED_SHARE + self.tuning.compact_slack
+    fn bloat_around(&self, header: &Header) -> Result<Option<Bloat>> {
+        bloat(self.tables, RecordKey::of(self.shard_id, header).chunk, self.tuning)
+    }
+
+    /// Whether a record's chunk is [bloated](Bloat).
+    pub(crate) fn is_bloated(&self, header: &Header) -> Result<bool> {
+        Ok(self.bloat_around(header)?.is_some())
+    }
+
+    pub(crate) fn has_marked_all(&self, file: FileId, chunk: u64) -> Result<bool> {
+        Ok(self.summary((object_key(self.shard_id, file), chunk))?.unmarked() == 0)
+    }
+
+    /// Stores the bytes of a new fragment. A compaction that will free more than it takes may use the reserve, or a disk that
+    /// is full of waste would stay so.
+    pub(super) fn append_fragment(&mut self, header: &Header, fragment: Bytes) -> Result<Blob> {
+        if header.compacted && self.bloat_around(header)?.is_some_and(|it| it.here > fragment.len() as u64) {
+            self.tables.append_urgent_blob(fragment)
+        } else {
+            self.tables.append_blob(fragment)
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Frees all that has been deleted, for writes that wait for room: see [`protocol::room`].
 //!
 //! One pass follows a delete through every step: the service's limbo, the tombstone, the records, and the engine's holes.
-//! If that leaves no room, it has the service shrink the trash, and the next pass frees what has left that.
+//! If that leaves no room, it waits for urgent compactions. Then it has the service shrink the trash, and the next pass frees what has left that.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,6 +15,7 @@ use protocol::{Sabotage, sabotaged};
 use tokio::sync::Notify;
 use tokio::time::{Duration, Instant, sleep, timeout};
 
+use super::bloat;
 use crate::server::Server;
 use crate::shard::{self, Result};
 
@@ -110,8 +111,15 @@ async fn free_all(server: &Server) -> Result<Range<TrashId>> {
     while shard::has_garbage(&server.engine.lock()) {
         sleep(POLL).await;
     }
-    server.engine.reclaim().await?;
-    Ok(trash.unwrap_or_default())
+    let began = Instant::now();
+    loop {
+        let may_shrink = began.elapsed() < bloat::RELIEF_TIME && bloat::may_soon_shrink(server);
+        server.engine.reclaim().await?;
+        if !may_shrink || server.fits(server.room_maker.longest_wanted.load(Relaxed)) {
+            return Ok(trash.unwrap_or_default());
+        }
+        sleep(POLL).await;
+    }
 }
 
 async fn await_tombstones(server: &Server, trash: &mut Option<Range<TrashId>>) -> Result<()> {

@@ -1,6 +1,7 @@
 //! What a server does unasked. Each worker keeps its progress in the shard, and so resumes after a restart.
 
 mod anti_entropy;
+mod bloat;
 mod burials;
 mod compact;
 mod decide;
@@ -24,6 +25,7 @@ use protocol::store::{Answer, Refusal, Request};
 use protocol::wire::Call;
 use protocol::{Group, Header, Seat};
 
+pub(crate) use bloat::BloatedChunks;
 pub(crate) use burials::Burials;
 pub(crate) use make_room::RoomMaker;
 pub(crate) use settle::Decisions;
@@ -33,7 +35,7 @@ use crate::server::Server;
 use crate::shard::{Result, Shard};
 
 /// The workers that last as long as the server.
-pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 12] {
+pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 13] {
     let (host, engine) = (&server.host, server.engine.clone());
     [
         host.spawn(crate::commit_queue::run(server.clone())),
@@ -45,6 +47,7 @@ pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 12] {
         host.spawn(reclaim::run(server.clone())),
         host.spawn(crate::qos::unfinished::throttle_hoarders(server.clone())),
         host.spawn(compact::run(server.clone())),
+        host.spawn(bloat::run(server.clone())),
         host.spawn(scrub::run(server.clone())),
         host.spawn(crate::leases::serving::run(server.clone())),
         host.spawn(async move { match engine.watch_disk().await {} }),
