@@ -1,6 +1,6 @@
 # RE6. With one server down, over 64 writers of one chunk stall for seconds
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,12 +16,15 @@ Spread over eight chunks, they make 9,900 a second, and none takes over 0.1 s.
 With a server down, writes are staged. Beyond 64 intents in a chunk, the last one takes the hull of the others and their highest version (`store/src/intents.rs`). Writers then hear of a rival that does not exist, and stage again.
 Each leaves its first fragments behind. Those are freed at 1,024 a second, and count against the user's 16,384.
 
-## Proposed fix
+## Fix
 
-Keep intents in a map by range. Free a writer's staged fragment when its higher version for the same bytes arrives.
+Intents are merged only beyond 8,192 in one chunk, so that many writers hear of no false rival. And the worker that frees staged fragments goes straight on after a page of which most could be freed.
 
-It was not reached, so nothing has been tried.
+## Cost
+
+A staged write looks through as many intents as its chunk has writes under way.
 
 ## Test
 
-`known_bug_re6_…` plays [`re6.py`](../../testing/scenes/tests/re6.py). It shows the false rival and the second copy of each fragment. It does not show the stall, which takes more writes a second than a busy test machine makes.
+[`re6.py`](../../testing/scenes/tests/re6.py), and `thousands_of_writers_in_one_chunk_…` in `store/src/intents.rs`.
+The scene shows the false rival and the second copy of each fragment. It does not show the stall, which takes more writes a second than a busy test machine makes.

@@ -15,7 +15,8 @@ use std::ops::Range;
 use protocol::users::Limit;
 use protocol::{FileId, Header, Version, overlap};
 
-/// Beyond this many in one chunk, intents are merged, so that no write takes long to look through them.
+/// Beyond this many in one chunk, or half of a user's limit if that is more, intents are merged, so that no write takes long to
+/// look through them. That is a last resort: a merged intent is a rival to every write between its parts, which then go round again.
 const PER_CHUNK_MAX: usize = 64;
 
 struct Intent {
@@ -66,7 +67,7 @@ impl Intents {
         self.forget_implied(header);
         let (range, version) = (header.range(), header.version);
         let intents = self.by_chunk.entry((header.file, header.chunk())).or_default();
-        match intents.get_mut(PER_CHUNK_MAX - 1) {
+        match intents.get_mut(PER_CHUNK_MAX.max(limit / 2) - 1) {
             Some(last) => {
                 last.range = last.range.start.min(range.start)..last.range.end.max(range.end);
                 last.version = last.version.upper_bound(version);
@@ -159,6 +160,16 @@ mod tests {
         (0..1000).for_each(|at| intents.note(&header(1, 2000 - u64::from(at), at..at + 1), 99).unwrap());
         assert_eq!(intents.most_of_one_user(), PER_CHUNK_MAX);
         assert!((0..1000).all(|at| highest(&intents, at..at + 1) >= Some(2000 - u64::from(at))));
+    }
+
+    #[test]
+    fn thousands_of_writers_in_one_chunk_hear_of_no_false_rival() {
+        let (mut intents, limit) = (Intents::default(), crate::Tuning::default().pile_limit);
+        let writes = Vec::from_iter((0..4096).map(|rank| header(1, 9, 2 * rank..2 * rank + 1)));
+        writes.iter().for_each(|write| intents.note(write, limit).unwrap());
+        assert!((0..4096).all(|rank| highest(&intents, 2 * rank + 1..2 * rank + 2).is_none()));
+        writes.iter().for_each(|write| intents.forget_implied(write));
+        assert!(intents.by_chunk.is_empty());
     }
 
     /// An append cannot rise to a later generation, so it must still hear of the counter.

@@ -20,6 +20,8 @@ use super::decide::{ask_for_epoch, poll};
 
 /// Between two pages.
 const PERIOD: Duration = Duration::from_secs(1);
+/// After a page of which most could be freed. Writers that overlap one another can leave thousands of fragments a second.
+const BUSY_PERIOD: Duration = Duration::from_millis(20);
 /// A staged fragment ends an epoch only once it has been left for this many times `settle_after`, so no user can end
 /// epochs more often than that.
 const PATIENCE_FACTOR: u32 = 4;
@@ -33,17 +35,21 @@ async fn free_leftovers(context: &ShardContext) -> Answer<()> {
     let tuning = &context.server.config.tuning;
     // One fragment of this epoch at a time is watched, to see whether its writer has given it up.
     let mut watched: Option<(Header, Instant)> = None;
-    let mut after = None;
+    let (mut after, mut pause) = (None, PERIOD);
     loop {
-        sleep(PERIOD).await;
+        sleep(std::mem::replace(&mut pause, PERIOD)).await;
         let page = context.step(|_, shard| shard.staged_page(after.as_ref()))?;
         if page.is_empty() && after.is_none() {
             context.wakers.staged.notified().await;
             continue;
         }
         after = page.last().filter(|_| page.len() == tuning.page_limit).cloned();
+        let listed = page.len();
         let (earlier, current): (Vec<_>, Vec<_>) =
             free_needless(context, page)?.into_iter().partition(|header| header.epoch < context.group.epoch);
+        if listed - earlier.len() - current.len() > tuning.page_limit / 2 {
+            pause = BUSY_PERIOD;
+        }
         free_unknown(context, &earlier).await?;
         match &watched {
             Some((header, since)) if context.step(|_, shard| shard.staged(header))?.is_some() => {
