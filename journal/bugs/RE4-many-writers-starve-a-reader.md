@@ -1,6 +1,6 @@
 # RE4. Many writers of separate bytes starve a reader
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -14,12 +14,15 @@ Every server is up, and requests take 2 to 20 ms. 192 ranks each keep updating t
 
 A lookup fails if any one record in its range is undecided (`protocol/src/resolve.rs`). The read then starts again, and meets the next writes that are under way.
 
-## Proposed fix
+## Fix
 
-Remember which records the first read quorum named. A later one was not complete when the read began, so it can be passed over while it is undecided. Sizes have such a rule already (`protocol/src/size.rs`).
+A read remembers which records its first read quorum named. Any other was not complete when the read began, so it is passed over while it is undecided, unless a cut or a compaction may have hidden it from that quorum (`Resolver`).
+A cache stays right, because that quorum granted the watch before it had the record, and the write needs one of its members. The rule is not in the model, which has no read of several attempts.
 
-It was not reached, so nothing has been tried.
+## Cost
+
+None.
 
 ## Test
 
-`known_bug_re4_…` plays [`re4.py`](../../testing/scenes/tests/re4.py). It uses longer delays, so that the result does not depend on the machine's speed.
+[`re4.py`](../../testing/scenes/tests/re4.py), `a_reader_is_not_starved_…` in `node/tests/service/busy_writers.rs`, and `sim/src/scenarios/steady_writers.rs`.

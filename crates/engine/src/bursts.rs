@@ -19,7 +19,9 @@ const CHECKPOINT_WAIT_MAX: Duration = Duration::from_secs(6);
 const UNINDEXED_BATCHES_MAX: u64 = 2048;
 /// A sweep waits for at most this long.
 const SWEEP_WAIT_MAX: Duration = Duration::from_secs(30);
-/// Either waits only while this much, and an eighth of the disk, are free.
+/// It waits this long for readers of freed blobs: see [`crate::Engine::spare_freed`].
+const READER_WAIT: Duration = Duration::from_secs(8);
+/// In a burst, either waits only while this much, and an eighth of the disk, are free.
 const ROOM_MIN: u64 = 4 << 30;
 
 /// How far the log was at some moment.
@@ -71,6 +73,12 @@ impl BurstMeter {
             && taken < 2 * now.live_bytes
             && has_ample_room(shared, &shared.state.lock())
     }
+}
+
+/// Whether a sweep that fell due then should wait for readers.
+pub(crate) fn spares_freed(state: &State, Sample(due, _): Sample) -> bool {
+    state.freed_wanted_at.is_some_and(|wanted| wanted.min(due).elapsed() < READER_WAIT)
+        && state.awaited_in_index <= state.swept_through
 }
 
 fn has_ample_room(shared: &Shared, state: &State) -> bool {

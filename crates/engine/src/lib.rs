@@ -211,6 +211,11 @@ impl Engine {
         state.hurried_through = state.last_freed;
     }
 
+    /// Has freed blobs usually keep their bytes for some seconds, unless their room is wanted. The wish must be renewed.
+    pub fn spare_freed(&self) {
+        self.shared.state.lock().freed_wanted_at = Some(tokio::time::Instant::now());
+    }
+
     /// How far the changes are on disk.
     pub fn on_disk(&self) -> Lsn {
         self.shared.committed().lsn

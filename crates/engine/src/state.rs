@@ -64,6 +64,8 @@ pub(crate) struct State {
     pub awaited_in_index: Lsn,
     /// What was freed up to here waits for no burst of writes.
     pub hurried_through: Lsn,
+    /// When [`crate::Engine::spare_freed`] was last called.
+    pub freed_wanted_at: Option<tokio::time::Instant>,
     /// How far the index was when there was last nothing to sweep.
     pub swept_through: Lsn,
     pub closing: bool,
@@ -88,6 +90,7 @@ impl State {
             last_freed: head.lsn,
             awaited_in_index: Lsn(0),
             hurried_through: Lsn(0),
+            freed_wanted_at: None,
             swept_through: Lsn(0),
             closing: false,
             is_starved: false,

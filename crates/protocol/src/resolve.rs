@@ -1,14 +1,14 @@
 //! The read rule: which record each byte comes from.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use layout::{Code, Seat};
 
 use crate::quorum::{Doubt, Verdict, serve_read, weigh};
 use crate::store::Found;
-use crate::{Generation, Header, Ranges, Seats, Sighting};
+use crate::{Generation, Header, Ranges, Seats, Sighting, Version};
 
 /// Where the bytes of a range are.
 #[derive(Clone, Debug)]
@@ -36,6 +36,68 @@ pub struct Source {
 
 /// Takes for each byte of `range`, in the chunk at file offset `chunk`, the highest record that is not absent.
 pub fn resolve(code: Code, chunk: u64, range: Range<u32>, answers: &[(Seat, &Found)]) -> Result<Plan, Doubt> {
+    Resolver::default().resolve(code, chunk, range, answers)
+}
+
+/// [`resolve`] for all the attempts of one read of one range. It waits only for the writes that its first read quorum knew,
+/// so writers that go on cannot keep it waiting.
+#[derive(Default)]
+pub struct Resolver(Option<FirstLook>);
+
+/// What a read quorum knew after the read had begun. That includes a witness set, so a record which was complete by then was
+/// named, or was covered by marks or cuts that were.
+struct FirstLook {
+    /// It is for the range up to here.
+    end: u32,
+    named: BTreeSet<Version>,
+    /// The highest of its cuts and compactions. Later answers may do without those, and then need what they had covered.
+    covered_below: Version,
+}
+
+impl FirstLook {
+    fn of(range: &Range<u32>, answers: &[(Seat, &Found)]) -> Self {
+        let headers = || answers.iter().flat_map(|(_, found)| &found.records).map(|record| &record.header);
+        let cuts =
+            answers.iter().map(|(_, found)| Version { generation: found.generation, ..Version::default() });
+        let compactions = headers().filter(|header| header.compacted).map(|header| header.version);
+        Self {
+            end: answers.iter().map(|(_, found)| found.end).fold(range.end, u32::min),
+            named: headers().map(|header| header.version).collect(),
+            covered_below: cuts.chain(compactions).max().unwrap_or_default(),
+        }
+    }
+
+    /// Whether the read may be ordered before this record's write.
+    fn precedes(&self, header: &Header) -> bool {
+        header.version > self.covered_below && !self.named.contains(&header.version)
+    }
+}
+
+impl Resolver {
+    /// Judges one set of answers.
+    pub fn resolve(
+        &mut self,
+        code: Code,
+        chunk: u64,
+        range: Range<u32>,
+        answers: &[(Seat, &Found)],
+    ) -> Result<Plan, Doubt> {
+        let range = range.start..self.0.as_ref().map_or(range.end, |first| first.end);
+        let outcome = plan(code, chunk, range.clone(), answers, self.0.as_ref());
+        if let Err(Doubt::Undecided(_)) = outcome {
+            self.0.get_or_insert_with(|| FirstLook::of(&range, answers));
+        }
+        outcome
+    }
+}
+
+fn plan(
+    code: Code,
+    chunk: u64,
+    range: Range<u32>,
+    answers: &[(Seat, &Found)],
+    first: Option<&FirstLook>,
+) -> Result<Plan, Doubt> {
     let heard: Vec<_> = answers.iter().map(|(seat, found)| (*seat, found.standing)).collect();
     if !serve_read(code, answers.iter().map(|&(seat, found)| (seat, found.standing, found.is_unsure))) {
         return Err(Doubt::TooFew);
@@ -63,7 +125,7 @@ pub fn resolve(code: Code, chunk: u64, range: Range<u32>, answers: &[(Seat, &Fou
                 sources.push(Source { header: header.clone(), spans, holders: evidence.holders });
             }
             Verdict::Absent => {}
-            Verdict::Undecided if header.compacted => {}
+            Verdict::Undecided if header.compacted || first.is_some_and(|first| first.precedes(header)) => {}
             Verdict::Undecided => return Err(Doubt::Undecided(header.clone())),
         }
     }
@@ -167,6 +229,33 @@ mod tests {
         let compaction = Header { compacted: true, ..header(0, 3, 0..100) };
         let holder = found(&[held(&low), marked(&middle), held(&compaction)]);
         assert_eq!(spans(&[holder.clone(), holder, found(&[held(&compaction)])]), Ok(vec![(2, 0..100)]));
+    }
+
+    #[test]
+    fn a_read_waits_only_for_records_that_may_have_been_complete_at_its_first_quorum() {
+        let (base, early, late) = (header(0, 1, 0..100), header(0, 2, 0..10), header(0, 3, 10..20));
+        let doubting = |header| [0, 1, 2].map(|nth| found(&[marked(&base), held(header)][..2 - nth / 2]));
+        let second_look = |first: [Found; 3], doubted| {
+            let mut resolver = Resolver::default();
+            let [_, second] = [first, doubting(doubted)]
+                .map(|it| resolver.resolve(code(), CHUNK, 0..100, &Vec::from_iter(code().seats().zip(&it))));
+            second.ok().map(|plan| plan.end)
+        };
+        let with = |change: &dyn Fn(&mut Found)| {
+            let mut first = doubting(&early);
+            change(&mut first[2]);
+            second_look(first, &late)
+        };
+        assert_eq!(second_look(doubting(&early), &early), None);
+        assert_eq!(with(&|_| ()), Some(100));
+        // In each of these, the first quorum might not have named the late record even if it was complete.
+        assert_eq!(with(&|found| found.end = 10), Some(10));
+        assert_eq!(with(&|found| found.generation = Generation(1)), None);
+        assert_eq!(
+            with(&|found| found.records.push(marked(&Header { compacted: true, ..header(0, 4, 10..20) }))),
+            None
+        );
+        assert_eq!(second_look(doubting(&early).map(|it| Found { standing: Blank, ..it }), &late), None);
     }
 
     #[test]

@@ -420,7 +420,11 @@ impl Server {
             Some(fragment) => Ok(Some((shard_id, fragment))),
             None => shard::earlier_fragment(tables, shard_id, &fetch.header),
         };
-        let found = find_anywhere(&self.engine.lock()).map_err(crate::server::refusal)?;
+        let mut found = find_anywhere(&self.engine.lock()).map_err(crate::server::refusal)?;
+        if found.is_none() && fetch.priority == Priority::Client {
+            self.engine.spare_freed();
+            found = self.chased.lock().chase(shard_id, &fetch.header).map(|fragment| (shard_id, fragment));
+        }
         let (shard_id, fragment) = found.ok_or(Refusal::Missing)?;
         let bytes = fetch.header.stripe.sealed_range(fetch.seat, fetch.blocks.clone()).len();
         self.pace.admit(fetch.priority, bytes).await;

@@ -15,6 +15,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use crate::Config;
 use crate::appends::Appends;
 use crate::arrivals::Arrivals;
+use crate::chased::Chased;
 use crate::commit_queue::CommitQueue;
 use crate::frontiers::FrontierSearches;
 use crate::leases::serving::ServingLease;
@@ -49,6 +50,8 @@ pub(crate) struct Server {
     pub(crate) frontiers: Mutex<FrontierSearches>,
     /// Locked after the engine.
     pub(crate) watches: Arc<Mutex<Watches>>,
+    /// Locked after the engine.
+    pub(crate) chased: Mutex<Chased>,
     /// Locked after the engine.
     pub(crate) progress: Mutex<Progress>,
     /// The other servers, for background traffic.
@@ -111,6 +114,7 @@ impl Server {
             mark_queue: MarkQueue::default(),
             arrivals: Mutex::default(),
             watches: Arc::new(Mutex::new(Watches::new(config.lease_horizon.clone()))),
+            chased: Mutex::default(),
             progress,
             peers: Servers::new(host, config.key.clone().into(), options),
             proxy: Proxy::new(host, config.key.clone(), config.meta.clone()),

@@ -141,6 +141,10 @@ impl Server {
             let mut told = Told::default();
             if ack.holds(header) {
                 member.term.intents.forget_implied(header);
+                let is_chased = self.chased.lock().wants(header);
+                if is_chased && let Some(fragment) = shard.entry(header)?.and_then(|entry| entry.fragment) {
+                    self.chased.lock().remember(member.shard_id, header, fragment);
+                }
                 if !sabotaged(Sabotage::NeverTellWatchers) {
                     told = self.watches.lock().tell_of_record(header, Some(header.version));
                 }

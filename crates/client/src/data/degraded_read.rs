@@ -79,7 +79,8 @@ impl Gathering<'_> {
         let mut fetches = FuturesUnordered::new();
         // The seats being fetched that are not yet overdue.
         let mut expected = Seats::default();
-        let (mut lacking, mut waits) = (self.lacking, 0);
+        // Only refusals count here. A member that no longer lists the record may still serve its fragment.
+        let (mut lacking, mut waits) = (Seats::default(), 0);
         let mut damaged = Vec::new();
         while !have.contains_key(&seat) && have.len() < code.k() && waits < LAST_WAITS {
             while !expected.contains(seat) && have.len() + expected.len() < code.k() {

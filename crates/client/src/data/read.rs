@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use layout::{Piece, Stripe};
 use protocol::quorum::Doubt;
-use protocol::resolve::{Plan, Source, resolve};
+use protocol::resolve::{Plan, Resolver, Source};
 use protocol::size::Reach;
 use protocol::store::{Found, Lookup};
 use protocol::{FileId, Generation, Ranges, Seat, Seats, Timestamp, Version};
@@ -160,7 +160,7 @@ async fn read_page(
     out: &mut (impl AsMut<[u8]> + ?Sized),
     coverage: &mut Coverage,
 ) -> Result<u32, Error> {
-    let mut attempts = Attempts::default();
+    let (mut attempts, mut resolver) = (Attempts::default(), Resolver::default());
     loop {
         let roster = servers.roster(piece.group)?;
         let reading = Reading {
@@ -172,7 +172,7 @@ async fn read_page(
             options,
             patience: attempts.patience(),
         };
-        match reading.read_page(start, out, coverage).await {
+        match reading.read_page(start, &mut resolver, out, coverage).await {
             Ok(end) => return Ok(end),
             Err(stop) => attempts.after(stop, servers, &roster).await?,
         }
@@ -199,7 +199,7 @@ impl Reading<'_> {
     pub(crate) async fn read(&self, out: &mut [u8]) -> Result<Coverage, Stop> {
         let (mut coverage, mut start) = (Coverage::default(), self.piece.range.start);
         while start < self.piece.range.end {
-            start = self.read_page(start, out, &mut coverage).await?;
+            start = self.read_page(start, &mut Resolver::default(), out, &mut coverage).await?;
         }
         Ok(coverage)
     }
@@ -208,10 +208,11 @@ impl Reading<'_> {
     async fn read_page(
         &self,
         start: u32,
+        resolver: &mut Resolver,
         out: &mut (impl AsMut<[u8]> + ?Sized),
         coverage: &mut Coverage,
     ) -> Result<u32, Stop> {
-        let (plan, answers) = self.look_up(start..self.piece.range.end).await?;
+        let (plan, answers) = self.look_up(start..self.piece.range.end, resolver).await?;
         let out = &mut out.as_mut()[(start - self.piece.range.start) as usize..];
         self.assemble(&plan, &answers, start, out).await?;
         self.note_coverage(&plan, start, out, coverage);
@@ -234,7 +235,7 @@ impl Reading<'_> {
     }
 
     /// Asks the fewest members that could be enough, and the rest if they are not.
-    async fn look_up(&self, range: Range<u32>) -> Result<(Plan, Answers), Stop> {
+    async fn look_up(&self, range: Range<u32>, resolver: &mut Resolver) -> Result<(Plan, Answers), Stop> {
         let began = Instant::now();
         let code = self.roster.group.code;
         if usize::from(self.piece.chunk.rotation) >= code.n() {
@@ -297,7 +298,7 @@ impl Reading<'_> {
             let found: Vec<_> = answers.iter().map(|(&seat, (found, _))| (seat, found)).collect();
             self.servers.note_unsure(found.iter().any(|(_, found)| found.is_unsure));
             let all_asked = asked.len() == code.n();
-            match resolve(code, self.piece.chunk.start, range.clone(), &found) {
+            match resolver.resolve(code, self.piece.chunk.start, range.clone(), &found) {
                 Ok(plan) => {
                     let is_unasked =
                         |seat: &Seat| asked.get(seat).is_none_or(|columns| !columns.contains(*seat));

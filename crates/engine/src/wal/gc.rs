@@ -13,7 +13,7 @@ use std::sync::Arc;
 use host::BLOCK;
 use tokio::time::sleep;
 
-use crate::bursts::{BurstMeter, SAMPLE_TIME, Sample};
+use crate::bursts::{BurstMeter, SAMPLE_TIME, Sample, spares_freed};
 use crate::error::{Error, Result};
 use crate::index::memtable::Memtable;
 use crate::index::scan::View;
@@ -72,7 +72,8 @@ async fn keep_sweeping(shared: &Arc<Shared>) -> Result<()> {
         if shared.state.lock().closing {
             return Ok(());
         }
-        if meter.delays_sweep(shared, *due.get_or_insert_with(|| Sample::now(shared))) {
+        let since = *due.get_or_insert_with(|| Sample::now(shared));
+        if meter.delays_sweep(shared, since) || spares_freed(&shared.state.lock(), since) {
             shared.unless_stopped(sleep(SAMPLE_TIME)).await?;
             continue;
         }

@@ -214,5 +214,5 @@ fn a_far_reader_is_not_starved_by_an_overwriter() {
 
 #[test]
 fn a_reader_is_not_starved_by_many_writers_of_separate_bytes() {
-    reads_end("4+2", 192, 64, 60);
+    reads_end("4+2", 192, 64, 200);
 }

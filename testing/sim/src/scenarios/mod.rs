@@ -52,6 +52,8 @@ pub(crate) mod sizes;
 #[cfg(test)]
 pub(crate) mod space;
 #[cfg(test)]
+mod steady_writers;
+#[cfg(test)]
 pub(crate) mod stragglers;
 pub(crate) mod times;
 pub(crate) mod trash;

@@ -256,15 +256,13 @@ fn as_root_a_far_writer_is_not_starved_by_its_neighbours() {
 }
 
 #[test]
-#[should_panic(expected = "RE3: ")]
-fn known_bug_re3_as_root_a_far_reader_is_not_starved_by_an_overwriter() {
-    play("RE3");
+fn as_root_a_far_reader_is_not_starved_by_an_overwriter() {
+    play_up_to(1, "RE3");
 }
 
 #[test]
-#[should_panic(expected = "RE4: ")]
-fn known_bug_re4_as_root_a_reader_is_not_starved_by_many_writers() {
-    play("RE4");
+fn as_root_a_reader_is_not_starved_by_many_writers() {
+    play_up_to(1, "RE4");
 }
 
 #[test]
