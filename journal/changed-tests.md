@@ -145,3 +145,4 @@ Each verdict is that of a model which tested the fix and did not write it.
 | `the_ocean_fails_if_…` writes 4.5 MB, as in US3, instead of 72 MB, at which Open MPI deadlocks. It also demands the example's own message. | Not yet judged |
 | Three tests in `failed_writes.rs` let `fsync` pass after an exact repeat of a failed `write`. The two `one_fsync_fails_whatever_…` now demand an error there (DI7), and a new test demands none after a repeated `pwrite`. The direct test's retry loop demands a failed `fsync` after each failure. | Not yet judged |
 | EX4's expected failure opened the file for writing and wrote nothing. That is now refused, and has a test. The expected failure writes a header first. | Not yet judged |
+| `every_way_to_sync_…` demanded that `dd` without a sync tell the service nothing, but its `close` now must (CR2). A program that keeps the file open makes that case, and `close` is a fourth. The scenes of EX3, CR1 and CR2 have no verdict if their change fails, and accept only the new bytes or `EIO`. RE5's accepts no error at all. | Not yet judged |

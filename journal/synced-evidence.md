@@ -22,6 +22,7 @@ All but the last were only reasoned about.
 - Each acknowledgement carries its server's position. The client delivers those, because a holder may be cut off from the service, or dead by the time of the `fsync`.
 - k + 2 tentative holders are not enough. Two old disks and one tentative holder outvote an offer while another member is silent. So `fsync` sends the marks, and waits until they are on disk.
 - A file's size rests on its width, so a widening has the next `fsync` hear the whole first group too.
+- A writer's `close` does all this too, because another node may be the one to call `fsync` ([CR2](bugs/CR2-another-nodes-fsync-leaves-no-evidence.md)).
 - A guest hands its positions to its mount. Servers sign them, since an invented one would make a sound disk count as old.
 - The state is kept for each client, and not for each file, so that it covers descriptors that are closed by then.
 
@@ -32,6 +33,10 @@ Since storage servers vote, nearly every outage of the service leaves some group
 To fail instead is a small change in `Servers::sync`. Keeping positions on other servers as well would narrow this in larger clusters, and was not built.
 
 **A guest's marks** are in its own process, which a mount's `fsync` cannot reach. They leave within 1.5 s, or when it exits.
+Wrapping `fsync` in the library would miss `O_DSYNC`, raw system calls and other processes. To cover those, every direct write would need a second round, or every `fsync` a call to the service.
+
+**A descriptor that is still open on another node.** Only that node knows whether a member has missed its write. The node that syncs could ask the members, but beside other writers they always differ, so a healthy `fsync` would have to call the service.
+The writer could report unasked, but that only shortens the window, and has plain writes call the service.
 
 **One parity** has witness sets of two, so two old disks defeat it however many hold the write. It relies on the heartbeats alone.
 

@@ -1,6 +1,6 @@
 # CR1. Two old disks can undo a synced truncate
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -12,11 +12,16 @@ A file was cut and synced while a server was down. Two disks then went back in t
 
 ## Cause
 
-Delivering a cut raises no floors (`meta/src/cluster/truncate/delivery.rs`). Fencing tokens probably share the gap.
+Delivering a cut raises no floors (`meta/src/cluster/truncate/delivery.rs`). Fencing tokens shared the gap.
 
 ## Fix
 
-Proposed: commit the members' positions with the delivery. A first attempt was not finished.
+A member's answer to a fact carries its disk's position. The leader commits those as floors before it calls a cut or a fencing token delivered. Two old disks are then recognised, and reads fail.
+A service that is short of room skips that, as it does for [`fsync`](../synced-evidence.md#what-is-left).
+
+## Cost
+
+One more commit for each batch of truncates, and for each fence. It was not timed.
 
 ## Test
 

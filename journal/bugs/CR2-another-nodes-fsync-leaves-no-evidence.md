@@ -1,6 +1,6 @@
 # CR2. Two old disks can undo a write that only another node synced
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,8 +16,15 @@ Only the writer's mount knows that the write is exposed (`client/src/data/exposu
 
 ## Fix
 
-Proposed: report at `close`, and in the background. A first attempt was not finished.
+Closing a writable descriptor leaves the same evidence as `fsync`. So another node's `fsync` covers whatever was closed before it.
+It still cannot cover a write whose descriptor is open on another node: see [what is left of EX3](../synced-evidence.md#what-is-left).
+
+At first that made every direct write synchronous, because the library closes its copy of the descriptor after each call. The mount now tells those closes apart (`fuse/src/kernel/deputies.rs`).
+
+## Cost
+
+Such a `close` takes what `fsync` does: after writes in one round, one more round and a disk sync; beside a down or slow member, a commit of the service. It was not timed.
 
 ## Test
 
-[`cr2.py`](../../testing/scenes/tests/cr2.py).
+[`cr2.py`](../../testing/scenes/tests/cr2.py), and `every_way_to_sync_…` in `cli/tests/cluster/mounted/applications/preload.rs`.

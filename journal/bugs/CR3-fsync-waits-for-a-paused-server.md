@@ -1,6 +1,6 @@
 # CR3. A new file's `fsync` waits 250 ms for a paused server
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,8 +16,12 @@ Widening a file owes a sync to every seat, slow ones included.
 
 ## Fix
 
-Proposed: do not wait for a seat that is known to be slow.
+If a member of the first group is known to be slow, the widening counts as exposed, as a write does that has missed a member. `fsync` then has the service commit the others' positions, and waits for no member.
+
+## Cost
+
+One commit of the service, which the file's writes would need anyway.
 
 ## Test
 
-[`cr3.py`](../../testing/scenes/tests/cr3.py).
+[`cr3.py`](../../testing/scenes/tests/cr3.py), and `the_sync_of_a_file_that_has_widened_…` in `sim/src/scenarios/old_disks.rs`.

@@ -533,6 +533,8 @@ pub struct Noted {
     pub file: FileId,
     /// What the member then knew of it.
     pub state: FileState,
+    /// A position of the member's disk that includes the fact.
+    pub position: Position,
 }
 
 /// What a widening must learn of earlier truncates and fences, and they of earlier widenings.

@@ -575,16 +575,14 @@ impl Server {
                 if matches!(fact, FileEvent::Settled(_)) && member.word() == MemberState::CaughtUp {
                     shard.clear_settled(file)?;
                 }
-                Ok(Ok((
-                    Noted { standing: member.word(), file, state: shard.state_after(file, fact)? },
-                    self.watches.lock().tell_of_event(file, &fact),
-                )))
+                let state = shard.state_after(file, fact)?;
+                Ok(Ok((member.word(), file, state, self.watches.lock().tell_of_event(file, &fact))))
             })
         };
         let answer = async |step| {
-            let (noted, told) = self.answer(step).await?;
+            let (standing, file, state, told) = self.answer(step).await?;
             self.await_watchers(told).await;
-            Ok(noted)
+            Ok(Noted { standing, file, state, position: self.durable_position() })
         };
         let steps = Vec::from_iter(facts.into_iter().map(note));
         drop(recalled);

@@ -1,52 +1,6 @@
-"""At 2+2, a write is synced on three members while the fourth is down. Two of the three cannot reach the metadata
-service, and then go back to snapshots from just before the write, anchors included. The third is rebooting.
+"""Two disks go back to just before a synced write. Control: they stay current."""
 
-Control: their disks stay current.
-"""
+from jobs import save
+from old_disks import NEW, try_to_undo
 
-import os
-
-from cluster import Cluster, run
-from jobs import Job, read, save, show
-from verdict import CONTROL, comes_true, conclude, ok
-
-OLD, NEW = b"old!" * 4096, b"new!" * 4096
-
-
-def copy_in_place(source, target):
-    run("rsync", "--archive", "--inplace", "--sparse", "--ignore-times", "--delete", f"{source}/", f"{target}/")
-
-
-def open_and_save():
-    fd = os.open(written, os.O_WRONLY)
-    save(fd, OLD)
-    return fd
-
-
-cluster = Cluster(9, flags=["--grace=1h"]).launch()
-written, seen = cluster.mount("writer") / "file", cluster.mount("reader", deadline=15) / "file"
-*restored, absent, rebooting = cluster.create_in_one_group(seen)
-writer = Job(lambda fd: save(fd, NEW), open_and_save)
-# The node keeps the file open, so that the writer's close waits for nothing.
-holder = Job(os.close, lambda: os.open(written, os.O_WRONLY))
-
-cluster.kill(absent)
-folders = [folder for server in restored for folder in (cluster.disk(server), cluster.anchors(server))]
-for server in restored:
-    cluster.network.hold(server, set(cluster.daemons) - {server})
-cluster.pause(*restored)
-for folder in folders:
-    run("cp", "--archive", "--sparse=always", folder, f"{folder}.old")
-cluster.resume(*restored)
-if (outcome := writer.go().outcome()) != "saved":
-    ok(f"the write was not confirmed: {outcome}")
-
-cluster.kill(*restored, rebooting)
-cluster.network.release()
-if not CONTROL:
-    for folder in folders:
-        copy_in_place(f"{folder}.old", folder)
-cluster.start(*restored, absent)
-comes_true(lambda: isinstance(read(seen, len(NEW)), bytes), 60)
-found = read(seen, len(NEW))
-conclude(found == OLD, f"a synced write of {show(NEW)} reads as {show(found)}")
+try_to_undo("a synced write", lambda fd, _: save(fd, NEW))

@@ -15,6 +15,7 @@ use layout::{Layout, Width};
 use parking_lot::Mutex;
 use protocol::extents::DataMap;
 use protocol::history::Stamp;
+use protocol::position::{Position, RaiseFloor, RaiseFloors};
 use protocol::quorum::{Doubt, MemberState, Tally, serve_read};
 use protocol::size::{self, Outline, Reach};
 use protocol::store::{
@@ -24,7 +25,7 @@ use protocol::store::{
 use protocol::watch::{TellWatchers, WrittenBack};
 use protocol::wire::Call;
 use protocol::{
-    At, FencingToken, FileEvent, FileId, FormerMember, Generation, Group, GroupId, Seat, Truncation,
+    At, FencingToken, FileEvent, FileId, FormerMember, Generation, Group, GroupId, Seat, ServerId, Truncation,
 };
 use tokio::time::{Instant, timeout};
 
@@ -194,8 +195,11 @@ impl Question for Tell {
     }
 }
 
-/// Stores facts, and gathers what the members then knew of each file.
-struct Remember<'a>(&'a [(GroupId, FileId, FileEvent)], &'a Mutex<FileStates>);
+/// Stores facts, and gathers what the members then knew of each file, and how far their disks had got.
+struct Remember<'a>(
+    &'a [(GroupId, FileId, FileEvent)],
+    &'a Mutex<(FileStates, BTreeMap<ServerId, Position>)>,
+);
 
 type FileStates = BTreeMap<FileId, FileState>;
 
@@ -209,8 +213,10 @@ impl Question for Remember<'_> {
 
     fn judge(&self, group: &Group, answers: &[(Seat, &Noted)]) -> Result<(), Doubt> {
         complete_a_write(group, answers.iter().map(|&(seat, noted)| (seat, noted.standing)))?;
-        let mut states = self.1.lock();
-        for (_, noted) in answers {
+        let (states, positions) = &mut *self.1.lock();
+        for &(seat, noted) in answers {
+            let reached = positions.entry(group.member(seat).server).or_default();
+            *reached = noted.position.max(*reached);
             let known = states.entry(noted.file).or_default();
             *known = known.merge(noted.state);
         }
@@ -380,12 +386,13 @@ impl Servers {
         self.in_time(self.canvass(&Tell(written), groups)).await
     }
 
-    /// Like [`Self::announce`], for the metadata leader's bars, cuts and lifts. Returns what the members knew of each file.
+    /// Like [`Self::announce`], for the metadata leader's bars, cuts and lifts. Returns what the members knew of each file,
+    /// and the floors that would reveal a disk which has gone back to before the facts.
     pub async fn deliver(
         &self,
         stamp: Stamp,
         facts: Vec<(GroupId, FileId, FileEvent)>,
-    ) -> Result<FileStates, Error> {
+    ) -> Result<(FileStates, RaiseFloors), Error> {
         let states = Mutex::default();
         for batch in facts.chunks(MAX_ITEMS) {
             let groups: Vec<_> = batch.iter().map(|(group, ..)| *group).collect();
@@ -394,7 +401,9 @@ impl Servers {
                 [true, false].map(|is_optional| Obey(Remember(batch, &states), stamp, is_optional));
             self.in_time(self.canvass_then(&first, &then, &groups)).await?;
         }
-        Ok(states.into_inner())
+        let (states, positions) = states.into_inner();
+        let raises = positions.into_iter().map(|(server, floor)| RaiseFloor { server, floor });
+        Ok((states, RaiseFloors(raises.collect())))
     }
 
     /// Makes a file's width complete in its first group, after any truncate that is under way: see [`FileEvent::Widened`].
@@ -412,9 +421,15 @@ impl Servers {
             attempts.pause(self).await;
         }
         // The file's size rests on its width, so that needs the same evidence as a write.
-        let roster = self.roster(first)?;
-        roster.group.code.seats().for_each(|seat| roster.peer(seat).owe_sync());
-        Ok(states.into_inner().remove(&file).unwrap_or_default())
+        let (roster, (mut states, positions)) = (self.roster(first)?, states.into_inner());
+        if roster.outliers(Threshold::TO_LEAVE).is_empty() {
+            roster.group.code.seats().for_each(|seat| roster.peer(seat).owe_sync());
+        } else if self.cap_cache().is_none() {
+            // A guest's mount would ignore these, because they are not signed.
+            positions.into_iter().for_each(|(server, it)| self.exposure().note_position(server, it.into()));
+            self.exposure().note_exposed();
+        }
+        Ok(states.remove(&file).unwrap_or_default())
     }
 
     /// A width that is no less than any that is complete in the file's first group.

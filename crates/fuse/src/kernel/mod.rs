@@ -6,6 +6,7 @@ pub(crate) mod block_device;
 pub(crate) mod claims;
 pub(crate) mod connection;
 pub(crate) mod dentry;
+pub(crate) mod deputies;
 pub(crate) mod early_answers;
 pub(crate) mod file_leases;
 pub(crate) mod files;

@@ -17,6 +17,7 @@ use crate::caller::thread::Thread;
 use crate::failed_writes::FailedWrites;
 use crate::failure::Result;
 use crate::kernel::claims::Claims;
+use crate::kernel::deputies::Deputies;
 use crate::kernel::inodes::Opened;
 use crate::kernel::ledger::{self, LEDGER, Row};
 use crate::kernel::size::state::KernelSize;
@@ -42,6 +43,7 @@ pub(crate) struct OpenFile {
     pub drift: Drift,
     pub position: SharedPosition,
     pub claims: Claims,
+    pub deputies: Deputies,
     /// Whether it counts among [`KernelSize::appenders`], and among [`KernelSize::truncators`].
     appends: AtomicBool,
     is_truncating: AtomicBool,
@@ -75,6 +77,7 @@ impl OpenFile {
             drift: Drift::default(),
             position: SharedPosition::default(),
             claims: Claims::default(),
+            deputies: Deputies::default(),
             appends: AtomicBool::new(false),
             is_truncating: AtomicBool::new(false),
         }

@@ -101,6 +101,10 @@ impl Volume {
                 }
                 unless_guest_may_end(caller, file.handle.drain()).await?;
                 let bytes = if let Question::Begin(call) = question { call.bytes } else { 0 };
+                // The program's own thread asks first, and names no bytes.
+                if bytes > 0 {
+                    file.deputies.note_call(caller.thread);
+                }
                 let fits = |_: &_| right == Right::Read || file.handle.try_admit_guest(bytes);
                 Told::Pass(file.handle.pass(caller.uid, right).filter(fits).ok_or(Errno::EOPNOTSUPP)?)
             }

@@ -190,14 +190,19 @@ impl Volume {
     pub(crate) async fn flush(&self, caller: &Caller, file: FileHandle, owner: LockOwner) -> Result<()> {
         let unlocked = self.unlock_on_close(file, owner).await;
         let file = self.files.opens.get(file)?;
-        let handle = &file.handle;
+        let (handle, ends_call) = (&file.handle, file.deputies.ends_call(caller.thread));
         announce_close(handle).await;
         let drained = tokio::select! {
             biased;
             drained = handle.drain() => drained.map_err(Failure::from),
             () = until_exit_is_stuck(caller, handle) => Err(Errno::EIO.into()),
         };
-        drained.and(unlocked).and(self.files.mappings.finish_write_backs(&file).await)?;
+        let written_back = self.files.mappings.finish_write_backs(&file).await;
+        if !ends_call && file.allows(Right::Write) {
+            // Another node may be the one to call `fsync`, and it knows nothing of these writes.
+            self.client.servers().sync().await;
+        }
+        drained.and(unlocked).and(written_back)?;
         if file.allows(Right::Write) { self.files.mappings.check_written(file.node()) } else { Ok(()) }
     }
 }

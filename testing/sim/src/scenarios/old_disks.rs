@@ -431,6 +431,29 @@ mod tests {
     }
 
     #[test]
+    fn the_sync_of_a_file_that_has_widened_does_not_wait_for_a_member_that_is_known_to_be_silent() {
+        passes(1, plan("2+2", 9), async |cluster, workload| {
+            let (mut writer, _, all) = share_a_file(cluster, workload).await;
+            writer.stripes_widely = true;
+            writer.unlink("a").await.expect("all is well");
+            writer.create("a", false).await.expect("all is well");
+            let silent = &members_then_spares(cluster, &writer)[0];
+            silent.pause();
+            let mut took = SECOND;
+            for offset in [0, 0, 0, 0, 0, 0, 3 * u64::from(cluster.plan.chunk)] {
+                sleep(SECOND).await;
+                writer.write(offset, 100).await.expect("enough are up");
+                let began = cluster.world.elapsed();
+                writer.open.as_ref().expect("it is open").sync().await.expect("enough are up");
+                took = cluster.world.elapsed() - began;
+            }
+            assert!(took < SECOND / 5, "{took:?}");
+            all.iter().for_each(Node::resume);
+            Ok(())
+        });
+    }
+
+    #[test]
     fn a_sync_needs_the_service_only_beside_a_silent_member_and_never_waits_long_for_that_member() {
         for code in ["2+2", "4+2", "2+1"] {
             passes(1, plan(code, 9), async |cluster, workload| {

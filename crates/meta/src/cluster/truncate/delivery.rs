@@ -20,6 +20,7 @@ use futures::{FutureExt, StreamExt};
 use layout::{GroupId, Layout, Width};
 use protocol::history::Stamp;
 use protocol::namespace::{Answer, Refusal};
+use protocol::position::RaiseFloors;
 use protocol::store::FileState;
 use protocol::{FencingToken, FileEvent, FileId, Generation, Sabotage, sabotaged};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -51,6 +52,12 @@ struct Parcel {
     stamp: Stamp,
     groups: Vec<GroupId>,
     steps: Vec<(FileId, Pending)>,
+}
+
+impl Parcel {
+    fn has_cut(&self) -> bool {
+        self.steps.iter().any(|(_, pending)| pending.step == Step::Truncation)
+    }
 }
 
 /// The files whose steps are being delivered or lifted.
@@ -190,7 +197,7 @@ impl Service {
             }
         };
         match futures::try_join!(self.send(&parcel, widenings), reveal) {
-            Ok((states, ())) => {
+            Ok(((states, floors), ())) => {
                 let mut wider = Vec::new();
                 for (file, generation, patience, layout) in bars {
                     let reached =
@@ -207,6 +214,10 @@ impl Service {
                 if !wider.is_empty() {
                     tracing::debug!(rare = "bar widened", files = wider.len());
                     self.leader.propose(None, Command::WidenBars(wider)).await?;
+                }
+                if parcel.has_cut() {
+                    // Otherwise two disks that went back before their next heartbeats could undo the truncate unnoticed.
+                    self.raise_synced_floors(floors).await?;
                 }
                 if !ends.is_empty() {
                     self.leader.propose(None, Command::Delivered(ends)).await?;
@@ -226,12 +237,11 @@ impl Service {
 
     async fn send(
         &self,
-        Parcel { stamp, groups, steps }: &Parcel,
+        parcel @ Parcel { stamp, groups, steps }: &Parcel,
         widenings: Vec<(GroupId, FileId, FileEvent)>,
-    ) -> client::Result<BTreeMap<FileId, FileState>> {
-        let has_cut = steps.iter().any(|(_, pending)| pending.step == Step::Truncation);
+    ) -> client::Result<(BTreeMap<FileId, FileState>, RaiseFloors)> {
         if let Some((&anchor, &(file, _))) = groups.first().zip(steps.first())
-            && (has_cut || !self.bars.lock().stamped.contains(&anchor))
+            && (parcel.has_cut() || !self.bars.lock().stamped.contains(&anchor))
         {
             self.servers.deliver(*stamp, vec![(anchor, file, FileEvent::NOTHING)]).await?;
             // A member that has joined since may lack the stamp, but then the group is in an epoch that was forgotten too.
@@ -259,7 +269,10 @@ impl Service {
             self.learn_groups(&groups)?;
             let facts = groups.iter().map(|&group| (group, file, FileEvent::Fenced(token))).collect();
             let reached = match self.servers.deliver(self.leader.peek(history::stamp)?, facts).await {
-                Ok(mut states) => states.remove(&file).unwrap_or_default().outline.groups_reached(layout),
+                Ok((mut states, floors)) => {
+                    self.raise_synced_floors(floors).await?;
+                    states.remove(&file).unwrap_or_default().outline.groups_reached(layout)
+                }
                 Err(error) => break error,
             };
             if reached.len() <= groups.len() {

@@ -307,25 +307,31 @@ fn a_program_with_too_few_descriptors_for_the_servers_writes_through_the_mount()
     }
 }
 
-/// EX3.
+/// EX3 and CR2.
 #[test]
 fn every_way_to_sync_tells_the_service_of_a_write_that_a_member_has_missed() {
     let site = Site::new();
-    let source = site.workshop.path().join("source");
-    fs::write(&source, noise(1 << 20)).unwrap();
     succeed(Command::new(BINARY).arg("setstripe").arg(site.mount(0).join("file")).arg("--count=1"));
     let layout = Command::new(BINARY).args(["getstripe", "--json"]).arg(site.mount(0).join("file")).output();
     let layout: serde_json::Value = serde_json::from_slice(&layout.unwrap().stdout).unwrap();
     let is_member = |&node: &Node| layout["servers"][0]["address"] == site.cluster.address(node);
     site.cluster.kill((0..).map(Node::Store).find(is_member).unwrap()).unwrap();
     for is_direct in [false, true] {
-        for (flag, syncs) in [("conv=notrunc", false), ("conv=fsync", true), ("oflag=dsync", true)] {
-            let mut dd = if is_direct { site.run("dd") } else { Command::new("dd") };
-            dd.current_dir(site.mount(0)).arg(format!("if={}", source.display()));
-            dd.args(["of=file", "bs=1M", "conv=notrunc", "status=none", flag]);
-            let before = site.floors_raised();
-            assert_eq!(site.through_mounts(|| _ = succeed(&mut dd)) < 1 << 20, is_direct, "{flag}");
-            assert_eq!(site.floors_raised() > before, syncs, "{flag}, direct: {is_direct}");
+        for (flags, then, syncs) in [
+            ("0", "", false),
+            ("0", "os.fsync(fd)", true),
+            ("os.O_DSYNC", "", true),
+            ("0", "os.close(fd)", true),
+        ] {
+            let mut python = if is_direct { site.run("python3") } else { Command::new("python3") };
+            python.current_dir(site.mount(0)).arg("-c").arg(format!(
+                "import os\nfd = os.open('file', os.O_WRONLY | {flags})\nos.write(fd, os.urandom(1 << 20))\n\
+                 {then}\nprint('ready', flush=True)\ninput()"
+            ));
+            let (before, case) = (site.floors_raised(), format!("{flags}, {then}, direct: {is_direct}"));
+            let check = || assert_eq!(site.floors_raised() > before, syncs, "{case}");
+            let traffic = site.through_mounts(|| super::cue(&mut python, check, |_| {}));
+            assert_eq!(traffic < 1 << 20, is_direct, "{case}");
         }
     }
 }
