@@ -1,6 +1,6 @@
 # CR4. With one server down and another full, writes give `EIO` instead of `ENOSPC`
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,8 +16,13 @@ Writes waited for their whole deadline first.
 
 ## Fix
 
-Proposed: count a member that is down with the full ones.
+A write that reaches its deadline gives `ENOSPC` if the full members would have made up its quorum.
+It still waits that long, because the silent member may return, and a restart should cost no error.
+
+## Cost
+
+None.
 
 ## Test
 
-[`cr4.py`](../../testing/scenes/tests/cr4.py).
+[`cr4.py`](../../testing/scenes/tests/cr4.py), and `a_write_that_waits_in_vain_…` in `node/tests/service/busy_writers.rs`.

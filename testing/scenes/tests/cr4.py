@@ -1,5 +1,5 @@
 """One of four servers is down, and a program fills another, which has less room than the rest. Its write should give
-`ENOSPC` within seconds.
+`ENOSPC`.
 
 Control: all four are up.
 """

@@ -56,7 +56,7 @@ pub(crate) struct HeldBack {
     pub(crate) limit: Option<Limit>,
     pub(crate) by_read_lease: bool,
     pub(crate) by_bar: bool,
-    /// Whether it is waiting for full members to free space.
+    /// Whether it is waiting for full members to free space, or for a silent one to take their place in its quorum.
     pub(crate) awaits_room: bool,
     /// What the record's requests carry: see [`Write::token`]. A member that refuses it names a higher one, and the next
     /// attempt must be admitted with that.
@@ -262,6 +262,8 @@ impl Sender {
                 }
                 tick = round.next() => {
                     tick?;
+                    let lacks_only_room = flight.state.lock().sending.lacks_only_room();
+                    flight.held_back.lock().awaits_room = lacks_only_room;
                     flight.step(|state| state.sending.tick(state.overdue_at().is_some_and(|at| at <= Instant::now())));
                 }
             }

@@ -256,6 +256,11 @@ impl Sending {
         }
     }
 
+    /// Whether the members that have no room would make up the quorum.
+    pub(crate) fn lacks_only_room(&self) -> bool {
+        !self.full.is_empty() && (self.answered | self.full).len() > self.code.k()
+    }
+
     pub(crate) fn heard(&self) -> Heard {
         match self.is_complete_at_once() {
             // Its holders knew nothing higher, and had no floor.

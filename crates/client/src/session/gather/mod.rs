@@ -176,9 +176,11 @@ impl Call {
         let callers = chain.clone();
         let are_all_waiting =
             move || callers.lock().iter().all(|part| !part.outcome.is_closed() && part.liveness.is_alive());
+        let began = Instant::now();
         let outcome = self.timed(Liveness::new(are_all_waiting).scope(write)).await;
         // Any other error may be one caller's alone. These come at the deadline, which nobody should wait for twice.
-        let is_common = matches!(outcome, Ok(()) | Err(Error::Unavailable | Error::OverLimit(_)));
+        let is_common = matches!(outcome, Ok(()) | Err(Error::Unavailable | Error::OverLimit(_)))
+            || matches!(outcome, Err(Error::Full)) && began.elapsed() >= file.servers().options().deadline;
         for part in chain.lock().drain(..).filter(|_| is_common) {
             let _caller_is_gone = part.outcome.send(outcome.clone());
         }
