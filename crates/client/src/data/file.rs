@@ -128,6 +128,8 @@ struct Shared {
     surveys: [Surveys<(Outline, Option<u64>)>; 2],
     /// The generation in which the file has proved too large for a `stat` to count its data.
     uncountable_in: Mutex<Option<Generation>>,
+    /// See [`File::doubtful_data`].
+    doubtful_data: Mutex<Option<u64>>,
     read_ahead: Arc<ReadAhead>,
     /// Each record that is under way shares it.
     writing: Arc<RwLock<()>>,
@@ -173,6 +175,7 @@ impl File {
             unsettled: Mutex::default(),
             surveys: Default::default(),
             uncountable_in: Mutex::default(),
+            doubtful_data: Mutex::default(),
             read_ahead: Arc::default(),
             writing: Arc::default(),
             has_guests: AtomicBool::new(false),
@@ -719,6 +722,11 @@ impl File {
         let reading = read::read(self.servers(), self.id(), piece, options, &mut bytes);
         let coverage = READER.scope(self.user, reading).await?;
         self.check_layout().await.map(|()| (bytes, coverage))
+    }
+
+    /// Where the last `SEEK_DATA` has found data that another read quorum may take for a hole.
+    pub(super) fn doubtful_data(&self) -> &Mutex<Option<u64>> {
+        &self.shared.doubtful_data
     }
 
     /// What the versions of its records name as their writer.

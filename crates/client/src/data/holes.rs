@@ -73,11 +73,19 @@ impl File {
         let block_of = |offset: u64| offset - offset % HOLE_BLOCK;
         // No data lies between `hole` and `next`, where the maps so far have ended.
         let (mut hole, mut next, mut step) = (block_of(range.start), block_of(range.start), 0);
+        // A copier asks this next, and may take an empty extent for the end of the file. So the block stays data.
+        if sought == Sought::Hole && self.doubtful_data().lock().take_if(|it| *it == range.start).is_some() {
+            hole += HOLE_BLOCK;
+        }
         while next < range.end {
             let map = self.data_map(next..range.end, step).await?;
             for data in &map.data {
                 match sought {
-                    Sought::Data => return Ok(block_of(data.start).max(range.start)),
+                    Sought::Data => {
+                        let found = block_of(data.start).max(range.start);
+                        *self.doubtful_data().lock() = map.is_provisional.then_some(found);
+                        return Ok(found);
+                    }
                     Sought::Hole if block_of(data.start) > hole => break,
                     Sought::Hole => hole = data.end.next_multiple_of(HOLE_BLOCK),
                 }

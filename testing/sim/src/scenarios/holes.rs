@@ -244,6 +244,33 @@ mod tests {
     }
 
     #[test]
+    fn no_hole_is_found_where_a_member_that_missed_a_truncate_has_just_shown_data() {
+        passes(1, plan("2+2", 4), async |cluster, workload| {
+            let copier = client(cluster, workload, "copier").await;
+            let (file, all, machine) =
+                (open(&copier).await, servers(cluster), [cluster.world.node("copier")]);
+            file.write(0, b"cut off").await.unwrap();
+            sleep(SECOND * 20).await;
+            let others = cluster.daemons().into_iter().map(|it| it.node.clone()).filter(|it| *it != all[0]);
+            let others = Vec::from_iter(others);
+            set_paths(cluster, false, &all[..1], &others);
+            for size in [0, 3 * HOLE_BLOCK] {
+                copier.truncate(file.id(), size).await.unwrap();
+            }
+            let mut found = Vec::new();
+            for (sought, unheard) in [(Sought::Data, &all[1..2]), (Sought::Hole, &all[..1])] {
+                set_paths(cluster, false, &machine, unheard);
+                found.push(file.seek(sought, 0).await.unwrap().1);
+                set_paths(cluster, true, &machine, unheard);
+            }
+            assert_eq!(found, [0, HOLE_BLOCK]);
+            set_paths(cluster, true, &all[..1], &others);
+            copier.remove_path(NAME).await.unwrap();
+            Ok(())
+        });
+    }
+
+    #[test]
     fn holes_are_found_across_many_pages() {
         passes(
             1,
