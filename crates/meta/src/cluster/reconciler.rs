@@ -4,10 +4,11 @@
 //! - A seat changes hands only while the members that stay can unfence the newcomer and tell it of every
 //!   complete record. With more servers down than that, waiting is the only thing that can help.
 //! - A Move starts only when all the group's other seats are whole. Fragments that guests have withheld do not hold
-//!   up a server that must leave, because a hostile guest can keep withholding more.
+//!   up a server that must leave, because a hostile guest can keep withholding more. Nor do those that a member has no
+//!   room for, because only a Move can give it room.
 //! - A former is let go only when its successor has all that it had, or is down and no other seat needs the former, or
 //!   the former [gets the seat back](super::returns).
-//! - A shard is freed only when its group is whole, or has no other server to rebuild onto and can do without it.
+//! - A shard is freed only when its group is whole, or lacks a server or the room to become so and can do without it.
 //! - A replacement is seated only where there is room for it, unless writes wait for one. So is the successor of a
 //!   server that is being drained.
 
@@ -90,8 +91,10 @@ impl Reconciler {
         let roster = &survey.roster;
         let is_self_sufficient = |&(index, group): &(usize, &Group)| {
             let needs_a_spare = unfilled.iter().any(|&(other, _)| other == index);
-            let whole = group.code.seats().filter(|&seat| lacks_no_fragment(survey, group, seat));
-            whole.count() >= if needs_a_spare { group.code.k() } else { group.code.n() }
+            let (whole, others): (Vec<_>, Vec<_>) =
+                group.code.seats().partition(|&seat| lacks_no_fragment(survey, group, seat));
+            whole.len() >= group.code.k()
+                && (needs_a_spare || others.into_iter().all(|seat| lacks_only_room(survey, group, seat)))
         };
         self.self_sufficient =
             roster.groups.iter().enumerate().filter(is_self_sufficient).map(|(_, it)| it.at()).collect();
@@ -166,7 +169,10 @@ impl Reconciler {
             let leaver = group.member(seat).server;
             let is_group_ready = match self.must_leave(leaver) {
                 true => others_ready(survey, group, seat) && survey.standing(group, seat).is_some(),
-                false => group.code.seats().all(|seat| survey.is_whole(group, seat)),
+                false => group
+                    .code
+                    .seats()
+                    .all(|seat| survey.is_whole(group, seat) || lacks_only_room(survey, group, seat)),
             };
             let fit = is_group_ready && !survey.has_leftovers(to, group);
             if fit && survey.is_draining(leaver) {
@@ -283,6 +289,15 @@ fn lacks_no_fragment(survey: &ClusterSnapshot, group: &Group, seat: Seat) -> boo
     survey.report(group, seat).is_some_and(|report| {
         report.at == group.at() && report.standing >= MemberState::Joining && report.wanted == report.withheld
     })
+}
+
+/// Whether a member would be whole, but for fragments that its disk has no room for. Each of those records is on k + 1 other
+/// members, and a Move does not reduce that: a former stays until its successor has all that it had.
+fn lacks_only_room(survey: &ClusterSnapshot, group: &Group, seat: Seat) -> bool {
+    let Member { server, formers, .. } = group.member(seat);
+    formers.is_empty()
+        && survey.report(group, seat).is_some_and(|it| it.at == group.at() && it.lacks_only_fragments())
+        && survey.live(*server).is_some_and(|pulse| pulse.report.space.free < pulse.debt())
 }
 
 /// The servers that are up and cannot take the seat of a lost member, whatever their domains and their room.
@@ -512,5 +527,5 @@ fn formers_behind_a_fence(survey: &ClusterSnapshot, group: &Group) -> Vec<Server
 fn others_ready(survey: &ClusterSnapshot, group: &Group, seat: Seat) -> bool {
     let is_ready =
         |other| survey.is_ready_for_handoff(group, other) && group.member(other).formers.is_empty();
-    group.code.seats().all(|other| other == seat || is_ready(other))
+    group.code.seats().all(|other| other == seat || is_ready(other) || lacks_only_room(survey, group, other))
 }

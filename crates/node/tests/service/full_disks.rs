@@ -286,6 +286,45 @@ fn writes_that_go_around_a_full_server_do_not_eat_its_reserve() {
     });
 }
 
+/// Two members lack fragments that they have no room for, so no group is whole until seats have moved.
+#[test]
+fn full_servers_of_unequal_sizes_hand_seats_to_new_ones() {
+    scenario(async |site| {
+        site.start("m0 s0 s1 s2 s3 s4 s5").await;
+        site.link("m0").format(6, "4+2".parse().ok(), |_| {}).await.unwrap();
+        let (client, bytes) = (site.client("a").await, vec![7; 100_000]);
+        let files = join_all((0..48).map(async |name| create(&client, &name.to_string()).await)).await;
+        for (round, small) in ["s0", "s1"].into_iter().enumerate() {
+            let node = site.world.node(small);
+            node.set_capacity(node.used() + site.engine.reserve_bytes + (1 << 20));
+            for nth in 0..3 {
+                for file in &files {
+                    let written = file.write((round * 3 + nth) as u64 * bytes.len() as u64, &bytes).await;
+                    assert!(matches!(written, Ok(()) | Err(Error::Full)));
+                }
+            }
+        }
+        for name in ["s2", "s3", "s4", "s5"] {
+            let node = site.world.node(name);
+            node.set_capacity(node.used() + site.engine.reserve_bytes);
+        }
+        sleep(seconds(30)).await;
+        let degraded = async || client.meta().call(GetStatus).await.unwrap().degraded_groups;
+        assert!(degraded().await > 0);
+
+        let added = "s6 s7 s8 s9 s10 s11 s12 s13 s14 s15 s16 s17";
+        added.split(' ').for_each(|name| site.world.node(name).set_capacity(DISK_BYTES));
+        site.start(added).await;
+        while degraded().await > 0 {
+            sleep(seconds(5)).await;
+        }
+        for file in &files {
+            assert!(file.read(0, 3 * bytes.len()).await.unwrap() == bytes.repeat(3));
+        }
+        create(&client, "new").await.write(0, &bytes).await.unwrap();
+    });
+}
+
 #[test]
 fn emptying_many_small_files_does_not_eat_the_room_for_deletes() {
     scenario(async |site| {
