@@ -402,7 +402,7 @@ impl File {
     ) -> Result<()> {
         let (generation, length) =
             (reach.generation, reach.end.saturating_sub(offset).min(bytes.len() as u64));
-        let pinned = Arc::new(Pinned { generation, has_sent_record: false.into(), began: Instant::now() });
+        let pinned = Arc::new(Pinned { generation, sent_records: 0.into(), began: Instant::now() });
         self.write_pinned(offset, &bytes[..length as usize], Some(&pinned), under).await
     }
 
@@ -435,14 +435,14 @@ impl File {
                 }
                 Sequel::IfAtEnd(_) | Sequel::Surely(_) | Sequel::IfVacant { .. } => return Ok(None),
             };
-            let has_sent_record = AtomicBool::new(matches!(sequel, Sequel::Surely(_)));
-            let pinned = Arc::new(Pinned { generation, has_sent_record, began });
+            let sent_records = usize::from(matches!(sequel, Sequel::Surely(_))).into();
+            let pinned = Arc::new(Pinned { generation, sent_records, began });
             match self.write_pinned(end, bytes, Some(&pinned), None).await {
                 Err(Error::Overtaken) if Box::pin(self.cut_off_in(end)).await? > generation => {
                     return Ok(Some(start));
                 }
-                // What was only staged never takes effect, so the append can start over.
-                Err(Error::Overtaken) if !pinned.has_sent_record.load(SeqCst) => {}
+                // What no member has stored as a record never takes effect, so the append can start over.
+                Err(Error::Overtaken) if pinned.sent_records.load(SeqCst) == 0 => {}
                 outcome => return outcome.map(|()| Some(start)),
             }
         }

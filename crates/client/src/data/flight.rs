@@ -19,7 +19,7 @@ use protocol::store::{Learn, OfferCursor, Refusal, Write, WriteMode};
 use protocol::users::Limit;
 use protocol::{FencingToken, Header, Sabotage, Seat, Seats, Timestamp, Truncation, sabotaged};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use transport::{Message, ReplySink};
 
 use crate::data::exposure::OpenTail;
@@ -99,6 +99,8 @@ struct State {
     told: Seats,
     /// Whether the writer wants to know as soon as an offer could be confirmed.
     is_late: bool,
+    /// Whether a second round has ended with no acknowledgement at some member, which may still have stored the record.
+    may_have_landed: bool,
     waker: Option<Waker>,
 }
 
@@ -159,6 +161,7 @@ impl Sender {
             behind: Seats::default(),
             told: Seats::default(),
             is_late: false,
+            may_have_landed: false,
             waker: None,
         };
         let (HeldBack { token, cut, is_write_back, .. }, held_back) = (*held_back.lock(), held_back.clone());
@@ -198,6 +201,18 @@ impl Sender {
             state.sending.store();
         };
         Ok(self.round(begin).await?.1)
+    }
+
+    /// Ends a staged write whose second round has met a floor. Returns whether it is certain that no member has ever stored
+    /// the record: each request was the first to reach its member, and found the floor there.
+    pub(crate) async fn await_refusals(self) -> bool {
+        let deadline = Instant::now() + STRAGGLER_WAIT_MAX;
+        while !self.0.state.lock().sending.waiting().is_empty() && Instant::now() < deadline {
+            sleep(RECHECK).await;
+        }
+        let state = &mut *self.0.state.lock();
+        state.stage = Stage::Over;
+        !state.may_have_landed && (state.sending.waiting() | state.sending.holders()).is_empty()
     }
 
     pub(crate) fn expects_one_round(&self) -> bool {
@@ -421,6 +436,7 @@ impl Flight {
         if refusal == Some(&Refusal::Missing) && state.sending.has_fragment(seat) {
             return state.sending.note_fragment_lost(seat);
         }
+        state.may_have_landed |= state.sending.phase() == Phase::Store && refusal != Some(&Refusal::Barred);
         self.roster.note_failed(seat);
         let stop = self.servers.heed(&miss).err();
         if matches!(state.stage, Stage::Awaited) {

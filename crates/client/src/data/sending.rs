@@ -316,6 +316,10 @@ impl Sending {
         Mark { group, header: header.clone(), holders: self.holders, tentative: self.tentative, receipts }
     }
 
+    pub(crate) fn waiting(&self) -> Seats {
+        self.waiting
+    }
+
     pub(crate) fn holders(&self) -> Seats {
         self.holders
     }

@@ -16,7 +16,7 @@
 use std::mem;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -130,8 +130,8 @@ pub(crate) struct Draft {
 pub(crate) struct Pinned {
     /// The generation that they must stay in, because their offset is a size that was measured then.
     pub(crate) generation: Generation,
-    /// Whether any has gone beyond being staged, and so may take effect.
-    pub(crate) has_sent_record: AtomicBool,
+    /// How many have gone beyond being staged, and so may take effect.
+    pub(crate) sent_records: AtomicUsize,
     /// When the append began, before any wait for its turn. On full servers it waits only for earlier deletes, so the
     /// appends in a queue wait side by side.
     pub(crate) began: Instant,
@@ -489,8 +489,15 @@ impl Writer {
             if above <= header.version {
                 check_caller(is_harmless)?;
                 tracing::debug!(rare = "record sent after its intent", ?header);
-                draft.pinned.iter().for_each(|pinned| pinned.has_sent_record.store(true, Relaxed));
-                above = to_beat(header.version, &sender.store().await?)?;
+                draft.pinned.iter().for_each(|pinned| _ = pinned.sent_records.fetch_add(1, SeqCst));
+                let heard = sender.store().await?;
+                if let Some(pinned) = draft.pinned.as_ref().filter(|_| draft.precedes(heard.floor)) {
+                    if sender.await_refusals().await {
+                        pinned.sent_records.fetch_sub(1, SeqCst);
+                    }
+                    return Err(Error::Overtaken.into());
+                }
+                above = to_beat(header.version, &heard)?;
                 sender.leave_stragglers().await;
                 if above <= header.version {
                     return Ok(header);

@@ -259,7 +259,12 @@ fn a_client_that_is_slower_than_a_bar_stands_still_truncates() {
 #[derive(Clone, Copy, PartialEq)]
 enum HeldUp {
     Intent,
+    /// It often reaches some members first.
     Record,
+    /// It rarely does.
+    SlowRecord,
+    /// Its connections are reset too, so it cannot tell whether the record has arrived.
+    LostRecord,
 }
 
 /// Holds an append up while its file is truncated to `size` and written again, until that is compacted or two minutes
@@ -278,11 +283,15 @@ async fn append_across_a_compaction(
         sleep(seconds(1)).await;
         servers.iter().for_each(|server| site.world.cut(&scene.machine, server));
         servers.iter().for_each(|server| site.world.mend(server, &scene.machine));
-        if held_up == HeldUp::Record {
+        if held_up != HeldUp::Intent {
             sleep(seconds(1) / 20).await;
             servers.iter().for_each(|server| site.world.mend(&scene.machine, server));
+            if held_up == HeldUp::SlowRecord {
+                scene.machine.set_link_latency(Some(Latency { usual: 200, ..Latency::QUICK }));
+            }
             site.world.next_rare("record sent after its intent").await;
             servers.iter().for_each(|server| site.world.cut(&scene.machine, server));
+            scene.machine.set_link_latency(None);
         }
         let truncate = client::namespace::Changes { size: Some(size), ..Default::default() };
         scene.next.set_attributes(truncate).await.unwrap();
@@ -290,6 +299,9 @@ async fn append_across_a_compaction(
             scene.next.write(offset, b"n").await.unwrap();
         }
         _ = timeout(seconds(120), site.world.next_rare("compaction")).await;
+        if held_up == HeldUp::LostRecord {
+            scene.machine.reset_connections(1.0);
+        }
         servers.iter().for_each(|server| site.world.mend(&scene.machine, server));
     };
     join(scene.dying.append(b"line"), meanwhile).await.0
@@ -338,12 +350,30 @@ fn an_append_that_has_sent_no_record_starts_over_if_its_file_is_lengthened_and_c
 }
 
 #[test]
+fn an_append_that_no_member_has_stored_starts_over_if_its_file_is_lengthened_and_compacted() {
+    let has_started_over = std::cell::Cell::new(false);
+    scenario(async |site| {
+        site.pile_limit = SMALL_PILE;
+        let scene = Scene::set(site).await;
+        let appended: &[u8] = match append_across_a_compaction(site, &scene, 100, HeldUp::SlowRecord).await {
+            Ok(500) => b"line",
+            Err(client::Error::Overtaken) => b"",
+            other => panic!("{other:?}"),
+        };
+        has_started_over.update(|it| it || !appended.is_empty());
+        sleep(seconds(120)).await;
+        assert_eq!(scene.contents().await, [&[b'n'; 500][..], appended].concat());
+    });
+    assert!(has_started_over.get());
+}
+
+#[test]
 #[should_panic(expected = "L51: an append that was only held up fails")]
 fn known_bug_l51_an_append_whose_record_is_held_up_while_its_file_is_lengthened_and_crowded_succeeds() {
     scenario(async |site| {
         site.pile_limit = SMALL_PILE;
         let scene = Scene::set(site).await;
-        let outcome = append_across_a_compaction(site, &scene, 100, HeldUp::Record).await;
+        let outcome = append_across_a_compaction(site, &scene, 100, HeldUp::LostRecord).await;
         assert!(
             !matches!(outcome, Err(client::Error::Overtaken)),
             "L51: an append that was only held up fails"
