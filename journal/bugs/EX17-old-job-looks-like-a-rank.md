@@ -27,13 +27,19 @@ No rule can stop those and spare live jobs. Take any such history, and call the 
 Every process starts at the same time and makes the same calls, and every message is delayed alike. Only the scheduler's intention differs, and that reaches no node.
 So a rule that refuses the old job's write, or makes it wait for good, does the same to the live job. In the first case that would fail every job which is joined during a pause of a few seconds. A program can state the intention with a lock.
 
-One more case has no such proof. An inode keeps only six takeovers, so it can [forget the successor's](RQ7-merged-takeovers-cover-a-gap.md).
+## Forgotten takeovers
+
+An inode kept only six takeovers, so it could [forget the successor's](RQ7-merged-takeovers-cover-a-gap.md) before the old job's first try. The service now remembers when leases lapsed (`meta/src/namespace/lapses.rs`).
+For each lapse, an inode also keeps the first of its takers that began after the node fell silent. If any began in that gap, that one did.
+
+It keeps 18 of those, and the service keeps a lapse for 90 days. A takeover can still be forgotten beyond those bounds, while a voter is short of room, or if that first taker belongs to the sleeper's own Slurm run.
+Some bound must exist, because a node can return after any time. To refuse whatever a forgotten takeover might forbid is RQ7 again: it shuts every session that has ever slept out of every busy file.
 
 ## Test
 
-In `crates/node/tests/service/takeovers.rs`, `a_later_run_fences_…` and the three `an_earlier_run…`. The two `known_bug_ex17_…` have what is left.
+In `crates/node/tests/service/takeovers.rs`, `a_later_run_fences_…` and the three `an_earlier_run…`. `a_successor_is_not_forgotten_…` has the forgotten takeover. The two `known_bug_ex17_…` have what is left.
 
 ## Cost
 
 Under Slurm, a file that is being written has one more row. A run's first open of a file that its node writes already costs a commit. Every open for writing reads the caller's environment.
-After a file has been fenced, each job's next write there asks the service once for each node, and so waits during an outage. None of this was measured.
+After a file has been fenced, each job's next write there asks the service once for each node, and so waits during an outage. A busy file's row of takeovers can be four times as long. None of this was measured.

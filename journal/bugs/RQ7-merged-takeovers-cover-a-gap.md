@@ -20,4 +20,4 @@ An inode forgets a takeover instead. Only those of one session within 4 s are me
 
 ## Cost
 
-A successor's takeover can be forgotten, if it fenced nobody and several later ones follow before the old job's first try ([EX17](EX17-old-job-looks-like-a-rank.md)).
+A successor's takeover could be forgotten, if it fenced nobody and several later ones followed before the old job's first try. [EX17](EX17-old-job-looks-like-a-rank.md#forgotten-takeovers) says what was done about that.

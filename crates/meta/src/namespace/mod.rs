@@ -19,6 +19,7 @@ mod holds;
 mod ids;
 mod immutable;
 mod inode_leases;
+mod lapses;
 mod lease_table;
 mod leases;
 mod limbo;

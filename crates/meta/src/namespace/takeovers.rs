@@ -23,17 +23,19 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use engine::{Error, Table, Tables};
-use protocol::namespace::{JobRun, Point, Process, Refusal};
+use protocol::namespace::{JobRun, LEASE_TIME, Point, Process, Refusal};
 use protocol::{FileId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{Stop, writers};
+use super::{Stop, lapses, writers};
 
 /// By inode, oldest first.
 const TAKEOVERS: Table<u64, Vec<Takeover>> = Table::new(100);
 
 /// Beyond this many, an inode forgets a takeover. Merging distant ones would make up a takeover in a gap that had none.
 const TAKEOVERS_MAX: usize = 6;
+/// It keeps up to this many more that [may be a successor's](may_succeed_a_lapse).
+const SUCCESSORS_MAX: usize = 18;
 /// A process that began within this time of a gap's start was running already. An idle client hears from the service only so
 /// often, and the ranks of a job do not all start at once.
 const START_ALLOWANCE: Duration = Duration::from_secs(4);
@@ -156,6 +158,11 @@ impl Takeover {
         self.when.end().position < self.when.start().position
     }
 
+    /// When the taker's session began, and when the taker counts as having begun.
+    fn starts(&self) -> [Timestamp; 2] {
+        [self.by.session_began, if self.is_mere_open() { self.by.session_began } else { self.by.began }]
+    }
+
     /// Whether the same session has done the same kind of thing again.
     fn repeats(&self, earlier: &Self) -> bool {
         let kind = |it: &Self| (it.by.session, it.by.job, it.is_mere_open());
@@ -164,7 +171,7 @@ impl Takeover {
 
     fn taker(&self, sleeper: &Actor, gaps: &[Range<Point>], fenced_at: protocol::FencingToken) -> Taker {
         let by = self.by;
-        let began = if self.is_mere_open() { by.session_began } else { by.began };
+        let [_, began] = self.starts();
         let mut taker = Taker::Harmless;
         for gap @ Range { start, end } in gaps {
             if by.session == sleeper.session
@@ -174,7 +181,7 @@ impl Takeover {
                 continue;
             }
             let is_new = |began| start.time < before(began, START_ALLOWANCE);
-            let began_in_gap = [by.session_began, began].into_iter().any(|it| is_new(it) && it < end.time);
+            let began_in_gap = self.starts().into_iter().any(|it| is_new(it) && it < end.time);
             let is_in_gap = self.lies_in(gap);
             let has_fenced = start.position < fenced_at && fenced_at <= end.position;
             if by.is_sibling_of(sleeper, start.time) {
@@ -276,22 +283,48 @@ pub fn note(
     replaced: Lineage,
 ) -> Result<(), Error> {
     let mut all = [load(tables, id)?, replaced.0].concat();
-    let limit = if has_room { TAKEOVERS_MAX } else { all.len().clamp(1, TAKEOVERS_MAX) };
+    let limit = TAKEOVERS_MAX + SUCCESSORS_MAX;
+    let limit = if has_room { limit } else { all.len().clamp(1, limit) };
     all.sort_by_key(|it| it.when.start().position);
     let recently = before(new.when.start().time, START_ALLOWANCE);
     match all.last_mut().filter(|last| new.repeats(last) && recently < last.when.start().time) {
         Some(last) => last.merge(new),
         None => all.push(new),
     }
-    while all.len() > limit {
-        all.remove(least_telling(&all, writers::fenced_at(tables, id)?));
+    while all.len() > limit.min(TAKEOVERS_MAX) {
+        let successors = (0..all.len()).map(|index| may_succeed_a_lapse(tables, &all, index));
+        let successors = successors.collect::<Result<Vec<_>, _>>()?;
+        if all.len() <= limit && successors.iter().filter(|&&is_one| !is_one).count() <= TAKEOVERS_MAX {
+            break;
+        }
+        all.remove(least_telling(&all, &successors, writers::fenced_at(tables, id)?));
     }
     tables.put(TAKEOVERS, &id.0, &all);
     Ok(())
 }
 
-/// Which of several takeovers to forget: a repetition if there is one, and the one whose neighbours are closest. Never the newest.
-fn least_telling(all: &[Takeover], fenced_at: protocol::FencingToken) -> usize {
+/// Whether a taker may be the first of the inode's to have begun after some node fell silent. If any of them began in that node's
+/// gap, that one did. A node falls silent between one and two leases before its lapse.
+fn may_succeed_a_lapse(tables: &Tables, all: &[Takeover], index: usize) -> Result<bool, Error> {
+    let others =
+        || all.iter().enumerate().filter(|&(other, _)| other != index).flat_map(|(_, it)| it.starts());
+    for start in all[index].starts() {
+        let previous = others().filter(|&other| other <= start).max().unwrap_or_default();
+        if previous < start
+            && lapses::any_in(
+                tables,
+                after(previous, LEASE_TIME - START_ALLOWANCE)..=after(start, LEASE_TIME * 2),
+            )?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Which of several takeovers to forget: a repetition if there is one that is not among the `successors`, and the one
+/// whose neighbours are closest. Never the newest.
+fn least_telling(all: &[Takeover], successors: &[bool], fenced_at: protocol::FencingToken) -> usize {
     let landmarks = [
         all.iter().rposition(|it| it.by.session.is_none()),
         all.iter().position(|it| fenced_at <= it.when.end().position),
@@ -303,6 +336,7 @@ fn least_telling(all: &[Takeover], fenced_at: protocol::FencingToken) -> usize {
         let since = previous.map_or(0, |it| it.when.end().time.0);
         (
             landmarks.contains(&Some(index)),
+            successors[index],
             previous.is_none_or(|it| !all[index].repeats(it)),
             all[index + 1].when.start().time.0.saturating_sub(since),
         )
@@ -363,4 +397,8 @@ fn load(tables: &Tables, id: FileId) -> Result<Vec<Takeover>, Error> {
 
 fn before(time: Timestamp, by: Duration) -> Timestamp {
     Timestamp(time.0.saturating_sub(by.as_nanos().try_into().unwrap_or(u64::MAX)))
+}
+
+fn after(time: Timestamp, by: Duration) -> Timestamp {
+    Timestamp(time.0.saturating_add(by.as_nanos().try_into().unwrap_or(u64::MAX)))
 }

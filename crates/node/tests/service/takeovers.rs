@@ -550,6 +550,27 @@ fn an_earlier_runs_buffered_write_does_not_land_over_a_later_runs() {
     }
 }
 
+#[test]
+fn a_successor_is_not_forgotten_however_many_sessions_take_the_file_before_the_old_job_tries() {
+    for (earlier, delay) in [(0, 0), (10, 12)] {
+        scenario(async |site| {
+            let (old, other) = begin(site, None).await;
+            let publish = async |pause| {
+                sleep(seconds(pause)).await;
+                Job::start(site, &other, None).act("save new; rename new ckpt").await.unwrap();
+            };
+            for _checkpoint in 0..earlier {
+                publish(5).await;
+            }
+            in_gap(site, publish(delay)).await;
+            for _checkpoint in 0..30 {
+                publish(90).await;
+            }
+            old.assert_refused(UNDOING).await;
+        });
+    }
+}
+
 /// CT11.
 #[test]
 fn an_earlier_runs_buffered_write_fails_only_its_own_descriptors() {
