@@ -22,10 +22,11 @@ Opens that queued behind it on the same file still failed one after another, and
 The kernel's stacks showed why. Before a resize the mount has the kernel refresh the size, by a `stat` of its own, and each truncate waited a whole deadline for that with the inode's lock held. It now waits only for what is left of its own.
 
 A truncate's wait for a fence had no deadline either. It now has that of any wait for a lapse.
+Independent testing of the record against the promises then found that a slow network stretched the wait for a bar, because its round trips were not counted, and each missed bar began the count again. Both count now.
 
 ## Test
 
-`as_root_a_truncate_ends_by_its_deadline` plays [`ex11.py`](../../testing/scenes/tests/ex11.py).
+`as_root_a_truncate_ends_by_its_deadline` plays [`ex11.py`](../../testing/scenes/tests/ex11.py). The fence and the slow network have a test each in `crates/node/tests/service/opens.rs`.
 
 ## Cost
 

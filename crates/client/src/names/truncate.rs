@@ -18,6 +18,9 @@ use crate::{Error, Liveness, Result};
 /// How long to try to measure a file, where a truncate can go on in another way.
 const MEASURE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The service holds a request for a bar only so long, and a round trip takes 3 s at most. Any more was a suspension of this process.
+const BAR_REQUEST_MAX: Duration = BAR_REQUEST_HOLD.saturating_add(Duration::from_secs(3));
+
 /// What a request truncates.
 pub(super) struct Truncate<'a> {
     pub id: FileId,
@@ -60,9 +63,10 @@ impl Client {
         F: Future<Output = Result<T>>,
     {
         let (mut recall, mut missed, mut first_miss) = (None, 0u8, None);
+        let mut left = shortened(self.truncate_deadline());
         loop {
             let attempt = async {
-                let bar = self.raise_bar(&truncate, missed).await?;
+                let bar = self.raise_bar(&truncate, missed, &mut left).await?;
                 Liveness::check()?;
                 request(Some(bar)).await
             };
@@ -82,10 +86,15 @@ impl Client {
         }
     }
 
-    async fn raise_bar(&self, truncate: &Truncate<'_>, missed: u8) -> Result<WriteBarrier> {
+    /// `left` is how long the call may still wait for bars.
+    async fn raise_bar(
+        &self,
+        truncate: &Truncate<'_>,
+        missed: u8,
+        left: &mut Duration,
+    ) -> Result<WriteBarrier> {
         let &Truncate { id, size, through } = truncate;
         let open_for_writing = matches!(through, Through::Descriptor(_));
-        let mut left = shortened(self.truncate_deadline());
         // The service demands a fence only for other nodes' writers.
         let (mut shortens_by, mut has_fenced) =
             (None, !open_for_writing && self.session().end_callers_earlier_runs(id).await);
@@ -111,10 +120,9 @@ impl Client {
             let asked = Instant::now();
             match self.meta().with_deadline(Some(self.truncate_deadline())).call(call).await? {
                 Ok(Some(bar)) => return Ok(bar),
-                // The service holds a request no longer, so any more time was a suspension of this process.
                 Ok(None) => {
-                    left =
-                        left.checked_sub(asked.elapsed().min(BAR_REQUEST_HOLD)).ok_or(Error::Unavailable)?
+                    *left =
+                        left.checked_sub(asked.elapsed().min(BAR_REQUEST_MAX)).ok_or(Error::Unavailable)?
                 }
                 Err(Refusal::Lapsed) => self.session().note_lapse(lease),
                 Err(Refusal::Unfenced) => {

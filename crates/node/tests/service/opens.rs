@@ -186,6 +186,19 @@ fn a_truncate_waits_for_its_servers_until_the_deadline() {
 
 /// EX11.
 #[test]
+fn the_round_trips_of_a_slow_network_count_toward_a_truncates_deadline() {
+    scenario(async |site| {
+        let (client, handle, down) = file_and_half_of_its_servers(site).await;
+        site.power_off(&down);
+        site.world.set_latency(simhost::Latency { usual: 500, ..simhost::Latency::QUICK });
+        let truncate =
+            timeout(client::Options::default().deadline + seconds(30), client.truncate(handle.id(), 3));
+        assert!(truncate.await.expect("it has a deadline").is_err());
+    });
+}
+
+/// EX11.
+#[test]
 fn a_truncate_that_must_first_fence_a_lapsed_writer_has_a_deadline_too() {
     scenario(async |site| {
         let (_writer, handle, down) = file_and_half_of_its_servers(site).await;
