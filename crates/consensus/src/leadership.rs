@@ -21,6 +21,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::machine::Raft;
+use crate::make_way::make_way;
 use crate::network::Network;
 use crate::read_index::{Muster, Witnesses};
 use crate::tables::{INSTALLING, TENURE};
@@ -250,7 +251,11 @@ async fn hold(
     vote: Vote,
     published: &watch::Sender<Option<Leadership>>,
 ) {
-    let (number, ()) = join(begin(raft, network.host.random()), sleep(READ_LEASE_WAIT)).await;
+    let (number, ()) = tokio::select! {
+        biased;
+        begun = join(begin(raft, network.host.random()), sleep(READ_LEASE_WAIT)) => begun,
+        never = make_way(raft, || silence(network)) => match never {},
+    };
     let muster = || Muster::new(network.clone(), engine.clone(), vote);
     let spell = Spell {
         raft: raft.clone(),
@@ -286,7 +291,9 @@ fn has_majority(raft: &Raft, network: &Network) -> bool {
     let metrics = raft.metrics();
     let metrics = metrics.borrow_watched();
     metrics.membership_config.voter_ids().eq([metrics.id])
-        || metrics
-            .last_quorum_acked
-            .is_none_or(|acked| acked.elapsed() < SILENCE + 2 * network.round_trips.slowest())
+        || metrics.last_quorum_acked.is_none_or(|acked| acked.elapsed() < silence(network))
+}
+
+fn silence(network: &Network) -> Duration {
+    SILENCE + 2 * network.round_trips.slowest()
 }

@@ -36,6 +36,7 @@ mod instance;
 mod leadership;
 mod log;
 mod machine;
+mod make_way;
 mod membership;
 mod messages;
 mod network;

@@ -116,6 +116,23 @@ fn a_leader_that_is_cut_off_as_it_hands_over_has_no_read_lease_once_its_successo
     });
 }
 
+/// The leader and the two voters that it reaches are no majority, and neither are the other three.
+#[test]
+fn a_leader_that_is_cut_off_from_half_of_the_voters_lets_the_rest_elect_another() {
+    scenario(6, async |cluster| {
+        cluster.append(0).await;
+        let leader = &cluster.machines[0];
+        for other in &cluster.machines[3..] {
+            cluster.world.cut(leader, other);
+            cluster.world.cut(other, leader);
+        }
+        assert_eq!(timeout(seconds(20), cluster.append(1)).await, Ok(1));
+        let (_, tenure) = cluster.leader().await;
+        sleep(seconds(60)).await;
+        assert!(!tenure.is_over());
+    });
+}
+
 #[test]
 fn a_muster_counts_only_voters_that_are_witnesses_and_agree() {
     scenario(6, async |cluster| {
