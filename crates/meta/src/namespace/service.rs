@@ -22,6 +22,7 @@ use protocol::namespace::{
 use protocol::{FileId, Sabotage, sabotaged, wire};
 use serde::Serialize;
 use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 
 use super::authored::Signature;
 use super::cache::Caches;
@@ -472,17 +473,19 @@ impl Service {
         if !sender.is_root() {
             return Ok(Err(Refusal::NotPermitted));
         }
+        let asked = Instant::now();
         let groups = match self.leader.read(|tables| answer(attributes::check_bar(tables, &call))).await? {
             Ok(groups) => groups,
             Err(refusal) => return Ok(Err(refusal)),
         };
+        let round_trip = asked.elapsed();
         let adds_no_row =
             self.leader.peek(|tables| cluster::replaces_last_cut(tables, call.id, call.size))?;
         if !adds_no_row && !self.cluster.admit_truncate(&call, &groups).await? {
             // The client asks again while the trash gives way.
             return Ok(if self.trash.await_eviction().await? { Ok(None) } else { Err(Refusal::ServersFull) });
         }
-        self.cluster.raise_bar(&call, &groups).await.map(Ok)
+        self.cluster.raise_bar(&call, &groups, round_trip).await.map(Ok)
     }
 
     /// The reply waits for the file's truncate, because the holder of an exclusive permit believes that it knows the size.

@@ -255,6 +255,21 @@ fn a_client_that_is_slower_than_a_bar_stands_still_truncates() {
     });
 }
 
+/// CK3. Each request is sent back before its bar is complete, and a round trip is nearly as long as a bar stands.
+#[test]
+fn truncates_to_several_lengths_all_succeed_on_a_slow_network() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let (third, file) = (site.client("c").await, scene.next.id());
+        let fourth = site.client("d").await;
+        site.world.set_steady_delay(seconds(1) * 2 / 3);
+        let clients = [&scene.client, &third, &fourth];
+        let truncates = (1..).zip(clients).map(|(size, client)| client.truncate(file, size));
+        timeout(seconds(120), try_join_all(truncates)).await.expect("they starve one another").unwrap();
+        assert_eq!(site.world.count_rare("bar lifted unused"), 0);
+    });
+}
+
 /// The message of an append that is held up.
 #[derive(Clone, Copy, PartialEq)]
 enum HeldUp {

@@ -18,6 +18,9 @@ use crate::cluster::{Command, Service};
 
 /// [`BAR_USE_TIMEOUT`] is doubled for each bar that the caller has missed, at most this often, so that a slow client succeeds.
 const DOUBLINGS_MAX: u8 = 3;
+/// A bar also waits so many round trips. It can become complete just after its caller's request has been sent back, and the
+/// caller must then ask again, have the lead confirmed, and send the truncate, which may need a confirmation too.
+const ROUND_TRIPS_TO_USE: u32 = 4;
 
 /// A truncate that cuts off this much for each of its file's groups is taken to free more than its rows take.
 const FREED_BYTES_MIN: u64 = 64 << 10;
@@ -91,13 +94,16 @@ impl Service {
     /// A complete bar for a truncate to `size`, or `None` if there is none after a short while.
     ///
     /// The caller must have confirmed during its request that this node leads. Otherwise the bar might have been used
-    /// before the request began, and its truncate would be taken for done.
+    /// before the request began, and its truncate would be taken for done. `round_trip` is how long that took.
     pub async fn raise_bar(
         &self,
         call: &RaiseBar,
         groups: &[GroupId],
+        round_trip: Duration,
     ) -> Result<Option<WriteBarrier>, NotLeader> {
-        let raised = async { self.await_bar(self.await_turn(call, groups).await?).await };
+        let patience =
+            BAR_USE_TIMEOUT * (1 << call.missed.min(DOUBLINGS_MAX)) + round_trip * ROUND_TRIPS_TO_USE;
+        let raised = async { self.await_bar(self.await_turn(call, groups, patience).await?).await };
         timeout(BAR_REQUEST_HOLD, raised).await.unwrap_or(Ok(None))
     }
 
@@ -143,18 +149,21 @@ impl Service {
         &self,
         call: &RaiseBar,
         groups: &[GroupId],
+        patience: Duration,
     ) -> Result<Option<WriteBarrier>, NotLeader> {
-        let (file, size, patience) =
-            (call.id, call.size, BAR_USE_TIMEOUT * (1 << call.missed.min(DOUBLINGS_MAX)));
+        let (file, size) = (call.id, call.size);
+        let bar_to_join = |pending: &Pending| pending.bar(file).filter(|_| pending.size == size);
+        // The callers in the queue wait for this very bar to end, so the one that raised it must not wait behind them.
+        if let Some(bar) = self.pending(file)?.as_ref().and_then(bar_to_join) {
+            return Ok(Some(bar));
+        }
         let queue = self.bars.lock().queue(file);
         let _turn = queue.lock().await;
         let mut has_proposed = false;
         loop {
             let attempt = self.deliveries.next_attempt(file);
             match self.pending(file)? {
-                Some(pending) if pending.size == size && pending.bar(file).is_some() => {
-                    return Ok(pending.bar(file));
-                }
+                Some(pending) if bar_to_join(&pending).is_some() => return Ok(pending.bar(file)),
                 Some(_) => attempt.await,
                 // The file has been buried, which the next request will find.
                 None if has_proposed => return Ok(None),
