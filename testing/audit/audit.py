@@ -14,7 +14,7 @@ OF_MOUNTS = 'client-kill mount-kill mount-pause mount-freeze mount-cutoff hold h
 DISASTERS = 'recover by-hand misplaced late-mount unmounted two-old-disks old-disks fill migrate maintenance shutdown reboot route'.split()  # these, and the next three, only if asked for
 OF_DATA = 'hold-data hold-names mount-kill-held mount-kill-names mount-lapse mount-evict'.split()
 OF_DISKS = 'blackout-step rot'.split()
-LASTING = 'leader-uncalled leader-mute leader-partial narrow-leader narrow-server delay jitter'.split()
+LASTING = 'leader-uncalled leader-mute leader-partial leader-half narrow-leader narrow-server delay jitter'.split()
 SHIPPED_DEADLINE = 300
 p = argparse.ArgumentParser(description=__doc__)
 p.add_argument('--seed', type=int, default=1)
@@ -364,8 +364,16 @@ def start_proxies() -> list[Proxy]:
     return [Proxy(f'127.0.1.{n}', PORT + 1) for n in (200, *range(1, A.servers + 1))]
 
 
+@contextlib.contextmanager
+def severed(x: str, ys: list[str]) -> Iterator[None]:
+    """Cuts the routes between one daemon and some others, both ways."""
+    with contextlib.ExitStack() as cuts:
+        for cut in dark(x, ys), *(dark(y, [x]) for y in ys): cuts.enter_context(cut)
+        yield
+
+
 def degrade_network(kind: str, r: random.Random) -> None:
-    """A fault that stays for three leases. Work must go on meanwhile."""
+    """A fault that stays for three leases, or for a hundred round trips. Work must go on meanwhile."""
     if not healthy(kind): return
     x = r.choice(c.stores) if kind == 'narrow-server' else c.name(c.status(15)['leader'])
     others, it = [y for y in c.addr if y != x], hosts([x])
@@ -374,8 +382,9 @@ def degrade_network(kind: str, r: random.Random) -> None:
     elif kind == 'leader-uncalled': nodes, how = [x], dropping(x, f'ip daddr {it} tcp dport {PORT} drop')
     elif kind == 'leader-mute': nodes, how = [x], dropping(x, calls_to(others))
     elif kind == 'leader-partial': nodes, how = [x], dropping(x, calls_to(r.sample(others, r.randint(2, len(others) - 1))))
+    elif kind == 'leader-half': nodes, how = [x], severed(x, r.sample(voters := [y for y in map(c.name, c.status(15)['voters']) if y != x], (len(voters) + 1) // 2))
     else: nodes, how = [x], dropping(x, f'ip daddr {it} meta length > 1400 drop; ip saddr {it} meta length > 1400 drop')
-    with fault(kind, *nodes) as more, how: more.update(lasting=True), sleep(45)
+    with fault(kind, *nodes) as more, how: more.update(lasting=True), sleep(150 if kind in judge.DELAYS else 45)
 
 
 @contextlib.contextmanager

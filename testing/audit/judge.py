@@ -18,6 +18,7 @@ OF_FAULTS = {'wipe': 'old-disk', 'old-disk': 'old-disk', 'old-voter': 'old-disk'
              'rot': 'rot', 'old-disks': 'old-disk'}
 LOOKUP = 5  # seconds that a call may spend on its path, beyond its two deadlines
 LONGEST_PAUSE = 20  # seconds for which a lasting fault of the network may stop a mount's work
+DELAYS, LONGEST_SLOW_CREATE = ('delay', 'jitter'), 60  # there a create by path takes some 25 round trips of 1.3 s
 CLOCK_SLACK = .02  # seconds by which the clocks that date files may differ
 LIMITS = dict(bytes=16 << 20, files=60)  # of the directories that `spend` fills
 QUOTA_LAG = 10  # seconds for which writes may go on beyond a limit
@@ -422,7 +423,7 @@ class Judge:
             ends = sorted(e['t1'] for e in s.calls if e['ok'] and (e['mount'], e['op']) == (mount, op) and f['t0'] < e['t1'] < f['t1'])
             pause = max(b - a for a, b in zip([f['t0'], *ends], [*ends, f['t1']]))
             s.judged['progress'].add(key := (f['t0'], mount, op))
-            if pause > LONGEST_PAUSE: s.broken['progress'][key] = f'no {op} succeeded on mount {mount} for {pause:.1f} s of {f["kind"]} {f["nodes"]}'
+            if pause > (LONGEST_SLOW_CREATE if op == 'create' and f['kind'] in DELAYS else LONGEST_PAUSE): s.broken['progress'][key] = f'no {op} succeeded on mount {mount} for {pause:.1f} s of {f["kind"]} {f["nodes"]}'
 
     def entry(s, rule: str, calls: list[dict]) -> None:
         """A name or an attribute is a register too. A change that failed may appear later, but not after one that began after it.

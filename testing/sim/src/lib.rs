@@ -14,6 +14,7 @@ mod cluster;
 mod excuses;
 mod faults;
 mod inspection;
+mod lasting;
 mod operator;
 mod plan;
 mod scenario;

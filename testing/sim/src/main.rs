@@ -36,6 +36,9 @@ struct Options {
     /// Buffer the files in every seed, and not only in a fifth of them.
     #[arg(long, conflicts_with_all = ["sabotage", "bent"])]
     buffered: bool,
+    /// In place of a storm, give the network one fault that lasts, and demand that every call succeeds meanwhile.
+    #[arg(long, conflicts_with_all = ["sabotage", "bent", "buffered", "code", "restores", "requeues", "trash", "quotas"])]
+    lasting: bool,
     /// Also put old copies of the metadata back, while files are being truncated.
     #[arg(long, conflicts_with_all = ["sabotage", "bent", "buffered", "code"])]
     restores: bool,
@@ -72,6 +75,7 @@ fn main() -> ExitCode {
         Some(code) => Plan::draw_with_code(dice, Some(code)),
         None if options.bent => Plan::draw_bent(dice),
         None if options.buffered => Plan::draw_buffered(dice),
+        None if options.lasting => Plan::draw_lasting(dice),
         None if options.restores => Plan::draw_with_restores(dice),
         None => Plan::draw(dice),
     };

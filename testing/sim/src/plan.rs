@@ -8,6 +8,7 @@ use protocol::meta::MIN_DOMAINS;
 use simhost::{Dice, Latency};
 
 use crate::faults::{Fault, HOUR_MILLIS};
+use crate::lasting::LastingFault;
 use crate::workload::Deed;
 
 /// Longer than any outage in a run.
@@ -72,6 +73,8 @@ pub struct Plan {
     pub(crate) gentle: bool,
     /// See [`crate::bent`].
     pub(crate) bent: bool,
+    /// Takes the storm's place: see [`crate::lasting`].
+    pub(crate) lasting_fault: Option<LastingFault>,
     /// Whether a job is requeued during the storm: see [`crate::scenarios::requeues`].
     pub(crate) requeues: bool,
     /// Whether files pass through the trash during the storm: see [`crate::scenarios::trash`].
@@ -86,7 +89,7 @@ pub struct Plan {
     pub(crate) trusts_clocks: bool,
     /// Whether servers relay around a cut. Staged scenarios need their cuts to hold.
     pub(crate) relays: bool,
-    /// The share of writes, truncates and fallocates whose caller is killed while its client lives on.
+    /// The share of changes, to bytes or to names, whose caller is killed while its client lives on.
     pub(crate) kill_share: f64,
 }
 
@@ -178,7 +181,7 @@ impl Plan {
     }
 
     /// Every setting has its default, but for the stripes. Some faults outlast the grace.
-    fn with_defaults(self) -> Self {
+    pub(crate) fn with_defaults(self) -> Self {
         let client::Options { deadline, trailing_budget, proxy_above, .. } = client::Options::default();
         let node::Tuning { cluster, voter, store, .. } = node::Tuning::default();
         Self {
@@ -265,6 +268,7 @@ impl Plan {
             fault_share: dice.pick(&[0.2, 0.5, 0.9]),
             gentle: false,
             bent: false,
+            lasting_fault: None,
             requeues: false,
             trash: false,
             has_quota: false,

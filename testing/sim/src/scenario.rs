@@ -16,7 +16,7 @@ use crate::excuses::Target;
 use crate::faults::{self, Fault, Faults};
 use crate::scenarios::{quotas, requeues, restores, trash};
 use crate::workload::{Worker, Workload};
-use crate::{Plan, bent, inspection};
+use crate::{Plan, bent, inspection, lasting};
 
 /// How long each thing that must happen may take, in simulated time.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(400);
@@ -58,9 +58,12 @@ pub struct Report {
 
 /// Runs one seed, on this thread.
 pub fn simulate(seed: u64, tracing: Tracing, plan: impl FnOnce(&Dice) -> Plan) -> Report {
-    play(seed, tracing, plan, async |cluster, workload| match cluster.plan.has_quota {
-        true => Box::pin(quotas::beside(cluster, workload, storms(cluster, workload))).await,
-        false => storms(cluster, workload).await,
+    play(seed, tracing, plan, async |cluster, workload| {
+        match (cluster.plan.lasting_fault, cluster.plan.has_quota) {
+            (Some(fault), _) => Box::pin(lasting::endure(cluster, workload, fault)).await,
+            (None, true) => Box::pin(quotas::beside(cluster, workload, storms(cluster, workload))).await,
+            (None, false) => storms(cluster, workload).await,
+        }
     })
 }
 

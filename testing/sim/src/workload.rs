@@ -179,6 +179,19 @@ impl Workload {
         under_way.closed().await;
     }
 
+    /// The same, but gives up with false if none of them returns for `patience`.
+    pub(crate) async fn await_calls_in_turn(&self, patience: Duration) -> bool {
+        let under_way = std::mem::take(&mut self.0.ledger.lock().under_way);
+        while let left = under_way.receiver_count()
+            && tokio::time::timeout(patience, under_way.closed()).await.is_err()
+        {
+            if under_way.receiver_count() == left {
+                return false;
+            }
+        }
+        true
+    }
+
     /// Resolves as the next write returns.
     pub(crate) async fn next_acknowledgement(&self) {
         self.0.acknowledged.notified().await;

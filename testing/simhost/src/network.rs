@@ -36,6 +36,7 @@ pub(crate) struct Network {
 
 struct State {
     latency: Latency,
+    steady_delay: Duration,
     /// A name belongs to several machines only if the network is split between them.
     names: BTreeMap<String, Vec<Station>>,
     links: Vec<Link>,
@@ -74,6 +75,10 @@ impl Network {
 
     pub(crate) fn set_latency(&self, latency: Latency) {
         self.state.lock().latency = latency;
+    }
+
+    pub(crate) fn set_steady_delay(&self, delay: Duration) {
+        self.state.lock().steady_delay = delay;
     }
 
     pub(crate) fn set_link_latency(&self, station: Station, latency: Option<Latency>) {
@@ -133,7 +138,8 @@ impl Network {
 
     pub(crate) fn delay(&self, from: Station, to: Station) -> Duration {
         let state = self.state.lock();
-        state.links[from.0].latency.or(state.links[to.0].latency).unwrap_or(state.latency).draw(&self.dice)
+        let latency = state.links[from.0].latency.or(state.links[to.0].latency).unwrap_or(state.latency);
+        state.steady_delay + latency.draw(&self.dice)
     }
 
     pub(crate) fn reset_connections(&self, station: Station, share: f64) {
@@ -195,6 +201,7 @@ impl State {
     fn new() -> Self {
         Self {
             latency: Latency::QUICK,
+            steady_delay: Duration::ZERO,
             names: BTreeMap::new(),
             links: Vec::new(),
             ports: BTreeMap::new(),

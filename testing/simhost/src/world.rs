@@ -132,6 +132,11 @@ impl World {
         self.network.set_latency(latency);
     }
 
+    /// Adds this much to the delay of every message.
+    pub fn set_steady_delay(&self, delay: Duration) {
+        self.network.set_steady_delay(delay);
+    }
+
     /// Holds up all that `from` sends to `to`, until [`Self::mend`] has been called as often.
     pub fn cut(&self, from: &Node, to: &Node) {
         self.network.cut(from.station(), to.station());
