@@ -95,6 +95,16 @@ class Cluster:
         said = subprocess.run([BINARY, "status", "--json", "--timeout=20s"], capture_output=True, check=False).stdout
         return json.loads(said)
 
+    def rows(self, server: str | None = None) -> list[Any]:
+        """The servers that `status` lists, or those of them at one daemon's address."""
+        return [row for row in self.status().get("servers", []) if server in (None, host_of(row["address"]))]
+
+    def refusal(self, *words: str) -> str | None:
+        """Gives an operator's command. Returns its message if it fails."""
+        ended = subprocess.run([BINARY, *words], capture_output=True, check=False, text=True)
+        print(*words, "gives", ended.returncode, ended.stderr.strip())
+        return f"{ended.returncode}: {ended.stderr}" if ended.returncode else None
+
     def wait_until_healthy(self) -> None:
         wait_until("full health", lambda: (status := self.status())["health"] == "ok" and status["voters_whole"])
 

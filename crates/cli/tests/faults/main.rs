@@ -20,6 +20,7 @@ mod mounted {
     mod lost_servers;
     mod many_files;
     mod metadata;
+    mod old_scenes;
     mod open_bugs;
     mod outage;
     mod pacing;

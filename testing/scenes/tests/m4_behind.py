@@ -1,0 +1,8 @@
+"""A voter misses a restore of the others, and returns with a lower term than theirs.
+
+Control: it is restored too.
+"""
+
+import missed_restore
+
+missed_restore.play(is_ahead=False)
