@@ -4,10 +4,12 @@ A second reading of the existing tests that were changed or deleted after `1ce8a
 
 ## Old jobs and lost buffers
 
-| change | why |
+The verdicts are those of a model that wrote none of these.
+
+| change | why, and the verdict |
 |---|---|
-| RQ5's test hands the first client's gaps to the second, on the same machine | A mount now does that. The second client used to be on another machine, which no process can move to. `rq5.py` restarts a real mount. |
-| `a_log_may_abandon_…` demands that `fsync` fails before a failure is abandoned | The old expectation was the bug US2. It still demands that the log can go on, and `known_bug_ct12_…` keeps the old expectation. |
+| RQ5's test hands the first client's gaps to the second, on the same machine | A mount now does that. The second client used to be on another machine, which no process can move to. `rq5.py` restarts a real mount. Sound. |
+| `a_log_may_abandon_…` demands that `fsync` fails before a failure is abandoned | The old expectation was the bug US2. It still demands that the log can go on, and `known_bug_ct12_…` keeps the old expectation. Stricter about lost bytes. Weaker by one failed commit, which is listed as open. |
 | HI5's test also tries a rename and a listing | Stricter. |
 
 ## The cluster's tests
@@ -119,7 +121,7 @@ Each verdict is that of a model which tested the fix and did not write it.
 | change | verdict |
 |---|---|
 | `writers_that_keep_being_killed_under_locks_…` watches the group of chunk 0; the simulated disk's tests open without a sync | As strict |
-| Two tests `an_old_disk_of_the_recovered_voter_…` delete the old copy's `recovery.unused`. That note now keeps it from leading alone (RS1), which is the fault that they stage. | Not yet judged |
+| Two tests `an_old_disk_of_the_recovered_voter_…` delete the old copy's `recovery.unused`. That note now keeps it from leading alone (RS1), which is the fault that they stage. | As strict for a copy that leads alone. The copy as it was, with its note, had lost its test. **Mended**: `…_from_before_its_first_start_…` plays that. |
 | Two tests of warnings read the mount's log; `stdio_writes_a_mib_…` passes `--large-buffers`; `sendfile_to_a_mount_…` lets its source use the kernel | As strict |
 | `…raced_with_a_truncate` sweeps twice as far; `killed_writer` | Stricter |
 | `a_user_who_has_lost_a_lock_file_…` expects a fence; `a_write_in_doubt_holds_up_no_other_file_…` holds its server down earlier; the trash scenes clean up another way | As strict |
@@ -128,21 +130,35 @@ Each verdict is that of a model which tested the fix and did not write it.
 | `…stall_at_the_mounts_own_stat` stalls a shrink | Growth no longer takes a `stat`. |
 | `fallocate_counts_the_trash_as_room_…` | Slightly weaker, and **mended**: the newest entry must survive the write. |
 | `a_backup_has_the_trash_…` discards its hidden entry | Weaker. That entry's expiry is no longer tested, because a shorter time spares existing entries. |
-| The scenes in `scenarios/offers.rs` offer into a hole, since no overwrite is offered (EX14). A late cursor is shown by a frontier, and a low version by a truncate. Two sabotages went with the table of arrivals. | Not yet judged |
-| `staged_fragments_are_kept_while_a_silent_member_…` demanded that none be freed. They are now freed once their file is settled, so it demands that the bytes can be read after a power cut and a loss. | Not yet judged |
-| L4's expected failure played a step that a fence no longer takes. It now interrupts a fence at three steps. The model's `passed=2` begins with m + 1 marks, as a fence now leaves. | Not yet judged |
-| Three tests that count the service's requests (`coherence`, `stragglers`, `failover`) accept one `RaiseFloors` for each `fsync` while a server is down (EX3). | Weaker, by design. Not yet judged |
-| `a_dead_write_that_only_an_unheard_member_knows_…` has the members free their fragments, since no pile is freed unsettled. | Not yet judged |
-| The model's `without-vouching-as-holder` and `without-copied-mark` now pass, because there is a third mark. Their rules stay as margin. | Not yet judged |
-| Drawn seeds need not reach `offer outvoted` or `staged for a fill`. Few of their writes are offers now, and 600 reached those once and never. Two sabotages' scenes demand them. | Weaker. Not yet judged |
-| Three tests of untraced callers demanded `EBUSY` for an append, `ENOLCK` for a lock and a wrong position. They now demand success and the right position. `mounted/blind.rs` demands the two refusals after a pause. | Not yet judged |
-| EX6's scene raced for 120 s when it passed. A test of 12 fresh files replaces it, and also demands every byte. | Not yet judged |
+| The scenes in `scenarios/offers.rs` offer into a hole, since no overwrite is offered (EX14). A late cursor is shown by a frontier, and a low version by a truncate. Two sabotages went with the table of arrivals. | As strict for the design that is left. The checker judges every read as before, and each offer's rule keeps a sabotage. Saved bytes under a dead overwrite have a test of their own. |
+| `staged_fragments_are_kept_while_a_silent_member_…` demanded that none be freed. They are now freed once their file is settled, so it demands that the bytes can be read after a power cut and a loss. | As strict: it now demands the outcome that the old count stood for, under a harsher fault. It also fixes the count at three. |
+| L4's expected failure played a step that a fence no longer takes. It now interrupts a fence at three steps. The model's `passed=2` begins with m + 1 marks, as a fence now leaves. | Stricter: three interruptions and two seeds, with no operator. For `passed=2`, see `without-vouching-as-holder` below. |
+| Three tests that count the service's requests (`coherence`, `stragglers`, `failover`) accept one `RaiseFloors` for each `fsync` while a server is down (EX3). | Weaker than need be: each write had its `fsync`, so a note for each write passed too. **Mended** in `coherence` and `failover`, where reads and writes beside the dead server must send nothing. `failover` demands the exact count. |
+| `a_dead_write_that_only_an_unheard_member_knows_…` has the members free their fragments, since no pile is freed unsettled. | As strict: only the staging changed, and the same two fragments must be freed before the call. |
+| The model's `without-vouching-as-holder` and `without-copied-mark` now pass, because there is a third mark. Their rules stay as margin. | Weaker, since nothing showed that the third mark was the reason. **Mended**: with two marks both fail as before, and the rules together pass (`two-marks-*`). |
+| Drawn seeds need not reach `offer outvoted` or `staged for a fill`. Few of their writes are offers now, and 600 reached those once and never. Two sabotages' scenes demand them. | Weaker for storms, and accepted: each path's scene must catch a sabotage in every `./test`, which it cannot do without reaching the path. |
+| Three tests of untraced callers demanded `EBUSY` for an append, `ENOLCK` for a lock and a wrong position. They now demand success and the right position. `mounted/blind.rs` demands the two refusals after a pause. | Stricter: each demands the right outcome where it took a refusal or a wrong one. |
+| EX6's scene raced for 120 s when it passed. A test of 12 fresh files replaces it, and also demands every byte. | Stricter about the bytes, but it makes 96 appends, where the scene made 100 for each file for 120 s. The bug showed at the first call in five runs of six, so it would be seen. A rarer one is left to the promise check's run `blind`. |
 | KE7's test let the successor store beside the fenced job and ignored the result. Since PG1, two tests demand `SIGBUS` for a mapper that was there first, and `EIO` for a later open. Both still demand that only the successor's stores land. | As strict about the bytes. Weaker about the successor, whose mapping had to work again once the old job closed. That is by design: the two share one page, so the only other outcomes are to land the old stores or to drop the new ones in silence. |
-| `as_root_a_held_write_does_not_return_if_its_mount_is_killed` demanded the writer's death, which was EX9. It now demands `ECONNABORTED`, of a long call too. | Not yet judged |
-| Two tests demanded that a truncate outwait its deadline, which was EX11. They now demand an error by then, success if the servers return in time, and that a committed truncate which failed takes effect before a later write. | Not yet judged |
-| `a_reader_need_not_ask_again_…` gets no extra seed with relays, which get around its cut. Its four seeds are as before. | Not yet judged |
-| The simulator lets a store set a segment aside if a write to it had failed, none had succeeded since, and a sector of it was then spoilt. In seed 190 those two faults took both copies of a batch that was never acknowledged. | Not yet judged |
-| `the_ocean_fails_if_…` writes 4.5 MB, as in US3, instead of 72 MB, at which Open MPI deadlocks. It also demands the example's own message. | Not yet judged |
+| `as_root_a_held_write_does_not_return_if_its_mount_is_killed` demanded the writer's death, which was EX9. It now demands `ECONNABORTED`, of a long call too. | Stricter: a success fails both, and the new one names the error. |
+| Two tests demanded that a truncate outwait its deadline, which was EX11. They now demand an error by then, success if the servers return in time, and that a committed truncate which failed takes effect before a later write. | Sound: the old demand was the bug. The simulated tests bound both sides of the deadline by 10 s, and the order of a later write is new. |
+| `a_reader_need_not_ask_again_…` gets no extra seed with relays, which get around its cut. Its four seeds are as before. | As strict as at `e16078b`. |
+| The simulator lets a store set a segment aside if a write to it had failed, none had succeeded since, and a sector of it was then spoilt. In seed 190 those two faults took both copies of a batch that was never acknowledged. | Sound: it excuses one named file on one server, and only from the check for leaks. It is slightly wide, since it does not ask whether the two faults met in one batch. Every acknowledged byte is still demanded. |
+| `the_ocean_fails_if_…` writes 4.5 MB, as in US3, instead of 72 MB, at which Open MPI deadlocks. It also demands the example's own message. | Stricter about the cause of the failure. Weaker in size: no test now has a write fail before a collective call's last round. The reader did not repeat the deadlock on another file system. |
 | Three tests in `failed_writes.rs` let `fsync` pass after an exact repeat of a failed `write`. The two `one_fsync_fails_whatever_…` now demand an error there (DI7), and a new test demands none after a repeated `pwrite`. The direct test's retry loop demands a failed `fsync` after each failure. | Not yet judged |
 | EX4's expected failure opened the file for writing and wrote nothing. That is now refused, and has a test. The expected failure writes a header first. | Not yet judged |
 | `every_way_to_sync_…` demanded that `dd` without a sync tell the service nothing, but its `close` now must (CR2). A program that keeps the file open makes that case, and `close` is a fourth. The scenes of EX3, CR1 and CR2 have no verdict if their change fails, and accept only the new bytes or `EIO`. RE5's accepts no error at all. | Not yet judged |
+| The model's `without-highest` and `without-cursor-first` turn cursors on, which the code no longer has | They still fail as they should, but for a design that is gone. With vacancy alone the first passes (237 states), because a vacant range holds nothing higher. `without-calm` tests vacancy, and the sabotage `OfferBeneathHigher` a truncate above an offer. |
+| `ct10.py` judges `fsync` together with the bytes, where the first scene judged only the bytes | Sound: the zeros are documented, and the promise is that `sync` fails. But a hang or other wrong bytes passed. **Mended**: it takes only `EIO`, or success with the right bytes. |
+| `ex3.py` passed if its write failed, and on any bytes but the old ones | Weaker than the promise, and **mended**: the write must be confirmed, and the read gives it or `EIO`. |
+| A fixed bug's scene was played again if it gave no verdict, and one pass was enough | Weaker: a script that crashed on the product's error, or hung, was thrown away. **Mended**: only `INCONCLUSIVE` is repeated, and every play that is asked for must pass. |
+| The simulated operator may force voters out beside a stranded old copy (seed 513002214) | Sound: it still gives up only voters that are lost, no repair restores an old copy, and the checker demands every acknowledged change. |
+
+## With lasting faults of the network
+
+Their author judged these, so they need a second reader.
+
+| change | why |
+|---|---|
+| Under delay, the promise check gives a create 60 s in place of 20, and the fault lasts 150 s in place of 45. Reads and writes keep 20 s, with a reader that keeps its file open. | The run had never passed. A lone create by path takes 12 to 14 round trips at delays of 50 and 200 ms, and 19 at 650 ms, which is 25 s. EX12 made none succeed. |
+| `--lasting` demands that some waiting call returns every 60 s, in place of each call | The fault had never been switched on, so no seed had met the limit. Four truncates of one file take turns for 15 s each. No call may fail, and under cuts each still has 20 s. |

@@ -82,20 +82,24 @@ async fn mounted_reads_writes_and_fsync_ask_nothing_of_the_metadata_service() {
     let cluster = launch(Plan::servers(12).mounts(2));
     let before_opening = requests_served(&cluster).await;
     let [writer, reader] = open_on_both_mounts(&cluster);
-    let exercise = |first: u64| {
+    let exercise = |first: u64, syncs: bool| {
         for (turn, offset) in (first..).step_by(3_000_017).take(30).enumerate() {
             let bytes = vec![turn as u8; 100_003];
             writer.write_all_at(&bytes, offset).unwrap();
             assert!(read(&reader, offset, bytes.len()) == bytes);
-            writer.sync_all().unwrap();
+            if syncs {
+                writer.sync_all().unwrap();
+            }
         }
     };
     let before = requests_served(&cluster).await;
     assert_ne!(before, before_opening, "the counters count opens");
-    exercise(0);
+    exercise(0, true);
     assert_eq!(requests_served(&cluster).await, before);
     cluster.kill(Node::Store(11)).unwrap();
-    exercise(50_000);
+    exercise(25_000, false);
+    assert_eq!(requests_served(&cluster).await, before, "with a server down, and no fsync");
+    exercise(50_000, true);
     let mut degraded = requests_served(&cluster).await;
     assert!(degraded.remove("RaiseFloors") <= Some(30), "one at most for each fsync");
     assert_eq!(degraded, before, "with a server down");

@@ -544,6 +544,16 @@ fn recover_while_five_voters_are_off(servers: usize) {
 
 #[test]
 fn an_old_disk_of_the_recovered_voter_serves_nothing_and_is_set_aside() {
+    put_the_recovered_voter_back(false);
+}
+
+#[test]
+fn an_old_disk_of_the_recovered_voter_from_before_its_first_start_is_set_aside_too() {
+    put_the_recovered_voter_back(true);
+}
+
+/// With the note `recovery.unused`, the old copy waits for the servers. Without it, it leads alone.
+fn put_the_recovered_voter_back(is_unused: bool) {
     let cluster = launch(plan(5, "2+2", "1h"));
     let (home, saved) = (cluster.home(META), cluster.home(META).with_extension("saved"));
     let backup = back_up(&cluster);
@@ -557,8 +567,9 @@ fn an_old_disk_of_the_recovered_voter_serves_nothing_and_is_set_aside() {
     cluster.kill_all(daemons(5)).unwrap();
     fs::remove_dir_all(&home).unwrap();
     fs::rename(&saved, &home).unwrap();
-    // With this note the old copy would wait for the servers, and never lead.
-    fs::remove_file(home.join("recovery.unused")).unwrap();
+    if !is_unused {
+        fs::remove_file(home.join("recovery.unused")).unwrap();
+    }
     cluster.disguise_copy(META).unwrap();
     cluster.start(META).unwrap();
     // What must not happen gives no condition to wait for. A lone voter waits 10 s for others.

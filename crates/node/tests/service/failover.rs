@@ -211,7 +211,10 @@ fn requests_are_counted_by_kind_and_an_open_file_causes_none_but_for_an_fsync_wi
                 site.power_off("s4");
             }
             let (offset, bytes) = (round * 47_008, [round as u8; 47_008]);
+            let before_write = counters().await;
             file.write_all(offset, &bytes).await.unwrap();
+            assert_eq!(file.read(offset, bytes.len()).await.unwrap(), bytes[..]);
+            assert_eq!(counters().await, before_write, "only an fsync may send a note");
             file.sync().await.unwrap();
             assert_eq!(file.read(offset, bytes.len()).await.unwrap(), bytes[..]);
         }

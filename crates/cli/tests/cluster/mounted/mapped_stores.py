@@ -17,6 +17,7 @@ PR_SET_PDEATHSIG = 1
 libc = ctypes.CDLL(None, use_errno=True)
 libc.mmap.restype, libc.mmap.argtypes = ctypes.c_long, [ctypes.c_long] * 6
 libc.msync.argtypes, libc.munmap.argtypes = [ctypes.c_long] * 3, [ctypes.c_long] * 2
+libc.write.argtypes = [ctypes.c_long] * 3
 
 
 def start(work, *arguments):
@@ -68,7 +69,7 @@ def create(path, data):
 
 def beside_records(here, there, call):
     """One mount counts in the file's first byte and makes the call, while the other adds records."""
-    for nth in range(3 if call == "utime" else 5):
+    for nth in range({"stat": 30, "link": 10, "utime": 3}[call]):
         path, writer = f"{here}{nth}", create(f"{there}{nth}", b"\0")
         page = mmap.mmap(os.open(path, os.O_RDWR), 1)
 
@@ -115,6 +116,27 @@ def copy_into(here, there):
             time.sleep(0.0002)
         page.flush()
     assert os.pread(os.open(there, os.O_RDONLY), 4000, 0) == b"s" * 3000 + b"c" * 1000, "a copy has dropped stores"
+
+
+def mapped_again(here: str, there: str) -> None:
+    """The file is closed and mapped again while it grows. A call gives EFAULT where a touch would give SIGBUS."""
+    writer, size, room = create(there, b"x" * 256 * PAGE), memoryview(mmap.mmap(-1, 16)).cast("q"), 1 << 32
+    sink = os.memfd_create("sink")
+
+    def grow():
+        if not size[1]:
+            os.write(writer, b"x" * PAGE)
+            size[0] = os.lseek(writer, 0, os.SEEK_CUR)
+    with repeating(grow):
+        for _ in range(150):
+            size[1], file = 0, os.open(here, os.O_RDONLY)
+            address = libc.mmap(0, room, mmap.PROT_READ, mmap.MAP_SHARED, file, 0)
+            assert libc.write(sink, address, 1) == 1
+            size[1] = 1
+            assert libc.write(sink, address + size[0] - 1, 1) == 1, "a mapping cannot reach a write that has returned"
+            libc.munmap(address, room)
+            os.close(file)
+            time.sleep(0.02)
 
 
 def beside_truncate(here, there, call):

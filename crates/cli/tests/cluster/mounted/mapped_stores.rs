@@ -94,6 +94,11 @@ fn a_truncate_that_returns_late_takes_nothing_from_later_writes_and_stores() {
     ["truncate", "open"].into_iter().for_each(|call| play("beside_truncate", Some(call)));
 }
 
+#[test]
+fn a_file_that_keeps_being_mapped_again_as_it_grows_shows_every_write() {
+    play("mapped_again", None);
+}
+
 /// The file is closed while the mount is still trying to measure it, and its watch lapses before the next open.
 #[test]
 fn a_file_that_is_mapped_again_follows_its_growth_again() {

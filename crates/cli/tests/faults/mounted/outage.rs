@@ -51,8 +51,16 @@ fn every_write_that_returned_survives_a_power_cut_from_which_a_server_never_retu
 
 #[test]
 fn with_too_many_servers_down_calls_fail_at_the_deadline() -> Result<()> {
-    // Three servers tell a size only if they trust their clocks. Without one, the truncate would fail before it began.
-    let plan = Plan { store_flags: vec!["--trust-clocks".into()], ..with_deadline("3s") };
+    calls_fail_at_the_deadline(with_deadline("3s"))
+}
+
+/// Three servers then tell a size, so the truncate gets as far as its bar.
+#[test]
+fn with_too_many_servers_down_calls_fail_at_the_deadline_if_clocks_are_trusted() -> Result<()> {
+    calls_fail_at_the_deadline(Plan { store_flags: vec!["--trust-clocks".into()], ..with_deadline("3s") })
+}
+
+fn calls_fail_at_the_deadline(plan: Plan) -> Result<()> {
     let mut trial = Trial::start(binary(), plan, PLAIN)?;
     let down = too_many(&trial)?;
     Job::new(&mut trial, 16)?.checkpoint("checkpoint")?;

@@ -86,6 +86,12 @@ fn threads_and_forked_children_that_share_a_position_never_overlap() {
     play("shared_position");
 }
 
+/// Only writes that meet at a position go through the kernel.
+#[test]
+fn threads_and_forked_children_that_take_turns_at_a_position_go_around_the_mount() {
+    play_around_the_mount("shared_position_in_turn", 10 * CHATTER);
+}
+
 #[test]
 fn the_position_survives_dup_and_exec() {
     play_around_the_mount("dup_and_exec", CHATTER);

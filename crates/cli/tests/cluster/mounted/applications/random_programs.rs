@@ -8,7 +8,7 @@ use super::Site;
 use super::failed_writes::Account;
 
 /// `SEEDS=1000` tries more.
-const SEEDS: u64 = 8;
+const SEEDS: u64 = 12;
 
 #[test]
 fn random_programs_are_told_the_same_and_leave_the_same_with_and_without_run() {

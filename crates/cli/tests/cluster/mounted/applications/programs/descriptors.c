@@ -113,6 +113,17 @@ static void shared_position(void) {
     expect_letters(2 * WRITERS);
 }
 
+static void shared_position_in_turn(void) {
+    for (intptr_t each = 0; each < WRITERS; each++) {
+        pthread_t thread;
+        EXPECT(pthread_create(&thread, NULL, write_own_letter, (void *)('a' + each)) == 0);
+        pthread_join(thread, NULL);
+        if (fork() == 0) exit(write_own_letter((void *)('a' + WRITERS + each)) != NULL);
+        await_child();
+    }
+    expect_letters(2 * WRITERS);
+}
+
 enum { WORDS = 12500, PIECES = 60 };
 static _Atomic int times_read[PIECES * WORDS], all_written;
 
@@ -466,6 +477,7 @@ int main(int count, char **given) {
     SCENE(every_call);
     SCENE(end_of_file);
     SCENE(shared_position);
+    SCENE(shared_position_in_turn);
     SCENE(appends);
     SCENE(position_after_appends);
     SCENE(dup_and_exec);
