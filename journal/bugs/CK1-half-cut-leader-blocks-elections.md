@@ -14,7 +14,7 @@ The leader's tenure ended, but its Raft heartbeats went on. A voter that hears a
 
 ## Fix
 
-A leader that cannot begin a tenure pauses its heartbeats by turns (`consensus/src/make_way.rs`). It must also resume them, because its log may be the only one that can win.
+A leader that cannot begin a tenure pauses its heartbeats and its replication by turns (`consensus/src/make_way.rs`). It must also resume them, because its log may be the only one that can win.
 The turns grow with the network's round trip, and a leader that a majority still answers does not pause.
 
 ## Test
@@ -24,4 +24,4 @@ On real processes it is the fault `leader-half`, in the promise check's run `net
 
 ## Cost
 
-Names still pause during such a cut, for under 20 s in the test.
+Names still pause during such a cut, for under 20 s in the test. A majority that returns during a pause must elect a leader, or wait up to 4.4 s for this one.

@@ -23,7 +23,7 @@ Counting each empty answer as a miss would also have worked. But those are commo
 
 ## Test
 
-`truncates_to_several_lengths_all_succeed_on_a_slow_network`, in `node/tests/service/late_truncates.rs`, and `every_call_succeeds_while_all_messages_are_late`.
+`truncates_to_several_lengths_all_succeed_on_a_slow_network`, in `node/tests/service/late_truncates.rs`, and `every_call_succeeds_while_messages_are_late`.
 
 ## Cost
 

@@ -254,7 +254,7 @@ async fn hold(
     let (number, ()) = tokio::select! {
         biased;
         begun = join(begin(raft, network.host.random()), sleep(READ_LEASE_WAIT)) => begun,
-        never = make_way(raft, || silence(network)) => match never {},
+        never = make_way(raft, network, || silence(network)) => match never {},
     };
     let muster = || Muster::new(network.clone(), engine.clone(), vote);
     let spell = Spell {

@@ -75,6 +75,8 @@ pub(crate) struct Network {
     pub proof: Arc<Proof>,
     /// Whether a voter with a better log has answered since this one last stood.
     pub is_outranked: Arc<AtomicBool>,
+    /// Whether this leader keeps silent for now: see [`crate::make_way`].
+    pub is_making_way: Arc<AtomicBool>,
     pub round_trips: Arc<RoundTrips>,
     /// This voter's latest.
     election: Arc<Mutex<Option<Arc<Election>>>>,
@@ -102,6 +104,7 @@ impl Network {
             engine: engine.clone(),
             proof: Arc::new(proof),
             is_outranked: Arc::default(),
+            is_making_way: Arc::default(),
             round_trips: Arc::default(),
             election: Arc::default(),
             diverged: Arc::default(),
@@ -250,6 +253,9 @@ impl Peer {
         request: AppendEntriesRequest<Types>,
     ) -> Result<StreamAppendResult<Types>, Silence> {
         let (network, sent) = (&self.network, request.vote);
+        if network.is_making_way.load(Relaxed) {
+            return Err(Silence::failed("this leader has no majority, and makes way for another"));
+        }
         if !network.has_diverged(self.id, sent) {
             match self.offer(request.clone()).await {
                 Err(Silence::Unproven | Silence::Contradicts) => {}

@@ -32,6 +32,8 @@ pub(crate) enum LastingFault {
     NarrowLeader,
     /// One storage server's routes do.
     NarrowServer,
+    /// The leader's link gets slower for a minute, until a round trip takes 3.4 s.
+    FadingLeader,
     /// Every message takes 650 ms more.
     SteadyDelay,
     /// Every message takes up to a second.
@@ -42,7 +44,7 @@ use LastingFault::*;
 
 const CUTS: [LastingFault; 4] = [FirewalledLeader, MuteLeader, DeafLeader, HalfCutLeader];
 const LOST_PACKETS: [LastingFault; 2] = [NarrowLeader, NarrowServer];
-const DELAYS: [LastingFault; 2] = [SteadyDelay, RandomDelay];
+const DELAYS: [LastingFault; 3] = [FadingLeader, SteadyDelay, RandomDelay];
 
 impl Plan {
     /// A cluster with the shipped settings, whose network has one lasting fault.
@@ -88,6 +90,7 @@ pub(crate) async fn endure(
             NarrowLeader | NarrowServer => {
                 peers.iter().for_each(|peer| world.set_narrow(victim, peer, is_on))
             }
+            FadingLeader => victim.set_link_delay(Duration::ZERO),
             SteadyDelay => world.set_steady_delay(Duration::from_millis(if is_on { 650 } else { 0 })),
             RandomDelay if is_on => world.set_latency(Latency { usual: 1000, ..Latency::QUICK }),
             RandomDelay => world.set_latency(cluster.plan.latency),
@@ -95,6 +98,10 @@ pub(crate) async fn endure(
     };
     tracing::debug!(?peers, "{fault:?} strikes {victim:?}");
     set(true);
+    for millis in (0..=1700).step_by(25).filter(|_| fault == FadingLeader) {
+        victim.set_link_delay(Duration::from_millis(millis));
+        sleep(Duration::from_secs(1)).await;
+    }
     for _ in 0..BURSTS {
         workload.burst();
         sleep(BURST_EVERY).await;
@@ -130,7 +137,7 @@ mod tests {
     }
 
     #[test]
-    fn every_call_succeeds_while_all_messages_are_late() {
+    fn every_call_succeeds_while_messages_are_late() {
         endures(&DELAYS);
     }
 }

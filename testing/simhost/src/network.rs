@@ -54,6 +54,7 @@ struct Link {
     powered: bool,
     is_firewalled: bool,
     latency: Option<Latency>,
+    delay: Duration,
 }
 
 impl Network {
@@ -64,7 +65,7 @@ impl Network {
     pub(crate) fn attach(&self, name: &str) -> Station {
         let mut state = self.state.lock();
         let station = Station(state.links.len());
-        state.links.push(Link { powered: true, is_firewalled: false, latency: None });
+        state.links.push(Link { powered: true, is_firewalled: false, latency: None, delay: Duration::ZERO });
         state.names.insert(name.to_owned(), vec![station]);
         station
     }
@@ -83,6 +84,10 @@ impl Network {
 
     pub(crate) fn set_link_latency(&self, station: Station, latency: Option<Latency>) {
         self.state.lock().links[station.0].latency = latency;
+    }
+
+    pub(crate) fn set_link_delay(&self, station: Station, delay: Duration) {
+        self.state.lock().links[station.0].delay = delay;
     }
 
     pub(crate) fn set_powered(&self, station: Station, powered: bool) {
@@ -139,7 +144,9 @@ impl Network {
     pub(crate) fn delay(&self, from: Station, to: Station) -> Duration {
         let state = self.state.lock();
         let latency = state.links[from.0].latency.or(state.links[to.0].latency).unwrap_or(state.latency);
-        state.steady_delay + latency.draw(&self.dice)
+        let of_links =
+            if from == to { Duration::ZERO } else { state.links[from.0].delay + state.links[to.0].delay };
+        state.steady_delay + of_links + latency.draw(&self.dice)
     }
 
     pub(crate) fn reset_connections(&self, station: Station, share: f64) {

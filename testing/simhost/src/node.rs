@@ -241,6 +241,11 @@ impl Node {
         self.0.network.set_link_latency(self.0.station, latency);
     }
 
+    /// Adds this much to the delay of every message between it and another machine.
+    pub fn set_link_delay(&self, delay: Duration) {
+        self.0.network.set_link_delay(self.0.station, delay);
+    }
+
     /// Puts its wall clock ahead of the truth, or behind.
     pub fn set_clock_error(&self, millis: i64) {
         self.0.state.lock().clock_error_ms = millis;

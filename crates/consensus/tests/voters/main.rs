@@ -90,6 +90,21 @@ fn a_slow_network_keeps_its_leader_and_replaces_a_lost_one() {
     }
 }
 
+/// RD5. The followers' patience has grown with the round trip, and the leader's calls still reach them.
+#[test]
+fn a_leader_whose_link_slowly_becomes_too_slow_is_replaced() {
+    scenario(6, async |cluster| {
+        let (leader, tenure) = cluster.leader().await;
+        for millis in (0..=1700).step_by(20) {
+            cluster.machines[leader].set_link_delay(seconds(millis) / 1000);
+            // It has entries to send again, and not only heartbeats.
+            _ = tokio::join!(timeout(seconds(1), append(&tenure, 0)), sleep(seconds(1)));
+        }
+        timeout(seconds(30), cluster.append(1)).await.expect("nobody leads");
+        assert_ne!(cluster.leader().await.0, leader);
+    });
+}
+
 #[test]
 fn a_leader_that_is_cut_off_answers_nothing() {
     scenario(6, async |cluster| {
