@@ -145,8 +145,8 @@ Each verdict is that of a model which tested the fix and did not write it.
 | `a_reader_need_not_ask_again_…` gets no extra seed with relays, which get around its cut. Its four seeds are as before. | As strict as at `e16078b`. |
 | The simulator lets a store set a segment aside if a write to it had failed, none had succeeded since, and a sector of it was then spoilt. In seed 190 those two faults took both copies of a batch that was never acknowledged. | Sound: it excuses one named file on one server, and only from the check for leaks. It is slightly wide, since it does not ask whether the two faults met in one batch. Every acknowledged byte is still demanded. |
 | `the_ocean_fails_if_…` writes 4.5 MB, as in US3, instead of 72 MB, at which Open MPI deadlocks. It also demands the example's own message. | Stricter about the cause of the failure. Weaker in size: no test now has a write fail before a collective call's last round. The reader did not repeat the deadlock on another file system. |
-| Three tests in `failed_writes.rs` let `fsync` pass after an exact repeat of a failed `write`. The two `one_fsync_fails_whatever_…` now demand an error there (DI7), and a new test demands none after a repeated `pwrite`. The direct test's retry loop demands a failed `fsync` after each failure. | Not yet judged |
-| EX4's expected failure opened the file for writing and wrote nothing. That is now refused, and has a test. The expected failure writes a header first. | Not yet judged |
+| Three tests in `failed_writes.rs` let `fsync` pass after an exact repeat of a failed `write`. The two `one_fsync_fails_whatever_…` now demand an error there (DI7), and a new test demands none after a repeated `pwrite`. The direct test's retry loop demands a failed `fsync` after each failure. | Stricter about hidden losses. Weaker by one needless error after a true retry, which is DI7's cost. The tests of the comparison went with it. |
+| EX4's expected failure opened the file for writing and wrote nothing. That is now refused, and has a test. The expected failure writes a header first. | Sound: the old case is now a passing test, and the new one is what is left of the bug. |
 | `every_way_to_sync_…` demanded that `dd` without a sync tell the service nothing, but its `close` now must (CR2). A program that keeps the file open makes that case, and `close` is a fourth. The scenes of EX3, CR1 and CR2 have no verdict if their change fails, and accept only the new bytes or `EIO`. RE5's accepts no error at all. | Not yet judged |
 | The model's `without-highest` and `without-cursor-first` turn cursors on, which the code no longer has | They still fail as they should, but for a design that is gone. With vacancy alone the first passes (237 states), because a vacant range holds nothing higher. `without-calm` tests vacancy, and the sabotage `OfferBeneathHigher` a truncate above an offer. |
 | `ct10.py` judges `fsync` together with the bytes, where the first scene judged only the bytes | Sound: the zeros are documented, and the promise is that `sync` fails. But a hang or other wrong bytes passed. **Mended**: it takes only `EIO`, or success with the right bytes. |
