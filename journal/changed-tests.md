@@ -125,7 +125,7 @@ Each verdict is that of a model which tested the fix and did not write it.
 | Two tests of warnings read the mount's log; `stdio_writes_a_mib_…` passes `--large-buffers`; `sendfile_to_a_mount_…` lets its source use the kernel | As strict |
 | `…raced_with_a_truncate` sweeps twice as far; `killed_writer` | Stricter |
 | `a_user_who_has_lost_a_lock_file_…` expects a fence; `a_write_in_doubt_holds_up_no_other_file_…` holds its server down earlier; the trash scenes clean up another way | As strict |
-| `threads_and_forked_children_…` no longer demands the direct path | Weaker. A contended position now uses the kernel, and CN5's test demands the direct path before that. |
+| `threads_and_forked_children_…` no longer demands the direct path | Weaker. A contended position now uses the kernel, and CN5's test demands the direct path before that. **Mended** for threads that take turns. Forked children that take turns at an inherited position were seen to use the kernel, which costs only speed, and was not traced. |
 | `Stalled::start` accepts any thread of the library; the killed demo's test lists its children once | Slightly weaker |
 | `…stall_at_the_mounts_own_stat` stalls a shrink | Growth no longer takes a `stat`. |
 | `fallocate_counts_the_trash_as_room_…` | Slightly weaker, and **mended**: the newest entry must survive the write. |

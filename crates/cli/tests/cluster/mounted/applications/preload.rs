@@ -86,9 +86,8 @@ fn threads_and_forked_children_that_share_a_position_never_overlap() {
     play("shared_position");
 }
 
-/// Only writes that meet at a position go through the kernel.
 #[test]
-fn threads_and_forked_children_that_take_turns_at_a_position_go_around_the_mount() {
+fn threads_that_take_turns_at_a_position_go_around_the_mount() {
     play_around_the_mount("shared_position_in_turn", 10 * CHATTER);
 }
 

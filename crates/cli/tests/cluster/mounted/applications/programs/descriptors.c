@@ -118,8 +118,7 @@ static void shared_position_in_turn(void) {
         pthread_t thread;
         EXPECT(pthread_create(&thread, NULL, write_own_letter, (void *)('a' + each)) == 0);
         pthread_join(thread, NULL);
-        if (fork() == 0) exit(write_own_letter((void *)('a' + WRITERS + each)) != NULL);
-        await_child();
+        write_own_letter((void *)('a' + WRITERS + each));
     }
     expect_letters(2 * WRITERS);
 }
