@@ -266,7 +266,7 @@ fn truncates_to_several_lengths_all_succeed_on_a_slow_network() {
         let clients = [&scene.client, &third, &fourth];
         let truncates = (1..).zip(clients).map(|(size, client)| client.truncate(file, size));
         timeout(seconds(120), try_join_all(truncates)).await.expect("they starve one another").unwrap();
-        assert_eq!(site.world.count_rare("bar lifted unused"), 0);
+        assert_eq!(site.world.count_rare("bar complete"), 3, "a bar was wasted");
     });
 }
 
