@@ -147,7 +147,7 @@ Each verdict is that of a model which tested the fix and did not write it.
 | `the_ocean_fails_if_…` writes 4.5 MB, as in US3, instead of 72 MB, at which Open MPI deadlocks. It also demands the example's own message. | Stricter about the cause of the failure. Weaker in size: no test now has a write fail before a collective call's last round. The reader did not repeat the deadlock on another file system. |
 | Three tests in `failed_writes.rs` let `fsync` pass after an exact repeat of a failed `write`. The two `one_fsync_fails_whatever_…` now demand an error there (DI7), and a new test demands none after a repeated `pwrite`. The direct test's retry loop demands a failed `fsync` after each failure. | Stricter about hidden losses. Weaker by one needless error after a true retry, which is DI7's cost. The tests of the comparison went with it. |
 | EX4's expected failure opened the file for writing and wrote nothing. That is now refused, and has a test. The expected failure writes a header first. | Sound: the old case is now a passing test, and the new one is what is left of the bug. |
-| `every_way_to_sync_…` demanded that `dd` without a sync tell the service nothing, but its `close` now must (CR2). A program that keeps the file open makes that case, and `close` is a fourth. The scenes of EX3, CR1 and CR2 have no verdict if their change fails, and accept only the new bytes or `EIO`. RE5's accepts no error at all. | Not yet judged |
+| `every_way_to_sync_…` demanded that `dd` without a sync tell the service nothing, but its `close` now must (CR2). A program that keeps the file open makes that case, and `close` is a fourth. The scenes of EX3, CR1 and CR2 have no verdict if their change fails, and accept only the new bytes or `EIO`. RE5's accepts no error at all. | As strict: a write with no sync must still send nothing. The scenes are stricter. |
 | The model's `without-highest` and `without-cursor-first` turn cursors on, which the code no longer has | They still fail as they should, but for a design that is gone. With vacancy alone the first passes (237 states), because a vacant range holds nothing higher. `without-calm` tests vacancy, and the sabotage `OfferBeneathHigher` a truncate above an offer. |
 | `ct10.py` judges `fsync` together with the bytes, where the first scene judged only the bytes | Sound: the zeros are documented, and the promise is that `sync` fails. But a hang or other wrong bytes passed. **Mended**: it takes only `EIO`, or success with the right bytes. |
 | `ex3.py` passed if its write failed, and on any bytes but the old ones | Weaker than the promise, and **mended**: the write must be confirmed, and the read gives it or `EIO`. |

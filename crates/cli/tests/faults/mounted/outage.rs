@@ -65,7 +65,10 @@ fn calls_fail_at_the_deadline(plan: Plan) -> Result<()> {
     let down = too_many(&trial)?;
     Job::new(&mut trial, 16)?.checkpoint("checkpoint")?;
     let (mut user, mut truncater) = (trial.recorder(0)?, trial.recorder(1)?);
-    let (used, truncated) = (user.open("checkpoint")?.unwrap(), truncater.create("short", true)?.unwrap());
+    let (used, truncated) = (
+        user.open("checkpoint")?.expect("all is well"),
+        truncater.create("short", true)?.expect("all is well"),
+    );
     succeeded(truncater.write(&truncated, 0, 1000)?)?;
 
     trial.excusing_errors(|trial| {
@@ -75,7 +78,7 @@ fn calls_fail_at_the_deadline(plan: Plan) -> Result<()> {
             let outcomes = [user.read(&used, 0, MIB)?, user.write(&used, 0, MIB)?];
             let ended = wait_until("the truncate's end", || Ok(truncate.is_finished()));
             down.into_iter().try_for_each(|node| trial.cluster.start(node))?;
-            let truncate = truncate.join().unwrap()?;
+            let truncate = truncate.join().expect("it does not panic")?;
             assert!(outcomes.iter().chain([&truncate]).all(is_eio), "{outcomes:?}, {truncate:?}");
             anyhow::Ok(ended?)
         })?;
