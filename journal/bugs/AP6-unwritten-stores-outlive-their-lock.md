@@ -14,7 +14,7 @@ Any `fsync` repeated [unwritten stores](US7-full-cluster-ruins-sqlite.md), and a
 
 ## Fix
 
-Stores that failed while the node had an exclusive lock on the file are repeated only until such a lock is given up. After that `fsync` gives `EIO`. They stay in the mapping, and go with the page's next write-back, which takes a new store.
+Stores that failed while the node had an exclusive lock on the file are repeated only until such a lock is given up. After that `fsync` gives `EIO`. They stay in the mapping. At first they went with the page's next write-back, which was [MP7](MP7-neighbouring-store-carries-old-ones.md).
 
 To repeat them at the unlock would make each of SQLite's unlocks wait on a full cluster, and would settle nothing if it failed. To drop them would give SQLite `SIGBUS`.
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use layout::Piece;
-use protocol::{Generation, Truncation, Version, WriterId};
+use protocol::{Generation, Timestamp, Truncation, Version, WriterId};
 
 use crate::{File, Result};
 
@@ -11,12 +11,14 @@ use crate::{File, Result};
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Moment {
     pub(super) generation: Generation,
-    /// No earlier write of this client's has a higher counter. Others' writes compare by their clocks.
+    /// No earlier write of this client's has a higher counter.
     pub(super) counter: u64,
+    /// By the servers' clocks, which date every client's writes.
+    pub(super) time: Timestamp,
 }
 
 impl Moment {
-    /// The same moment for truncates, and a later one for writes.
+    /// The same moment for others' changes, and a later one for this client's writes.
     pub fn until(self, end: Self) -> Self {
         Self { counter: end.counter, ..self }
     }
@@ -25,15 +27,19 @@ impl Moment {
 /// The truncates that cover any of a range, and the writes that its bytes are from. Compacted writes are left out.
 pub struct Changes {
     cuts: Vec<Truncation>,
-    writes: Vec<(Range<u64>, Version)>,
+    writes: Vec<((Range<u64>, Version), Timestamp)>,
     own: WriterId,
 }
 
 impl Changes {
     /// The bytes that truncates or this client's own writes have replaced since then.
     pub fn replaced_since(&self, moment: Moment) -> impl Iterator<Item = Range<u64>> {
-        let cuts = self.cuts.iter().filter(move |cut| cut.generation > moment.generation);
-        cuts.map(|cut| cut.from..u64::MAX).chain(self.written_since(moment, true))
+        self.cut_off_since(moment).chain(self.written_since(moment, true))
+    }
+
+    /// The same for truncates alone.
+    pub fn cut_off_since(&self, moment: Moment) -> impl Iterator<Item = Range<u64>> {
+        self.cuts.iter().filter(move |cut| cut.generation > moment.generation).map(|cut| cut.from..u64::MAX)
     }
 
     /// The bytes that other clients have written since then.
@@ -42,10 +48,12 @@ impl Changes {
     }
 
     fn written_since(&self, moment: Moment, is_own: bool) -> impl Iterator<Item = Range<u64>> {
-        let is_such = move |version: &Version| {
-            version.counter > moment.counter && (version.writer == self.own) == is_own
+        let is_such = move |version: &Version, time: &Timestamp| match version.writer == self.own {
+            true => is_own && version.counter > moment.counter,
+            false => !is_own && time.shown() > moment.time,
         };
-        self.writes.iter().filter(move |(_, version)| is_such(version)).map(|(range, _)| range.clone())
+        let writes = self.writes.iter().filter(move |((_, version), time)| is_such(version, time));
+        writes.map(|((range, _), _)| range.clone())
     }
 }
 
@@ -54,7 +62,8 @@ impl File {
     pub async fn changes_in(&self, range: Range<u64>) -> Result<Changes> {
         let mut changes = Changes { cuts: Vec::new(), writes: Vec::new(), own: self.writer() };
         for piece in self.layout().pieces(range) {
-            changes.writes.extend(self.origins(&piece).await?);
+            let (_, coverage) = self.read_with_origins(&piece).await?;
+            changes.writes.extend(coverage.origins.into_iter().zip(coverage.times));
             // Only the first group is sure to have every cut.
             let piece = Piece { group: self.layout().first_group(), ..piece };
             changes.cuts.extend(self.read_with_origins(&piece).await?.1.cuts);

@@ -64,6 +64,8 @@ pub(crate) struct Coverage {
     pub(crate) origins: Vec<(Range<u64>, Version)>,
     /// With the same option, the file offsets of each hole, in order.
     pub(crate) each_hole: Vec<Range<u64>>,
+    /// With the same option, the time of each of the origins.
+    pub(crate) times: Vec<Timestamp>,
     /// With the same option, the cuts that cover any byte.
     pub(crate) cuts: Vec<protocol::Truncation>,
 }
@@ -460,6 +462,7 @@ impl Reading<'_> {
             if self.options.lists_origins && !source.header.compacted {
                 let spans = source.spans.iter().map(|span| in_file(span.start)..in_file(span.end));
                 coverage.origins.extend(spans.map(|span| (span, source.header.version)));
+                coverage.times.resize(coverage.origins.len(), source.header.time);
             }
         }
         for hole in holes.take(&(start..plan.end)) {

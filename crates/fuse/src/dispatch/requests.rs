@@ -469,6 +469,7 @@ impl Filesystem for Dispatcher {
         reply: ReplyEmpty,
     ) {
         if file != EVENT_FILE {
+            let _entered = self.runtime.enter();
             self.volume.release(node, file);
         }
         reply.ok();

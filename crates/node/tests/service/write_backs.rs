@@ -150,3 +150,20 @@ fn nor_do_they_hide_an_append_that_is_held_up_while_the_file_is_lengthened() {
         assert_eq!(file.read(place, 2).await.unwrap(), b"sa"[..]);
     });
 }
+
+#[test]
+fn other_nodes_writes_are_dated_rightly_whatever_their_clocks_say() {
+    scenario(async |site| {
+        let (_mapper, file, _) = start(site).await;
+        site.world.node("ahead").set_clock_error(120_000);
+        site.world.node("behind").set_clock_error(-120_000);
+        let (ahead, behind) = (site.client("ahead").await, site.client("behind").await);
+        open(&ahead).await.write(0, b"early").await.unwrap();
+        sleep(seconds(3)).await;
+        let moment = file.moment();
+        sleep(seconds(3)).await;
+        open(&behind).await.write(50, b"late").await.unwrap();
+        let changes = file.changes_in(0..100).await.unwrap();
+        assert_eq!(Vec::from_iter(changes.written_by_others_since(moment).flatten()), [50, 51, 52, 53]);
+    });
+}

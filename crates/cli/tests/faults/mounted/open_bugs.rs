@@ -354,6 +354,32 @@ fn as_root_unwritten_stores_are_not_repeated_under_the_next_holders_lock() {
 }
 
 #[test]
+fn as_root_a_mount_outlives_the_last_close_of_unwritten_stores() {
+    play_up_to(1, "MP1");
+}
+
+#[test]
+#[should_panic(expected = "MP2: ")]
+fn known_bug_mp2_as_root_interleaved_stores_outlast_an_outage() {
+    play("MP2");
+}
+
+#[test]
+fn as_root_a_truncate_ends_the_loss_of_a_mapped_page() {
+    play_up_to(1, "MP3");
+}
+
+#[test]
+fn as_root_unwritten_stores_never_land_over_a_write_made_while_they_failed() {
+    play_up_to(1, "MP6");
+}
+
+#[test]
+fn as_root_a_neighbouring_store_carries_none_that_has_outlived_its_lock() {
+    play_up_to(1, "MP7");
+}
+
+#[test]
 fn as_root_an_earlier_runs_stores_do_not_land_through_a_neighbours_mapping() {
     play_up_to(1, "CT7");
 }

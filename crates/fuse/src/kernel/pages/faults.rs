@@ -77,7 +77,7 @@ impl Fault {
                 }
             }
             if let Ok(bytes) = &read
-                && !pages.state.lock().unwritten.pages_in(range.clone()).0.is_empty()
+                && pages.state.lock().unwritten.concerns(&range)
             {
                 let mut restored = bytes.to_vec();
                 let laid = pages.lay_stores_over(&file.handle, range.clone(), &mut restored).await;

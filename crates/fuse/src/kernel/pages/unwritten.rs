@@ -26,7 +26,9 @@ static ROOM: Semaphore = Semaphore::const_new(2 * FILE_MAX);
 #[derive(Default)]
 pub(super) struct Unwritten {
     pages: BTreeMap<u64, Page>,
-    lost: Runs,
+    pub(super) lost: Runs,
+    /// When the last write-back that failed began. No lost page has a later store.
+    pub(super) last_failure: Moment,
     cause: Option<Failure>,
 }
 
@@ -75,7 +77,7 @@ impl Unwritten {
                     continue;
                 }
             };
-            page.since = since;
+            page.since = Since { lock_turn: page.since.lock_turn.or(since.lock_turn), ..since };
             for ((store, &new), &old) in page.stores.iter_mut().zip(bytes).zip(twin.unwrap_or(bytes)) {
                 if new != old || twin.is_none() {
                     store.get_or_insert(Store { old, new }).new = new;
@@ -153,6 +155,11 @@ impl Unwritten {
         self.pages
             .range(range)
             .any(|(_, page)| page.since.lock_turn.is_some_and(|then| Some(then) != lock_turn))
+    }
+
+    /// Whether any of these pages has stores, or has lost some.
+    pub(super) fn concerns(&self, range: &Range<u64>) -> bool {
+        self.is_lost(range) || self.pages.range(range.clone()).next().is_some()
     }
 
     pub(super) fn is_lost(&self, range: &Range<u64>) -> bool {

@@ -58,6 +58,7 @@ impl Mappings {
     ) -> Result<()> {
         let range = offset..offset + pages.len() as u64;
         self.admit_write_back(file.node(), storers(), &range).await?;
+        self.pages(file.node()).map_or(Ok(()), |it| it.check_lock_kept(&file.handle, range.clone()))?;
         let state = self.write_backs(file.node()).unwrap_or_default();
         let (turn, others) = (state.turn.read().await, handles(&storers()));
         let written = match self.has_twins {
@@ -130,6 +131,7 @@ impl Mappings {
         });
         let twin = if self.has_twins { swap.await.map(Some) } else { Ok(None) };
         let mut state = pages.state.lock();
+        state.unwritten.last_failure = began;
         match twin {
             Ok(twin) => state.unwritten.keep(offset, &bytes, twin.as_deref(), since, failure),
             Err(_) => state.unwritten.lose(range.clone(), failure),
@@ -148,6 +150,10 @@ impl Mappings {
         storers: impl Fn() -> Vec<Arc<OpenFile>>,
     ) -> Result<()> {
         let (Some(pages), Some(state)) = (self.pages(node), self.write_backs(node)) else { return Ok(()) };
+        let last_lost = pages.state.lock().unwritten.lost.iter().last();
+        if let Some((lost, file)) = last_lost.zip(storers().pop()) {
+            pages.lay_stores_over(&file.handle, lost.end - 1..lost.end, &mut []).await?;
+        }
         let due = pages.state.lock().unwritten.pages_in(0..u64::MAX);
         for (start, end) in due.0 {
             for offset in (start..end).step_by(REPEAT_MAX as usize) {
@@ -156,12 +162,7 @@ impl Mappings {
                 self.admit_write_back(node, storers(), &range).await?;
                 let mut bytes = file.handle.read_parts(offset, (range.end - offset) as usize).await?.concat();
                 pages.lay_stores_over(&file.handle, range.clone(), &mut bytes).await?;
-                let lock_turn = file.handle.lock_turn();
-                if pages.state.lock().unwritten.has_outlived_lock(range.clone(), lock_turn) {
-                    return Err(Failure::because(
-                        "stores whose msync failed under a lock are not written after the unlock, unless they are made again",
-                    ));
-                }
+                pages.check_lock_kept(&file.handle, range.clone())?;
                 let mut twin = bytes.clone();
                 pages.state.lock().unwritten.mark_in(offset, &bytes, &mut twin);
                 file.handle.write_back_beside(&handles(&storers()), offset, &bytes, Some(&twin)).await?;
@@ -253,6 +254,16 @@ impl Mappings {
 }
 
 impl Pages {
+    fn check_lock_kept(&self, handle: &Handle, range: Range<u64>) -> Result<()> {
+        let lock_turn = handle.lock_turn();
+        if self.state.lock().unwritten.has_outlived_lock(range, lock_turn) {
+            return Err(Failure::because(
+                "a page whose msync failed under a lock is not written after the unlock",
+            ));
+        }
+        Ok(())
+    }
+
     /// For the bytes of `range` that have just been read. It first asks what has happened to the stores' bytes, because no notice
     /// comes during a lapse or for an own write, and that of another node's write-back names whole pages.
     pub(super) async fn lay_stores_over(
@@ -269,6 +280,7 @@ impl Pages {
             changes.replaced_since(since).map(inside).for_each(|it| unwritten.forget(it));
             changes.written_by_others_since(since).map(inside).for_each(|it| unwritten.note_write(it));
         }
+        changes.cut_off_since(unwritten.last_failure).for_each(|cut| unwritten.cut(cut.start));
         unwritten.lay_over(range.start, bytes);
         Ok(())
     }
