@@ -33,6 +33,15 @@ class Database:
         os._exit(0)
 
 
+def begin(path: Path) -> Database:
+    """Commits rows 0 to 19. The index has been written back once, and has been stored to since."""
+    database = Database(path)
+    database.commit_each(range(10))
+    database.write_index_back()
+    database.commit_each(range(10, 20))
+    return database
+
+
 def judge(path: Path, outcome: object, last_row: int) -> NoReturn:
     """The writer must have ended well and committed its last row, and the database must have every committed row."""
 

@@ -11,7 +11,7 @@ import re
 from contextlib import suppress
 
 from cluster import Cluster
-from database import Database, judge
+from database import begin, judge
 from jobs import Job
 from verdict import CONTROL, conclude, wait_until
 
@@ -19,14 +19,6 @@ cluster = Cluster(4).launch()
 file = cluster.mount("mount", deadline=10) / "database"
 array = file.with_name("array")
 silent = cluster.voters_last(cluster.servers)[:-2]
-
-
-def begin() -> Database:
-    database = Database(file)
-    database.commit_each(range(10))
-    database.write_index_back()
-    database.commit_each(range(10, 20))
-    return database
 
 
 def store() -> mmap.mmap:
@@ -48,7 +40,7 @@ def failed_files() -> set[str]:
 
 
 storer = Job(sync, store)
-writer = Job(lambda database: database.commit_each(range(20, 30)), begin)
+writer = Job(lambda database: database.commit_each(range(20, 30)), lambda: begin(file))
 if not CONTROL:
     cluster.pause(*silent)
     wait_until("both write-backs to fail", lambda: len(failed_files()) >= 2)

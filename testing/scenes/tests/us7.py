@@ -9,20 +9,12 @@ import sqlite3
 from contextlib import suppress
 
 from cluster import Cluster
-from database import Database, judge
+from database import begin, judge
 from jobs import Job, save
 from verdict import CONTROL, wait_until
 
 cluster = Cluster(4).launch()
 file = cluster.mount("mount") / "database"
-
-
-def begin() -> Database:
-    database = Database(file)
-    database.commit_each(range(10))
-    database.write_index_back()
-    database.commit_each(range(10, 20))
-    return database
 
 
 def fill(name: str, sizes: list[int]) -> int:
@@ -48,7 +40,7 @@ def make_room(fd: int, size: int) -> None:
 # Most of the filling comes first, or the kernel would write the index back meanwhile.
 most = fill("most", [4 << 20])
 make_room(most, os.fstat(most).st_size - (24 << 20))
-writer = Job(lambda database: database.commit_each(range(20, 30)), begin)
+writer = Job(lambda database: database.commit_each(range(20, 30)), lambda: begin(file))
 fill("rest", [1 << 20, 4096])
 Job(look).outcome()
 make_room(most, 0)
