@@ -15,7 +15,7 @@ and it writes whole pages back, so a page could undo bytes that another node had
 | **Keep a twin of each page, and write the difference** | Kept. It needs no privilege, no clock and no refusal, and any number of nodes may map the file. |
 
 Twins alone are slow, because data often equals the old bytes here and there: random bytes over zeros make 16 runs in a page, and small integers 512. So a write-back with over 16 runs takes the hold that a running program takes,
-which keeps other nodes' writers out. It reads the present bytes, lays the runs over them, and writes once (`client/src/session/write_back.rs`). If it cannot have the hold, it writes each run, [except in a hole](bugs/US1-memmap-flush-hangs.md).
+which keeps other nodes' writers out. It reads the present bytes, lays the runs over them, and writes once (`client/src/session/write_back.rs`). If it cannot have the hold, it [merges in other ways](bugs/US1-memmap-flush-hangs.md), or writes each run.
 
 ## Measured
 

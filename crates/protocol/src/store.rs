@@ -520,9 +520,9 @@ pub struct Frontier {
     pub token: FencingToken,
 }
 
-/// Stores facts. Each is acknowledged as a write would be.
+/// Stores facts. Each is acknowledged as a write would be. The flag is as [`Write::is_write_back`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Announce(pub Vec<(At, FileId, FileEvent)>);
+pub struct Announce(pub Vec<(At, FileId, FileEvent)>, pub bool);
 
 /// A fact is on disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -518,7 +518,7 @@ impl Server {
 
     async fn announce(
         &self,
-        Announce(facts): Announce,
+        Announce(facts, is_write_back): Announce,
         stamp: Option<Stamp>,
         is_optional: bool,
     ) -> Vec<Answer<Noted>> {
@@ -581,7 +581,9 @@ impl Server {
         };
         let answer = async |step| {
             let (standing, file, state, told) = self.answer(step).await?;
-            self.await_watchers(told).await;
+            if !is_write_back {
+                self.await_watchers(told).await;
+            }
             Ok(Noted { standing, file, state, position: self.durable_position() })
         };
         let steps = Vec::from_iter(facts.into_iter().map(note));

@@ -1,5 +1,7 @@
 //! Compaction: rewriting what lies below a floor as one record at the floor, all in one epoch.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use futures::future::try_join_all;
 use layout::{Piece, Stripe};
@@ -44,20 +46,21 @@ impl Servers {
         Ok(answers.iter().flat_map(|found| found.records.iter()).any(|it| it.header.compacted && !it.marked))
     }
 
-    /// Sets the floor on every member, and checks that they have all marked all that lies below it. Whatever is
-    /// later found unmarked under the new record was therefore not complete.
-    async fn lay_floor(
+    /// Sets the floor on every member, and checks that all that lies below it is `marked`. A compaction needs every mark on
+    /// every member, so that whatever is later found unmarked under its record was not complete.
+    pub(super) async fn lay_floor(
         &self,
         group: &Group,
         file: FileId,
         piece: &Piece,
         floor: Version,
+        marked: fn(Range<u32>, &[Found]) -> Option<u32>,
     ) -> Result<(), Stop> {
         let mut range = piece.range.clone();
         while !range.is_empty() {
             let rest = Piece { range: range.clone(), ..*piece };
             let answers = self.look_up_on_all(group, file, &rest, Some(floor)).await?;
-            range.start = marked_by_all(range.clone(), &answers).ok_or(Stop::Again)?;
+            range.start = marked(range.clone(), &answers).ok_or(Stop::Again)?;
         }
         Ok(())
     }
@@ -69,7 +72,7 @@ impl Servers {
         {
             return Err(Stop::Again);
         }
-        self.lay_floor(&roster.group, file, piece, floor).await?;
+        self.lay_floor(&roster.group, file, piece, floor, marked_by_all).await?;
         let mut bytes = vec![0; piece.range.len()];
         let reading = Reading {
             servers: self,

@@ -195,10 +195,12 @@ impl Question for Tell {
     }
 }
 
-/// Stores facts, and gathers what the members then knew of each file, and how far their disks had got.
+/// Stores facts, and gathers what the members then knew of each file, and how far their disks had got. The flag is that of
+/// [`Announce`].
 struct Remember<'a>(
     &'a [(GroupId, FileId, FileEvent)],
     &'a Mutex<(FileStates, BTreeMap<ServerId, Position>)>,
+    bool,
 );
 
 type FileStates = BTreeMap<FileId, FileState>;
@@ -208,7 +210,7 @@ impl Question for Remember<'_> {
     type Answer = Noted;
 
     fn call(&self, items: &[(usize, At)]) -> Announce {
-        Announce(items.iter().map(|&(item, at)| (at, self.0[item].1, self.0[item].2)).collect())
+        Announce(items.iter().map(|&(item, at)| (at, self.0[item].1, self.0[item].2)).collect(), self.2)
     }
 
     fn judge(&self, group: &Group, answers: &[(Seat, &Noted)]) -> Result<(), Doubt> {
@@ -376,7 +378,7 @@ impl Servers {
     pub async fn announce(&self, facts: Vec<(GroupId, FileId, FileEvent)>) -> Result<(), Error> {
         for batch in facts.chunks(MAX_ITEMS) {
             let groups: Vec<_> = batch.iter().map(|(group, ..)| *group).collect();
-            self.in_time(self.canvass(&Remember(batch, &Mutex::default()), &groups)).await?;
+            self.in_time(self.canvass(&Remember(batch, &Mutex::default(), false), &groups)).await?;
         }
         Ok(())
     }
@@ -398,7 +400,7 @@ impl Servers {
             let groups: Vec<_> = batch.iter().map(|(group, ..)| *group).collect();
             // A member with no room is spared, unless its group cannot do without it.
             let [first, then] =
-                [true, false].map(|is_optional| Obey(Remember(batch, &states), stamp, is_optional));
+                [true, false].map(|is_optional| Obey(Remember(batch, &states, false), stamp, is_optional));
             self.in_time(self.canvass_then(&first, &then, &groups)).await?;
         }
         let (states, positions) = states.into_inner();
@@ -407,11 +409,17 @@ impl Servers {
     }
 
     /// Makes a file's width complete in its first group, after any truncate that is under way: see [`FileEvent::Widened`].
-    pub(crate) async fn widen(&self, file: FileId, first: GroupId, width: Width) -> Result<FileState, Error> {
+    pub(crate) async fn widen(
+        &self,
+        file: FileId,
+        first: GroupId,
+        width: Width,
+        is_write_back: bool,
+    ) -> Result<FileState, Error> {
         let (facts, states) = ([(first, file, FileEvent::Widened(width))], Mutex::default());
         let (mut attempts, mut first_refused) = (Attempts::default(), None);
         loop {
-            match self.canvass(&Remember(&facts, &states), &[first]).await {
+            match self.canvass(&Remember(&facts, &states, is_write_back), &[first]).await {
                 Err(Error::Full) => {
                     let as_of = *first_refused.get_or_insert_with(Instant::now);
                     self.await_room(first, self.roster(first)?.group.code, as_of, |_| 0).await?;

@@ -113,6 +113,9 @@ struct Shared {
     /// How many changes have begun and not succeeded. A guest's never count as succeeded.
     unfinished: AtomicU64,
     width: KnownWidth,
+    /// A write-back waits for no watcher, whose eviction may be waiting for it. Other writes cannot rely on what it has
+    /// announced, because they may pass the end before that is watched in the new groups.
+    write_back_width: KnownWidth,
     /// See [`ReadOptions::expects_small_records`].
     has_small_records: AtomicBool,
     habits: super::narrow::Habits,
@@ -136,6 +139,8 @@ struct Shared {
     /// Whether a process has been given a capability to write.
     has_guests: AtomicBool,
     gatherer: Gatherer,
+    /// No [merge](File::merge) is tried before then.
+    merges_resume: Mutex<Option<Instant>>,
     /// What every survey is made under: see [`Watch::follow_end`].
     end_watch: Mutex<Weak<Watch>>,
 }
@@ -167,6 +172,7 @@ impl File {
             token: AtomicU64::default(),
             unfinished: AtomicU64::default(),
             width: KnownWidth::default(),
+            write_back_width: KnownWidth::default(),
             has_small_records: AtomicBool::new(false),
             habits: Default::default(),
             reach: Mutex::default(),
@@ -180,6 +186,7 @@ impl File {
             writing: Arc::default(),
             has_guests: AtomicBool::new(false),
             gatherer: Gatherer::default(),
+            merges_resume: Mutex::default(),
             end_watch: Mutex::default(),
         };
         if let Some((generation, stamp)) = servers.rewinds().stamp_of(id) {
@@ -252,6 +259,14 @@ impl File {
 
     pub(crate) fn gatherer(&self) -> &Gatherer {
         &self.shared.gatherer
+    }
+
+    pub(super) fn merges_resume(&self) -> &Mutex<Option<Instant>> {
+        &self.shared.merges_resume
+    }
+
+    pub(super) fn versions(&self) -> &Writer {
+        &self.shared.writer
     }
 
     pub(crate) fn servers(&self) -> &Servers {
@@ -402,7 +417,7 @@ impl File {
     ) -> Result<()> {
         let (generation, length) =
             (reach.generation, reach.end.saturating_sub(offset).min(bytes.len() as u64));
-        let pinned = Arc::new(Pinned { generation, sent_records: 0.into(), began: Instant::now() });
+        let pinned = Arc::new(Pinned::to(generation, Instant::now()));
         self.write_pinned(offset, &bytes[..length as usize], Some(&pinned), under).await
     }
 
@@ -436,7 +451,7 @@ impl File {
                 Sequel::IfAtEnd(_) | Sequel::Surely(_) | Sequel::IfVacant { .. } => return Ok(None),
             };
             let sent_records = usize::from(matches!(sequel, Sequel::Surely(_))).into();
-            let pinned = Arc::new(Pinned { generation, sent_records, began });
+            let pinned = Arc::new(Pinned { sent_records, ..Pinned::to(generation, began) });
             match self.write_pinned(end, bytes, Some(&pinned), None).await {
                 Err(Error::Overtaken) if Box::pin(self.cut_off_in(end)).await? > generation => {
                     return Ok(Some(start));
@@ -454,7 +469,7 @@ impl File {
         Ok(found.records == 0 || self.cut_off_in(start.end).await? > start.generation)
     }
 
-    async fn write_pinned(
+    pub(super) async fn write_pinned(
         &self,
         offset: u64,
         bytes: &[u8],
@@ -796,12 +811,12 @@ impl File {
 
     /// Has the first group note that the file may reach as far as `end`, unless this client has done so already.
     pub async fn widen(&self, end: u64) -> Result<()> {
-        let Shared { servers, id, layout, width, .. } = &*self.shared;
-        let wanted = layout.width_for(end);
+        let Shared { servers, id, layout, .. } = &*self.shared;
+        let (wanted, width) = (layout.width_for(end), self.own_width());
         let announce = async {
             let _turn = width.turn.lock().await;
             if wanted > width.announced().0 {
-                let known = servers.widen(*id, layout.first_group(), wanted).await?;
+                let known = servers.widen(*id, layout.first_group(), wanted, self.is_write_back).await?;
                 // The new groups may not have been sent the token either.
                 self.admit_token(Some(known.token)).await?;
                 self.learn_width(wanted, known.cut.filter(|_| !sabotaged(Sabotage::WidenPastCut)));
@@ -816,7 +831,13 @@ impl File {
     /// Takes note of a width that this client, or a guest's mount, has announced, and of the cut that it then heard of.
     pub fn learn_width(&self, width: Width, cut: Option<Truncation>) {
         cut.into_iter().for_each(|cut| self.learn(cut.generation, Timestamp::default()));
-        self.shared.width.note_announced((width, cut));
+        self.shared.width.note_seen(width);
+        self.shared.write_back_width.note_announced((width, cut));
+        self.own_width().note_announced((width, cut));
+    }
+
+    fn own_width(&self) -> &KnownWidth {
+        if self.is_write_back { &self.shared.write_back_width } else { &self.shared.width }
     }
 
     /// Whether an append's record has been cut off by a truncate that came before the file was widened over it.
@@ -838,7 +859,7 @@ impl File {
     }
 
     pub(crate) fn announced_width(&self) -> Announced {
-        self.shared.width.announced()
+        self.own_width().announced()
     }
 
     fn begin_change(&self) -> Result<Option<Change>> {

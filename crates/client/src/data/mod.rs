@@ -10,6 +10,7 @@ pub(crate) mod flight;
 mod footprint;
 pub(crate) mod holes;
 pub(crate) mod layout_check;
+mod merge;
 pub(crate) mod narrow;
 mod priming;
 pub(crate) mod read;

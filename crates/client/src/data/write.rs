@@ -135,6 +135,14 @@ pub(crate) struct Pinned {
     /// When the append began, before any wait for its turn. On full servers it waits only for earlier deletes, so the
     /// appends in a queue wait side by side.
     pub(crate) began: Instant,
+    /// The only version that a [merge](super::merge) may have.
+    pub(crate) floor: Option<Version>,
+}
+
+impl Pinned {
+    pub(crate) fn to(generation: Generation, began: Instant) -> Self {
+        Self { generation, sent_records: 0.into(), began, floor: None }
+    }
 }
 
 impl Draft {
@@ -304,10 +312,14 @@ impl Writer {
                 return Err(Error::UnknownGroup(draft.group));
             }
             admit(roster.group.epoch).await?;
-            let written = match self.offer(servers, &roster, draft).await {
-                Ok(Offered::Complete(header)) => Ok(header),
-                Ok(Offered::Beneath(above)) => Box::pin(self.stage(servers, &roster, draft, above)).await,
-                Err(stop) => Err(stop),
+            let floor = draft.pinned.as_ref().and_then(|pinned| pinned.floor);
+            let written = match (self.offer(servers, &roster, draft).await, floor) {
+                (_, Some(floor)) => Ok(Box::pin(self.stage_at(servers, &roster, draft, floor)).await?),
+                (Ok(Offered::Complete(header)), _) => Ok(header),
+                (Ok(Offered::Beneath(above)), _) => {
+                    Box::pin(self.stage(servers, &roster, draft, above)).await
+                }
+                (Err(stop), _) => Err(stop),
             };
             let written = match written {
                 Ok(narrow) if draft.needs_wide.load(Relaxed) && Liveness::current().is_alive() => {
@@ -517,25 +529,69 @@ impl Writer {
         servers.host().wall_nanos().max(self.last.lock().counter)
     }
 
-    fn header(&self, servers: &Servers, roster: &GroupConns, draft: &Draft, above: Version) -> Header {
-        let now = servers.host().wall_nanos();
-        let mut last = self.last.lock();
-        if !sabotaged(Sabotage::IgnoreGeneration) {
-            last.generation = last.generation.max(above.generation);
+    /// Makes one attempt to write a record at this version. It fails with [`Error::Overtaken`] if it needs another.
+    async fn stage_at(
+        &self,
+        servers: &Servers,
+        roster: &Arc<GroupConns>,
+        draft: &Draft,
+        version: Version,
+    ) -> Result<Header> {
+        if roster.group.epoch != version.epoch {
+            return Err(Error::Overtaken);
         }
+        let (drawn, header) = (Instant::now(), self.header_at(servers, draft, version));
+        let sender =
+            Sender::new(servers, roster, header.clone(), &draft.fragments, &draft.held_back, Phase::Stage);
+        let (_, heard) = sender.send().await.map_err(|stop| match stop {
+            Stop::Failed(error) => error,
+            _ => Error::Overtaken,
+        })?;
+        draft.note_wishes(roster, &heard);
+        if heard.needs_wide {
+            return Err(Error::Unavailable);
+        }
+        let above = heard.highest.max(heard.floor);
+        if self.is_misdated(servers, &header, drawn.elapsed(), &sender, &heard) || above > version {
+            self.draw(version.generation, version.epoch, above.counter);
+            return Err(Error::Overtaken);
+        }
+        Liveness::check()?;
+        tracing::debug!(?header, "merge sent at its floor");
+        match store(sender).await {
+            Ok(heard) if heard.floor <= version => Ok(header),
+            _ => Err(Error::Overtaken),
+        }
+    }
+
+    /// A version above all that this writer has drawn, whose counter is at least `least`.
+    pub(super) fn draw(&self, generation: Generation, epoch: Epoch, least: u64) -> Version {
+        let mut last = self.last.lock();
         // The counter beneath it stays free, for a buffered write that has to be stamped again.
-        last.counter = now.max(last.counter.max(above.counter).saturating_add(2));
-        let time = self.next_stamp(servers, last.generation);
+        last.counter = least.max(last.counter.saturating_add(2));
+        Version { generation, epoch, ..*last }
+    }
+
+    fn header(&self, servers: &Servers, roster: &GroupConns, draft: &Draft, above: Version) -> Header {
+        let generation = {
+            let mut last = self.last.lock();
+            if !sabotaged(Sabotage::IgnoreGeneration) {
+                last.generation = last.generation.max(above.generation);
+            }
+            draft.pinned.as_ref().map_or(last.generation, |pinned| pinned.generation)
+        };
+        let least = servers.host().wall_nanos().max(above.counter.saturating_add(2));
+        self.header_at(servers, draft, self.draw(generation, roster.group.epoch, least))
+    }
+
+    fn header_at(&self, servers: &Servers, draft: &Draft, version: Version) -> Header {
+        let generation = self.last.lock().generation;
         let mut header = Header {
             file: self.file,
             user: draft.user,
-            version: Version {
-                generation: draft.pinned.as_ref().map_or(last.generation, |pinned| pinned.generation),
-                epoch: roster.group.epoch,
-                ..*last
-            },
-            epoch: roster.group.epoch,
-            time,
+            version,
+            epoch: version.epoch,
+            time: self.next_stamp(servers, generation),
             stripe: draft.stripe.clone(),
             compacted: false,
         };

@@ -84,7 +84,7 @@ impl Holdings {
         if is_lost || !has_own && self.lost.values().any(|&was_exclusive| was_exclusive) {
             return Err(Refusal::Lapsed);
         }
-        Ok(has_own || self.held.iter().any(|(lock, _)| lock.family != LockFamily::Append))
+        Ok(has_own || self.held.iter().any(|(lock, _)| lock.family.is_for_programs()))
     }
 
     /// Whether a lock that is released now cannot leave at once.
@@ -215,7 +215,7 @@ impl Holdings {
     pub fn lose(&mut self) {
         if self.guarding_locks().next().is_some() {
             self.lapsed =
-                self.held.iter().filter(|(lock, _)| lock.family != LockFamily::Append).cloned().collect();
+                self.held.iter().filter(|(lock, _)| lock.family.is_for_programs()).cloned().collect();
         }
         for (lock, descriptor) in mem::take(&mut self.held) {
             *self.lost.entry(descriptor).or_default() |= lock.guards_others();

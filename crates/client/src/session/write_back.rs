@@ -9,6 +9,7 @@
 //!
 //! Other writers cannot be kept out while they have the file open. Runs with only zeros between them are then merged on condition
 //! that the range is vacant, as a buffered write is once its caller has gone. Every other write then lands above the merge.
+//! What is left is [merged at a floor](crate::data::merge), if it is worth that and every member is up.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, try_join_all};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use protocol::namespace::{Fence, Refusal};
+use protocol::namespace::{Fence, Lock, LockFamily, Refusal};
 use protocol::size::Reach;
 use protocol::watch::WrittenBack;
 use protocol::{FencingToken, Sabotage, sabotaged};
@@ -32,6 +33,8 @@ use crate::{Error, File, Liveness, MetaLink, Result};
 
 /// Up to this many runs are cheaper than a hold and a read.
 const RUNS_MAX: usize = 16;
+/// The same for a floor, which takes five round trips and sends other writers of the chunk round again.
+const RUNS_WITHOUT_FLOOR_MAX: usize = PIPELINE;
 /// This many zeros between two runs stay a hole.
 const HOLE_MIN: usize = 4096;
 /// How many runs are written at a time.
@@ -70,9 +73,13 @@ impl Handle {
             let write =
                 |run: Range<usize>| file.write_within(reach, offset + run.start as u64, &pages[run], None);
             let stretches = stretches(pages, &runs, reach.end.saturating_sub(offset));
-            let may_fill = stretches.iter().any(|it| it.len() > RUNS_MAX) && self.may_fill_holes().await;
+            let is_scattered =
+                runs.len() > RUNS_WITHOUT_FLOOR_MAX || stretches.iter().any(|it| it.len() > RUNS_MAX);
+            let may_merge = is_scattered && self.may_merge_beside_writers().await;
+            let was_zero =
+                |span: Range<usize>| twin.is_some_and(|twin| twin[span].iter().all(|&byte| byte == 0));
             let fill = |stretch: Vec<Range<usize>>| async move {
-                if stretch.len() <= RUNS_MAX || !may_fill {
+                if stretch.len() <= RUNS_MAX || !may_merge || !was_zero(span_of(&stretch)) {
                     return Ok(stretch);
                 }
                 match Liveness::if_vacant().scope(write(span_of(&stretch))).await {
@@ -81,7 +88,10 @@ impl Handle {
                 }
             };
             let fills = stream::iter(stretches).map(fill);
-            let left = fills.buffer_unordered(PIPELINE).try_concat().await?;
+            let mut left = fills.buffer_unordered(PIPELINE).try_concat().await?;
+            if may_merge {
+                left = Box::pin(self.merge_at_floors(&file, reach, offset, pages, left)).await;
+            }
             stream::iter(left).map(Ok).try_for_each_concurrent(PIPELINE, write).await
         };
         let store = async {
@@ -123,9 +133,46 @@ impl Handle {
     }
 
     /// Call it after measuring. An append that is under way may be in an earlier generation, and could not land above a merge.
-    async fn may_fill_holes(&self) -> bool {
+    async fn may_merge_beside_writers(&self) -> bool {
         let appender = timeout(EXCLUSION_TIMEOUT, self.test_lock(self.append_lock()));
         !self.file().has_suspect_end() && matches!(appender.await, Ok(Ok(None)))
+    }
+
+    /// Merges the runs of each chunk that has many, and returns those that are still to be written.
+    async fn merge_at_floors(
+        &self,
+        file: &File,
+        reach: Reach,
+        offset: u64,
+        pages: &[u8],
+        mut runs: Vec<Range<usize>>,
+    ) -> Vec<Range<usize>> {
+        runs.sort_by_key(|run| run.start);
+        let end = reach.end.clamp(offset, offset + pages.len() as u64);
+        for piece in Vec::from_iter(file.layout().pieces(offset..end)) {
+            let Range { start, end } = piece.in_file();
+            let is_inside =
+                |run: &mut Range<usize>| start <= offset + run.start as u64 && offset + run.end as u64 <= end;
+            let inside = Vec::from_iter(runs.extract_if(.., is_inside));
+            if inside.len() > RUNS_WITHOUT_FLOOR_MAX {
+                let span = span_of(&inside);
+                let change = |bytes: &mut [u8]| lay_over(bytes, pages, &inside);
+                let piece = file.layout().pieces(offset + span.start as u64..offset + span.end as u64).next();
+                let piece = piece.expect("a run has bytes");
+                if file.merge(self.await_merge_turn(piece.chunk.start), reach, &piece, change).await {
+                    continue;
+                }
+            }
+            runs.extend(inside);
+        }
+        runs
+    }
+
+    /// The turn lasts until the result is dropped.
+    async fn await_merge_turn(&self, chunk: u64) -> Option<Self> {
+        let turn = Self::reopen(&self.0.client, self.id())?;
+        let lock = Lock { family: LockFamily::Merge, range: chunk..=chunk, ..turn.append_lock() };
+        timeout(EXCLUSION_TIMEOUT, turn.lock(lock)).await.ok()?.ok().map(|()| turn)
     }
 
     /// Returns false if somebody else may be writing the file. The runs must then still be written.
@@ -144,9 +191,7 @@ impl Handle {
         let span = span_of(runs);
         let (start, mut merged) = (offset + span.start as u64, vec![0; span.len()]);
         let length = file.read_into(start, &mut merged).await?;
-        for run in runs {
-            merged[run.start - span.start..][..run.len()].copy_from_slice(&pages[run.clone()]);
-        }
+        lay_over(&mut merged, pages, runs);
         let groups =
             BTreeSet::from_iter(self.layout().pieces(start..start + length as u64).map(|it| it.group));
         let change = Change::under_lease(session, self.id(), hold.1.lease);
@@ -217,6 +262,13 @@ impl Session {
         let fences = Vec::from_iter(self.state.lock().merges.values().cloned());
         try_join_all(fences.into_iter().map(|fence| link.call(fence))).await?;
         Ok(())
+    }
+}
+
+/// Copies the runs of `pages` to `bytes`, which start with the first of them.
+fn lay_over(bytes: &mut [u8], pages: &[u8], runs: &[Range<usize>]) {
+    for run in runs {
+        bytes[run.start - runs[0].start..][..run.len()].copy_from_slice(&pages[run.clone()]);
     }
 }
 

@@ -1,9 +1,13 @@
 //! A mapping's pages are written back while other nodes change the file.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use client::namespace::{Changes, LEASE_TIME, OpenOptions};
 use client::{Client, Handle};
-use futures::future::join;
-use tokio::time::sleep;
+use futures::future::{BoxFuture, join, join_all, join3, pending};
+use protocol::watch::{DROP_TIME_MAX, Kind::ToldAfterwards};
+use tokio::time::{sleep, timeout};
 
 use crate::site::{Site, await_leader, scenario, seconds};
 
@@ -76,6 +80,7 @@ fn a_merge_that_outlives_its_lease_undoes_no_later_write() {
 async fn records_beside_a_writer(site: &mut Site, offset: u64) -> u64 {
     let (_mapper, file, other) = start(site).await;
     let writer = open(&other).await;
+    writer.write(0, &[b'.'; 4096]).await.unwrap();
     writer.write(8191, &[0]).await.unwrap();
     let twin = file.read(offset, 4096).await.unwrap();
     let page = Vec::from_iter((0..4096).map(|at| if at % 8 == 7 { 1 } else { twin[at] }));
@@ -92,11 +97,94 @@ fn stores_to_a_hole_take_few_records_beside_another_writer() {
     scenario(async |site| assert!((1..10).contains(&records_beside_a_writer(site, 4096).await)));
 }
 
+/// US1.
+#[test]
+fn so_do_stores_over_data() {
+    scenario(async |site| assert!(records_beside_a_writer(site, 0).await < 10));
+}
+
 #[test]
 #[should_panic(expected = "US1: each run of changed bytes took a record")]
-fn known_bug_us1_stores_over_data_take_few_records_beside_another_writer() {
+fn known_bug_us1_so_they_do_with_a_server_down() {
     scenario(async |site| {
-        assert!(records_beside_a_writer(site, 0).await < 10, "US1: each run of changed bytes took a record");
+        let (_mapper, file, other) = start(site).await;
+        let writer = open(&other).await;
+        writer.write(0, &[0xff; 4096]).await.unwrap();
+        for server in (0..5).map(|nth| format!("s{nth}")) {
+            site.power_off(&server);
+            let before = site.world.count_rare("fragments sent to be staged");
+            scatter(&file, 0, 0xff, 0).await;
+            let records = site.world.count_rare("fragments sent to be staged") - before;
+            assert!(records < 10, "US1: each run of changed bytes took a record");
+            site.start(&server).await;
+        }
+    });
+}
+
+/// Makes 256 stores to a page, at every sixteenth byte from `first`.
+async fn scatter(file: &Handle, first: usize, old: u8, new: u8) {
+    let page = Vec::from_iter((0..4096).map(|at| if at % 16 == first { new } else { old }));
+    file.write_back(0, &page, Some(&[old; 4096])).await.unwrap();
+}
+
+/// Another node's write stops between its rounds, at any time around a merge, or after the merge has stopped between its own.
+#[test]
+fn stores_over_data_hide_no_write_between_them() {
+    scenario(async |site| {
+        let (_mapper, file, other) = start(site).await;
+        let writer = open(&other).await;
+        let hold = async |name: &str, time| {
+            let links = (0..5).map(|nth| (site.world.node(name), site.world.node(&format!("s{nth}"))));
+            links.clone().for_each(|(node, server)| site.world.cut(&node, &server));
+            sleep(time).await;
+            links.for_each(|(node, server)| site.world.mend(&node, &server));
+        };
+        for round in 0..120_u8 {
+            file.write(0, &[0xff; 4096]).await.unwrap();
+            sleep(seconds(1)).await;
+            let step = seconds(1) / 10_000 * u32::from(round / 3);
+            let delays = [[3, 0], [0, 3], [0, 30]].map(|pair| pair.map(|steps| step * steps));
+            let [of_merge, of_write] = delays[usize::from(round % 3)];
+            let merge = async {
+                sleep(of_merge).await;
+                scatter(&file, 0, 0xff, round).await;
+            };
+            let write = async {
+                sleep(of_write).await;
+                writer.write(2001, &[round]).await.unwrap();
+            };
+            let outage = async {
+                sleep(step).await;
+                hold(if round % 3 == 0 { "other" } else { "mapper" }, seconds(1) / 2).await;
+            };
+            join3(merge, write, outage).await;
+            let expected = (0..4096).map(|at| if at % 16 == 0 || at == 2001 { round } else { 0xff });
+            assert!(writer.read(0, 4096).await.unwrap() == Vec::from_iter(expected), "round {round}");
+        }
+    });
+}
+
+/// Halfway, a server stops for a while.
+#[test]
+fn three_nodes_keep_storing_to_their_own_bytes_of_one_page() {
+    scenario(async |site| {
+        let (_mapper, file, other) = start(site).await;
+        let third = site.client("third").await;
+        file.write(0, &[0xff; 4096]).await.unwrap();
+        let files = [file, open(&other).await, open(&third).await];
+        for round in 0..12 {
+            match round {
+                6 => site.power_off("s1"),
+                8 => site.start("s1").await,
+                _ => {}
+            }
+            join_all(files.iter().enumerate().map(|(first, file)| scatter(file, first, 0xff, round))).await;
+            let expected = (0..4096).map(|at| if at % 16 < 3 { round } else { 0xff });
+            assert!(files[0].read(0, 4096).await.unwrap() == Vec::from_iter(expected), "round {round}");
+            if round == 5 {
+                assert!(site.world.count_rare("fragments sent to be staged") < 256);
+            }
+        }
     });
 }
 
@@ -165,5 +253,31 @@ fn other_nodes_writes_are_dated_rightly_whatever_their_clocks_say() {
         open(&behind).await.write(50, b"late").await.unwrap();
         let changes = file.changes_in(0..100).await.unwrap();
         assert_eq!(Vec::from_iter(changes.written_by_others_since(moment).flatten()), [50, 51, 52, 53]);
+    });
+}
+
+/// A mount whose evictions wait for its own write-backs.
+struct Stuck;
+
+impl client::Cache for Stuck {
+    fn evict(self: Arc<Self>, _: Range<u64>, _: client::Cause) -> BoxFuture<'static, ()> {
+        Box::pin(pending())
+    }
+}
+
+/// PG10.
+#[test]
+fn a_write_back_that_widens_a_file_waits_for_no_watcher_and_a_later_write_does() {
+    scenario(async |site| {
+        let (mapper, file, other) = start(site).await;
+        mapper
+            .set_attributes(file.id(), Changes { size: Some(1 << 30), ..Changes::default() })
+            .await
+            .unwrap();
+        let (watcher, watched) = (client::Watcher::default(), open(&other).await);
+        let watch = Arc::new(watcher.watch(file.id(), ToldAfterwards, Arc::new(Stuck)));
+        watch.follow_end(watched.file(), |_, _| async { client::Result::Ok(()) }).await.unwrap();
+        timeout(DROP_TIME_MAX / 4, file.write_back(1 << 29, b"s", Some(&[0]))).await.unwrap().unwrap();
+        assert!(timeout(DROP_TIME_MAX / 4, file.write(1 << 29, b"w")).await.is_err());
     });
 }

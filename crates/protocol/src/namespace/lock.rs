@@ -42,6 +42,15 @@ pub enum LockFamily {
     Whole,
     /// The file system's own, which order appends.
     Append,
+    /// The file system's own, which keep two merges of mapped pages out of one chunk. No byte depends on them.
+    Merge,
+}
+
+impl LockFamily {
+    /// Whether programs take such locks.
+    pub fn is_for_programs(self) -> bool {
+        matches!(self, Self::Range | Self::Whole)
+    }
 }
 
 /// A lock on some bytes of a file.
@@ -72,7 +81,7 @@ impl Lock {
 
     /// Whether a program may be using it to guard other files, as with `flock LOCKFILE command`.
     pub fn guards_others(&self) -> bool {
-        self.mode == LockMode::Exclusive && self.family != LockFamily::Append
+        self.mode == LockMode::Exclusive && self.family.is_for_programs()
     }
 
     /// Whether different owners could not hold both.

@@ -17,7 +17,8 @@ fn a_request_with_too_many_items_is_refused_as_a_whole() {
         let (group, file) = (site.group(), site.scratch.id());
         let link = Link::new(&site.host, &group.members[0].address, Service::Store, key().into());
         let measure = Measure::size(file, vec![group.at(); 1_000_000]);
-        let announce = Announce(vec![(group.at(), file, FileEvent::Widened(layout::Width::All)); 200_000]);
+        let announce =
+            Announce(vec![(group.at(), file, FileEvent::Widened(layout::Width::All)); 200_000], false);
         for body in [Request::from(measure), announce.into()] {
             let request = Envelope { to: group.members[0].server, user: 0, mount: None, body };
             let reply = link.call(Message::new(wire::encode(&request))).await.expect("it answers");

@@ -291,7 +291,10 @@ async fn a_reader_can_change_nothing() {
     );
     assert_eq!(
         guest
-            .refusal(Announce(vec![(guest.group.at(), guest.file(), FileEvent::Widened(layout::Width::All))]))
+            .refusal(Announce(
+                vec![(guest.group.at(), guest.file(), FileEvent::Widened(layout::Width::All))],
+                false
+            ))
             .await,
         DENIED
     );
@@ -390,7 +393,7 @@ async fn a_guest_cannot_disturb_a_group() {
     let cut = FileEvent::Truncation(Truncation { generation: Generation(99), from: 0, size: 0 });
     let headers = || vec![header.clone()];
     let refusals = [
-        guest.refusal(Announce(vec![(at, guest.file(), cut)])).await,
+        guest.refusal(Announce(vec![(at, guest.file(), cut)], false)).await,
         guest
             .refusal(Write {
                 group,

@@ -662,7 +662,7 @@ async fn so_do_lookups_that_list_unwritten_ranges() {
     let facts = Vec::from_iter((100..16_100).map(|end| (user.group.at(), user.id(), unwritten(end))));
     let client = connect(&site.cluster, &Host::real()).await;
     for facts in facts.chunks(MAX_ITEMS) {
-        client.servers().ask(&user.group, seat, Announce(facts.to_vec()), Bytes::new()).await.unwrap();
+        client.servers().ask(&user.group, seat, Announce(facts.to_vec(), false), Bytes::new()).await.unwrap();
     }
     assert_eq!(user.call(seat, lookup(&user, 0..10), Bytes::new()).await.unwrap().unwritten.len(), 16_000);
     assert_lookups_take_bounded_memory(&site, &user, seat).await;
