@@ -18,7 +18,7 @@ It relied on the [far size](far-size.md). But the size must be near beside `O_AP
 ## What a push must not break
 
 - **A plain write at an old size** looks like an append. Ranks write at exactly the offsets where others have ended. So after a raise the mount takes the inode's lock once, and then forgets the older sizes.
-- **Ranks under `ulimit -f`** would wait for every other node at every write. So the first growth from elsewhere makes the size far. That widens [D90](bugs/D90-far-size-shows.md) from writers on one node to writers on any.
+- **Ranks under `ulimit -f`** would wait for every other node at every write. We first had growth from elsewhere make the size far, which [killed a lone writer](bugs/BX1-limited-writer-gets-sigxfsz.md). A node's only writer now pays that wait.
 - **Two appenders** would wait for each other, because no raise may come between the pieces of an append. Raises are now held back only once the append has its turn from the service.
 
 ## What we got wrong

@@ -33,3 +33,9 @@ can be evicted until its write-back has been answered, and the answer lets that 
 
 Independent testing of the documented limits, by a model, at e16078b, counted the early `munmap` as a wrong answer. Letting only one node at a time map a file for writing would close it.
 That was not reached. `known_bug_d91_…` plays [`d91.py`](../../testing/scenes/tests/d91.py).
+
+
+Two more ways were worked out, and not built:
+
+- **Store the other node's bytes into the page** instead of evicting it. That takes the page's lock, which a program's store holds while it waits for the write-back. So the cycle is the same.
+- **Give each page to one node at a time.** No request tells of a first store, so that must hold for every page that is served beside an `O_RDWR` descriptor. Nodes that only read such a mapping would take its pages from each other at every touch, and the servers would need a new kind of lease.

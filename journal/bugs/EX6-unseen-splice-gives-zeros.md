@@ -29,6 +29,7 @@ A larger size is given only 0.1 s after the padded page was evicted.
 A splice that loses its processor for over 0.1 s, between taking the page and reading the size, still gives zeros. The far size at a lapse follows the eviction with no such wait.
 
 `POSIX_FADV_DONTNEED` and `cachestat` can show that nobody holds a page. But a mapped page looks held for ever, and a local write evicts the page before the mount hears of it. So that wait would need the same limit, unless mapped files were refused growth.
+We tried to stage it with a follower at `SCHED_IDLE` beside up to six busy processes on its core. It gave no zeros in 3,000 appends, nor in two runs of 30 s.
 The cure is a kernel whose FUSE splices bypass the page cache.
 
 ## Test

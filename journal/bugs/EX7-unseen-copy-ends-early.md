@@ -30,3 +30,13 @@ The gate cannot refuse that copy without refusing plain reads, and with no gate 
 ## Cost
 
 That of the push.
+
+
+## Why waiting or refusing cannot close it
+
+The copy sends no request, so only the size decides it, and that must be chosen before anyone knows whether a copy or an append comes next.
+
+- If it stays near, other nodes' writes must wait for the paused mount without limit. Its lease does not help, because the copy needs none.
+- If it becomes far, an append in the outage leaves its descriptor at 6 EiB, which a blind mount cannot correct. To refuse that append would fail every `>>` that meets a pause of 2 s.
+
+A mount that can hold its appenders [now takes the second way](KE9-sigbus-during-a-pause.md). For the others, only [a second inode](BX2-racing-write-gets-ebusy.md) would do. None of this was built.

@@ -34,3 +34,9 @@ But a read of several pages pins the first, and faults on the second, before it 
 ## Cost
 
 Not measured. While any file on a mount is both mapped and open with `O_RDWR`, each read there takes a look at its caller's system call and list of mappings.
+
+
+## Why waiting cannot close it
+
+A direct read from another file system pins the page, and sends this mount nothing but that page's fault, which may have come long before. Any later `mmap` of the file then evicts the page in the kernel, and the mount hears only a write-back.
+It gets the same requests if a program has simply stored to the page. No later request says that the transfer has ended, so it has nothing to wait for. The only refusal that helps is that of every page of an `O_RDWR` file.

@@ -21,7 +21,7 @@ The first fix did not follow the end. It refused ranges near the old end, and to
 
 ## What is left
 
-- That first fix still serves a 32-bit call on a mount that sees all others.
+- That first fix still serves a 32-bit ARM call on a mount that sees all others. Those of x86 are [decoded](PG6-32-bit-lock-from-an-old-end.md).
 - An unlock is never refused. So one that counts from the end during a pause lies at the old end.
 
 ## Test

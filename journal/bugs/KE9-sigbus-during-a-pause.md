@@ -18,12 +18,15 @@ At a lapse the mount, or its watchdog, makes the size of each followed file far.
 
 ## What is left
 
-The kernel has one size, and some calls take their result from it with no request. So it stays near if the file is also open with `O_APPEND` or written under `RLIMIT_FSIZE` on that node, or if a seek to the end or a resize is under way as the silence begins.
-A far size would turn the `SIGBUS` into a wrong position there, or into `SIGXFSZ`.
+The kernel has one size, and some calls take their result from it with no request. So it stays near if the file is written under `RLIMIT_FSIZE` on that node, or is open with `O_APPEND` on a blind mount, or if a seek to the end or a resize is under way as the silence begins.
+A far size would turn the `SIGBUS` into `SIGXFSZ` there, or into a wrong position.
+
+Beside other appenders it now becomes far, because the mount [corrects their position](D70-position-after-an-append.md). One that appends during the outage through `io_uring` or under a debugger gets a far position,
+and one whose limit the mount has not seen yet gets `SIGXFSZ`.
 
 ## Test
 
-`cli/tests/cluster/mounted/mapped_stores.rs`: `a_touch_of_a_page_that_was_added_during_a_pause_…`. `known_bug_ke9_…` shows what is left.
+`cli/tests/cluster/mounted/mapped_stores.rs`: `a_touch_of_a_page_that_was_added_during_a_pause_…` and `as_root_a_touch_during_a_pause_waits_beside_an_appender_…`. `known_bug_ke9_…` shows what is left.
 
 ## Cost
 

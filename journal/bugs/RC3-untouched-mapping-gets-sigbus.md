@@ -17,6 +17,8 @@ The reply lowered the kernel's size. A file's end is followed only from its firs
 When a reply shows that an open file with no pages has been cut, the mount makes its size far (`spare_untouched` in `fuse/src/kernel/pages/ends.rs`). The first touch is then a request.
 To follow the end instead would make each write that extends the file wait for this mount, though it may have no mapping at all.
 
+A seek makes the size near again until the mount has had the inode's lock. On a loaded machine the rewrite and the touch once came first, so the end is now followed for that moment. That race was not staged.
+
 ## What is left
 
 The size cannot be far beside an `O_APPEND` descriptor or under `ulimit -f`, as in [KE9](KE9-sigbus-during-a-pause.md). A truncate on the mapper's own node leaves it near too. In those cases an untouched mapping needs a `stat` after the file has grown, as for any growth.

@@ -328,6 +328,7 @@ fn from_i386(number: libc::c_long) -> Option<libc::c_long> {
         33 => libc::SYS_access,
         307 => libc::SYS_faccessat,
         439 => libc::SYS_faccessat2,
+        55 | 221 => libc::SYS_fcntl,
         248 => libc::SYS_io_submit,
         235..=237 | SYS_REMOVEXATTRAT => libc::SYS_removexattr,
         _ => return None,

@@ -86,6 +86,9 @@ impl Volume {
         self.files.prepare_size(caller, &file, flags).await;
         let unanswered = Unanswered { volume: self, node, file: self.files.opens.insert(file) };
         self.files.follow_if_blind(node).await;
+        if flags.acc_mode() != OpenAccMode::O_RDONLY && !has(flags, libc::O_APPEND | libc::O_TRUNC) {
+            Box::pin(self.files.rule_out_sizes_before_open(caller.uid, node)).await;
+        }
         Ok(ManuallyDrop::new(unanswered).file)
     }
 

@@ -1,5 +1,7 @@
 // A 32-bit program that needs no 32-bit libraries. It appends "abcd" to its output, and then writes "nt" at the start.
 
+#include "call32.h"
+
 enum { EXIT = 1, IO_SETUP = 245, IO_SUBMIT = 248, PWRITEV2 = 379, RWF_APPEND = 0x10, RWF_NOAPPEND = 0x20 };
 
 struct iovec {
@@ -14,14 +16,6 @@ struct iocb {
     unsigned descriptor;
     unsigned long long buffer, length, offset, unused[2];
 };
-
-// Takes the number and six arguments as an array.
-int call(const int *words);
-__asm__("call: push %ebx; push %esi; push %edi; push %ebp; mov 20(%esp), %eax;"
-        "mov 4(%eax), %ebx; mov 8(%eax), %ecx; mov 12(%eax), %edx; mov 16(%eax), %esi; mov 20(%eax), %edi;"
-        "mov 24(%eax), %ebp; mov (%eax), %eax; int $0x80; pop %ebp; pop %edi; pop %esi; pop %ebx; ret");
-
-#define CALL(...) call((const int[7]){__VA_ARGS__})
 
 void _start(void) {
     static struct iovec first[] = {{"a", 1}, {"b", 1}}, second[] = {{"c", 1}, {"d", 1}}, start[] = {{"nt", 2}};

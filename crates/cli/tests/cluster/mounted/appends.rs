@@ -255,14 +255,8 @@ fn as_root_a_mount_can_be_killed_while_it_keeps_an_appends_turn() {
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn a_32_bit_programs_flags_and_buffers_are_seen() {
-    const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/mounted/appender32.c");
     let workshop = tempfile::tempdir().unwrap();
-    let program = workshop.path().join("program");
-    succeed(
-        Command::new("cc")
-            .args(["-m32", "-O", "-static", "-nostdlib", "-fno-pie", SOURCE, "-o"])
-            .arg(&program),
-    );
+    let program = super::compile_32_bit("appender32.c", workshop.path());
     for opening in [open, appender] {
         let [here, there] = on_both(&HEALTHY, "32-bit");
         fs::write(&there, "").unwrap();

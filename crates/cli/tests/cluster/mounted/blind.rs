@@ -14,7 +14,7 @@ use rustix::fs::{copy_file_range, sendfile};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
 use super::odd_mounts::OddMount;
-use super::{HEALTHY, on_both, open, syscalls};
+use super::{HEALTHY, on_both, open, shell, succeed, syscalls};
 
 /// A cause for which the kernel's size is near. It lasts while `work` runs.
 type Cause = fn(&Path, &File, &mut dyn FnMut());
@@ -122,6 +122,71 @@ fn as_root_a_limited_rank_overwrites_at_every_size_that_another_has_given_the_fi
     (0..20).for_each(|offset| other.write_all_at(b"B", offset).unwrap());
     (0..20).rev().for_each(|offset| own.write_all_at(b"a", offset).unwrap());
     assert_eq!(contents(&other), [b'a'; 20]);
+}
+
+/// BX1. `dd` sets `O_APPEND` on the output that it inherits, as `make` does.
+#[test]
+fn as_root_a_lone_limited_writer_turns_to_appending_beside_readers_and_other_mounts_writers() {
+    let mount = limited(&HEALTHY);
+    for (case, before, between) in [
+        ("grown", ":", r#"echo two >> "$2""#),
+        ("followed", ":", r#"exec 3< "$1"; echo two"#),
+        ("followed-first", r#": > "$2"; exec 3< "$1""#, "echo two"),
+    ] {
+        let name = format!("limited-{case}");
+        let [_, there] = on_both(&HEALTHY, &name);
+        let script = format!(
+            r#"set -e; ulimit -c 0; ulimit -f 100; {before}; exec > "$1"; echo one; {between}
+            echo three | dd oflag=append conv=notrunc status=none"#
+        );
+        succeed(&mut shell(&script, &[&mount.join(&name), &there]));
+        assert_eq!(fs::read_to_string(there).unwrap(), "one\ntwo\nthree\n", "{case}");
+    }
+}
+
+/// AP7.
+#[test]
+fn as_root_an_unseen_writer_overwrites_at_a_size_from_before_its_open() {
+    let (mount, other) = (OddMount::blind(&HEALTHY), open(&on_both(&HEALTHY, "late-writer")[1]));
+    let _log = appender(&mount.join("late-writer"));
+    other.write_all_at(b"aaaa", 0).unwrap();
+    open(&mount.join("late-writer")).write_all_at(b"bb", 0).unwrap();
+    assert_eq!(contents(&other), b"bbaa");
+}
+
+/// Two blind mounts each have an appender, and make `call` on a plain descriptor of the same file. Returns the outcomes, and
+/// the file's length.
+fn race_beside_appenders(
+    name: &str,
+    call: fn(&File) -> Result<usize, Errno>,
+) -> (Vec<Result<usize, Errno>>, u64) {
+    let mounts = [(); 2].map(|()| OddMount::blind(&HEALTHY));
+    let outcomes = thread::scope(|scope| {
+        let racers = mounts.each_ref().map(|mount| {
+            let (log, own) = (appender(&mount.join(name)), open(&mount.join(name)));
+            scope.spawn(move || (Vec::from_iter((0..100).map(|_| call(&own))), log).0)
+        });
+        racers.map(|racer| racer.join().unwrap()).concat()
+    });
+    (outcomes, fs::metadata(mounts[0].join(name)).unwrap().len())
+}
+
+/// The mount gets the same requests here as in the next test.
+#[test]
+fn as_root_unseen_appends_that_race_are_kept_or_refused() {
+    let (outcomes, length) = race_beside_appenders("racing-flags", |own| append_by_flag(own, b"r"));
+    assert!(outcomes.iter().all(|outcome| [Ok(1), Err(Errno::BUSY)].contains(outcome)), "{outcomes:?}");
+    assert_eq!(outcomes.iter().flatten().count() as u64, length);
+}
+
+#[test]
+#[should_panic(expected = "BX2: a plain write was refused")]
+fn known_bug_bx2_as_root_unseen_writes_that_race_at_the_end_succeed_beside_an_appender() {
+    let write_at_end = |own: &File| rustix::io::pwrite(own, b"w", own.metadata().unwrap().len());
+    for round in 0..10 {
+        let (outcomes, _) = race_beside_appenders(&format!("racing-writes-{round}"), write_at_end);
+        assert!(!outcomes.contains(&Err(Errno::BUSY)), "BX2: a plain write was refused");
+    }
 }
 
 /// Locks the byte that lies three before the end.

@@ -97,3 +97,18 @@ open(here, 'w').close()
 assert select.select([watch], [], [], 60)[0]";
     check("leased-watched", statements);
 }
+
+#[test]
+#[should_panic(expected = "PG7: a reader set off IN_CLOSE_WRITE")]
+fn known_bug_pg7_nor_does_a_reader_of_many_such_files() {
+    let statements = "
+import ctypes, select
+libc, IN_CLOSE_WRITE = ctypes.CDLL(None), 8
+watch, others = libc.inotify_init(), [f'-{number}' for number in range(256)] + ['']
+writers = [open(there + other, 'w') for other in others]
+readers = [open(here + other) for other in others]
+assert libc.inotify_add_watch(watch, here.encode(), IN_CLOSE_WRITE) > 0
+readers.pop().close()
+assert not select.select([watch], [], [], 30)[0], 'PG' + '7: a reader set off IN_CLOSE_WRITE'";
+    check("leased-many", statements);
+}

@@ -117,6 +117,22 @@ fn as_root_so_it_is_for_an_untraced_caller() {
     assert_eq!([lock("plain", 0), lock("log", libc::O_APPEND)], [AT_TRUE_ENDS; 2]);
 }
 
+/// PG6.
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn as_root_so_it_is_for_a_32_bit_program() {
+    let (workshop, [own, other]) = (tempfile::tempdir().unwrap(), files("moved-end-32"));
+    let mut locker = Command::new(super::compile_32_bit("locker32.c", workshop.path()));
+    own.set_len(10).unwrap();
+    other.set_len(100).unwrap();
+    let mut locker = locker.stdin(Stdio::piped()).stdout(own).stderr(Stdio::piped()).spawn().unwrap();
+    let mut answer = [0];
+    std::io::Read::read_exact(locker.stderr.as_mut().unwrap(), &mut answer).unwrap();
+    let obstacles = [0..100, 100..200].map(|range| lock(&other, F_GETLK, F_WRLCK, range).unwrap());
+    locker.wait().unwrap();
+    assert_eq!((&answer, obstacles.map(|it| (it.l_start, it.l_len))), (b"y", [(93, 3), (120, 2)]));
+}
+
 /// DI5.
 #[test]
 fn as_root_an_untraced_callers_fixed_range_of_a_shared_log_is_never_refused() {

@@ -1,19 +1,22 @@
 //! Writable shared mappings beside the calls and faults that make the kernel zero, drop or clip their pages.
 
 use std::fs::{self, File};
+use std::io::{Seek, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::mpsc;
 use std::thread;
 
 use client::namespace::LEASE_TIME;
 use harness::{Cluster, Node, wait_until};
 use protocol::watch::SERVER_TERM;
+use rustix::fs::{AtFlags, StatxFlags};
 
 use super::mappings::{FAR, Mapper, kept_size, with_old_bytes};
 use super::odd_mounts::OddMount;
 use super::trouble::{freeze, thaw};
-use super::{HEALTHY, launch, on_both, open, plan, succeed};
+use super::{HEALTHY, launch, on_both, open, plan, succeed, syscalls};
 
 /// It runs in the folder of this file's scripts.
 pub(super) fn python() -> Command {
@@ -132,6 +135,17 @@ fn as_root_random_calls_on_three_mounts_leave_each_byte_as_its_last_writer_did()
     succeed(python().arg("mapping_oracle.py").args(settings).args([0, 1, 2].map(mount)));
 }
 
+#[test]
+#[should_panic(expected = "PG8: the kernel keeps a wrong count of links")]
+fn known_bug_pg8_a_linked_file_that_is_open_for_stores_has_its_true_links_in_the_kernel() {
+    let [path, _] = on_both(&HEALTHY, "spare-links");
+    let file = open(&path);
+    fs::hard_link(&path, path.with_extension("link")).unwrap();
+    let unasked = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let links = rustix::fs::statx(&file, "", unasked, StatxFlags::NLINK).unwrap().stx_nlink;
+    assert!(links == 2, "PG8: the kernel keeps a wrong count of links");
+}
+
 /// KE14.
 #[test]
 fn a_file_that_is_open_for_stores_can_be_linked_beside_unlinks_of_its_other_names() {
@@ -154,10 +168,11 @@ fn a_file_that_is_open_for_stores_can_be_linked_beside_unlinks_of_its_other_name
     });
 }
 
-fn while_paused(cluster: &Cluster, work: impl FnOnce()) {
+fn while_paused<T>(cluster: &Cluster, work: impl FnOnce() -> T) -> T {
     cluster.pause(Node::Mount(1)).unwrap();
-    work();
+    let outcome = work();
     cluster.resume(Node::Mount(1));
+    outcome
 }
 
 #[test]
@@ -212,15 +227,47 @@ fn a_touch_of_a_page_that_was_added_during_a_pause_waits_and_the_size_comes_back
     assert!(mapper.dies_at(FAR + 4096));
 }
 
+/// KE9.
 #[test]
-#[should_panic(expected = "KE9: a touch of a written page gave SIGBUS")]
-fn known_bug_ke9_a_touch_of_a_page_that_was_added_during_a_pause_waits_beside_an_appender() {
+fn as_root_a_touch_during_a_pause_waits_beside_an_appender_whose_position_stays_right() {
     let cluster = launch(&[]);
     let [here, there] = on_both(&cluster, "file");
-    let (writer, _appender) = (with_old_bytes(&here), File::options().append(true).open(&there).unwrap());
+    let (writer, mut appender) = (with_old_bytes(&here), &File::options().append(true).open(&there).unwrap());
     let mut mapper = Mapper::start(&there, libc::MAP_SHARED);
     assert_eq!(mapper.look(0), "old");
-    while_paused(&cluster, || {
+    // This shows the mount that the mapper's seek has ended.
+    appender.set_modified(std::time::UNIX_EPOCH).unwrap();
+    let (report, reported) = mpsc::channel();
+    let position = thread::scope(|scope| {
+        let append = while_paused(&cluster, || {
+            writer.write_all_at(b"far", FAR).unwrap();
+            let _the_touch_tells = wait_until("a far size", || Ok(kept_size(appender) > FAR));
+            mapper.ask(FAR);
+            mapper.await_fault();
+            let append = scope.spawn(move || {
+                report.send(syscalls::this_thread()).unwrap();
+                appender.write_all(b"end").and_then(|()| appender.stream_position()).unwrap()
+            });
+            syscalls::wait_until_in(libc::SYS_write, reported.recv().unwrap());
+            append
+        });
+        append.join().unwrap()
+    });
+    assert_eq!((mapper.answer(), position), ("far".into(), FAR + 6));
+    assert_eq!(mapper.look(FAR + 3), "end");
+    wait_until("the true size", || Ok(kept_size(appender) == FAR + 6)).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "KE9: a touch of a written page gave SIGBUS")]
+fn known_bug_ke9_as_root_a_touch_during_a_pause_waits_beside_an_unseen_appender() {
+    let cluster = launch(&[]);
+    let blind = OddMount::blind(&cluster);
+    let (writer, there) = (with_old_bytes(&cluster.mount_points()[0].join("file")), blind.join("file"));
+    let _appender = File::options().append(true).open(&there).unwrap();
+    let mut mapper = Mapper::start(&there, libc::MAP_SHARED);
+    assert_eq!(mapper.look(0), "old");
+    blind.while_blind_is_paused(|| {
         writer.write_all_at(b"far", FAR).unwrap();
         mapper.ask(FAR);
         mapper.await_fault();

@@ -128,3 +128,12 @@ fn succeed(command: &mut Command) -> String {
 fn errno<T>(outcome: std::io::Result<T>) -> Option<i32> {
     outcome.err()?.raw_os_error()
 }
+
+/// Builds one of this folder's programs in `workshop`.
+#[cfg(target_arch = "x86_64")]
+fn compile_32_bit(source: &str, workshop: &Path) -> PathBuf {
+    let source = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/mounted")).join(source);
+    let (program, flags) = (workshop.join("program"), ["-m32", "-O", "-static", "-nostdlib", "-fno-pie"]);
+    succeed(Command::new("cc").args(flags).arg(source).arg("-o").arg(&program));
+    program
+}

@@ -63,6 +63,16 @@ impl Files {
         }
     }
 
+    /// A seek to the end makes that size near again, until the inode's lock has passed on. The end is followed meanwhile.
+    pub(crate) async fn spare_untouched_during_seek(self: &Arc<Self>, node: INodeNo) {
+        let is_due = |inode: &mut Inode| {
+            inode.open.as_ref().is_some_and(|open| open.was_cut_elsewhere) && inode.size.suits_far()
+        };
+        if self.inodes.if_known(node, is_due) == Some(true) {
+            self.follow_unless_far(node).await;
+        }
+    }
+
     /// Returns whether the node had a watch, and no follower.
     pub(crate) fn set_follower(self: &Arc<Self>, node: INodeNo) -> bool {
         let files = Arc::downgrade(self);
@@ -147,7 +157,6 @@ impl Files {
         let raise = move |size, was_cut| async move {
             pages.note_end_watched(size);
             self.inodes.note_measured(node, size, began);
-            self.go_far_if_shared(node, size);
             self.inodes.bounds(node, |bounds| bounds.mark(size));
             if !self.is_left_to_append(node, size) {
                 // To go beyond a reply that is on its way would only give that something to sweep.

@@ -34,7 +34,13 @@ impl Files {
 
     /// Before the answer to any request after which the size may be near.
     pub(crate) async fn follow_if_blind(self: &Arc<Self>, node: INodeNo) {
-        let is_due = self.inodes.size(node, |size| size.has_blind_caller && size.far().is_none());
+        if self.has_blind_caller(node) {
+            self.follow_unless_far(node).await;
+        }
+    }
+
+    pub(crate) async fn follow_unless_far(self: &Arc<Self>, node: INodeNo) {
+        let is_due = self.inodes.size(node, |size| size.far().is_none());
         if is_due != Some(true) || self.mappings.was_end_watched(node, Instant::now()) {
             return;
         }
@@ -68,17 +74,6 @@ impl Files {
             is_far
         };
         self.mappings.forget_unread_if(node, || self.inodes.if_known(node, stop) == Some(true));
-    }
-
-    /// For a size that was measured under the watch. If another node has added to the file, its writers would wait for each
-    /// other at every write. So that counts as a second writer here does, and the size becomes far if it can.
-    pub(crate) fn go_far_if_shared(&self, node: INodeNo, measured: u64) {
-        self.inodes.size(node, |size| {
-            if size.has_blind_caller && size.may_turn_far() && measured > size.after_writes() {
-                size.is_far_wanted = true;
-                self.rise(node, size, size.writers == 0);
-            }
-        });
     }
 
     /// Whether the kernel will reach this size by itself, at the end of an append that the raise would otherwise wait for.
@@ -119,6 +114,15 @@ impl Files {
         };
         if self.inodes.size(node, is_due) == Some(true) {
             self.probe_unless_written(user, node, LOCK_WAIT_MAX, |size| size.is_lock_awaited).await;
+        }
+    }
+
+    /// The same before the answer to a plain writer's open. Nothing has ruled them out while the node had no such writer.
+    pub(crate) async fn rule_out_sizes_before_open(self: &Arc<Self>, user: u32, node: INodeNo) {
+        let is_due =
+            |size: &mut KernelSize| size.has_blind_caller && size.far().is_none() && !size.is_exact();
+        if self.inodes.size(node, is_due) == Some(true) {
+            self.probe_unless_written(user, node, JOB_TIMEOUT, |size| size.is_lock_awaited).await;
         }
     }
 

@@ -153,7 +153,10 @@ impl Files {
             if O_LARGEFILE != 0 && !has(flags, O_LARGEFILE) {
                 size.keep_near();
             }
-            size.is_far_wanted |= is_wanted && !(may_write && is_lone_and_limited(size, caller));
+            size.is_far_wanted |= is_wanted;
+            if may_write {
+                size.is_lone_and_limited = is_wanted && size.writers == 1 && is_limited(caller);
+            }
             if may_write && !is_wanted {
                 note_writer(size, caller, 0..=u64::MAX);
             }
@@ -179,8 +182,7 @@ impl Files {
             size.note_write(offset + write.length as u64);
             if self.is_blind_to(caller) {
                 size.has_blind_caller = true;
-                size.is_far_wanted =
-                    size.is_far_wanted || size.appenders == 0 && !is_lone_and_limited(size, caller);
+                size.is_far_wanted |= size.appenders == 0;
             } else {
                 note_writer(size, caller, *offset..=offset + write.length as u64);
             }
@@ -257,7 +259,7 @@ impl Files {
     pub(crate) fn start_rise(&self, caller: &Caller, node: INodeNo) -> bool {
         self.inodes.with(node, |inode| {
             let size = &mut inode.size;
-            size.is_far_wanted |= !is_lone_and_limited(size, caller);
+            size.is_far_wanted |= size.writers != 1 || !is_limited(caller);
             self.rise(node, size, size.writers == 0);
             size.needs_lock()
         })
@@ -475,10 +477,6 @@ fn note_writer(size: &mut KernelSize, caller: &Caller, offsets: RangeInclusive<u
 
 /// The kernel checks an append's offset against `RLIMIT_FSIZE` before the mount hears of it, and a program can turn to
 /// appending at any time, as `make` does with its output. Only parallel writers make that worth the risk of `SIGXFSZ`.
-fn is_lone_and_limited(size: &KernelSize, caller: &Caller) -> bool {
-    size.writers == 1 && is_limited(caller)
-}
-
 fn is_limited(caller: &Caller) -> bool {
     file_size_limit(caller) != Some(libc::RLIM_INFINITY)
 }

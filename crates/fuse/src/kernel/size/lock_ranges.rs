@@ -82,7 +82,7 @@ impl Files {
             Some(Lag::Any) => true,
             Some(Lag::TooLarge) => stays_near,
             None if self.has_blind_caller(node) => false,
-            // A 32-bit call on a mount that sees the others. Programs lock fixed bytes near the start or far beyond the end.
+            // A call that is not decoded, such as a 32-bit ARM program's. Programs lock fixed bytes near the start or far beyond the end.
             None => {
                 stays_near && before.checked_sub(first).is_some_and(|distance| distance < first.min(TAIL))
             }
@@ -116,14 +116,22 @@ async fn origin_in_call(caller: &Caller) -> Result<Origin> {
     let call = Call::of(caller).await?.filter(|call| call.number == libc::SYS_fcntl);
     let Some((thread, call)) = caller.thread.zip(call) else { return Ok(Origin::Unknown) };
     let read = move || -> io::Result<Origin> {
-        let (memory, mut whence, mut start, mut length) = (thread.memory()?, [0; 2], [0; 8], [0; 8]);
-        let field = |offset: usize| call.argument(2).saturating_add(offset as u64);
-        memory.read_exact_at(&mut whence, field(offset_of!(libc::flock, l_whence)))?;
-        memory.read_exact_at(&mut start, field(offset_of!(libc::flock, l_start)))?;
-        memory.read_exact_at(&mut length, field(offset_of!(libc::flock, l_len)))?;
+        let memory = thread.memory()?;
+        let field = |offset: usize, width: usize| {
+            let mut bytes = [0; 8];
+            memory.read_exact_at(&mut bytes[..width], call.argument(2).saturating_add(offset as u64))?;
+            io::Result::Ok(match width {
+                2 => i16::from_ne_bytes([bytes[0], bytes[1]]).into(),
+                4 => i32::from_ne_bytes([bytes[0], bytes[1], bytes[2], bytes[3]]).into(),
+                _ => i64::from_ne_bytes(bytes),
+            })
+        };
+        // The start comes a word into the structure, and the length follows it. A 32-bit program has a short form of both.
+        let is_short = [libc::F_GETLK, libc::F_SETLK, libc::F_SETLKW].contains(&(call.argument(1) as i32));
+        let width = if is_short { call.word } else { 8 };
         // A negative length counts back from the start.
-        let distance = i64::from_ne_bytes(start).saturating_add(i64::from_ne_bytes(length).min(0));
-        let is_from_end = i32::from(i16::from_ne_bytes(whence)) == libc::SEEK_END;
+        let distance = field(call.word, width)?.saturating_add(field(call.word + width, width)?.min(0));
+        let is_from_end = field(offset_of!(libc::flock, l_whence), 2)? == libc::SEEK_END.into();
         Ok(if is_from_end { Origin::End(distance) } else { Origin::Elsewhere })
     };
     // The memory may be a mapping of a file on this mount.

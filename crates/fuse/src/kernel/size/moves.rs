@@ -105,7 +105,7 @@ impl Files {
             let Some(turn) = turn.filter(|_| !self.covers(node, size)) else { return Ok(()) };
             let _turn = self.take_turn_to_raise(node, &turn, size).await;
             let held = (held, self.inodes.note_raise(node, size));
-            let old_end = self.inodes.bounds(node, |bounds| (bounds.begin_raise(size), bounds.least()).1);
+            let old_end = self.inodes.size(node, |kept| (kept.begin_raise(size), kept.bounds.least()).1);
             let Some(old_end) = old_end.filter(|&old_end| old_end < size) else { return Ok(()) };
             self.mappings.evict_from(node, old_end).await;
             self.outlast_padding(node, size).await;

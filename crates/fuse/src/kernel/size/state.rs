@@ -88,6 +88,8 @@ pub(crate) struct KernelSize {
     pub last_writer: Option<(Option<Thread>, RangeInclusive<u64>)>,
     /// Whether a writer has had a finite `RLIMIT_FSIZE`, against which the kernel would check a far append.
     pub is_limited: bool,
+    /// The same for a blind caller that has been the only writer. Several could not be held, and would take turns at a near size.
+    pub is_lone_and_limited: bool,
     /// How many results of [`Self::follow`] have not reached the kernel yet.
     pub stores: usize,
     /// Whether the size must stay near until the last close.
@@ -199,9 +201,10 @@ impl KernelSize {
         matches!(self.holder, Some(Holder::Seek | Holder::Resize))
     }
 
-    /// Whether no call would go wrong if the size became [`FAR`] at any moment.
+    /// Whether no call would go wrong if the size became [`FAR`] at any moment. The mount corrects the position of an
+    /// appender that it can hold.
     pub(crate) fn may_turn_far(&self) -> bool {
-        !self.may_be_in_use() && !self.is_limited && self.appenders == 0
+        !self.may_be_in_use() && !self.is_limited && (self.appenders == 0 || !self.has_blind_caller)
     }
 
     /// The size of a mapped file has been made [`FAR`]: see `pages::ends`.
@@ -230,8 +233,9 @@ impl KernelSize {
         size < self.bounds.least() && self.bounds.marked_since(since) <= size
     }
 
-    fn suits_far(&self) -> bool {
-        self.is_far_wanted && !self.needs_near && !self.is_limited && self.appenders == 0
+    pub(crate) fn suits_far(&self) -> bool {
+        let is_limited = self.is_limited || self.is_lone_and_limited && self.writers > 0;
+        self.is_far_wanted && !self.needs_near && !is_limited && self.appenders == 0
     }
 
     /// Whether the kernel may hold a far size that it should not.
@@ -382,6 +386,15 @@ impl KernelSize {
         self.likely = Some((size.max(self.likely().unwrap_or(0)), Instant::now()));
     }
 
+    /// For a raise that has had to wait, just before its store. The mount may have seen a lower size meanwhile, and have
+    /// ruled this one out.
+    pub(crate) fn begin_raise(&mut self, size: u64) {
+        if self.near.as_ref().is_some_and(|near| *near.start() < size) && !self.may_hold(size) {
+            self.allow(size);
+        }
+        self.bounds.begin_raise(size);
+    }
+
     /// For a short read into the page cache, which makes the size at most this.
     pub(crate) fn note_lowered(&mut self, size: u64) {
         self.allow(size);
@@ -499,6 +512,18 @@ mod tests {
             cause(&mut size);
             assert!(size.must_fall() && rise(&mut size, true).is_none());
         }
+    }
+
+    /// BX3.
+    #[test]
+    fn a_raise_that_has_waited_while_the_size_was_lowered_is_known_to_the_next_append() {
+        let mut size = written();
+        size.note_raised(20);
+        size.note_at_most(10, Instant::now() + std::time::Duration::from_secs(1));
+        size.note_fallen_to(10);
+        size.begin_raise(20);
+        size.note_raised(30);
+        assert_eq!([10, 15, 20, 30].map(|offset| size.may_hold(offset)), [true, false, true, true]);
     }
 
     /// An append can wait for the mount while `stat` after `stat` finds that another node has made the file longer.
