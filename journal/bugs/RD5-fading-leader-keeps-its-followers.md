@@ -14,12 +14,13 @@ A follower's patience grows with the gaps between its leader's calls ([EX12](EX1
 
 ## Fix
 
-That of [CK1](CK1-half-cut-leader-blocks-elections.md): a leader with no majority keeps silent by turns. Its first version paused only heartbeats, but entries that are sent again keep followers loyal too.
+That of [CK1](CK1-half-cut-leader-blocks-elections.md): a leader with no majority keeps silent by turns. It holds back entries as well as heartbeats, because a follower counts both as word from its leader.
 
 ## Test
 
 `a_leader_whose_link_slowly_becomes_too_slow_is_replaced` in `consensus/tests/voters`, and the lasting fault `FadingLeader` in the simulator.
+Without the fix, that test's voters have no leader after 200 s. Its first version also had an entry under way, and passed without the fix.
 
 ## Cost
 
-Such a failover is slow, because every time-out has grown with the round trip: the test allows 30 s. A leader whose round trip stays just under 3 s keeps the lead, and names are slow.
+Such a failover is slow, because every time-out has grown with the round trip: it takes 18 s in the test, and names waited 10 s in the first script. A leader whose round trip stays just under 3 s keeps the lead, and names are slow.

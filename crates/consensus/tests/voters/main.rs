@@ -95,11 +95,13 @@ fn a_slow_network_keeps_its_leader_and_replaces_a_lost_one() {
 fn a_leader_whose_link_slowly_becomes_too_slow_is_replaced() {
     scenario(6, async |cluster| {
         let (leader, tenure) = cluster.leader().await;
-        for millis in (0..=1700).step_by(20) {
+        for millis in (0..=1300).step_by(20) {
             cluster.machines[leader].set_link_delay(seconds(millis) / 1000);
-            // It has entries to send again, and not only heartbeats.
-            _ = tokio::join!(timeout(seconds(1), append(&tenure, 0)), sleep(seconds(1)));
+            sleep(seconds(2)).await;
         }
+        assert!(!tenure.is_over(), "it was replaced on the way");
+        cluster.machines[leader].set_link_delay(seconds(17) / 10);
+        tenure.ended().await;
         timeout(seconds(30), cluster.append(1)).await.expect("nobody leads");
         assert_ne!(cluster.leader().await.0, leader);
     });
