@@ -16,7 +16,7 @@ A record fails if any author of the whole buffer is fenced.
 
 ## Fix
 
-A buffer holds the writes of one run at a time. A write by another goes through to the servers, after those. If the run turns out to be fenced, its writes are dropped, and only its own descriptors are told.
+A buffer holds the writes of one run at a time. A write by another goes through to the servers, after those. If the run turns out to be fenced, its writes are dropped, and other runs' write descriptors go on. The file still counts as lacking them ([RN1](RN1-dropped-buffer-is-published.md)).
 
 No read may have seen such a write. Beside other nodes' buffers, reads wait for the buffer anyway. Before a node buffers a file alone again, it asks whether its runs have been fenced.
 

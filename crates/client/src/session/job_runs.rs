@@ -66,13 +66,14 @@ impl RunStanding {
         self.is_run(other.job)
     }
 
-    /// Whether it is an earlier run of that job. One with no restart count must also have begun earlier.
+    /// Whether it is an earlier run of that job. Without start times, one with no restart count must also have begun earlier.
     pub fn precedes(&self, job: JobRun) -> bool {
-        let is_older = match self.job.started.zip(job.started) {
-            Some((own, other)) => own < other,
-            None => self.job.age.saturating_add(self.admitted.elapsed()) > job.age,
-        };
-        self.is_of(job) && self.job.restarts < job.restarts && (self.job.restarts > 0 || is_older)
+        let is_older = self.job.age.saturating_add(self.admitted.elapsed()) > job.age;
+        self.is_of(job)
+            && match self.job.started.zip(job.started) {
+                Some((own, other)) => own < other,
+                None => self.job.restarts < job.restarts && (self.job.restarts > 0 || is_older),
+            }
     }
 
     fn is_run(&self, job: JobRun) -> bool {

@@ -6,6 +6,7 @@
 //!
 //! `testing/model/successors.cc` checks both.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use engine::{Error, Table, Tables};
@@ -45,9 +46,15 @@ struct Writing {
 }
 
 impl Latest {
-    /// Whether Slurm's start times put a caller in this run. `None` if one is missing.
-    fn has_started(&self, job: JobRun) -> Option<bool> {
-        Some(job.started? >= self.started?)
+    /// The restart count that puts a run before, in or after this one, as their start times do. `None` if one is missing.
+    ///
+    /// The run's own count can be missing, or be inherited from the job that submitted it.
+    fn count_by_start(&self, job: JobRun) -> Option<u64> {
+        Some(match job.started?.cmp(&self.started?) {
+            Ordering::Less => job.restarts.min(self.restarts.saturating_sub(1)),
+            Ordering::Equal => self.restarts,
+            Ordering::Greater => job.restarts.max(self.restarts.saturating_add(1)),
+        })
     }
 
     fn has_had_its_id_reused_by(&self, actor: &Actor) -> bool {
@@ -55,15 +62,17 @@ impl Latest {
     }
 }
 
-/// An actor with no restart count belongs to the latest run if it has that run's start time. Where start times are missing, it does
-/// if it joined the job after that run began, as a login to its node does.
+/// Corrects an actor's restart count by its start time. Where start times are missing, one with no count belongs to the latest run
+/// if it joined the job after that began, as a login to its node does.
 pub fn identify(tables: &Tables, actor: &mut Actor) -> Result<(), Error> {
-    if let Some(job @ JobRun { restarts: 0, .. }) = actor.job
+    if let Some(job) = actor.job
         && let Some(latest) = tables.get(LATEST, &(job.user.into(), job.id))?
-        && latest.has_started(job).unwrap_or(latest.began <= actor.job_began)
-        && !latest.has_had_its_id_reused_by(actor)
     {
-        actor.job = Some(JobRun { restarts: latest.restarts, ..job });
+        let has_joined =
+            job.restarts == 0 && latest.began <= actor.job_began && !latest.has_had_its_id_reused_by(actor);
+        let restarts =
+            latest.count_by_start(job).unwrap_or(if has_joined { latest.restarts } else { job.restarts });
+        actor.job = Some(JobRun { restarts, ..job });
     }
     Ok(())
 }
@@ -136,9 +145,9 @@ pub fn note_writer(tables: &mut Tables, file: FileId, actor: &Actor) -> Result<(
 
 pub fn is_fenced(tables: &Tables, &CheckRun { file, job, token }: &CheckRun) -> Result<bool, Error> {
     let latest = tables.get(LATEST, &(job.user.into(), job.id))?;
-    let is_latest = job.restarts == 0 && latest.is_some_and(|it| it.has_started(job) == Some(true));
+    let restarts = latest.and_then(|it| it.count_by_start(job)).unwrap_or(job.restarts);
     let writing = tables.get(WRITING, &key(file, job))?;
-    Ok(!is_latest && writing.is_some_and(|it| job.restarts < it.fenced_by && token < it.token))
+    Ok(writing.is_some_and(|it| restarts < it.fenced_by && token < it.token))
 }
 
 /// Call it when a writer has ended.

@@ -290,6 +290,39 @@ fn slurms_start_time_decides_the_run_of_a_process_that_has_no_restart_count() {
     }
 }
 
+/// Two runs of one job, which have these restart counts and different start times. The first has `ckpt` open.
+async fn dated_runs(site: &mut Site, counts: [u64; 2], on_same_node: bool) -> (client::Handle, Job) {
+    let (first, other) = begin(site, Some(0)).await;
+    let start = |client, restarts, started| Job {
+        run: first.run.map(|run| JobRun { restarts, started: Some(started), ..run }),
+        ..Job::start(site, client, None)
+    };
+    let stale = start(&first.client, counts[0], 100).open("ckpt").await.unwrap();
+    (stale, start(if on_same_node { &first.client } else { &other }, counts[1], 200))
+}
+
+/// RN3 and RN4.
+#[test]
+fn start_times_order_two_runs_whose_restart_counts_do_not() {
+    for (counts, on_same_node) in [([1, 1], false), ([2, 1], false), ([2, 1], true), ([0, 0], true)] {
+        scenario(async |site| {
+            let (stale, new) = dated_runs(site, counts, on_same_node).await;
+            new.act("save ckpt; empty ckpt; save ckpt").await.unwrap();
+            assert!(matches!(stale.write(0, b"stale").await, Err(Error::Fenced)), "{counts:?}");
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "RN2: the first run wrote over its successor")]
+fn known_bug_rn2_a_later_run_with_no_restart_count_fences_the_first() {
+    scenario(async |site| {
+        let (stale, new) = dated_runs(site, [0, 0], false).await;
+        new.act("save ckpt").await.unwrap();
+        stale.write(0, b"stale").await.expect_err("RN2: the first run wrote over its successor");
+    });
+}
+
 #[test]
 #[should_panic(expected = "RQ11: the first run wrote over its successor")]
 fn known_bug_rq11_a_first_runs_daemon_is_refused_without_start_times_too() {
@@ -571,7 +604,7 @@ fn a_successor_is_not_forgotten_however_many_sessions_take_the_file_before_the_o
     }
 }
 
-/// CT11.
+/// CT11 and RN1.
 #[test]
 fn an_earlier_runs_buffered_write_fails_only_its_own_descriptors() {
     for (disjoint, neighbours_id) in [(true, Some(8)), (true, None), (false, Some(8)), (false, None)] {
@@ -594,7 +627,12 @@ fn an_earlier_runs_buffered_write_fails_only_its_own_descriptors() {
             live.write(5, b"live").await.unwrap();
             live.sync().await.unwrap();
             assert!(accepted.is_err() || stale.sync().await.is_err() && stale.drain().await.is_err());
-            assert_eq!(neighbour.open("ckpt").await.unwrap().read(0, 9).await.unwrap(), "newerlive");
+            let publish = neighbour.act("rename ckpt tmp").await;
+            assert_eq!(publish.is_err(), accepted.is_ok(), "a file that lacks a write stays where it is");
+            if publish.is_ok() {
+                new.act("rename tmp ckpt").await.unwrap();
+            }
+            assert_eq!(new.open("ckpt").await.unwrap().read(0, 9).await.unwrap(), "newerlive");
         });
     }
 }

@@ -59,14 +59,17 @@ pub(in crate::session) struct Sample {
 }
 
 impl Losses {
+    /// With no `error` they were an ended run's. The file lacks them like any others, but other runs' descriptors go on.
     pub fn add(
         &mut self,
-        error: Error,
+        error: Option<Error>,
         ranges: impl Iterator<Item = Range<u64>> + Clone,
         generation: Generation,
         accepted_at: Option<Moment>,
     ) {
-        (self.count, self.latest, self.is_unreported) = (self.count + 1, Some(error), true);
+        if error.is_some() {
+            (self.count, self.latest, self.is_unreported) = (self.count + 1, error, true);
+        }
         self.ranges.extend(ranges.clone());
         self.unreadable.extend(ranges);
         self.generation = self.generation.max(generation);
@@ -120,6 +123,11 @@ impl Losses {
     /// If this rises during a read, that may have fetched what lay beneath a lost write.
     pub fn clearings(&self) -> u64 {
         self.clearings
+    }
+
+    /// Whether only ended runs have lost writes, if anybody has.
+    pub fn spare_writers(&self) -> bool {
+        self.count == 0
     }
 
     /// Whether every lost byte has been written again here, or cut off.

@@ -198,13 +198,9 @@ impl State {
 
     /// Gives up the waiting runs too. Every descriptor has failed by now, and on a dead cluster each further
     /// batch would hold up `close` for another deadline.
-    fn fail(&mut self, error: Error, record: Option<Range<u64>>) {
+    fn fail(&mut self, error: Option<Error>, record: Option<Range<u64>>) {
         let waiting = self.runs.waiting.iter().map(|(&start, run)| start..start + run.bytes.len() as u64);
         self.losses.add(error, waiting.chain(record), self.generation, self.accepted_at);
-        self.discard_waiting();
-    }
-
-    fn discard_waiting(&mut self) {
         self.discarded.extend(mem::take(&mut self.runs.waiting).into_values());
         self.size.stop_tracking();
     }
@@ -267,7 +263,7 @@ impl Buffer {
         let has_unsent = !state.runs.waiting.is_empty();
         if has_unsent {
             tracing::warn!(rare = "buffer lost with its lease", "buffered writes were lost with the lease");
-            state.fail(Refusal::Lapsed.into(), None);
+            state.fail(Some(Refusal::Lapsed.into()), None);
             self.work.notify_one();
             self.progress.notify_waiters();
         }

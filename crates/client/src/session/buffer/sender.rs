@@ -124,12 +124,13 @@ impl Sender {
             if let Err(error) = &outcome {
                 tracing::warn!(rare = "buffered write failed", %error, file = %file.id(), offset, "buffered writes were lost");
             }
-            let is_missed = outcome.as_ref().is_err_and(|error| !matches!(error, Error::Fenced));
-            let mut state = is_missed.then(|| session.state.lock());
+            // A fenced file is its successor's now, so other nodes need not doubt it.
+            let is_missed = !matches!(outcome, Err(Error::Fenced));
+            let mut state = outcome.is_err().then(|| session.state.lock());
             buffer.state.lock().land(offset..offset + length as u64, outcome);
             if let Some(mut state) = state.take() {
                 state.note_spoilt(file.id());
-                state.report_later([file.id()]);
+                state.report_later(is_missed.then_some(file.id()));
                 session.lease_news.notify_waiters();
             }
             buffer.work.notify_one();
@@ -186,12 +187,11 @@ impl State {
         self.last_progress = Some(Instant::now());
         match outcome {
             Ok(()) => self.size.at_least = self.size.at_least.max(range.end),
-            // The file is a later run's now, and lacks nothing that anybody else wants.
             Err(Error::Fenced) => {
                 self.authors.iter().for_each(|run| run.lose_writes());
-                self.discard_waiting();
+                self.fail(None, Some(range));
             }
-            Err(error) => self.fail(error, Some(range)),
+            Err(error) => self.fail(Some(error), Some(range)),
         }
     }
 }
