@@ -59,6 +59,11 @@ pub enum Error {
         "a write at byte {0} may have been lost with its servers; write the file again, or see `stripeline status`"
     )]
     Suspect(u64),
+    /// Stores to a mapping were dropped by a cut that has no [witness](protocol::namespace::WitnessCut).
+    #[error(
+        "stores to a mapping were cut off by a truncate that was killed or had failed; open the file again, and rewrite them"
+    )]
+    StoresCutOff,
 }
 
 impl Error {
@@ -69,6 +74,7 @@ impl Error {
             Self::Unavailable
             | Self::Overtaken
             | Self::NoAppendTurn
+            | Self::StoresCutOff
             | Self::UnknownGroup(_)
             | Self::Meta(_)
             | Self::CallerGone => libc::EIO,

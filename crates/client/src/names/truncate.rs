@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use protocol::FileId;
-use protocol::namespace::{AwaitCut, BAR_REQUEST_HOLD, Body, Inode, RaiseBar, Refusal, WriteBarrier};
+use protocol::namespace::{
+    AwaitCut, BAR_REQUEST_HOLD, Body, Inode, RaiseBar, Refusal, WitnessCut, WriteBarrier,
+};
 use tokio::time::{Instant, timeout};
 
 use super::open::Committed;
@@ -152,12 +154,19 @@ impl Client {
     }
 
     /// Waits for the truncate that a reply has committed. It takes effect even if this fails, but before any later write,
-    /// because its bar stands until then.
+    /// because its bar stands until then. A caller that outlives the cut is its [witness](WitnessCut).
     pub(super) async fn await_cut(&self, inode: &Inode) -> Result<()> {
         let Body::File(contents) = &inode.body else { return Ok(()) };
         let cut = AwaitCut { id: inode.attributes.id, generation: contents.generation };
         let outcome = self.meta().with_deadline(Some(self.truncate_deadline())).call(cut).await;
         self.session().buffer(inode.attributes.id).inspect(|buffer| buffer.forget_size());
-        Ok(outcome??)
+        outcome??;
+        let witness = WitnessCut { id: inode.attributes.id, generation: contents.generation };
+        if Liveness::check().is_ok()
+            && let Err(error) = self.meta().call(witness).await
+        {
+            tracing::warn!(%error, file = %inode.attributes.id, "a truncate is done, but `msync` may fail where it has cut off stores");
+        }
+        Ok(())
     }
 }

@@ -48,6 +48,7 @@ pub(super) struct Watch {
     pub standing: OnceLock<Arc<Standing>>,
     /// That of its opener's run, if it is open for writing and the opener is in a Slurm job.
     pub run: OnceLock<Arc<super::job_runs::RunStanding>>,
+    pub doubted_cuts: parking_lot::Mutex<super::cut_stores::DoubtedCuts>,
 }
 
 impl Handle {
@@ -227,8 +228,9 @@ impl Handle {
     fn new(client: &Client, id: FileId, (descriptor, file, buffer): (Descriptor, File, Arc<Buffer>)) -> Self {
         let user = client.credentials().uid;
         let (session, opened) = (client.session().clone(), buffer.losses(|losses| losses.sample()));
-        let (standing, run) = Default::default();
-        let watch = Arc::new(Watch { session, id, descriptor, user, buffer, opened, standing, run });
+        let (standing, run, doubted_cuts) = Default::default();
+        let watch =
+            Arc::new(Watch { session, id, descriptor, user, buffer, opened, standing, run, doubted_cuts });
         let file = file.guarded(watch.clone()).for_user(user);
         Self(Arc::new(Opened { client: client.clone(), file, watch, only_owner: OnceLock::new() }))
     }

@@ -7,6 +7,7 @@ mod append;
 mod atimes;
 mod buffer;
 mod changes;
+mod cut_stores;
 mod eviction;
 mod flock_probe;
 mod gather;

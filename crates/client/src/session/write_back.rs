@@ -21,7 +21,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use protocol::namespace::{Fence, Lock, LockFamily, Refusal};
 use protocol::size::Reach;
 use protocol::watch::WrittenBack;
-use protocol::{FencingToken, Sabotage, sabotaged};
+use protocol::{FencingToken, Generation, Sabotage, sabotaged};
 use tokio::time::{sleep, timeout};
 
 use super::handle::Watch;
@@ -47,6 +47,7 @@ impl Handle {
     /// returns they are on disk, and every read sees them. Other nodes' mappings need [`Self::await_mappings`].
     ///
     /// A store never makes a file longer, so the bytes beyond its end are left out, even if a truncate comes meanwhile.
+    /// [`Self::check_cut_stores`] tells whether that truncate had the right to drop them.
     pub async fn write_back(&self, offset: u64, pages: &[u8], twin: Option<&[u8]>) -> Result<()> {
         self.write_back_beside(&[], offset, pages, twin).await
     }
@@ -67,6 +68,10 @@ impl Handle {
         let runs = twin.map_or_else(|| Vec::from_iter(Some(0..pages.len())), |twin| differences(pages, twin));
         let try_once = || async {
             let reach = file.measure_reach().await?;
+            let is_cut_off = runs.last().is_some_and(|run| offset + run.end as u64 > reach.end);
+            if is_cut_off && reach.generation != Generation::default() {
+                others.iter().chain([self]).for_each(|it| it.doubt_cuts(reach.generation..=reach.generation));
+            }
             if runs.len() > RUNS_MAX && self.try_merge(&file, reach, offset, pages, &runs).await? {
                 return Ok(());
             }

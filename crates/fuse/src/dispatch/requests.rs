@@ -451,6 +451,7 @@ impl Filesystem for Dispatcher {
             file.handle.sync().await?;
             volume.files.mappings.finish_write_backs(&file).await?;
             volume.files.mappings.check_written(node)?;
+            volume.files.mappings.check_cut_stores(&file, || volume.files.opens.read_write(node)).await?;
             Ok(volume.files.opens.failed_writes.check(&file)?)
         });
     }

@@ -206,7 +206,11 @@ impl Volume {
             self.client.servers().sync().await;
         }
         drained.and(unlocked).and(written_back)?;
-        if file.allows(Right::Write) { self.files.mappings.check_written(file.node()) } else { Ok(()) }
+        if !file.allows(Right::Write) {
+            return Ok(());
+        }
+        self.files.mappings.check_written(file.node())?;
+        self.files.mappings.check_cut_stores(&file, || self.files.opens.read_write(file.node())).await
     }
 }
 

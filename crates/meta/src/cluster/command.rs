@@ -16,7 +16,7 @@ use super::placement::most_in_one_domain;
 use super::tables::{self, AdminState, CHARTER, Charter, SERVERS, STAND_INS_MAX, Server};
 use super::{maintenance, old_disks, positions, returns, settlements};
 use crate::cluster::rollback::{restarts, restore};
-use crate::cluster::truncate::cuts;
+use crate::cluster::truncate::{cuts, witnesses};
 use crate::rollback::history;
 
 /// The address of a server whose place another server has taken, until it registers again. It has no port, so
@@ -40,7 +40,7 @@ pub enum Command {
     Assign(ServerId, AdminState),
     /// Deletes servers that are gone, unless a group still names them.
     Forget(Vec<ServerId>),
-    /// These cuts and lifts are complete in all their files' groups.
+    /// Like [`Self::Complete`], but it expects no witnesses. Only logs from before disk format 12 have it.
     Delivered(Vec<(FileId, Generation)>),
     /// Changes nothing. It refuses an administrator's request, unless that has had an answer already.
     Object(DrainError),
@@ -88,6 +88,10 @@ pub enum Command {
     NoteSettled(Vec<(At, FileId, Epoch)>),
     /// Their groups have been told.
     ForgetSettled(Vec<(GroupId, FileId, Epoch)>),
+    /// These cuts and lifts are complete in all their files' groups.
+    Complete(Vec<(FileId, Generation)>),
+    /// See [`protocol::namespace::WitnessCut`].
+    WitnessCut(FileId, Generation),
 }
 
 /// A group's code, and its members by seat.
@@ -117,6 +121,11 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<DrainError>
     match command {
         Command::Object(objection) => return Ok(Some(objection)),
         Command::Delivered(delivered) => return cuts::complete(tables, &delivered).map(|()| None),
+        Command::Complete(delivered) => {
+            witnesses::expect(tables, &delivered)?;
+            return cuts::complete(tables, &delivered).map(|()| None);
+        }
+        Command::WitnessCut(file, cut) => return witnesses::note(tables, file, cut).map(|()| None),
         Command::RaiseBar { file, groups, size, patience } => {
             return cuts::raise(tables, file, groups, size, patience).map(|()| None);
         }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::code_removal::dissolved;
 use crate::cluster::truncate::cuts::{Numbers, Pending};
+use crate::cluster::truncate::witnesses::Unwitnessed;
 use crate::rollback::history;
 
 /// Written by format, and again when the cluster grows or changes its code.
@@ -43,6 +44,8 @@ pub const ACCOUNTS: Table<u64, protocol::position::Account> = Table::new(44);
 pub const ACCEPTED: Table<u32, protocol::Epoch> = Table::new(75);
 /// By group and file: the last epoch that is [settled](super::settlements), until the group has been told.
 pub const SETTLED: Table<(u32, u64), protocol::Epoch> = Table::new(200);
+/// By file: its cuts that have no [witness](super::truncate::witnesses), if it has any.
+pub const UNWITNESSED: Table<u64, Unwitnessed> = Table::new(223);
 
 /// What new files are given.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -270,6 +270,10 @@ impl Service {
             Request::AwaitCut(call) => {
                 return Ok(wire::encode(&self.cluster.await_cut(call.id, call.generation).await?));
             }
+            Request::WitnessCut(call) => return Ok(wire::encode(&self.cluster.witness_cut(call).await?)),
+            Request::FindUnwitnessedCut(call) => {
+                return Ok(wire::encode(&self.cluster.find_unwitnessed_cut(call).await?));
+            }
             Request::RaiseBar(call) => return Ok(wire::encode(&self.raise_bar(&caller, call).await?)),
             Request::RenewLease(call) => {
                 let (renewed, revision) = (self.renew(call).await?, self.leader.peek(quota::revision)?);

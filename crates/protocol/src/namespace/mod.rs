@@ -172,6 +172,8 @@ crate::calls! {
         ReportLosses => Answer<()>,
         CheckRun => bool,
         ReportRewrite => Answer<()>,
+        WitnessCut => (),
+        FindUnwitnessedCut => Option<Generation>,
     }
 }
 
@@ -456,6 +458,25 @@ pub struct AwaitCut {
     pub id: FileId,
     /// The truncate.
     pub generation: Generation,
+}
+
+/// Says that a truncate's caller was still alive, and had been given no error, after [`AwaitCut`] had returned. So no store
+/// to a mapping that the cut has dropped was made after that call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WitnessCut {
+    /// The file.
+    pub id: FileId,
+    /// The truncate.
+    pub generation: Generation,
+}
+
+/// Asks for the newest of some cuts for which no [`WitnessCut`] has come. The reply waits until that cut is complete.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindUnwitnessedCut {
+    /// The file.
+    pub id: FileId,
+    /// The cuts' generations.
+    pub among: std::ops::RangeInclusive<Generation>,
 }
 
 /// New values for an inode's attributes. `None` leaves one alone.

@@ -38,7 +38,8 @@ impl Request {
             | Self::SetXattr(_)
             | Self::ShrinkTrash(_)
             | Self::Unlink(_)
-            | Self::UnlinkDeleted(_) => true,
+            | Self::UnlinkDeleted(_)
+            | Self::WitnessCut(_) => true,
             // It only wraps a request that has been judged already.
             Self::Cached(_) => false,
             Self::AwaitAcknowledgements(_)
@@ -63,6 +64,7 @@ impl Request {
             | Self::Find(_)
             | Self::FindLeased(_)
             | Self::FindTrash(_)
+            | Self::FindUnwitnessedCut(_)
             | Self::GetPaths(_)
             | Self::GetTrash(_)
             | Self::GetUsage(_)

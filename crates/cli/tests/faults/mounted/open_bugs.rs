@@ -111,6 +111,11 @@ fn as_root_an_unseen_append_lands_at_the_end() {
 }
 
 #[test]
+fn as_root_no_msync_vouches_for_a_store_that_a_killed_truncate_cuts_off() {
+    play_up_to(1, "RD2");
+}
+
+#[test]
 fn as_root_an_unseen_copy_reaches_the_end() {
     play_up_to(1, "EX7");
 }

@@ -30,6 +30,8 @@ pub(super) struct Unwritten {
     /// When the last write-back that failed began. No lost page has a later store.
     pub(super) last_failure: Moment,
     cause: Option<Failure>,
+    /// Whether a truncate may have dropped some stores, and the open files have not been told.
+    pub(super) was_cut: bool,
 }
 
 /// When a page's last write-back failed.
@@ -101,6 +103,8 @@ impl Unwritten {
 
     /// For a truncate, which also ends the loss of the pages that it cuts off.
     pub(super) fn cut(&mut self, from: u64) {
+        let pages = whole_pages(from..u64::MAX);
+        self.was_cut |= self.is_lost(&pages) || self.pages.range(pages).next().is_some();
         self.forget(from..u64::MAX);
         self.lost.take(&(whole_pages(0..from).end..u64::MAX));
     }

@@ -178,6 +178,21 @@ impl Mappings {
         self.pages(node).map_or(Ok(()), |pages| pages.state.lock().unwritten.check())
     }
 
+    /// Fails if this open file's stores may have been dropped by a truncate whose caller had gone before they were made.
+    pub(crate) async fn check_cut_stores(
+        &self,
+        file: &OpenFile,
+        storers: impl FnOnce() -> Vec<Arc<OpenFile>>,
+    ) -> Result<()> {
+        if let Some(pages) = self.pages(file.node()) {
+            let (storers, mut state) = (storers(), pages.state.lock());
+            if std::mem::take(&mut state.unwritten.was_cut) {
+                storers.iter().for_each(|storer| storer.handle.note_stores_cut_off());
+            }
+        }
+        Ok(file.handle.check_cut_stores().await?)
+    }
+
     /// Unwritten stores end once nobody is left who could write them.
     pub(super) async fn drop_spent_stores(
         &self,
@@ -277,6 +292,7 @@ impl Pages {
         for (page, since) in unwritten.moments_in(range.clone()) {
             let inside =
                 |it: Range<u64>| it.start.clamp(page.start, page.end)..it.end.clamp(page.start, page.end);
+            unwritten.was_cut |= changes.cut_off_since(since).any(|it| it.start < page.end);
             changes.replaced_since(since).map(inside).for_each(|it| unwritten.forget(it));
             changes.written_by_others_since(since).map(inside).for_each(|it| unwritten.note_write(it));
         }

@@ -23,7 +23,7 @@ use protocol::namespace::{Answer, Refusal, WriteBarrier};
 use protocol::{FileEvent, FileId, Generation, Truncation};
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::tables::{BARS, CUTS, GENERATIONS};
+use crate::cluster::tables::{BARS, CUTS, GENERATIONS, UNWITNESSED};
 use crate::cluster::{suspicion, tombstones};
 use crate::rollback::history;
 
@@ -250,4 +250,5 @@ pub fn forget(tables: &mut Tables, file: FileId) {
     tables.delete(CUTS, &file.0);
     tables.delete(BARS, &file.0);
     tables.delete(GENERATIONS, &file.0);
+    tables.delete(UNWITNESSED, &file.0);
 }

@@ -220,7 +220,7 @@ impl Service {
                     self.raise_synced_floors(floors).await?;
                 }
                 if !ends.is_empty() {
-                    self.leader.propose(None, Command::Delivered(ends)).await?;
+                    self.leader.propose(None, Command::Complete(ends)).await?;
                 }
             }
             Err(error) => {

@@ -5,3 +5,4 @@ pub(crate) mod bars;
 pub(crate) mod cuts;
 pub(crate) mod delivery;
 pub(crate) mod lost_bars;
+pub(crate) mod witnesses;
