@@ -43,4 +43,4 @@ A metadata restore forgets which of the cuts since its backup had no witness.
 ## Test
 
 `as_root_no_msync_vouches_for_a_store_that_a_killed_truncate_cuts_off` plays [`rd2.py`](../../testing/scenes/tests/rd2.py).
-`node/tests/service/write_backs.rs` has `a_truncate_that_is_killed_at_any_moment_drops_no_later_store_in_silence` and `live_truncates_that_race_with_write_backs_fail_no_sync`.
+`node/tests/service/mapped_truncates.rs` has `a_truncate_that_is_killed_at_any_moment_drops_no_later_store_in_silence` and `live_truncates_that_race_with_write_backs_fail_no_sync`.

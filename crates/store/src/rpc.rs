@@ -576,7 +576,11 @@ impl Server {
                     shard.clear_settled(file)?;
                 }
                 let state = shard.state_after(file, fact)?;
-                Ok(Ok((member.word(), file, state, self.watches.lock().tell_of_event(file, &fact))))
+                let told = self.watches.lock().tell_of_event(file, &fact);
+                // The leader widens a file together with a bar, for which a watcher's write-back may be waiting. Only the
+                // cut can then make the file longer, and it waits for the watchers itself.
+                let is_beside_bar = stamp.is_some() && matches!(fact, FileEvent::Widened(_));
+                Ok(Ok((member.word(), file, state, if is_beside_bar { Default::default() } else { told })))
             })
         };
         let answer = async |step| {

@@ -30,6 +30,7 @@ mod leftovers;
 mod locks;
 mod losses;
 mod lost_buffers;
+mod mapped_truncates;
 mod migrations;
 mod networks;
 mod opens;

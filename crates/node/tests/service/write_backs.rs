@@ -11,14 +11,14 @@ use tokio::time::{sleep, timeout};
 
 use crate::site::{Site, await_leader, scenario, seconds};
 
-const OLD: [u8; 100] = [b'.'; 100];
+pub const OLD: [u8; 100] = [b'.'; 100];
 
-async fn open(client: &Client) -> Handle {
+pub async fn open(client: &Client) -> Handle {
     client.create_path("mapped", OpenOptions::default()).await.unwrap()
 }
 
 /// The mapper's client with its file, and another client.
-async fn start(site: &mut Site) -> (Client, Handle, Client) {
+pub async fn start(site: &mut Site) -> (Client, Handle, Client) {
     await_leader(&site.cluster(5).await, "m0").await;
     let options = client::Options { deadline: seconds(300), ..client::Options::default() };
     let mapper = site.client_with("mapper", options).await;
@@ -29,7 +29,7 @@ async fn start(site: &mut Site) -> (Client, Handle, Client) {
 }
 
 /// The page with a store to every so many bytes.
-fn stored(stride: usize) -> [u8; 100] {
+pub fn stored(stride: usize) -> [u8; 100] {
     std::array::from_fn(|at| if at % stride == 0 { b's' } else { OLD[at] })
 }
 
