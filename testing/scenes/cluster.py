@@ -32,6 +32,7 @@ class Cluster:
         self.meta, *self.servers = self.daemons
         self.network = Network()
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.domains: dict[str, str] = {}
         self._flags = flags
         os.environ["STRIPELINE_META"] = ",".join(f"{daemon}:{PORT}" for daemon in self.daemons)
         os.environ["STRIPELINE_KEY"] = str(SCRATCH / "key")
@@ -63,6 +64,7 @@ class Cluster:
         for daemon in daemons:
             role = "meta" if daemon == self.meta else "store"
             places = [f"--dir={self.disk(daemon)}", f"--anchor-dir={self.anchors(daemon)}", f"--listen={daemon}:{PORT}"]
+            places += [f"--domain={self.domains[daemon]}"] if daemon in self.domains else []
             self._spawn(daemon, BINARY, role, *places, "--threads=1", *self._flags)
 
     def mount(self, name: str, deadline: int = 60, in_container: bool = False) -> Path:

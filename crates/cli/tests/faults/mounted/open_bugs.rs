@@ -428,3 +428,9 @@ fn as_root_a_full_server_beside_a_dead_one_gives_enospc() {
 fn as_root_a_full_cluster_can_grow() {
     play_up_to(1, "CR5");
 }
+
+#[test]
+#[should_panic(expected = "MP8: ")]
+fn known_bug_mp8_as_root_a_small_new_server_gets_no_more_than_it_can_hold() {
+    play("MP8");
+}
