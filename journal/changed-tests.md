@@ -163,3 +163,5 @@ Their author judged these, so they need a second reader.
 | Under delay, the promise check gives a create 60 s in place of 20, and the fault lasts 150 s in place of 45. Reads and writes keep 20 s, with a reader that keeps its file open. | The run had never passed. A lone create by path takes 12 to 14 round trips at delays of 50 and 200 ms, and 19 at 650 ms, which is 25 s. EX12 made none succeed. |
 | `--lasting` demands that some waiting call returns every 60 s, in place of each call | The fault had never been switched on, so no seed had met the limit. Four truncates of one file take turns for 15 s each. No call may fail, and under cuts each still has 20 s. |
 | `known_bug_us1_…` stored over 100 bytes of data and a hole, which took 13 records, not 512. It now covers a page of data, must pass, and has a twin with a server down. `known_bug_ke9_…` moves to a blind mount, because root's is fixed. | Sound: each old case now has a passing test, and each expected failure shows what is left. |
+| The scenes of OR2, OR3 and OR12 became passing tests, and demand more. OR12's accepts a kept file that `trash restore` brings back, where it looked only for a name. | Not yet judged |
+| `a_salvage_goes_on_from_two_servers_of_six_…` gives `recover` the flag that a salvage now needs (RS1). The scenes of OR7 and OR8 lost a second code that they never used. | Not yet judged |

@@ -4,7 +4,7 @@ After a restore the tables are a guess, and the storage servers are the truth. [
 each came from a table that was believed. The fix has two parts.
 
 - The service stores the last era that a whole `fsck` has checked. Until that is the present one, it frees nothing that a forgotten change could have kept.
-- The servers keep *notes* of the two changes that neither their records nor their tombstones reveal: a layout that `fsck` inferred, and a file that left the trash.
+- The servers keep *notes* of the changes that neither their records nor their tombstones reveal: a layout that `fsck` inferred, a file that left the trash, the copy of an empty file, and the last lapse of a lease.
 
 ## Options
 
@@ -24,15 +24,16 @@ This is from reading the code. The rows that name a bug have tests.
 
 | Table | What happens |
 |---|---|
-| Names, inodes, attributes, ACLs | They go back. A deleted file's name gives `ESTALE` until `fsck` removes it (TO10). A newer file is linked if a server has a chunk of it, so an empty one is gone. |
+| Names, inodes, attributes, ACLs | They go back. A deleted file's name gives `ESTALE` until `fsck` removes it (TO10). A newer file is linked if a server has a chunk of it, so an empty one is gone. It would have neither a name nor a byte to show. Older sessions delete into the trash (OR12). |
 | Layouts | They never change, except by inference, which is noted (TO12). None is inferred while a group is silent or suspect (TO4). |
 | File ids | Each leadership takes new blocks. An old block exempts nothing from suspicion (TO13). |
 | Leases, holds, permits, locks | All lapse, with one lease that stands for the forgotten ones. Older files are never buffered again. |
 | Writers, tokens | Every older file counts as having a lapsed writer. A writer of a forgotten file is fenced (TO1). |
+| Takeovers, runs | They go back. A session that may have lapsed since can change no older file (OR2). |
 | Sizes, allocations, usage | Cached sizes are void. Files are measured again, and quotas are off by the difference until then. |
-| Cuts and bars | The servers have the cuts. The service ends forgotten bars, and `fsck` spreads a cut that reached only some groups. A truncate's `mtime` goes back. |
+| Cuts and bars | The servers have the cuts. The service ends forgotten bars, and `fsck` spreads a cut that reached only some groups. It also renews the `mtime` (OR15). |
 | Tombstones | They are learnt from the servers. |
-| Migrations | A copy that was under way is forgotten, not freed. One that was changed has its original's tombstone on the servers (TO14). |
+| Migrations | A copy that was under way is forgotten, not freed. One that was changed has its original's tombstone on the servers (TO14). An empty one is noted (OR3). |
 | Trash | It is frozen until `fsck` (TO2), and what had left it is pinned there (RS2, RS4). Its settings go back. |
 | Groups, servers, suspicions | They are learnt, and a group is unavailable until it is confirmed (TO9). |
 | Codes | `code set` and `code remove` must be repeated. The second waits for `fsck`. A group with no server left is passed over once losses are accepted (TO5). |

@@ -30,4 +30,4 @@ Only the last was built. The others were rejected on paper.
 
 ## What is left
 
-A program that takes every byte that is freed, as a growing log does, makes each eviction look useful. The trash then goes a little at a time.
+A program that takes every byte that is freed, as a growing log does, makes each eviction look useful. Only calls that find no room evict then ([OR16](bugs/OR16-another-program-drains-the-trash.md)).

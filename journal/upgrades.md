@@ -43,6 +43,9 @@ ever notice a difference.
 The last is chosen. Its weakness is that the test knows only the commands and cases that are in those logs. A reading of every change to `apply` since format 9 found one that
 is not gated: an old `Register` from a new address no longer raises that server's floor. The row only rises, and the next position that is committed levels it on every voter.
 
+The fix of [OR4](bugs/OR4-second-restore-frees-a-rewritten-file.md) slipped through in the same way: it changed what an old `TakeOver` or `Remind` does when it begins an era. It now hangs on a new command.
+Voters still compare no hash of their tables. That would only report a difference, after an upgrade that has no way back.
+
 ## `migrate`
 
 A file's id is its key on the storage servers, and tombstones free by id. So the copy needs a new id, and the inode number changes. To keep it would take a second kind of tombstone, for an id in some groups only.

@@ -25,6 +25,9 @@ That left a voter that is silent, or on a bare mount point, which holds the same
 that they have every change, so there is no case in which the command is both needed and known to be safe. Without `--force` it changes nothing, and says what to check and what may be lost.
 `status` gives the command with the same warning. Asking the storage servers for their stamps was not built, because it would miss the changes since the last stamp.
 
+A loss that any server's stamp reveals is treated as a restore already: the next leader begins an era, which ends every lease. Stamps reveal each open before it is answered, and other changes within about a second.
+To begin an era at every `give-up` would cover that second too. It was not built, because it would bring nothing back, and would take every job's locks in the usual case, in which nothing is lost.
+
 ## Test
 
 `a_voter_whose_copy_still_exists_is_not_given_up_without_force`, `a_voter_that_is_silent_or_on_a_bare_mount_point_is_not_given_up_without_force` and

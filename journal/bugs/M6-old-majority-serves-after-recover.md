@@ -40,6 +40,9 @@ A restore by hand is now noticed by each voter's [anchor](../anchors.md), and th
 In the first case no wait would help, not even one for every server that the copy lists: they may all have been replaced. The same limit applies to the rule of [M12](M12-file-ids-unique-by-chance.md), which counts those
 servers too. If the seats have passed to other servers since the copy, a majority of the later ones can be one short of a majority of the earlier, and one old disk can then hide the restore from a bare majority.
 
+Two stricter rules were weighed again after the anchors, and not built: to wait for the last of three servers, and for a majority of the seats' later holders too. The second cannot be applied, because the old tables do not know those holders.
+The first makes one loss beside a restart wait for an operator. Both cases also need every voter to go back together with its anchor, and a server's disk besides, which is [outside the promises](../anchors.md).
+
 ## Test
 
 `restores.rs`, in the tests of `node`. `force_is_refused_after_a_restore_…` there has the removal.

@@ -19,7 +19,11 @@ Each node checks its own room as it starts (`node/src/upgrade.rs`), and nothing 
 
 Count and spend the other engine's ballast, or drop the old `index` once `rows` is confirmed. Add a check that changes nothing, to run on every node before any is started.
 
-It was not reached, so nothing has been tried.
+Neither makes the default safe. A barrier would: a node that has passed its check waits until most voters have passed theirs. It was designed against the code, and not built:
+
+- The list of servers is inside the old tables, so only voters can be counted. Servers that refuse beyond a code's parity would still split the cluster.
+- It would hold back for good a cluster that has lost its voters, and a directory that is started alone so that `recover` can read it. A recovered node, which waits for the servers ([RS1](RS1-unused-recovery-meets-no-leader.md)), would be waited for in turn.
+- `every_node_may_lose_power_at_any_step_of_its_migration` migrates each node alone, and would have to be replaced.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # OR12. A rename or unlink across a restore can free a file that its job had kept
 
-Status: open
+Status: fixed
 
 Found by independent testing of the operator's tools, by a model, at e7a6d55.
 
@@ -12,10 +12,22 @@ Found by independent testing of the operator's tools, by a model, at e7a6d55.
 
 The call is carried out on tables that lack its caller's earlier changes.
 
-## Proposed fix
+## Fix
 
-An older inode that loses its last name before `fsck` has run could be left to `lost+found`, as in [OR4](OR4-second-restore-frees-a-rewritten-file.md). Nothing has been tried yet.
+If a session that is older than a restore takes the last name of a file that is older too, the file goes to the trash for a week, even where there is none (`meta/src/namespace/old_sessions.rs`).
+
+Three other ways were reasoned through, and not built:
+
+- Refusing only the calls that began in an earlier era, or keeping files only until `fsck`, misses the usual case. A job's next checkpoint comes long after both.
+- Linking the file into `lost+found` hides it from its owner, and never frees it.
+- Refusing such sessions every change to older files would end each job that a restore meets.
+
+A job that overwrites in place a name which the restore has given back still overwrites the file that now has it. Only the last of those ways could stop that. The runbook says so.
 
 ## Test
 
-`known_bug_or12_as_root_a_rename_that_waits_through_a_restore_frees_no_kept_file` plays [`or12.py`](../../testing/scenes/tests/or12.py).
+`as_root_a_rename_that_waits_through_a_restore_frees_no_kept_file` plays [`or12.py`](../../testing/scenes/tests/or12.py).
+
+## Cost
+
+Those files keep their space for a week, unless it is needed after `fsck`, or their owner empties the trash. A mount that cannot see its callers takes them all for old, until it is restarted.

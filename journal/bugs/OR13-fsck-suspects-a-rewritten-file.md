@@ -1,6 +1,6 @@
 # OR13. After a restore, `fsck` can call a sound file suspect
 
-Status: open
+Status: fixed
 
 Found by independent testing of the operator's tools, by a model, at e7a6d55.
 
@@ -12,10 +12,14 @@ A suspect file was rewritten after the backup. After the restore `fsck` named it
 
 `fsck` takes the file's generation from tables that have forgotten the truncate.
 
-## Proposed fix
+## Fix
 
-It could use the generation that the servers show. Nothing has been tried yet.
+`fsck` asks the servers for each file's last truncate anyway, in order to spread it. Its later checks now go by that generation, if it is the greater.
 
 ## Test
 
-`known_bug_or13_as_root_fsck_passes_a_rewritten_file_after_a_restore` plays [`or13.py`](../../testing/scenes/tests/or13.py).
+`as_root_fsck_passes_a_rewritten_file_after_a_restore` plays [`or13.py`](../../testing/scenes/tests/or13.py).
+
+## Cost
+
+None.

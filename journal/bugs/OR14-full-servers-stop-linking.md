@@ -1,6 +1,6 @@
 # OR14. After a restore, `fsck` cannot link files while the servers are full
 
-Status: open
+Status: fixed
 
 Found by independent testing of the operator's tools, by a model, at e7a6d55.
 
@@ -12,10 +12,15 @@ Newer files had filled the servers. `fsck` failed for want of room, and no file 
 
 By reading: linking stores facts that cannot use the room that is kept for deletes.
 
-## Proposed fix
+## Fix
 
-They could use that room. Nothing has been tried yet.
+`fsck` told the first group that the file could be in every group, which took a new row. It now gives only the width that the chunks need, which that group has as a rule.
+If it lacks that and is full, only this file waits. The others are linked, and can be deleted to make room.
 
 ## Test
 
-`known_bug_or14_as_root_fsck_links_files_on_full_servers` plays [`or14.py`](../../testing/scenes/tests/or14.py).
+`as_root_fsck_links_files_on_full_servers` plays [`or14.py`](../../testing/scenes/tests/or14.py).
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # OR9. Small files in `lost+found` can keep a code from being removed
 
-Status: open
+Status: fixed
 
 Found by independent testing of the operator's tools, by a model, at e7a6d55.
 
@@ -12,10 +12,14 @@ After a restore, `fsck` gave a small file a code that it never had, and `code re
 
 Any code fits a file of one chunk, and the widest is tried first.
 
-## Proposed fix
+## Fix
 
-It could try the first chunk's own code first. Nothing has been tried yet.
+The first chunk's own code is tried first.
 
 ## Test
 
-`known_bug_or9_as_root_a_linked_file_keeps_no_unused_code_in_use` plays [`or9.py`](../../testing/scenes/tests/or9.py).
+`as_root_a_linked_file_keeps_no_unused_code_in_use` plays [`or9.py`](../../testing/scenes/tests/or9.py).
+
+## Cost
+
+If such a file grows, it keeps its first chunk's code, which can be narrower than the cluster's. `migrate` changes that.

@@ -109,8 +109,13 @@ async fn link_whole(
         Err(reason) => return Ok(Err(reason)),
     };
     // The layout may differ from the original where the file has holes, so its groups may lack these facts.
-    if chunks.iter().any(|&spot| spot != (layout.first_group(), 0)) {
-        client.servers().announce(vec![(layout.first_group(), file, FileEvent::Widened(Width::All))]).await?;
+    // As a rule the first group has this width already, so that it takes no room on servers that are full.
+    let width = layout.width_for(chunks.iter().map(|&(_, offset)| offset + 1).max().unwrap_or_default());
+    if width > Width::First
+        && let Err(error) =
+            client.servers().announce(vec![(layout.first_group(), file, FileEvent::Widened(width))]).await
+    {
+        return Ok(Err(format!("its first group cannot note which groups it uses: {error}")));
     }
     restored::spread_last_cut(client, members, file, &layout.groups).await?;
     if let Err(error) = keep_size(client, file, chunks, &layout).await {
@@ -140,7 +145,7 @@ pub async fn is_spent(client: &Client, members: &Members, file: FileId, layout: 
     client.servers().outline(file, &layout.groups).await.is_ok_and(|own| own.reach >= told.reach)
 }
 
-/// Tries each of the cluster's codes, the widest first.
+/// Tries each of the cluster's codes. Any fits a file of one chunk, so that chunk's own comes first, and then the widest.
 async fn find_layout(
     client: &Client,
     members: &Members,
@@ -151,7 +156,9 @@ async fn find_layout(
     let unit = found.first().map(|(_, chunk)| chunk.unit);
     let first = spots(found, bare).find(|&(_, start)| start == 0).map(|(id, _)| (id, members.group(id).code));
     let mut reason = "no layout fits its chunks".to_owned();
-    for code in members.codes().into_iter().rev() {
+    let mut codes = Vec::from_iter(members.codes().into_iter().rev());
+    codes.sort_by_key(|&code| first.is_none_or(|(_, own)| own != code));
+    for code in codes {
         let inferred = match client.meta().call(PlanOrphan { id: file, unit, code: Some(code) }).await? {
             Ok(usual) => {
                 let first = first.filter(|&(_, first_code)| first_code != code);

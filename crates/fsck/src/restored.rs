@@ -11,9 +11,9 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::MAX_FILE_SIZE;
 use protocol::history::Era;
-use protocol::namespace::{ConcludeCheck, Time, UnlinkDeleted};
+use protocol::namespace::{Changes, ConcludeCheck, SetTime, Time, UnlinkDeleted};
 use protocol::store::{Answer, Found, Lookup, Refusal};
-use protocol::{FileEvent, FileId, GroupId, Seats};
+use protocol::{FileEvent, FileId, Generation, GroupId, Seats, Timestamp};
 
 use crate::members::Members;
 use crate::names::{Batch, Named, Walk, describe};
@@ -21,6 +21,16 @@ use crate::orphans::is_given_up;
 use crate::{PAUSES, Problem, Report};
 
 const FILES_AT_ONCE: usize = 8;
+
+/// What a file's groups say of it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fate {
+    /// With the generation of its last truncate.
+    Exists(Generation),
+    Deleted,
+    /// None of them answers.
+    Unknown,
+}
 
 /// Removes the names of deleted files, from the file system and from `batch`, and finishes truncates.
 pub async fn reconcile(
@@ -35,29 +45,40 @@ pub async fn reconcile(
     }
     let ask = async || {
         let checks = stream::iter(&batch.files).map(async |(&file, named)| {
-            let exists = spread_last_cut(client, members, file, &named.layout.groups).await?;
-            Ok::<_, client::Error>((file, exists))
+            Ok::<_, client::Error>((
+                file,
+                spread_last_cut(client, members, file, &named.layout.groups).await?,
+            ))
         });
         checks.buffered(FILES_AT_ONCE).try_collect::<Vec<_>>().await
     };
     let mut answers = ask().await?;
-    if answers.iter().any(|(_, exists)| exists.is_none()) {
+    if answers.iter().any(|&(_, fate)| fate == Fate::Unknown) {
         members.look_again_after(client, PAUSES[1], &members.group_ids()).await?;
         answers = ask().await?;
     }
-    // The service knows of a tombstone even if none of the file's groups answers, and refuses this for a file that has none.
-    for (file, exists) in answers.into_iter().filter(|&(_, exists)| exists != Some(true)) {
+    for (file, fate) in answers {
+        if let (Fate::Exists(generation), Some(named)) = (fate, batch.files.get_mut(&file)) {
+            if generation > named.generation
+                && members.unchecked_era == Some(Era::of_generation(generation).next())
+            {
+                date_truncate(client, members, file, named).await?;
+            }
+            named.generation = named.generation.max(generation);
+            continue;
+        }
+        // The service knows of a tombstone even if none of the file's groups answers, and refuses this for a file that has none.
         let mut is_unlinked = false;
         for (_, place, path) in batch.names.iter().filter(|(other, ..)| *other == file) {
-            if client.meta().call(UnlinkDeleted(place.clone())).await?.is_ok() {
-                report.removed.push(path.clone());
+            if let Ok(is_removed) = client.meta().call(UnlinkDeleted(place.clone())).await? {
+                report.removed.extend(is_removed.then(|| path.clone()));
                 is_unlinked = true;
             }
         }
         let Some(Named { path, layout, .. }) = batch.files.remove(&file).filter(|_| !is_unlinked) else {
             continue;
         };
-        if exists.is_none() {
+        if fate == Fate::Unknown {
             report.problems.push(Problem::Unchecked { path, group: layout.first_group() });
         } else if describe(client, file).await?.is_some_and(|inode| inode.attributes.links > 0) {
             report.problems.push(Problem::Deleted { path });
@@ -100,27 +121,42 @@ async fn is_written_since_deletion(
     file: FileId,
     named: &Named,
 ) -> Result<bool> {
-    let answers = |&group: &GroupId| members.knows(group) && !is_given_up(&members.group(group));
-    match client
-        .servers()
-        .outline(file, &Vec::from_iter(named.layout.groups.iter().copied().filter(answers)))
-        .await
-    {
+    match last_write(client, members, file, named).await {
         Err(client::Error::Stale) => Ok(false),
-        outline => Ok(Time::from(outline?.written) > named.ctime),
+        written => Ok(Time::from(written?) > named.ctime),
     }
 }
 
-/// Sends a file's last truncate to those of its groups that lack it. Returns whether the file has no tombstone, if any group says.
+/// Only the service knew the time of a truncate. Unless a later write dates the file, it would seem unchanged since the backup.
+async fn date_truncate(client: &Client, members: &Members, file: FileId, named: &Named) -> Result<()> {
+    // Whatever keeps the servers from answering is reported by the later checks.
+    if !last_write(client, members, file, named).await.is_ok_and(|time| time == Timestamp::default()) {
+        return Ok(());
+    }
+    match client.set_attributes(file, Changes { mtime: Some(SetTime::Now), ..Changes::default() }).await {
+        // It is immutable, or has been deleted just now.
+        Ok(_) | Err(client::Error::Refused(_) | client::Error::Stale) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+/// The time of the last write since the file's last truncate, or zero.
+async fn last_write(client: &Client, members: &Members, file: FileId, named: &Named) -> Result<Timestamp> {
+    let answers = |&group: &GroupId| members.knows(group) && !is_given_up(&members.group(group));
+    let groups = Vec::from_iter(named.layout.groups.iter().copied().filter(answers));
+    Ok(client.servers().outline(file, &groups).await?.written)
+}
+
+/// Sends a file's last truncate to those of its groups that lack it.
 pub async fn spread_last_cut(
     client: &Client,
     members: &Members,
     file: FileId,
     groups: &[GroupId],
-) -> Result<Option<bool>> {
+) -> Result<Fate> {
     let answers = join_all(groups.iter().map(|&group| look_at_end(members, file, group))).await;
     if answers.iter().any(|answer| matches!(answer, Err(Refusal::Deleted))) {
-        return Ok(Some(false));
+        return Ok(Fate::Deleted);
     }
     let cuts = answers.iter().flatten().flat_map(|found| &found.cuts);
     if let Some(&last) = cuts.max_by_key(|cut| cut.generation) {
@@ -132,7 +168,7 @@ pub async fn spread_last_cut(
             .announce(behind.map(|(&group, _)| (group, file, FileEvent::Truncation(last))).collect())
             .await?;
     }
-    Ok(answers.iter().any(Answer::is_ok).then_some(true))
+    Ok(answers.iter().flatten().map(|found| found.generation).max().map_or(Fate::Unknown, Fate::Exists))
 }
 
 /// Any one member's view of the end of the file, which the last cut always covers. Members pass cuts on to each other.

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::bootstrap::format;
-use crate::namespace::{authored, mounts};
+use crate::namespace::{mounts, old_sessions};
 use crate::rollback::history;
 use crate::{cluster, namespace, silences};
 
@@ -56,5 +56,5 @@ commands! {
     History(history),
     Mounts(mounts),
     Silences(silences),
-    Authored(authored),
+    Authored(old_sessions),
 }

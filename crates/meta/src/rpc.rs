@@ -201,6 +201,7 @@ impl RpcHandler {
             awaits_voters: self.replica.awaits_voters(),
             leftovers: self.replica.leftovers(),
             led_since: *self.context.link.led_since().borrow(),
+            now,
         }
     }
 

@@ -99,6 +99,8 @@ pub struct Recovery {
     id: RecoveryId,
     /// Whether the operator has named the backup.
     is_named: bool,
+    /// Lets the node take over though half of the storage servers are silent. The operator may set it before [`Self::run`].
+    pub is_without_servers: bool,
     /// The copy that will be used.
     pub copy: CopyInfo,
     /// Where it is.
@@ -198,6 +200,7 @@ impl Recovery {
             node,
             id,
             is_named,
+            is_without_servers: false,
             copy,
             source,
             silent_voters,

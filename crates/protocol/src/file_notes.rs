@@ -4,12 +4,14 @@
 //! Half of the servers store a note before its change is answered, and each keeps it until the file is deleted. A restored service
 //! hears more than the other half before it serves names.
 
+use std::collections::BTreeMap;
+
 use layout::Layout;
 use serde::{Deserialize, Serialize};
 
-use crate::FileId;
 use crate::history::Era;
 use crate::namespace::trash::TrashId;
+use crate::{FencingToken, FileId};
 
 /// All that is noted of one file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,14 +20,33 @@ pub struct FileNote {
     pub inferred: Option<(Era, Layout)>,
     /// The last entry from which it was taken out of the trash.
     pub left_trash: Option<TrashId>,
+    /// Set if `migrate` made it from an empty file.
+    pub empty_copy: Option<EmptyCopy>,
+    /// Only in the root's note: the position at which a lease last lapsed, in each era. Files may have been taken over from then on.
+    pub lapses: BTreeMap<Era, FencingToken>,
+}
+
+/// All that a restored service needs in order to put a copy that has no bytes in its original's place.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EmptyCopy {
+    /// The copy's.
+    pub layout: Layout,
+    /// The file that it replaces, the one that that had replaced, and so on.
+    pub originals: Vec<FileId>,
 }
 
 impl FileNote {
     /// The later of each change.
-    pub fn merge(self, other: Self) -> Self {
+    pub fn merge(mut self, other: Self) -> Self {
+        for (era, lapse) in other.lapses {
+            let last = self.lapses.entry(era).or_default();
+            *last = lapse.max(*last);
+        }
         Self {
             inferred: self.inferred.into_iter().chain(other.inferred).max_by_key(|(era, _)| *era),
             left_trash: self.left_trash.max(other.left_trash),
+            empty_copy: self.empty_copy.or(other.empty_copy),
+            lapses: self.lapses,
         }
     }
 }

@@ -169,6 +169,8 @@ pub struct NodeReport {
     pub leftovers: Option<Leftovers>,
     /// When its storage server last took a stamp from a new leader, by the node's own clock. It is zero if that is unknown.
     pub led_since: crate::Timestamp,
+    /// What that clock reads now.
+    pub now: crate::Timestamp,
 }
 
 /// Files in a node's `voter` folder that no voter runs on. They may be the only copy of some changes.

@@ -1,30 +1,33 @@
-"""A job keeps its checkpoint by `mv checkpoint kept`, and its next call, `mv new checkpoint`, waits through the loss of the metadata.
-That call is then carried out on the restored tables, and frees the kept checkpoint.
+"""Jobs keep their checkpoints by `mv checkpoint kept` or `ln checkpoint kept`, and a restore undoes that. Their next calls,
+`mv new checkpoint` and `rm checkpoint`, then take the kept files' last names. Two wait through the restore, and one follows fsck.
 
-MODE=link: the calls are `ln checkpoint kept` and `rm checkpoint`.
 Control: the nodes are only restarted.
 """
 
 import os
 import subprocess
-import sys
 import time
 
 from cluster import Cluster
 from runbook import MiB, backup, blob, must, read, save, tool
 from verdict import CONTROL, conclude
 
-is_link = os.environ.get("MODE") == "link"
 cluster = Cluster(4).launch()
 mount = cluster.mount("a", 120)
-data = blob(1, 6 * MiB)
-save(mount / "checkpoint", data)
-save(mount / "new", b"n")
+kept = {job: blob(number, 6 * MiB) for number, job in enumerate(["renames", "links", "later"])}
+for job, data in kept.items():
+    (mount / job).mkdir()
+    save(mount / job / "checkpoint", data)
+    save(mount / job / "new", b"n")
+save(mount / "unwanted", b"u")
 file = backup()
-(os.link if is_link else os.rename)(mount / "checkpoint", mount / "kept")
+for job in kept:
+    (os.link if job == "links" else os.rename)(mount / job / "checkpoint", mount / job / "kept")
 cluster.pause(*cluster.daemons)
-call = f"os.unlink('{mount}/checkpoint')" if is_link else f"os.rename('{mount}/new', '{mount}/checkpoint')"
-job = subprocess.Popen([sys.executable, "-c", f"import os; {call}"])
+calls = [
+    subprocess.Popen(["mv", mount / "renames/new", mount / "renames/checkpoint"]),
+    subprocess.Popen(["rm", mount / "links/checkpoint"]),
+]
 time.sleep(2)
 cluster.kill(*cluster.daemons)
 if not CONTROL:
@@ -33,8 +36,18 @@ cluster.start(cluster.meta)
 time.sleep(1)
 cluster.start(*cluster.servers)
 cluster.wait_until_healthy()
-print("the call exits with", job.wait())
+print("the calls exit with", [call.wait() for call in calls])
+must("fsck")
+os.rename(mount / "later/new", mount / "later/checkpoint")
+subprocess.run(["rm", mount / "unwanted"], start_new_session=True, check=True)
 time.sleep(8)
-said = tool("fsck")
-found = [it.name for it in mount.rglob("*") if it.is_file() and read(it) == data]
-conclude(not found, f"fsck exits with {said[0]}; the names of the 6 synced MiB: {found}")
+must("fsck")
+listed = must("trash", "list", mount, "--json")
+print(listed)
+for job in kept:
+    print(tool("trash", "restore", mount / job / "checkpoint", "--to", mount / job / "kept"))
+lost = [job for job, data in kept.items() if read(mount / job / "kept") != data]
+conclude(
+    bool(lost) or "unwanted" in listed,
+    f"the jobs that have lost a kept file: {lost}; a new session's deletion is in the trash: {'unwanted' in listed}",
+)

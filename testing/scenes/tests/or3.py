@@ -1,34 +1,42 @@
-"""An empty file that the backup knows, and that was only migrated since, is deleted for good by the fsck after a restore.
+"""Empty files that the backup knows, and that were only migrated since, are deleted for good by the fsck after a restore.
 
 Control: no migration.
 """
 
-import json
 import os
 import time
 
 from cluster import Cluster
-from runbook import backup, must, restore, save, tool
+from runbook import MiB, attempt, backup, blob, differ, must, read, restore, save
 from verdict import CONTROL, conclude
 
 cluster = Cluster(6).launch("2+2")
 mount = cluster.mount("a")
 must("code", "add", "4+2")
 (mount / "run").mkdir()
-must("trash", "set", mount, "--keep", "1d")
-save(mount / "run/COMPLETE", b"")
+for name in ["COMPLETE", "filled", "deleted"]:
+    save(mount / "run" / name, b"")
+os.link(mount / "run/COMPLETE", mount / "run/link")
 os.setxattr(mount / "run/COMPLETE", "user.step", b"4711")
-save(mount / "run/data", b"d" * 5000)
+os.chown(mount / "run/COMPLETE", 1234, 1234)
 file = backup()
-if not CONTROL:
-    must("migrate", mount / "run", "--code", "4+2")
-time.sleep(3)
-restore(cluster, file)
-said = tool("fsck")
-print(said)
-files = {str(it.relative_to(mount)): it.stat().st_size for it in mount.rglob("*") if it.is_file()}
-trash = json.loads(must("trash", "list", mount, "--json"))["entries"]
-conclude(
-    len(files) + len(trash) < 2,
-    f"fsck exits with {said[0]}; of two files, these are left: {files}, and {len(trash)} in the trash",
-)
+for code in [] if CONTROL else ["4+2", "2+2", "4+2"]:
+    must("migrate", mount / "run", "--code", code)
+data = blob(1, 20 * MiB)
+save(mount / "run/filled", data)
+os.unlink(mount / "run/deleted")
+time.sleep(8)
+wanted = (["COMPLETE", "filled", "link"], b"4711", (1234, 2, 0), None)
+for point in "bc":
+    restore(cluster, file)
+    print(must("fsck"))
+    run = cluster.mount(point) / "run"
+    found = (
+        sorted(os.listdir(run)),
+        attempt(os.getxattr, run / "COMPLETE", "user.step"),
+        attempt(lambda path: ((it := path.stat()).st_uid, it.st_nlink, it.st_size), run / "link"),
+        differ(read(run / "filled"), data),
+    )
+    if found != wanted:
+        break
+conclude(found != wanted, f"the names, an attribute, the owner, links and size, and wrong bytes: {found}")

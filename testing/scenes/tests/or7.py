@@ -10,9 +10,8 @@ from cluster import Cluster, run
 from runbook import attempt, backup, must, read, restore, save
 from verdict import CONTROL, conclude
 
-cluster = Cluster(6).launch("2+2")
+cluster = Cluster(4).launch()
 mount = cluster.mount("a")
-must("code", "add", "4+2")
 path = mount / "f"
 save(path, b"old")
 time.sleep(2)

@@ -7,9 +7,8 @@ from cluster import Cluster
 from runbook import backup, must, restore, save, tool
 from verdict import CONTROL, conclude
 
-cluster = Cluster(6).launch("2+2")
+cluster = Cluster(4).launch()
 mount = cluster.mount("a")
-must("code", "add", "4+2")
 path = mount / "f"
 save(path, b"x")
 if not CONTROL:

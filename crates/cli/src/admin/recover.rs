@@ -27,6 +27,9 @@ pub struct Recover {
     /// A file that `stripeline backup` wrote
     #[arg(long, value_name = "FILE")]
     from: Option<PathBuf>,
+    /// Half of the storage servers, or more, are gone for good or have new addresses, so the node must not wait for them
+    #[arg(long)]
+    without_servers: bool,
     /// Do not ask before going on
     #[arg(long)]
     yes: bool,
@@ -39,7 +42,8 @@ impl Recover {
         process::check_entries(&self.dir, &node::recovery::TRUSTED_ENTRIES)?;
         process::block_on(async {
             let (host, link) = (Host::real(), self.admin.link()?);
-            let recovery = Recovery::plan(&host, &self.dir, self.from.as_deref(), &link).await?;
+            let mut recovery = Recovery::plan(&host, &self.dir, self.from.as_deref(), &link).await?;
+            recovery.is_without_servers = self.without_servers;
             let warnings = self.warnings(&host, &recovery);
             let notice = warnings.join("\n") + "\n";
             if self.admin.json {
@@ -89,6 +93,11 @@ impl Recover {
                 "These voters do not answer or cannot use their files, and may have later changes: {}. If they can be started, do that instead.",
                 silent_voters.join(", ")
             ));
+        }
+        if !self.without_servers {
+            lines.push(
+                "The node will wait for the storage servers. If half of them are gone or have moved, add --without-servers.".into(),
+            );
         }
         let later = passed_over.first().map(|source| self.describe(source));
         lines.extend(

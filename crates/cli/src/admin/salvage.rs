@@ -14,7 +14,7 @@ use crate::{key, process};
 #[derive(clap::Args)]
 #[command(after_help = "\
 Use it when `stripeline server remove --force` is refused because too few servers answer, and the others are gone for good.
-If the metadata service has lost its quorum too, run `stripeline recover` first. Then:
+If the metadata service has lost its quorum too, run `stripeline recover --without-servers` first. Then:
 
   1. stripeline salvage /etc/stripeline/key.new
   2. Restart every node that is left, and every mount, with the new key. Never give it to a server that was lost.

@@ -233,18 +233,17 @@ fn a_recovery_that_was_never_used_takes_no_name_though_its_node_starts_first() {
 }
 
 #[test]
-#[should_panic(expected = "RS1: an unused recovery took a name")]
-fn known_bug_rs1_an_unused_recovery_that_hears_only_an_uninformed_server_undoes_later_names() {
+fn a_recovery_that_was_never_used_takes_no_name_though_it_hears_only_an_uninformed_server() {
     let cluster = cluster_that_has_outlived_a_recovery();
     cluster.kill_all((0..5).map(Node::Store)).unwrap();
     // A server that was off meanwhile has no such note.
     fs::remove_file(cluster.home(Node::Store(0)).join("led-since")).ok();
     fs::remove_file(cluster.home(Node::Store(0)).join("backups/latest")).ok();
     cluster.start(Node::Store(0)).unwrap();
-    start_recovered(&cluster, "gives its recovery up");
+    start_recovered(&cluster, "goes on waiting");
     start_all(&cluster, (1..5).map(Node::Store));
     await_voters(&cluster);
-    assert!(read(&cluster, "later").is_ok(), "RS1: an unused recovery took a name");
+    assert_holds(&cluster, "later", b"kept");
 }
 
 #[test]
@@ -672,7 +671,7 @@ fn a_salvage_goes_on_from_two_servers_of_six_and_gives_old_files_only_once_the_l
     left.push(META);
     let backup = back_up(&cluster);
     cluster.kill_all(daemons(6)).unwrap();
-    succeed(&mut recover(&cluster, META, &format!("--yes --from {backup}")));
+    succeed(&mut recover(&cluster, META, &format!("--yes --without-servers --from {backup}")));
     let restart = || {
         start_all(&cluster, left.iter().copied());
         let is_up = |it: &&Value| it["state"] == "joining" || it["state"] == "up";

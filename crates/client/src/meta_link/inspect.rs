@@ -24,6 +24,7 @@ pub const RISK_OF_GIVING_UP: &str =
     "if two of the running voters have old disks, the latest changes to names are lost for good";
 
 /// The answers of one cluster's nodes.
+#[derive(Default)]
 pub struct Inspection {
     /// By address. A node of no cluster is here too.
     pub reports: BTreeMap<String, NodeReport>,

@@ -5,7 +5,8 @@ use std::time::Duration;
 use futures::{TryStreamExt, stream};
 use layout::Piece;
 use protocol::namespace::{
-    Access, BeginRecode, Body, Changes, FenceWriters, FinishRecode, Recode, Recoding, Refusal, SetTime,
+    Access, BeginRecode, Body, Changes, DeclareEmpty, FenceWriters, FinishRecode, Recode, Recoding, Refusal,
+    SetTime,
 };
 use tokio::time::{Instant, sleep};
 
@@ -52,6 +53,9 @@ impl Client {
         };
         pieces.try_for_each_concurrent(CHUNKS_AT_ONCE, copy_one).await?;
         target.sync().await?;
+        if size == 0 {
+            self.ask(DeclareEmpty(copy)).await?;
+        }
 
         self.set_attributes(
             copy,

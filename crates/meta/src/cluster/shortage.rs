@@ -83,6 +83,14 @@ impl Service {
         ways
     }
 
+    /// What each server that is up stores, by its last report.
+    pub fn stored_by_disk(&self) -> Result<BTreeMap<Resource, u64>, NotLeader> {
+        let survey = self.survey()?;
+        let stored =
+            |&server: &ServerId| Some((Resource::Disk(server), survey.live(server)?.report.space.used));
+        Ok(survey.roster.servers.keys().filter_map(stored).collect())
+    }
+
     /// Gives the servers that hold each group's fragments, as of now.
     pub fn seating(&self) -> Result<impl Fn(GroupId) -> Vec<ServerId> + use<>, NotLeader> {
         let roster = self.survey()?.roster;

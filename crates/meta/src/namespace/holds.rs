@@ -42,6 +42,7 @@ pub fn retake(edit: &mut Edit, Retake { lease, holds }: Retake) -> Result<(), St
 pub fn begin_lapse(edit: &mut Edit, lease: LeaseId) -> Result<(), Stop> {
     super::lost_buffers::note_lapse(edit.tables, lease)?;
     super::lapses::note(edit.tables, edit.now)?;
+    super::old_sessions::note_lapse(edit.tables, lease)?;
     lapse_in_part(edit, lease, &BTreeSet::new(), &BTreeSet::new())
 }
 

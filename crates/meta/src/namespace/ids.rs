@@ -106,6 +106,11 @@ pub fn take_lease(tables: &mut Tables) -> Result<LeaseId, Error> {
     Ok(LeaseId(after.last_lease))
 }
 
+/// The era in which an id was taken.
+pub fn era_of(id: FileId) -> Era {
+    Era((id.0 >> RANDOM_BITS) as u16)
+}
+
 /// Whether an id has an inode or a tombstone.
 pub fn is_known(tables: &Tables, id: FileId) -> Result<bool, Error> {
     Ok(tables.get(INODES, &id.0)?.is_some() || cluster::is_buried(tables, id)?)

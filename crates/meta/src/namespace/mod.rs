@@ -11,6 +11,7 @@ mod atimes;
 mod attributes;
 pub mod authored;
 mod cache;
+mod empty_copies;
 mod entries;
 mod fencing;
 mod find;
@@ -30,6 +31,7 @@ mod make;
 mod measurer;
 mod mount_service;
 pub mod mounts;
+pub mod old_sessions;
 mod order;
 mod paths;
 mod permits;
@@ -221,6 +223,8 @@ enum Change {
     /// Stands for a move that [`taken_trees`] has refused, as `Raced` does for a late one.
     TakenOver,
     ReportRewrite(protocol::namespace::ReportRewrite),
+    /// See [`empty_copies`].
+    DeclareEmpty(FileId),
 }
 
 impl Change {
@@ -248,7 +252,7 @@ impl Change {
     fn can_grow(&self) -> bool {
         match self {
             Self::Make(_) | Self::Create(_) | Self::Link(_) | Self::SetXattr(_) | Self::LinkOrphan(_) => true,
-            Self::BeginRecode(_) | Self::SetAcl(_) => true,
+            Self::BeginRecode(_) | Self::DeclareEmpty(_) | Self::SetAcl(_) => true,
             Self::Move(call, _) => call.to.name.len() > call.from.name.len(),
             Self::Trash(trash::Change::Set(call)) => call.keep.is_some_and(|keep| !keep.is_zero()),
             Self::Promise(_) => true,
@@ -402,7 +406,10 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::SetUnderLock(call) => encode(attributes::set_under_lock(edit, call)),
         Change::SetStriping(call) => encode(attributes::set_striping(edit, call)),
         Change::SetImmutable(call) => encode(immutable::set(edit, call)),
-        Change::AdoptRules => encode(rules::adopt(edit.tables)),
+        Change::AdoptRules => {
+            rules::adopt(edit.tables);
+            encode(Ok(()))
+        }
         Change::Trash(change) => trash::apply(edit, change),
         Change::SetXattr(call) => encode(xattr::set(edit, call)),
         Change::RemoveXattr(call) => encode(xattr::remove(edit, call)),
@@ -458,6 +465,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
             encode(runs::begin(edit.tables, &actor, Some(file)).map_err(Stop::from))
         }
         Change::TakenOver => encode::<()>(Err(Refusal::TakenOver.into())),
+        Change::DeclareEmpty(copy) => encode(empty_copies::declare(edit, copy)),
         Change::LeaveLimbo(ids) => encode(limbo::leave(edit, ids)),
     }
 }

@@ -76,6 +76,7 @@ pub fn erase(tables: &mut Tables, id: FileId) -> Result<(), engine::Error> {
     xattr::remove_all(tables, id)?;
     super::quota::forget(tables, id)?;
     super::recode::forget(tables, id)?;
+    super::empty_copies::forget(tables, id)?;
     super::restored::forget(tables, id)?;
     super::promises::cut(tables, id, 0)?;
     tables.delete(INODES, &id.0);

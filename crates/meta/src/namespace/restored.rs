@@ -1,6 +1,8 @@
 //! After a restore the tables are only a guess. This module corrects them by the servers' [notes](protocol::file_notes), and
 //! records whether `fsck` has compared the rest. `journal/restored-tables.md` says what each table may get wrong until then.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use engine::{Error, Table, Tables};
 use protocol::FileId;
 use protocol::file_notes::FileNote;
@@ -9,7 +11,9 @@ use protocol::namespace::Refusal;
 use protocol::namespace::trash::TrashId;
 
 use super::schema::{Detail, HOLDS, INODES, LIMBO, REOPENED, SALVAGED};
-use super::{Change, Command, Edit, Node, Stop, holds, remove, require, rules, trash};
+use super::{
+    Change, Command, Edit, Node, Stop, empty_copies, holds, old_sessions, remove, require, rules, trash,
+};
 use crate::rollback::history;
 use crate::{Leader, NotLeader, cluster};
 
@@ -90,11 +94,16 @@ pub fn note_left_trash(tables: &mut Tables, file: FileId, entry: TrashId) -> Res
 
 /// Sends all notes again whenever a server has joined or restarted, because its disk may lack them. Runs while this node leads.
 pub async fn spread_notes(leader: &Leader, cluster: &cluster::Service) -> Result<(), NotLeader> {
-    let mut informed = Vec::new();
+    let (mut informed, mut revealed) = (Vec::new(), None);
     loop {
         tokio::time::sleep_until(leader.next_second()).await;
         let runs = cluster.note_keepers()?;
         let mut next = runs.iter().any(|run| !informed.contains(run)).then_some(0);
+        let lapses = leader.peek(old_sessions::note_of_lapses)?;
+        if next.is_some() || lapses != revealed {
+            cluster.store_notes(Vec::from_iter(lapses.clone())).await?;
+            revealed = lapses;
+        }
         while let Some(first) = next {
             let notes = leader.peek(|tables| notes_from(tables, first))?;
             next = notes.last().map(|(last, _)| last.0 + 1);
@@ -109,13 +118,21 @@ fn notes_from(tables: &Tables, first: u64) -> Result<Vec<(FileId, FileNote)>, Er
     const PAGE: usize = 128;
     let left = tables.range(LEFT_TRASH, first..).take(PAGE).map(|row| Ok(row?.0));
     let salvaged = tables.range(SALVAGED, first..).take(PAGE).map(|row| Ok(row?.0));
-    let files: std::collections::BTreeSet<u64> = left.chain(salvaged).collect::<Result<_, Error>>()?;
+    let files: BTreeSet<u64> = left
+        .chain(salvaged)
+        .chain(empty_copies::from(tables, first).take(PAGE))
+        .collect::<Result<_, Error>>()?;
     let era = history::era(tables)?;
     let note = |file| {
         let layout = tables.get(SALVAGED, &file)?.and(super::layout_of(tables, FileId(file))?);
         Ok((
             FileId(file),
-            FileNote { inferred: layout.map(|it| (era, it)), left_trash: tables.get(LEFT_TRASH, &file)? },
+            FileNote {
+                inferred: layout.map(|it| (era, it)),
+                left_trash: tables.get(LEFT_TRASH, &file)?,
+                empty_copy: empty_copies::note_of(tables, FileId(file))?,
+                ..FileNote::default()
+            },
         ))
     };
     files.into_iter().take(PAGE).map(note).collect()
@@ -166,7 +183,9 @@ pub async fn learn_notes(leader: &Leader, notes: Vec<(FileId, FileNote)>) -> Res
 
 pub fn learn(tables: &mut Tables, notes: Vec<(FileId, FileNote)>) -> Result<(), Stop> {
     for (file, note) in notes {
-        let FileNote { inferred, left_trash } = news_in(tables, file, note)?;
+        let FileNote { inferred, left_trash, empty_copy, lapses } = news_in(tables, file, note)?;
+        lapses.into_iter().for_each(|(era, lapse)| old_sessions::learn_lapse(tables, era, lapse));
+        empty_copy.map_or(Ok(()), |copy| empty_copies::learn(tables, file, &copy))?;
         left_trash.inspect(|entry| tables.put(LEFT_TRASH, &file.0, entry));
         let Some((era, inferred)) = inferred else { continue };
         let mut node = Node::load(tables, file)?;
@@ -183,11 +202,22 @@ pub fn learn(tables: &mut Tables, notes: Vec<(FileId, FileNote)>) -> Result<(), 
 /// The part of a note that the tables lack. A file that has been opened in the layout's era, or a later one, has that layout or
 /// one that has superseded it.
 fn news_in(tables: &Tables, file: FileId, note: FileNote) -> Result<FileNote, Error> {
-    let Some(node) = tables.get(INODES, &file.0)? else { return Ok(FileNote::default()) };
+    let Some(node) = tables.get(INODES, &file.0)? else {
+        let Some(mut copy) = note.empty_copy else { return Ok(FileNote::default()) };
+        copy.layout = note.inferred.map_or(copy.layout, |(_, layout)| layout);
+        let empty_copy = empty_copies::stale_original(tables, file, &copy)?.and(Some(copy));
+        return Ok(FileNote { empty_copy, ..FileNote::default() });
+    };
+    let mut lapses = BTreeMap::new();
+    for (era, lapse) in note.lapses {
+        lapses.extend(old_sessions::is_news(tables, era, lapse)?.then_some((era, lapse)));
+    }
     let (opened_in, left) = (tables.get(REOPENED, &file.0)?, tables.get(LEFT_TRASH, &file.0)?);
     let is_possible = |layout: &layout::Layout| node.layout().is_ok() && layout.check().is_ok();
     Ok(FileNote {
         inferred: note.inferred.filter(|(era, layout)| opened_in < Some(*era) && is_possible(layout)),
         left_trash: note.left_trash.filter(|&entry| node.attributes.is_trashed() && left < Some(entry)),
+        empty_copy: None,
+        lapses,
     })
 }

@@ -5,7 +5,7 @@
 
 use engine::{Error, Table, Tables};
 
-use super::{Change, Command, Stop, quota, trash};
+use super::{Change, Command, quota, trash};
 use crate::{Leader, NotLeader};
 
 const ADOPTED: Table<(), ()> = Table::new(141);
@@ -14,9 +14,8 @@ pub fn are_adopted(tables: &Tables) -> Result<bool, Error> {
     Ok(tables.get(ADOPTED, &())?.is_some())
 }
 
-pub fn adopt(tables: &mut Tables) -> Result<(), Stop> {
+pub fn adopt(tables: &mut Tables) {
     tables.put(ADOPTED, &(), &());
-    Ok(())
 }
 
 /// Call it before proposing a change. A file system that has never had a trash or a quota needs no such rule.

@@ -10,7 +10,7 @@ use protocol::namespace::{
 };
 
 use super::schema::{self, Child, Detail, Node};
-use super::{Edit, Stop, entries, ids, make, remove, require};
+use super::{Edit, Stop, empty_copies, entries, ids, make, remove, require};
 use crate::cluster;
 
 const LOST_AND_FOUND: &str = "lost+found";
@@ -60,10 +60,13 @@ pub fn unlink_deleted(edit: &mut Edit, place: &Place) -> Result<(), Stop> {
     remove::unlink(edit, place)
 }
 
-/// The file was deleted, so whatever flag forbids that now had been cleared by then.
-pub fn unlink_buried(edit: &mut Edit, place: &Place) -> Result<(), Stop> {
+/// The file was deleted, so whatever flag forbids that now had been cleared by then. Returns whether the name is gone.
+pub fn unlink_buried(edit: &mut Edit, place: &Place) -> Result<bool, Stop> {
     let child = buried_child(edit, place)?;
-    remove::take_name(edit, place, child)
+    match empty_copies::heir_of(edit.tables, child.id)? {
+        Some(heir) => empty_copies::pass_name_on(edit, place, child, heir).map(|()| false),
+        None => remove::take_name(edit, place, child).map(|()| true),
+    }
 }
 
 fn buried_child(edit: &Edit, place: &Place) -> Result<Child, Stop> {

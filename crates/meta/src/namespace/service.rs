@@ -40,8 +40,8 @@ use super::trash;
 use super::unwritten::Sharing;
 use super::usage::{self, Step};
 use super::{
-    Change, Command, Stake, Stop, answer, attributes, find, holds, ids, limbo, lost_buffers, rename, runs,
-    taken_trees, xattr,
+    Change, Command, Stake, Stop, answer, attributes, find, holds, ids, limbo, lost_buffers, old_sessions,
+    rename, runs, taken_trees, xattr,
 };
 use crate::cluster::Need;
 use crate::{Leader, NotLeader, cluster};
@@ -334,6 +334,7 @@ impl Service {
                 return self.ask(|tables| super::salvage::plan(tables, &caller, &call)).await;
             }
             Request::BeginRecode(call) => return Box::pin(self.begin_recode(asker, call.0)).await,
+            Request::DeclareEmpty(call) => return Box::pin(self.declare_empty(asker, call.0)).await,
             Request::FinishRecode(call) => Change::ReplaceWithCopy(call),
             Request::LinkOrphan(call) => return Box::pin(self.link_orphan(asker, call)).await,
             Request::UnlinkDeleted(call) => Change::UnlinkBuried(call),
@@ -602,6 +603,13 @@ impl Service {
             (asker.signature(self.cluster.have_voters_room()), asker);
         let change = match (&change, &signature) {
             _ if may_be_late => Change::Raced,
+            (_, Some(author))
+                if self
+                    .leader
+                    .peek(|tables| old_sessions::may_undo_takeover(tables, &change, &author.gaps))? =>
+            {
+                Change::TakenOver
+            }
             (Change::Move(call, _), Some(author))
                 if taken_trees::would_move_any(&self.leader, call, author).await? =>
             {

@@ -581,3 +581,21 @@ async fn only_an_owner_sets_an_acl_and_only_a_valid_one() {
     tree.unlink(at(ROOT, "file")).unwrap();
     assert_eq!(super::acl::load(&tree.engine.lock(), &inode.attributes).unwrap(), Acls::default());
 }
+
+#[tokio::test]
+async fn only_a_takeover_of_this_release_spares_deleted_files() {
+    use protocol::history::{Era, RecoveryId};
+
+    use crate::rollback::history::{self, Command};
+    let (leadership, recovery, announced) = (7, RecoveryId(1), Era(1));
+    for (takeover, is_spared) in [
+        (Command::TakeOver { leadership, recovery, stamps: Vec::new(), announced }, false),
+        (Command::TakeOverAndSpare { leadership, recovery, stamps: Vec::new(), announced }, true),
+    ] {
+        let mut tree = Tree::new().await;
+        let file = tree.file(ROOT, "deleted");
+        tree.change::<()>(Change::Unlink(Unlink(at(ROOT, "deleted")))).unwrap();
+        history::apply(&mut tree.engine.lock(), takeover).unwrap();
+        assert_eq!(super::limbo::contains(&tree.engine.lock(), file).unwrap(), !is_spared);
+    }
+}

@@ -30,6 +30,8 @@ const PRESENT: Table<(), Present> = Table::new(14);
 const LEADERSHIPS: Table<u64, u64> = Table::new(15);
 /// The latest era of which most storage servers have stored a stamp. See [`crate::rollback::witnesses`].
 const ESTABLISHED: Table<(), Era> = Table::new(13);
+/// It has a row from the first [`Command::TakeOverAndSpare`] on, so that the commands of earlier releases keep their effect.
+const SPARES: Table<(), ()> = Table::new(244);
 
 /// A new leader asks at most this many servers, and goes on when half have answered.
 const POLL_SERVERS_MAX: usize = 64;
@@ -46,14 +48,15 @@ pub(crate) struct Present {
 
 #[derive(Serialize, Deserialize)]
 pub enum Command {
-    /// The first command of each leadership, with what the leader has heard from the other nodes.
+    /// Only in logs of disk formats 9 to 11.
     TakeOver { leadership: u64, recovery: RecoveryId, stamps: Vec<Stamp>, announced: Era },
     /// What a storage server remembers.
     Remind(Remind),
     /// Most storage servers have stored a stamp of this era.
     Establish(Era),
-    /// A `TakeOver` that also [holds the trash](crate::namespace::hold_old_trash), if it begins an era.
-    TakeOverOldTrash { leadership: u64, recovery: RecoveryId, stamps: Vec<Stamp>, announced: Era },
+    /// The first command of each leadership, with what the leader has heard from the other nodes. From the first of these on, an
+    /// era that begins also keeps the deleted files that may be live.
+    TakeOverAndSpare { leadership: u64, recovery: RecoveryId, stamps: Vec<Stamp>, announced: Era },
 }
 
 impl crate::Proposal for Command {
@@ -111,9 +114,11 @@ pub(crate) fn apply(tables: &mut Tables, command: Command) -> Result<Stamp, Erro
             tables.put(PRESENT, &(), &Present { stamp: Stamp { leadership, ..before.stamp }, recovery });
             move_past(tables, forgotten)?;
         }
-        Command::TakeOverOldTrash { leadership, recovery, stamps, announced } => {
-            let before = era(tables)?;
-            if apply(tables, Command::TakeOver { leadership, recovery, stamps, announced })?.era != before {
+        Command::TakeOverAndSpare { leadership, recovery, stamps, announced } => {
+            tables.put(SPARES, &(), &());
+            let (before, has_old_trash) = (era(tables)?, crate::namespace::has_old_trash(tables)?);
+            let stamp = apply(tables, Command::TakeOver { leadership, recovery, stamps, announced })?;
+            if has_old_trash && stamp.era != before {
                 crate::namespace::hold_old_trash(tables)?;
             }
         }
@@ -160,10 +165,11 @@ fn move_past(tables: &mut Tables, forgotten: Option<Era>) -> Result<(), Error> {
         "the metadata is older than what the storage servers remember, so it was restored; run `stripeline fsck` \
          to link newer files into lost+found"
     );
+    crate::namespace::old_sessions::end_era(tables)?;
     update(tables, |present| present.stamp.era = era)?;
     crate::namespace::begin_era(tables, era);
     crate::namespace::orphan_copies(tables)?;
-    if forgotten > tables.get(ESTABLISHED, &())?.unwrap_or_default() {
+    if forgotten > tables.get(ESTABLISHED, &())?.unwrap_or_default() && tables.get(SPARES, &())?.is_some() {
         crate::namespace::spare_deleted_files(tables)?;
     }
     cluster::begin_era(tables, era)
@@ -195,10 +201,7 @@ pub(crate) async fn take_over(context: &Context, tenure: &Leadership) -> Result<
     }
     let announced = context.directory().map(|directory| directory.era).unwrap_or_default();
     let leadership = context.host.random();
-    let command = match tenure.peek(crate::namespace::has_old_trash)? {
-        true => Command::TakeOverOldTrash { leadership, recovery, stamps, announced },
-        false => Command::TakeOver { leadership, recovery, stamps, announced },
-    };
+    let command = Command::TakeOverAndSpare { leadership, recovery, stamps, announced };
     tenure.propose(None, wire::encode(&crate::command::Command::from(command))).await?;
     tenure.peek(present)
 }

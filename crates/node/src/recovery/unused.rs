@@ -8,7 +8,7 @@
 //! |---|---|
 //! | A leader | Gives its recovery up, and joins. |
 //! | A server that has had a leader since the recovery | Waits for an election, and then refuses to start. |
-//! | Too few servers to include one of those, if there is one | Waits for more. |
+//! | Too few servers to include one of those, if there is one | Waits for more, unless the operator has said that they are gone. |
 //! | A quorum of voters, though no backup was named | Gives them time to elect a leader. This needs no clock. |
 //!
 //! For example, four of six voters have served again, and are all stopped. Any two of the other five include one of those four. So
@@ -19,7 +19,8 @@ use std::time::Duration;
 
 use client::{Inspection, MetaLink};
 use host::{Disk, Host};
-use protocol::meta::{Directory, Edition, Voter};
+use protocol::Timestamp;
+use protocol::meta::{Directory, Edition, NodeReport, Voter};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -33,7 +34,7 @@ const KEPT_VOTER: &str = "voter.unused-recovery";
 const SHELF_LIFE: Duration = Duration::from_secs(15 * 60);
 /// How long a node waits for a service that has outlived its recovery to elect a leader. Then it refuses to start.
 const ELECTION_WAIT: Duration = Duration::from_secs(120);
-/// How long a mere doubt holds a node back, once some server answers. The rest may be gone for good.
+/// How long a mere doubt holds a node back, once some server answers.
 const DOUBT_WAIT: Duration = Duration::from_secs(30);
 const POLL_PERIOD: Duration = Duration::from_millis(200);
 /// A time from further in the future shows only that a clock was wrong, and must not forbid every recovery until then.
@@ -48,17 +49,20 @@ struct UnusedRecovery {
     made_nanos: u64,
     /// Whether the operator asked for this very backup, and so to undo what the voters have.
     is_named: bool,
+    /// Whether the operator has said that half of the servers, or more, will not answer at their addresses.
+    is_without_servers: bool,
     /// Where the cluster's nodes were, since the directory may have had no identity.
     voters: Vec<Voter>,
     servers: Vec<String>,
 }
 
 pub(super) fn note(recovery: &Recovery) -> io::Result<()> {
-    let Recovery { host, disk, id, is_named, copy, .. } = recovery;
+    let Recovery { host, disk, id, is_named, is_without_servers, copy, .. } = recovery;
     let note = UnusedRecovery {
         edition: super::edition(copy, *id),
         made_nanos: host.wall_nanos(),
         is_named: *is_named,
+        is_without_servers: *is_without_servers,
         voters: copy.voters.iter().map(|(_, voter)| voter.clone()).collect(),
         servers: copy.servers.iter().take(ADDRESSES_MAX).cloned().collect(),
     };
@@ -87,17 +91,20 @@ pub(crate) async fn check_first_start(host: &Host, config: &Config, home: &mut H
             Vec::from_iter(recovery.voters.iter().map(|it| &it.address).chain(&recovery.servers).cloned());
         let age = || Duration::from_nanos(host.wall_nanos().saturating_sub(recovery.made_nanos));
         let is_fresh = age() <= SHELF_LIFE;
-        let (mut outlived, mut first_answer, mut has_warned) = (None::<Instant>, None, false);
+        let (mut outlived, mut first_answer, mut warned) = (None::<Instant>, None, None);
         let leader = loop {
+            let age = age();
             let others = link.inspect_all(Some(recovery.edition.cluster), addresses.clone()).await;
             let is_answered = others.reports.values().any(|report| report.directory.is_some());
             first_answer = is_answered.then(|| first_answer.unwrap_or_else(Instant::now));
-            if outlived.is_none() && recovery.is_outlived(&others, age()) {
+            if outlived.is_none() && recovery.is_outlived(&others, age) {
                 tracing::warn!(
                     "the metadata service has run since `stripeline recover`, so this node waits for an election"
                 );
                 outlived = Some(Instant::now());
             }
+            let could_be_hidden = recovery.could_be_hidden(&others, &config.advertise);
+            let has_waited = first_answer.is_some_and(|since| since.elapsed() >= DOUBT_WAIT);
             match others.leader() {
                 _ if is_settled(&others.directory) => return Ok(()),
                 Some(leader) => break leader.to_owned(),
@@ -105,9 +112,13 @@ pub(crate) async fn check_first_start(host: &Host, config: &Config, home: &mut H
                 None if outlived.is_some() || !is_fresh => {
                     return Err(Error::StaleRecovery(config.dir.clone()));
                 }
-                None if !recovery.is_in_doubt(&others, &config.advertise) => return Ok(()),
-                None if first_answer.is_some_and(|since| since.elapsed() >= DOUBT_WAIT) => return Ok(()),
-                None if std::mem::replace(&mut has_warned, true) => {}
+                None if !could_be_hidden && !recovery.may_elect(&others) => return Ok(()),
+                None if has_waited && (!could_be_hidden || recovery.is_without_servers) => return Ok(()),
+                None if warned.replace(has_waited) == Some(has_waited) => {}
+                None if has_waited => tracing::warn!(
+                    "this recovered node goes on waiting, because too few storage servers answer; start them, or if half of them \
+                     are gone or have moved, stop this node and repeat `stripeline recover` with --without-servers"
+                ),
                 None => tracing::warn!(
                     "this recovered node waits for the storage servers to show that the metadata service has not run since \
                      `stripeline recover`; start them, or name one with --meta if they have all moved"
@@ -132,16 +143,27 @@ pub(crate) async fn check_first_start(host: &Host, config: &Config, home: &mut H
 impl UnusedRecovery {
     /// Whether a leader has taken a server on, or added to a backup, since the recovery was made, `age` ago.
     fn is_outlived(&self, others: &Inspection, age: Duration) -> bool {
-        let backups =
+        let mut backups =
             others.backups().into_iter().filter(|(_, it)| it.progress.recovery < self.edition.recovery);
-        let times = backups.map(|(_, it)| it.taken).chain(others.reports.values().map(|it| it.led_since));
-        times
-            .filter_map(|time| time.0.checked_sub(self.made_nanos))
-            .any(|later_by| Duration::from_nanos(later_by) <= age + SKEW_MAX)
+        let is_later = |time: Timestamp, then: u64| {
+            time.0.checked_sub(then).is_some_and(|later_by| Duration::from_nanos(later_by) <= age + SKEW_MAX)
+        };
+        // Each server's time is compared with its own clock, which may be behind or ahead.
+        let by_own_clock = |it: &NodeReport| it.now.0.saturating_sub(age.as_nanos() as u64);
+        backups.any(|(_, it)| is_later(it.taken, self.made_nanos))
+            || others
+                .reports
+                .values()
+                .any(|it| it.led_since.0 > 0 && is_later(it.led_since, by_own_clock(it)))
+    }
+
+    /// Whether the old voters can elect a leader, and the operator has not chosen to undo what they have.
+    fn may_elect(&self, others: &Inspection) -> bool {
+        !self.is_named && super::check_no_quorum(others, Some(self.edition.cluster), &[]).is_err()
     }
 
     /// Whether the service may have run, although no answer shows that. This node, at `own`, had no part in it.
-    fn is_in_doubt(&self, others: &Inspection, own: &str) -> bool {
+    fn could_be_hidden(&self, others: &Inspection, own: &str) -> bool {
         let is_heard = |address: &String| {
             address == own || others.reports.get(address).is_some_and(|report| report.directory.is_some())
         };
@@ -151,11 +173,8 @@ impl UnusedRecovery {
             voter.address != own && report.is_none_or(|it| voter.server.is_none() && it.voter.is_some())
         };
         // To change a name takes most voters, and half of the servers.
-        let could_be_hidden = self.voters.iter().filter(may_have_voted_unnoticed).count() * 2
-            > self.voters.len()
-            && self.servers.iter().filter(|it| !is_heard(it)).count() * 2 >= self.servers.len();
-        could_be_hidden
-            || !self.is_named && super::check_no_quorum(others, Some(self.edition.cluster), &[]).is_err()
+        self.voters.iter().filter(may_have_voted_unnoticed).count() * 2 > self.voters.len()
+            && self.servers.iter().filter(|it| !is_heard(it)).count() * 2 >= self.servers.len()
     }
 }
 
@@ -167,6 +186,40 @@ mod tests {
     use super::*;
     use crate::Role;
 
+    fn made_at(made_nanos: u64) -> UnusedRecovery {
+        UnusedRecovery {
+            edition: Edition { cluster: ClusterId(1), recovery: RecoveryId(1), era: Era(0), version: 0 },
+            made_nanos,
+            is_named: false,
+            is_without_servers: false,
+            voters: Vec::new(),
+            servers: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn a_servers_last_leader_is_dated_by_its_own_clock() {
+        const MINUTE: u64 = 60_000_000_000;
+        let (recovery, age) = (made_at(1000 * MINUTE), Duration::from_nanos(10 * MINUTE));
+        for now in [500, 1010, 2000] {
+            for (led_for, is_outlived) in [(9, true), (11, false)] {
+                let report = NodeReport {
+                    directory: None,
+                    leads: false,
+                    voter: None,
+                    backup: None,
+                    peers: Vec::new(),
+                    awaits_voters: false,
+                    leftovers: None,
+                    led_since: Timestamp((now - led_for) * MINUTE),
+                    now: Timestamp(now * MINUTE),
+                };
+                let others = Inspection { reports: [("oss".into(), report)].into(), ..Inspection::default() };
+                assert_eq!(recovery.is_outlived(&others, age), is_outlived, "{now}, {led_for}");
+            }
+        }
+    }
+
     #[tokio::test]
     async fn a_recovery_that_has_lain_unused_is_refused_while_no_leader_answers() {
         let (dir, host) = (tempfile::tempdir().unwrap(), Host::real());
@@ -175,14 +228,7 @@ mod tests {
         let config = Config { dir: dir.path().into(), anchors, listen, advertise, meta, key, build, tuning };
         let mut home = Home::open(&host, dir.path(), Role::Metadata).await.unwrap();
         for (made_nanos, may_start) in [(host.wall_nanos(), true), (0, false)] {
-            let note = UnusedRecovery {
-                edition: Edition { cluster: ClusterId(1), recovery: RecoveryId(1), era: Era(0), version: 0 },
-                made_nanos,
-                is_named: false,
-                voters: Vec::new(),
-                servers: Vec::new(),
-            };
-            identity::write_note(&*home.disk(), FILE, &note).unwrap();
+            identity::write_note(&*home.disk(), FILE, &made_at(made_nanos)).unwrap();
             assert_eq!(check_first_start(&host, &config, &mut home).await.is_ok(), may_start);
         }
     }

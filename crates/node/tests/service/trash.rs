@@ -153,6 +153,30 @@ fn one_disk_that_another_program_has_filled_does_not_empty_the_trash() {
     });
 }
 
+#[test]
+fn a_program_that_takes_every_freed_block_does_not_drain_the_trash_while_no_call_needs_room() {
+    scenario(async |site| {
+        let client = begin_on_small_disks(site, 4).await;
+        for name in 0..16 {
+            throw_away(&client, &name.to_string(), MIB / 2).await;
+        }
+        sleep(seconds(10)).await;
+        assert_eq!(names(&client, ROOT).await.len(), 16);
+        let nodes = Vec::from_iter((0..4).map(|nth| site.world.node(&format!("s{nth}"))));
+        let mut taken = [0; 4];
+        for _ in 0..60 {
+            for (node, taken) in nodes.iter().zip(&mut taken) {
+                *taken += DISK_BYTES.saturating_sub(node.used() + site.engine.reserve_bytes);
+                node.set_foreign_bytes(*taken);
+            }
+            sleep(seconds(10)).await;
+        }
+        let left = names(&client, ROOT).await.len();
+        assert!((12..16).contains(&left), "{left} of 16 entries are left");
+        write(&client, "new", MIB).await.unwrap();
+    });
+}
+
 /// Another program fills these nodes' disks, and takes most of their reserves.
 async fn fill_from_outside(site: &Site, names: &str) {
     for node in names.split_whitespace().map(|name| site.world.node(name)) {

@@ -58,7 +58,7 @@ pub use quota::{
     FREEING_TIME, GetHeadroom, GetQuotas, Headroom, Headrooms, Limits, ListQuotas, OwnQuotas, Quota,
     QuotaPage, QuotaRevision, SetQuota,
 };
-pub use recode::{BeginRecode, FinishRecode, Recode, Recoding};
+pub use recode::{BeginRecode, DeclareEmpty, FinishRecode, Recode, Recoding};
 pub use refusal::{Answer, Refusal};
 pub use writer::{
     BeginWriting, CloseAndReport, EndAndReport, EndWriting, ExcludeWriters, FenceWriters, FencedWriters,
@@ -135,8 +135,9 @@ crate::calls! {
         PlanOrphan => Answer<layout::Layout>,
         LinkOrphan => Answer<String>,
         BeginRecode => Answer<Option<Recoding>>,
+        DeclareEmpty => Answer<()>,
         FinishRecode => Answer<()>,
-        UnlinkDeleted => Answer<()>,
+        UnlinkDeleted => Answer<bool>,
         ConcludeCheck => Answer<Vec<String>>,
         ReleaseTrash => Answer<()>,
         Fence => (),
@@ -581,7 +582,8 @@ pub struct LinkOrphan {
     pub layout: layout::Layout,
 }
 
-/// For `fsck`: removes a name that a restore has brought back, if its file has a tombstone.
+/// For `fsck`: removes a name that a restore has brought back, if its file has a tombstone. Returns false if it has given
+/// the name to that file's [empty copy](DeclareEmpty) instead.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UnlinkDeleted(pub Place);
 

@@ -13,6 +13,7 @@ impl Request {
             | Self::ConcludeCheck(_)
             | Self::ReleaseTrash(_)
             | Self::Create(_)
+            | Self::DeclareEmpty(_)
             | Self::DiscardTrash(_)
             | Self::ExcludeWriters(_)
             | Self::FenceWriters(_)

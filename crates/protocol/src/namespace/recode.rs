@@ -37,6 +37,10 @@ pub struct Recoding {
     pub copy: FileId,
 }
 
+/// Has the storage servers [note](crate::file_notes::EmptyCopy) a copy of which they have no chunk. It precedes the swap.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeclareEmpty(pub FileId);
+
 /// Puts a copy in its original's place, unless that has been opened or changed since [`BeginRecode`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FinishRecode {

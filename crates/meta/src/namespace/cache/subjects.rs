@@ -24,7 +24,13 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         Change::Link(call) => vec![call.place.parent, call.id],
         Change::Unlink(call) => with_child(&call.0)?,
         Change::RemoveDirectory(call) => with_child(&call.0)?,
-        Change::UnlinkDeleted(call) | Change::UnlinkBuried(call) => with_child(&call.0)?,
+        Change::UnlinkDeleted(call) => with_child(&call.0)?,
+        Change::UnlinkBuried(call) => {
+            let heir = entries::id_at(tables, &call.0)?
+                .map(|id| crate::namespace::empty_copies::heir_of(tables, id));
+            let heir = heir.transpose()?.flatten().map(|(copy, _)| copy);
+            with_child(&call.0)?.into_iter().chain(heir).collect()
+        }
         Change::Rename(call) | Change::Move(call, _) => {
             [with_child(&call.from)?, with_child(&call.to)?, vec![call.to.parent]].concat()
         }
@@ -67,6 +73,7 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         | Change::ReserveIds(_)
         | Change::UseIds(_)
         | Change::DisownOldIds
+        | Change::DeclareEmpty(_)
         | Change::OriginalsGone(_)
         | Change::LearnNotes(_)
         | Change::Rescue(_)

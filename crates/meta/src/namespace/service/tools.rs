@@ -1,7 +1,7 @@
 //! The requests of `migrate`, `fsck` and `trash restore` that take more than a commit.
 
 use bytes::Bytes;
-use protocol::file_notes::FileNote;
+use protocol::file_notes::{EmptyCopy, FileNote};
 use protocol::namespace::trash::{MAX_BATCH, RestoreTrash, TrashId};
 use protocol::namespace::{Answer, ConcludeCheck, Credentials, LinkOrphan, Recode, Recoding, Refusal};
 use protocol::{FileId, wire};
@@ -26,10 +26,18 @@ impl Service {
         Ok(outcome)
     }
 
+    pub(super) async fn declare_empty(&self, asker: Asker, copy: FileId) -> Result<Bytes, NotLeader> {
+        let outcome = self.commit(asker, Change::DeclareEmpty(copy)).await?;
+        let declared: Answer<EmptyCopy> = wire::decode(&outcome).unwrap_or(Err(Refusal::Invalid));
+        let note = |it: &EmptyCopy| (copy, FileNote { empty_copy: Some(it.clone()), ..FileNote::default() });
+        self.cluster.store_notes(declared.iter().map(note).collect()).await?;
+        Ok(wire::encode(&declared.map(drop)))
+    }
+
     pub(super) async fn link_orphan(&self, asker: Asker, call: LinkOrphan) -> Result<Bytes, NotLeader> {
         let outcome = self.commit(asker, Change::LinkOrphan(call.clone())).await?;
         if let Ok(Answer::<String>::Ok(_)) = wire::decode(&outcome) {
-            let note = FileNote { inferred: Some((self.leader.era(), call.layout)), left_trash: None };
+            let note = FileNote { inferred: Some((self.leader.era(), call.layout)), ..FileNote::default() };
             self.cluster.store_notes(vec![(call.id, note)]).await?;
         }
         Ok(outcome)
@@ -42,7 +50,7 @@ impl Service {
         }
         let outcome = self.commit(asker, Change::Trash(trash::Change::Restore(call))).await?;
         if let Ok(Answer::<Vec<Answer<FileId>>>::Ok(inodes)) = wire::decode(&outcome) {
-            let note = |entry| FileNote { inferred: None, left_trash: Some(entry) };
+            let note = |entry| FileNote { left_trash: Some(entry), ..FileNote::default() };
             let notes =
                 inodes.into_iter().zip(entries).filter_map(|(inode, entry)| Some((inode.ok()?, note(entry))));
             self.cluster.store_notes(notes.collect()).await?;

@@ -7,6 +7,7 @@
 //! Eviction in the background keeps some room free, so that a checkpoint seldom waits. What keeps it from failing is that
 //! whoever is about to refuse a call for lack of room first asks the trash.
 
+use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,19 +57,27 @@ pub struct Evictor {
     /// The last weight of the whole trash, with the trash's span then, and until when it may be used. Without it, each call
     /// that a full disk refuses would read millions of entries.
     total: parking_lot::Mutex<Option<(Weight, Range<TrashId>, Instant)>>,
+    /// By disk: what its server stores once it has refilled half of the room that the last eviction gave. If it is short again
+    /// with less, another program has taken that room, and would take more. So only a call that waits can have it then.
+    refilled_at: parking_lot::Mutex<BTreeMap<Resource, u64>>,
 }
 
 impl Evictor {
     pub fn new(measurer: Arc<Measurer>) -> Self {
         let (leader, cluster) = (measurer.leader.clone(), measurer.cluster.clone());
-        let (turn, evicted, admitted, total) = Default::default();
-        Self { leader, cluster, measurer, turn, evicted, admitted, total }
+        let (turn, evicted, admitted, total, refilled_at) = Default::default();
+        Self { leader, cluster, measurer, turn, evicted, admitted, total, refilled_at }
     }
 
     /// Evicts what the servers are short of, once their reports show the space of all that has been deleted so far.
     pub(super) async fn keep_room(&self, short_since: &mut Option<Instant>) -> Result<(), NotLeader> {
         let _turn = self.turn.lock().await;
-        let shortages = if self.span()?.is_empty() { Vec::new() } else { self.cluster.shortages()? };
+        let mut shortages = if self.span()?.is_empty() { Vec::new() } else { self.cluster.shortages()? };
+        for for_writes in shortages.iter_mut().filter(|it| !it.needs_all) {
+            let (stored, refilled_at) = (self.cluster.stored_by_disk()?, self.refilled_at.lock());
+            for_writes.lacks.retain(|disk, _| stored.get(disk) >= refilled_at.get(disk));
+        }
+        shortages.retain(|it| !it.lacks.is_empty());
         if shortages.is_empty() {
             *short_since = None;
             return Ok(());
@@ -156,6 +165,10 @@ impl Evictor {
             if lacks.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         };
         let _has_all_slack = self.scan(choose).await?.is_break();
+        let stored = self.cluster.stored_by_disk()?.into_iter().filter(|&(disk, _)| freed.on(disk) > 0);
+        self.refilled_at
+            .lock()
+            .extend(stored.map(|(disk, bytes)| (disk, bytes.saturating_sub(freed.on(disk) / 2))));
         for entries in chosen.chunks(DROPS_MAX) {
             propose(&self.leader, &self.cluster, Change::EvictEach(entries.into())).await?;
             *self.evicted.lock() = Some(Instant::now());

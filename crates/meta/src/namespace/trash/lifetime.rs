@@ -8,7 +8,7 @@ use std::time::Duration;
 use engine::{Error, Tables};
 use protocol::namespace::trash::{DiscardTrash, MAX_BATCH, SetTrash, TrashId};
 use protocol::namespace::{Access, InodeFlags, Kind, Place, ROOT, Refusal};
-use protocol::{FileId, Sabotage, sabotaged};
+use protocol::{FileId, Sabotage, Timestamp, sabotaged};
 
 use super::gaps::{self, Cause};
 use super::tables::{
@@ -22,6 +22,9 @@ use crate::namespace::{Edit, Stop, answer, promises, remove, require, restored, 
 pub const STEP_MAX: Duration = Duration::from_secs(60);
 /// The most entries that one of the leader's commands drops.
 pub const DROPS_MAX: usize = 256;
+/// The policy of [`take_in_unasked`]. No bin and no spare key is this high.
+const UNASKED_POLICY: Bin = 1 << 63;
+const UNASKED_KEEP: Duration = Duration::from_secs(7 * 24 * 3600);
 
 pub fn set(edit: &mut Edit, SetTrash { top, keep }: SetTrash) -> Result<(), Stop> {
     let node = Node::load(edit.tables, top)?;
@@ -29,10 +32,7 @@ pub fn set(edit: &mut Edit, SetTrash { top, keep }: SetTrash) -> Result<(), Stop
     edit.caller.must_own(&node.attributes)?;
     let bin = tables::bin_of(edit.tables, top)?;
     let Some(keep) = keep else { return Ok(turn_off(edit.tables, bin)?) };
-    // The clock stands still while there is no policy.
-    if edit.tables.range(POLICIES, ..).next().transpose()?.is_none() {
-        tick(edit, Duration::ZERO)?;
-    }
+    start_clock(edit.tables, edit.now)?;
     let mut key = tables::policy_key(edit.tables, bin)?;
     // The entries that are there, other users' among them, were promised the longer time.
     if edit.tables.get(POLICIES, &key)?.is_some_and(|old| old.keep > keep) && rules::are_adopted(edit.tables)?
@@ -44,6 +44,15 @@ pub fn set(edit: &mut Edit, SetTrash { top, keep }: SetTrash) -> Result<(), Stop
     }
     edit.tables.put(POLICIES, &key, &Policy { keep, is_on: true });
     Ok(lengthen_earlier(edit.tables, bin, keep)?)
+}
+
+/// Call it before a policy is added. The clock stands still while there is none.
+fn start_clock(tables: &mut Tables, now: Timestamp) -> Result<(), Error> {
+    if tables.range(POLICIES, ..).next().transpose()?.is_none() {
+        let state = tables::state(tables)?;
+        tables.put(STATE, &(), &State { ticked: now, ..state });
+    }
+    Ok(())
 }
 
 /// Keeps the entries of a bin's earlier settings for at least this long.
@@ -83,8 +92,10 @@ pub fn policy_over(tables: &Tables, mut directory: FileId) -> Result<Option<(Bin
 }
 
 /// For an inode that has just lost a name: keeps it if that was its last, and a policy asks for that.
-pub fn take_in(edit: &mut Edit, place: &Place, mut node: Node) -> Result<(), Stop> {
-    let Some(state) = edit.tables.get(STATE, &())? else { return Ok(()) };
+pub fn take_in(edit: &mut Edit, place: &Place, node: Node) -> Result<(), Stop> {
+    if !tables::is_in_use(edit.tables)? {
+        return Ok(());
+    }
     let (inode, bin) = (node.attributes.id, tables::bin_of(edit.tables, place.parent)?);
     if rules::are_adopted(edit.tables)? {
         tables::supersede(edit.tables, bin, &place.name)?;
@@ -101,22 +112,47 @@ pub fn take_in(edit: &mut Edit, place: &Place, mut node: Node) -> Result<(), Sto
         _ if node.attributes.kind == Kind::Directory => return Ok(end_bin(edit.tables, inode)?),
         _ => return Ok(()),
     };
+    Ok(add_entry(edit.tables, place, node, policy, edit.now, edit.caller.uid)?)
+}
 
+/// Keeps a file that has just lost its last name for [`UNASKED_KEEP`], though no policy asks for that.
+pub fn take_in_unasked(
+    tables: &mut Tables,
+    place: &Place,
+    node: Node,
+    now: Timestamp,
+    deleted_by: u32,
+) -> Result<(), Error> {
+    start_clock(tables, now)?;
+    tables.put(POLICIES, &UNASKED_POLICY, &Policy { keep: UNASKED_KEEP, is_on: false });
+    add_entry(tables, place, node, UNASKED_POLICY, now, deleted_by)
+}
+
+fn add_entry(
+    tables: &mut Tables,
+    place: &Place,
+    mut node: Node,
+    policy: Bin,
+    now: Timestamp,
+    deleted_by: u32,
+) -> Result<(), Error> {
+    let (inode, bin, state) =
+        (node.attributes.id, tables::bin_of(tables, place.parent)?, tables::state(tables)?);
     node.attributes.flags.insert(InodeFlags::TRASHED);
     if let Detail::Directory(directory) = &mut node.detail {
         directory.parent = FileId(bin);
     }
-    node.save(edit.tables);
-    promises::cut(edit.tables, inode, 0)?;
+    node.save(tables);
+    promises::cut(tables, inode, 0)?;
 
-    let since_tick = edit.now.0.checked_sub(state.ticked.0).map_or(STEP_MAX, Duration::from_nanos);
+    let since_tick = now.0.checked_sub(state.ticked.0).map_or(STEP_MAX, Duration::from_nanos);
     let since = state.clock + millis(since_tick.min(STEP_MAX));
     // Restored tables give out numbers again, and a new deletion must not fall under an old pin.
-    let pinned = restored::pinned_up_to(edit.tables, inode)?.unwrap_or_default();
+    let pinned = restored::pinned_up_to(tables, inode)?.unwrap_or_default();
     let (name, last_id) = (place.name.clone(), state.last_id.max(pinned.0) + 1);
-    let item = Item { inode, bin, name, policy, since, deleted: edit.now, deleted_by: edit.caller.uid };
-    item.insert(edit.tables, TrashId(last_id));
-    edit.tables.put(STATE, &(), &State { last_id, ..state });
+    let item = Item { inode, bin, name, policy, since, deleted: now, deleted_by };
+    item.insert(tables, TrashId(last_id));
+    tables.put(STATE, &(), &State { last_id, ..state });
     Ok(())
 }
 
