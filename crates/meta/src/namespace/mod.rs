@@ -178,6 +178,7 @@ enum Change {
     /// Likewise, for a change that may be late: see `order`.
     Raced,
     OpenLockFile(protocol::namespace::OpenLockFile),
+    /// Only in logs of disk formats 10 and 11.
     Promise(promises::Proposal),
     RevisePromises(Vec<(FileId, promises::Promise, promises::Promise)>),
     Revoke(protocol::revocation::Revoke),
@@ -225,6 +226,7 @@ enum Change {
     ReportRewrite(protocol::namespace::ReportRewrite),
     /// See [`empty_copies`].
     DeclareEmpty(FileId),
+    PromiseOnce(promises::Proposal),
 }
 
 impl Change {
@@ -255,7 +257,7 @@ impl Change {
             Self::BeginRecode(_) | Self::DeclareEmpty(_) | Self::SetAcl(_) => true,
             Self::Move(call, _) => call.to.name.len() > call.from.name.len(),
             Self::Trash(trash::Change::Set(call)) => call.keep.is_some_and(|keep| !keep.is_zero()),
-            Self::Promise(_) => true,
+            Self::PromiseOnce(_) => true,
             _ => false,
         }
     }
@@ -438,6 +440,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::ExcludeWriters(call) => encode(writers::exclude(edit.tables, call)),
         Change::TokenComplete(file, token) => encode(writers::complete(edit.tables, file, token)),
         Change::Promise(proposal) => encode(promises::make(edit.tables, &proposal, edit.now)),
+        Change::PromiseOnce(proposal) => encode(promises::make_once(edit.tables, &proposal, edit.now)),
         Change::Measured(findings) => encode(allocation::note_findings(edit.tables, &findings)),
         Change::SweepAllocations => encode(allocation::sweep(edit.tables)),
         Change::RevisePromises(findings) => encode(promises::revise(edit.tables, findings)),

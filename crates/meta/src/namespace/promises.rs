@@ -12,19 +12,23 @@ use std::time::Duration;
 use engine::{Table, Tables};
 use futures::{StreamExt, stream};
 use protocol::namespace::{Allocate, Refusal};
-use protocol::{FileId, Timestamp};
+use protocol::{FileId, Timestamp, overlap};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::schema::Node;
-use super::{Change, Command, Stop, answer, layout_of, quota, rules, trash};
+use super::{Change, Command, Stop, allocation, answer, layout_of, quota, rules, trash};
 use crate::{Leader, NotLeader, cluster};
 
 /// By inode.
 const PROMISES: Table<u64, Promise> = Table::new(85);
 /// The sum of what is outstanding of them.
 const PROMISED: Table<(), u64> = Table::new(86);
+/// By inode: ranges that its promise is known to include, which neither overlap nor touch.
+const PARTS: Table<u64, Vec<Range<u64>>> = Table::new(245);
 
+/// A range beyond this many parts counts again each time that it is repeated.
+const PARTS_MAX: usize = 1024;
 /// A file that ends before one such part of the free space is checked, but not counted. That bounds the table.
 const COUNTED_PARTS: u64 = 10_000;
 const REVIEW_PERIOD: Duration = Duration::from_secs(10);
@@ -46,7 +50,7 @@ const REPORT_AGE_MAX: Duration = Duration::from_millis(1250);
 pub struct Promise {
     /// From the first promised byte to the last.
     hull: Range<u64>,
-    /// The sum of the calls' lengths, up to that of the hull. That is exact if they are all the same range, or do not overlap.
+    /// The sum of what each call has added to the [`PARTS`], up to the length of the hull.
     bytes: u64,
     /// How many bytes of the hull were last known to be stored.
     stored: u64,
@@ -57,10 +61,16 @@ impl Promise {
         self.bytes.saturating_sub(self.stored)
     }
 
-    fn with(&self, range: &Range<u64>) -> Self {
+    /// What is yet to be charged to the file's accounts. Its writers report their bytes before the servers show them.
+    fn uncharged(&self, tables: &Tables, file: FileId) -> Result<u64, engine::Error> {
+        Ok(self.outstanding().min(self.bytes.saturating_sub(allocation::charged(tables, file)?)))
+    }
+
+    fn with(&self, range: &Range<u64>, parts: &[Range<u64>]) -> Self {
         let old = if self.hull.is_empty() { range } else { &self.hull };
         let hull = old.start.min(range.start)..old.end.max(range.end);
-        let bytes = self.bytes.saturating_add(length(range)).min(length(&hull));
+        let repeated: u64 = parts.iter().filter_map(|part| overlap(part, range)).map(|it| length(&it)).sum();
+        let bytes = self.bytes.saturating_add(length(range) - repeated).min(length(&hull));
         Self { hull, bytes, stored: self.stored }
     }
 }
@@ -93,12 +103,15 @@ impl Proposal {
 
     fn check_quotas(&self, tables: &Tables, now: Timestamp) -> Result<(), Stop> {
         let (old, new) = self.change(tables)?;
-        quota::check_promise(tables, self.call.id, new.outstanding().saturating_sub(old.outstanding()), now)
+        if new.outstanding() <= old.outstanding() {
+            return Ok(());
+        }
+        quota::check_promise(tables, self.call.id, new.uncharged(tables, self.call.id)?, now)
     }
 
     fn change(&self, tables: &Tables) -> Result<(Promise, Promise), engine::Error> {
         let old = of(tables, self.call.id)?;
-        let mut new = old.with(&self.call.range);
+        let mut new = old.with(&self.call.range, &parts_of(tables, self.call.id)?);
         if let Some((_, stored)) = self.counted.as_ref().filter(|(hull, _)| *hull == new.hull) {
             new.stored = *stored;
         }
@@ -111,9 +124,27 @@ pub fn total(tables: &Tables) -> Result<u64, engine::Error> {
     Ok(tables.get(PROMISED, &())?.unwrap_or_default())
 }
 
-/// The same for each file.
-pub fn outstanding(tables: &Tables) -> impl Iterator<Item = Result<(FileId, u64), engine::Error>> {
-    tables.range(PROMISES, ..).map(|row| row.map(|(file, promise)| (FileId(file), promise.outstanding())))
+/// For each file, the bytes that are promised, and not yet charged to its accounts.
+pub fn uncharged(tables: &Tables) -> impl Iterator<Item = Result<(FileId, u64), engine::Error>> {
+    tables.range(PROMISES, ..).map(|row| {
+        let (file, promise) = row?;
+        Ok((FileId(file), promise.uncharged(tables, FileId(file))?))
+    })
+}
+
+fn parts_of(tables: &Tables, file: FileId) -> Result<Vec<Range<u64>>, engine::Error> {
+    Ok(tables.get(PARTS, &file.0)?.unwrap_or_default())
+}
+
+/// Keeps only what lies before `end`.
+fn cut_parts(tables: &mut Tables, file: FileId, end: u64) -> Result<(), engine::Error> {
+    let old = parts_of(tables, file)?;
+    match Vec::from_iter(old.iter().filter_map(|part| overlap(part, &(0..end)))) {
+        new if new == old => {}
+        new if new.is_empty() => tables.delete(PARTS, &file.0),
+        new => tables.put(PARTS, &file.0, &new),
+    }
+    Ok(())
 }
 
 fn of(tables: &Tables, file: FileId) -> Result<Promise, engine::Error> {
@@ -126,11 +157,25 @@ fn replace(tables: &mut Tables, file: FileId, new: Promise) -> Result<(), engine
     if new != old {
         let total = total(tables)? - old.outstanding() + new.outstanding();
         tables.put(PROMISED, &(), &total);
+        cut_parts(tables, file, new.hull.end)?;
         if new.hull.is_empty() {
             tables.delete(PROMISES, &file.0)
         } else {
             tables.put(PROMISES, &file.0, &new)
         }
+    }
+    Ok(())
+}
+
+/// A [`make`] that also notes its range, so that a repetition adds nothing.
+pub fn make_once(tables: &mut Tables, proposal: &Proposal, now: Timestamp) -> Result<(), Stop> {
+    make(tables, proposal, now)?;
+    let Allocate { id, range } = &proposal.call;
+    let touches = |part: &Range<u64>| part.start <= range.end && range.start <= part.end;
+    let (joined, mut parts): (Vec<_>, Vec<_>) = parts_of(tables, *id)?.into_iter().partition(touches);
+    if parts.len() < PARTS_MAX && !range.is_empty() {
+        parts.push(joined.iter().fold(range.clone(), |all, it| all.start.min(it.start)..all.end.max(it.end)));
+        tables.put(PARTS, &id.0, &parts);
     }
     Ok(())
 }
@@ -146,7 +191,9 @@ pub fn make(tables: &mut Tables, proposal: &Proposal, now: Timestamp) -> Result<
 pub fn cut(tables: &mut Tables, file: FileId, size: u64) -> Result<(), engine::Error> {
     let old = of(tables, file)?;
     let hull = old.hull.start..old.hull.end.min(size);
-    let new = Promise { bytes: old.bytes.min(length(&hull)), hull, ..old };
+    let beyond = parts_of(tables, file)?.into_iter().filter_map(|part| overlap(&part, &(size..u64::MAX)));
+    let bytes = old.bytes.saturating_sub(beyond.map(|it| length(&it)).sum());
+    let new = Promise { bytes: bytes.min(length(&hull)), hull, ..old };
     replace(tables, file, if new.hull.is_empty() { Promise::default() } else { new })
 }
 
@@ -183,7 +230,7 @@ impl Reviewer<'_> {
         if lacks_room || self.is_over_quota(&proposal)? {
             let review = async {
                 self.review().await?;
-                let hull = self.leader.peek(|tables| of(tables, id))?.with(&range).hull;
+                let hull = self.leader.peek(|tables| of(tables, id))?.with(&range, &[]).hull;
                 proposal.counted = self.stored(id, hull.clone()).await?.map(|stored| (hull, stored));
                 Ok(())
             };

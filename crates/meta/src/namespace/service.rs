@@ -263,7 +263,7 @@ impl Service {
                     .prepare(call, &self.trash)
                     .await?
                 {
-                    Some(proposal) => Change::Promise(proposal),
+                    Some(proposal) => Change::PromiseOnce(proposal),
                     None => return Ok(wire::encode(&Answer::Ok(()))),
                 }
             }

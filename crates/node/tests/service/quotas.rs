@@ -77,6 +77,25 @@ fn an_account_is_promised_no_more_room_than_its_limit_leaves() {
 }
 
 #[test]
+fn a_range_that_is_promised_again_counts_once_even_beside_distant_ones() {
+    scenario(async |site| {
+        let (client, _) = limited(site, 10_000, 0).await;
+        (0..7).for_each(|nth| site.world.node(&format!("s{nth}")).set_capacity(1 << 30));
+        sleep(seconds(5)).await;
+        let [sparse, other] =
+            [create(&client, "d/a").await, create(&client, "d/b").await].map(|it| it.unwrap().id());
+        for start in [0, 100_000, 50_000, 500].repeat(5) {
+            client.allocate(sparse, start * PIECE..(start + 2000) * PIECE).await.unwrap();
+        }
+        assert!(is_over(client.allocate(other, 0..3501 * PIECE).await));
+        client.allocate(other, 0..3500 * PIECE).await.unwrap();
+        client.truncate(sparse, 60_000 * PIECE).await.unwrap();
+        client.allocate(other, 0..5500 * PIECE).await.unwrap();
+        assert!(is_over(client.allocate(sparse, 100_000 * PIECE..102_000 * PIECE).await));
+    });
+}
+
+#[test]
 fn a_limit_on_files_is_exact_and_a_delete_makes_room_at_once() {
     scenario(async |site| {
         let (client, d) = limited(site, 0, 3).await;

@@ -86,6 +86,7 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         | Change::TokenComplete(..)
         | Change::OpenLockFile(_)
         | Change::Promise(_)
+        | Change::PromiseOnce(_)
         | Change::RevisePromises(_)
         | Change::Revoke(_)
         | Change::AdoptRules

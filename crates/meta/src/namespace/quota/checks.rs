@@ -55,18 +55,18 @@ pub fn check_move(
     announce(edit.tables, id, &gainers)
 }
 
-/// For an `fallocate` that adds so many bytes to what is [promised](promises) and not written. All of an account's promises must fit.
-pub fn check_promise(tables: &Tables, id: FileId, growth: u64, now: Timestamp) -> Result<(), Stop> {
+/// For an `fallocate` after which so many of a file's bytes are [promised](promises) and not charged. All of an account's promises must fit.
+pub fn check_promise(tables: &Tables, id: FileId, uncharged: u64, now: Timestamp) -> Result<(), Stop> {
     let rows = limited(tables, || usage::accounts_of(tables, id))?;
     let mut sums =
-        Vec::from_iter(rows.iter().filter(|row| row.limits.bytes.is_some()).map(|row| (row, growth)));
-    if sums.is_empty() || growth == 0 || !rules::are_adopted(tables)? {
+        Vec::from_iter(rows.iter().filter(|row| row.limits.bytes.is_some()).map(|row| (row, uncharged)));
+    if sums.is_empty() || uncharged == 0 || !rules::are_adopted(tables)? {
         return Ok(());
     }
-    for promise in promises::outstanding(tables) {
+    for promise in promises::uncharged(tables) {
         let (file, bytes) = promise?;
         let accounts = usage::accounts_of(tables, file)?;
-        for (_, sum) in sums.iter_mut().filter(|(row, _)| accounts.contains(&row.account)) {
+        for (_, sum) in sums.iter_mut().filter(|(row, _)| file != id && accounts.contains(&row.account)) {
             *sum = sum.saturating_add(bytes);
         }
     }
