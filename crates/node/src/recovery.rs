@@ -83,6 +83,10 @@ pub enum Refusal {
 pub enum Source {
     /// In the directory's own voter, which has this id.
     Voter(u64),
+    /// In the directory's own voter, which a recovery made and which has never run.
+    UnusedRecovery,
+    /// In the voter that such a recovery has put aside.
+    KeptVoter(PathBuf),
     /// In a backup on this machine.
     File(PathBuf),
     /// In the backup that the storage server at this address keeps.
@@ -99,6 +103,8 @@ pub struct Recovery {
     id: RecoveryId,
     /// Whether the operator has named the backup.
     is_named: bool,
+    /// Whether the directory's voter is [`Source::UnusedRecovery`].
+    replaces_unused: bool,
     /// Lets the node take over though half of the storage servers are silent. The operator may set it before [`Self::run`].
     pub is_without_servers: bool,
     /// The copy that will be used.
@@ -134,7 +140,8 @@ impl Recovery {
         let (node, directory) = (identity.as_ref().map(|it| it.server), identity.and_then(|it| it.directory));
         check_owners(dir, node, directory.as_ref().map(|it| it.cluster))?;
         let mut unreadable = Vec::new();
-        let (own, mut addresses) = read_directory(host, dir, &mut unreadable).await;
+        let (mut own, mut addresses) = read_directory(host, dir, &mut unreadable).await;
+        let origin = unused::origin(&*lock, directory.as_ref().map(|it| it.recovery).unwrap_or_default());
         // It may be the best copy, so it is not merely left out.
         if named.is_none()
             && unreadable.iter().any(|it| matches!(it, Refusal::EarlierFormat(path) if path.ends_with(VOTER)))
@@ -149,12 +156,20 @@ impl Recovery {
         {
             return Err(Refusal::OtherCluster { what: dir.display().to_string(), theirs, ours });
         }
-        for (copy, _) in own.iter().chain(&named) {
+        for copy in own.iter().chain(&named).map(|(copy, _)| copy).chain(&origin) {
             addresses
                 .extend(copy.voters.iter().map(|(_, voter)| &voter.address).chain(&copy.servers).cloned());
         }
         directory.into_iter().for_each(|directory| link.adopt(directory));
         let others = link.inspect_all(cluster, addresses).await;
+        let latest = others.directory.as_ref().map(|directory| directory.recovery).unwrap_or_default();
+        // A run that was cut short can leave its note beside the old voter.
+        let is_new = own.iter().any(|(copy, _)| copy.progress.recovery > latest);
+        let origin = unused::origin(&*lock, latest).filter(|_| is_new);
+        let replaces_unused = origin.is_some();
+        if let Some(origin) = origin {
+            look_behind_unused(host, dir, origin, &mut own, &mut unreadable).await;
+        }
         check_no_quorum(&others, cluster, &own)?;
 
         let is_named = named.is_some();
@@ -163,7 +178,6 @@ impl Recovery {
             None => best_copy(dir, link, &own, &others, &mut unreadable).await,
         };
         // The voter of an earlier recovery keeps its files for good, so it must not stand in the way of a named backup.
-        let latest = others.directory.as_ref().map(|directory| directory.recovery).unwrap_or_default();
         let better_voter = others
             .best_voter()
             .filter(|(_, it)| !is_named || it.progress.recovery >= latest)
@@ -200,6 +214,7 @@ impl Recovery {
             node,
             id,
             is_named,
+            replaces_unused,
             is_without_servers: false,
             copy,
             source,
@@ -229,27 +244,53 @@ impl Recovery {
 
     async fn fill(&self, engine: &Engine, path: &Path) -> Result<(), Refusal> {
         match &self.source {
-            Source::Voter(_) => {
-                let old = open(&self.host, &self.dir.join(VOTER)).await?;
-                let copied = consensus::recovery::copy_voter(&old, engine, meta::apply).await;
-                copied.and(old.close().await).map_err(in_engine(&self.dir.join(VOTER)))?;
+            Source::Voter(_) | Source::UnusedRecovery => {
+                self.copy_voter(&self.dir.join(VOTER), engine).await?
             }
+            Source::KeptVoter(folder) => self.copy_voter(folder, engine).await?,
             Source::File(file) => load_backup(file, engine, path).await?,
             Source::Server(_) => load_backup(&self.dir.join(FETCHED), engine, path).await?,
         }
         found(&self.host, engine, &self.copy, self.id);
         Ok(())
     }
+
+    async fn copy_voter(&self, folder: &Path, engine: &Engine) -> Result<(), Refusal> {
+        let old = open(&self.host, folder).await?;
+        let copied = consensus::recovery::copy_voter(&old, engine, meta::apply).await;
+        copied.and(old.close().await).map_err(in_engine(folder))
+    }
+}
+
+/// The voter of a recovery that was never used has the highest id, and would outrank every copy that has later changes. So it counts
+/// as the copy that it was made from, and the voter that it has replaced counts again.
+async fn look_behind_unused(
+    host: &Host,
+    dir: &Path,
+    origin: CopyInfo,
+    own: &mut Vec<(CopyInfo, Source)>,
+    unreadable: &mut Vec<Refusal>,
+) {
+    if let Some(voter) = own.iter_mut().find(|(_, source)| matches!(source, Source::Voter(_))) {
+        *voter = (origin.clone(), Source::UnusedRecovery);
+    }
+    let Some(folder) = kept_folders(dir, OLD_VOTER).take_while(|path| path.exists()).last() else { return };
+    let kept = read_voter(host, &folder, unreadable).await.filter(|(_, copy)| copy.cluster == origin.cluster);
+    own.extend(kept.map(|(_, copy)| (copy, Source::KeptVoter(folder))));
+}
+
+fn kept_folders(dir: &Path, name: &str) -> impl Iterator<Item = PathBuf> {
+    (1..).map(move |number| dir.join(format!("{name}-{number}")))
 }
 
 /// Puts the ready voter in the old one's place, if there is one. It can be repeated after a crash at any point. Returns where the
 /// old one is kept.
 fn swap_voters(dir: &Path, disk: &dyn Disk) -> io::Result<Option<PathBuf>> {
-    let Some(edition) = unused::edition(disk) else { return Ok(None) };
+    let Some((edition, replaces_unused)) = unused::edition(disk) else { return Ok(None) };
     let (ready, mut kept) = (dir.join(READY_VOTER), None);
     if files_in(&ready).iter().any(|name| is_format_file(name)) {
         identity::note_recovery(disk, edition)?;
-        kept = put_voter_aside(dir, OLD_VOTER)?;
+        kept = put_voter_aside(dir, if replaces_unused { unused::KEPT_VOTER } else { OLD_VOTER })?;
         move_folder(&ready, &dir.join(VOTER))?;
     }
     if ready.exists() {
@@ -264,8 +305,8 @@ fn is_format_file(name: &str) -> bool {
 
 /// Empties a directory's `voter` folder. Returns where its files are kept, if it had any.
 fn put_voter_aside(dir: &Path, name: &str) -> io::Result<Option<PathBuf>> {
-    let (voter, mut names) = (dir.join(VOTER), (1..).map(|number| dir.join(format!("{name}-{number}"))));
-    let kept = names.find(|path| !path.exists()).filter(|_| has_files(&voter));
+    let voter = dir.join(VOTER);
+    let kept = kept_folders(dir, name).find(|path| !path.exists()).filter(|_| has_files(&voter));
     if let Some(kept) = &kept {
         move_folder(&voter, kept)?;
     }
@@ -337,13 +378,7 @@ async fn read_directory(
     dir: &Path,
     unreadable: &mut Vec<Refusal>,
 ) -> (Vec<(CopyInfo, Source)>, Vec<String>) {
-    let now = Timestamp(host.wall_nanos());
-    let path = dir.join(VOTER);
-    let voter = read_engine(host, &path, async |engine| {
-        consensus::recovery::settle(engine).await?;
-        meta::backup::voter_copy(&engine.lock(), now)
-    });
-    let voter = voter.await.map_err(|error| unreadable.push(error)).unwrap_or_default();
+    let voter = read_voter(host, &dir.join(VOTER), unreadable).await;
     let file = dir.join(BACKUPS).join(LATEST);
     let backup =
         file.exists().then(|| check_backup(&file).map_err(|error| unreadable.push(error)).ok()).flatten();
@@ -354,6 +389,15 @@ async fn read_directory(
     }
     let peers = read_engine(host, &dir.join(RECORDS), async |engine| store::peers(&engine.lock())).await;
     (copies, peers.map_err(|error| unreadable.push(error)).unwrap_or_default())
+}
+
+async fn read_voter(host: &Host, path: &Path, unreadable: &mut Vec<Refusal>) -> Option<(u64, CopyInfo)> {
+    let now = Timestamp(host.wall_nanos());
+    let voter = read_engine(host, path, async |engine| {
+        consensus::recovery::settle(engine).await?;
+        meta::backup::voter_copy(&engine.lock(), now)
+    });
+    voter.await.map_err(|error| unreadable.push(error)).unwrap_or_default()
 }
 
 async fn read_engine<T: Default>(

@@ -80,7 +80,7 @@ impl Recover {
             copy.files
         ));
         lines.push(match source {
-            Source::Voter(_) => {
+            Source::Voter(_) | Source::KeptVoter(_) => {
                 "Changes to names and attributes that never reached this voter may be lost.".into()
             }
             _ => format!("It was taken {age} ago. Changes to names and attributes since then will be lost."),
@@ -109,6 +109,8 @@ impl Recover {
     fn describe(&self, source: &Source) -> String {
         match source {
             Source::Voter(_) => format!("the voter in {}", self.dir.display()),
+            Source::UnusedRecovery => format!("the unused recovery in {}", self.dir.display()),
+            Source::KeptVoter(folder) => format!("the voter in {}", folder.display()),
             Source::File(file) => format!("the backup {}", file.display()),
             Source::Server(address) => format!("the backup that {address} keeps"),
         }

@@ -247,6 +247,41 @@ fn a_recovery_that_was_never_used_takes_no_name_though_it_hears_only_an_uninform
 }
 
 #[test]
+fn a_second_recovery_does_not_take_an_unused_one_for_the_best_copy() {
+    let cluster = cluster_that_has_outlived_a_recovery();
+    cluster.kill_all((0..5).map(Node::Store)).unwrap();
+    start_all(&cluster, (0..3).map(Node::Store));
+    let stores = || (0..3).map(|nth| cluster.address(Node::Store(nth))).collect();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    wait_until("three voters to answer", || {
+        let found = runtime.block_on(async { meta_link(&cluster).inspect_all(None, stores()).await });
+        Ok(found.reports.values().filter(|it| it.voter.is_some()).count() == 3)
+    })
+    .unwrap();
+    // It is refused for the sake of a running voter, unless a server's backup is as good.
+    let ended = Running::start(&mut recover(&cluster, META, "--yes")).finish();
+    let said = ended.stdout + &ended.stderr;
+    let reasons = ["has a better copy", "a quorum lives", "start again from the backup that"];
+    assert!(reasons.iter().any(|reason| said.contains(reason)), "{said}");
+}
+
+#[test]
+fn a_recovery_from_the_wrong_backup_can_be_repeated_from_the_voter_that_it_put_aside() {
+    let cluster = launch(plan(5, "2+2", "1h"));
+    await_status(&cluster, "the metadata node to lead", |it| it["leader"] == cluster.address(META));
+    let backup = back_up(&cluster);
+    write(&cluster, "later", 0, b"kept");
+    cluster.kill_all(daemons(5)).unwrap();
+    (0..5).for_each(|nth| drop(fs::remove_dir_all(cluster.home(Node::Store(nth)).join("voter"))));
+    for _ in 0..2 {
+        succeed(&mut recover(&cluster, META, &format!("--yes --from {backup}")));
+    }
+    assert!(succeed(&mut recover(&cluster, META, "--yes")).contains("voter.before-recovery-1, which has"));
+    start_all(&cluster, daemons(5));
+    assert_holds(&cluster, "later", b"kept");
+}
+
+#[test]
 fn a_recovery_that_stops_while_it_swaps_the_voters_is_finished_when_its_node_starts() {
     let cluster = launch(plan(5, "2+2", "1h"));
     write(&cluster, "kept", 0, b"kept");

@@ -14,12 +14,17 @@
 //! For example, four of six voters have served again, and are all stopped. Any two of the other five include one of those four. So
 //! the node decides once two answer, which is before they can elect a leader and spoil a return to an older backup.
 
+use std::future::ready;
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 
 use client::{Inspection, MetaLink};
+use futures::{StreamExt, stream};
 use host::{Disk, Host};
 use protocol::Timestamp;
+use protocol::backup::CopyInfo;
+use protocol::history::RecoveryId;
 use protocol::meta::{Directory, Edition, NodeReport, Voter};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -29,7 +34,7 @@ use crate::identity::{self, Home, RECOVERED};
 use crate::{Config, Error};
 
 const FILE: &str = "recovery.unused";
-const KEPT_VOTER: &str = "voter.unused-recovery";
+pub(super) const KEPT_VOTER: &str = "voter.unused-recovery";
 /// How long after `stripeline recover` its node may be started.
 const SHELF_LIFE: Duration = Duration::from_secs(15 * 60);
 /// How long a node waits for a service that has outlived its recovery to elect a leader. Then it refuses to start.
@@ -37,6 +42,7 @@ const ELECTION_WAIT: Duration = Duration::from_secs(120);
 /// How long a mere doubt holds a node back, once some server answers.
 const DOUBT_WAIT: Duration = Duration::from_secs(30);
 const POLL_PERIOD: Duration = Duration::from_millis(200);
+const POLLS_AT_ONCE: usize = 32;
 /// A time from further in the future shows only that a clock was wrong, and must not forbid every recovery until then.
 const SKEW_MAX: Duration = Duration::from_secs(60);
 /// Enough to meet one that knows the leader.
@@ -54,10 +60,14 @@ struct UnusedRecovery {
     /// Where the cluster's nodes were, since the directory may have had no identity.
     voters: Vec<Voter>,
     servers: Vec<String>,
+    /// What it was made from.
+    origin: Option<CopyInfo>,
+    /// Whether the voter that it replaces is that of another recovery that was never used.
+    replaces_unused: bool,
 }
 
 pub(super) fn note(recovery: &Recovery) -> io::Result<()> {
-    let Recovery { host, disk, id, is_named, is_without_servers, copy, .. } = recovery;
+    let Recovery { host, disk, id, is_named, is_without_servers, replaces_unused, copy, .. } = recovery;
     let note = UnusedRecovery {
         edition: super::edition(copy, *id),
         made_nanos: host.wall_nanos(),
@@ -65,13 +75,20 @@ pub(super) fn note(recovery: &Recovery) -> io::Result<()> {
         is_without_servers: *is_without_servers,
         voters: copy.voters.iter().map(|(_, voter)| voter.clone()).collect(),
         servers: copy.servers.iter().take(ADDRESSES_MAX).cloned().collect(),
+        origin: Some(copy.clone()),
+        replaces_unused: *replaces_unused,
     };
     identity::write_note(&**disk, FILE, &note)
 }
 
-/// The recovery that [`note`] has noted.
-pub(super) fn edition(disk: &dyn Disk) -> Option<Edition> {
-    identity::read_note::<UnusedRecovery>(disk, FILE).map(|note| note.edition)
+/// The recovery that [`note`] has noted, and whether it replaces one that was never used.
+pub(super) fn edition(disk: &dyn Disk) -> Option<(Edition, bool)> {
+    identity::read_note::<UnusedRecovery>(disk, FILE).map(|note| (note.edition, note.replaces_unused))
+}
+
+/// If the directory's voter is from a recovery after `latest`, the last that anyone has heard of: the copy that it was made from.
+pub(super) fn origin(disk: &dyn Disk, latest: RecoveryId) -> Option<CopyInfo> {
+    identity::read_note::<UnusedRecovery>(disk, FILE).filter(|note| note.edition.recovery > latest)?.origin
 }
 
 /// Lets a node start, if need be without its recovered voter.
@@ -92,9 +109,13 @@ pub(crate) async fn check_first_start(host: &Host, config: &Config, home: &mut H
         let age = || Duration::from_nanos(host.wall_nanos().saturating_sub(recovery.made_nanos));
         let is_fresh = age() <= SHELF_LIFE;
         let (mut outlived, mut first_answer, mut warned) = (None::<Instant>, None, None);
+        // Polls overlap, because one silent machine holds each up for longer than the old voters need to elect a leader.
+        let pauses = stream::once(ready(())).chain(stream::repeat(POLL_PERIOD).then(sleep));
+        let poll =
+            async |()| (age(), link.inspect_all(Some(recovery.edition.cluster), addresses.clone()).await);
+        let mut polls = pin!(pauses.map(poll).buffered(POLLS_AT_ONCE));
         let leader = loop {
-            let age = age();
-            let others = link.inspect_all(Some(recovery.edition.cluster), addresses.clone()).await;
+            let (age, others) = polls.next().await.expect("the polls never end");
             let is_answered = others.reports.values().any(|report| report.directory.is_some());
             first_answer = is_answered.then(|| first_answer.unwrap_or_else(Instant::now));
             if outlived.is_none() && recovery.is_outlived(&others, age) {
@@ -124,7 +145,6 @@ pub(crate) async fn check_first_start(host: &Host, config: &Config, home: &mut H
                      `stripeline recover`; start them, or name one with --meta if they have all moved"
                 ),
             }
-            sleep(POLL_PERIOD).await;
         };
         let kept = super::put_voter_aside(&config.dir, KEPT_VOTER).map_err(trouble)?;
         tracing::error!(
@@ -180,7 +200,7 @@ impl UnusedRecovery {
 
 #[cfg(test)]
 mod tests {
-    use protocol::history::{Era, RecoveryId};
+    use protocol::history::Era;
     use protocol::meta::ClusterId;
 
     use super::*;
@@ -194,6 +214,8 @@ mod tests {
             is_without_servers: false,
             voters: Vec::new(),
             servers: Vec::new(),
+            origin: None,
+            replaces_unused: false,
         }
     }
 

@@ -235,6 +235,16 @@ fn as_root_a_truncated_file_has_a_new_mtime_after_a_restore() {
 }
 
 #[test]
+fn as_root_a_file_that_was_just_written_counts_once_against_the_next_fallocate() {
+    play_up_to(1, "UG1");
+}
+
+#[test]
+fn as_root_a_recovery_from_a_backup_wins_beside_a_machine_that_is_off() {
+    play_up_to(1, "UG4");
+}
+
+#[test]
 fn as_root_a_refused_clone_does_not_take_over() {
     play_up_to(1, "OP8");
 }
