@@ -71,7 +71,9 @@ pub use serving::renew_peer_list;
 pub use shortage::{Resource, Shortage};
 pub use suspicion::{least_generation, note_new_files, predates_suspicion};
 pub use tables::most_parity;
-pub use tombstones::{bury, has_tombstone, is_buried, latest as latest_tombstone};
+pub use tombstones::{
+    bury, drop_all as drop_tombstones, has_tombstone, is_buried, latest as latest_tombstone,
+};
 pub use truncate::cuts::{
     generation, replaces_last_cut, shared_cut, truncate, under_way as truncate_under_way,
 };

@@ -43,6 +43,16 @@ pub fn bury_run(tables: &mut Tables, mut tombstone: Tombstone) -> Result<(), Err
     Ok(())
 }
 
+/// For tables that have missed a whole era, whose older backup may have brought a buried file back before any server had heard of
+/// its end. Call it only as an era begins, because every server then tells the tombstones that it has, and reads them afresh.
+pub fn drop_all(tables: &mut Tables) -> Result<(), Error> {
+    for (first, (_, change)) in tables.range(TOMBSTONES, ..).collect::<Result<Vec<_>, _>>()? {
+        tables.delete(TOMBSTONES, &first);
+        tables.delete(TOMBSTONE_LOG, &change);
+    }
+    Ok(())
+}
+
 /// Whether an id has a tombstone. After a restore it may have an inode too, if it was deleted after the backup.
 pub fn is_buried(tables: &Tables, file: FileId) -> Result<bool, Error> {
     covers(tables, Tombstone { first: file, last: file })

@@ -595,7 +595,10 @@ async fn only_a_takeover_of_this_release_spares_deleted_files() {
         let mut tree = Tree::new().await;
         let file = tree.file(ROOT, "deleted");
         tree.change::<()>(Change::Unlink(Unlink(at(ROOT, "deleted")))).unwrap();
+        let buried = tree.directory(ROOT, "buried");
+        tree.change::<()>(Change::RemoveDirectory(RemoveDirectory(at(ROOT, "buried")))).unwrap();
         history::apply(&mut tree.engine.lock(), takeover).unwrap();
+        assert_eq!(cluster::is_buried(&tree.engine.lock(), buried).unwrap(), !is_spared);
         assert_eq!(super::limbo::contains(&tree.engine.lock(), file).unwrap(), !is_spared);
     }
 }

@@ -171,6 +171,7 @@ fn move_past(tables: &mut Tables, forgotten: Option<Era>) -> Result<(), Error> {
     crate::namespace::orphan_copies(tables)?;
     if forgotten > tables.get(ESTABLISHED, &())?.unwrap_or_default() && tables.get(SPARES, &())?.is_some() {
         crate::namespace::spare_deleted_files(tables)?;
+        cluster::drop_tombstones(tables)?;
     }
     cluster::begin_era(tables, era)
 }

@@ -295,6 +295,27 @@ fn a_shorter_setting_leaves_earlier_entries_their_time() {
 }
 
 #[test]
+fn a_longer_setting_on_a_subdirectory_keeps_what_was_deleted_there_before() {
+    scenario(async |site| {
+        let client = begin(site, 5).await;
+        keep(&client, ROOT, Some(seconds(10))).await;
+        let run = client.mkdir_path("run").await.unwrap();
+        let step = client.mkdir_path("run/step").await.unwrap();
+        for path in ["outside", "run/result", "run/step/result"] {
+            throw_away(&client, path, 10).await;
+        }
+        client.rmdir(run, b"step").await.unwrap();
+        keep(&client, run, Some(seconds(200))).await;
+        sleep(seconds(150)).await;
+        assert!(names(&client, ROOT).await.is_empty());
+        assert_eq!(names(&client, run).await, ["result", "step"]);
+        assert_eq!(names(&client, step).await, ["result"]);
+        sleep(seconds(150)).await;
+        assert!(names(&client, run).await.is_empty());
+    });
+}
+
+#[test]
 fn a_full_voter_makes_room_from_the_trash() {
     scenario(async |site| {
         let client = begin(site, 5).await;

@@ -91,6 +91,15 @@ pub fn policy_over(tables: &Tables, mut directory: FileId) -> Result<Option<(Bin
     }
 }
 
+/// The same for a bin, whose directory may be in the trash itself.
+fn present_policy(tables: &Tables, bin: Bin) -> Result<Option<(Bin, Duration)>, Stop> {
+    let mut node = tables::load(tables, tables::directory_of(tables, bin)?)?;
+    while node.attributes.is_trashed() {
+        node = tables::load(tables, tables::directory_of(tables, node.directory()?.parent.0)?)?;
+    }
+    policy_over(tables, node.attributes.id)
+}
+
 /// For an inode that has just lost a name: keeps it if that was its last, and a policy asks for that.
 pub fn take_in(edit: &mut Edit, place: &Place, node: Node) -> Result<(), Stop> {
     if !tables::is_in_use(edit.tables)? {
@@ -209,7 +218,14 @@ pub fn expire(tables: &mut Tables, bin: Bin) -> Result<(), Stop> {
     let Some(policy) = tables.get(POLICIES, &bin)? else { return Ok(()) };
     let due = due(tables, (bin, policy), tables::state(tables)?.clock)?.take(DROPS_MAX);
     for id in due.collect::<Result<Vec<_>, _>>()? {
-        purge(tables, id, Some(Cause::Expiry))?;
+        let item = Item::load(tables, id)?;
+        match answer(present_policy(tables, item.bin))?.ok().flatten() {
+            // The nearest setting counts, even if it was made after the deletion.
+            Some((longer, keep)) if keep > policy.keep && rules::are_adopted(tables)? => {
+                item.refile(tables, id, longer)
+            }
+            _ => _ = purge(tables, id, Some(Cause::Expiry))?,
+        }
     }
     if is_spent(tables, (bin, policy))? {
         tables.delete(POLICIES, &bin);

@@ -100,6 +100,12 @@ impl Item {
         Self { since, ..self }.insert(tables, id);
     }
 
+    /// Puts it under another policy.
+    pub fn refile(self, tables: &mut Tables, id: TrashId, policy: Bin) {
+        tables.delete(BY_AGE, &(self.policy, self.since, id.0));
+        Self { policy, ..self }.insert(tables, id);
+    }
+
     /// Whether a later inode has had its name and lost it. Entries of disk format 11 have no mark for that.
     pub fn is_superseded(&self, tables: &Tables, id: TrashId) -> Result<bool, Error> {
         Ok(tables.get(SUPERSEDED, &id.0)?.is_some()
