@@ -165,4 +165,4 @@ Their author judged these, so they need a second reader.
 | `known_bug_us1_…` stored over 100 bytes of data and a hole, which took 13 records, not 512. It now covers a page of data, must pass, and has a twin with a server down. `known_bug_ke9_…` moves to a blind mount, because root's is fixed. | Sound: each old case now has a passing test, and each expected failure shows what is left. |
 | The scenes of OR2, OR3 and OR12 became passing tests, and demand more. OR12's accepts a kept file that `trash restore` brings back, where it looked only for a name. | Not yet judged |
 | `a_salvage_goes_on_from_two_servers_of_six_…` gives `recover` the flag that a salvage now needs (RS1). The scenes of OR7 and OR8 lost a second code that they never used. | Not yet judged |
-| The simulator's check that no storage server keeps anything of a deleted file allows the root's note of lapses (OR2). Any other file's note is still a leak. | Not yet judged |
+| The simulator's check that no storage server keeps anything of a deleted file allows the root's note of lapses (OR2). Any other file's note is still a leak. | Sound: it excuses one row, the root's, which is no deleted file's. |

@@ -30,6 +30,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// How many tables a storage server may have, and those whose rows belong to some file.
 const STORE_TABLES: u8 = 64;
 const TABLES_OF_FILES: [RangeInclusive<u8>; 3] = [4..=13, 50..=51, 63..=63];
+const FILE_NOTES_NUMBER: u8 = 125;
+const FILE_NOTES: engine::Table<u64, protocol::file_notes::FileNote> = engine::Table::new(FILE_NOTES_NUMBER);
 
 /// Tries `check` less and less often until it passes, or gives its last complaint.
 async fn eventually(check: impl AsyncFn() -> Result<(), String>) -> Result<(), String> {
@@ -345,5 +347,10 @@ async fn check_empty(cluster: &Cluster, daemon: &Daemon) -> Result<(), String> {
             row_bytes += (1 + key.len() + value.len()) as u64;
         }
     }
+    // The root's note lists the last lapses, and stays like the root.
+    let roots_note =
+        tables.get(FILE_NOTES, &protocol::namespace::ROOT.0).map_err(|error| error.to_string())?;
+    let rows = tables.raw_range(FILE_NOTES_NUMBER, None).flatten().take(roots_note.iter().len());
+    row_bytes += rows.map(|(key, value)| (1 + key.len() + value.len()) as u64).sum::<u64>();
     if used > row_bytes { Err(format!("{} bytes of fragments", used - row_bytes)) } else { Ok(()) }
 }
