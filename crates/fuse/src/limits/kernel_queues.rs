@@ -69,9 +69,11 @@ struct List {
 
 /// A queued call's request that has been answered, and may not be its last. A truncate asks for the file's capabilities first.
 /// Even after a time-out, the kernel may go on to look a name up: once for a directory's mode, and once for a cached entry.
+/// It also goes on with an `fallocate` whatever the question about capabilities gives.
 struct Prelude {
     waited: Duration,
-    has_timed_out: bool,
+    /// After a time-out, the only operation that can still belong to that call.
+    sequel: Option<&'static str>,
 }
 
 #[derive(Clone, Copy)]
@@ -129,15 +131,14 @@ impl KernelQueues {
         }
         if let Some(thread) = thread.filter(|_| self.has_sleepers.load(Relaxed)) {
             let may_go_on = match operation {
-                "getattr" => true,
+                "getattr" | "getxattr" => true,
                 "lookup" => !has_timed_out || listed.is_some(),
-                "getxattr" | "removexattr" => !has_timed_out,
+                "removexattr" => !has_timed_out,
                 _ => false,
             };
-            self.note_answered(
-                thread,
-                waited.filter(|_| may_go_on).map(|waited| Prelude { waited, has_timed_out }),
-            );
+            let sequel =
+                has_timed_out.then_some(if operation == "getxattr" { "fallocate" } else { "lookup" });
+            self.note_answered(thread, waited.filter(|_| may_go_on).map(|waited| Prelude { waited, sequel }));
         }
         outcome
     }
@@ -166,8 +167,8 @@ impl KernelQueues {
 
     /// The same, if this request may belong to the call of the thread's last one.
     fn carried(&self, thread: Thread, operation: &str) -> Option<Duration> {
-        let Prelude { waited, has_timed_out } = self.list.lock().preludes.remove(&thread)?;
-        (!has_timed_out || operation == "lookup").then_some(waited)
+        let Prelude { waited, sequel } = self.list.lock().preludes.remove(&thread)?;
+        sequel.is_none_or(|sequel| sequel == operation).then_some(waited)
     }
 
     fn may_have_slept_on(&self, sleeper: &Sleeper, sleeps: u64) -> bool {
