@@ -16,6 +16,8 @@ Writers that resumed in a new era were checked only for set-id bits.
 
 They are fenced for the immutable flag too.
 
+That happens when their mount first reaches the restored service, within a few seconds. Until then its writes still land, since none waits for the service. The scene raced with that, and now has the mount make a call first.
+
 ## Test
 
 `as_root_a_restore_that_makes_a_file_immutable_fences_its_writers` plays [`or7.py`](../../testing/scenes/tests/or7.py).

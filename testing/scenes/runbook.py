@@ -9,7 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from cluster import BINARY, SCRATCH, Cluster, run
-from verdict import inconclusive, wait_until
+from verdict import conclude, inconclusive, wait_until
 
 MiB = 1 << 20
 
@@ -24,6 +24,14 @@ def must(*words: str | Path, cwd: Path | None = None) -> str:
     status, said = tool(*words, cwd=cwd)
     if status:
         inconclusive(f"{words}: {said}")
+    return said
+
+
+def require_sound() -> str:
+    """For a scene in which a complaint of fsck is a failure."""
+    status, said = tool("fsck")
+    if status:
+        conclude(True, f"fsck exits with {status}: {said!r}")
     return said
 
 

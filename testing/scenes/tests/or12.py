@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from cluster import Cluster
-from runbook import MiB, backup, blob, must, read, save, tool
+from runbook import MiB, backup, blob, must, read, require_sound, save, tool
 from verdict import CONTROL, conclude
 
 cluster = Cluster(4).launch()
@@ -37,11 +37,11 @@ time.sleep(1)
 cluster.start(*cluster.servers)
 cluster.wait_until_healthy()
 print("the calls exit with", [call.wait() for call in calls])
-must("fsck")
+require_sound()
 os.rename(mount / "later/new", mount / "later/checkpoint")
 subprocess.run(["rm", mount / "unwanted"], start_new_session=True, check=True)
 time.sleep(8)
-must("fsck")
+require_sound()
 listed = must("trash", "list", mount, "--json")
 print(listed)
 for job in kept:

@@ -7,7 +7,7 @@ import os
 import time
 
 from cluster import Cluster
-from runbook import MiB, attempt, backup, blob, differ, must, read, restore, save
+from runbook import MiB, attempt, backup, blob, differ, must, read, require_sound, restore, save
 from verdict import CONTROL, conclude
 
 cluster = Cluster(6).launch("2+2")
@@ -29,7 +29,7 @@ time.sleep(8)
 wanted = (["COMPLETE", "filled", "link"], b"4711", (1234, 2, 0), None)
 for point in "bc":
     restore(cluster, file)
-    print(must("fsck"))
+    print(require_sound())
     run = cluster.mount(point) / "run"
     found = (
         sorted(os.listdir(run)),

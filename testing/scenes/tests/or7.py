@@ -22,6 +22,8 @@ fd = os.open(path, os.O_WRONLY)
 if not CONTROL:
     restore(cluster, file)
 must("fsck")
+# Until the mount has met the restored service, its open files go on as they were.
+(mount / "after").mkdir()
 other = cluster.mount("b")
 flags = run("lsattr", other / "f").split()[0]
 wrote = attempt(os.pwrite, fd, b"new", 0)

@@ -203,12 +203,16 @@ fn requests_are_counted_by_kind_and_an_open_file_causes_none_but_for_an_fsync_wi
             counters.retain(|kind, _| !["Heartbeat", "RenewLease"].contains(&kind.as_str()));
             counters
         };
+        let groups =
+            link.call(protocol::cluster::FetchGroups(vec![file.layout().first_group()])).await.unwrap();
+        let is_member = |name: &&str| groups[0].seat_of(site.nodes[*name].id()).is_some();
+        let member = ["s4", "s3"].into_iter().find(is_member).unwrap();
         let before = counters().await;
         assert_eq!(before["Create"], 1);
         for round in 0..40 {
             if round == 20 {
                 assert_eq!(counters().await, before);
-                site.power_off("s4");
+                site.power_off(member);
             }
             let (offset, bytes) = (round * 47_008, [round as u8; 47_008]);
             let before_write = counters().await;

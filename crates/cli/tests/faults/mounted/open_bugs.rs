@@ -443,3 +443,8 @@ fn as_root_a_full_cluster_can_grow() {
 fn known_bug_mp8_as_root_a_small_new_server_gets_no_more_than_it_can_hold() {
     play("MP8");
 }
+
+#[test]
+fn as_root_queued_fallocates_end_by_their_deadline() {
+    play_up_to(1, "RN5");
+}
