@@ -166,6 +166,6 @@ The reader wrote none of these changes, and read them without running them.
 | The scenes of OR2, OR3 and OR12 became passing tests, and demand more. OR12's accepts a kept file that `trash restore` brings back, where it looked only for a name. | Stricter in what they demand. OR12's is sound: the bug was the freed bytes, the runbook gives that way back, and it checks all the bytes of three files. Weaker in three small ways. OR3's and OR12's now take a failed `fsck` for no verdict and are played again, so one that fails only at times passes: it should be a failure. OR3's no longer has a trash, or a migrated file that had bytes: it should keep both. OR2's waits 6 s more before the restore, for its live job, which gives a late note of the lapse time to arrive: a second play should restore at once, and judge only the old job. |
 | `a_salvage_goes_on_from_two_servers_of_six_…` gives `recover` the flag that a salvage now needs (RS1). The scenes of OR7 and OR8 lost a second code that they never used. | The salvage's is sound: the flag is the runbook's new step, and every demand is the same. RS1's test demands the wait without it. OR7's and OR8's demands are the same too. They also went from six servers to four, on which neither bug depends. |
 | The simulator's check that no storage server keeps anything of a deleted file allows the root's note of lapses (OR2). Any other file's note is still a leak. | Sound: it excuses one row, the root's, which is no deleted file's, and only by that row's size. |
-| OR7's scene has its mount make a call before the write. It raced with the mount's return, and failed in two plays of four. | Weaker: the seconds before that are now a known corner. Not yet judged |
-| `requests_are_counted_…` stops a member of the file's group. On one seed it stopped the fifth server, so no note was due. | Not yet judged |
+| OR7's scene has its mount make a call before the write. It raced with the mount's return, and failed in two plays of four. | Weaker, and it hid a bug. **Mended**: the race is now an expected failure, OR17. |
+| `requests_are_counted_…` stops a member of the file's group. On one seed it stopped the fifth server, so no note was due. | As strict: the workload and the assertions are the same. |
 | OR3's and OR12's scenes take a complaint of `fsck` for a failure. | Stricter, as their reader asked. |

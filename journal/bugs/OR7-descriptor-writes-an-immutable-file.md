@@ -16,7 +16,7 @@ Writers that resumed in a new era were checked only for set-id bits.
 
 They are fenced for the immutable flag too.
 
-That happens when their mount first reaches the restored service, within a few seconds. Until then its writes still land, since none waits for the service. The scene raced with that, and now has the mount make a call first.
+That happens when their mount first reaches the restored service, and the seconds before that are [OR17](OR17-immutable-file-is-written-just-after-a-restore.md).
 
 ## Test
 

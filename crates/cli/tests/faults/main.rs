@@ -13,6 +13,7 @@ mod mounted {
     mod disks;
     mod doubts;
     mod endurance;
+    mod fixed_bugs;
     mod full_disks;
     mod hung_disks;
     mod laggards;
@@ -25,6 +26,7 @@ mod mounted {
     mod outage;
     mod pacing;
     mod random;
+    mod scenes;
     mod stragglers;
     mod torn_logs;
     mod wide_codes;

@@ -1,7 +1,7 @@
 //! Bugs whose first scenes the product has since ruled out. These scenes reach the same states by ways that remain.
 //! Each is played once, and must end with `ok`.
 
-use super::open_bugs::play_up_to;
+use super::scenes::play_up_to;
 
 #[test]
 fn as_root_a_disk_that_is_mounted_under_a_running_server_is_not_spoiled() {

@@ -1,0 +1,348 @@
+//! The bugs whose scripts in `testing/scenes` keep them fixed.
+
+use super::scenes::play_up_to;
+
+#[test]
+fn as_root_a_synced_write_survives_two_old_disks() {
+    play_up_to(1, "EX3");
+}
+
+#[test]
+fn as_root_a_file_whose_buffer_was_lost_is_not_published() {
+    play_up_to(1, "EX4");
+}
+
+#[test]
+fn as_root_a_publisher_that_only_opens_it_for_writing_is_refused_too() {
+    play_up_to(1, "EX4_WRITABLE");
+}
+
+#[test]
+fn as_root_an_old_job_is_refused_after_its_mount_is_restarted() {
+    play_up_to(1, "RQ5");
+}
+
+#[test]
+fn as_root_a_paused_script_goes_on_publishing_its_checkpoints() {
+    play_up_to(1, "RC4");
+}
+
+#[test]
+fn as_root_start_times_tell_runs_apart_without_a_restart_count() {
+    play_up_to(1, "RQ11");
+}
+
+#[test]
+fn as_root_an_earlier_run_cannot_escape_into_a_new_session() {
+    play_up_to(1, "CT2");
+}
+
+#[test]
+fn as_root_a_rename_over_a_file_waits_for_a_dead_nodes_buffer() {
+    play_up_to(1, "CT9");
+}
+
+#[test]
+fn as_root_a_sync_beside_a_writer_reports_another_nodes_lost_buffer() {
+    play_up_to(1, "CT10");
+}
+
+#[test]
+fn as_root_an_earlier_runs_write_costs_another_job_nothing() {
+    play_up_to(1, "CT11");
+}
+
+#[test]
+fn as_root_an_unseen_append_lands_at_the_end() {
+    play_up_to(1, "EX5");
+}
+
+#[test]
+fn as_root_no_msync_vouches_for_a_store_that_a_killed_truncate_cuts_off() {
+    play_up_to(1, "RD2");
+}
+
+#[test]
+fn as_root_an_unseen_copy_reaches_the_end() {
+    play_up_to(1, "EX7");
+}
+
+#[test]
+fn as_root_an_unseen_lock_from_the_end_is_exclusive() {
+    play_up_to(1, "KE8");
+}
+
+#[test]
+fn as_root_the_position_after_an_unseen_append_is_at_its_end() {
+    play_up_to(1, "D70");
+}
+
+#[test]
+fn as_root_a_small_file_does_not_fill_the_cluster() {
+    play_up_to(1, "RE1");
+}
+
+#[test]
+fn as_root_files_of_a_revived_code_get_names_after_a_second_restore() {
+    play_up_to(1, "OR1");
+}
+
+#[test]
+fn as_root_a_second_restore_frees_no_file_that_the_first_brought_back() {
+    play_up_to(1, "OR4");
+}
+
+#[test]
+fn as_root_notes_on_files_outlast_a_change_of_every_disk() {
+    play_up_to(1, "OR5");
+}
+
+#[test]
+fn as_root_a_file_with_lost_writes_stays_spoilt_through_the_trash() {
+    play_up_to(1, "OR6");
+}
+
+#[test]
+fn as_root_a_restore_that_makes_a_file_immutable_fences_its_writers() {
+    play_up_to(1, "OR7");
+}
+
+#[test]
+fn as_root_a_used_up_quota_does_not_stop_lost_and_found() {
+    play_up_to(1, "OR8");
+}
+
+#[test]
+fn as_root_a_mount_that_only_the_backup_has_does_not_block_migrate() {
+    play_up_to(1, "OR10");
+}
+
+#[test]
+fn as_root_a_longer_keep_saves_entries_of_earlier_settings() {
+    play_up_to(1, "OR11");
+}
+
+#[test]
+fn as_root_a_restore_lets_no_old_job_overwrite_its_successor() {
+    play_up_to(1, "OR2");
+}
+
+#[test]
+fn as_root_a_migrated_empty_file_survives_a_restore() {
+    play_up_to(1, "OR3");
+}
+
+#[test]
+fn as_root_a_rename_that_waits_through_a_restore_frees_no_kept_file() {
+    play_up_to(1, "OR12");
+}
+
+#[test]
+fn as_root_fsck_passes_a_rewritten_file_after_a_restore() {
+    play_up_to(1, "OR13");
+}
+
+#[test]
+fn as_root_fsck_links_files_on_full_servers() {
+    play_up_to(1, "OR14");
+}
+
+#[test]
+fn as_root_a_linked_file_keeps_no_unused_code_in_use() {
+    play_up_to(1, "OR9");
+}
+
+#[test]
+fn as_root_a_truncated_file_has_a_new_mtime_after_a_restore() {
+    play_up_to(1, "OR15");
+}
+
+#[test]
+fn as_root_a_file_that_was_just_written_counts_once_against_the_next_fallocate() {
+    play_up_to(1, "UG1");
+}
+
+#[test]
+fn as_root_a_recovery_from_a_backup_wins_beside_a_machine_that_is_off() {
+    play_up_to(1, "UG4");
+}
+
+#[test]
+fn as_root_a_refused_clone_does_not_take_over() {
+    play_up_to(1, "OP8");
+}
+
+#[test]
+fn as_root_saved_bytes_under_a_dead_write_can_be_read_with_two_servers_down() {
+    play_up_to(1, "EX14");
+}
+
+#[test]
+fn as_root_names_can_be_made_on_a_slow_network() {
+    play_up_to(1, "EX12");
+}
+
+#[test]
+fn as_root_writers_with_no_quota_get_no_edquot_with_a_server_down() {
+    play_up_to(1, "RE5");
+}
+
+#[test]
+fn as_root_a_far_writer_is_not_starved_by_its_neighbours() {
+    play_up_to(1, "RE6");
+}
+
+#[test]
+fn as_root_a_far_reader_is_not_starved_by_an_overwriter() {
+    play_up_to(1, "RE3");
+}
+
+#[test]
+fn as_root_a_reader_is_not_starved_by_many_writers() {
+    play_up_to(1, "RE4");
+}
+
+#[test]
+fn as_root_a_truncate_ends_by_its_deadline() {
+    play_up_to(1, "EX11");
+}
+
+#[test]
+fn as_root_queued_opens_end_by_their_deadline() {
+    play_up_to(1, "EX15");
+}
+
+#[test]
+fn as_root_a_seek_to_the_end_needs_no_metadata_service() {
+    play_up_to(1, "CO2_SEEK");
+}
+
+#[test]
+fn as_root_a_fault_after_a_pause_needs_no_metadata_service() {
+    play_up_to(3, "PG3");
+}
+
+#[test]
+fn as_root_mapped_stores_and_sqlite_commits_outlast_an_outage() {
+    play_up_to(2, "US6");
+}
+
+#[test]
+fn as_root_sqlite_commits_outlast_a_full_cluster() {
+    play_up_to(2, "US7");
+}
+
+#[test]
+fn as_root_a_truncate_ends_the_stores_that_an_outage_left_unwritten() {
+    play_up_to(1, "AP1");
+}
+
+#[test]
+fn as_root_unwritten_stores_never_land_over_a_later_write() {
+    play_up_to(1, "AP2");
+}
+
+#[test]
+fn as_root_unwritten_stores_outlast_a_neighbours_write_back_of_their_page() {
+    play_up_to(1, "AP3");
+}
+
+#[test]
+fn as_root_fstat_shows_a_new_mode_over_a_slow_network() {
+    play_up_to(1, "RD1");
+}
+
+#[test]
+fn as_root_a_fault_ends_over_a_network_too_slow_for_its_lease() {
+    play_up_to(1, "RD3");
+}
+
+#[test]
+fn as_root_a_mount_finds_a_new_leader_over_a_slow_network() {
+    play_up_to(1, "RD4");
+}
+
+#[test]
+fn as_root_following_many_logs_leaves_a_user_processes_to_spare() {
+    play_up_to(1, "AP4");
+}
+
+#[test]
+fn as_root_a_mount_that_aborts_beside_another_nodes_writer_exits() {
+    play_up_to(1, "AP5");
+}
+
+#[test]
+fn as_root_unwritten_stores_are_not_repeated_under_the_next_holders_lock() {
+    play_up_to(1, "AP6");
+}
+
+#[test]
+fn as_root_a_mount_outlives_the_last_close_of_unwritten_stores() {
+    play_up_to(1, "MP1");
+}
+
+#[test]
+fn as_root_a_truncate_ends_the_loss_of_a_mapped_page() {
+    play_up_to(1, "MP3");
+}
+
+#[test]
+fn as_root_unwritten_stores_never_land_over_a_write_made_while_they_failed() {
+    play_up_to(1, "MP6");
+}
+
+#[test]
+fn as_root_a_neighbouring_store_carries_none_that_has_outlived_its_lock() {
+    play_up_to(1, "MP7");
+}
+
+#[test]
+fn as_root_an_earlier_runs_stores_do_not_land_through_a_neighbours_mapping() {
+    play_up_to(1, "CT7");
+}
+
+#[test]
+fn as_root_an_unseen_caller_can_resize_a_mapping_that_it_has_stored_to() {
+    play_up_to(1, "PG5");
+}
+
+#[test]
+fn as_root_an_untouched_mapping_outlasts_a_stat_during_a_rewrite() {
+    play_up_to(1, "RC3");
+}
+
+#[test]
+fn as_root_lapses_at_several_servers_take_no_more_threads_than_one() {
+    play_up_to(1, "PG2");
+}
+
+#[test]
+fn as_root_a_synced_truncate_survives_two_old_disks() {
+    play_up_to(1, "CR1");
+}
+
+#[test]
+fn as_root_a_write_that_another_node_synced_survives_two_old_disks() {
+    play_up_to(1, "CR2");
+}
+
+#[test]
+fn as_root_a_sync_does_not_wait_for_a_paused_server() {
+    play_up_to(1, "CR3");
+}
+
+#[test]
+fn as_root_a_full_server_beside_a_dead_one_gives_enospc() {
+    play_up_to(1, "CR4");
+}
+
+#[test]
+fn as_root_a_full_cluster_can_grow() {
+    play_up_to(1, "CR5");
+}
+
+#[test]
+fn as_root_queued_fallocates_end_by_their_deadline() {
+    play_up_to(1, "RN5");
+}
