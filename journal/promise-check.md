@@ -219,12 +219,12 @@ The whole model passed at `7c692985`. Since its rules for outvoting and for comp
 This was `9b5a378`, on seed 90311, with seven clusters at a time on 32 cores that were also building. The load was 50 to 160. The set was stopped for want of time, after 19 runs had ended.
 
 Fourteen passed: `narrow`, `holes`, `holes-buffered`, `quotas-users`, `quotas-groups`, `confined`, `access`, `evicted`, `evicted-preload`, `losses`, `overwrites`, `late`, `failed-patient` and `writes`.
-Five failed. None read wrong bytes. None has been traced or repeated, so the load is not ruled out.
+Five failed. None read wrong bytes, and none has been traced. Three were repeated on an idle machine: `failed` passed, but `quotas` and `names` broke the same promises again, so load is not their cause.
 
 | run | what broke |
 |---|---|
 | `quotas` | P91: 13 writes passed for up to 12.1 s after the limit was reached, against 10. Their mount had just been frozen for 19 s. |
 | `failed` | At a deadline of 3 s, one write gave `EIO` with no cause that the judge accepts, and so did a listing after the faults had ended. |
 | `names` | P19: six killed processes took up to 13.4 s to die, the first shown in the kernel's lock for renames. That looks like [D17](bugs/D17-unkillable-waits.md). |
-| `all` | P20: one client died in an append, and the check had not killed it. |
+| `all` | P20: one client died in an append just as its mount was killed. |
 | `buffered` | P18: six calls outlasted their limit. One was an `open` of 66 s, across a power cut of every node. |
