@@ -47,7 +47,7 @@ On any mount, an append that follows another node's takes one notification, a th
 The promise check met this in 1 of 1,477 appends: the mount was killed 3 ms before the call returned, and the caller went on with the uncorrected position. It is now killed with its mount, as a held writer is.
 
 `umount -f` at that instant leaves the mount alive, but fails its seek, and that failure was ignored. So was the preload library's. A held caller is now killed, and a preloaded call fails with the seek's error.
-`as_root_an_append_does_not_succeed_if_an_abort_leaves_its_position_wrong` stages both. Before the fix the preloaded call succeeded. The held caller did not, probably because its mount ended first, which a mount with a buffer to drain does not.
+`as_root_an_append_does_not_succeed_if_an_abort_leaves_its_position_wrong` stages both. Since [WA1](WA1-appender-dies-with-its-mount.md) a held caller gets an error in both cases, once it has stopped. Before the fix the preloaded call succeeded. The held caller did not, probably because its mount ended first, which a mount with a buffer to drain does not.
 
 ## Still open
 

@@ -1,6 +1,6 @@
 # EX9. Writers are killed when their mount dies
 
-Status: fixed, but for [an instant at each end of a hold](#what-is-left)
+Status: fixed, but for [an instant at the start of a hold](#what-is-left)
 
 ## Who found it
 
@@ -16,7 +16,7 @@ So that one user's stuck write holds up no other's, the mount answers it early a
 
 ## Fix
 
-While the mount waits for a stopped writer's bytes, the writer's registers say `ECONNABORTED`, and it is not marked to die with the mount (`Stopped::sparing`). The count is put back once the bytes are stored.
+While the mount waits for a stopped writer's bytes, the writer's registers say `ECONNABORTED`, and it is not marked to die with the mount (`Stopped::spare`). The count is put back once the bytes are stored.
 So it is for a writer that waits for another's claim.
 
 A call that is still in the kernel has no result to change. So a long call is now held only for its last eight requests, none of which waits for the servers.
@@ -25,7 +25,7 @@ To delete early answers, as was proposed, would have made a node's ranks take tu
 
 ## What is left
 
-A caller is still killed if the mount dies between seizing it and changing its registers, or between changing them back and letting it go. Neither step waits for the cluster.
+A caller is still killed if the mount dies between seizing it and changing its registers: [WA2](WA2-writer-dies-as-it-is-seized.md). [WA1](WA1-appender-dies-with-its-mount.md) closed the other gaps.
 `ptrace` cannot change the result of a call that has not returned, so the only other outcome would be a count for bytes that are not stored.
 
 After `ECONNABORTED` the position has moved, but that descriptor takes no more reads or writes.

@@ -5,6 +5,7 @@
 
 #![allow(unsafe_code, reason = "no library of ours wraps ptrace")]
 
+use std::cell::Cell;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::mpsc;
@@ -20,14 +21,15 @@ use crate::caller::thread::Thread;
 pub(crate) struct Stopped {
     thread: Thread,
     pub call: Call,
-    options: usize,
+    /// What the call is to return, while its thread is [spared](Self::spare).
+    result: Cell<Option<i64>>,
 }
 
 /// Returns the caller's call, if the caller will stop. `finish` then runs [`apart`], and is given nothing if the caller has died.
 /// It takes a call that is about this file, and that `is_such`.
 ///
-/// If `is_vital`, the caller is killed unless `finish` succeeds, even if the mount is killed first. So any wait
-/// in `finish` belongs in [`Stopped::sparing`].
+/// If `is_vital`, the caller never sees its call's own result unless `finish` succeeds. It is killed if `finish` fails, or if
+/// the mount dies before the caller has stopped. If the mount dies later, a 64-bit call fails as an unanswered one would.
 pub(crate) async fn hold(
     (caller, file): (&Caller, MountedFile),
     is_such: fn(&Call) -> bool,
@@ -47,11 +49,16 @@ pub(crate) async fn hold(
         let signal = wait(thread, 0)
             .filter(|&status| libc::WIFSTOPPED(status))
             .map(|status| if status >> 16 == libc::PTRACE_EVENT_STOP { 0 } else { libc::WSTOPSIG(status) });
-        let finished = finish(signal.map(|_| Stopped { thread, call, options }).as_ref());
-        if finished.is_ok() || !is_vital {
-            trace(libc::PTRACE_DETACH, thread, 0, signal.unwrap_or(0) as usize)?;
+        let Some(signal) = signal else { return finish(None) };
+        let stopped = Stopped { thread, call, result: Cell::new(None) };
+        let spared = if is_vital && call.is_64_bit_write() { stopped.spare() } else { Ok(()) };
+        let finished =
+            finish(spared.is_ok().then_some(&stopped)).and(spared).and_then(|()| stopped.restore());
+        match finished {
+            // This thread's end then kills the caller.
+            Err(_) if is_vital => trace(libc::PTRACE_SETOPTIONS, thread, 0, options),
+            _ => trace(libc::PTRACE_DETACH, thread, 0, signal as usize),
         }
-        finished
     };
     let start = move || apart(run).is_ok() && reported.recv().is_ok();
     (is_such(&call) && blocking_pool::run(caller.uid, JOB_TIMEOUT, start).await?).then_some(call)
@@ -68,19 +75,22 @@ impl Stopped {
         wait(self.thread, libc::WNOHANG).is_some()
     }
 
-    /// If the mount dies during `wait`, the caller lives, and its 64-bit call fails as an unanswered one would.
-    pub(crate) fn sparing<T>(&self, wait: impl FnOnce() -> T) -> io::Result<T> {
-        let mut result = -i64::from(libc::ECONNABORTED);
-        self.change_result(|true_result| std::mem::replace(&mut result, true_result))?;
-        trace(libc::PTRACE_SETOPTIONS, self.thread, 0, 0)?;
-        let outcome = wait();
-        trace(libc::PTRACE_SETOPTIONS, self.thread, 0, self.options)?;
-        self.change_result(|_| result).map(|()| outcome)
+    /// From now on the caller outlives the mount, and its call fails unless the result has been [restored](Self::restore).
+    fn spare(&self) -> io::Result<()> {
+        let aborted = -i64::from(libc::ECONNABORTED) as u64;
+        self.change_registers(|result, _| self.result.set(Some(std::mem::replace(result, aborted) as i64)))?;
+        trace(libc::PTRACE_SETOPTIONS, self.thread, 0, 0)
     }
 
-    /// Changes what a 64-bit call returns.
+    fn restore(&self) -> io::Result<()> {
+        self.result.take().map_or(Ok(()), |kept| self.change_registers(|result, _| *result = kept as u64))
+    }
+
+    /// Changes what a vital call returns. Fails unless that is a 64-bit write.
     pub(crate) fn change_result(&self, change: impl FnOnce(i64) -> i64) -> io::Result<()> {
-        self.change_registers(|result, _| *result = change(*result as i64) as u64)
+        let result = self.result.get().ok_or(io::ErrorKind::Unsupported)?;
+        self.result.set(Some(change(result)));
+        Ok(())
     }
 
     /// Has a 64-bit call start again if it has failed with this error, as the kernel does after a signal.
@@ -91,7 +101,9 @@ impl Stopped {
         } else {
             (self.call.argument(0), 4)
         };
+        let kept = self.result.take();
         self.change_registers(|result, next| {
+            *result = kept.map_or(*result, |kept| kept as u64);
             if *result as i64 == -i64::from(errno) {
                 (*result, *next) = (before, *next - length);
             }
@@ -124,7 +136,7 @@ fn wait(thread: Thread, flags: i32) -> Option<i32> {
 }
 
 fn trace(request: libc::c_uint, thread: Thread, address: usize, data: usize) -> io::Result<()> {
-    // SAFETY: the only pointer that is passed is that of `change_result`, to memory of the size that it states.
+    // SAFETY: the only pointer that is passed is that of `change_registers`, to memory of the size that it states.
     match unsafe { libc::ptrace(request, thread.0, address, data) } {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),

@@ -96,7 +96,7 @@ impl Claims {
                     Err(_) => return stopped.change_result(|_| (-libc::EIO).into()),
                 }
             }
-            stopped.sparing(|| std::thread::sleep(CLAIM_POLL))?;
+            std::thread::sleep(CLAIM_POLL);
         }
         stopped.restart_after(libc::EINTR)
     }

@@ -7,7 +7,7 @@
 //! write return early. A caller that cannot be held takes its turn.
 //!
 //! Even a write that shares the lock keeps an `fsync` or a rename waiting. So one that is slow is answered in the same way,
-//! but only if other users are active, since a caller is killed if the mount dies just as its hold begins or ends.
+//! but only if other users are active, since a caller is killed if the mount dies just as its hold begins.
 
 use std::collections::HashMap;
 use std::io;
@@ -37,7 +37,7 @@ use crate::kernel::write::{Placement, Write};
 use crate::limits::recent_users::RecentUsers;
 
 /// How many requests of one call may have been answered and not stored. A longer call is held only for its last ones,
-/// because it cannot be [spared](Stopped::sparing) while it waits in the kernel.
+/// because it would die with the mount while it waits in the kernel.
 const PIECES_AHEAD: usize = 8;
 
 /// A write that has taken this long is waiting for a server that is away or at a limit.
@@ -226,7 +226,7 @@ impl EarlyAnswers {
 }
 
 fn finish(stopped: &Stopped, call: HeldCall) -> io::Result<()> {
-    let Some((lost, errno)) = stopped.sparing(|| await_pieces(stopped, &call))? else { return Ok(()) };
+    let Some((lost, errno)) = await_pieces(stopped, &call) else { return Ok(()) };
     if let Some(position) = &call.position {
         position.0.lock().iter_mut().for_each(|(_, has_failed)| *has_failed = true);
         rustix::fs::seek(stopped.file()?, SeekFrom::Current(-lost))?;

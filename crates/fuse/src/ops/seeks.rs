@@ -24,10 +24,10 @@ impl Volume {
     /// can change that. So the mount holds the caller, and makes the seek that the preload library would.
     pub(crate) async fn correct_position(&self, caller: &Caller, file: &OpenFile) {
         let seek = |stopped: Option<&Stopped>| {
-            let Some(Ok(file)) = stopped.map(Stopped::file) else { return Ok(()) };
+            let Some((stopped, Ok(file))) = stopped.map(|it| (it, it.file())) else { return Ok(()) };
             match rustix::fs::seek(file, SeekFrom::Data(AfterAppend::CUE)) {
                 Err(aborted @ (rustix::io::Errno::NOTCONN | rustix::io::Errno::CONNABORTED)) => {
-                    Err(aborted.into())
+                    stopped.change_result(|_| (-aborted.raw_os_error()).into())
                 }
                 // It also fails if another thread has closed the file or moved its position, which leaves nothing to correct.
                 _ => Ok(()),

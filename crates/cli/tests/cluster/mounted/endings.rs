@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::process::{Child, Stdio};
+use std::process::{Child, ExitStatus, Stdio};
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
@@ -156,10 +156,14 @@ fn has_thread_in(call: i64, process: u32) -> bool {
     fs::read_dir(format!("/proc/{process}/task")).unwrap().flatten().any(is_in_call)
 }
 
-/// Aborts the connection after an append has landed, while the seek that corrects its position waits. Another write on the
-/// same descriptor keeps that seek out, and itself waits for a page of a paused mount. Returns whether the appender was
-/// told of success, or `None` if the seek came first.
-fn abort_before_position_is_corrected(cluster: &Cluster, is_preloaded: bool) -> Option<bool> {
+/// Has `end` end the mount after an append has landed, while the seek that corrects its position waits. Another write on the
+/// same descriptor keeps that seek out, and itself waits for a page of a paused mount. Returns how the appender
+/// exited, or `None` if the seek came first.
+fn end_before_position_is_corrected(
+    cluster: &Cluster,
+    is_preloaded: bool,
+    end: fn(&Cluster),
+) -> Option<ExitStatus> {
     let [here, there] = on_both(cluster, &format!("log-{}", rand::random::<u64>()));
     let log = File::options().create(true).append(true).open(&here).unwrap();
     let source = open(&cluster.mount_points()[2].join(here.file_name().unwrap()).with_extension("page"));
@@ -197,13 +201,13 @@ fn abort_before_position_is_corrected(cluster: &Cluster, is_preloaded: bool) -> 
             let waited =
                 wait_until("a page fault", is_faulting).and_then(|()| wait_until("the seek", is_decided));
             if !has_ended {
-                abort(cluster);
+                end(cluster);
             }
             cluster.resume(Node::Mount(2));
             waited.map(|()| !has_ended).unwrap()
         });
         let status = appender.wait().unwrap();
-        outcome = is_staged.then_some(status.success());
+        outcome = is_staged.then_some(status);
     };
     with_map(&source, 4, libc::MAP_PRIVATE, stage).unwrap();
     outcome
@@ -212,9 +216,22 @@ fn abort_before_position_is_corrected(cluster: &Cluster, is_preloaded: bool) -> 
 /// D70.
 #[test]
 fn as_root_an_append_does_not_succeed_if_an_abort_leaves_its_position_wrong() {
-    let successes = [false, true].map(|is_preloaded| {
+    let ends = [false, true].map(|is_preloaded| {
         let cluster = crate::fixture::launch(Plan::servers(5).mounts(3));
-        (0..20).find_map(|_| abort_before_position_is_corrected(&cluster, is_preloaded))
+        (0..20).find_map(|_| end_before_position_is_corrected(&cluster, is_preloaded, abort))
     });
-    assert_eq!(successes, [Some(false); 2]);
+    assert_eq!(ends.map(|end| end.unwrap().code()), [Some(1); 2]);
+}
+
+/// WA1.
+#[test]
+fn as_root_an_appender_outlives_a_mount_that_is_killed_while_it_corrects_the_position() {
+    let cluster = crate::fixture::launch(Plan::servers(5).mounts(3));
+    // The mount cannot exit until the other write has its page, so this does not wait.
+    let kill = |cluster: &Cluster| {
+        let mount = Pid::from_raw(cluster.pid(Node::Mount(0)).unwrap() as i32).unwrap();
+        kill_process(mount, Signal::KILL).unwrap();
+    };
+    let end = (0..20).find_map(|_| end_before_position_is_corrected(&cluster, false, kill));
+    assert_eq!(end.unwrap().code(), Some(1), "{end:?}");
 }
