@@ -14,7 +14,7 @@ A batch below the kernel's size was read straight into the caller's memory, wher
 
 ## Fix
 
-No size is safe to go by, because another node may truncate at any time. So batches are read into the library's memory, and copied in order up to the end that they met. A read at the position keeps up to 64 MiB back until it has won its race for the position. A longer one that loses that race, and is then short through the kernel, can still leave the file's bytes beyond its count.
+No size is safe to go by, because another node may truncate at any time. So batches are read into the library's memory, and copied in order up to the end that they met. A read at the position keeps up to 64 MiB back until it has won its race for the position. A longer one [goes through the kernel](WA5-long-read-changes-its-buffer.md).
 
 ## Test
 

@@ -21,7 +21,7 @@ Two other fixes were considered, and not built:
 - **An allocator of our own.** glibc calls the program's as each thread starts and ends, so that would only make the bug rarer.
 - **Keeping our descriptors at high numbers.** The program may use any number, trace lines would be dropped, and it does nothing for CT4 or CT6.
 
-The rule sees only definitions that the loader prefers to libc's. A tool that patches code at run time, or that logs from some other function such as `memcpy`, still runs on the library's threads.
+The rule sees only definitions that the loader prefers to libc's. A tool that patches code at run time, or that logs from some other function that is not listed, [still runs on the library's threads](WA7-unseen-tracer-runs-on-our-threads.md).
 
 ## Test
 

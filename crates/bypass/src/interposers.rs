@@ -24,6 +24,13 @@ const DESCRIPTOR_CALLS: [&CStr; 16] = [
     c"socket", c"connect", c"setsockopt", c"send", c"recv", c"epoll_ctl", c"epoll_wait",
 ];
 
+/// Other functions that the annex calls, and that tracers wrap. `clock_gettime` is left out, because the kernel's vDSO defines it.
+#[rustfmt::skip]
+const MEMORY_AND_LOCK_CALLS: [&CStr; 14] = [
+    c"memcpy", c"memmove", c"memset", c"memcmp", c"bcmp", c"strlen", c"mmap", c"mmap64", c"munmap", c"madvise", c"mprotect",
+    c"syscall", c"pthread_mutex_lock", c"pthread_mutex_unlock",
+];
+
 /// Only the C library defines this. The loader prefers its definitions to those of any later object.
 const MARK_OF_LIBC: &CStr = c"__ctype_b_loc";
 /// Symbols that only the preload library defines, and only the `libpthread` of glibc before 2.34. Both define `write`.
@@ -56,8 +63,9 @@ impl Survey {
             if defines_any(&[MARK_OF_LIBC]) {
                 return 1;
             }
-            survey.has_replacement |= (defines_any(&ALLOCATOR) || defines_any(&DESCRIPTOR_CALLS))
-                && !defines_any(&MARKS_OF_HARMLESS);
+            survey.has_replacement |=
+                [&ALLOCATOR[..], &DESCRIPTOR_CALLS, &MEMORY_AND_LOCK_CALLS].into_iter().any(defines_any)
+                    && !defines_any(&MARKS_OF_HARMLESS);
             0
         }
         let mut survey = Self::default();

@@ -4,13 +4,15 @@
 //! failed write's. A write claims its range before it begins, and the mount holds the next write back until it is over. A read
 //! cannot claim, because the file may end inside it: it moves past what it has read, if nobody else has moved first.
 //!
-//! A call that loses a race goes to the kernel, where it waits its turn and cannot lose again.
+//! A call that loses a race goes to the kernel, where it waits its turn and cannot lose again. A read must by then have left its
+//! buffer as it was, so one that is too long to be kept in memory of ours goes to the kernel at once.
 
 use std::io;
 use std::os::fd::AsRawFd;
 
 use protocol::guest::{Question, Right};
 
+use crate::transfer::WITHHELD_MAX;
 use crate::{Extent, Shortcut};
 
 impl Shortcut<'_> {
@@ -29,6 +31,7 @@ impl Shortcut<'_> {
         let end = unsafe {
             match (start, self.right) {
                 (Some(_), _) => self.transfer(&extents),
+                (None, Right::Read) if to - from > WITHHELD_MAX as u64 => return None,
                 (None, Right::Read) => self.read_and_move(from, to, &extents)?,
                 (None, Right::Write) => self.move_and_write(from, to, &extents)?.map(|()| None),
             }

@@ -29,7 +29,7 @@ const BATCH: u64 = 4 << 20;
 /// The least that a batch counts for, which bounds their number.
 const LEAST_BATCH: usize = 128 << 10;
 /// How much a read keeps from its caller until it is over. One at the file position may yet lose a race, and not count.
-const WITHHELD_MAX: usize = 64 << 20;
+pub(crate) const WITHHELD_MAX: usize = 64 << 20;
 
 /// A stretch of a file, and the memory that goes with it.
 #[derive(Clone, Copy, Debug)]

@@ -230,7 +230,7 @@ pub enum Obstacle {
     NoThread,
     /// The program's code would run on the library's threads.
     #[error(
-        "it replaces `malloc` or an I/O function of the C library, as allocators, profilers and sanitizers do"
+        "it replaces `malloc`, `memcpy`, `write` or a like function of the C library, as allocators, profilers and sanitizers do"
     )]
     Interposer,
 }

@@ -47,6 +47,12 @@ fn every_kind_of_read_and_write_goes_around_the_mount() {
     play_around_the_mount("every_call", CHATTER);
 }
 
+/// WA5.
+#[test]
+fn a_long_read_that_loses_the_position_leaves_the_rest_of_its_buffer() {
+    play("overtaken_long_read");
+}
+
 #[test]
 fn a_file_whose_first_chunk_has_another_code_goes_around_the_mount_too() {
     let site = Site::new();

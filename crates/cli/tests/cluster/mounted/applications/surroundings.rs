@@ -156,16 +156,24 @@ fn known_bug_ct13_a_limit_that_is_set_after_a_direct_call_leaves_less_memory() {
     assert!(end.status.success(), "{end:?}");
 }
 
-/// CT3 and CT4.
+/// CT3, CT4 and WA6.
 #[test]
 fn a_function_that_a_program_replaces_runs_only_on_its_own_threads() {
     let site = Site::new();
-    for flags in ["-DOWN_MALLOC", "-DOWN_MALLOC -Wl,--hash-style=sysv", "-DOWN_CLOSE"] {
+    for flags in ["-DOWN_MALLOC", "-DOWN_MALLOC -Wl,--hash-style=sysv", "-DOWN_CLOSE", "-DOWN_MEMCPY"] {
         for way in [String::new(), with_api()] {
             succeed(&mut scene(&site, "plain", &format!("{flags} {way}")));
         }
     }
-    assert_eq!(site.cluster.log(Node::Mount(0)).matches("it replaces `malloc`").count(), 6);
+    assert_eq!(site.cluster.log(Node::Mount(0)).matches("it replaces `malloc`").count(), 8);
+}
+
+#[test]
+#[should_panic(expected = "WA7: ")]
+fn known_bug_wa7_a_replaced_clock_runs_only_on_the_programs_own_threads() {
+    let end = scene(&Site::new(), "plain", "-DOWN_CLOCK").output().unwrap();
+    assert!(end.status.code() != Some(77), "WA7: the program's function ran on a thread of the library's");
+    assert!(end.status.success(), "{end:?}");
 }
 
 /// CT6.

@@ -192,6 +192,18 @@ static void reading_processes(void) {
     expect_each_word_read_once(WRITERS);
 }
 
+enum { LONG_READ = 80 * MIB };
+
+static void leave_one_byte(int fd) { syscall(SYS_lseek, fd, LONG_READ - 1, SEEK_SET); }
+
+static void overtaken_long_read(void) {
+    unsigned char *found = memset(malloc(LONG_READ), 0xee, LONG_READ);
+    EXPECT(ftruncate(file, LONG_READ) == 0);
+    after_seek = leave_one_byte;
+    EXPECT(read(file, found, LONG_READ) == 1 && found[0] == 0);
+    for (size_t at = 1; at < LONG_READ; at++) EXPECT(found[at] == 0xee);
+}
+
 static void appends(void) {
     write_own_letter((void *)'a');
     for (intptr_t each = 1; each < WRITERS; each++) {
@@ -494,6 +506,7 @@ int main(int count, char **given) {
     SCENE(failed_write);
     SCENE(growing_file);
     SCENE(jostled_reads);
+    SCENE(overtaken_long_read);
     SCENE(reading_processes);
     SCENE(jostled_failure);
     SCENE(interlude);

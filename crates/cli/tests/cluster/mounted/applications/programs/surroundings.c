@@ -29,7 +29,7 @@ __thread volatile char private_array[THREAD_LOCAL_BYTES];
 #endif
 
 /* Each of these replaces a function of libc's, and ends the program if a thread other than its only one comes there. */
-#if defined OWN_MALLOC || defined OWN_CLOSE
+#if defined OWN_MALLOC || defined OWN_CLOSE || defined OWN_MEMCPY || defined OWN_CLOCK
 static void expect_main_thread(void) {
     if (syscall(SYS_gettid) != getpid()) _exit(77);
 }
@@ -42,6 +42,17 @@ void *malloc(size_t size) { return expect_main_thread(), __libc_malloc(size); }
 
 #ifdef OWN_CLOSE
 int close(int fd) { return expect_main_thread(), syscall(SYS_close, fd); }
+#endif
+
+#ifdef OWN_MEMCPY
+void *memcpy(void *to, const void *from, size_t length) {
+    void *(*volatile move)(void *, const void *, size_t) = memmove;
+    return expect_main_thread(), move(to, from, length);
+}
+#endif
+
+#ifdef OWN_CLOCK
+int clock_gettime(clockid_t clock, struct timespec *time) { return expect_main_thread(), syscall(SYS_clock_gettime, clock, time); }
 #endif
 
 static int there;
