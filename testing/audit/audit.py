@@ -16,6 +16,9 @@ OF_DATA = 'hold-data hold-names mount-kill-held mount-kill-names mount-lapse mou
 OF_DISKS = 'blackout-step rot'.split()
 LASTING = 'leader-uncalled leader-mute leader-partial leader-half narrow-leader narrow-server delay jitter'.split()
 SHIPPED_DEADLINE = 300
+# A connection is known by both its ends, because all nodes call from one address, and two can have one port for different servers.
+SOURCE, TARGET = 'ip saddr . tcp sport', 'ip daddr . tcp dport'
+FROM_DARK, TO_DARK = f'{SOURCE} . {TARGET} @dark', f'{TARGET} . {SOURCE} @dark'
 p = argparse.ArgumentParser(description=__doc__)
 p.add_argument('--seed', type=int, default=1)
 p.add_argument('--seconds', type=int, default=120, help='no fault begins after this, once each has been staged')
@@ -100,10 +103,10 @@ def flag(name):
 
 @contextlib.contextmanager
 def dropping(x: str, rules: str) -> Iterator[str]:
-    """Applies nft rules to every packet that arrives. The set `@dark` has the addresses and ports from which `x` has sent."""
+    """Applies nft rules to every packet that arrives. `FROM_DARK` and `TO_DARK` match the connections on which `x` has sent."""
     t = f't{next(tables)}'
-    must(sh(f"""nft -f - <<END\ntable ip {t} {{ set dark {{ type ipv4_addr . inet_service; flags dynamic; }}
-        chain o {{ type filter hook output priority 0; meta skgid {group(x)} add @dark {{ ip saddr . tcp sport }}; }}
+    must(sh(f"""nft -f - <<END\ntable ip {t} {{ set dark {{ type ipv4_addr . inet_service . ipv4_addr . inet_service; flags dynamic; }}
+        chain o {{ type filter hook output priority 0; meta skgid {group(x)} add @dark {{ {SOURCE} . {TARGET} }}; }}
         chain i {{ type filter hook input priority 0; {rules}; }}\n}}\nEND"""))
     yield t
     must(sh(f'nft delete table ip {t}'))
@@ -114,16 +117,16 @@ def hosts(xs: Iterable[str]) -> str: return '{ %s }' % ','.join(c.addr[x].split(
 
 def dark(x, to=None):
     """Drops a node's packets both ways, or only those that it sends `to` some nodes. TCP delivers them once the rule is gone."""
-    drop = 'ip daddr . tcp dport @dark drop; ip saddr . tcp sport @dark drop'
-    if to: drop = f'ip daddr {hosts(to)} ip saddr . tcp sport @dark drop'
+    drop = f'{TO_DARK} drop; {FROM_DARK} drop'
+    if to: drop = f'ip daddr {hosts(to)} {FROM_DARK} drop'
     elif x in c.addr: drop += f'; ip daddr {hosts([x])} drop'
     return dropping(x, drop)
 
 
 def lockstep(table, steps):
     """Holds a node's replies and its requests by turns, so that each of its calls advances by some steps and is held in the next."""
-    for way, seconds in ([('daddr . tcp dport', .3), ('saddr . tcp sport', .9)] * 2)[:int(steps * 2)]:
-        must(sh(f'nft "flush chain ip {table} i; add rule ip {table} i ip {way} @dark meta length > 80 drop"')), sleep(seconds)
+    for way, seconds in ([(TO_DARK, .3), (FROM_DARK, .9)] * 2)[:int(steps * 2)]:
+        must(sh(f'nft "flush chain ip {table} i; add rule ip {table} i {way} meta length > 80 drop"')), sleep(seconds)
 
 
 @contextlib.contextmanager
@@ -377,7 +380,7 @@ def degrade_network(kind: str, r: random.Random) -> None:
     if not healthy(kind): return
     x = r.choice(c.stores) if kind == 'narrow-server' else c.name(c.status(15)['leader'])
     others, it = [y for y in c.addr if y != x], hosts([x])
-    def calls_to(ys: list[str]) -> str: return f'ip daddr {hosts(ys)} tcp dport {PORT} ip saddr . tcp sport @dark drop'
+    def calls_to(ys: list[str]) -> str: return f'ip daddr {hosts(ys)} tcp dport {PORT} {FROM_DARK} drop'
     if kind in ('delay', 'jitter'): nodes, how = [], delayed(.65, 0) if kind == 'delay' else delayed(0, 1)
     elif kind == 'leader-uncalled': nodes, how = [x], dropping(x, f'ip daddr {it} tcp dport {PORT} drop')
     elif kind == 'leader-mute': nodes, how = [x], dropping(x, calls_to(others))
