@@ -169,3 +169,12 @@ The reader wrote none of these changes, and read them without running them.
 | OR7's scene has its mount make a call before the write. It raced with the mount's return, and failed in two plays of four. | Weaker, and it hid a bug. **Mended**: the race is now an expected failure, OR17. |
 | `requests_are_counted_…` stops a member of the file's group. On one seed it stopped the fifth server, so no note was due. | As strict: the workload and the assertions are the same. |
 | OR3's and OR12's scenes take a complaint of `fsck` for a failure. | Stricter, as their reader asked. |
+
+## With the traces of the promise check
+
+These have had no second reader yet.
+
+| change | why |
+|---|---|
+| The promise check's faults know a connection by both its ends, and not by its source port. | A fault of one node also struck other nodes' connections that had the same port, which the judge was not told of. The judge is unchanged. |
+| `as_root_an_append_does_not_succeed_if_an_abort_…` demands that the appender exits with an error. | It also accepted one that was killed (WA1). |

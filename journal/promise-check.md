@@ -219,7 +219,7 @@ The whole model passed at `7c692985`. Since its rules for outvoting and for comp
 This was `9b5a378`, on seed 90311, with seven clusters at a time on 32 cores that were also building. The load was 50 to 160. The set was stopped for want of time, after 19 runs had ended.
 
 Fourteen passed: `narrow`, `holes`, `holes-buffered`, `quotas-users`, `quotas-groups`, `confined`, `access`, `evicted`, `evicted-preload`, `losses`, `overwrites`, `late`, `failed-patient` and `writes`.
-Five failed. None read wrong bytes, and none has been traced. Three were repeated on an idle machine: `failed` passed, but `quotas` and `names` broke the same promises again, so load is not their cause.
+Five failed. None read wrong bytes. Three were repeated on an idle machine: `failed` passed, but `quotas` and `names` broke the same promises again, so load is not their cause.
 
 | run | what broke |
 |---|---|
@@ -228,3 +228,13 @@ Five failed. None read wrong bytes, and none has been traced. Three were repeate
 | `names` | P19: six killed processes took up to 13.4 s to die, the first shown in the kernel's lock for renames. That looks like [D17](bugs/D17-unkillable-waits.md). |
 | `all` | P20: one client died in an append just as its mount was killed. |
 | `buffered` | P18: six calls outlasted their limit. One was an `open` of 66 s, across a power cut of every node. |
+
+They were traced later, from their records:
+
+| run | cause |
+|---|---|
+| `all` | The mount was correcting the appender's position: [WA1](bugs/WA1-appender-dies-with-its-mount.md), which is fixed, or [WA2](bugs/WA2-writer-dies-as-it-is-seized.md). |
+| `names` | [D17](bugs/D17-unkillable-waits.md). All six slept in the kernel's locks for a rename, an unlink or a create. In the first two cases, live calls on that mount waited for the same 14 s, through a mount's death, a hold of their own mount and two deaths of the leader. The run fails for as long as D17 is open, on any seed that chains such faults. |
+| `buffered` | Opens met three or four faults in a row, and succeeded: [WA3](bugs/WA3-open-through-several-outages.md). |
+| `failed`, the listing | An election took over 3 s: [WA4](bugs/WA4-election-outlasts-a-short-deadline.md). |
+| `failed`, the write | Probably the check's own doing. While only mount 1 was to be held, mount 0 logged that it had no route to a server, and its writes waited 3.5 s until it had a relay. The check knew a node's packets by their source port, which Linux gives to several connections: 5 ports of 398 were shared in an idle cluster. It now goes by both ends of a connection. In a trial, one lost route held no write for over 0.06 s, and two held them for 5.5 s. The log shows only one. |

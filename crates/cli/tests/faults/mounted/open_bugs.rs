@@ -73,3 +73,21 @@ fn known_bug_mp8_as_root_a_small_new_server_gets_no_more_than_it_can_hold() {
 fn known_bug_or17_as_root_a_restore_that_makes_a_file_immutable_stops_its_writers_at_once() {
     play("OR17");
 }
+
+#[test]
+#[should_panic(expected = "WA2: ")]
+fn known_bug_wa2_as_root_a_writer_outlives_a_mount_that_dies_as_it_seizes_it() {
+    play("WA2");
+}
+
+#[test]
+#[should_panic(expected = "WA3: ")]
+fn known_bug_wa3_as_root_an_open_ends_by_two_deadlines_through_several_outages() {
+    play("WA3");
+}
+
+#[test]
+#[should_panic(expected = "WA4: ")]
+fn known_bug_wa4_as_root_a_listing_outlasts_an_election_however_short_its_deadline() {
+    play("WA4");
+}
