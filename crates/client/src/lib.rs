@@ -42,6 +42,6 @@ pub use rpc::deadline::{shortened, with_shorter_deadline};
 pub use rpc::peer::RpcError;
 pub use rpc::servers::{Contact, Options, Servers};
 pub use session::{
-    Admitted, AppendTurn, Buffering, Gaps, Handle, InodeLeases, LockHolder, NameCache, Running, Sequel,
-    on_behalf_of, opening,
+    Admitted, AppendTurn, Buffering, Gaps, Handle, InodeLeases, LockHolder, LockTurn, NameCache, Running,
+    Sequel, on_behalf_of, opening,
 };

@@ -1,6 +1,7 @@
 //! Finds out afterwards what has changed a range of a file, for a cache that may have missed the notices.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use layout::Piece;
 use protocol::{Generation, Timestamp, Truncation, Version, WriterId};
@@ -13,8 +14,9 @@ pub struct Moment {
     pub(super) generation: Generation,
     /// No earlier write of this client's has a higher counter.
     pub(super) counter: u64,
-    /// By the servers' clocks, which date every client's writes.
-    pub(super) time: Timestamp,
+    /// By the servers' clocks, which date every client's writes. None if this node's has not been compared with them.
+    pub(super) time: Option<Timestamp>,
+    pub(super) uptime: Duration,
 }
 
 impl Moment {
@@ -29,6 +31,8 @@ pub struct Changes {
     cuts: Vec<Truncation>,
     writes: Vec<((Range<u64>, Version), Timestamp)>,
     own: WriterId,
+    /// When this node's uptime began, by the servers' clocks.
+    boot: Timestamp,
 }
 
 impl Changes {
@@ -48,9 +52,12 @@ impl Changes {
     }
 
     fn written_since(&self, moment: Moment, is_own: bool) -> impl Iterator<Item = Range<u64>> {
+        // An uptime stands still in a frozen machine, which would make the moment too late.
+        let by_uptime = Timestamp(self.boot.0 + moment.uptime.as_nanos() as u64);
+        let then = moment.time.unwrap_or(by_uptime);
         let is_such = move |version: &Version, time: &Timestamp| match version.writer == self.own {
             true => is_own && version.counter > moment.counter,
-            false => !is_own && time.shown() > moment.time,
+            false => !is_own && time.shown() > then,
         };
         let writes = self.writes.iter().filter(move |((_, version), time)| is_such(version, time));
         writes.map(|((range, _), _)| range.clone())
@@ -60,7 +67,10 @@ impl Changes {
 impl File {
     /// It reads the range once more.
     pub async fn changes_in(&self, range: Range<u64>) -> Result<Changes> {
-        let mut changes = Changes { cuts: Vec::new(), writes: Vec::new(), own: self.writer() };
+        let servers = self.servers();
+        servers.check_clock(self.layout().first_group()).await?;
+        let boot = Timestamp(servers.now().0.saturating_sub(servers.host().uptime().as_nanos() as u64));
+        let mut changes = Changes { cuts: Vec::new(), writes: Vec::new(), own: self.writer(), boot };
         for piece in self.layout().pieces(range) {
             let (_, coverage) = self.read_with_origins(&piece).await?;
             changes.writes.extend(coverage.origins.into_iter().zip(coverage.times));

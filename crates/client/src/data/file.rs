@@ -296,7 +296,9 @@ impl File {
     /// Now. It counts every truncate that a read has met.
     pub fn moment(&self) -> Moment {
         let generation = self.shared.reach.lock().generation.max(self.known_reach().generation);
-        Moment { generation, counter: self.shared.writer.counter(self.servers()), time: self.servers().now() }
+        let servers = self.servers();
+        let (time, uptime) = (servers.is_clock_checked().then(|| servers.now()), servers.host().uptime());
+        Moment { generation, counter: self.shared.writer.counter(servers), time, uptime }
     }
 
     /// Takes note of a truncate or a new mtime, which spares the next write its second round.

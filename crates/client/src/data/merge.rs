@@ -25,6 +25,8 @@ use crate::{Error, File, Result};
 const PAUSE_MIN: Duration = Duration::from_millis(2);
 const PAUSE_MAX: Duration = Duration::from_millis(256);
 const MERGE_TIMEOUT: Duration = Duration::from_secs(4);
+/// About what a run takes as a record of its own, among many.
+const TIME_PER_RUN: Duration = Duration::from_micros(250);
 /// A merge needs every member. After one has failed, none is tried for this many times as long as it took.
 const REST_FACTOR: u32 = 4;
 
@@ -34,11 +36,14 @@ impl File {
     ///
     /// A floor that comes during another merge's last round leaves that record on too few members, which takes seconds to
     /// mend. So a chunk's merges should take turns, and this one waits for its `turn`.
+    ///
+    /// It tries again only for about as long as its `runs` would take one by one. The write in its way may be waiting for this one.
     pub(crate) async fn merge(
         &self,
         turn: impl Future<Output = Option<impl Sized>>,
         reach: Reach,
         piece: &Piece,
+        runs: usize,
         change: impl Fn(&mut [u8]),
     ) -> bool {
         let is_resting = || self.merges_resume().lock().is_some_and(|at| Instant::now() < at);
@@ -50,10 +55,10 @@ impl File {
             return false;
         }
         let attempts = async {
-            let mut pause = PAUSE_MIN;
+            let (mut pause, last_try) = (PAUSE_MIN, Instant::now() + PAUSE_MAX + TIME_PER_RUN * runs as u32);
             loop {
                 match Box::pin(self.merge_once(reach, piece, &change)).await {
-                    Err(Error::Overtaken) => {}
+                    Err(Error::Overtaken) if Instant::now() < last_try => {}
                     outcome => return outcome.is_ok(),
                 }
                 sleep(pause * (self.servers().host().random() % 256) as u32 / 256).await;

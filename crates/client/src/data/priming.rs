@@ -16,13 +16,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use layout::Code;
 use protocol::store::{Prime, Primed};
-use protocol::{Sabotage, Seat, Seats, sabotaged};
+use protocol::{GroupId, Sabotage, Seat, Seats, sabotaged};
 use tokio::time::Instant;
 
 use crate::Servers;
 use crate::data::flight::RETRY;
 use crate::rpc::peer::{Peer, Reply};
-use crate::rpc::round::{Event, Round, Stop};
+use crate::rpc::round::{Attempts, Event, Round, Stop};
 use crate::rpc::servers::GroupConns;
 
 /// An older cursor is still safe, but the clocks may have drifted.
@@ -31,17 +31,39 @@ const FRESH_FOR: Duration = Duration::from_secs(10);
 impl Servers {
     /// Whether records with this code may be offered to a group now. It asks the members if it must, but does not wait long for them.
     pub(crate) async fn prime(&self, roster: &Arc<GroupConns>, code: Code) -> Result<bool, Stop> {
-        let (now, host) = (Instant::now(), self.host());
+        let now = Instant::now();
         let is_fresh = |&seat: &Seat| roster.peer(seat).cursor().is_some_and(|(_, at)| now < at + FRESH_FOR);
-        let primed = match self.clock().has_jumped(host.wall_nanos(), host.uptime()) {
-            true => Seats::default(),
-            false if sabotaged(Sabotage::OfferInUnprovenEpoch) => Seats::all(code),
-            false => (roster.entered() & Seats::all(code)).iter().filter(is_fresh).collect(),
+        let primed = match self.is_clock_checked() {
+            false => Seats::default(),
+            true if sabotaged(Sabotage::OfferInUnprovenEpoch) => Seats::all(code),
+            true => (roster.entered() & Seats::all(code)).iter().filter(is_fresh).collect(),
         };
         if primed.len() > code.k() || sabotaged(Sabotage::OfferUnprimed) {
             return Ok(true);
         }
         Box::pin(self.prime_others(roster, code, primed)).await
+    }
+
+    /// Whether this node's clock has been compared with the servers' since it was last set.
+    pub(crate) fn is_clock_checked(&self) -> bool {
+        !self.clock().has_jumped(self.host().wall_nanos(), self.host().uptime())
+    }
+
+    /// Compares it with those of a group's members, unless it has been.
+    pub(crate) async fn check_clock(&self, group: GroupId) -> crate::Result<()> {
+        self.in_time(async {
+            let mut attempts = Attempts::default();
+            while !self.is_clock_checked() {
+                let roster = self.roster(group)?;
+                match Box::pin(self.prime_others(&roster, roster.group.code, Seats::default())).await {
+                    Ok(true) => {}
+                    Ok(false) => attempts.pause(self).await,
+                    Err(stop) => attempts.after(stop, self, &roster).await?,
+                }
+            }
+            Ok(())
+        })
+        .await
     }
 
     async fn prime_others(

@@ -66,6 +66,11 @@ impl Evictions {
         self.locked.insert(file);
     }
 
+    /// Every file that has such a lock, and some that no longer do.
+    pub fn locked(&self) -> impl Iterator<Item = FileId> {
+        self.locked.iter().copied()
+    }
+
     /// The file's locks from `lease` are held again, and never passed on.
     pub fn note_regained(&mut self, file: FileId, lease: Option<LeaseId>) {
         self.lost.retain(|_, lost| (lost.holder.file, Some(lost.lease)) != (file, lease));

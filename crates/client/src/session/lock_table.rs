@@ -5,6 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::ops::RangeInclusive;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use protocol::namespace::{Lock, LockFamily, LockMode, LockOwner, Refusal, Ticket, Wish};
 use protocol::{Sabotage, sabotaged};
@@ -33,8 +35,18 @@ pub struct Holdings {
     leaving: VecDeque<(u64, Lock)>,
     /// Whether a task is seeing to them.
     is_leaving_attended: bool,
-    /// How often a program has given up an exclusive lock.
-    pub(super) releases: u64,
+    pub(super) turn: LockTurn,
+}
+
+/// Lasts until a program on this client gives up an exclusive lock on one file. No two are equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LockTurn(u64);
+
+impl Default for LockTurn {
+    fn default() -> Self {
+        static NEXT: AtomicU64 = AtomicU64::new(0);
+        Self(NEXT.fetch_add(1, Relaxed))
+    }
 }
 
 impl Holdings {
@@ -175,7 +187,9 @@ impl Holdings {
     /// Returns whether there were any.
     fn give_up(&mut self, locks: Vec<Lock>) -> bool {
         let (any, changes) = (!locks.is_empty(), self.changes.begun());
-        self.releases += u64::from(locks.iter().any(Lock::guards_others));
+        if locks.iter().any(Lock::guards_others) {
+            self.turn = LockTurn::default();
+        }
         if self.must_wait() {
             self.leaving.extend(locks.into_iter().map(|lock| (changes, Lock { owner: LEAVING, ..lock })));
         }

@@ -4,9 +4,11 @@
 //! So the service never thinks that a client holds less than the client does. In between, it waits for the changes
 //! that were made under it: see [`super::changes`].
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use futures::FutureExt;
+use protocol::FileId;
 use protocol::namespace::{
     AwaitVerdict, Claim, Declare, LeaseError, LeaseId, Lock, LockFamily, LockMode, LockOwner, Patience,
     Refusal, Term, Ticket, Verdict, Wish,
@@ -14,7 +16,7 @@ use protocol::namespace::{
 
 use super::handle::Watch;
 use super::{Handle, State};
-use crate::session::lock_table::Holdings;
+use crate::session::lock_table::{Holdings, LockTurn};
 use crate::{Error, MetaLink, Result};
 
 type Reply = std::result::Result<Option<Verdict>, LeaseError>;
@@ -62,11 +64,15 @@ impl Handle {
         self.check_whole().await
     }
 
-    /// A number that changes whenever a program on this client gives up an exclusive lock on the file. None if none has one.
-    pub fn lock_turn(&self) -> Option<u64> {
-        let mut state = self.0.watch.session.state.lock();
-        let holdings = self.0.watch.holdings(&mut state).ok()?;
-        holdings.guarding_locks().next().map(|_| holdings.releases)
+    /// The turns of this client's exclusive locks that may guard the file: anyone's on it, and these users' on any file.
+    pub fn lock_turns(&self, is_user: impl Fn(u32) -> bool) -> BTreeSet<LockTurn> {
+        let state = self.0.watch.session.state.lock();
+        let turn = |file: FileId| {
+            let holdings = &state.files.get(&file)?.holdings;
+            let guards = holdings.guarding_locks().any(|(lock, _)| file == self.id() || is_user(lock.uid));
+            guards.then_some(holdings.turn)
+        };
+        state.evictions.locked().filter_map(turn).collect()
     }
 
     /// Like [`Self::unlock`], for a close, which waits for the buffer by itself.

@@ -55,6 +55,7 @@ pub(crate) use gather::Gatherer;
 pub use handle::Handle;
 pub use inode_leases::InodeLeases;
 use lock_table::Holdings;
+pub use lock_table::LockTurn;
 pub use name_cache::NameCache;
 pub use origin::{Gaps, on_behalf_of, opening};
 pub(crate) use permits::Granted;

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use protocol::FileId;
 use protocol::namespace::{ConfirmLease, Hold, LeaseId, Refusal, Run};
 use tokio::sync::OnceCell;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Session;
 use crate::{Client, Error, File, Measure, Result};
@@ -18,6 +18,8 @@ use crate::{Client, Error, File, Measure, Result};
 /// pauses to go away, which double from the first of these until they reach the second.
 const PAUSE_MIN: Duration = Duration::from_millis(8);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
+/// How long a mapping's write-back may be in the way. Its node may have died, and then its lease must lapse.
+const MERGE_WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// The files that run on this client.
 #[derive(Default)]
@@ -117,14 +119,19 @@ impl Client {
     }
 
     /// Repeats a call for two seconds while a writer or a program is in its way, because that may have ended already.
+    /// A mapping's write-back is waited for longer.
     pub async fn despite_late_closes<T, F: Future<Output = Result<T>>>(
         &self,
         call: impl Fn() -> F,
     ) -> Result<T> {
-        let mut pause = PAUSE_MIN;
+        let (mut pause, began) = (PAUSE_MIN, Instant::now());
+        let merge_wait = MERGE_WAIT_MAX.min(self.session().deadline);
         loop {
             match call().await {
                 Err(Error::Refused(Refusal::TextBusy)) if pause < PAUSE_MAX * 2 => {}
+                Err(Error::Refused(Refusal::Merging(_))) if began.elapsed() < merge_wait => {
+                    pause = pause.min(PAUSE_MAX);
+                }
                 outcome => return outcome,
             }
             self.session().closes_urgent.notify_one();

@@ -164,7 +164,10 @@ impl Handle {
                 let change = |bytes: &mut [u8]| lay_over(bytes, pages, &inside);
                 let piece = file.layout().pieces(offset + span.start as u64..offset + span.end as u64).next();
                 let piece = piece.expect("a run has bytes");
-                if file.merge(self.await_merge_turn(piece.chunk.start), reach, &piece, change).await {
+                if file
+                    .merge(self.await_merge_turn(piece.chunk.start), reach, &piece, inside.len(), change)
+                    .await
+                {
                     continue;
                 }
             }

@@ -38,7 +38,8 @@ impl Volume {
         let (volume, file) = (self.clone(), write.file.clone());
         let pages = (write.offset, Bytes::copy_from_slice(bytes));
         let written = self.take_in_pages(write, pages.1.clone());
-        Box::pin(async move { volume.files.mappings.keep_on_failure(&file, pages, written).await })
+        let users = self.files.opens.read_write(file.node()).iter().map(|storer| storer.user).collect();
+        Box::pin(async move { volume.files.mappings.keep_on_failure(&file, users, pages, written).await })
     }
 
     fn take_in_pages(self: &Arc<Self>, write: Write, bytes: Bytes) -> BoxFuture<'static, Result<()>> {

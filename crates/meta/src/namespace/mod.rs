@@ -29,6 +29,7 @@ mod locks;
 mod lost_buffers;
 mod make;
 mod measurer;
+mod merges;
 mod mount_service;
 pub mod mounts;
 pub mod old_sessions;

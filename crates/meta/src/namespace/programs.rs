@@ -35,7 +35,11 @@ pub fn run(tables: &mut Tables, Run { file, hold, is_writer }: Run) -> Result<()
 /// Refuses a writer or a truncate while a program runs from the file. A lease that is lapsing may keep its holds for long.
 pub fn check_change(tables: &Tables, file: FileId) -> Result<(), Stop> {
     for row in tables.range(RUNS, (file.0, 0, 0)..=(file.0, u64::MAX, u64::MAX)) {
-        require(!holds::exists(tables, LeaseId(row?.0.1))?, Refusal::TextBusy)?;
+        if holds::exists(tables, LeaseId(row?.0.1))? {
+            // No program runs beside a writer, so the hold is that writer's own.
+            let is_merge = writers::has_live_writer(tables, file)?;
+            require(false, if is_merge { Refusal::Merging(file) } else { Refusal::TextBusy })?;
+        }
     }
     Ok(())
 }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use client::PerUser;
 use engine::Tables;
+use futures::TryFutureExt;
 use host::Task;
 use protocol::meta::RequestId;
 use protocol::namespace::{
@@ -30,6 +31,7 @@ use super::fencing::{Announcements, Fencing};
 use super::inode_leases::InodeLeases;
 use super::leases::Leases;
 use super::measurer::Measurer;
+use super::merges::Merges;
 use super::order::Order;
 use super::promises::{self, Reviewer};
 use super::quota;
@@ -69,6 +71,7 @@ pub struct Service {
     /// How many more changes that can take a file id may be proposed, before a new block is needed.
     ids_left: tokio::sync::Mutex<u64>,
     announcements: Announcements,
+    merges: Merges,
     _measurer: Task<Result<(), NotLeader>>,
     _timekeeper: Task<Result<(), NotLeader>>,
     _reviewer: Task<Result<(), NotLeader>>,
@@ -179,6 +182,7 @@ impl Service {
             in_progress,
             ids_left: Default::default(),
             announcements: Default::default(),
+            merges: Default::default(),
             _measurer,
             _timekeeper,
             _reviewer,
@@ -203,12 +207,13 @@ impl Service {
     /// Serves a request, and encodes the reply.
     pub async fn handle(self: &Arc<Self>, asker: Asker, request: Request) -> Result<Bytes, NotLeader> {
         let id = asker.id;
-        let Request::Cached(call) = request else { return self.serve(asker, request).await };
+        let serve = |request| self.serve(asker, request).inspect_ok(|reply| self.merges.note_reply(reply));
+        let Request::Cached(call) = request else { return serve(request).await };
         let inner = match &call.errand {
             CacheErrand::Serve(encoded) => wire::decode(encoded).ok(),
             CacheErrand::Confirm | CacheErrand::AwaitRecalls => None,
         };
-        let inner = inner.map(|request| Box::pin(self.serve(asker, request)));
+        let inner = inner.map(|request| Box::pin(serve(request)));
         let knows_all_opens = self.cluster.is_sure(cluster::Doubt::Opens)?;
         Ok(wire::encode(&self.caches.serve(id, call, knows_all_opens, inner).await?))
     }
@@ -364,6 +369,9 @@ impl Service {
             }
             Request::AwaitTurn(call) => return Ok(wire::encode(&self.inode_leases.await_turn(call).await?)),
             Request::ExcludeWriters(call) => return fencing.exclude_writers(id, call).await,
+            Request::Run(call) if call.is_writer && self.merges.must_make_way(call.file) => {
+                return Ok(wire::encode(&Answer::<()>::Err(Refusal::TextBusy)));
+            }
             Request::Run(call) if call.is_writer => Change::Run(call),
             Request::Run(call) => {
                 fencing.fence_for_program(call.file).await?;

@@ -1,15 +1,14 @@
 //! Truncates meet the write-backs of another node's mapping.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use client::Handle;
-use futures::future::{BoxFuture, join, join_all, pending, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use protocol::watch::{DROP_TIME_MAX, Kind::ToldAfterwards};
 use tokio::time::{sleep, timeout};
 
 use crate::site::{scenario, seconds};
-use crate::write_backs::{OLD, open, start, stored};
+use crate::write_backs::{OLD, Stuck, open, start, stored};
 
 #[test]
 fn live_truncates_that_race_with_write_backs_fail_no_sync() {
@@ -52,15 +51,6 @@ fn a_truncate_that_is_killed_at_any_moment_drops_no_later_store_in_silence() {
         }
         assert!(failures > 0);
     });
-}
-
-/// A mount whose evictions wait for its own write-backs.
-struct Stuck;
-
-impl client::Cache for Stuck {
-    fn evict(self: Arc<Self>, _: Range<u64>, _: client::Cause) -> BoxFuture<'static, ()> {
-        Box::pin(pending())
-    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use client::namespace::{Changes, LEASE_TIME, OpenOptions};
 use client::{Client, Handle};
-use futures::future::{BoxFuture, join, join_all, join3, pending};
+use futures::future::{BoxFuture, join, join_all, join3, pending, select};
 use protocol::watch::{DROP_TIME_MAX, Kind::ToldAfterwards};
 use tokio::time::{sleep, timeout};
 
@@ -256,8 +256,70 @@ fn other_nodes_writes_are_dated_rightly_whatever_their_clocks_say() {
     });
 }
 
+/// FB3.
+#[test]
+fn a_node_that_has_written_nothing_dates_others_writes_rightly_whatever_its_clock_says() {
+    scenario(async |site| {
+        let (_writer, file, _) = start(site).await;
+        for (name, error) in [("ahead", 120_000), ("behind", -120_000)] {
+            site.world.node(name).set_clock_error(error);
+            let mapper = site.client(name).await;
+            let mapped = open(&mapper).await;
+            file.write(0, &OLD).await.unwrap();
+            sleep(seconds(3)).await;
+            let moment = mapped.moment();
+            sleep(seconds(3)).await;
+            file.write(50, b"late").await.unwrap();
+            let changes = mapped.changes_in(0..100).await.unwrap();
+            assert_eq!(Vec::from_iter(changes.written_by_others_since(moment).flatten()), [50, 51, 52, 53]);
+        }
+    });
+}
+
+/// FB1.
+#[test]
+fn write_backs_in_a_loop_keep_no_writer_out() {
+    scenario(async |site| {
+        let (_mapper, file, other) = start(site).await;
+        let write_backs = async {
+            loop {
+                file.write_back(0, &stored(2), Some(&OLD)).await.unwrap();
+            }
+        };
+        let opens = async {
+            sleep(seconds(1) / 2).await;
+            other.despite_late_closes(|| other.open(file.id())).await.unwrap();
+        };
+        select(Box::pin(write_backs), Box::pin(opens)).await;
+    });
+}
+
+/// A mount whose page has scattered stores.
+struct Dirty(Handle);
+
+impl client::Cache for Dirty {
+    fn evict(self: Arc<Self>, _: Range<u64>, _: client::Cause) -> BoxFuture<'static, ()> {
+        Box::pin(async move { scatter(&self.0, 0, 0xff, 0).await })
+    }
+}
+
+/// FB4.
+#[test]
+fn a_write_between_another_nodes_unsynced_stores_waits_for_no_settler() {
+    scenario(async |site| {
+        let (_mapper, file, other) = start(site).await;
+        let writer = open(&other).await;
+        writer.write(0, &[0xff; 4096]).await.unwrap();
+        let (watcher, cache) = (client::Watcher::default(), Arc::new(Dirty(file.clone())));
+        let watch = Arc::new(watcher.watch(file.id(), ToldAfterwards, cache));
+        watch.follow_end(file.file(), |_, _| async { client::Result::Ok(()) }).await.unwrap();
+        timeout(seconds(2), writer.write(7, b"w")).await.unwrap().unwrap();
+        assert_eq!(writer.read(0, 8).await.unwrap(), b"\0\xff\xff\xff\xff\xff\xffw"[..]);
+    });
+}
+
 /// A mount whose evictions wait for its own write-backs.
-struct Stuck;
+pub struct Stuck;
 
 impl client::Cache for Stuck {
     fn evict(self: Arc<Self>, _: Range<u64>, _: client::Cause) -> BoxFuture<'static, ()> {

@@ -105,6 +105,8 @@ pub enum Refusal {
     Displaced,
     #[error("a node may have lost buffered writes to it; write it again, or accept it as it is with `touch`")]
     MayLackWrites,
+    #[error("a node is writing its mapped pages back; try again")]
+    Merging(crate::FileId),
 }
 
 impl Refusal {
@@ -134,7 +136,7 @@ impl Refusal {
             Self::InUse | Self::OtherNames | Self::OpenOnSilentMount => libc::EBUSY,
             Self::LinkAcrossQuota => libc::EXDEV,
             Self::OverQuota { .. } => libc::EDQUOT,
-            Self::TextBusy => libc::ETXTBSY,
+            Self::TextBusy | Self::Merging(_) => libc::ETXTBSY,
             Self::Recalling | Self::Displaced => libc::ESTALE,
             Self::MayLackWrites => libc::EIO,
             Self::TooManyLocks => libc::ENOLCK,

@@ -298,6 +298,11 @@ fn as_root_a_neighbouring_store_carries_none_that_has_outlived_its_lock() {
 }
 
 #[test]
+fn as_root_unwritten_stores_do_not_outlive_the_lock_of_a_lock_file() {
+    play_up_to(1, "FB2");
+}
+
+#[test]
 fn as_root_an_earlier_runs_stores_do_not_land_through_a_neighbours_mapping() {
     play_up_to(1, "CT7");
 }

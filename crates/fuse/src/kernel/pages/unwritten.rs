@@ -6,11 +6,11 @@
 //! So the mount lays those stores over the page whenever it is read in, and writes them with the page's next write-back or the
 //! file's next `fsync`. If they cannot be kept, or somebody else may have written the same bytes, the page is *lost*: it gives `SIGBUS`.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use client::Moment;
+use client::{LockTurn, Moment};
 use rustix::param::page_size;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -35,11 +35,11 @@ pub(super) struct Unwritten {
 }
 
 /// When a page's last write-back failed.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(super) struct Since {
     pub(super) moment: Moment,
-    /// See [`client::Handle::lock_turn`].
-    pub(super) lock_turn: Option<u64>,
+    /// See [`client::Handle::lock_turns`].
+    pub(super) lock_turns: BTreeSet<LockTurn>,
 }
 
 struct Page {
@@ -72,14 +72,15 @@ impl Unwritten {
                 _ if twin == Some(bytes) => continue,
                 (Entry::Occupied(page), _) => page.into_mut(),
                 (Entry::Vacant(place), Ok(_room)) if has_room => {
-                    place.insert(Page { stores: vec![None; page_size()], since, _room })
+                    place.insert(Page { stores: vec![None; page_size()], since: Since::default(), _room })
                 }
                 _ => {
                     self.lose(start..start + 1, cause);
                     continue;
                 }
             };
-            page.since = Since { lock_turn: page.since.lock_turn.or(since.lock_turn), ..since };
+            page.since.moment = since.moment;
+            page.since.lock_turns.extend(&since.lock_turns);
             for ((store, &new), &old) in page.stores.iter_mut().zip(bytes).zip(twin.unwrap_or(bytes)) {
                 if new != old || twin.is_none() {
                     store.get_or_insert(Store { old, new }).new = new;
@@ -155,10 +156,8 @@ impl Unwritten {
     }
 
     /// Whether any of these stores was made under a lock that has been given up. Another node may have that lock by now.
-    pub(super) fn has_outlived_lock(&self, range: Range<u64>, lock_turn: Option<u64>) -> bool {
-        self.pages
-            .range(range)
-            .any(|(_, page)| page.since.lock_turn.is_some_and(|then| Some(then) != lock_turn))
+    pub(super) fn has_outlived_lock(&self, range: Range<u64>, held: &BTreeSet<LockTurn>) -> bool {
+        self.pages.range(range).any(|(_, page)| !page.since.lock_turns.is_subset(held))
     }
 
     /// Whether any of these pages has stores, or has lost some.

@@ -4,6 +4,7 @@
 //! node's write-back of the same page, which would in turn be waiting for this one. The kernel is then answered once the
 //! bytes are on disk, and the next `msync`, `fsync` or `close` waits for the other nodes, with no page locked.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -109,18 +110,20 @@ impl Mappings {
     }
 
     /// Runs a write-back of these bytes, and keeps their stores as [unwritten](super::unwritten) if it fails, wherever that is.
+    /// `users` may have made those stores.
     pub(crate) async fn keep_on_failure(
         &self,
         file: &OpenFile,
+        users: BTreeSet<u32>,
         (offset, bytes): (u64, Bytes),
         write_back: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         let node = file.node();
         let Some(pages) = self.pages(node) else { return write_back.await };
         let (range, began) = (offset..offset + bytes.len() as u64, file.handle.moment());
-        let lock_turn = file.handle.lock_turn();
+        let lock_turns = file.handle.lock_turns(|user| users.contains(&user));
         let Err(failure) = write_back.await else { return Ok(()) };
-        let since = Since { moment: began.until(file.handle.moment()), lock_turn };
+        let since = Since { moment: began.until(file.handle.moment()), lock_turns };
         if pages.state.lock().refused.overlaps(&range) {
             return Err(failure);
         }
@@ -270,8 +273,8 @@ impl Mappings {
 
 impl Pages {
     fn check_lock_kept(&self, handle: &Handle, range: Range<u64>) -> Result<()> {
-        let lock_turn = handle.lock_turn();
-        if self.state.lock().unwritten.has_outlived_lock(range, lock_turn) {
+        let held = handle.lock_turns(|_| true);
+        if self.state.lock().unwritten.has_outlived_lock(range, &held) {
             return Err(Failure::because(
                 "a page whose msync failed under a lock is not written after the unlock",
             ));
