@@ -17,7 +17,7 @@ An `msync` failed in an outage, and the program kept its mapping. The file was t
 The mount no longer relies on notices for this. Each page notes when its write-back failed. Before its stores are laid over a fault or written again, the mount asks the servers which truncates and writes have come since (`client/src/data/changes.rs`).
 A truncate or this node's own write replaces the stores. Another node's write loses the page, which is reported, because that write may be a merge that only repeats old bytes.
 
-Another node's write is dated by the servers' clocks ([MP4](MP4-early-write-taken-for-late.md)), and not at all once it has been compacted. If it is missed, a changed value still shows it. One that also repeats the old bytes is overwritten.
+Another node's write is dated by the servers' clocks ([MP4](MP4-early-write-taken-for-late.md)), also once it has been compacted ([FB5](FB5-compaction-hides-a-later-write.md)).
 
 ## Test
 

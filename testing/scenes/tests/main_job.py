@@ -5,7 +5,7 @@
 3. The first node comes back. Its ranks and its script go on as if nothing had happened.
 4. 384 ranks read every byte, on all the mounts.
 
-It needs about 30 GB of memory and several cores, so `./test` does not play it. Control: nothing is cut off or destroyed.
+It loads a whole machine for minutes, so `./test` does not play it. Control: nothing is cut off or destroyed.
 """
 
 import hashlib

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use layout::Piece;
-use protocol::{Generation, Timestamp, Truncation, Version, WriterId};
+use protocol::{Generation, Header, Timestamp, Truncation, WriterId};
 
 use crate::{File, Result};
 
@@ -26,10 +26,10 @@ impl Moment {
     }
 }
 
-/// The truncates that cover any of a range, and the writes that its bytes are from. Compacted writes are left out.
+/// The truncates that cover any of a range, and the records that its bytes are from.
 pub struct Changes {
     cuts: Vec<Truncation>,
-    writes: Vec<((Range<u64>, Version), Timestamp)>,
+    writes: Vec<(Range<u64>, Header)>,
     own: WriterId,
     /// When this node's uptime began, by the servers' clocks.
     boot: Timestamp,
@@ -46,7 +46,7 @@ impl Changes {
         self.cuts.iter().filter(move |cut| cut.generation > moment.generation).map(|cut| cut.from..u64::MAX)
     }
 
-    /// The bytes that other clients have written since then.
+    /// The bytes that other clients may have written since then.
     pub fn written_by_others_since(&self, moment: Moment) -> impl Iterator<Item = Range<u64>> {
         self.written_since(moment, false)
     }
@@ -55,12 +55,17 @@ impl Changes {
         // An uptime stands still in a frozen machine, which would make the moment too late.
         let by_uptime = Timestamp(self.boot.0 + moment.uptime.as_nanos() as u64);
         let then = moment.time.unwrap_or(by_uptime);
-        let is_such = move |version: &Version, time: &Timestamp| match version.writer == self.own {
-            true => is_own && version.counter > moment.counter,
-            false => !is_own && time.shown() > then,
+        let is_such = move |Header { version, time, compacted, .. }: &Header| {
+            if *compacted {
+                // It has the latest time of all that it repeats, but for what is from before a truncate.
+                !is_own && (time.shown() > then || version.generation > moment.generation)
+            } else if version.writer == self.own {
+                is_own && version.counter > moment.counter
+            } else {
+                !is_own && time.shown() > then
+            }
         };
-        let writes = self.writes.iter().filter(move |((_, version), time)| is_such(version, time));
-        writes.map(|((range, _), _)| range.clone())
+        self.writes.iter().filter(move |(_, header)| is_such(header)).map(|(range, _)| range.clone())
     }
 }
 
@@ -73,7 +78,7 @@ impl File {
         let mut changes = Changes { cuts: Vec::new(), writes: Vec::new(), own: self.writer(), boot };
         for piece in self.layout().pieces(range) {
             let (_, coverage) = self.read_with_origins(&piece).await?;
-            changes.writes.extend(coverage.origins.into_iter().zip(coverage.times));
+            changes.writes.extend(coverage.sources);
             // Only the first group is sure to have every cut.
             let piece = Piece { group: self.layout().first_group(), ..piece };
             changes.cuts.extend(self.read_with_origins(&piece).await?.1.cuts);

@@ -64,8 +64,8 @@ pub(crate) struct Coverage {
     pub(crate) origins: Vec<(Range<u64>, Version)>,
     /// With the same option, the file offsets of each hole, in order.
     pub(crate) each_hole: Vec<Range<u64>>,
-    /// With the same option, the time of each of the origins.
-    pub(crate) times: Vec<Timestamp>,
+    /// With the same option, the file offsets that came from any record, each with its header.
+    pub(crate) sources: Vec<(Range<u64>, protocol::Header)>,
     /// With the same option, the cuts that cover any byte.
     pub(crate) cuts: Vec<protocol::Truncation>,
 }
@@ -459,10 +459,11 @@ impl Reading<'_> {
             if self.floor.is_some_and(|floor| floor.generation == source.header.version.generation) {
                 coverage.written = coverage.written.max(source.header.time);
             }
-            if self.options.lists_origins && !source.header.compacted {
+            if self.options.lists_origins {
                 let spans = source.spans.iter().map(|span| in_file(span.start)..in_file(span.end));
-                coverage.origins.extend(spans.map(|span| (span, source.header.version)));
-                coverage.times.resize(coverage.origins.len(), source.header.time);
+                coverage.sources.extend(spans.clone().map(|span| (span, source.header.clone())));
+                let written = spans.filter(|_| !source.header.compacted);
+                coverage.origins.extend(written.map(|span| (span, source.header.version)));
             }
         }
         for hole in holes.take(&(start..plan.end)) {

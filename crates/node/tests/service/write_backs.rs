@@ -256,6 +256,22 @@ fn other_nodes_writes_are_dated_rightly_whatever_their_clocks_say() {
     });
 }
 
+/// FB5.
+#[test]
+fn other_nodes_writes_are_still_seen_once_they_have_been_compacted() {
+    scenario(async |site| {
+        let (_mapper, file, other) = start(site).await;
+        let (before, writer) = (file.moment(), open(&other).await);
+        for offset in (0..409_600).step_by(100) {
+            writer.write(offset, &[0; 100]).await.unwrap();
+        }
+        sleep(seconds(60)).await;
+        let after = file.moment();
+        let changes = file.changes_in(0..4).await.unwrap();
+        assert_eq!([before, after].map(|it| changes.written_by_others_since(it).flatten().count()), [4, 0]);
+    });
+}
+
 /// FB3.
 #[test]
 fn a_node_that_has_written_nothing_dates_others_writes_rightly_whatever_its_clock_says() {
