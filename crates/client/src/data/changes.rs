@@ -11,7 +11,7 @@ use crate::{File, Result};
 /// A moment in a file's history, as this client knows it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Moment {
-    pub(super) generation: Generation,
+    pub(crate) generation: Generation,
     /// No earlier write of this client's has a higher counter.
     pub(super) counter: u64,
     /// By the servers' clocks, which date every client's writes. None if this node's has not been compared with them.
@@ -20,6 +20,11 @@ pub struct Moment {
 }
 
 impl Moment {
+    /// The one that had seen fewer truncates.
+    pub fn or_earlier(self, other: Self) -> Self {
+        std::cmp::min_by_key(self, other, |it| it.generation)
+    }
+
     /// The same moment for others' changes, and a later one for this client's writes.
     pub fn until(self, end: Self) -> Self {
         Self { counter: end.counter, ..self }

@@ -55,6 +55,9 @@ struct State {
     tails: BTreeSet<u64>,
     next_tail: u64,
     usual_time: Duration,
+    /// Syncs are numbered as they begin, from 1. These are the highest that has begun, and the highest that has ended.
+    syncs_begun: u64,
+    last_sync_ended: u64,
 }
 
 /// A write that has returned, and whose stragglers will show whether it is exposed.
@@ -80,6 +83,15 @@ impl Exposure {
 
     pub(crate) fn note_usual_time(&self, usual_time: Duration) {
         self.state.lock().usual_time = usual_time;
+    }
+
+    /// The number of the first sync that covers what has returned by now.
+    pub(crate) fn next_sync(&self) -> u64 {
+        self.state.lock().syncs_begun + 1
+    }
+
+    pub(crate) fn has_synced(&self, number: u64) -> bool {
+        self.state.lock().last_sync_ended >= number
     }
 
     fn change(&self, change: impl FnOnce(&mut State)) {
@@ -128,6 +140,17 @@ impl Servers {
         if sabotaged(Sabotage::SyncWithoutEvidence) {
             return;
         }
+        let number = {
+            let state = &mut *self.exposure().state.lock();
+            state.syncs_begun += 1;
+            state.syncs_begun
+        };
+        self.leave_evidence().await;
+        let state = &mut *self.exposure().state.lock();
+        state.last_sync_ended = state.last_sync_ended.max(number);
+    }
+
+    async fn leave_evidence(&self) {
         let exposure = self.exposure();
         exposure.await_tails().await;
         let deadline = exposure.member_deadline();

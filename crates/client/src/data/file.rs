@@ -138,6 +138,8 @@ struct Shared {
     writing: Arc<RwLock<()>>,
     /// Whether a process has been given a capability to write.
     has_guests: AtomicBool,
+    /// See [`File::sync_changes`].
+    needed_sync: AtomicU64,
     gatherer: Gatherer,
     /// No [merge](File::merge) is tried before then.
     merges_resume: Mutex<Option<Instant>>,
@@ -184,6 +186,7 @@ impl File {
             doubtful_data: Mutex::default(),
             read_ahead: Arc::default(),
             writing: Arc::default(),
+            needed_sync: 0.into(),
             has_guests: AtomicBool::new(false),
             gatherer: Gatherer::default(),
             merges_resume: Mutex::default(),
@@ -937,7 +940,19 @@ impl File {
             };
             writer.write(servers, draft, admit).await
         };
-        draft.in_time(servers, write).await
+        draft.in_time(servers, write).await.inspect(|()| self.note_change_returned())
+    }
+
+    /// Takes note of a change that may be [exposed](super::exposure).
+    pub fn note_change_returned(&self) {
+        self.shared.needed_sync.fetch_max(self.servers().exposure().next_sync(), SeqCst);
+    }
+
+    /// Does [`Servers::sync`], unless one has followed this client's last change to the file.
+    pub async fn sync_changes(&self) {
+        if !self.servers().exposure().has_synced(self.shared.needed_sync.load(SeqCst)) {
+            self.servers().sync().await;
+        }
     }
 
     async fn read_pieces(&self, offset: u64, mut out: &mut [u8]) -> Result<Coverage> {

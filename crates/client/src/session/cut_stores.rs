@@ -12,7 +12,7 @@ use protocol::namespace::FindUnwitnessedCut;
 use tokio::time::sleep;
 
 use super::Handle;
-use crate::{Error, Result};
+use crate::{Error, Moment, Result};
 
 /// A sync waits for a witness after a pause of this length, which is then doubled, up to the second.
 const WITNESS_PAUSES: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(250));
@@ -37,9 +37,9 @@ impl Handle {
         doubted.drops += 1;
     }
 
-    /// For stores that the caller has dropped itself, at the notice of some truncate.
-    pub fn note_stores_cut_off(&self) {
-        self.doubt_cuts(Generation::default()..=Generation(u64::MAX));
+    /// For stores that the caller has dropped itself, at the notice of some truncate. None was unwritten before `since`.
+    pub fn note_stores_cut_off(&self, since: Moment) {
+        self.doubt_cuts(since.generation..=Generation(u64::MAX));
     }
 
     /// Fails if stores were dropped by a truncate that may have been killed, or have failed, before they were made.

@@ -180,6 +180,7 @@ impl Volume {
             }
             Question::Exposed(positions) => {
                 self.client.adopt_exposed(&positions);
+                file.handle.file().note_change_returned();
                 Told::Noted
             }
             Question::Hindered(obstacle) => {

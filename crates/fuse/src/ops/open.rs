@@ -203,7 +203,7 @@ impl Volume {
         let written_back = self.files.mappings.finish_write_backs(&file).await;
         if !ends_call && file.allows(Right::Write) {
             // Another node may be the one to call `fsync`, and it knows nothing of these writes.
-            self.client.servers().sync().await;
+            handle.file().sync_changes().await;
         }
         drained.and(unlocked).and(written_back)?;
         if !file.allows(Right::Write) {

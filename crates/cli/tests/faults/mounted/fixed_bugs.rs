@@ -303,6 +303,16 @@ fn as_root_unwritten_stores_do_not_outlive_the_lock_of_a_lock_file() {
 }
 
 #[test]
+fn as_root_a_killed_process_waits_for_no_commit_for_files_that_it_has_not_written() {
+    play_up_to(1, "FA1");
+}
+
+#[test]
+fn as_root_a_truncate_that_was_killed_long_ago_fails_no_sync() {
+    play_up_to(1, "FA2");
+}
+
+#[test]
 fn as_root_an_earlier_runs_stores_do_not_land_through_a_neighbours_mapping() {
     play_up_to(1, "CT7");
 }

@@ -29,6 +29,8 @@ pub(super) struct Unwritten {
     pub(super) lost: Runs,
     /// When the last write-back that failed began. No lost page has a later store.
     pub(super) last_failure: Moment,
+    /// The same for the first, since all stores were last accounted for.
+    pub(super) first_failure: Moment,
     cause: Option<Failure>,
     /// Whether a truncate may have dropped some stores, and the open files have not been told.
     pub(super) was_cut: bool,
@@ -55,6 +57,13 @@ struct Store {
 }
 
 impl Unwritten {
+    /// Call it before a failed write-back's stores are kept or lost.
+    pub(super) fn note_failure(&mut self, began: Moment) {
+        let is_first = self.check().is_ok() && !self.was_cut;
+        self.first_failure = if is_first { began } else { self.first_failure.or_earlier(began) };
+        self.last_failure = began;
+    }
+
     /// Keeps the bytes that differ from their twin, or all if they have none.
     pub(super) fn keep(
         &mut self,

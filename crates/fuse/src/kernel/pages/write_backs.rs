@@ -134,7 +134,7 @@ impl Mappings {
         });
         let twin = if self.has_twins { swap.await.map(Some) } else { Ok(None) };
         let mut state = pages.state.lock();
-        state.unwritten.last_failure = began;
+        state.unwritten.note_failure(began);
         match twin {
             Ok(twin) => state.unwritten.keep(offset, &bytes, twin.as_deref(), since, failure),
             Err(_) => state.unwritten.lose(range.clone(), failure),
@@ -190,7 +190,9 @@ impl Mappings {
         if let Some(pages) = self.pages(file.node()) {
             let (storers, mut state) = (storers(), pages.state.lock());
             if std::mem::take(&mut state.unwritten.was_cut) {
-                storers.iter().for_each(|storer| storer.handle.note_stores_cut_off());
+                storers
+                    .iter()
+                    .for_each(|storer| storer.handle.note_stores_cut_off(state.unwritten.first_failure));
             }
         }
         Ok(file.handle.check_cut_stores().await?)
