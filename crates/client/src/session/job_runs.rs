@@ -69,15 +69,12 @@ impl RunStanding {
     /// Whether it is an earlier run of that job. Without start times, one with no restart count must also have begun earlier.
     pub fn precedes(&self, job: JobRun) -> bool {
         let is_older = self.job.age.saturating_add(self.admitted.elapsed()) > job.age;
-        self.is_of(job)
-            && match self.job.started.zip(job.started) {
-                Some((own, other)) => own < other,
-                None => self.job.restarts < job.restarts && (self.job.restarts > 0 || is_older),
-            }
+        let is_sure = self.job.started.and(job.started).is_some() || self.job.restarts > 0 || is_older;
+        self.is_of(job) && self.job.rank().precedes(job.rank()) && is_sure
     }
 
     fn is_run(&self, job: JobRun) -> bool {
-        self.is_of(job) && (self.job.restarts, self.job.started) == (job.restarts, job.started)
+        self.is_of(job) && self.job.rank() == job.rank()
     }
 
     fn is_of(&self, job: JobRun) -> bool {

@@ -17,6 +17,7 @@ const SESSION: usize = 3;
 const START: usize = 19;
 /// The unit of [`START`], on every architecture that the mount runs on.
 const TICK: Duration = Duration::from_millis(10);
+const START_TIME: &str = "SLURM_JOB_START_TIME";
 /// A caller that could not be read in time may be any old job. Its mount's other callers do not share its session.
 const TIMED_OUT: Process = Process { session_age: Duration::from_hours(100_000), ..Process::UNSEEN };
 
@@ -66,12 +67,13 @@ fn job_run(user: u32, thread: Thread) -> Option<JobRun> {
     let environment = &environment_of(thread)?;
     let id = variable_in(environment, JOB_ID)?;
     let parent_in_job = |child: &Thread| {
-        let parent = Thread(child.stat_field(PARENT)?.try_into().ok()?);
+        let parent = parent_of(*child)?;
         (variable_in(&environment_of(parent)?, JOB_ID)? == id).then_some(parent)
     };
     let process = Thread(thread.process().ok()?.as_raw_pid().unsigned_abs());
-    let start =
-        std::iter::successors(Some(process), parent_in_job).filter_map(|it| it.stat_field(START)).min()?;
+    let lineage = Vec::from_iter(std::iter::successors(Some(process), parent_in_job));
+    let start = lineage.iter().filter_map(|it| it.stat_field(START)).min()?;
+    let launcher = parent_of(*lineage.last()?).and_then(environment_of).unwrap_or_default();
     let number = |name| str::from_utf8(variable_in(environment, name)?).ok()?.parse::<u64>().ok();
     // Two clusters can share the file system, and each counts its own jobs.
     let cluster = variable_in(environment, "SLURM_CLUSTER_NAME").map_or(0, layout::fingerprint);
@@ -79,10 +81,23 @@ fn job_run(user: u32, thread: Thread) -> Option<JobRun> {
         user,
         id: number(JOB_ID)? ^ cluster << 32,
         restarts: number("SLURM_RESTART_COUNT").unwrap_or(0),
-        started: number("SLURM_JOB_START_TIME"),
+        started: number(START_TIME).filter(|_| has_own_start_time(environment, &launcher)),
         step: number("SLURM_STEP_ID"),
         age: age(start)?,
     })
+}
+
+fn parent_of(child: Thread) -> Option<Thread> {
+    Some(Thread(child.stat_field(PARENT)?.try_into().ok()?))
+}
+
+/// Whether a process's start time is that of its whole run. A wrong one would make a live process look like an earlier run's.
+///
+/// The parts of a heterogeneous job share an id, but each has its own start time. And `salloc` sets none, so its shell keeps that of
+/// the job in which `salloc` was called. `launcher` is the environment of the process's nearest ancestor outside its job.
+fn has_own_start_time(environment: &[u8], launcher: &[u8]) -> bool {
+    variable_in(environment, "SLURM_HET_SIZE").is_none()
+        && variable_in(environment, START_TIME) != variable_in(launcher, START_TIME)
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::cmp::Ordering;
 use std::time::Duration;
 
 use engine::{Error, Table, Tables};
-use protocol::namespace::{CheckRun, JobRun};
+use protocol::namespace::{CheckRun, JobRun, RunRank};
 use protocol::{FencingToken, FileId, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -19,29 +19,31 @@ use super::writers;
 
 /// By user and job, if it has been restarted.
 const LATEST: Table<(u64, u64), Latest> = Table::new(213);
+/// The same for the other jobs that have a start time. They are kept apart, so that a job array cannot push those out.
+const FIRST: Table<(u64, u64), Latest> = Table::new(216);
 /// By file, user and job, until the file has no writer left.
 const WRITING: Table<(u64, u64, u64), Writing> = Table::new(214);
 
 /// Beyond this many of a user's restarted jobs, the one that was restarted first is forgotten.
 const JOBS_PER_USER_MAX: usize = 4096;
+/// The same for [`FIRST`]. A job that is still running gets its row back with its next change.
+const FIRST_RUNS_PER_USER_MAX: usize = 1024;
 /// Slurm uses ids again. A job that begins this long after a restart takes that restart's row, whatever its count.
 const ID_REUSE_AGE: Duration = Duration::from_hours(24);
 
 #[derive(Serialize, Deserialize)]
 struct Latest {
-    restarts: u64,
-    /// See [`JobRun::started`].
-    started: Option<u64>,
+    rank: RunRank,
     /// When the script or task that made its first change began.
     began: Timestamp,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Writing {
-    /// The earliest run that may have a descriptor which is not fenced.
-    earliest: u64,
+    /// No run that may have a descriptor which is not fenced has a lower count or start time.
+    earliest: RunRank,
     /// The descriptors of the runs before this one may not take `token`.
-    fenced_by: u64,
+    fenced_by: RunRank,
     token: FencingToken,
 }
 
@@ -50,10 +52,12 @@ impl Latest {
     ///
     /// The run's own count can be missing, or be inherited from the job that submitted it.
     fn count_by_start(&self, job: JobRun) -> Option<u64> {
-        Some(match job.started?.cmp(&self.started?) {
-            Ordering::Less => job.restarts.min(self.restarts.saturating_sub(1)),
-            Ordering::Equal => self.restarts,
-            Ordering::Greater => job.restarts.max(self.restarts.saturating_add(1)),
+        let RunRank { restarts, started } = self.rank;
+        Some(match job.started?.cmp(&started?) {
+            Ordering::Less => job.restarts.min(restarts.saturating_sub(1)),
+            Ordering::Equal if restarts == 0 => job.restarts,
+            Ordering::Equal => restarts,
+            Ordering::Greater => job.restarts.max(restarts.saturating_add(1)),
         })
     }
 
@@ -66,12 +70,15 @@ impl Latest {
 /// if it joined the job after that began, as a login to its node does.
 pub fn identify(tables: &Tables, actor: &mut Actor) -> Result<(), Error> {
     if let Some(job) = actor.job
-        && let Some(latest) = tables.get(LATEST, &(job.user.into(), job.id))?
+        && let Some(latest) = latest(tables, job)?
     {
         let has_joined =
             job.restarts == 0 && latest.began <= actor.job_began && !latest.has_had_its_id_reused_by(actor);
-        let restarts =
-            latest.count_by_start(job).unwrap_or(if has_joined { latest.restarts } else { job.restarts });
+        let restarts = latest.count_by_start(job).unwrap_or(if has_joined {
+            latest.rank.restarts
+        } else {
+            job.restarts
+        });
         actor.job = Some(JobRun { restarts, ..job });
     }
     Ok(())
@@ -80,74 +87,73 @@ pub fn identify(tables: &Tables, actor: &mut Actor) -> Result<(), Error> {
 /// Whether an [identified](identify) actor's run is over.
 pub fn is_over(tables: &Tables, actor: &Actor) -> Result<bool, Error> {
     let Some(job) = actor.job else { return Ok(false) };
-    let latest = tables.get(LATEST, &(job.user.into(), job.id))?;
-    Ok(latest.is_some_and(|it| job.restarts < it.restarts && !it.has_had_its_id_reused_by(actor)))
+    Ok(latest(tables, job)?
+        .is_some_and(|it| job.rank().precedes(it.rank) && !it.has_had_its_id_reused_by(actor)))
 }
 
 /// Takes note of an actor that makes a change, and fences its earlier runs on the file that it is `to_write`.
 pub fn begin(tables: &mut Tables, actor: &Actor, to_write: Option<FileId>) -> Result<(), Error> {
-    let Some(job @ JobRun { restarts: 1.., .. }) = actor.job else { return Ok(()) };
-    note_restart(tables, job, actor)?;
+    let Some(job) = actor.job.filter(|job| job.rank() != RunRank::default()) else { return Ok(()) };
+    note_run(tables, job, actor)?;
     if let Some(file) = to_write
         && must_fence(tables, file, actor)?
     {
         let token = writers::renew_token(tables, file, false)?;
-        tables.put(
-            WRITING,
-            &key(file, job),
-            &Writing { earliest: job.restarts, fenced_by: job.restarts, token },
-        );
+        tables.put(WRITING, &key(file, job), &Writing { earliest: job.rank(), fenced_by: job.rank(), token });
     }
     Ok(())
 }
 
-fn note_restart(
-    tables: &mut Tables,
-    JobRun { user, id, restarts, started, .. }: JobRun,
-    actor: &Actor,
-) -> Result<(), Error> {
-    let user = u64::from(user);
-    if let Some(latest) = tables.get(LATEST, &(user, id))? {
-        if restarts <= latest.restarts && !latest.has_had_its_id_reused_by(actor) {
+fn latest(tables: &Tables, job: JobRun) -> Result<Option<Latest>, Error> {
+    let key = (job.user.into(), job.id);
+    tables.get(LATEST, &key)?.map_or_else(|| tables.get(FIRST, &key), |latest| Ok(Some(latest)))
+}
+
+fn note_run(tables: &mut Tables, job: JobRun, actor: &Actor) -> Result<(), Error> {
+    let key @ (user, _) = (u64::from(job.user), job.id);
+    if let Some(latest) = latest(tables, job)? {
+        if job.restarts <= latest.rank.restarts && !latest.has_had_its_id_reused_by(actor) {
             return Ok(());
         }
-    } else {
-        let jobs: Vec<_> = tables.range(LATEST, (user, 0)..=(user, u64::MAX)).collect::<Result<_, _>>()?;
-        if jobs.len() >= JOBS_PER_USER_MAX
-            && let Some((oldest, _)) = jobs.iter().min_by_key(|(_, latest)| latest.began)
-        {
-            tables.delete(LATEST, oldest);
-        }
+        tables.delete(if latest.rank.restarts == 0 { FIRST } else { LATEST }, &key);
     }
-    tables.put(LATEST, &(user, id), &Latest { restarts, started, began: actor.job_began });
+    let (table, limit) =
+        if job.restarts == 0 { (FIRST, FIRST_RUNS_PER_USER_MAX) } else { (LATEST, JOBS_PER_USER_MAX) };
+    let jobs: Vec<_> = tables.range(table, (user, 0)..=(user, u64::MAX)).collect::<Result<_, _>>()?;
+    if jobs.len() >= limit
+        && let Some((oldest, _)) = jobs.iter().min_by_key(|(_, latest)| latest.began)
+    {
+        tables.delete(table, oldest);
+    }
+    tables.put(table, &key, &Latest { rank: job.rank(), began: actor.job_began });
     Ok(())
 }
 
 /// Whether an earlier run of the actor's job may have the file open for writing.
 pub fn must_fence(tables: &Tables, file: FileId, actor: &Actor) -> Result<bool, Error> {
     let Some(job) = actor.job else { return Ok(false) };
-    Ok(tables.get(WRITING, &key(file, job))?.is_some_and(|it| it.earliest < job.restarts))
+    Ok(tables.get(WRITING, &key(file, job))?.is_some_and(|it| it.earliest.precedes(job.rank())))
 }
 
 /// The actor has opened the file for writing.
 pub fn note_writer(tables: &mut Tables, file: FileId, actor: &Actor) -> Result<(), Error> {
     let Some(job) = actor.job else { return Ok(()) };
     let known = tables.get(WRITING, &key(file, job))?;
-    if known.as_ref().is_none_or(|it| job.restarts < it.earliest) {
-        tables.put(
-            WRITING,
-            &key(file, job),
-            &Writing { earliest: job.restarts, ..known.unwrap_or_default() },
-        );
+    let earliest = known.as_ref().map_or(job.rank(), |it| RunRank {
+        restarts: it.earliest.restarts.min(job.restarts),
+        started: it.earliest.started.min(job.started),
+    });
+    if known.as_ref().is_none_or(|it| it.earliest != earliest) {
+        tables.put(WRITING, &key(file, job), &Writing { earliest, ..known.unwrap_or_default() });
     }
     Ok(())
 }
 
 pub fn is_fenced(tables: &Tables, &CheckRun { file, job, token }: &CheckRun) -> Result<bool, Error> {
-    let latest = tables.get(LATEST, &(job.user.into(), job.id))?;
-    let restarts = latest.and_then(|it| it.count_by_start(job)).unwrap_or(job.restarts);
+    let restarts = latest(tables, job)?.and_then(|it| it.count_by_start(job)).unwrap_or(job.restarts);
+    let rank = RunRank { restarts, ..job.rank() };
     let writing = tables.get(WRITING, &key(file, job))?;
-    Ok(writing.is_some_and(|it| restarts < it.fenced_by && token < it.token))
+    Ok(writing.is_some_and(|it| rank.precedes(it.fenced_by) && token < it.token))
 }
 
 /// Call it when a writer has ended.

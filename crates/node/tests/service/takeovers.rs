@@ -3,6 +3,7 @@
 use client::namespace::{Access, JobRun, LEASE_TIME, Place, Process, ROOT, Recode, Refusal, RenameMode};
 use client::{Client, Error, Result};
 use futures::FutureExt;
+use futures::future::try_join_all;
 use protocol::guest::Right;
 use tokio::time::{Instant, sleep};
 
@@ -304,7 +305,9 @@ async fn dated_runs(site: &mut Site, counts: [u64; 2], on_same_node: bool) -> (c
 /// RN3 and RN4.
 #[test]
 fn start_times_order_two_runs_whose_restart_counts_do_not() {
-    for (counts, on_same_node) in [([1, 1], false), ([2, 1], false), ([2, 1], true), ([0, 0], true)] {
+    for (counts, on_same_node) in
+        [([1, 1], false), ([2, 1], false), ([1, 0], false), ([2, 1], true), ([0, 0], true)]
+    {
         scenario(async |site| {
             let (stale, new) = dated_runs(site, counts, on_same_node).await;
             new.act("save ckpt; empty ckpt; save ckpt").await.unwrap();
@@ -313,14 +316,30 @@ fn start_times_order_two_runs_whose_restart_counts_do_not() {
     }
 }
 
+/// RN2. The larger job array pushes the job's row out, before and after the later run's first change.
 #[test]
-#[should_panic(expected = "RN2: the first run wrote over its successor")]
-fn known_bug_rn2_a_later_run_with_no_restart_count_fences_the_first() {
-    scenario(async |site| {
-        let (stale, new) = dated_runs(site, [0, 0], false).await;
-        new.act("save ckpt").await.unwrap();
-        stale.write(0, b"stale").await.expect_err("RN2: the first run wrote over its successor");
-    });
+fn a_later_run_with_no_restart_count_ends_the_first_however_many_other_jobs_run() {
+    for others in [0, 1100] {
+        scenario(async |site| {
+            let (stale, new) = dated_runs(site, [0, 0], false).await;
+            let like_new = |id, started| Job {
+                run: new.run.map(|run| JobRun { id, started: Some(started), ..run }),
+                ..Job::start(site, &new.client, None)
+            };
+            let run_array = async |first_id| {
+                let tasks = Vec::from_iter((first_id..first_id + others).map(|id| like_new(id, 150)));
+                try_join_all(tasks.iter().map(|task| task.act("date tmp 1"))).await.unwrap();
+            };
+            sleep(seconds(1)).await;
+            run_array(1000).await;
+            new.act("save ckpt").await.unwrap();
+            like_new(7, 100).assert_refused(UNDOING).await;
+            run_array(3000).await;
+            assert!(matches!(stale.write(0, b"stale").await, Err(Error::Fenced)));
+            new.act("save ckpt; empty ckpt").await.unwrap();
+            like_new(7, 100).assert_refused(UNDOING).await;
+        });
+    }
 }
 
 #[test]

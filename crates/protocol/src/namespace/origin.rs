@@ -85,6 +85,29 @@ pub struct JobRun {
     pub age: Duration,
 }
 
+impl JobRun {
+    /// Its place among its job's runs.
+    pub fn rank(&self) -> RunRank {
+        RunRank { restarts: self.restarts, started: self.started }
+    }
+}
+
+/// What orders the runs of one job.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunRank {
+    /// See [`JobRun::restarts`].
+    pub restarts: u64,
+    /// See [`JobRun::started`].
+    pub started: Option<u64>,
+}
+
+impl RunRank {
+    /// Start times decide if both have one, because a count can be missing or inherited.
+    pub fn precedes(self, other: Self) -> bool {
+        self.started.zip(other.started).map_or(self.restarts < other.restarts, |(own, other)| own < other)
+    }
+}
+
 /// Asks whether a later run of a job has fenced this run's descriptors on a file. They ask once for each new fencing token.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckRun {
