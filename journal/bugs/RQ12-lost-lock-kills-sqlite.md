@@ -1,6 +1,6 @@
 # RQ12. SQLite in WAL mode gets `SIGBUS` after its node's lease has lapsed
 
-Status: open
+Status: partly fixed
 
 ## Who found it
 
@@ -14,15 +14,26 @@ A mount was paused for 25 s while SQLite had a database open in WAL mode. The pr
 
 SQLite keeps a shared lock on its index for as long as it is connected, and maps the index through the same descriptor. A lapse loses the lock, and reads through that descriptor then fail. A fault can fail only by `SIGBUS`.
 
-## What was considered
+## Fix
 
-Nothing was built.
+Shared locks are now taken back if nobody wanted them, as exclusive ones are ([EX8](EX8-lost-lock-fails-every-user.md)). A descriptor that held only shared locks then goes on (`client/src/session/regain.rs`).
+
+From the lapse until the new lease, its reads, faults and write-backs wait for the answer. The write-backs must: the mount drops the stores of a descriptor that has lost a lock, and relies on its faults failing from then on.
+
+## What is left
+
+SQLite is still killed if another node has locked the database, or if it held an exclusive lock at the lapse, as it does in a write transaction.
 
 | option | verdict |
 |---|---|
-| Serve the fault | The program would read, with no error, what it believes to be locked. Another node that found no lock may have rebuilt the index meanwhile. |
-| Take the lock back if nobody wanted it, as for [EX8](EX8-lost-lock-fails-every-user.md), and let the descriptor go on | It is the fix left to try. The service would have to remember shared locks too, and the mount would have to hold calls and faults until it knows, where today it fails them at the lapse. It cannot help if another node has used the database. |
+| Serve the fault although the lock has passed on | The program would read, with no error, what it believes to be locked. The other node may have rebuilt the index. |
+| Serve the faults of a descriptor that has regained an exclusive lock | Its stores are refused and dropped, so SQLite would go on with an old index. Not built. |
+| Let that descriptor write too | The holder would never learn of the lapse, which can have cost it buffered writes to the other files that the lock guards. Not built. |
 
 ## Test
 
-`known_bug_rq12_…` plays [`rq12.py`](../../testing/scenes/tests/rq12.py).
+`a_descriptor_with_a_shared_lock_…` in `crates/node/tests/service/lapses.rs`, and [`rq12_idle.py`](../../testing/scenes/tests/rq12_idle.py). `known_bug_rq12_…` plays [`rq12.py`](../../testing/scenes/tests/rq12.py), which has what is left.
+
+## Cost
+
+A lapse with only shared locks now costs a request and two commits, like one with an exclusive lock. Not measured.

@@ -24,6 +24,15 @@ class Database:
                 self._connection.execute("insert into rows values (?)", (row,))
                 _committed[row] = True
 
+    def begin_writing(self) -> None:
+        self._connection.executescript("begin immediate; insert into rows values (-1)")
+
+    def try_commit(self) -> None:
+        """Ends what `begin_writing` began, and then reads."""
+        for statement in "commit", "select * from rows":
+            with suppress(sqlite3.Error):
+                self._connection.execute(statement)
+
     def write_index_back(self) -> object:
         """Does now what the kernel does after 30 s. It takes another process, because a close would drop the locks."""
         if child := os.fork():

@@ -1,4 +1,4 @@
-"""SQLite has a database open in WAL mode, and its mount is paused for longer than its lease. Its later commits may fail, because
+"""SQLite is in a write transaction in WAL mode, and its mount is paused for longer than its lease. Its commit may fail, because
 its locks are lost, but it should not be killed.
 
 Control: the pause is shorter than the lease.
@@ -15,12 +15,13 @@ from verdict import CONTROL, conclude
 def begin() -> Database:
     database = Database(mount / "database")
     database.commit_each(range(10))
+    database.begin_writing()
     return database
 
 
 cluster = Cluster(4).launch()
 mount = cluster.mount("mount")
-writer = Job(lambda database: database.commit_each(range(10, 20)), begin)
+writer = Job(Database.try_commit, begin)
 cluster.pause("mount")
 time.sleep(5 if CONTROL else 25)
 cluster.resume("mount")

@@ -335,9 +335,13 @@ impl Guard for Watch {
 
     fn admit_read(&self) -> BoxFuture<'_, Result<()>> {
         Box::pin(async {
-            let Some(lease) = self.lease_of_locks()? else { return Ok(()) };
-            let permitted = self.session.in_time(self.session.lease_stands(lease)).await?;
-            if permitted { Ok(()) } else { Err(Refusal::Lapsed.into()) }
+            while !self.has_lost_lock().await? {
+                let Some(lease) = self.lease_of_locks()? else { return Ok(()) };
+                if self.session.in_time(self.session.lease_stands(lease)).await? {
+                    return Ok(());
+                }
+            }
+            Err(Refusal::Lapsed.into())
         })
     }
 }

@@ -227,10 +227,7 @@ impl Holdings {
 
     /// The lease has lapsed, so others may have been given these locks. The service sees to their changes first.
     pub fn lose(&mut self) {
-        if self.guarding_locks().next().is_some() {
-            self.lapsed =
-                self.held.iter().filter(|(lock, _)| lock.family.is_for_programs()).cloned().collect();
-        }
+        self.lapsed = self.held.iter().filter(|(lock, _)| lock.family.is_for_programs()).cloned().collect();
         for (lock, descriptor) in mem::take(&mut self.held) {
             *self.lost.entry(descriptor).or_default() |= lock.guards_others();
         }
@@ -242,8 +239,16 @@ impl Holdings {
         self.lapsed.iter().map(|(lock, _)| lock.clone()).collect()
     }
 
+    /// Whether a descriptor that has lost its locks will go on, if they are regained.
+    pub fn may_recover(&self, descriptor: Descriptor) -> bool {
+        self.lost.get(&descriptor) == Some(&false)
+            && self.lapsed.iter().any(|&(_, through)| through == descriptor)
+    }
+
     /// Returns whether there was anything left to hold again.
     pub fn regain(&mut self) -> bool {
+        let recovered = Vec::from_iter(self.lost.keys().copied().filter(|&it| self.may_recover(it)));
+        self.lost.retain(|descriptor, _| !recovered.contains(descriptor));
         self.held = mem::take(&mut self.lapsed);
         !self.held.is_empty()
     }

@@ -1,13 +1,16 @@
-//! Takes back the exclusive locks that a lapse has freed, if nobody else has asked for them: see [`RegainLocks`].
+//! Takes back the locks that a lapse has freed, if nobody else has asked for them: see [`RegainLocks`].
 //!
 //! A lost lock stops every user's changes, because it may guard them ([`super::eviction`]). One that never passed on has guarded
 //! them all along. Its own descriptor still fails, so that the holder learns of the lapse.
+//!
+//! A descriptor that held only shared locks goes on. SQLite maps its index through one, and a fault can fail only by `SIGBUS`.
 
 use std::mem;
 
 use protocol::FileId;
 use protocol::namespace::{Claim, LeaseId, RegainLocks};
 
+use super::handle::Watch;
 use super::{Session, State};
 use crate::{MetaLink, Result};
 
@@ -36,5 +39,21 @@ impl Session {
             self.declare_later(state, file);
         }
         state.files.values_mut().for_each(|open| drop(mem::take(&mut open.holdings.lapsed)));
+    }
+}
+
+impl Watch {
+    /// Whether this descriptor has lost a lock for good. Until the next lease begins that may be undecided, so it waits.
+    pub(super) async fn has_lost_lock(&self) -> Result<bool> {
+        loop {
+            {
+                let state = self.session.state.lock();
+                let Some(open) = state.files.get(&self.id) else { return Ok(false) };
+                if !open.holdings.may_recover(self.descriptor) {
+                    return Ok(open.holdings.is_lost(self.descriptor));
+                }
+            }
+            Box::pin(self.session.lease()).await?;
+        }
     }
 }

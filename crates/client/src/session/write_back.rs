@@ -116,13 +116,14 @@ impl Handle {
 
     /// Fails if this descriptor is known to have been fenced, or to have lost a lock.
     pub async fn check_may_change(&self) -> Result<()> {
+        self.0.watch.has_lost_lock().await?;
         self.0.watch.begin_change()?;
         self.check_not_fenced().await
     }
 
     /// Whether it is refused for good, and not only while some other descriptor that has lost a lock stays open.
     pub async fn is_spent(&self) -> bool {
-        self.0.watch.lease_of_locks().is_err()
+        self.0.watch.has_lost_lock().await.is_ok_and(|has_lost| has_lost)
             || self.check_not_fenced().await.is_err_and(|error| !matches!(error, Error::Unavailable))
     }
 

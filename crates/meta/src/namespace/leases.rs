@@ -505,7 +505,7 @@ impl Memory {
     }
 
     fn unwanted_files(&self, lease: LeaseId) -> Vec<FileId> {
-        let is_unwanted = |it: &FileLocks| it.may_guard_others_for(lease) && !it.is_wanted_by_others(lease);
+        let is_unwanted = |it: &FileLocks| it.may_be_locked_for(lease) && !it.is_wanted_by_others(lease);
         self.files
             .iter()
             .filter(|(_, locks)| is_unwanted(locks))

@@ -143,6 +143,12 @@ impl FileLocks {
             || self.held().any(|held| held.lease == lease && held.lock.guards_others())
     }
 
+    /// Whether a program under this lease may hold a lock, of either mode.
+    pub fn may_be_locked_for(&self, lease: LeaseId) -> bool {
+        self.unheard.contains(&lease)
+            || self.held().any(|held| held.lease == lease && held.lock.family.is_for_programs())
+    }
+
     /// Whether no client may still have a lock from an earlier leader that it has not declared.
     pub fn has_heard_all(&self) -> bool {
         self.unheard.is_empty()

@@ -1,4 +1,4 @@
-//! The files that a lapsed lease had locked exclusively, and on which nobody has been granted a lock since. Its client may
+//! The files that a lapsed lease had locked, and on which nobody has been granted a lock since. Its client may
 //! [take those locks back](protocol::namespace::RegainLocks) from any leader.
 //!
 //! A file's row is committed before the lapsed lease's locks are freed, and deleted before the next grant is told to its client.

@@ -403,6 +403,32 @@ fn a_lost_lock_that_nobody_else_wanted_is_taken_again_and_stops_nobody() {
     });
 }
 
+/// RQ12.
+#[test]
+fn a_descriptor_with_a_shared_lock_outlives_a_lapse_unless_the_lock_has_passed_on() {
+    for (how, passes_on) in [Halt::Suspend, Halt::Freeze].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        scenario(async |site| {
+            let (a, b) = clients(site, false).await;
+            let (holder, other) = (open(&a, "f").await, open(&b, "f").await);
+            holder.write(0, b"first").await.unwrap();
+            holder.lock(Lock { mode: LockMode::Shared, ..exclusive() }).await.unwrap();
+            let meanwhile = async {
+                sleep(LEASE_TIME * 2).await;
+                if passes_on {
+                    overwrite(&b, "f").await;
+                }
+            };
+            let read = halt(site, how, meanwhile, holder.read(0, 5)).await;
+            assert_eq!(read.ok(), (!passes_on).then(|| "first".into()), "{how:?}");
+            sleep(LEASE_TIME).await;
+            assert_eq!(holder.is_spent().await, passes_on);
+            assert_eq!(holder.write(0, b"later").await.is_err(), passes_on);
+            assert_eq!(other.try_lock(exclusive()).await.is_ok(), passes_on);
+        });
+    }
+}
+
 #[test]
 fn a_new_leader_knows_whether_anybody_has_had_a_lapsed_lock() {
     for passes_on in [None, Some("before the election"), Some("after it")] {
