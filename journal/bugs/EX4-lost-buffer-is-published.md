@@ -20,6 +20,9 @@ The service *doubts* a file whose permit lapses, or whose client reports a loss 
 The doubt ends if the client returns and has lost nothing, or if the file is truncated. It also ends once a new writer has opened the file, and then somebody begins to change it or sets its `mtime`.
 At first the open was enough, which let through a publisher that opens for writing only to sync. The writer reports its first change in the background, so no write waits for the service.
 
+Such a publisher could still give the file a free name, such as `checkpoint.2`, and then delete the older one. So a writer that syncs before it has changed anything reports that too, and the file then gets no new name at all.
+To refuse that after the open alone would stop Python's `RotatingFileHandler`, which opens a full log and then moves it aside.
+
 | option | verdict |
 |---|---|
 | Have `fsync` give the permit back, so that the doubt is exact | A healthy `fsync` would need the metadata service. Not built. |
@@ -35,13 +38,13 @@ Nobody knows which bytes were lost, or whether any were, because that was only i
 |---|---|
 | A publisher that writes something first, such as a header | A restarted job that writes its slabs again in place, as MPI-IO does. A file with holes is never written whole. |
 | `fsync` of a descriptor that is open for writing | SQLite, which syncs a dead process's journal before it plays that back |
-| A rename to a free name, or of the file's directory, with no sync | Moving the damaged file aside, or rotating a dead node's log. It destroys nothing by itself. |
+| A rename to a free name with no sync, or a rename of the file's directory | Moving the damaged file aside, or rotating a dead node's log. It destroys nothing by itself. |
 
 Refusing them until the file is emptied would close the bug, and would fail those programs after every crash of a buffering node, also when nothing was lost. A local disk lets all three through after a crash.
 
 ## Test
 
-`crates/node/tests/service/lost_buffers.rs`, where `known_bug_ex4_…` has what is left. [`ex4.py`](../../testing/scenes/tests/ex4.py) and [`ex4_writable.py`](../../testing/scenes/tests/ex4_writable.py) run on real processes.
+`crates/node/tests/service/lost_buffers.rs`, where `known_bug_ex4_…` has what is left. [`ex4.py`](../../testing/scenes/tests/ex4.py), [`ex4_free_name.py`](../../testing/scenes/tests/ex4_free_name.py) and [`ex4_writable.py`](../../testing/scenes/tests/ex4_writable.py) run on real processes.
 
 ## Cost
 

@@ -12,8 +12,8 @@ from verdict import CONTROL, conclude
 GOOD, HEAD, REST = b"good" * 8192, b"head" * 4096, b"rest" * 4096
 
 
-def play(prepare: Callable[[Path], object]) -> NoReturn:
-    """The publisher calls `prepare` with the file's path before it renames that. In the control, the write is synced in time."""
+def play(prepare: Callable[[Path], object], name: str = "checkpoint") -> NoReturn:
+    """The publisher calls `prepare` with the file's path before it renames that to `name`. In the control, the write is synced in time."""
     cluster = Cluster(4).launch()
     proxies = [cluster.network.proxy(["here"], server) for server in cluster.voters_last(cluster.servers)[:3]]
     here, there = cluster.mount("here") / "run", cluster.mount("there") / "run"
@@ -31,7 +31,7 @@ def play(prepare: Callable[[Path], object]) -> NoReturn:
 
     def publish() -> str:
         prepare(there / "new")
-        os.rename(there / "new", there / "checkpoint")
+        os.rename(there / "new", there / name)
         return "success"
 
     here.mkdir()
@@ -40,5 +40,5 @@ def play(prepare: Callable[[Path], object]) -> NoReturn:
     _writer = Job(os.close, write_checkpoint)
     cluster.kill("here")
     outcome = Job(publish).outcome()
-    found = read(there / "checkpoint", len(REST), len(HEAD))
+    found = read(there / name, len(REST), len(HEAD))
     conclude(found == bytes(len(REST)), f"publishing gave {outcome}, and the checkpoint ends in {show(found)}")

@@ -40,7 +40,7 @@ impl Client {
     /// It is refused with [`Refusal::Recalling`] if it could keep this client from acting on a recall. The caller must then
     /// let those go ahead, wait for [`Self::take_turn`], and say so in `has_turn`.
     pub async fn rename_prepared(&self, rename: Rename, has_turn: bool) -> Result<Vec<(FileId, Place)>> {
-        self.session().report_rewrites().await?;
+        self.session().report_reuses().await?;
         let mut recalls = Vec::new();
         let Moved { directories, wait } = loop {
             let mover = self.session().current_lease();

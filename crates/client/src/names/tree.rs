@@ -112,6 +112,7 @@ impl Client {
 
     /// The same, for a caller that has seen to [`Self::prepare`].
     pub async fn link_prepared(&self, id: FileId, place: Place) -> Result<Attributes> {
+        self.session().report_reuses().await?;
         self.measured(self.ask(Link { id, place }).await?).await
     }
 

@@ -2,9 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use protocol::FileId;
-use protocol::namespace::{Body, Contents, Describe, Inode, LeaseId, Refusal, ReportLosses, ReportRewrite};
+use protocol::namespace::{
+    Body, Contents, Describe, Inode, LeaseId, Refusal, ReportLosses, ReportReuse, Reuse,
+};
+use tokio::time::timeout;
 
 use super::handle::Watch;
 use super::{Handle, Session, State};
@@ -28,8 +32,8 @@ impl State {
         }
     }
 
-    pub(super) fn has_reported(&self, file: FileId) -> bool {
-        self.rewritten.contains(&file)
+    fn has_reported(&self, file: FileId) -> bool {
+        self.reuses.iter().any(|&(id, _)| id == file)
             || self.loss_reports.values().any(|report| report.files.contains(&file))
     }
 
@@ -52,42 +56,71 @@ impl Session {
     /// Sends the reports that have changed. Call it before a permit is given up.
     pub(super) async fn report_losses(&self, link: &MetaLink) -> Result<()> {
         let _turn = self.loss_reporter.lock().await;
-        let rewritten = self.state.lock().rewritten.clone();
-        for file in rewritten {
-            Box::pin(link.call(ReportRewrite(file))).await??;
-            self.state.lock().rewritten.remove(&file);
+        let reuses = self.state.lock().reuses.clone();
+        for (file, reuse) in reuses {
+            Box::pin(link.call(ReportReuse(file, reuse))).await??;
+            self.state.lock().reuses.remove(&(file, reuse));
         }
         loop {
-            let Some(call) = self.state.lock().next_loss_report() else { return Ok(()) };
+            let Some(call) = self.state.lock().next_loss_report() else { break };
             Box::pin(link.call(call.clone())).await??;
             if let Some(report) = self.state.lock().loss_reports.get_mut(&call.lease) {
                 report.is_delivered = report.files == call.files;
             }
         }
+        self.state.lock().are_reports_overdue = false;
+        Ok(())
     }
 
-    /// Waits until the service knows of the files that this client has begun to write again.
-    pub(crate) async fn report_rewrites(&self) -> Result<()> {
-        let has_any = !self.state.lock().rewritten.is_empty();
+    fn report_soon(&self) {
+        self.closes_due.notify_one();
+        self.closes_urgent.notify_one();
+    }
+
+    /// Waits until the service knows of the files that this client has [reused](Reuse).
+    pub(crate) async fn report_reuses(&self) -> Result<()> {
+        let has_any = !self.state.lock().reuses.is_empty();
         if has_any { self.in_time(Box::pin(self.report_losses(&self.meta))).await? } else { Ok(()) }
     }
 }
 
 impl Watch {
-    /// Call it as a change begins. It sends any [`ReportRewrite`] in the background, because no write waits for the service.
+    /// Call it as a change begins. It sends any [`ReportReuse`] in the background, because no write waits for the service.
     pub(super) fn note_change(&self) {
         let Some(owes_report) = self.standing.get().map(|standing| &standing.owes_rewrite_report) else {
             return;
         };
         if owes_report.load(SeqCst) && owes_report.swap(false, SeqCst) {
-            self.session.state.lock().rewritten.insert(self.id);
-            self.session.closes_due.notify_one();
-            self.session.closes_urgent.notify_one();
+            self.session.state.lock().reuses.insert((self.id, Reuse::Changed));
+            self.session.report_soon();
         }
     }
 }
 
 impl Handle {
+    /// Lets the service hear this client's news of the file before an `fsync` returns, because another node may publish it next.
+    /// An `fsync` needs no service, so after one has waited in vain, none waits until the reports have got through.
+    pub(super) async fn report_sync(&self, wait_max: Duration) {
+        let session = &self.0.watch.session;
+        let is_due = self.0.watch.standing.get().is_some_and(|standing| {
+            standing.owes_rewrite_report.load(SeqCst) && !standing.has_synced_unchanged.swap(true, SeqCst)
+        });
+        let is_overdue = {
+            let state = &mut *session.state.lock();
+            state.reuses.extend(is_due.then_some((self.id(), Reuse::Synced)));
+            if !state.has_reported(self.id()) {
+                return;
+            }
+            state.are_reports_overdue
+        };
+        let report = Box::pin(timeout(wait_max, session.report_losses(&session.meta)));
+        if is_overdue || !matches!(report.await, Ok(Ok(()))) {
+            tracing::debug!(file = %self.id(), "other nodes will hear later whether the file is whole again");
+            session.state.lock().are_reports_overdue = true;
+            session.report_soon();
+        }
+    }
+
     /// Fails if this descriptor only reads, and the file may lack another node's writes. It asks only if the open has said so.
     pub(super) async fn check_others_losses(&self) -> Result<()> {
         let (session, id) = (&self.0.watch.session, self.id());

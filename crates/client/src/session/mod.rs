@@ -133,8 +133,10 @@ struct State {
     /// Those about whose losses the service has yet to be asked, with their groups.
     undated: BTreeMap<FileId, Vec<GroupId>>,
     loss_reports: loss_reports::LossReports,
-    /// The files that need a [`protocol::namespace::ReportRewrite`].
-    rewritten: BTreeSet<FileId>,
+    /// The files that need a [`protocol::namespace::ReportReuse`].
+    reuses: BTreeSet<(FileId, protocol::namespace::Reuse)>,
+    /// Whether an `fsync` has waited in vain for those two kinds of report.
+    are_reports_overdue: bool,
     /// The truncates and changes of times that are under way, each with its bypass if the file has been open meanwhile.
     inode_changes: BTreeMap<(FileId, u64), Option<Bypass>>,
     /// What cancels each merge of mapped pages that may still land: see [`write_back`].
@@ -214,7 +216,8 @@ impl Session {
             spoilt: BTreeMap::new(),
             undated: BTreeMap::new(),
             loss_reports: BTreeMap::new(),
-            rewritten: BTreeSet::new(),
+            reuses: BTreeSet::new(),
+            are_reports_overdue: false,
             inode_changes: BTreeMap::new(),
             merges: BTreeMap::new(),
             is_ending: false,

@@ -46,6 +46,8 @@ pub(super) struct Standing {
     pub set_id: Mutex<SetIdBits>,
     /// Whether it was opened on a file that may lack writes, and has begun no change since.
     pub owes_rewrite_report: AtomicBool,
+    /// Whether it has been synced in that state.
+    pub has_synced_unchanged: AtomicBool,
 }
 
 impl Writer {

@@ -2,7 +2,10 @@
 //!
 //! So `sync new && mv new checkpoint` cannot destroy the last good checkpoint after the writer of `new` has died. A file is
 //! *doubted* once a lease lapses with a permit to buffer it, or its client [reports](ReportLosses) a loss. An `fsync` tells the service
-//! nothing, so a dead node's file is doubted even if all of it was synced. For that reason nothing else is refused.
+//! nothing, so a dead node's file is doubted even if all of it was synced. For that reason it can still be moved aside.
+//!
+//! An `fsync` through a descriptor that is open for writing must succeed, because a database syncs its journal before it plays that
+//! back. But a publisher would take that for proof, so the file may then get no new name at all.
 //!
 //! The doubt ends if the client comes back and has lost nothing. It also ends when a new writer has taken the file over and
 //! changes it, because that is how a restarted job or a database recovers. An open is not enough: some publishers open for writing
@@ -10,15 +13,33 @@
 
 use engine::{Error, Table, Tables};
 use protocol::FileId;
-use protocol::namespace::{LeaseId, ReportLosses};
+use protocol::namespace::{LeaseId, Refusal, ReportLosses, ReportReuse, Reuse};
+use serde::{Deserialize, Serialize};
 
-use super::{Stop, holds, permits, writers};
+use super::{Stop, holds, permits, require, writers};
 use crate::rollback::history;
 
-/// By file and lease: whether a new writer has taken the file over since.
-const BY_FILE: Table<(u64, u64), bool> = Table::new(211);
+/// By file and lease.
+const BY_FILE: Table<(u64, u64), Doubt> = Table::new(211);
 /// The same, by lease and file.
 const BY_LEASE: Table<(u64, u64), ()> = Table::new(212);
+
+/// What has happened to a file since a lease's writes to it may have been lost.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Doubt {
+    /// Whether a new writer has taken it over.
+    is_taken_over: bool,
+    /// See [`Reuse::Synced`].
+    is_synced: bool,
+}
+
+/// For a file that is to get a new name, and with that `replaces` another file or does not.
+pub fn check_publication(tables: &Tables, file: FileId, replaces: bool) -> Result<(), Stop> {
+    for row in tables.range(BY_FILE, (file.0, 0)..=(file.0, u64::MAX)) {
+        require(!replaces && !row?.1.is_synced, Refusal::MayLackWrites)?;
+    }
+    Ok(())
+}
 
 pub fn is_doubted(tables: &Tables, file: FileId) -> Result<bool, Error> {
     Ok(tables.range(BY_FILE, (file.0, 0)..=(file.0, u64::MAX)).next().transpose()?.is_some())
@@ -49,14 +70,20 @@ pub fn report(tables: &mut Tables, ReportLosses { lease, files }: ReportLosses) 
 
 /// For a file that a new writer has taken over.
 pub fn note_takeover(tables: &mut Tables, file: FileId) -> Result<(), Error> {
-    listed_under(tables, BY_FILE, file.0)?.into_iter().for_each(|lease| add(tables, file.0, lease, true));
-    Ok(())
+    amend(tables, file, |doubt| Doubt { is_taken_over: true, ..doubt })
+}
+
+pub fn note_reuse(tables: &mut Tables, ReportReuse(file, reuse): ReportReuse) -> Result<(), Error> {
+    match reuse {
+        Reuse::Synced => amend(tables, file, |doubt| Doubt { is_synced: true, ..doubt }),
+        Reuse::Changed => note_rewrite(tables, file),
+    }
 }
 
 /// For a file that a client has begun to change. A rank of the job that lost the writes ends no doubt by that.
 pub fn note_rewrite(tables: &mut Tables, file: FileId) -> Result<(), Error> {
     for lease in listed_under(tables, BY_FILE, file.0)? {
-        if tables.get(BY_FILE, &(file.0, lease))? == Some(true) {
+        if tables.get(BY_FILE, &(file.0, lease))?.is_some_and(|doubt| doubt.is_taken_over) {
             remove(tables, file.0, lease);
         }
     }
@@ -73,7 +100,7 @@ pub fn forget(tables: &mut Tables, file: FileId) -> Result<(), Error> {
 pub fn copy_all(tables: &mut Tables, original: FileId, copy: FileId) -> Result<(), Error> {
     listed_under(tables, BY_FILE, original.0)?
         .into_iter()
-        .for_each(|lease| add(tables, copy.0, lease, false));
+        .for_each(|lease| add(tables, copy.0, lease, Doubt::default()));
     Ok(())
 }
 
@@ -81,7 +108,7 @@ pub fn copy_all(tables: &mut Tables, original: FileId, copy: FileId) -> Result<(
 fn doubt(tables: &mut Tables, file: FileId, lease: LeaseId) -> Result<(), Error> {
     let is_awaited =
         permits::is_exclusive(tables, file)? && writers::has_other_live_writer(tables, file, lease)?;
-    add(tables, file.0, lease.0, is_awaited);
+    add(tables, file.0, lease.0, Doubt { is_taken_over: is_awaited, is_synced: false });
     Ok(())
 }
 
@@ -93,8 +120,17 @@ fn listed_under<V: serde::Serialize + serde::de::DeserializeOwned>(
     tables.range(table, (id, 0)..=(id, u64::MAX)).map(|row| Ok(row?.0.1)).collect()
 }
 
-fn add(tables: &mut Tables, file: u64, lease: u64, is_taken_over: bool) {
-    tables.put(BY_FILE, &(file, lease), &is_taken_over);
+fn amend(tables: &mut Tables, file: FileId, change: impl Fn(Doubt) -> Doubt) -> Result<(), Error> {
+    for (key, doubt) in
+        tables.range(BY_FILE, (file.0, 0)..=(file.0, u64::MAX)).collect::<Result<Vec<_>, _>>()?
+    {
+        tables.put(BY_FILE, &key, &change(doubt));
+    }
+    Ok(())
+}
+
+fn add(tables: &mut Tables, file: u64, lease: u64, doubt: Doubt) {
+    tables.put(BY_FILE, &(file, lease), &doubt);
     tables.put(BY_LEASE, &(lease, file), &());
 }
 

@@ -94,6 +94,7 @@ pub fn link(edit: &mut Edit, call: Link) -> Result<Inode, Stop> {
     require(kind != Kind::Directory, Refusal::LinkToDirectory)?;
     require(links > 0, Refusal::NotFound)?;
     require(links < MAX_LINKS, Refusal::TooManyLinks)?;
+    super::lost_buffers::check_publication(edit.tables, call.id, false)?;
 
     quota::check_link(edit, call.id, call.place.parent)?;
     edit.attach(&call.place, call.id, kind, None)?;

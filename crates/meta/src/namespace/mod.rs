@@ -224,7 +224,7 @@ enum Change {
     FenceEarlierRuns(FileId, takeovers::Actor),
     /// Stands for a move that [`taken_trees`] has refused, as `Raced` does for a late one.
     TakenOver,
-    ReportRewrite(protocol::namespace::ReportRewrite),
+    ReportReuse(protocol::namespace::ReportReuse),
     /// See [`empty_copies`].
     DeclareEmpty(FileId),
     PromiseOnce(promises::Proposal),
@@ -461,9 +461,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::LocksUnwanted(lease, files) => encode(unwanted_locks::note(edit.tables, lease, &files)),
         Change::LockPassedOn(file) => encode(unwanted_locks::forget(edit.tables, file).map_err(Stop::from)),
         Change::BeginLapse(lease) => encode(holds::begin_lapse(edit, lease)),
-        Change::ReportRewrite(call) => {
-            encode(lost_buffers::note_rewrite(edit.tables, call.0).map_err(Stop::from))
-        }
+        Change::ReportReuse(call) => encode(lost_buffers::note_reuse(edit.tables, call).map_err(Stop::from)),
         Change::ReportLosses(call) => encode(lost_buffers::report(edit.tables, call)),
         Change::FenceEarlierRuns(file, actor) => {
             encode(runs::begin(edit.tables, &actor, Some(file)).map_err(Stop::from))

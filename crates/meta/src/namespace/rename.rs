@@ -46,9 +46,9 @@ fn replace(edit: &mut Edit, call: &Rename, source: Child, target: Option<Child>)
             remove::require_empty_directory(edit.tables, target)?;
         } else {
             require(!target.is_directory(), Refusal::IsDirectory)?;
-            require_whole(edit, source)?;
         }
     }
+    lost_buffers::check_publication(edit.tables, source.id, target.is_some())?;
     quota::check_move(edit, source.id, (Some(from.parent), to.parent), target.map(|it| it.id))?;
     if let Some(target) = target {
         remove::take_name(edit, to, target)?;
@@ -64,18 +64,15 @@ fn exchange(edit: &mut Edit, call: &Rename, source: Child, target: Child) -> Res
     let Rename { from, to, .. } = call;
     may_move(edit, source, from, to)?;
     may_move(edit, target, to, from)?;
-    require_whole(edit, source).and(require_whole(edit, target))?;
+    for file in [source, target] {
+        lost_buffers::check_publication(edit.tables, file.id, true)?;
+    }
     quota::check_move(edit, source.id, (Some(from.parent), to.parent), Some(target.id))?;
     quota::check_move(edit, target.id, (Some(to.parent), from.parent), Some(source.id))?;
     edit.detach(from, source)?;
     edit.detach(to, target)?;
     arrive(edit, to, source, Some(target.cookie))?;
     arrive(edit, from, target, Some(source.cookie))
-}
-
-/// For a file that is to take another's place.
-fn require_whole(edit: &Edit, file: Child) -> Result<(), Stop> {
-    Ok(require(!lost_buffers::is_doubted(edit.tables, file.id)?, Refusal::MayLackWrites)?)
 }
 
 fn arrive(edit: &mut Edit, place: &Place, child: Child, freed: Option<Cookie>) -> Result<(), Stop> {

@@ -304,7 +304,7 @@ impl Service {
                     &self.leader.peek(|tables| lost_buffers::is_doubted(tables, call.0))?,
                 ));
             }
-            Request::ReportRewrite(call) => Change::ReportRewrite(call),
+            Request::ReportReuse(call) => Change::ReportReuse(call),
             Request::ReportLosses(call) => Change::ReportLosses(call),
             Request::AwaitNotices(call) => {
                 return Ok(wire::encode(&self.recalls.await_notices(call, &self.cluster).await?));

@@ -1,10 +1,10 @@
 //! What other nodes may do with a file whose buffered writes may have been lost.
 
-use client::namespace::{Access, Changes, LEASE_TIME, OpenOptions, ROOT, RenameMode, SetTime};
-use client::{Client, Handle, Options};
-use tokio::time::sleep;
+use client::namespace::{Access, Changes, LEASE_TIME, OpenOptions, ROOT, Refusal, RenameMode, SetTime};
+use client::{Client, Error, Handle, Options};
+use tokio::time::{Instant, sleep};
 
-use crate::site::{Site, await_leader, scenario, seconds};
+use crate::site::{Site, await_leader, scenario, scenario_without_relays, seconds};
 
 /// A buffering client, its descriptor on `new`, which is synced, and a client on another machine.
 async fn begin(site: &mut Site) -> (Client, Handle, Client) {
@@ -126,6 +126,53 @@ fn a_publisher_that_opens_the_file_for_writing_is_refused_until_it_writes_or_set
             }
         });
     }
+}
+
+#[test]
+fn a_file_that_was_synced_through_a_writable_descriptor_gets_no_free_name_either() {
+    scenario(async |site| {
+        let (_writer, file, other) = begin(site).await;
+        let script = site.client("c").await;
+        let publish = async {
+            let writable = other.open(file.id()).await.unwrap();
+            other.rename(ROOT, b"new", ROOT, b"aside", RenameMode::Replace).await.unwrap();
+            writable.sync().await.unwrap();
+            for client in [&script, &other] {
+                let renamed = client.rename(ROOT, b"aside", ROOT, b"free", RenameMode::Replace).await;
+                for outcome in [renamed, client.link(file.id(), ROOT, b"free").await.map(drop)] {
+                    assert!(matches!(outcome, Err(Error::Refused(Refusal::MayLackWrites))), "{outcome:?}");
+                }
+            }
+            write(&writable).await;
+            other.link(file.id(), ROOT, b"link").await.unwrap();
+            other.rename(ROOT, b"aside", ROOT, b"free", RenameMode::Replace).await.unwrap();
+        };
+        cut_off(site, ALL, write(&file), publish).await;
+    });
+}
+
+/// RN6.
+#[test]
+fn only_one_sync_of_a_rewritten_file_waits_for_a_silent_service_which_hears_of_it_later() {
+    scenario_without_relays(async |site| {
+        let (_writer, file, other) = begin(site).await;
+        let script = site.client("c").await;
+        let rewrite = async {
+            let writable = other.open(file.id()).await.unwrap();
+            let [machine, leader] = ["b", "m0"].map(|name| site.world.node(name));
+            site.world.cut(&machine, &leader);
+            write(&writable).await;
+            writable.sync().await.unwrap();
+            let began = Instant::now();
+            write(&writable).await;
+            writable.sync().await.unwrap();
+            assert!(began.elapsed() < seconds(1), "{:?}", began.elapsed());
+            site.world.mend(&machine, &leader);
+            sleep(LEASE_TIME * 2).await;
+            assert_eq!(can_sync_and_publish(&script).await, [true; 2]);
+        };
+        cut_off(site, ALL, write(&file), rewrite).await;
+    });
 }
 
 #[test]

@@ -52,7 +52,7 @@ pub use origin::{Author, CheckRun, JobRun, Origin, Point, Process, RunRank};
 pub use permission::{Access, Credentials, MAX_GROUPS, MODE_BITS, Protection, SET_ID_BITS};
 pub use permit::{
     AwaitNotices, AwaitRecall, DateLoss, Exchange, Grant, Intent, Notices, Permit, PermitId, ReportLosses,
-    ReportRewrite, Usage,
+    ReportReuse, Reuse, Usage,
 };
 pub use quota::{
     FREEING_TIME, GetHeadroom, GetQuotas, Headroom, Headrooms, Limits, ListQuotas, OwnQuotas, Quota,
@@ -172,7 +172,7 @@ crate::calls! {
         RegainLocks => Vec<FileId>,
         ReportLosses => Answer<()>,
         CheckRun => bool,
-        ReportRewrite => Answer<()>,
+        ReportReuse => Answer<()>,
         WitnessCut => (),
         FindUnwitnessedCut => Option<Generation>,
     }

@@ -80,7 +80,7 @@ impl Request {
             | Self::RegainLocks(_)
             | Self::RenewLease(_)
             | Self::ReportLosses(_)
-            | Self::ReportRewrite(_)
+            | Self::ReportReuse(_)
             | Self::ResumeWriting(_)
             | Self::Retake(_)
             | Self::Revoke(_)

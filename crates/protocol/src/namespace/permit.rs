@@ -137,7 +137,15 @@ pub struct ReportLosses {
     pub files: std::collections::BTreeSet<FileId>,
 }
 
-/// A client has begun to change a file that [may lack writes](super::Contents::may_lack_writes). If the file has been opened for
-/// writing since the loss, it is being written again, and may be published.
+/// What a client has done with a file that [may lack writes](super::Contents::may_lack_writes), after opening it for writing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReportRewrite(pub FileId);
+pub struct ReportReuse(pub FileId, pub Reuse);
+
+/// See [`ReportReuse`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Reuse {
+    /// It has synced the file and changed nothing. The program now takes it for whole, so the file may get no new name.
+    Synced,
+    /// It has begun a change. If the open came after the loss, the file is being written again, and may be published.
+    Changed,
+}

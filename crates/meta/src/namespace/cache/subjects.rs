@@ -94,7 +94,7 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         | Change::TakenOver
         | Change::BeginLapse(_)
         | Change::ReportLosses(_)
-        | Change::ReportRewrite(_)
+        | Change::ReportReuse(_)
         | Change::LocksUnwanted(..)
         | Change::LockPassedOn(_)
         | Change::SetQuota(_)
