@@ -18,6 +18,26 @@ fn as_root_a_publisher_that_only_opens_it_for_writing_is_refused_too() {
 }
 
 #[test]
+fn as_root_that_publisher_is_refused_a_free_name_too() {
+    play_up_to(1, "EX4_FREE_NAME");
+}
+
+#[test]
+fn as_root_saves_of_a_doubted_file_stop_waiting_for_a_silent_service() {
+    play_up_to(1, "RN6");
+}
+
+#[test]
+fn as_root_a_later_start_time_alone_ends_a_run_but_no_live_job() {
+    play_up_to(1, "RN2");
+}
+
+#[test]
+fn as_root_an_idle_sqlite_connection_outlives_a_lapse() {
+    play_up_to(1, "RQ12_IDLE");
+}
+
+#[test]
 fn as_root_an_old_job_is_refused_after_its_mount_is_restarted() {
     play_up_to(1, "RQ5");
 }

@@ -16,7 +16,7 @@ fn known_bug_di8_as_root_the_loser_of_a_directorys_rename_does_not_wait() {
 
 #[test]
 #[should_panic(expected = "RQ12: ")]
-fn known_bug_rq12_as_root_sqlite_is_not_killed_by_a_lapse() {
+fn known_bug_rq12_as_root_sqlite_is_not_killed_by_a_lapse_in_a_transaction() {
     play("RQ12");
 }
 
