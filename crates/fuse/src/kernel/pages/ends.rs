@@ -232,7 +232,7 @@ impl Files {
     ) -> Option<impl Future<Output = ()> + use<>> {
         let files = self.mappings.has(node).then(|| self.clone())?;
         if let Some(pages) = self.mappings.pages(node).filter(|_| changed.end == end) {
-            pages.state.lock().note_written(changed.clone());
+            pages.state.lock().note_written(changed.clone(), |it| it.forget(changed.clone()));
         }
         Some(async move {
             // The kernel's size must stand still between the pieces of an append.

@@ -280,10 +280,10 @@ impl State {
     }
 
     /// A read that is under way may have missed those stores at the servers, and would now miss them here too.
-    pub(super) fn note_written(&mut self, range: Range<u64>) {
+    pub(super) fn note_written(&mut self, range: Range<u64>, end_stores: impl FnOnce(&mut Unwritten)) {
         if !self.unwritten.pages_in(whole_pages(range.clone())).0.is_empty() {
             self.reads_by(u64::MAX, &range).for_each(|read| read.is_outdated = true);
-            self.unwritten.forget(range);
+            end_stores(&mut self.unwritten);
         }
     }
 

@@ -3,8 +3,9 @@
 //! The kernel counts such a page as clean, and may drop it at any time. If the next fault gave the servers' bytes, a program's
 //! memory would go back under it. SQLite never calls `msync` on its index, and would then overwrite its own commits.
 //!
-//! So the mount lays those stores over the page whenever it is read in, and writes them with the page's next write-back or the
-//! file's next `fsync`. If they cannot be kept, or somebody else may have written the same bytes, the page is *lost*: it gives `SIGBUS`.
+//! So the mount lays those stores over the page whenever it is read in, and writes them at the file's next `fsync`. A page's own
+//! write-back leaves them out, because another node's write to those bytes may be what has set it off.
+//! If they cannot be kept, or somebody else may have written the same bytes, the page is *lost*: it gives `SIGBUS`.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,7 +53,8 @@ struct Page {
 
 #[derive(Clone, Copy)]
 struct Store {
-    old: u8,
+    /// What the servers have unless the store has landed. Unknown once an earlier store may have.
+    old: Option<u8>,
     new: u8,
 }
 
@@ -92,7 +94,7 @@ impl Unwritten {
             page.since.lock_turns.extend(&since.lock_turns);
             for ((store, &new), &old) in page.stores.iter_mut().zip(bytes).zip(twin.unwrap_or(bytes)) {
                 if new != old || twin.is_none() {
-                    store.get_or_insert(Store { old, new }).new = new;
+                    *store = Some(Store { old: (store.is_none() && twin.is_some()).then_some(old), new });
                 }
             }
         }
@@ -107,8 +109,24 @@ impl Unwritten {
     /// For bytes that have been written since, or cut off.
     pub(super) fn forget(&mut self, range: Range<u64>) {
         self.stores_in(range.clone()).for_each(|(_, store)| *store = None);
+        self.drop_empty_pages(range);
+    }
+
+    fn drop_empty_pages(&mut self, range: Range<u64>) {
         let is_empty = |_: &u64, page: &mut Page| page.stores.iter().all(Option::is_none);
         self.pages.extract_if(whole_pages(range), is_empty).for_each(drop);
+    }
+
+    /// For a write-back that has written the bytes that differ from their twin, and has ended by `now`. Its records may repeat
+    /// the bytes between those, which replaces no store.
+    pub(super) fn note_written_back(&mut self, offset: u64, pages: &[u8], twin: &[u8], now: Moment) {
+        let range = offset..offset + pages.len() as u64;
+        let is_written = |at: u64| pages[(at - offset) as usize] != twin[(at - offset) as usize];
+        self.stores_in(range.clone()).filter(|&(at, _)| is_written(at)).for_each(|(_, store)| *store = None);
+        self.drop_empty_pages(range.clone());
+        for (_, page) in self.pages.range_mut(whole_pages(range)) {
+            page.since.moment = page.since.moment.until(now);
+        }
     }
 
     /// For a truncate, which also ends the loss of the pages that it cuts off.
@@ -141,10 +159,10 @@ impl Unwritten {
         for (at, store) in self.stores_in(offset..offset + bytes.len() as u64) {
             let Some(store) = store else { continue };
             let found = std::mem::replace(&mut bytes[(at - offset) as usize], store.new);
-            if found != store.old && found != store.new {
+            if store.old.is_some_and(|old| found != old) && found != store.new {
                 overwritten.add(whole_pages(at..at + 1));
             }
-            store.old = found;
+            store.old = Some(found);
         }
         overwritten.iter().for_each(|run| self.lose(run, OVERWRITTEN));
     }
@@ -227,6 +245,21 @@ mod tests {
         unwritten.keep(0, b"abYd", Some(b"aXYd"), Since::default(), FULL);
         unwritten.mark_in(0, b"abYd", &mut twin);
         assert_eq!(twin, [b'a', !b'b', !b'Y', b'd']);
+    }
+
+    /// FB8.
+    #[test]
+    fn a_value_that_an_earlier_failure_has_landed_is_no_other_nodes() {
+        let mut unwritten = with_stores();
+        unwritten.keep(0, b"aZZd", Some(b"aXYd"), Since::default(), FULL);
+        assert_eq!(fault(&mut unwritten, *b"aXcd"), Some(*b"aZZd"));
+    }
+
+    #[test]
+    fn a_write_back_ends_only_the_stores_that_it_has_replaced() {
+        let mut unwritten = with_stores();
+        unwritten.note_written_back(0, b"aXZD", b"aXYd", Moment::default());
+        assert_eq!((fault(&mut unwritten, *b"abZD"), unwritten.check()), (Some(*b"aXZD"), Err(FULL)));
     }
 
     #[test]

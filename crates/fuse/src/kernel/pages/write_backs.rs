@@ -63,16 +63,27 @@ impl Mappings {
         let state = self.write_backs(file.node()).unwrap_or_default();
         let (turn, others) = (state.turn.read().await, handles(&storers()));
         let written = match self.has_twins {
-            true => self.write_differences(file, &others, offset, pages).await,
+            true => self.write_differences(file, &others, offset, pages.clone()).await.map(Some),
             false => {
-                file.handle.write_back_beside(&others, offset, &pages, None).await.map_err(Failure::from)
+                let written = file.handle.write_back_beside(&others, offset, &pages, None).await;
+                written.map(|()| None).map_err(Failure::from)
             }
         };
-        if written.is_err() {
+        let twin = match written {
+            Ok(twin) => twin,
             // It may be this write that has found out.
-            return self.admit_write_back(file.node(), storers(), &range).await.and(written);
+            Err(failure) => {
+                return self.admit_write_back(file.node(), storers(), &range).await.and(Err(failure));
+            }
+        };
+        if let Some(cached) = self.pages(file.node()) {
+            let now = file.handle.moment();
+            cached.state.lock().note_written(range.clone(), |unwritten| match &twin {
+                Some(twin) => unwritten.note_written_back(offset, &pages, twin, now),
+                None => unwritten.forget(range.clone()),
+            });
         }
-        self.pages(file.node()).inspect(|pages| pages.state.lock().note_written(range.clone()));
+        drop((twin, pages));
         drop((turn, others));
         let mut evictions = state.evictions.subscribe();
         tokio::select! {
@@ -169,7 +180,7 @@ impl Mappings {
                 let mut twin = bytes.clone();
                 pages.state.lock().unwritten.mark_in(offset, &bytes, &mut twin);
                 file.handle.write_back_beside(&handles(&storers()), offset, &bytes, Some(&twin)).await?;
-                pages.state.lock().note_written(range.clone());
+                pages.state.lock().note_written(range.clone(), |it| it.forget(range.clone()));
                 state.note_untold(range);
             }
         }
@@ -226,18 +237,19 @@ impl Mappings {
         Ok(())
     }
 
+    /// Returns the twin that the pages had.
     async fn write_differences(
         &self,
         file: &OpenFile,
         others: &[Handle],
         offset: u64,
         pages: Bytes,
-    ) -> Result<()> {
+    ) -> Result<Vec<u8>> {
         let asked = pages.clone();
-        let mut twin = self.with_twins(file.node(), move |twins, _| twins.of(offset, &asked)).await?;
-        self.pages(file.node()).inspect(|it| it.state.lock().unwritten.mark_in(offset, &pages, &mut twin));
+        let twin = self.with_twins(file.node(), move |twins, _| twins.of(offset, &asked)).await?;
         file.handle.write_back_beside(others, offset, &pages, Some(&twin)).await?;
-        self.with_twins(file.node(), move |twins, home| twins.set(home, offset, &pages)).await
+        self.with_twins(file.node(), move |twins, home| twins.set(home, offset, &pages)).await?;
+        Ok(twin)
     }
 
     /// For pages that the kernel is about to be given. It fills them up to `length` with zeros.
