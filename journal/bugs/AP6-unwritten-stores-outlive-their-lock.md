@@ -24,4 +24,4 @@ To repeat them at the unlock would make each of SQLite's unlocks wait on a full 
 
 ## Cost
 
-Any exclusive lock on the file that this node gives up counts, even another program's or one on other bytes.
+Any exclusive lock on the file that this node had at the failure counts, even another program's or one on other bytes.

@@ -35,10 +35,11 @@ pub struct Holdings {
     leaving: VecDeque<(u64, Lock)>,
     /// Whether a task is seeing to them.
     is_leaving_attended: bool,
-    pub(super) turn: LockTurn,
+    /// Those that have been asked for.
+    turns: BTreeMap<LockOwner, LockTurn>,
 }
 
-/// Lasts until a program on this client gives up an exclusive lock on one file. No two are equal.
+/// Lasts until one owner gives up an exclusive lock on one file. No two are equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LockTurn(u64);
 
@@ -73,6 +74,13 @@ impl Holdings {
     /// The user and the descriptor of each lock that may guard other files.
     pub fn guarding_locks(&self) -> impl Iterator<Item = (&Lock, Descriptor)> {
         self.held.iter().filter(|(lock, _)| lock.guards_others()).map(|(lock, through)| (lock, *through))
+    }
+
+    /// The turns of those locks, or of some users' among them.
+    pub fn turns(&mut self, is_user: impl Fn(u32) -> bool) -> Vec<LockTurn> {
+        let owners =
+            Vec::from_iter(self.guarding_locks().filter(|it| is_user(it.0.uid)).map(|it| it.0.owner));
+        owners.into_iter().map(|owner| *self.turns.entry(owner).or_default()).collect()
     }
 
     /// Lists the locks that were taken through a descriptor as closing. Returns whether there are any.
@@ -187,9 +195,7 @@ impl Holdings {
     /// Returns whether there were any.
     fn give_up(&mut self, locks: Vec<Lock>) -> bool {
         let (any, changes) = (!locks.is_empty(), self.changes.begun());
-        if locks.iter().any(Lock::guards_others) {
-            self.turn = LockTurn::default();
-        }
+        locks.iter().filter(|lock| lock.guards_others()).for_each(|lock| _ = self.turns.remove(&lock.owner));
         if self.must_wait() {
             self.leaving.extend(locks.into_iter().map(|lock| (changes, Lock { owner: LEAVING, ..lock })));
         }

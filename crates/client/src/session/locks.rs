@@ -66,13 +66,11 @@ impl Handle {
 
     /// The turns of this client's exclusive locks that may guard the file: anyone's on it, and these users' on any file.
     pub fn lock_turns(&self, is_user: impl Fn(u32) -> bool) -> BTreeSet<LockTurn> {
-        let state = self.0.watch.session.state.lock();
-        let turn = |file: FileId| {
-            let holdings = &state.files.get(&file)?.holdings;
-            let guards = holdings.guarding_locks().any(|(lock, _)| file == self.id() || is_user(lock.uid));
-            guards.then_some(holdings.turn)
+        let State { evictions, files, .. } = &mut *self.0.watch.session.state.lock();
+        let turns = |file: FileId| {
+            Some(files.get_mut(&file)?.holdings.turns(|user| file == self.id() || is_user(user)))
         };
-        state.evictions.locked().filter_map(turn).collect()
+        evictions.locked().filter_map(turns).flatten().collect()
     }
 
     /// Like [`Self::unlock`], for a close, which waits for the buffer by itself.

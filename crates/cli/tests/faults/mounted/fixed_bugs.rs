@@ -323,6 +323,11 @@ fn as_root_unwritten_stores_do_not_outlive_the_lock_of_a_lock_file() {
 }
 
 #[test]
+fn as_root_a_neighbours_later_unlock_fails_no_repeated_msync() {
+    play_up_to(1, "FB10");
+}
+
+#[test]
 fn as_root_an_eviction_carries_no_unwritten_store_over_the_write_that_caused_it() {
     play_up_to(1, "FB9");
 }
