@@ -6,6 +6,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 from cluster import Cluster
+from jobs import Job
+from verdict import CONTROL
 
 SIZE = 8192
 
@@ -21,6 +23,18 @@ def succeeds(call: Callable[[], object]) -> bool:
 def open_and_map(file: Path) -> tuple[int, mmap.mmap]:
     fd = os.open(file, os.O_RDWR)
     return fd, mmap.mmap(fd, 0)
+
+
+def go_in_outage(cluster: Cluster, jobs: list[Job], have_failed: int) -> None:
+    """Starts the jobs with too few servers, which come back once each has written a byte to that pipe. A control loses none."""
+    silent = [] if CONTROL else cluster.voters_last(cluster.servers)[:-2]
+    cluster.kill(*silent)
+    for job in jobs:
+        job.go()
+    for _ in jobs:
+        os.read(have_failed, 1)
+    cluster.start(*silent)
+    cluster.wait_until_healthy()
 
 
 class Stage:

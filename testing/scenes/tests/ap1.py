@@ -10,12 +10,12 @@ from contextlib import suppress
 from functools import partial
 
 from cluster import Cluster
+from failed_msyncs import go_in_outage
 from jobs import Job
-from verdict import CONTROL, conclude
+from verdict import conclude
 
 cluster = Cluster(4).launch()
 point = cluster.mount("mount", deadline=3)
-silent = cluster.voters_last(cluster.servers)[:-2]
 
 
 def store(number: int) -> tuple[int, mmap.mmap]:
@@ -42,15 +42,7 @@ def start_over(opened: tuple[int, mmap.mmap]) -> str:
 
 (have_failed, failed), (healthy, is_healthy) = os.pipe(), os.pipe()
 jobs = [Job(start_over, partial(store, number)) for number in range(8)]
-if not CONTROL:
-    cluster.kill(*silent)
-for job in jobs:
-    job.go()
-for job in jobs:
-    os.read(have_failed, 1)
-if not CONTROL:
-    cluster.start(*silent)
-    cluster.wait_until_healthy()
+go_in_outage(cluster, jobs, have_failed)
 os.write(is_healthy, b"." * len(jobs))
 outcomes = [job.outcome() for job in jobs]
 conclude(set(outcomes) != {"saved"}, f"after the truncate: {outcomes}")

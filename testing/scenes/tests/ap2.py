@@ -12,13 +12,13 @@ from functools import partial
 from pathlib import Path
 
 from cluster import Cluster
+from failed_msyncs import go_in_outage
 from jobs import Job, read, save
-from verdict import CONTROL, conclude
+from verdict import conclude
 
 NEW = bytes(100) + b"n" * 8092
 cluster = Cluster(4).launch()
 here, there = cluster.mount("here", deadline=3), cluster.mount("there")
-silent = cluster.voters_last(cluster.servers)[:-2]
 
 
 def store(name: str) -> mmap.mmap:
@@ -57,15 +57,7 @@ def sync(name: str) -> None:
 names = ["emptied here", "rewritten there", "overwritten here", "overwritten there"]
 have_failed, failed = os.pipe()
 jobs = [Job(fail, partial(store, name)) for name in names]
-if not CONTROL:
-    cluster.kill(*silent)
-for job in jobs:
-    job.go()
-for job in jobs:
-    os.read(have_failed, 1)
-if not CONTROL:
-    cluster.start(*silent)
-    cluster.wait_until_healthy()
+go_in_outage(cluster, jobs, have_failed)
 assert [Job(empty_here).outcome(), Job(rewrite_there).outcome()] == [None, None]
 assert [Job(partial(overwrite, file)).outcome() for file in (here / names[2], there / names[3])] == [None, None]
 assert read(there / names[1], 8192) == NEW
