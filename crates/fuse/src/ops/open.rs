@@ -222,7 +222,10 @@ async fn until_exit_is_stuck(caller: &Caller, handle: &Handle) {
     while handle.stalled_for() < EXIT_STALL_MAX || is_exiting().await != Some(true) {
         tokio::time::sleep(EXIT_STALL_MAX / 20).await;
     }
-    handle.leave_buffered_writes(EXIT_STALL_MAX).await;
+    // A program that has ended by itself will not be run again, so none of its writes may be given up.
+    let was_killed =
+        blocking_pool::run(caller.uid, JOB_TIMEOUT, move || thread.was_killed()).await == Some(true);
+    handle.leave_buffered_writes(if was_killed { EXIT_STALL_MAX } else { Duration::MAX }).await;
     tracing::warn!(file = %handle.id(), "a process exits before its buffered writes are on disk");
 }
 

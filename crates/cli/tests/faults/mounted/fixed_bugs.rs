@@ -323,6 +323,11 @@ fn as_root_unwritten_stores_do_not_outlive_the_lock_of_a_lock_file() {
 }
 
 #[test]
+fn as_root_a_disjoint_writer_that_exits_during_a_stall_loses_nothing() {
+    play_up_to(1, "FB11");
+}
+
+#[test]
 fn as_root_a_neighbours_later_unlock_fails_no_repeated_msync() {
     play_up_to(1, "FB10");
 }
