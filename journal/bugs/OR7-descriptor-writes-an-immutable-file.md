@@ -16,7 +16,7 @@ Writers that resumed in a new era were checked only for set-id bits.
 
 They are fenced for the immutable flag too.
 
-That happens when their mount first reaches the restored service, and the seconds before that are [OR17](OR17-immutable-file-is-written-just-after-a-restore.md).
+That happens when their mount first reaches the restored service, and its writes wait for that since [OR17](OR17-immutable-file-is-written-just-after-a-restore.md).
 
 ## Test
 

@@ -95,7 +95,7 @@ pub(crate) trait Guard: Send + Sync {
     /// Asked at the start of a call that changes the file. `None` if the call is under no lock.
     fn begin_change(&self) -> Result<Option<Change>>;
 
-    /// Asked before each attempt to write a file that has been fenced, and so has this token.
+    /// Asked before each attempt to write a file that has been fenced, and so has this token, or any file after a restore.
     fn admit_token(&self, token: FencingToken) -> BoxFuture<'_, Result<()>>;
 
     /// Asked at the end of a read.
@@ -333,8 +333,9 @@ impl File {
     async fn admit_token(&self, named: Option<FencingToken>) -> Result<FencingToken> {
         let known = self.token();
         let token = known.max(named.unwrap_or_default());
+        let may_be_fenced = token > FencingToken::default() || self.servers().era() > Era::default();
         match &self.guard {
-            Some(guard) if token > FencingToken::default() => guard.admit_token(token).await?,
+            Some(guard) if may_be_fenced => guard.admit_token(token).await?,
             // Only its mount can tell whether a guest has been fenced.
             None if token > known && self.servers().cap_cache().is_some() => return Err(Error::Denied),
             _ => {}

@@ -117,8 +117,10 @@ impl Handle {
         }
         // The token and the generation are read after this, so that they are no older than its announcement.
         let (width, cut) = file.announced_width();
-        let token = file.token();
+        let (token, era) = (file.token(), file.era()?);
         if right == Right::Write {
+            // Until then a restore may have fenced the writer unawares.
+            (watch.session.state.lock().stood_at.0 >= era.base()).then_some(())?;
             watch.check_token(token).ok()?;
             watch.run.get().is_none_or(|run| run.is_allowed(token)).then_some(())?;
         }
@@ -144,7 +146,7 @@ impl Handle {
         let claim = credential.claim()?;
         let capability = Capability { signature: key.mac(Terms::CONTEXT, &terms.for_guest(claim)), terms };
         let deadline = client.servers().options().deadline;
-        Some(Pass { credential, capability, after, era: file.era()?, deadline })
+        Some(Pass { credential, capability, after, era, deadline })
     }
 
     /// Whether sequential reads would be fetched ahead in large blocks, even if all the file's descriptors made some.

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use protocol::FileId;
+use protocol::history::Era;
 use protocol::namespace::{
     BeginLease, CloseAndReport, Declare, EndLease, LeaseError, LeaseId, RenewLease, Retake, Term,
 };
+use protocol::{FencingToken, FileId};
 use tokio::time::{sleep, timeout};
 
 use super::{Moment, Session, State};
@@ -107,6 +108,7 @@ impl Session {
         self.note_regained(state, regained);
         self.end_gap(state);
         state.lease = Some(lease);
+        self.note_stood(state, lease, FencingToken(Era::of_counter(lease.0).base()));
         self.note_vouched(state, lease, sent);
         Ok(())
     }

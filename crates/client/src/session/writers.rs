@@ -87,8 +87,10 @@ impl Session {
         }
     }
 
-    /// Waits until a lease of this client is known to have stood since `token` was given out.
+    /// Waits until a lease of this client is known to have stood since `token` was given out, and since the last restore that
+    /// the storage servers have shown. A restore can fence a writer too, by making its file immutable or set-id again.
     pub(super) async fn outlast_token(&self, token: FencingToken) {
+        let token = token.max(FencingToken(self.servers.era().base()));
         self.until(|state| {
             if state.stood_at >= token {
                 return Some(());
