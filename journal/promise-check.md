@@ -223,7 +223,7 @@ Five failed. None read wrong bytes. Three were repeated on an idle machine: `fai
 
 | run | what broke |
 |---|---|
-| `quotas` | P91: 13 writes passed for up to 12.1 s after the limit was reached, against 10. Their mount had just been frozen for 19 s. |
+| `quotas` | P91: 13 writes passed for up to 12.1 s after the limit was reached, against 10. Their mount had just been frozen for 19 s. Since traced and fixed: [QF1](bugs/QF1-old-figure-of-a-quota-admits-writes.md). |
 | `failed` | At a deadline of 3 s, one write gave `EIO` with no cause that the judge accepts, and so did a listing after the faults had ended. |
 | `names` | P19: six killed processes took up to 13.4 s to die, the first shown in the kernel's lock for renames. That looks like [D17](bugs/D17-unkillable-waits.md). |
 | `all` | P20: one client died in an append just as its mount was killed. |

@@ -281,6 +281,29 @@ fn small_files_in_a_row_are_stopped_too() {
 }
 
 #[test]
+fn a_writer_that_was_idle_or_cut_off_gets_no_room_that_others_have_used_meanwhile() {
+    for is_cut_off in [false, true] {
+        scenario(async |site| {
+            let ((client, _), other) = (limited(site, 1000, 0).await, site.client("b").await);
+            let file = create(&client, "d/f").await.unwrap();
+            assert_eq!(write(&file, 0..1).await, 1);
+            sleep(seconds(10)).await;
+            assert_eq!(write(&file, 1..2).await, 1);
+            sleep(seconds(2)).await;
+            let [node, leader] = ["a", "m0"].map(|name| site.world.node(name));
+            if is_cut_off {
+                site.world.cut(&node, &leader);
+            }
+            assert_eq!(write_file(&other, "d/other", 1000).await, 998);
+            sleep(seconds(20)).await;
+            site.world.mend(&node, &leader);
+            sleep(seconds(10)).await;
+            assert_eq!(write(&file, 2..20).await, 0);
+        });
+    }
+}
+
+#[test]
 fn an_open_file_follows_a_new_quota_a_move_and_a_lift() {
     scenario(async |site| {
         let (admin, d) = limited(site, 5, 0).await;

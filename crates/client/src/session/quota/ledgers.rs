@@ -17,6 +17,9 @@ use tokio::time::Instant;
 const URGENT_PART: u64 = 16;
 /// A ledger outlives its last file by this long, because the reply to an open may be older than that file's measurement.
 const LEDGER_LIFETIME: Duration = Duration::from_secs(10);
+/// A figure admits writes for this long, because other nodes may have used the room since. A steady writer gets new figures
+/// sooner, so only a client that was idle, paused or cut off has to ask first.
+const FIGURE_LIFETIME: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Ledgers {
@@ -51,6 +54,8 @@ struct Ledger {
     urgent_from: u64,
     figure: Headroom,
     heard: Instant,
+    /// Whether the figure took longer than its lifetime to come, as when this client was paused meanwhile.
+    is_late: bool,
     /// Whether the service has failed to give an exact figure in time, and has given none since.
     is_unanswered: bool,
 }
@@ -59,15 +64,28 @@ struct Ledger {
 pub struct Inquiry {
     pub files: Vec<FileId>,
     is_exact: bool,
+    began: Instant,
     serial: u64,
     /// Without the writes in flight, which the figures may lack.
     counted: BTreeMap<Account, u64>,
 }
 
+impl Inquiry {
+    /// An exact inquiry has a shorter limit of its own, which does not count the draining of buffers.
+    fn is_late(&self) -> bool {
+        !self.is_exact && self.began.elapsed() >= FIGURE_LIFETIME
+    }
+}
+
 impl Ledger {
     fn has_room_for(&self, bytes: u64) -> bool {
-        bytes
-            <= if self.is_unanswered { self.figure.bytes } else { self.allowed.saturating_sub(self.counted) }
+        let is_stale = self.is_late || self.heard.elapsed() >= FIGURE_LIFETIME;
+        let room = match (self.is_unanswered, is_stale) {
+            (true, _) => self.figure.bytes,
+            (false, true) => 0,
+            (false, false) => self.allowed.saturating_sub(self.counted),
+        };
+        bytes <= room
     }
 }
 
@@ -192,7 +210,7 @@ impl Ledgers {
         for &id in inquiry.files.iter().filter(|_| reply.revision >= self.revision) {
             let Some(mut file) = self.files.remove(&id) else { continue };
             file.accounts = accounts_in(reply, id);
-            file.due.take_if(|&mut serial| serial <= inquiry.serial);
+            file.due.take_if(|&mut serial| serial <= inquiry.serial && !inquiry.is_late());
             if !file.accounts.is_empty() && (!file.is_closed || file.is_due()) {
                 self.files.insert(id, file);
             }
@@ -229,6 +247,7 @@ impl Ledgers {
         Inquiry {
             files: self.files.iter().filter(|&(&id, file)| is_wanted(id, file)).map(|(&id, _)| id).collect(),
             is_exact,
+            began: Instant::now(),
             serial: self.serial,
             counted,
         }
@@ -236,6 +255,7 @@ impl Ledgers {
 
     fn learn(&mut self, reply: &Headrooms, inquiry: Option<&Inquiry>) {
         let is_exact = inquiry.is_some_and(|it| it.is_exact) || sabotaged(Sabotage::HeadroomAfreshAtOpen);
+        let is_late = inquiry.is_some_and(Inquiry::is_late);
         for (&account, &figure) in &reply.accounts {
             let (heard, never) = (Instant::now(), u64::MAX);
             let new = Ledger {
@@ -244,6 +264,7 @@ impl Ledgers {
                 urgent_from: never,
                 figure,
                 heard,
+                is_late,
                 is_unanswered: false,
             };
             let ledger = self.ledgers.entry(account).or_insert(new);
@@ -254,8 +275,8 @@ impl Ledgers {
             ledger.allowed = if is_exact { allowed } else { allowed.min(ledger.allowed) };
             ledger.urgent_from =
                 if inquiry.is_some() { urgent_from } else { urgent_from.min(ledger.urgent_from) };
-            ledger.is_unanswered &= inquiry.is_none();
-            (ledger.figure, ledger.heard) = (figure, heard);
+            ledger.is_unanswered &= inquiry.is_none() || is_late;
+            (ledger.figure, ledger.heard, ledger.is_late) = (figure, heard, is_late);
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Admits writes under the limits on bytes, which the service cannot do because writes never reach it.
 //!
 //! A write is admitted before any of its bytes are buffered or sent, and nothing refuses it afterwards. It waits for the service
-//! only if a [ledger](ledgers) has run out, and then not for long. While files under a limit are being written, a background task
-//! has them measured, so that other nodes' figures fall too.
+//! only if a [ledger](ledgers) has run out or is stale, and then not for long. While files under a limit are being written, a background
+//! task has them measured, so that other nodes' figures fall too.
 
 mod ledgers;
 
