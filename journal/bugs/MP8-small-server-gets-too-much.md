@@ -1,6 +1,6 @@
 # MP8. A small new server can be given more than it can hold
 
-Status: open
+Status: fixed
 
 Found by independent testing of rebalancing, by a model, at 55c2ae1.
 
@@ -16,8 +16,19 @@ The service knows only each server's total, and takes a seat's size for the mean
 
 Adding up the moves that start together, as a drain does. Two runs of four still failed, against two of three before. A failed run showed that the server had been sent just one seat, so it was taken out.
 
-What is left to try is to give such a seat back to its former member, as a cancelled drain does.
+## Fix
+
+A taker knows a seat's true size once it has caught up. If it then has no room for all that it lacks, the seat of which it lacks most goes back to its former member, as in a cancelled drain (`returns::overflows`). The former's fragments have never left its disk.
+A seat goes back only to a server with more room, so it cannot pass to and fro. The plan would make the same move again, so for an hour the taker gets only seats whose members must leave altogether.
+
+To report each shard's size would avoid the move in the first place. But no shard counts its bytes, so every stored one would have had to be measured, and a seat can still grow while it moves.
 
 ## Test
 
-[`mp8.py`](../../testing/scenes/tests/mp8.py), played by `known_bug_mp8_as_root_a_small_new_server_gets_no_more_than_it_can_hold`. About every second play shows it.
+`a_new_server_gives_back_the_seats_that_it_cannot_hold_and_is_not_sent_them_again`, and `as_root_a_small_new_server_keeps_no_more_than_it_can_hold`, which plays [`mp8.py`](../../testing/scenes/tests/mp8.py).
+That scene showed the bug in about every second play, because two small servers often got only empty groups. With six, and less room on each, it showed it in four plays of four.
+
+## Cost
+
+The taker may be left with fewer seats than it could hold. It tries again each hour, and under each new leader, and the cluster is degraded for some seconds then.
+The seat stays where it is if its former is down, is being drained, has under a twentieth of its disk free, or is one of several.

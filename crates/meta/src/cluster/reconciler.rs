@@ -30,6 +30,8 @@ use crate::cluster::snapshot::ClusterSnapshot;
 
 /// Servers tend to be started in batches. Placing them together moves less data than placing each.
 const ARRIVAL_PAUSE: Duration = Duration::from_secs(3);
+/// A server that has had to give a seat back gets none to even out the load for this long, because the plan would send it the same.
+const OVERFLOW_PAUSE: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub struct Reconciler {
@@ -41,6 +43,8 @@ pub struct Reconciler {
     pub paused_rebuilds: BTreeSet<(GroupId, Seat)>,
     /// When a reader last said that it was blocked in each group.
     blocked: BTreeMap<GroupId, Instant>,
+    /// When each server last had [more seats than it can hold](returns::overflows).
+    overflowed: BTreeMap<ServerId, Instant>,
     /// The groups that can do without the shards of servers that they no longer name.
     self_sufficient: BTreeSet<At>,
     /// The shards that are kept all the same, because their servers may get their seats back.
@@ -69,6 +73,9 @@ impl Reconciler {
     /// What should be proposed now. At most one amendment names each group.
     pub fn decide(&mut self, survey: &ClusterSnapshot) -> Vec<Command> {
         self.blocked.retain(|_, &mut when| survey.now - when <= survey.tuning.short_grace());
+        let overflows = returns::overflows(survey);
+        self.overflowed.retain(|_, &mut when| survey.now - when <= OVERFLOW_PAUSE);
+        self.overflowed.extend(overflows.iter().map(|&(taker, _)| (taker, survey.now)));
         let mut amendments = BTreeMap::new();
         let mut commands = Vec::from_iter(restore::confirmations(survey));
 
@@ -84,7 +91,8 @@ impl Reconciler {
         );
         let returning = returns::pending(survey);
         self.paused_rebuilds = returns::needless_rebuilds(survey, &returning);
-        let steady = returning.iter().filter(|step| survey.is_steady(step.to, ARRIVAL_PAUSE));
+        let ways_back = returning.iter().chain(overflows.iter().map(|(_, step)| step));
+        let steady = ways_back.filter(|step| survey.is_steady(step.to, ARRIVAL_PAUSE));
         amendments
             .extend(steady.filter_map(|&step| returns::give_back(survey, step)).map(|it| (it.at.group, it)));
         let Replacements { filled, unfilled } = self.replacements(survey);
@@ -146,16 +154,22 @@ impl Reconciler {
         }
         let is_worth_making = |step: &&Move| {
             let group = &survey.roster.groups[step.group];
-            self.must_leave(group.member(step.seat).server)
+            let leaver = group.member(step.seat).server;
+            let has_room =
+                || self.must_leave(leaver) || survey.has_room_for(step.to, survey.seat_bytes(group));
+            self.appetite(leaver) == Some(Appetite::Nothing)
                 || self.planned_returns.contains(step)
-                || survey.has_room_for(step.to, survey.seat_bytes(group))
+                || !self.overflowed.contains_key(&step.to) && has_room()
         };
         self.plan.2.iter().filter(is_worth_making).copied().collect()
     }
 
     fn must_leave(&self, server: ServerId) -> bool {
-        let site = self.plan.1.iter().find(|site| site.id == server);
-        site.is_some_and(|site| matches!(site.appetite, Appetite::Shedding | Appetite::Nothing))
+        matches!(self.appetite(server), Some(Appetite::Shedding | Appetite::Nothing))
+    }
+
+    fn appetite(&self, server: ServerId) -> Option<Appetite> {
+        Some(self.plan.1.iter().find(|site| site.id == server)?.appetite)
     }
 
     /// The first planned move of each group that is fit for it.

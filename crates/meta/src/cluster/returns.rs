@@ -1,5 +1,5 @@
 //! A server that was replaced while it was down gets its own seats back, so that it need heal only what it has missed. So does
-//! one whose drain is cancelled, because its successors may have no room to finish.
+//! one whose drain is cancelled, because its successors may have no room to finish, and one whose successor [has none](overflows).
 //!
 //! It takes each as any replacement does: blank and fenced, with the present member as its former. Its earlier shard has no
 //! say in anything. That only supplies fragments, which never change.
@@ -60,21 +60,47 @@ pub fn forget(tables: &mut Tables, server: ServerId) -> Result<(), Error> {
 
 /// The seats whose owners are back with their shards, and are fit to have them.
 pub fn pending(survey: &ClusterSnapshot) -> Vec<Move> {
-    let roster = &survey.roster;
-    let step = |(&(id, to), &seat): (&(GroupId, ServerId), &Seat)| {
-        let (space, server) = (survey.live(to)?.report.space, roster.servers.get(&to)?);
-        let index = roster.groups.binary_search_by_key(&id, |group| group.id).ok()?;
-        let group = &roster.groups[index];
-        let is_sound = server.duty == AdminState::Serve && !survey.is_failing(to) && !survey.is_stand_in(to);
-        let fits = group.seat_of(to).is_none()
-            && !survey.clashes(group, seat, server)
-            && space.has_room_to_rebuild(0);
-        (is_sound && fits && survey.has_leftovers(to, group)).then_some(Move { group: index, seat, to })
-    };
-    roster.lost_seats.iter().filter_map(step).collect()
+    survey.roster.lost_seats.iter().filter_map(|(&(id, to), &seat)| way_back(survey, id, seat, to)).collect()
 }
 
-/// The change for a [`pending`] seat, if its group is ready. Every member must be, because the owner begins blank.
+/// For each server that has been given more than it can hold: the seat of which it lacks most, if that can go back to its former.
+///
+/// The service can only guess a seat's size, and the taker learns it as it catches up. A seat goes back only to more room, so it
+/// cannot pass to and fro.
+pub fn overflows(survey: &ClusterSnapshot) -> Vec<(ServerId, Move)> {
+    let overflow = |taker: ServerId| {
+        let report = &survey.live(taker).filter(|pulse| !pulse.report.freeing)?.report;
+        let debts = Vec::from_iter(survey.roster.groups_of(taker).filter_map(|group| {
+            let seat = group.seat_of(taker).filter(|&seat| !group.member(seat).formers.is_empty())?;
+            let owed = survey.report(group, seat).filter(|it| it.wanted > it.withheld)?;
+            Some((owed.wanted_bytes, group, seat))
+        }));
+        if report.space.has_room_to_rebuild(debts.iter().map(|it| it.0).fold(0, u64::saturating_add)) {
+            return None;
+        }
+        let ways = debts.into_iter().filter_map(|(bytes, group, seat)| {
+            let [former] = &group.member(seat).formers[..] else { return None };
+            survey.live(former.server).filter(|it| it.report.space.free > report.space.free)?;
+            Some((bytes, way_back(survey, group.id, seat, former.server)?))
+        });
+        Some((taker, ways.max_by_key(|&(bytes, _)| bytes)?.1))
+    };
+    survey.serving().filter_map(|server| overflow(server.id)).collect()
+}
+
+/// The move of a seat to an earlier holder, if that still has its shard and is fit to have it.
+fn way_back(survey: &ClusterSnapshot, id: GroupId, seat: Seat, to: ServerId) -> Option<Move> {
+    let roster = &survey.roster;
+    let (space, server) = (survey.live(to)?.report.space, roster.servers.get(&to)?);
+    let index = roster.groups.binary_search_by_key(&id, |group| group.id).ok()?;
+    let group = &roster.groups[index];
+    let is_sound = server.duty == AdminState::Serve && !survey.is_failing(to) && !survey.is_stand_in(to);
+    let fits =
+        group.seat_of(to).is_none() && !survey.clashes(group, seat, server) && space.has_room_to_rebuild(0);
+    (is_sound && fits && survey.has_leftovers(to, group)).then_some(Move { group: index, seat, to })
+}
+
+/// The change for a seat that is to go back, if its group is ready. Every member must be, because the owner begins blank.
 pub fn give_back(survey: &ClusterSnapshot, Move { group, seat, to }: Move) -> Option<GroupChange> {
     let group = &survey.roster.groups[group];
     let is_ready =

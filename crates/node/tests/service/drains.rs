@@ -1,8 +1,9 @@
-//! Drains onto disks that have little room.
+//! Drains and growth onto disks that have little room.
 
 use client::MetaLink;
 use client::namespace::OpenOptions;
-use protocol::cluster::{DrainError, GetStatus, Retire, Retirement};
+use protocol::Group;
+use protocol::cluster::{DrainError, FetchGroups, GetStatus, ListGroups, Retire, Retirement};
 use protocol::status::Health;
 use tokio::time::sleep;
 
@@ -27,6 +28,14 @@ async fn retire(site: &Site, link: &MetaLink, how: Retirement) -> Result<(), Dra
     link.call(Retire { server: site.nodes["s0"].id(), how }).await.unwrap()
 }
 
+async fn groups(link: &MetaLink) -> Vec<Group> {
+    link.call(FetchGroups(link.call(ListGroups).await.unwrap().ids)).await.unwrap()
+}
+
+fn is_moving(groups: &[Group]) -> bool {
+    groups.iter().flat_map(|group| &group.members).any(|member| !member.formers.is_empty())
+}
+
 #[test]
 fn a_drain_is_refused_if_the_room_is_on_a_server_that_cannot_take_the_seats() {
     scenario(async |site| {
@@ -47,9 +56,36 @@ fn a_drain_that_has_run_out_of_room_can_be_cancelled() {
         sleep(seconds(120)).await;
         retire(site, &link, Retirement::Cancel).await.unwrap();
         sleep(seconds(300)).await;
-        let groups = link.call(protocol::cluster::ListGroups).await.unwrap().ids;
-        let groups = link.call(protocol::cluster::FetchGroups(groups)).await.unwrap();
-        assert!(groups.iter().flat_map(|group| &group.members).all(|member| member.formers.is_empty()));
+        assert!(!is_moving(&groups(&link).await));
         assert_eq!(link.call(GetStatus).await.unwrap().health, Health::Ok);
+    });
+}
+
+#[test]
+fn a_new_server_gives_back_the_seats_that_it_cannot_hold_and_is_not_sent_them_again() {
+    scenario(async |site| {
+        let link = site.cluster(4).await;
+        let client = site.client("a").await;
+        let file = client.create_path("f", OpenOptions::default()).await.unwrap();
+        let bytes = vec![7; 32 << 20];
+        file.write_all(0, &bytes).await.unwrap();
+        let new = site.world.node("s4");
+        new.set_capacity(4 * DISK_BYTES);
+        site.start("s4").await;
+        while !is_moving(&groups(&link).await) {
+            sleep(seconds(1) / 100).await;
+        }
+        new.set_foreign_bytes(4 * DISK_BYTES - new.used() - site.engine.reserve_bytes - (1 << 20));
+        sleep(seconds(300)).await;
+        let settled = groups(&link).await;
+        assert!(!is_moving(&settled));
+        assert_eq!(link.call(GetStatus).await.unwrap().health, Health::Ok);
+
+        // So the plan takes it for roomy, as it does a server whose seats it has misjudged.
+        new.set_foreign_bytes(0);
+        sleep(seconds(300)).await;
+        assert_eq!(groups(&link).await, settled);
+        site.power_off("s0");
+        assert!(file.read(0, bytes.len()).await.unwrap() == bytes);
     });
 }
