@@ -11,7 +11,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use client::Client;
 use protocol::wire;
-use transport::ClusterKey;
 
 /// A killed mount's last gap seems to begin up to this much too early.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -20,9 +19,11 @@ pub struct GapFile(PathBuf);
 
 impl GapFile {
     /// Gives the client the gaps that the last mount of its cluster on `mount_point` has left since the machine booted.
-    pub fn inherit(client: &Client, key: &ClusterKey, mount_point: &[u8]) -> Result<Self> {
+    pub fn inherit(client: &Client, mount_point: &[u8]) -> Result<Self> {
         let boot = fs::read("/proc/sys/kernel/random/boot_id").context("cannot read the boot id")?;
-        let name = blake3::hash(&[&key.fingerprint()[..], &boot, mount_point].concat());
+        let cluster = client.meta().directory().borrow().as_ref().map(|directory| directory.cluster);
+        let cluster = wire::encode(&cluster.context("the cluster's id is not known")?);
+        let name = blake3::hash(&[&cluster[..], &boot, mount_point].concat());
         let path = private_directory()?.join(&name.to_hex()[..32]);
         match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}

@@ -108,9 +108,7 @@ impl Mount {
                 () = &mut terminated => return Ok(()),
             };
             site.serve_mount(client.meta(), client.servers().clone());
-            let gaps = GapFile::inherit(&client, &entrance.key, &self.name().directory)
-                .inspect_err(gap_file::warn)
-                .ok();
+            let gaps = GapFile::inherit(&client, &self.name().directory).inspect_err(gap_file::warn).ok();
             let served = tokio::select! {
                 biased;
                 Some(never) = async { Some(gaps.as_ref()?.keep(&client).await) } => match never {},

@@ -10,8 +10,9 @@ use layout::Layout;
 use serde::{Deserialize, Serialize};
 
 use crate::history::Era;
+use crate::namespace::JobRun;
 use crate::namespace::trash::TrashId;
-use crate::{FencingToken, FileId};
+use crate::{FencingToken, FileId, Timestamp};
 
 /// All that is noted of one file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +25,15 @@ pub struct FileNote {
     pub empty_copy: Option<EmptyCopy>,
     /// Only in the root's note: the position at which a lease last lapsed, in each era. Files may have been taken over from then on.
     pub lapses: BTreeMap<Era, FencingToken>,
+    /// Only in the root's note: the latest runs of requeued jobs, which have ended those jobs' earlier runs.
+    pub restarts: Restarts,
 }
+
+/// By the time at which each run began, its user and its job's id.
+pub type Restarts = BTreeMap<(Timestamp, u32, u64), JobRun>;
+
+/// A note keeps only this many of the latest [`Restarts`].
+pub const RESTARTS_MAX: usize = 256;
 
 /// All that a restored service needs in order to put a copy that has no bytes in its original's place.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,11 +51,16 @@ impl FileNote {
             let last = self.lapses.entry(era).or_default();
             *last = lapse.max(*last);
         }
+        self.restarts.extend(other.restarts);
+        while self.restarts.len() > RESTARTS_MAX {
+            self.restarts.pop_first();
+        }
         Self {
             inferred: self.inferred.into_iter().chain(other.inferred).max_by_key(|(era, _)| *era),
             left_trash: self.left_trash.max(other.left_trash),
             empty_copy: self.empty_copy.or(other.empty_copy),
             lapses: self.lapses,
+            restarts: self.restarts,
         }
     }
 }

@@ -6,10 +6,11 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use protocol::history::Era;
 use protocol::namespace::{
     Answer, Author, Credentials, FenceWriters, JobRun, LEASE_TIME, LeaseId, Origin, Place, Point, Process,
 };
-use protocol::{ClientId, FileId};
+use protocol::{ClientId, FencingToken, FileId};
 use serde::{Deserialize, Serialize};
 
 use super::{Session, State};
@@ -65,6 +66,8 @@ pub struct Gaps {
     salt: u64,
     /// When it last heard from the service while its lease stood. None once it has given the lease back.
     last_contact: Option<Contact>,
+    /// Its last contact, once it has given the lease back.
+    farewell: Option<Contact>,
     ended: VecDeque<Gap>,
 }
 
@@ -93,11 +96,11 @@ impl Contact {
 impl Gaps {
     /// Whether there is nothing to inherit.
     pub fn is_empty(&self) -> bool {
-        self.last_contact.is_none() && self.ended.is_empty()
+        self.last_contact.or(self.farewell).is_none() && self.ended.is_empty()
     }
 
     pub(super) fn new(client: ClientId) -> Self {
-        Self { salt: client.0, last_contact: None, ended: VecDeque::new() }
+        Self { salt: client.0, last_contact: None, farewell: None, ended: VecDeque::new() }
     }
 
     fn add(&mut self, start: Contact, end: Contact, sleepers_until: Duration, is_inherited: bool) {
@@ -118,15 +121,24 @@ impl crate::Client {
     /// Takes over the gaps of an earlier mount. Call it before any change.
     ///
     /// If that mount's lease has run out since, that is one more gap. A session that began with no mount to use did not sleep through it.
+    /// Otherwise a restore in between leaves a gap with no length, which tells the service only that a session is older than that.
     pub fn inherit_gaps(&self, mut earlier: Gaps) {
         let gaps = &mut self.session().state.lock().gaps;
         earlier.ended.iter_mut().for_each(|gap| gap.is_inherited = true);
-        if let Some((last, now)) = earlier.last_contact.zip(gaps.last_contact)
-            && last.is_a_lease_before(now)
-        {
-            earlier.add(last, now, now.uptime.min(last.uptime + LEASE_TIME), true);
+        if let Some((last, now)) = earlier.last_contact.or(earlier.farewell).zip(gaps.last_contact) {
+            let sleepers_until = now.uptime.min(last.uptime + LEASE_TIME);
+            let era_began = Era::of_counter(now.point.position.0).base();
+            if earlier.last_contact.is_some() && last.is_a_lease_before(now) {
+                earlier.add(last, now, sleepers_until, true);
+            } else if last.point.position.0 < era_began {
+                let at = |position| Contact {
+                    point: Point { position: FencingToken(position), ..now.point },
+                    ..now
+                };
+                earlier.add(at(era_began - 1), at(era_began), sleepers_until, true);
+            }
         }
-        *gaps = Gaps { last_contact: gaps.last_contact, ..earlier };
+        *gaps = Gaps { last_contact: gaps.last_contact, farewell: None, ..earlier };
     }
 }
 
@@ -148,7 +160,8 @@ impl Session {
 
     /// The lease has been given back. No gap begins, unless it had run out already.
     pub(super) fn note_farewell(&self) {
-        self.state.lock().gaps.last_contact.take_if(|last| !last.is_a_lease_before(self.contact()));
+        let (gaps, now) = (&mut self.state.lock().gaps, self.contact());
+        gaps.farewell = gaps.last_contact.take_if(|last| !last.is_a_lease_before(now)).and(Some(now));
     }
 
     fn contact(&self) -> Contact {

@@ -104,6 +104,7 @@ fn revive(tables: &mut Tables, original: FileId, copy: FileId, note: EmptyCopy) 
     cluster::note_code_use(tables, &node.detail.codes())?;
     schema::count(tables, |counts| counts.live_inodes += 1)?;
     xattr::copy_all(tables, original, copy)?;
+    super::old_sessions::pass_age_on(tables, original, copy)?;
     tables.put(ORIGINALS, &copy.0, &note.originals);
     Ok(node)
 }

@@ -417,7 +417,7 @@ impl Leases {
             propose(Change::Revoke(Revoke::of_lapsed(lease, self.leader.now()))).await
         };
         try_join_all(leases.iter().map(revoke)).await?;
-        super::old_sessions::reveal_lapses(&self.leader, &self.cluster).await?;
+        super::old_sessions::reveal(&self.leader, &self.cluster).await?;
         let mut by_fence = BTreeMap::<_, Vec<_>>::new();
         for lease in leases {
             let memory = self.memory.lock();

@@ -1,24 +1,26 @@
 //! Limits the harm that a session can do which is older than a restore, because the tables may lack what it relies on.
 //!
 //! - **They may lack a rename or a link.** A job has run `mv ckpt kept`, and the restore undoes that. Its `mv new ckpt` would then
-//!   free the file that it had kept. So an older file that such a session deletes goes to the trash, even where there is none.
+//!   free the file that it had kept. So an older file that such a session deletes stays in the trash for a week at least.
 //! - **They may lack a [takeover](super::takeovers).** Storage servers are not told of each, but they note when a lease last lapsed.
-//!   A session whose lease may have lapsed in the forgotten time can change no older file. One that lost its lease only with the
+//!   A session whose lease may have lapsed in the forgotten time can change no older inode. One that lost its lease only with the
 //!   service goes on.
+//! - **They may lack a [requeue](super::runs).** The servers note the latest ones, so those jobs' earlier runs stay over.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use engine::{Error, Table, Tables};
-use protocol::file_notes::FileNote;
+use protocol::file_notes::{FileNote, RESTARTS_MAX, Restarts};
 use protocol::history::Era;
-use protocol::namespace::{Kind, LeaseId, Point, ROOT};
-use protocol::{FencingToken, FileId};
+use protocol::namespace::{JobRun, Kind, LeaseId, Point, Process, ROOT};
+use protocol::{FencingToken, FileId, Timestamp};
 
 pub use super::authored::Command;
 use super::footprint::{Footprint, Item};
 use super::schema::INODES;
-use super::{Change, Outcome, authored, entries, ids, rules, trash, usage, writers};
+use super::takeovers::Actor;
+use super::{Change, Outcome, authored, entries, ids, rules, runs, trash, usage, writers};
 use crate::rollback::history;
 use crate::{Leader, NotLeader, cluster};
 
@@ -26,8 +28,12 @@ use crate::{Leader, NotLeader, cluster};
 const LAPSES: Table<u16, FencingToken> = Table::new(240);
 /// By earlier era, if the tables knew of a lapse in it: the position up to which they have its history.
 const KNOWN_UP_TO: Table<u16, FencingToken> = Table::new(241);
+/// By the copy of a migrated file: the era in which the file was made, if that is earlier than the copy's.
+const MADE_IN: Table<u64, Era> = Table::new(233);
+/// [`Restarts`], as the servers are to note them.
+const RESTARTS: Table<(u64, u64, u64), JobRun> = Table::new(234);
 
-/// A lapse waits this long for the servers to note it. [`super::restored::spread_notes`] goes on trying.
+/// A lapse or a restart waits this long for the servers to note it. [`super::restored::spread_notes`] goes on trying.
 const NOTE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Applies a committed change that has an author, and keeps the older file whose last name it takes.
@@ -44,10 +50,10 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, Error> {
     let (target, now, user) = (entries::id_at(tables, &place)?, command.inner.now, command.inner.caller.uid);
     let outcome = authored::apply(tables, command)?;
     if let Some(file) = target
-        && is_file_from_before(tables, file, era)?
+        && is_from_before(tables, file, era)?
         && let Some(node) = tables.get(INODES, &file.0)?
         && node.attributes.links == 0
-        && !node.attributes.is_trashed()
+        && node.attributes.kind == Kind::File
     {
         rules::adopt(tables);
         trash::take_in_unasked(tables, &place, node, now, user)?;
@@ -56,7 +62,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, Error> {
     Ok(outcome)
 }
 
-/// Whether a change alters a file that may have been taken from its author in a time that the tables have forgotten.
+/// Whether a change alters an inode that may have been taken from its author in a time that the tables have forgotten.
 pub(super) fn may_undo_takeover(
     tables: &Tables,
     change: &Change,
@@ -65,7 +71,7 @@ pub(super) fn may_undo_takeover(
     let Some(era) = last_era_with_forgotten_lapse(tables, gaps)? else { return Ok(false) };
     for item in Footprint::of(tables, change)?.alters {
         if let Item::Inode(file) = item
-            && is_file_from_before(tables, file, era.next())?
+            && is_from_before(tables, file, era.next())?
         {
             return Ok(true);
         }
@@ -88,10 +94,29 @@ fn last_era_with_forgotten_lapse(tables: &Tables, gaps: &[Range<Point>]) -> Resu
 }
 
 /// A file that was deleted before the restore has nothing left to lose.
-fn is_file_from_before(tables: &Tables, id: FileId, era: Era) -> Result<bool, Error> {
-    Ok(ids::era_of(id) < era
-        && tables.get(INODES, &id.0)?.is_some_and(|node| node.attributes.kind == Kind::File)
-        && !cluster::is_buried(tables, id)?)
+fn is_from_before(tables: &Tables, id: FileId, era: Era) -> Result<bool, Error> {
+    Ok(made_in(tables, id)? < era && tables.get(INODES, &id.0)?.is_some() && !cluster::is_buried(tables, id)?)
+}
+
+fn made_in(tables: &Tables, id: FileId) -> Result<Era, Error> {
+    Ok(tables.get(MADE_IN, &id.0)?.unwrap_or(ids::era_of(id)))
+}
+
+/// Has a migration's copy count as being as old as its original.
+pub fn pass_age_on(tables: &mut Tables, original: FileId, copy: FileId) -> Result<(), Error> {
+    let era = made_in(tables, original)?;
+    if era < ids::era_of(copy) {
+        tables.put(MADE_IN, &copy.0, &era);
+    }
+    Ok(())
+}
+
+/// Drops the row of a file that is being buried.
+pub fn forget(tables: &mut Tables, file: FileId) -> Result<(), Error> {
+    if tables.get(MADE_IN, &file.0)?.is_some() {
+        tables.delete(MADE_IN, &file.0);
+    }
+    Ok(())
 }
 
 fn era_of(point: Point) -> Era {
@@ -116,16 +141,35 @@ pub fn end_era(tables: &mut Tables) -> Result<(), Error> {
     Ok(())
 }
 
-/// The last lapse of each era, as the root's note.
-pub fn note_of_lapses(tables: &Tables) -> Result<Option<(FileId, FileNote)>, Error> {
-    let rows = tables.range(LAPSES, ..).map(|row| row.map(|(era, lapse)| (Era(era), lapse)));
-    let note = FileNote { lapses: rows.collect::<Result<_, _>>()?, ..FileNote::default() };
-    Ok((!note.lapses.is_empty()).then_some((ROOT, note)))
+/// For a run that has ended its job's earlier ones.
+pub fn note_restart(tables: &mut Tables, job: JobRun, began: Timestamp) -> Result<(), Error> {
+    tables.put(RESTARTS, &(began.0, job.user.into(), job.id), &job);
+    let surplus = tables.range(RESTARTS, ..).rev().nth(RESTARTS_MAX).transpose()?;
+    surplus.inspect(|(key, _)| tables.delete(RESTARTS, key));
+    Ok(())
 }
 
-/// Call it once lapses are committed, and before their files pass on.
-pub async fn reveal_lapses(leader: &Leader, cluster: &cluster::Service) -> Result<(), NotLeader> {
-    let notes = Vec::from_iter(leader.peek(note_of_lapses)?);
+pub fn restarts(tables: &Tables) -> Result<Restarts, Error> {
+    let entry = |((began, ..), job): ((u64, u64, u64), JobRun)| ((Timestamp(began), job.user, job.id), job);
+    tables.range(RESTARTS, ..).map(|row| row.map(entry)).collect()
+}
+
+/// Takes a run that a server has noted for one that has just made a change.
+pub fn learn_restart(tables: &mut Tables, job: JobRun, began: Timestamp) -> Result<(), Error> {
+    runs::begin(tables, &Actor::new(Process { job: Some(job), ..Process::default() }, began), None)
+}
+
+/// The last lapse of each era, and the latest restarts of jobs.
+pub fn roots_note(tables: &Tables) -> Result<Option<(FileId, FileNote)>, Error> {
+    let rows = tables.range(LAPSES, ..).map(|row| row.map(|(era, lapse)| (Era(era), lapse)));
+    let (lapses, restarts) = (rows.collect::<Result<_, _>>()?, restarts(tables)?);
+    let note = FileNote { lapses, restarts, ..FileNote::default() };
+    Ok((note != FileNote::default()).then_some((ROOT, note)))
+}
+
+/// Call it once lapses or a restart are committed, and before their files pass on.
+pub async fn reveal(leader: &Leader, cluster: &cluster::Service) -> Result<(), NotLeader> {
+    let notes = Vec::from_iter(leader.peek(roots_note)?);
     tokio::time::timeout(NOTE_TIMEOUT, cluster.store_notes(notes)).await.unwrap_or(Ok(()))
 }
 

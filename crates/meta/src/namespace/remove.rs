@@ -78,6 +78,7 @@ pub fn erase(tables: &mut Tables, id: FileId) -> Result<(), engine::Error> {
     super::recode::forget(tables, id)?;
     super::empty_copies::forget(tables, id)?;
     super::restored::forget(tables, id)?;
+    super::old_sessions::forget(tables, id)?;
     super::promises::cut(tables, id, 0)?;
     tables.delete(INODES, &id.0);
     super::usage::recharge(tables, id)?;

@@ -13,7 +13,7 @@ use protocol::cluster::TombstoneCursor;
 use protocol::namespace::FinishRecode;
 use tokio::time::{sleep, sleep_until};
 
-use super::{Change, Command, Edit, Node, Stop, recode};
+use super::{Change, Command, Edit, Node, Stop, old_sessions, recode};
 use crate::{Leader, NotLeader, cluster};
 
 /// By copy: its original's layout, and a cursor that includes the original's tombstone.
@@ -27,7 +27,10 @@ const BATCH: usize = 4096;
 
 pub fn replace(edit: &mut Edit, call: FinishRecode) -> Result<(), Stop> {
     let copy = call.copy;
-    let layout = Node::load(edit.tables, recode::original_of(edit.tables, copy)?)?.layout()?.clone();
+    let original = recode::original_of(edit.tables, copy)?;
+    let layout = Node::load(edit.tables, original)?.layout()?.clone();
+    // The original's row goes with it. If the swap is refused, the copy's goes when that is buried.
+    old_sessions::pass_age_on(edit.tables, original, copy)?;
     recode::finish(edit, call)?;
     let cursor = cluster::latest_tombstone(edit.tables)?;
     edit.tables.put(REPLACED, &copy.0, &(layout, cursor));

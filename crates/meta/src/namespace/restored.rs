@@ -99,10 +99,10 @@ pub async fn spread_notes(leader: &Leader, cluster: &cluster::Service) -> Result
         tokio::time::sleep_until(leader.next_second()).await;
         let runs = cluster.note_keepers()?;
         let mut next = runs.iter().any(|run| !informed.contains(run)).then_some(0);
-        let lapses = leader.peek(old_sessions::note_of_lapses)?;
-        if next.is_some() || lapses != revealed {
-            cluster.store_notes(Vec::from_iter(lapses.clone())).await?;
-            revealed = lapses;
+        let roots = leader.peek(old_sessions::roots_note)?;
+        if next.is_some() || roots != revealed {
+            cluster.store_notes(Vec::from_iter(roots.clone())).await?;
+            revealed = roots;
         }
         while let Some(first) = next {
             let notes = leader.peek(|tables| notes_from(tables, first))?;
@@ -183,7 +183,10 @@ pub async fn learn_notes(leader: &Leader, notes: Vec<(FileId, FileNote)>) -> Res
 
 pub fn learn(tables: &mut Tables, notes: Vec<(FileId, FileNote)>) -> Result<(), Stop> {
     for (file, note) in notes {
-        let FileNote { inferred, left_trash, empty_copy, lapses } = news_in(tables, file, note)?;
+        let FileNote { inferred, left_trash, empty_copy, lapses, restarts } = news_in(tables, file, note)?;
+        for ((began, ..), job) in restarts {
+            old_sessions::learn_restart(tables, job, began)?;
+        }
         lapses.into_iter().for_each(|(era, lapse)| old_sessions::learn_lapse(tables, era, lapse));
         empty_copy.map_or(Ok(()), |copy| empty_copies::learn(tables, file, &copy))?;
         left_trash.inspect(|entry| tables.put(LEFT_TRASH, &file.0, entry));
@@ -212,6 +215,11 @@ fn news_in(tables: &Tables, file: FileId, note: FileNote) -> Result<FileNote, Er
     for (era, lapse) in note.lapses {
         lapses.extend(old_sessions::is_news(tables, era, lapse)?.then_some((era, lapse)));
     }
+    let mut restarts = note.restarts;
+    if !restarts.is_empty() {
+        let known = old_sessions::restarts(tables)?;
+        restarts.retain(|key, _| !known.contains_key(key));
+    }
     let (opened_in, left) = (tables.get(REOPENED, &file.0)?, tables.get(LEFT_TRASH, &file.0)?);
     let is_possible = |layout: &layout::Layout| node.layout().is_ok() && layout.check().is_ok();
     Ok(FileNote {
@@ -219,5 +227,6 @@ fn news_in(tables: &Tables, file: FileId, note: FileNote) -> Result<FileNote, Er
         left_trash: note.left_trash.filter(|&entry| node.attributes.is_trashed() && left < Some(entry)),
         empty_copy: None,
         lapses,
+        restarts,
     })
 }

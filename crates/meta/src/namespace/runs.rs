@@ -91,6 +91,13 @@ pub fn is_over(tables: &Tables, actor: &Actor) -> Result<bool, Error> {
         .is_some_and(|it| job.rank().precedes(it.rank) && !it.has_had_its_id_reused_by(actor)))
 }
 
+/// Whether a change by this actor would end an earlier run of its job.
+pub fn would_end_any(tables: &Tables, mut actor: Actor) -> Result<bool, Error> {
+    identify(tables, &mut actor)?;
+    let Some(job @ JobRun { restarts: 1.., .. }) = actor.job else { return Ok(false) };
+    Ok(latest(tables, job)?.is_none_or(|it| it.rank.restarts < job.restarts))
+}
+
 /// Takes note of an actor that makes a change, and fences its earlier runs on the file that it is `to_write`.
 pub fn begin(tables: &mut Tables, actor: &Actor, to_write: Option<FileId>) -> Result<(), Error> {
     let Some(job) = actor.job.filter(|job| job.rank() != RunRank::default()) else { return Ok(()) };
@@ -126,7 +133,7 @@ fn note_run(tables: &mut Tables, job: JobRun, actor: &Actor) -> Result<(), Error
         tables.delete(table, oldest);
     }
     tables.put(table, &key, &Latest { rank: job.rank(), began: actor.job_began });
-    Ok(())
+    if job.restarts == 0 { Ok(()) } else { super::old_sessions::note_restart(tables, job, actor.job_began) }
 }
 
 /// Whether an earlier run of the actor's job may have the file open for writing.

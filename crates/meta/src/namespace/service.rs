@@ -625,6 +625,10 @@ impl Service {
             }
             _ => change,
         };
+        let ends_runs = match &signature {
+            Some(author) => self.leader.peek(|tables| super::runs::would_end_any(tables, author.actor))?,
+            None => false,
+        };
         let (can_open, stake) = (change.can_open(), change.stake_test());
         let may_permit = self.cluster.is_sure(cluster::Doubt::Opens)?;
         let duty = self.duty_after(&change);
@@ -637,6 +641,9 @@ impl Service {
         };
         let outcome = self.caches.propose_signed(Some(id), command, signature, duties).await?;
         drop(grant);
+        if ends_runs {
+            Box::pin(old_sessions::reveal(&self.leader, &self.cluster)).await?;
+        }
         if can_open {
             // Of a forgotten open and a later one, either may have the permit.
             match stake(&outcome) {

@@ -124,7 +124,7 @@ pub fn take_in(edit: &mut Edit, place: &Place, node: Node) -> Result<(), Stop> {
     Ok(add_entry(edit.tables, place, node, policy, edit.now, edit.caller.uid)?)
 }
 
-/// Keeps a file that has just lost its last name for [`UNASKED_KEEP`], though no policy asks for that.
+/// Keeps a file that has just lost its last name for [`UNASKED_KEEP`] at least, though no policy asks for that.
 pub fn take_in_unasked(
     tables: &mut Tables,
     place: &Place,
@@ -134,7 +134,17 @@ pub fn take_in_unasked(
 ) -> Result<(), Error> {
     start_clock(tables, now)?;
     tables.put(POLICIES, &UNASKED_POLICY, &Policy { keep: UNASKED_KEEP, is_on: false });
-    add_entry(tables, place, node, UNASKED_POLICY, now, deleted_by)
+    if !node.attributes.is_trashed() {
+        return add_entry(tables, place, node, UNASKED_POLICY, now, deleted_by);
+    }
+    // A policy has just taken it in.
+    let id = tables::state(tables)?.last_id;
+    if let Some(item) = tables.get(ITEMS, &id)?.filter(|item| item.inode == node.attributes.id)
+        && tables.get(POLICIES, &item.policy)?.is_some_and(|policy| policy.keep < UNASKED_KEEP)
+    {
+        item.refile(tables, TrashId(id), UNASKED_POLICY);
+    }
+    Ok(())
 }
 
 fn add_entry(
