@@ -128,6 +128,16 @@ fn as_root_a_restore_that_makes_a_file_immutable_fences_its_writers() {
 }
 
 #[test]
+fn as_root_a_restore_that_makes_a_file_immutable_stops_its_writers_at_once() {
+    play_up_to(1, "OR17");
+}
+
+#[test]
+fn as_root_a_small_new_server_keeps_no_more_than_it_can_hold() {
+    play_up_to(1, "MP8");
+}
+
+#[test]
 fn as_root_a_used_up_quota_does_not_stop_lost_and_found() {
     play_up_to(1, "OR8");
 }
@@ -145,6 +155,41 @@ fn as_root_a_longer_keep_saves_entries_of_earlier_settings() {
 #[test]
 fn as_root_a_restore_lets_no_old_job_overwrite_its_successor() {
     play_up_to(1, "OR2");
+}
+
+#[test]
+fn as_root_a_restore_right_after_a_takeover_lets_no_old_job_overwrite_its_successor() {
+    play_up_to(1, "OR2_AT_ONCE");
+}
+
+#[test]
+fn as_root_a_file_that_is_migrated_after_a_restore_is_still_kept_from_an_old_rename() {
+    play_up_to(1, "FC1");
+}
+
+#[test]
+fn as_root_a_file_that_is_migrated_after_a_restore_is_still_refused_to_an_old_job() {
+    play_up_to(1, "FC2");
+}
+
+#[test]
+fn as_root_a_short_trash_keeps_a_week_what_an_old_rename_replaces_after_a_restore() {
+    play_up_to(1, "FC3");
+}
+
+#[test]
+fn as_root_a_job_that_is_unmounted_for_a_restore_frees_no_kept_file() {
+    play_up_to(1, "FC4");
+}
+
+#[test]
+fn as_root_a_restore_revives_no_earlier_run_of_a_requeued_job() {
+    play_up_to(1, "FC5");
+}
+
+#[test]
+fn as_root_a_restore_lets_no_old_job_move_its_successors_directory() {
+    play_up_to(1, "FC6");
 }
 
 #[test]

@@ -63,18 +63,6 @@ fn known_bug_mp2_as_root_interleaved_stores_outlast_an_outage() {
 }
 
 #[test]
-#[should_panic(expected = "MP8: ")]
-fn known_bug_mp8_as_root_a_small_new_server_gets_no_more_than_it_can_hold() {
-    play("MP8");
-}
-
-#[test]
-#[should_panic(expected = "OR17: ")]
-fn known_bug_or17_as_root_a_restore_that_makes_a_file_immutable_stops_its_writers_at_once() {
-    play("OR17");
-}
-
-#[test]
 #[should_panic(expected = "WA2: ")]
 fn known_bug_wa2_as_root_a_writer_outlives_a_mount_that_dies_as_it_seizes_it() {
     play("WA2");
