@@ -21,6 +21,8 @@ Adding up the moves that start together, as a drain does. Two runs of four still
 A taker knows a seat's true size once it has caught up. If it then has no room for all that it lacks, the seat of which it lacks most goes back to its former member, as in a cancelled drain (`returns::overflows`). The former's fragments have never left its disk.
 A seat goes back only to a server with more room, so it cannot pass to and fro. The plan would make the same move again, so for an hour the taker gets only seats whose members must leave altogether.
 
+The first build of this left the cluster degraded all the same, in two plays of two. With one move of a group left out, the next would have put two members in one rack, and was proposed and refused for ever. Such moves are now left out too.
+
 To report each shard's size would avoid the move in the first place. But no shard counts its bytes, so every stored one would have had to be measured, and a seat can still grow while it moves.
 
 ## Test

@@ -133,6 +133,7 @@ impl Reconciler {
     /// The moves that would balance the cluster. There are none while a member is down: it may return.
     ///
     /// A move that only evens out the load is left out while its taker has no room for the seat, which it could never fill.
+    /// So are the group's later moves that it would have made way for.
     pub fn plan(&mut self, survey: &ClusterSnapshot) -> Vec<Move> {
         if !survey.all_members_up() {
             return Vec::new();
@@ -152,7 +153,7 @@ impl Reconciler {
             }
             (self.plan, self.planned_returns) = ((revision, sites, moves), returning);
         }
-        let is_worth_making = |step: &&Move| {
+        let is_worth_making = |step: &Move| {
             let group = &survey.roster.groups[step.group];
             let leaver = group.member(step.seat).server;
             let has_room =
@@ -161,7 +162,19 @@ impl Reconciler {
                 || self.planned_returns.contains(step)
                 || !self.overflowed.contains_key(&step.to) && has_room()
         };
-        self.plan.2.iter().filter(is_worth_making).copied().collect()
+        let is_possible_now = |step: &Move| {
+            let (group, taker) = (&survey.roster.groups[step.group], &survey.roster.servers[&step.to]);
+            group.seat_of(step.to).is_none() && !survey.clashes(group, step.seat, taker)
+        };
+        let (mut moves, mut interrupted) = (Vec::new(), BTreeSet::new());
+        for step in &self.plan.2 {
+            if is_worth_making(step) && (!interrupted.contains(&step.group) || is_possible_now(step)) {
+                moves.push(*step);
+            } else {
+                interrupted.insert(step.group);
+            }
+        }
+        moves
     }
 
     fn must_leave(&self, server: ServerId) -> bool {
