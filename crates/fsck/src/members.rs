@@ -34,13 +34,15 @@ pub struct Members {
     pub unreported_groups: u32,
     /// See [`GroupList::unchecked_era`].
     pub unchecked_era: Option<protocol::history::Era>,
+    /// See [`GroupList::checked_era`].
+    pub checked_era: protocol::history::Era,
     /// See [`GroupList::is_trash_held`].
     pub is_trash_held: bool,
 }
 
 impl Members {
     pub async fn fetch(client: &Client) -> Result<Self> {
-        let GroupList { ids, unreported, unchecked_era, is_trash_held } =
+        let GroupList { ids, unreported, unchecked_era, checked_era, is_trash_held } =
             client.meta().call(ListGroups).await?;
         let (groups, silent) = Default::default();
         let members = Self {
@@ -49,6 +51,7 @@ impl Members {
             silent,
             unreported_groups: unreported,
             unchecked_era,
+            checked_era,
             is_trash_held,
         };
         members.add_unknown(client, &ids).await?;
@@ -79,6 +82,7 @@ impl Members {
             silent: BTreeMap::from_iter(silent).into(),
             unreported_groups: 0,
             unchecked_era: None,
+            checked_era: Default::default(),
             is_trash_held: false,
         }
     }

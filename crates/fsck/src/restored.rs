@@ -59,9 +59,9 @@ pub async fn reconcile(
     }
     for (file, fate) in answers {
         if let (Fate::Exists(generation), Some(named)) = (fate, batch.files.get_mut(&file)) {
-            if generation > named.generation
-                && members.unchecked_era == Some(Era::of_generation(generation).next())
-            {
+            // The last check has dated the truncates of the eras before its own.
+            let undated = members.checked_era..members.unchecked_era.unwrap_or_default();
+            if generation > named.generation && undated.contains(&Era::of_generation(generation)) {
                 date_truncate(client, members, file, named).await?;
             }
             named.generation = named.generation.max(generation);

@@ -264,6 +264,8 @@ pub struct GroupList {
     pub unreported: u32,
     /// The present era, if it began with a restore that no [check](crate::namespace::ConcludeCheck) has followed yet.
     pub unchecked_era: Option<crate::history::Era>,
+    /// The last era in which these tables had such a check.
+    pub checked_era: crate::history::Era,
     /// Whether entries of the trash wait for a [release](crate::namespace::ReleaseTrash).
     pub is_trash_held: bool,
 }

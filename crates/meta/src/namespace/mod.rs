@@ -83,7 +83,8 @@ pub use mount_service::Mounts;
 pub use recode::{cancel_all as cancel_recodes, orphan_copies};
 pub use reopened::reopened_after;
 pub use restored::{
-    has_old_trash, hold_old_trash, is_old_trash_held, learn_notes, spare_deleted_files, unchecked_era,
+    checked_era, has_old_trash, hold_old_trash, is_old_trash_held, learn_notes, spare_deleted_files,
+    unchecked_era,
 };
 pub use revocations::revocations;
 pub use schema::Node;

@@ -26,8 +26,12 @@ const HELD_UP_TO: Table<(), TrashId> = Table::new(217);
 
 /// See [`protocol::cluster::GroupList::unchecked_era`].
 pub fn unchecked_era(tables: &Tables) -> Result<Option<Era>, Error> {
-    let (checked, _) = tables.get(CHECKED, &())?.unwrap_or_default();
+    let checked = checked_era(tables)?;
     Ok(Some(history::era(tables)?).filter(|&era| era > checked))
+}
+
+pub fn checked_era(tables: &Tables) -> Result<Era, Error> {
+    Ok(tables.get(CHECKED, &())?.unwrap_or_default().0)
 }
 
 /// No entry of the trash counts as older than this reading of its clock.

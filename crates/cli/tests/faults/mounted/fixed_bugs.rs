@@ -193,6 +193,21 @@ fn as_root_a_restore_lets_no_old_job_move_its_successors_directory() {
 }
 
 #[test]
+fn as_root_status_says_that_a_full_cluster_cannot_move_seats_out_of_one_rack() {
+    play_up_to(1, "FC8");
+}
+
+#[test]
+fn as_root_no_change_of_a_setting_takes_time_from_entries_below_it() {
+    play_up_to(1, "FC9");
+}
+
+#[test]
+fn as_root_a_truncated_file_has_a_new_mtime_after_two_restores() {
+    play_up_to(1, "FC10");
+}
+
+#[test]
 fn as_root_a_migrated_empty_file_survives_a_restore() {
     play_up_to(1, "OR3");
 }

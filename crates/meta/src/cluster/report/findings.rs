@@ -130,7 +130,7 @@ pub fn of(status: &Status, survey: &ClusterSnapshot, laggards: &Laggards) -> Vec
     findings.extend(awaiting_room(survey));
     findings.extend(uncut(survey));
     findings.extend(crate::cluster::truncate::lost_bars::finding(survey));
-    findings.extend(crowded_groups(survey));
+    findings.extend(crowded_groups(survey, &status.rebuild));
     findings.extend(first_few(broken_routes(survey)));
     let cramped = reconciler::unreplaced_for_lack_of_room(survey);
     let remarks: &[Remark] = &[

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use protocol::cluster::Register;
 use protocol::meta::AddressError;
+use protocol::status::Rebuild;
 use protocol::{Group, ServerId};
 use tokio::time::Instant;
 
@@ -77,7 +78,7 @@ pub fn broken_routes(survey: &ClusterSnapshot) -> impl Iterator<Item = String> {
 }
 
 /// Says so if the loss of one domain would take several members of some groups.
-pub fn crowded_groups(survey: &ClusterSnapshot) -> Option<String> {
+pub fn crowded_groups(survey: &ClusterSnapshot, rebuild: &Rebuild) -> Option<String> {
     let roster = &survey.roster;
     let crowding = |group: &Group| {
         let members = group.members.iter().filter_map(|member| roster.servers.get(&member.server));
@@ -94,8 +95,12 @@ pub fn crowded_groups(survey: &ClusterSnapshot) -> Option<String> {
     };
     let remedy = if domains < code.n() {
         format!("{code} needs {} domains and there are {domains}, so add servers in new ones", code.n())
-    } else {
+    } else if !survey.all_members_up() {
+        "their seats move once every server is up".to_owned()
+    } else if rebuild.seats_filling + rebuild.seats_waiting > 0 {
         "their seats are being moved".to_owned()
+    } else {
+        "no server that could take their seats has room, so delete files or add servers".to_owned()
     };
     Some(format!(
         "{} of {} groups have up to {most} members in one failure domain, whose loss would {cost}; {remedy}",

@@ -311,6 +311,7 @@ pub fn list_groups(tables: &Tables) -> Result<GroupList, Error> {
         ids,
         unreported,
         unchecked_era: namespace::unchecked_era(tables)?,
+        checked_era: namespace::checked_era(tables)?,
         is_trash_held: namespace::is_old_trash_held(tables)?,
     })
 }

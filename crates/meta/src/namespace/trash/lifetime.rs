@@ -12,7 +12,8 @@ use protocol::{FileId, Sabotage, Timestamp, sabotaged};
 
 use super::gaps::{self, Cause};
 use super::tables::{
-    self, BY_AGE, Bin, ITEMS, Item, POLICIES, POLICY_KEYS, POLICY_OWNERS, Policy, STATE, State, millis,
+    self, BY_AGE, Bin, DEPTH_MAX, ITEMS, Item, PAST_SETTINGS, POLICIES, POLICY_KEYS, POLICY_OWNERS, Policy,
+    STATE, State, millis,
 };
 use crate::cluster;
 use crate::namespace::schema::{Detail, Node};
@@ -22,7 +23,7 @@ use crate::namespace::{Edit, Stop, answer, promises, remove, require, restored, 
 pub const STEP_MAX: Duration = Duration::from_secs(60);
 /// The most entries that one of the leader's commands drops.
 pub const DROPS_MAX: usize = 256;
-/// The policy of [`take_in_unasked`]. No bin and no spare key is this high.
+/// The policy of [`take_in_unasked`]. No bin and no spare key is this high. Those above it are for past settings, by their times.
 const UNASKED_POLICY: Bin = 1 << 63;
 const UNASKED_KEEP: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -31,6 +32,7 @@ pub fn set(edit: &mut Edit, SetTrash { top, keep }: SetTrash) -> Result<(), Stop
     node.directory()?;
     edit.caller.must_own(&node.attributes)?;
     let bin = tables::bin_of(edit.tables, top)?;
+    remember_longer_setting(edit.tables, bin, keep.unwrap_or_default())?;
     let Some(keep) = keep else { return Ok(turn_off(edit.tables, bin)?) };
     start_clock(edit.tables, edit.now)?;
     let mut key = tables::policy_key(edit.tables, bin)?;
@@ -44,6 +46,33 @@ pub fn set(edit: &mut Edit, SetTrash { top, keep }: SetTrash) -> Result<(), Stop
     }
     edit.tables.put(POLICIES, &key, &Policy { keep, is_on: true });
     Ok(lengthen_earlier(edit.tables, bin, keep)?)
+}
+
+/// Call it before a bin's setting changes to `next`. Entries below it may be under other policies, and count on its time.
+fn remember_longer_setting(tables: &mut Tables, bin: Bin, next: Duration) -> Result<(), Error> {
+    let present = tables.get(POLICIES, &tables::policy_key(tables, bin)?)?;
+    if let Some(Policy { keep, .. }) = present.filter(|it| it.is_on && it.keep > next)
+        && rules::are_adopted(tables)?
+        && let Some(&(oldest, _)) = tables::entries_from(tables, TrashId(0), 1)?.first()
+    {
+        forget_past_settings(tables, bin, |last, earlier| last < oldest.0 || earlier <= keep)?;
+        let key = (bin, tables::state(tables)?.last_id);
+        let keep = tables.get(PAST_SETTINGS, &key)?.unwrap_or(keep);
+        tables.put(PAST_SETTINGS, &key, &keep);
+    }
+    Ok(())
+}
+
+fn forget_past_settings(
+    tables: &mut Tables,
+    bin: Bin,
+    is_moot: impl Fn(u64, Duration) -> bool,
+) -> Result<(), Error> {
+    let rows: Vec<_> = tables.range(PAST_SETTINGS, (bin, 0)..=(bin, u64::MAX)).collect::<Result<_, _>>()?;
+    for (key, _) in rows.into_iter().filter(|&((_, last), keep)| is_moot(last, keep)) {
+        tables.delete(PAST_SETTINGS, &key);
+    }
+    Ok(())
 }
 
 /// Call it before a policy is added. The clock stands still while there is none.
@@ -91,13 +120,26 @@ pub fn policy_over(tables: &Tables, mut directory: FileId) -> Result<Option<(Bin
     }
 }
 
-/// The same for a bin, whose directory may be in the trash itself.
-fn present_policy(tables: &Tables, bin: Bin) -> Result<Option<(Bin, Duration)>, Stop> {
-    let mut node = tables::load(tables, tables::directory_of(tables, bin)?)?;
-    while node.attributes.is_trashed() {
-        node = tables::load(tables, tables::directory_of(tables, node.directory()?.parent.0)?)?;
+/// The longest time that an entry has been promised, and a policy for that. It goes up to the nearest setting of a live directory,
+/// which counts even if it was made after the deletion. So do the past settings on the way, and those of removed directories.
+fn longest_promise(tables: &Tables, id: TrashId, mut bin: Bin) -> Result<Option<(Bin, Duration)>, Stop> {
+    let mut promises = Vec::new();
+    for _ in 0..=DEPTH_MAX {
+        for row in tables.range(PAST_SETTINGS, (bin, id.0)..=(bin, u64::MAX)) {
+            let (_, keep) = row?;
+            promises.push((UNASKED_POLICY + millis(keep).clamp(1, UNASKED_POLICY - 2), keep));
+        }
+        let (key, directory) = (tables::policy_key(tables, bin)?, tables::directory_of(tables, bin)?);
+        let setting = tables.get(POLICIES, &key)?.filter(|policy| policy.is_on);
+        promises.extend(setting.map(|policy| (key, policy.keep)));
+        let node = tables::load(tables, directory)?;
+        let (parent, is_removed) = (node.directory()?.parent, node.attributes.is_trashed());
+        if directory == ROOT || setting.is_some() && !is_removed {
+            break;
+        }
+        bin = if is_removed { parent.0 } else { tables::bin_of(tables, parent)? };
     }
-    policy_over(tables, node.attributes.id)
+    Ok(promises.into_iter().max_by_key(|&(_, keep)| keep))
 }
 
 /// For an inode that has just lost a name: keeps it if that was its last, and a policy asks for that.
@@ -193,6 +235,7 @@ pub fn has_lost_bytes(tables: &Tables, node: &Node) -> Result<bool, Error> {
 fn end_bin(tables: &mut Tables, directory: FileId) -> Result<(), Error> {
     let bin = tables::bin_of(tables, directory)?;
     turn_off(tables, bin)?;
+    forget_past_settings(tables, bin, |_, _| true)?;
     gaps::forget(tables, bin)?;
     tables::pass_bin_on(tables, directory, None)
 }
@@ -229,9 +272,11 @@ pub fn expire(tables: &mut Tables, bin: Bin) -> Result<(), Stop> {
     let due = due(tables, (bin, policy), tables::state(tables)?.clock)?.take(DROPS_MAX);
     for id in due.collect::<Result<Vec<_>, _>>()? {
         let item = Item::load(tables, id)?;
-        match answer(present_policy(tables, item.bin))?.ok().flatten() {
-            // The nearest setting counts, even if it was made after the deletion.
-            Some((longer, keep)) if keep > policy.keep && rules::are_adopted(tables)? => {
+        match answer(longest_promise(tables, id, item.bin))?.ok().flatten() {
+            Some((longer, keep)) if keep > policy.keep && longer != bin && rules::are_adopted(tables)? => {
+                if tables.get(POLICIES, &longer)?.is_none() {
+                    tables.put(POLICIES, &longer, &Policy { keep, is_on: false });
+                }
                 item.refile(tables, id, longer)
             }
             _ => _ = purge(tables, id, Some(Cause::Expiry))?,

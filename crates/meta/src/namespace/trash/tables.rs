@@ -37,13 +37,15 @@ const DIRECTORIES: Table<Bin, FileId> = Table::new(176);
 pub const POLICY_KEYS: Table<Bin, Bin> = Table::new(142);
 /// By [spare key](spare_policy_key): the bin whose setting that policy is or was.
 pub const POLICY_OWNERS: Table<Bin, Bin> = Table::new(218);
+/// By bin and the last [`TrashId`] that it covers: the time of a setting that has been shortened or turned off.
+pub const PAST_SETTINGS: Table<(Bin, u64), Duration> = Table::new(235);
 /// By [`TrashId`]: the entries whose names a later inode has had and lost.
 const SUPERSEDED: Table<u64, ()> = Table::new(143);
 
 /// No directory has this id or a higher one.
 const FIRST_SPARE_KEY: Bin = 1 << FileId::BITS;
 /// Removed directories can lie deeper than live ones, because their live parent may have been moved down since.
-const DEPTH_MAX: usize = 2 * MAX_DEPTH;
+pub const DEPTH_MAX: usize = 2 * MAX_DEPTH;
 /// How many entries are read in search of a removed directory's name.
 const SIBLINGS_MAX: usize = 256;
 
