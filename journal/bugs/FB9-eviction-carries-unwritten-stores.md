@@ -14,9 +14,9 @@ A page's write-back also carried its unwritten stores, without asking who had wr
 
 ## Fix
 
-A write-back writes only the new stores. The old ones wait for an `msync` or `fsync`, which asks first.
+During an eviction, a write-back writes only the new stores. At other times it asks first, as `fsync` does. To leave the old ones out always was [FD1](FD1-record-stored-again-is-torn.md).
 
-To ask in the write-back would not do: the write that is evicting the page may be on too few members to be read yet.
+To ask during an eviction would not do: the write that is evicting the page may be on too few members to be read yet.
 
 ## Test
 
@@ -24,4 +24,4 @@ To ask in the write-back would not do: the write that is evicting the page may b
 
 ## Cost
 
-Stores that failed reach the servers only by an `msync` or `fsync`. Until then a writer's `close` fails.
+Stores that an eviction has left out wait for the next write-back or `fsync`. Until then a writer's `close` fails.

@@ -15,7 +15,7 @@ The write-back of the WAL index gave `ENOSPC`. The kernel counts such a page as 
 
 ## Fix
 
-Whatever makes a write-back fail, the mount keeps its stores (`fuse/src/kernel/pages/unwritten.rs`). It lays them over the page at each fault, and writes them at the file's next `fsync`.
+Whatever makes a write-back fail, the mount keeps its stores (`fuse/src/kernel/pages/unwritten.rs`). It lays them over the page at each fault, and writes them with the page's next write-back or the file's next `fsync`.
 If it cannot keep them, or another node has written the same bytes, the page gives `SIGBUS`.
 
 | also considered | why not |

@@ -3,9 +3,9 @@
 //! The kernel counts such a page as clean, and may drop it at any time. If the next fault gave the servers' bytes, a program's
 //! memory would go back under it. SQLite never calls `msync` on its index, and would then overwrite its own commits.
 //!
-//! So the mount lays those stores over the page whenever it is read in, and writes them at the file's next `fsync`. A page's own
-//! write-back leaves them out, because another node's write to those bytes may be what has set it off.
-//! If they cannot be kept, or somebody else may have written the same bytes, the page is *lost*: it gives `SIGBUS`.
+//! So the mount lays those stores over the page whenever it is read in. It writes them at the file's next `fsync`, or with the page's
+//! next write-back unless an eviction has set that off. If they cannot be kept, or somebody else may have written the same bytes,
+//! the page is *lost*: it gives `SIGBUS`.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};

@@ -237,7 +237,7 @@ impl Mappings {
         Ok(())
     }
 
-    /// Returns the twin that the pages had.
+    /// Returns a twin that differs from the pages at each byte that was written.
     async fn write_differences(
         &self,
         file: &OpenFile,
@@ -246,7 +246,18 @@ impl Mappings {
         pages: Bytes,
     ) -> Result<Vec<u8>> {
         let asked = pages.clone();
-        let twin = self.with_twins(file.node(), move |twins, _| twins.of(offset, &asked)).await?;
+        let mut twin = self.with_twins(file.node(), move |twins, _| twins.of(offset, &asked)).await?;
+        let range = offset..offset + pages.len() as u64;
+        // The write that is evicting a page may be on too few members to be found.
+        let is_evicting = || self.write_backs(file.node()).is_some_and(|it| *it.evictions.borrow() > 0);
+        if let Some(cached) = self.pages(file.node()).filter(|it| it.state.lock().unwritten.concerns(&range))
+            && !is_evicting()
+        {
+            cached.lay_stores_over(&file.handle, range, &mut []).await?;
+            if !is_evicting() {
+                cached.state.lock().unwritten.mark_in(offset, &pages, &mut twin);
+            }
+        }
         file.handle.write_back_beside(others, offset, &pages, Some(&twin)).await?;
         self.with_twins(file.node(), move |twins, home| twins.set(home, offset, &pages)).await?;
         Ok(twin)
