@@ -180,3 +180,12 @@ These have had no second reader yet.
 |---|---|
 | The promise check's faults know a connection by both its ends, and not by its source port. | A fault of one node also struck other nodes' connections that had the same port, which the judge was not told of. The judge is unchanged. |
 | `as_root_an_append_does_not_succeed_if_an_abort_…` demands that the appender exits with an error. | It also accepted one that was killed (WA1). |
+
+## Copies that start again, and logs
+
+| Test | Change | Why |
+|---|---|---|
+| `gate::as_root_a_copy_that_the_kernel_has_cut_off_…` and `…_while_other_threads_raise_the_size` | They allow no refusal, where they expected or allowed one. | [D50](bugs/D50-copy-refused-midway.md) |
+| `gate::as_root_a_debugged_copy_…` | Its caller now has a debugger, and must still be refused once. | No other caller is refused. |
+| `known_bug_pg7_…` | It runs on a mount that is denied `fanotify`, and waits for the mirror's end instead of 30 s. The old case must pass. | [PG7](bugs/PG7-many-readers-set-off-close-write.md) |
+| `d90.py` | Its writers have offsets of their own. The old case must pass, in `appends.rs`. | [D90](bugs/D90-far-size-shows.md) |

@@ -1,6 +1,6 @@
 # D50. A copy of a file that another node appends to can fail midway
 
-Status: partly fixed
+Status: fixed, for every caller that can be held
 
 ## How it showed
 
@@ -18,18 +18,19 @@ When a copy reaches the kept size, the mount makes that size [far](../far-size.m
 
 The first fix made it one byte more than the file's, and any `stat` undid that. The figures below are of that fix.
 
-## What is left
+## The second fix
 
-A copy is still refused midway if an append comes between two calls while the size must be near: the file is mapped or open with `O_APPEND` on this node, or its end has just been sought.
-To return 0 would miss a write that had returned, and an error is the lesser harm. The same call succeeds if it is repeated.
+A copy was still refused midway while the size had to be near: the file was mapped or open with `O_APPEND` on this node, or its end had just been sought.
+We had taken that for final, because `fanotify` cannot have a call repeated. But `ptrace` can, as it already did for splices. The gate now raises the size, holds the caller, refuses the call, and has it start again (`fuse/src/kernel/pages/read_gate.rs`).
 
-No fix is left that we can find. `vfs_copy_file_range` calls `generic_copy_file_checks`, which cuts the length, before `rw_verify_area`, and returns 0 for a length of 0 whatever the gate has done. So the size must be
-large enough before the call begins. One other way would make it so:
+A caller that has a debugger cannot be held. It is refused as before, which is right, and the same call succeeds if it is repeated.
+
+One other way had been tried:
 
 - **Push the size** before the append returns. We built that roughly (see D13), and behind the gate 200 copies of 200 were refused. The event carries neither the length nor the size that the kernel used, so the gate
   cannot tell a copy that began just after a push from one that was cut off just before it. To let both through would give a false end.
 
-Beside an append every 10 ms, so many loops of copies were refused:
+With the first fix, beside an append every 10 ms, so many loops of copies were refused:
 
 | | before | after |
 |---|---|---|
@@ -39,8 +40,10 @@ Beside an append every 10 ms, so many loops of copies were refused:
 
 ## Test
 
-In `cli/tests/cluster/mounted/gate.rs`: `as_root_a_copy_goes_on_to_the_end_of_a_file_that_another_mount_appends_to`, `as_root_no_seek_stat_or_read_beside_copies_finds_a_byte_too_many` and `known_bug_d50_…`.
+In `cli/tests/cluster/mounted/gate.rs`: `as_root_a_copy_goes_on_to_the_end_of_a_file_that_another_mount_appends_to`, `as_root_no_seek_stat_or_read_beside_copies_finds_a_byte_too_many`, `as_root_a_copy_goes_on_beside_an_appender_…` and `as_root_a_debugged_copy_…`.
 
 ## Cost
 
 After a copy, and until the file is closed, `FIONREAD` and `statx` with `AT_STATX_DONT_SYNC` show the far size. The last call of a copy reads from the servers, where it used to measure the file.
+
+A copy that starts again takes a thread and a stop. No debugger can attach in that instant.

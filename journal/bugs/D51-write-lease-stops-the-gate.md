@@ -19,7 +19,7 @@ The events' files are opened with `O_NONBLOCK`. The open then fails at once, and
 
 The holder of a write lease gets `SIGIO` at its first read, and `EPERM` until it has given the lease up or made it a read lease. With a gate, such a read cannot be made to work:
 
-- `create_fd` opens each event's file with `dentry_open`, which calls `break_lease`. Any open conflicts with a write lease, and `fanotify_init` takes no `O_PATH` for these.
+- `create_fd` opens each event's file with `dentry_open`, which calls `break_lease`. Any open conflicts with a write lease, and `fanotify_init` takes no `O_PATH` for these (tried: `EINVAL` on Linux 7.3).
 - `fanotify_read` denies a permission event whose file could not be opened, even with `FAN_REPORT_FD_ERROR`. A group that reports file handles in place of open files gets no permission events.
 - FUSE does not tell the mount of a lease, so it can neither refuse one nor exempt that file before the first read.
 

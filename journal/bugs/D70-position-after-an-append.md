@@ -55,3 +55,5 @@ Independent testing of the documented limits, by a model, at e16078b, counted th
 
 Instead a blind mount's size now [follows the file's end](../blind-mounts.md), so an append through `O_APPEND` gets the right position unless it races with another node's write or comes during a pause. [`d70.py`](../../testing/scenes/tests/d70.py) shows that.
 Those two cases stay, with `io_uring` and an `RWF_APPEND` at a far size. `known_bug_d70_…` in `mounted/blind.rs` shows the last.
+
+We built the refusal of an unseen `RWF_APPEND` at a far size, and took it out. It ended the wrong position, but also refused `pwritev2` with an offset, which moves no position and was right. The mount gets the same request for both.

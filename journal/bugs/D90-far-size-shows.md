@@ -62,5 +62,21 @@ The size is now far only in those three cases. Of the two harms, we take the one
 ## Still open
 
 Independent testing of the documented limits, by a model, at e16078b, counted the `SIGXFSZ` as a crash: it killed the third writer of a log of 1 KB, under a limit of 1 GiB. A near size ends it, but writers that grow a file would take turns, so measure a checkpoint first.
-That was not tried. The kernel takes the inode's lock for a whole call before the first request, so a size that became far only at a large write would still make the other ranks wait for one rank's slab.
-`known_bug_d90_…` plays [`d90.py`](../../testing/scenes/tests/d90.py).
+The kernel takes the inode's lock for a whole call before the first request, so a size that became far only at a large write would still make the other ranks wait for one rank's slab.
+
+**So only logs keep a near size** (`fuse/src/kernel/size/logs.rs`). Writers of a log that neither append nor share a position must each begin at offset 0, which ranks hardly do. From the second such write on, the size is near, until a write leaves a gap or is over 64 KiB long.
+That ends the case that was seen. It costs ranks that each write a header at offset 0 their first slab's parallelism.
+
+The size is still far from the second open until just after the second writer's first write, for writers at offsets of their own, and on a blind mount.
+
+We also measured a near size for all, by giving the writers a large `ulimit -f`, so that they are held. Eight ranks wrote 16 MiB each, at 2+2, on four busy cores:
+
+| size | seconds |
+|---|---|
+| far | 0.64, 0.38, 0.45, 0.55 |
+| near | 0.50, 0.43, 0.31, 0.78 |
+
+That shows no difference, but nor does it show a checkpoint: the processors were the limit, and a call is held only for its last eight requests, so slabs of 1 GiB would take turns.
+It would also put every write of a checkpoint under `ptrace`, where its caller [can die with the mount](EX9-held-writers-die-with-their-mount.md). We did not make that the default.
+
+`as_root_a_log_that_several_writers_have_begun_…` in `mounted/appends.rs` shows the fix, and `known_bug_d90_…` plays [`d90.py`](../../testing/scenes/tests/d90.py) for what is left.

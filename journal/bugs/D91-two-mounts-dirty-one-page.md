@@ -39,3 +39,6 @@ Two more ways were worked out, and not built:
 
 - **Store the other node's bytes into the page** instead of evicting it. That takes the page's lock, which a program's store holds while it waits for the write-back. So the cycle is the same.
 - **Give each page to one node at a time.** No request tells of a first store, so that must hold for every page that is served beside an `O_RDWR` descriptor. Nodes that only read such a mapping would take its pages from each other at every touch, and the servers would need a new kind of lease.
+
+One way was built, and taken out: **wait 0.3 s for the other nodes before the early answer.** By then the other node's eviction has the page locked, so nobody can read it. With one page, no store of 521 was missed, where the 7th had been, but each took 0.3 s.
+With 16 pages, the 4th and the 6th were missed. An eviction locks one page at a time, and those behind it stay readable.

@@ -30,6 +30,7 @@ A splice that loses its processor for over 0.1 s, between taking the page and re
 
 `POSIX_FADV_DONTNEED` and `cachestat` can show that nobody holds a page. But a mapped page looks held for ever, and a local write evicts the page before the mount hears of it. So that wait would need the same limit, unless mapped files were refused growth.
 We tried to stage it with a follower at `SCHED_IDLE` beside up to six busy processes on its core. It gave no zeros in 3,000 appends, nor in two runs of 30 s.
+Nor did it with no read gate, when a real-time process took its core for 0.2 s around each of 526 appends. So no test shows it, and it may need a kernel that preempts itself.
 The cure is a kernel whose FUSE splices bypass the page cache.
 
 ## Test

@@ -39,4 +39,7 @@ The copy sends no request, so only the size decides it, and that must be chosen 
 - If it stays near, other nodes' writes must wait for the paused mount without limit. Its lease does not help, because the copy needs none.
 - If it becomes far, an append in the outage leaves its descriptor at 6 EiB, which a blind mount cannot correct. To refuse that append would fail every `>>` that meets a pause of 2 s.
 
-A mount that can hold its appenders [now takes the second way](KE9-sigbus-during-a-pause.md). For the others, only [a second inode](BX2-racing-write-gets-ebusy.md) would do. None of this was built.
+A mount that can hold its appenders [now takes the second way](KE9-sigbus-during-a-pause.md). For the others, only [a second inode](BX2-racing-write-gets-ebusy.md) would do.
+
+We built the second way for blind mounts, and took it out. With the daemon paused, a copy of 2 added bytes gave 2, where it had given 0. But an append to a file of 4 bytes that no other node wrote left its descriptor at 6,917,529,027,641,081,857, where it had left it at 5.
+That trades a rare wrong answer for one that needs no second node: a program that notes `tell()` after each record would store it.

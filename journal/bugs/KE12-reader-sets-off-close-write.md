@@ -18,11 +18,11 @@ To break leases, the mount mirrors another node's writer with a real open for wr
 
 The mirror is now an open that never finishes. `do_dentry_open` counts the writer and breaks leases before it asks the mount, and an open that fails sets off no event of `inotify` or `fanotify`. So the mount keeps that request, and refuses it when the mirror ends.
 
-To keep a real open until the other node's writer ends, as was proposed, would keep the file system busy with no program using it, and no message tells of that end. The files of `fanotify`'s events are silent too, but only root on the host can have those.
+To keep a real open until the other node's writer ends, as was proposed, would keep the file system busy with no program using it, and no message tells of that end. The files of `fanotify`'s events are silent too, but only root on the host can have those ([PG7](PG7-many-readers-set-off-close-write.md)).
 
 ## What is left
 
-A mirror is a finished open, as before, beyond a user's first 256 on a node or [the mount's share of threads](AP4-mirrors-use-up-threads.md), and if `fs.fuse.default_request_timeout` or `max_request_timeout` is set. The kernel would then end the mount over the unanswered request.
+On any other mount, a mirror is a plain open, as before, beyond a user's first 256 on a node or [the mount's share of threads](AP4-mirrors-use-up-threads.md), and if `fs.fuse.default_request_timeout` or `max_request_timeout` is set. The kernel would then end the mount over the unanswered request.
 
 ## Test
 

@@ -23,6 +23,8 @@ The program can now be killed, which frees the mount, and so does `umount -f`.
 
 A notification needs a descriptor, and a store must name a page below the new size, which a small file has only one of. The kernel's time-out for requests would abort the connection, but also at any long wait for a lock.
 
+We tried a store that begins at a negative offset, and so names a page that no program can lock, and ends at the new size. Linux 7.3 refuses it with `EINVAL`. A store of no bytes takes no page, but moves no size.
+
 ## Test
 
 `cli/tests/cluster/mounted/watchdog.rs`: `as_root_a_mount_that_waits_for_a_page_exits_…`. `known_bug_ke13_…` shows what is left.

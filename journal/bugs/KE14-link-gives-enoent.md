@@ -23,4 +23,4 @@ The random test showed it once. Three attempts to stage the race on the old buil
 
 ## Cost
 
-For such a file, `AT_STATX_DONT_SYNC` shows too many links, and `IN_DELETE_SELF` may not come.
+For such a file, `AT_STATX_DONT_SYNC` shows too many links, and `IN_DELETE_SELF` may not come ([PG8](PG8-kernel-keeps-too-many-links.md)).

@@ -24,9 +24,11 @@ A far size would turn the `SIGBUS` into `SIGXFSZ` there, or into a wrong positio
 Beside other appenders it now becomes far, because the mount [corrects their position](D70-position-after-an-append.md). One that appends during the outage through `io_uring` or under a debugger gets a far position,
 and one whose limit the mount has not seen yet gets `SIGXFSZ`.
 
+A seek could let the size become far while it waits for the servers, and lower it again before its answer. But the watchdog's store cannot be called back, so one that came late would make the seek return 6 EiB. That was not built.
+
 ## Test
 
-`cli/tests/cluster/mounted/mapped_stores.rs`: `a_touch_of_a_page_that_was_added_during_a_pause_…` and `as_root_a_touch_during_a_pause_waits_beside_an_appender_…`. `known_bug_ke9_…` shows what is left.
+`cli/tests/cluster/mounted/mapped_stores.rs`: `a_touch_of_a_page_that_was_added_during_a_pause_…` and `as_root_a_touch_during_a_pause_waits_beside_an_appender_…`. Two `known_bug_ke9_…` show what is left: one there for an appender, and one that plays [`ke9.py`](../../testing/scenes/tests/ke9.py) for a seek.
 
 ## Cost
 

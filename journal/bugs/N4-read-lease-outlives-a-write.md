@@ -49,3 +49,6 @@ Independent testing of the documented limits, by a model, at e16078b, counted th
 That was not done. `check` decides whether a node is drained, so it would drain every node that has the kernel's default, and a warning would change no answer.
 A mirror on every open file would refuse every read lease, but each mirror now [takes a thread](KE12-reader-sets-off-close-write.md).
 `known_bug_n4_…` plays [`n4.py`](../../testing/scenes/tests/n4.py).
+
+We then built that mirror for every reader, and took it out. It refuses every read lease, so none can outlive a write. But reading a small file took 12 to 16 ms instead of 6.5 to 7.2 (three runs of 300, on a busy machine).
+It also gives every file that is open for reading a writer, for which the kernel refuses `insmod`, and it does nothing for a write lease or a file that the mount may not write.

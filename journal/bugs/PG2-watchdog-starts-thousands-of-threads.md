@@ -18,12 +18,19 @@ Sizes become far after 100 ms at the latest. Each server's session lapses by its
 
 With 64 dirty pages and four servers paused in turn, it had 397 threads, and now has 80. This was not tried at the size that showed it.
 
+The watchdog also leaves an eighth of the threads that the machine and its cgroup have free, and a quarter of its `ulimit -u` (`fuse/src/watchdog/headroom.rs`). So the daemon can still start some when it resumes, and so can programs.
+It leaves no more, because each thread that it does without is a page that may stay stale.
+
 ## What is left
 
 The threads. No notification passes a locked page, and each holds its page until the mount answers. Beyond about 4,000 dirty pages, those behind stay readable and stale, and a smaller limit would make that likelier.
 
+We tried to bound the dirty pages instead, by the mount's `max_bytes`. At 8 MiB, a program still had all 8,192 pages of a 32 MiB mapping dirty or being written at once, in both runs, just as at 128 MiB.
+At 2 MiB, rewriting a mapping took two to three times as long.
+
 ## Test
 
+`as_root_the_watchdog_leaves_its_user_some_threads` checks the share of `ulimit -u`. The other two shares have no test under a real shortage.
 `known_bug_pg2_…` counts the threads for 32 pages. `as_root_lapses_at_several_servers_…` plays [`pg2.py`](../../testing/scenes/tests/pg2.py).
 
 ## Cost

@@ -1,4 +1,4 @@
-"""Three processes have written a log of 1 KB. One sets `ulimit -f` to 1 GiB, turns O_APPEND on and writes a byte.
+"""Three processes have each written 1 KB of a file, at offsets of their own. One sets `ulimit -f` to 1 GiB, turns O_APPEND on and writes a byte.
 
 Control: it is the only writer.
 """
@@ -21,16 +21,16 @@ def append_under_a_limit(fd):
     return os.write(fd, b"y")
 
 
-def writer(length):
+def writer(offset):
     def prepare():
         fd = os.open(log, os.O_WRONLY | os.O_CREAT)
-        os.write(fd, b"x" * length)
+        os.pwrite(fd, b"x" * 1000, offset)
         return fd
 
     return Job(append_under_a_limit, prepare)
 
 
 log = Cluster(4).launch().mount("mount") / "log"
-writers = [writer(1000 + number) for number in range(1 if CONTROL else 3)]
+writers = [writer(1000 * number) for number in range(1 if CONTROL else 3)]
 outcome = writers[-1].go().outcome()
-conclude(outcome == "SIGXFSZ", f"an append of one byte to 1 KB gave {outcome}")
+conclude(outcome == "SIGXFSZ", f"an append of one byte to a few KB gave {outcome}")

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use client::Publication;
-use client::namespace::{AclKind, Cookie, Lock, LockFamily, Place, Rename};
+use client::namespace::{AclKind, Cookie, Kind, Lock, LockFamily, Place, Rename};
 use fuser::*;
 
 use crate::caller::last_request::Caller;
@@ -213,7 +213,10 @@ impl Filesystem for Dispatcher {
         let name = owned(name);
         self.volume.double_lookups.note_locked(&[file_of(parent)]);
         self.answer(("unlink", parent, request), reply, async move |volume, caller| {
-            Ok(volume.client_for(&caller).unlink(file_of(parent), &name).await?)
+            let victim = volume.victims.take(&caller, &Place::new(file_of(parent), &name), Kind::File);
+            volume.client_for(&caller).unlink(file_of(parent), &name).await?;
+            volume.files.take_back_spare_links(&caller, victim).await;
+            Ok(())
         });
     }
 
@@ -234,7 +237,10 @@ impl Filesystem for Dispatcher {
         self.answer(("rename", parent, request), reply, async move |volume, caller| {
             let (from, to) = (Place::new(file_of(parent), &name), Place::new(file_of(new_parent), &new_name));
             let client = volume.client_for(&caller).dooming(volume.victims.at(&caller, &to).filter(|_| flags.is_empty()));
-            volume.publications.rename(&caller, client, Rename { from, to, mode: rename_mode(flags)? }).await
+            let victim = volume.victims.take(&caller, &to, Kind::File).filter(|_| flags.is_empty());
+            volume.publications.rename(&caller, client, Rename { from, to, mode: rename_mode(flags)? }).await?;
+            volume.files.take_back_spare_links(&caller, victim).await;
+            Ok(())
         });
     }
 

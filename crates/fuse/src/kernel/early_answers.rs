@@ -109,7 +109,7 @@ impl EarlyAnswers {
                 let is_old = self.files.connection.has_parallel_writes.get() != Some(&true);
                 self.files
                     .inodes
-                    .size(node, |it| it.writers > 1 && (is_old || it.is_limited && it.is_far_wanted))
+                    .size(node, |it| it.writers > 1 && (is_old || it.is_limited && it.has_use_for_far()))
                     == Some(true)
             }
         };

@@ -6,10 +6,13 @@
 //! A finished open would end with `IN_CLOSE_WRITE`, which tells a watcher that the file is complete. But the kernel counts a
 //! writer, and breaks leases, before it sends its request, and reports nothing of an open that fails. So the mount leaves that
 //! request unanswered while it needs the mirror, and then refuses it.
+//!
+//! That takes a thread. With none to spare, the open is finished: [unreported](open_unreported) if the mount has the right.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::OwnedFd;
+use std::path::Path;
 use std::sync::{Arc, LazyLock, mpsc};
 use std::thread::JoinHandle;
 
@@ -26,6 +29,7 @@ use crate::caller::descriptors::path_of;
 use crate::caller::thread::Thread;
 use crate::kernel::dentry::flock_guards::GuardThread;
 use crate::kernel::files::Files;
+use crate::kernel::pages::fanotify::open_unreported;
 use crate::kernel::pages::read_gate::open_quietly;
 use crate::kernel::root::Alias;
 use crate::nodes::file_of;
@@ -46,7 +50,7 @@ static REQUESTS_TIME_OUT: LazyLock<bool> = LazyLock::new(|| {
     ["default", "max"].into_iter().any(|kind| setting(kind).is_ok_and(|seconds| seconds.trim() != "0"))
 });
 
-/// Takes a mirror's request, or the error that kept the kernel from sending one.
+/// Takes the requests of a mirror's opens, and the error if they fail.
 type Recipient = mpsc::Sender<io::Result<Request>>;
 
 /// The threads whose opens are on their way to the mount.
@@ -54,12 +58,15 @@ static OPENERS: Mutex<BTreeMap<u32, Recipient>> = Mutex::new(BTreeMap::new());
 
 /// Gives the reply back, unless this open is a mirror's.
 pub(crate) fn keep_if_mirror(thread: Option<Thread>, reply: ReplyOpen) -> Option<ReplyOpen> {
-    let Some(recipient) = thread.and_then(|thread| OPENERS.lock().remove(&thread.0)) else {
+    let Some(recipient) = thread.and_then(|thread| OPENERS.lock().get(&thread.0).cloned()) else {
         return Some(reply);
     };
     let _is_otherwise_refused = recipient.send(Ok(Request(Some(reply))));
     None
 }
+
+/// Tells an opener that its request cannot be left unanswered.
+const NO_THREAD: Errno = Errno::EDOM;
 
 /// It is refused when it is dropped.
 struct Request(Option<ReplyOpen>);
@@ -84,9 +91,7 @@ impl Mirror {
         let ((recipient, requests), (start, started)) = (mpsc::channel(), mpsc::channel());
         let open = move || {
             OPENERS.lock().insert(Thread::current().0, recipient);
-            let opened = alias
-                .pin_uncovered()
-                .and_then(|pin| Ok(rustix::fs::open(path_of(&pin), OFlags::WRONLY, Mode::empty())?));
+            let opened = alias.pin_uncovered().and_then(|pin| open_for_writing(&path_of(&pin)));
             let recipient = OPENERS.lock().remove(&Thread::current().0);
             opened.map_err(|error| recipient.map(|recipient| recipient.send(Err(error)))).ok()
         };
@@ -97,9 +102,24 @@ impl Mirror {
         let mut request = requests.recv().map_err(io::Error::other)??;
         match UNANSWERED.try_acquire(user).zip(THREADS.try_acquire().ok()).filter(|_| !*REQUESTS_TIME_OUT) {
             Some(thread) => mirror.unanswered = Some((request, thread)),
-            None => request.0.take().into_iter().for_each(open_quietly),
+            None => {
+                request.0.take().into_iter().for_each(|reply| reply.error(NO_THREAD));
+                for request in requests {
+                    request?.0.take().into_iter().for_each(open_quietly);
+                }
+            }
         }
         Ok(mirror)
+    }
+}
+
+fn open_for_writing(file: &Path) -> io::Result<OwnedFd> {
+    let open = || rustix::fs::open(file, OFlags::WRONLY, Mode::empty());
+    match open() {
+        Err(error) if error.raw_os_error() == NO_THREAD.code() => {
+            Ok(open_unreported(file).or_else(|_| open())?)
+        }
+        opened => Ok(opened?),
     }
 }
 

@@ -186,9 +186,10 @@ impl Inodes {
             if inode.open.is_none() {
                 inode.size.note_first_open();
             }
+            let rises = Rises::above(inode.size.likely().unwrap_or(0));
             inode
                 .open
-                .get_or_insert_with(|| Box::new(OpenInode { node: node.0, ..OpenInode::default() }))
+                .get_or_insert_with(|| Box::new(OpenInode { node: node.0, rises, ..OpenInode::default() }))
                 .opens += 1;
             inode.size.writers += usize::from(may_write);
         });

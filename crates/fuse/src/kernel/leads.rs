@@ -82,6 +82,7 @@ pub(crate) struct Taken {
     pub size: bool,
     /// The mode and the owners.
     pub rights: bool,
+    pub links: bool,
 }
 
 impl Files {
@@ -148,12 +149,12 @@ impl Lead {
     pub(crate) fn takes_stat(self) -> io::Result<Taken> {
         let look = |path: &Path, flags| {
             let found = rustix::fs::statx(CWD, path, flags, StatxFlags::BASIC_STATS)?;
-            io::Result::Ok((found.stx_size, (found.stx_mode, found.stx_uid, found.stx_gid)))
+            io::Result::Ok((found.stx_size, (found.stx_mode, found.stx_uid, found.stx_gid), found.stx_nlink))
         };
         let compare = move |path: &Path| {
             let (given, kept) =
                 (own_stat(|| look(path, AtFlags::empty()))?, look(path, AtFlags::STATX_DONT_SYNC)?);
-            Ok(Taken { size: given.0 == kept.0, rights: given.1 == kept.1 })
+            Ok(Taken { size: given.0 == kept.0, rights: given.1 == kept.1, links: given.2 == kept.2 })
         };
         run_apart(move || self.pinned(compare))
     }

@@ -13,6 +13,7 @@ pub(crate) mod files;
 pub(crate) mod inodes;
 pub(crate) mod leads;
 pub(crate) mod ledger;
+pub(crate) mod links;
 pub(crate) mod notices;
 pub(crate) mod open_files;
 pub(crate) mod pages;

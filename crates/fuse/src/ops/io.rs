@@ -234,6 +234,9 @@ impl Volume {
         if length > max_request() as u64 {
             // The kernel's size covers the whole range, of which the last byte may not be the file's.
             self.files.inodes.note_told(source.node(), caller.thread, from.1 + length - 1);
+            self.files
+                .inodes
+                .if_open(source.node(), |it| it.rises.note_passed(caller.thread, from.1 + length - 1));
         } else if read.len() > 0 {
             // The kernel may have cut this range off at its own size. It would give the next one no bytes.
             self.files.make_way_for_copy(caller, &source).await?;

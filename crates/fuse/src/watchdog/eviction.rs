@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use crate::kernel::notices::invalidate;
+use crate::watchdog::headroom::threads_allowed;
 
 /// How often the evictions are looked at.
 const GLANCE: Duration = Duration::from_micros(200);
@@ -50,6 +51,7 @@ pub(super) fn evict_around_locks(
 ) {
     let mut evictions = HashMap::<Target, Eviction>::new();
     let (mut due, mut running, mut began) = (VecDeque::new(), Vec::new(), None);
+    let mut threads_max = THREADS_MAX;
     loop {
         let pause = match (running.is_empty(), due.is_empty()) {
             (false, _) => GLANCE,
@@ -60,6 +62,7 @@ pub(super) fn evict_around_locks(
             Ok(nodes) => {
                 due = nodes.into_iter().map(|node| (node, all_pages())).collect();
                 running.clear();
+                threads_max = THREADS_MAX.min(threads_allowed(evictions.len()));
                 began.get_or_insert_with(Instant::now);
             }
             Err(RecvTimeoutError::Timeout) => {}
@@ -71,7 +74,7 @@ pub(super) fn evict_around_locks(
         let mut postponed = VecDeque::new();
         while let Some(target) = due.pop_front() {
             // One file's locked pages must not keep another file's from going.
-            let may_start = evictions.len() < THREADS_MAX || target.1 == all_pages();
+            let may_start = evictions.len() < threads_max || target.1 == all_pages();
             let earlier = evictions.get(&target);
             if earlier.is_some_and(Eviction::is_asleep) {
                 due.extend(parts(target));

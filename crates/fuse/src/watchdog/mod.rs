@@ -8,6 +8,7 @@
 //! ([`process`]) reads it. Neither ever waits for the other. See `journal/watchdog.md`.
 
 pub(crate) mod eviction;
+mod headroom;
 pub(crate) mod process;
 
 use std::io::{self, BufRead, BufReader};

@@ -570,6 +570,35 @@ fn as_root_a_limit_that_is_set_late_or_beside_a_second_open_stops_no_small_appen
     }
 }
 
+/// Two writers that have each written a line at the file's start. The second's open has made the size far for a while.
+fn begin_log_twice(path: &Path) -> [File; 2] {
+    let writers = [b"one\n", b"two\n"].map(|line| {
+        let mut file = thread::scope(|scope| scope.spawn(|| open(path)).join()).unwrap();
+        thread::scope(|scope| scope.spawn(|| file.write_all(line)).join()).unwrap().unwrap();
+        file
+    });
+    wait_until("a near size", || Ok(kept_size(&writers[0]) == 4)).unwrap();
+    writers
+}
+
+/// D90.
+#[test]
+fn as_root_a_log_that_several_writers_have_begun_takes_an_append_under_a_late_limit() {
+    let [here, there] = on_both(&HEALTHY, "begun-twice");
+    let _writers = begin_log_twice(&here);
+    let script = r#"ulimit -c 0; exec 1<> "$1"; echo six; ulimit -f 100
+        echo ten | dd oflag=append conv=notrunc status=none"#;
+    succeed(&mut shell(script, &[&here]));
+    assert_eq!(fs::read_to_string(there).unwrap(), "six\nten\n");
+}
+
+#[test]
+fn as_root_ranks_that_have_each_written_a_header_get_a_far_size_for_their_slabs() {
+    let [rank, _other] = begin_log_twice(&on_both(&HEALTHY, "headed-twice")[0]);
+    rank.write_all_at(b"slab", 1 << 20).unwrap();
+    assert!(kept_size(&rank) > 1 << 62);
+}
+
 #[test]
 fn as_root_a_lone_writers_file_has_its_true_size_in_the_kernel() {
     let [here, _] = on_both(&HEALTHY, "cached-size");

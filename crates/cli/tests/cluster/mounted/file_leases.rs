@@ -1,12 +1,18 @@
 //! Leases of the kernel's (`F_SETLEASE`), of which it tells the mount nothing.
 
+use std::path::PathBuf;
 use std::process::Command;
 
+use super::odd_mounts::{OddMount, without_call};
 use super::{HEALTHY, on_both, succeed};
 
 /// Runs statements that know one new file as `here` and, on another mount, as `there`. `lease` says whether it got one.
 /// A thread then waits for its break, dawdles, runs `flush`, adds the descriptor to `broken`, and gives the lease up.
 fn check(name: &str, statements: &str) {
+    check_at(on_both(&HEALTHY, name), statements);
+}
+
+fn check_at(paths: [PathBuf; 2], statements: &str) {
     let script = format!(
         "
 import fcntl, os, signal, subprocess, sys, threading, time
@@ -24,7 +30,7 @@ def lease(file, kind=fcntl.F_RDLCK, flush=list):
     return True
 {statements}"
     );
-    succeed(Command::new("python3").args(["-c", &script]).args(on_both(&HEALTHY, name)));
+    succeed(Command::new("python3").args(["-c", &script]).args(paths));
 }
 
 #[test]
@@ -98,17 +104,32 @@ assert select.select([watch], [], [], 60)[0]";
     check("leased-watched", statements);
 }
 
-#[test]
-#[should_panic(expected = "PG7: a reader set off IN_CLOSE_WRITE")]
-fn known_bug_pg7_nor_does_a_reader_of_many_such_files() {
-    let statements = "
+/// The last file's mirror has no thread. It too must bar leases, and end with the reader's close.
+const MANY_FILES: &str = "
 import ctypes, select
 libc, IN_CLOSE_WRITE = ctypes.CDLL(None), 8
 watch, others = libc.inotify_init(), [f'-{number}' for number in range(256)] + ['']
 writers = [open(there + other, 'w') for other in others]
 readers = [open(here + other) for other in others]
 assert libc.inotify_add_watch(watch, here.encode(), IN_CLOSE_WRITE) > 0
-readers.pop().close()
-assert not select.select([watch], [], [], 30)[0], 'PG' + '7: a reader set off IN_CLOSE_WRITE'";
-    check("leased-many", statements);
+assert not lease(readers[-1])
+readers.pop().close(), writers.pop().close()
+def is_granted():
+    time.sleep(0.1)
+    with open(here) as file: return lease(file)
+assert any(is_granted() for _ in range(600))
+assert not select.select([watch], [], [], 0)[0], 'PG' + '7: a reader set off IN_CLOSE_WRITE'";
+
+#[test]
+fn as_root_nor_does_a_reader_of_many_such_files() {
+    check("leased-many", MANY_FILES);
+}
+
+/// Only root on the host may use `fanotify` so.
+#[test]
+#[should_panic(expected = "PG7: a reader set off IN_CLOSE_WRITE")]
+fn known_bug_pg7_nor_does_one_on_a_mount_without_fanotify() {
+    let script = format!(r#"exec {} "$2" mount "$1""#, without_call(libc::SYS_fanotify_init, libc::EPERM));
+    let (mount, [_, there]) = (OddMount::start(&HEALTHY, &script), on_both(&HEALTHY, "leased-plainly"));
+    check_at([mount.join("leased-plainly"), there], MANY_FILES);
 }

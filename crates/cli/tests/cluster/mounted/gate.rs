@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc;
+use std::sync::{Barrier, mpsc};
 use std::thread;
 
 use harness::{Node, wait_until};
@@ -165,13 +165,13 @@ fn as_root_an_exempt_file_is_gated_again_before_it_grows_even_if_its_mount_is_pa
 }
 
 #[test]
-fn as_root_a_copy_that_the_kernel_has_cut_off_at_the_old_end_is_refused_once() {
+fn as_root_a_copy_that_the_kernel_has_cut_off_at_the_old_end_starts_again() {
     let ([here, there], [copy, target]) = (files("cut-off"), files("cut-off-copy"));
     let at_position = || rustix::fs::copy_file_range(&there, None, &target, None, 100);
     let at_offset = |mut offset| rustix::fs::copy_file_range(&there, Some(&mut offset), &target, None, 100);
     assert_eq!(at_position(), Ok(0));
     here.write_all_at(b"one", 0).unwrap();
-    assert_eq!([0; 3].map(|_| at_position()), [Err(rustix::io::Errno::PERM), Ok(3), Ok(0)]);
+    assert_eq!([0; 2].map(|_| at_position()), [Ok(3), Ok(0)]);
     there.metadata().unwrap();
     here.write_all_at(b"two", 3).unwrap();
     assert_eq!(at_offset(3), Ok(3));
@@ -185,8 +185,7 @@ fn as_root_a_copy_finds_no_early_end_while_other_threads_raise_the_size() {
     let ([here, there], [target, _], done) = (files("raced"), files("raced-copy"), AtomicBool::new(false));
     let ends_early = |&offset: &u64| {
         here.write_all_at(b"x", offset).unwrap();
-        let copy = || rustix::fs::copy_file_range(&there, Some(&mut { offset }), &target, None, 1);
-        copy().or_else(|_| copy()) != Ok(1)
+        rustix::fs::copy_file_range(&there, Some(&mut { offset }), &target, None, 1) != Ok(1)
     };
     let early = thread::scope(|scope| {
         for _ in 0..4 {
@@ -203,15 +202,43 @@ fn as_root_a_copy_finds_no_early_end_while_other_threads_raise_the_size() {
     assert_eq!(early, [0; 0]);
 }
 
-/// To the gate, this copy looks the same as one that was cut off before the rise and has stalled since.
+/// To the gate, this copy looks the same as one that was cut off before the rise and has stalled since. A caller that has a
+/// debugger cannot be made to start again.
 #[test]
-fn as_root_a_copy_that_starts_in_another_threads_rise_is_refused_however_late_it_comes() {
-    let ([here, there], [_, target]) = (files("risen"), files("risen-copy"));
-    here.write_all_at(b"new", 0).unwrap();
-    thread::scope(|scope| drop(scope.spawn(|| there.metadata().unwrap())));
-    thread::sleep(std::time::Duration::from_secs(3));
-    let copy = |_| rustix::fs::copy_file_range(&there, Some(&mut 0), &target, None, 100);
-    assert_eq!([0; 2].map(copy), [Err(rustix::io::Errno::PERM), Ok(3)]);
+fn as_root_a_debugged_copy_that_starts_in_another_threads_rise_is_refused_however_late_it_comes() {
+    let script = "
+import ctypes, os, sys, time
+here, there = (os.open(path, os.O_CREAT | os.O_RDWR) for path in sys.argv[1:3])
+target = os.open(sys.argv[3], os.O_CREAT | os.O_WRONLY)
+os.write(here, b'new'), os.fstat(there), time.sleep(3)
+if os.fork(): sys.exit(os.wait()[1])
+PTRACE_TRACEME = 0
+assert ctypes.CDLL(None).ptrace(PTRACE_TRACEME, 0, 0, 0) == 0
+for _ in range(2):
+    try: print(os.copy_file_range(there, target, 100, 0))
+    except PermissionError: print('refused')";
+    let mut python = Command::new("python3");
+    python.args(["-c", script]).args(on_both(&HEALTHY, "risen")).arg(&on_both(&HEALTHY, "risen-copy")[1]);
+    assert_eq!(Running::start(&mut python).finish().stdout, "refused\n3\n");
+}
+
+/// PG11. The write must end between the kernel's look at its size and the gate's.
+#[test]
+fn as_root_a_copy_finds_no_early_end_if_a_write_on_its_own_mount_raises_the_size() {
+    let ([here, there], [_, target]) = (files("outwritten"), files("outwritten-copy"));
+    let copy_beside_write = |offset: u64| {
+        here.write_all_at(b"x", offset).unwrap();
+        let start = Barrier::new(2);
+        thread::scope(|scope| {
+            scope.spawn(|| (start.wait(), there.write_all_at(b"y", offset + 1).unwrap()));
+            start.wait();
+            thread::sleep(std::time::Duration::from_micros(offset * 7 % 3000));
+            rustix::fs::copy_file_range(&there, Some(&mut { offset }), &target, None, 1)
+        })
+    };
+    let _keeps_the_size_near =
+        File::options().append(true).open(&on_both(&HEALTHY, "outwritten")[1]).unwrap();
+    assert_eq!((0..2000).step_by(2).map(copy_beside_write).find(|outcome| *outcome != Ok(1)), None);
 }
 
 /// The outcomes of three copies in a row, with another mount's appends between them, and of those that finish the file.
@@ -257,14 +284,13 @@ fn as_root_a_copy_goes_on_though_a_stat_and_an_append_come_between_two_calls() {
     assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
 }
 
-/// The kernel's size cannot be far beside a descriptor with `O_APPEND`.
+/// D50. The kernel's size cannot be far beside a descriptor with `O_APPEND`.
 #[test]
-#[should_panic(expected = "D50: a copy was refused midway")]
-fn known_bug_d50_as_root_a_copy_is_refused_beside_an_appender_on_its_own_mount() {
+fn as_root_a_copy_goes_on_beside_an_appender_on_its_own_mount() {
     let _log =
         File::options().create(true).append(true).open(&on_both(&HEALTHY, "appended-here")[1]).unwrap();
     let outcomes = copy_between_appends("appended-here", 1, |_| {});
-    assert!(outcomes.iter().all(Result::is_ok), "D50: a copy was refused midway");
+    assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
 }
 
 #[test]

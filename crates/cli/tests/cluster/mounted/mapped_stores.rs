@@ -12,10 +12,12 @@ use client::namespace::LEASE_TIME;
 use harness::{Cluster, Node, wait_until};
 use protocol::watch::SERVER_TERM;
 use rustix::fs::{AtFlags, StatxFlags};
+use rustix::process::{Resource, Rlimit, prlimit};
 
 use super::mappings::{FAR, Mapper, kept_size, with_old_bytes};
 use super::odd_mounts::OddMount;
 use super::trouble::{freeze, thaw};
+use super::watchdog::watchdog_after;
 use super::{HEALTHY, launch, on_both, open, plan, succeed, syscalls};
 
 /// It runs in the folder of this file's scripts.
@@ -144,6 +146,39 @@ fn known_bug_pg8_a_linked_file_that_is_open_for_stores_has_its_true_links_in_the
     let unasked = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
     let links = rustix::fs::statx(&file, "", unasked, StatxFlags::NLINK).unwrap().stx_nlink;
     assert!(links == 2, "PG8: the kernel keeps a wrong count of links");
+}
+
+/// PG8.
+#[test]
+fn as_root_a_watcher_hears_that_a_linked_file_which_is_open_for_stores_has_been_deleted() {
+    let script = "
+import ctypes, os, select, sys
+libc, IN_DELETE_SELF = ctypes.CDLL(None), 0x400
+path, link, other = (sys.argv[1] + suffix for suffix in ('', '-link', '-other'))
+for remove in os.unlink, lambda path: (os.mknod(other), os.rename(other, path)):
+    file, watch = os.open(path, os.O_CREAT | os.O_RDWR), libc.inotify_init()
+    assert libc.inotify_add_watch(watch, path.encode(), IN_DELETE_SELF) > 0
+    os.link(path, link), os.unlink(link)
+    assert not select.select([watch], [], [], 0)[0]
+    remove(path), os.close(file)
+    assert select.select([watch], [], [], 30)[0]";
+    succeed(python().args(["-c", script]).arg(&on_both(&HEALTHY, "watched-links")[0]));
+}
+
+/// After a seek to the end, a blind mount reaches the file by its alias, which the kernel then keeps.
+#[test]
+#[should_panic(expected = "PG8: a watcher heard of no deletion")]
+fn known_bug_pg8_as_root_so_does_one_of_a_file_that_the_mount_has_reached_by_its_alias() {
+    let script = "
+import ctypes, os, select, sys, time
+libc, IN_DELETE_SELF = ctypes.CDLL(None), 0x400
+file, watch = os.open(sys.argv[1], os.O_CREAT | os.O_RDWR), libc.inotify_init()
+assert libc.inotify_add_watch(watch, sys.argv[1].encode(), IN_DELETE_SELF) > 0
+os.write(file, b'abc'), os.lseek(file, 0, os.SEEK_END), time.sleep(1)
+os.close(file), os.unlink(sys.argv[1])
+assert select.select([watch], [], [], 5)[0], 'PG' + '8: a watcher heard of no deletion'";
+    let blind = OddMount::blind_without_handles(&HEALTHY);
+    succeed(python().args(["-c", script]).arg(blind.join("unseen-watched")));
 }
 
 /// KE14.
@@ -325,28 +360,42 @@ fn a_mapped_file_cannot_be_opened_for_stores_that_would_be_refused() {
     assert_only_new_stores_land(paths);
 }
 
-/// The file is small, because a large one would use up the machine's threads.
-#[test]
-#[should_panic(expected = "PG2: the watchdog took a thread for each dirty page")]
-fn known_bug_pg2_the_watchdog_evicts_dirty_pages_with_few_threads() {
-    const PAGES: usize = 32;
+/// It is few, because many would use up the machine's threads.
+const DIRTY_PAGES: usize = 32;
+
+/// The most threads that a watchdog has in a few pauses of its mount, with this `ulimit -u`.
+fn watchdog_threads(limit: Option<u64>) -> usize {
     let cluster = launch(&[]);
     let [here, there] = on_both(&cluster, "file");
-    fs::write(here, [0; PAGES * 4096]).unwrap();
-    let tasks = |process: &str| fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
-    let children = String::from_iter(
-        tasks(&cluster.pid(Node::Mount(1)).unwrap().to_string())
-            .filter_map(|task| fs::read_to_string(task.path().join("children")).ok()),
-    );
-    let mut storer = Mapper::dirtying(&there);
+    fs::write(here, [0; DIRTY_PAGES * 4096]).unwrap();
+    let watchdog = watchdog_after(&cluster, None);
+    if limit.is_some() {
+        prlimit(Some(watchdog), Resource::Nproc, Rlimit { current: limit, maximum: limit }).unwrap();
+    }
+    let (mut storer, mut most) = (Mapper::dirtying(&there), 0);
     // The pages may happen to be written back before a pause.
     for _ in 0..5 {
         assert_eq!(storer.look(0), "stored");
-        let mut threads = 0;
         while_paused(&cluster, || {
             thread::sleep(2 * SERVER_TERM);
-            threads = children.split_whitespace().flat_map(tasks).count();
+            most =
+                most.max(fs::read_dir(format!("/proc/{}/task", watchdog.as_raw_nonzero())).unwrap().count());
         });
-        assert!(threads < PAGES, "PG2: the watchdog took a thread for each dirty page");
+        if most >= DIRTY_PAGES {
+            break;
+        }
     }
+    most
+}
+
+#[test]
+#[should_panic(expected = "PG2: the watchdog took a thread for each dirty page")]
+fn known_bug_pg2_the_watchdog_evicts_dirty_pages_with_few_threads() {
+    assert!(watchdog_threads(None) < DIRTY_PAGES, "PG2: the watchdog took a thread for each dirty page");
+}
+
+/// The kernel does not hold root to that limit, so only the watchdog's own restraint shows.
+#[test]
+fn as_root_the_watchdog_leaves_its_user_some_threads() {
+    assert!(watchdog_threads(Some(DIRTY_PAGES as u64)) < DIRTY_PAGES);
 }

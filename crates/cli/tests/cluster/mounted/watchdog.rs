@@ -19,7 +19,7 @@ use super::{errno, launch, on_both, open, syscalls};
 use crate::fixture::Running;
 
 /// Waits until the second mount has one that has left its session, and is not `former`.
-fn watchdog_after(cluster: &Cluster, former: Option<Pid>) -> Pid {
+pub(super) fn watchdog_after(cluster: &Cluster, former: Option<Pid>) -> Pid {
     let look = || {
         let threads = fs::read_dir(format!("/proc/{}/task", cluster.pid(Node::Mount(1))?)).ok()?;
         let children = threads.filter_map(|it| fs::read_to_string(it.ok()?.path().join("children")).ok());

@@ -27,6 +27,12 @@ fn known_bug_d91_as_root_a_mapping_shows_the_stores_that_another_node_has_unmapp
 }
 
 #[test]
+#[should_panic(expected = "KE9: ")]
+fn known_bug_ke9_as_root_a_touch_during_an_outage_waits_beside_a_seek() {
+    play("KE9");
+}
+
+#[test]
 #[should_panic(expected = "N4: ")]
 fn known_bug_n4_as_root_a_write_breaks_a_read_lease_on_a_paused_mount() {
     play("N4");

@@ -2,6 +2,8 @@
 //!
 //! Those requests carry only names. The kernel then marks as dead the directory that its last lookup found, and lists it as empty
 //! for good. If another node has moved that directory in between, the request must therefore fail with `ESTALE`.
+//!
+//! A file's last name is remembered too, if the kernel has [too many links](crate::kernel::links) for it.
 
 use std::collections::HashMap;
 
@@ -12,10 +14,11 @@ use protocol::FileId;
 use crate::caller::last_request::Caller;
 use crate::caller::thread::Thread;
 use crate::kernel::dentry::directories::Directories;
+use crate::kernel::links::is_last_beside_spares;
 
-/// What each caller's last lookup found, if that was a directory.
+/// What each caller's last lookup found, if that was such a victim.
 #[derive(Default)]
-pub(crate) struct Victims(Mutex<HashMap<Seeker, (Place, FileId)>>);
+pub(crate) struct Victims(Mutex<HashMap<Seeker, (Place, FileId, Kind)>>);
 
 #[derive(PartialEq, Eq, Hash)]
 enum Seeker {
@@ -40,7 +43,7 @@ impl Victims {
         found: Option<&Attributes>,
     ) {
         let (mut last, seeker) = (self.0.lock(), Seeker::new(caller, &place));
-        let Some(directory) = found.filter(|it| it.kind == Kind::Directory) else {
+        let Some(victim) = found.filter(|it| it.kind == Kind::Directory || is_last_beside_spares(it)) else {
             return drop(last.remove(&seeker));
         };
         if last.len() == last.capacity() {
@@ -51,11 +54,17 @@ impl Victims {
             let kept = last.len();
             last.reserve(kept);
         }
-        last.insert(seeker, (place, directory.id));
+        last.insert(seeker, (place, victim.id, victim.kind));
     }
 
     /// The directory that the kernel has at this place, for [`client::Client::dooming`].
     pub(crate) fn at(&self, caller: &Caller, place: &Place) -> Option<(Place, FileId)> {
-        self.0.lock().remove(&Seeker::new(caller, place)).filter(|(found_at, _)| found_at == place)
+        self.take(caller, place, Kind::Directory).map(|directory| (place.clone(), directory))
+    }
+
+    pub(crate) fn take(&self, caller: &Caller, place: &Place, kind: Kind) -> Option<FileId> {
+        let (mut last, seeker) = (self.0.lock(), Seeker::new(caller, place));
+        last.get(&seeker).filter(|(.., found)| *found == kind)?;
+        last.remove(&seeker).filter(|(found_at, ..)| found_at == place).map(|(_, victim, _)| victim)
     }
 }

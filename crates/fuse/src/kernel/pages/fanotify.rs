@@ -104,7 +104,7 @@ pub(crate) fn refuse_all(group: RawFd, taken: BTreeSet<u64>) -> io::Result<()> {
             rustix::io::ioctl_fionread(&group.events)? as usize / size_of::<libc::fanotify_event_metadata>();
         rustix::io::ioctl_fionbio(&group.events, true)?;
         // The kernel refuses each by itself, because it cannot open the event's file.
-        (0..queued).for_each(|_| drop(group.next_event()));
+        (0..queued).for_each(|_| drop(next_event(&group.events)));
         Ok(())
     })?)
 }
@@ -125,6 +125,27 @@ pub(crate) fn end_exemptions(group: RawFd) {
         libc::fanotify_mark(group, libc::FAN_MARK_FLUSH, 0, libc::AT_FDCWD, std::ptr::null())
     });
     flushed.expect("it fails only for a descriptor that is no group");
+}
+
+/// Opens a file for writing so that no watcher hears of its close, because it is an event's file. This waits for the mount,
+/// fails if the file has a lease, and takes the same right as [`new_group`].
+pub(crate) fn open_unreported(file: &Path) -> io::Result<OwnedFd> {
+    /// A user may have only a few groups, and other mounts need theirs.
+    static TURN: Mutex<()> = Mutex::new(());
+    let (flags, opens) = (libc::FAN_CLASS_NOTIF | libc::FAN_NONBLOCK, libc::O_WRONLY | libc::O_NONBLOCK);
+    let (name, _turn) = (CString::new(file.as_os_str().as_encoded_bytes())?, TURN.lock());
+    // SAFETY: the new descriptor is nobody else's, and the path is a C string.
+    let group = unsafe {
+        let group = check(libc::fanotify_init(flags | libc::FAN_REPORT_TID, opens as u32))?;
+        let owned = OwnedFd::from_raw_fd(group);
+        check(libc::fanotify_mark(group, libc::FAN_MARK_ADD, libc::FAN_OPEN, libc::AT_FDCWD, name.as_ptr()))?;
+        owned
+    };
+    File::open(file)?;
+    // The file of another thread's event would keep that thread's mount point busy.
+    let own =
+        std::iter::from_fn(|| next_event(&group)).find(|(_, thread)| *thread == Some(Thread::current()));
+    own.map(|(opened, _)| opened).ok_or(io::ErrorKind::WouldBlock.into())
 }
 
 impl Group {
@@ -170,7 +191,7 @@ impl Group {
         outlets.listeners.0.lock().insert(own, INodeNo::ROOT);
         loop {
             // If the kernel cannot open an event's file, it refuses that read by itself.
-            let Some((file, thread)) = self.next_event() else { continue };
+            let Some((file, thread)) = next_event(&self.events) else { continue };
             if self.idle.fetch_sub(1, SeqCst) == 1 {
                 // Failing that, reads wait for this one.
                 let _ = self.add_listener(outlets);
@@ -186,18 +207,6 @@ impl Group {
             }
         }
         outlets.listeners.0.lock().remove(&own);
-    }
-
-    fn next_event(&self) -> Option<(OwnedFd, Option<Thread>)> {
-        let mut bytes = [0; size_of::<libc::fanotify_event_metadata>()];
-        rustix::io::read(&self.events, &mut bytes).ok()?;
-        // SAFETY: an event is plain integers, and its descriptor is nobody else's.
-        unsafe {
-            let event = bytes.as_ptr().cast::<libc::fanotify_event_metadata>().read_unaligned();
-            (event.fd >= 0).then(|| {
-                (OwnedFd::from_raw_fd(event.fd), (event.pid > 0).then_some(Thread(event.pid as u32)))
-            })
-        }
     }
 
     fn take(&self, mut file: OwnedFd, thread: Option<Thread>, node: INodeNo, outlets: &Outlets) {
@@ -237,6 +246,17 @@ impl Group {
         if say(response) == Err(rustix::io::Errno::INVAL) {
             let _ = say(libc::FAN_DENY);
         }
+    }
+}
+
+fn next_event(group: &OwnedFd) -> Option<(OwnedFd, Option<Thread>)> {
+    let mut bytes = [0; size_of::<libc::fanotify_event_metadata>()];
+    rustix::io::read(group, &mut bytes).ok()?;
+    // SAFETY: an event is plain integers, and its descriptor is nobody else's.
+    unsafe {
+        let event = bytes.as_ptr().cast::<libc::fanotify_event_metadata>().read_unaligned();
+        (event.fd >= 0)
+            .then(|| (OwnedFd::from_raw_fd(event.fd), (event.pid > 0).then_some(Thread(event.pid as u32))))
     }
 }
 

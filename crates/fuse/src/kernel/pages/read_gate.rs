@@ -8,7 +8,7 @@
 //! | a plain read | Nothing, because the kernel will send it. |
 //! | `sendfile`, `splice` | It sets `O_DIRECT`, which makes them plain reads: see [`crate::kernel::pages::splices`]. |
 //! | `libaio` | It measures the file and raises the kernel's size, unless that is sure to stay above each read's start. |
-//! | `copy_file_range` | Likewise. But the kernel has already cut the length to 0, so if there is more, the call is refused. |
+//! | `copy_file_range` | Likewise. But the kernel has already cut the length to 0, so if there is more, the call must start again. It is refused if its caller cannot be held. |
 //! | any other, or one that it cannot see | It raises the size, and empties the page cache. |
 
 use std::io;
@@ -27,11 +27,14 @@ use tracing::Instrument;
 use crate::caller::apart::{apart_with, finish};
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::buffers::{furthest_read, start_of_copy};
+use crate::caller::hold::{Stopped, hold};
 use crate::caller::last_request::{Caller, Step};
 use crate::caller::syscall::Call;
 use crate::caller::thread::Thread;
 use crate::failure::{self, Failure, Result};
 use crate::kernel::files::Files;
+use crate::kernel::inodes::OpenInode;
+use crate::kernel::open_files::OpenFile;
 use crate::kernel::pages::exemptions::Exemptions;
 use crate::kernel::pages::fanotify::{Group, HeldRead, Listeners};
 use crate::kernel::pages::splices::Splices;
@@ -149,18 +152,8 @@ impl Gate {
                         .await?;
                 let start =
                     start.ok_or_else(|| Failure::because("the mount cannot see where a copy starts"))?;
-                let may_be_cut_off = start >= kept
-                    || self.files.inodes.if_open(read.node, |it| it.rises.may_have_missed(thread, start))
-                        == Some(true);
-                if may_be_cut_off
-                    && call.argument(4) > 0
-                    && let Some(size) = self.files.prepare_sized_read(caller, &file, None).await?
-                    && start < size
-                {
-                    self.files.inodes.note_told(read.node, caller.thread, size);
-                    // Of the errors that the kernel passes on, these make the most programs go on by plain reads.
-                    let is_copying = matches!(self.files.trails.last(thread), Some(Step::Copied));
-                    return Err(if is_copying { Errno::ETXTBSY } else { Errno::EPERM }.into());
+                if call.argument(4) > 0 {
+                    self.stop_cut_off_copy((caller, thread), &file, start, kept).await?;
                 }
                 // The mount gets no request at the end of a copy to another mount.
                 if is_diverted && start < kept && start.saturating_add(call.argument(4)) >= kept {
@@ -179,5 +172,37 @@ impl Gate {
             }
         }
         Ok(())
+    }
+
+    /// Fails if the kernel may have cut a copy to nothing, though the file has bytes at `start`. `kept` is its size by now.
+    /// A caller that can be held does not see the error, because its call starts again.
+    async fn stop_cut_off_copy(
+        &self,
+        (caller, thread): (&Caller, Thread),
+        file: &OpenFile,
+        start: u64,
+        kept: u64,
+    ) -> Result<()> {
+        let (files, node) = (&self.files, file.node());
+        let judge = |it: &mut OpenInode| {
+            (it.rises.may_have_missed(thread, start), it.rises.may_have_raced(thread, start))
+        };
+        let (may_have_missed, may_have_raced) = files.inodes.if_open(node, judge).unwrap_or_default();
+        let is_suspect = start >= kept || may_have_missed;
+        if is_suspect {
+            let size = files.prepare_sized_read(caller, file, None).await?;
+            let Some(size) = size.filter(|&size| start < size) else { return Ok(()) };
+            files.inodes.note_told(node, caller.thread, size);
+        } else if !may_have_raced {
+            return Ok(());
+        }
+        files.inodes.if_open(node, |it| it.rises.note_passed(caller.thread, start));
+        let restart = |stopped: Option<&Stopped>| stopped.map_or(Ok(()), |it| it.restart_after(libc::EPERM));
+        if hold((caller, files.connection.locate(node)), Call::is_copy, false, restart).await.is_some() {
+            return Err(Errno::EPERM.into());
+        }
+        // Of the errors that the kernel passes on, these make the most programs go on by plain reads.
+        let is_copying = matches!(files.trails.last(thread), Some(Step::Copied));
+        if is_suspect { Err(if is_copying { Errno::ETXTBSY } else { Errno::EPERM }.into()) } else { Ok(()) }
     }
 }

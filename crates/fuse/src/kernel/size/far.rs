@@ -22,6 +22,7 @@ use crate::kernel::leads::own_stat_of;
 use crate::kernel::notices::{grow, untold};
 use crate::kernel::open_files::{OpenFile, has};
 use crate::kernel::size::bounds::{Sweep, Until};
+use crate::kernel::size::logs::Pattern;
 use crate::kernel::size::state::{FAR, KernelSize, Offset};
 use crate::kernel::write::Write;
 use crate::nodes::{Found, file_of};
@@ -72,23 +73,6 @@ impl Files {
             Told::Truth => {}
         }
         found
-    }
-
-    /// How many links to add in a reply that only the kernel sees.
-    ///
-    /// After an `unlink` the kernel lowers its count, even if a reply has already done so, and at zero it refuses `link` with
-    /// `ENOENT`. A guarded file's later replies are often dropped, and would not correct that.
-    pub(super) fn spare_links(&self, node: INodeNo, attributes: &Attributes) -> u32 {
-        const SPARE_LINKS: u32 = 1024;
-        let was_linked = self.inodes.if_open(node, |open| {
-            open.was_linked |= attributes.links > 1;
-            open.was_linked
-        });
-        if was_linked == Some(true) && attributes.links > 0 && self.is_guarded(node) {
-            SPARE_LINKS
-        } else {
-            0
-        }
     }
 
     fn note_reply(
@@ -172,23 +156,28 @@ impl Files {
     }
 
     /// For a write that is not of mapped pages, and so holds the inode's lock.
-    pub(crate) fn note_write(&self, write: &Write) -> Offset {
+    pub(crate) fn note_write(self: &Arc<Self>, write: &Write) -> Offset {
         let Write { caller, file, offset, .. } = write;
         self.inodes.withdraw_announcement(file.node());
-        self.inodes.with(file.node(), |inode| {
-            let size = &mut inode.size;
+        let (kind, has_become_log) = self.inodes.with(file.node(), |inode| {
+            let (size, end) = (&mut inode.size, offset + write.length as u64);
             file.note_use(size, write.open_flags);
-            let kind = size.classify(*offset);
-            size.note_write(offset + write.length as u64);
+            let (kind, before) = (size.classify(*offset), size.pattern);
+            size.pattern = before.after(caller.thread, *offset..end, size.after_writes());
+            size.note_write(end);
             if self.is_blind_to(caller) {
                 size.has_blind_caller = true;
                 size.is_far_wanted |= size.appenders == 0;
             } else {
-                note_writer(size, caller, *offset..=offset + write.length as u64);
+                note_writer(size, caller, *offset..=end);
             }
             self.rise(file.node(), size, true);
-            kind
-        })
+            (kind, size.pattern == Pattern::Log && before != Pattern::Log && size.must_fall())
+        });
+        if has_become_log {
+            self.settle_soon(caller.uid, file.node());
+        }
+        kind
     }
 
     /// For a write through `libaio` or `io_uring`, by which one thread can have many under way.
@@ -202,7 +191,7 @@ impl Files {
     /// A worker of `io_uring` makes a write that is linked behind an `fsync` without the poll that would have warned the mount.
     pub(crate) async fn note_fsync(&self, caller: &Caller, node: INodeNo) {
         let is_stranger = |size: &mut KernelSize| {
-            !size.is_far_wanted
+            !size.has_use_for_far()
                 && size.last_writer.as_ref().is_some_and(|(thread, _)| *thread != caller.thread)
         };
         if self.inodes.size(node, is_stranger) == Some(true) && matches!(Call::of(caller).await, Ok(None)) {
@@ -418,6 +407,9 @@ impl Files {
         let size = self.catch_up_size(caller, file).await?;
         self.inodes.if_open(node, |it| it.rises.limit(size));
         self.inodes.note_told(node, caller.thread, size);
+        if self.is_surely_far(node) {
+            self.inodes.if_open(node, |it| it.rises.note_passed(caller.thread, size));
+        }
         Ok(())
     }
 
@@ -470,7 +462,7 @@ fn note_writer(size: &mut KernelSize, caller: &Caller, offsets: RangeInclusive<u
     let last = size.last_writer.replace((caller.thread, offsets.clone()));
     if last.as_ref().is_none_or(|(thread, _)| *thread != caller.thread) {
         size.is_limited |= is_limited(caller);
-        size.is_far_wanted |= size.appenders == 0
+        size.has_had_parallel_writers |= size.appenders == 0
             && last.is_some_and(|(_, last)| size.writers > 1 || !last.contains(offsets.start()));
     }
 }

@@ -4,6 +4,7 @@ pub(crate) mod blind;
 pub(crate) mod bounds;
 pub(crate) mod far;
 pub(crate) mod lock_ranges;
+pub(crate) mod logs;
 pub(crate) mod moves;
 pub(crate) mod raises;
 pub(crate) mod refresh;

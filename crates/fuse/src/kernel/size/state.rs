@@ -25,6 +25,7 @@ use std::time::Instant;
 
 use crate::caller::thread::Thread;
 use crate::kernel::size::bounds::{Bounds, Until};
+use crate::kernel::size::logs::Pattern;
 
 /// Every far size is at least this. A file that is really so large keeps its near size.
 pub(crate) const FAR: u64 = 3 << 61;
@@ -84,6 +85,9 @@ pub(crate) struct KernelSize {
     writing: Option<u64>,
     /// Whether any call since the first open has had a use for the far size.
     pub is_far_wanted: bool,
+    /// Whether it has had writers that could run side by side. They have a use for it too, unless they write a log.
+    pub has_had_parallel_writers: bool,
+    pub pattern: Pattern,
     /// Who last wrote the file or opened it for writing, and where that may have left the position.
     pub last_writer: Option<(Option<Thread>, RangeInclusive<u64>)>,
     /// Whether a writer has had a finite `RLIMIT_FSIZE`, against which the kernel would check a far append.
@@ -233,9 +237,13 @@ impl KernelSize {
         size < self.bounds.least() && self.bounds.marked_since(since) <= size
     }
 
+    pub(crate) fn has_use_for_far(&self) -> bool {
+        self.is_far_wanted || self.has_had_parallel_writers && self.pattern != Pattern::Log
+    }
+
     pub(crate) fn suits_far(&self) -> bool {
         let is_limited = self.is_limited || self.is_lone_and_limited && self.writers > 0;
-        self.is_far_wanted && !self.needs_near && !is_limited && self.appenders == 0
+        self.has_use_for_far() && !self.needs_near && !is_limited && self.appenders == 0
     }
 
     /// Whether the kernel may hold a far size that it should not.
@@ -353,7 +361,7 @@ impl KernelSize {
 
     pub(crate) fn note_last_close(&mut self) {
         self.bounds.forget_padding_below(u64::MAX);
-        self.must_fall_to = None;
+        (self.must_fall_to, self.has_had_parallel_writers, self.pattern) = (None, false, Pattern::Unknown);
         (self.is_far, self.is_far_wanted, self.needs_near) = (false, false, false);
         (self.is_limited, self.has_blind_caller, self.lag, self.writing) = (false, false, None, None);
     }
