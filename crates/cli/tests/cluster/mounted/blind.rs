@@ -8,8 +8,10 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc;
 use std::thread;
+use std::time::Instant;
 
 use harness::Cluster;
+use protocol::watch::WATCHER_TERM;
 use rustix::fs::{copy_file_range, sendfile};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
@@ -122,6 +124,49 @@ fn as_root_a_limited_rank_overwrites_at_every_size_that_another_has_given_the_fi
     (0..20).for_each(|offset| other.write_all_at(b"B", offset).unwrap());
     (0..20).rev().for_each(|offset| own.write_all_at(b"a", offset).unwrap());
     assert_eq!(contents(&other), [b'a'; 20]);
+}
+
+/// FB6.
+#[test]
+fn as_root_an_unseen_writer_leaves_gaps_in_a_file_that_it_has_created_with_a_near_size() {
+    for (appends, mount) in [(false, limited(&HEALTHY)), (true, OddMount::blind(&HEALTHY))] {
+        let path = mount.join(&format!("created-near-{appends}"));
+        let _log = appends.then(|| File::options().create(true).read(true).append(true).open(&path).unwrap());
+        let own = open(&path);
+        (0..3).for_each(|row| own.write_all_at(b"aa", 3 * row).unwrap());
+        assert_eq!(contents(&own), b"aa\0aa\0aa");
+    }
+}
+
+/// FB7. A rank that stalled would do so until its mount's session had lapsed, in every round.
+#[test]
+fn as_root_limited_ranks_on_several_mounts_do_not_wait_for_lapses() {
+    const ROW: u64 = 1_100_001;
+    let mounts = [(); 3].map(|()| limited(&HEALTHY));
+    let slowest_write = |round: u32| {
+        let name = format!("limited-rows-{round}");
+        fs::write(mounts[0].join(&name), "").unwrap();
+        let files =
+            mounts.each_ref().map(|mount| File::options().write(true).open(mount.join(&name)).unwrap());
+        let write = |file: &File, row: u64| {
+            let began = Instant::now();
+            file.write_all_at(&vec![row as u8; ROW as usize], row * ROW).unwrap();
+            began.elapsed()
+        };
+        let slowest = thread::scope(|scope| {
+            let rank =
+                |(first, file)| scope.spawn(move || (first..12).step_by(3).map(|row| write(file, row)).max());
+            Vec::from_iter((0..).zip(&files).map(rank)).into_iter().flat_map(|it| it.join().unwrap()).max()
+        });
+        let rows = fs::read(mounts[0].join(&name)).unwrap();
+        assert!(rows == (0..12).map(|row| vec![row; ROW as usize]).collect::<Vec<_>>().concat());
+        slowest.unwrap()
+    };
+    let mut quick_in_a_row = (0..30).scan(0, |count, round| {
+        *count = if slowest_write(round) < WATCHER_TERM { *count + 1 } else { 0 };
+        Some(*count)
+    });
+    assert!(quick_in_a_row.any(|count| count == 5));
 }
 
 /// BX1. `dd` sets `O_APPEND` on the output that it inherits, as `make` does.

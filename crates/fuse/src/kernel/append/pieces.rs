@@ -33,6 +33,9 @@ impl Appends {
             return Ok(handle.append_through(&append.bytes).await?);
         }
         let Held { mut turn, next } = self.take_turn(write, append.may_go_on).await?;
+        if append.may_go_on {
+            self.files.client.servers().in_time(self.files.turns.hold_raises(node).map(Ok)).await?;
+        }
         let expected = next.filter(|next| next.offset == write.offset);
         let mut sequel = expected.map_or(Sequel::No, |next| Sequel::IfAtEnd(next.place));
         let place = loop {
@@ -81,6 +84,9 @@ impl Appends {
     /// For a write that the mount cannot tell from an append, because its offset may be the kernel's size. It is written
     /// there if both belong there. A hole will do too, unless that size lags: the writes beyond it had not returned
     /// when the kernel chose the offset, so this one counts as earlier.
+    ///
+    /// Raises go on, because its later pieces go to their own offsets whatever the kernel's size is. Other nodes' ranks wait for
+    /// those raises, and so can this very write.
     pub(crate) async fn write_if_vacant(&self, write: &Write, bytes: &[u8]) -> Result<()> {
         let is_hole_enough = self.files.lag(write.file.node()) < Some(Lag::Any);
         let sequel = Sequel::IfVacant { offset: write.offset, is_hole_enough };
@@ -119,7 +125,7 @@ impl Appends {
         // Raises go on until then, because the append before this one may be waiting for one.
         let turn = write.file.handle.await_append_turn().await?;
         if may_go_on {
-            self.files.client.servers().in_time(self.files.turns.begin(node).map(Ok)).await?;
+            self.files.turns.begin(node);
         }
         Ok(Held { turn, next: None })
     }

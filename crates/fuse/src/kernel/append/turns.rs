@@ -23,6 +23,8 @@ pub(crate) struct Turns {
 struct Slot {
     /// It is taken out while it is used.
     held: Option<Held>,
+    /// Whether the turn has had an append whose pieces are known by the kernel's size.
+    holds_raises: bool,
     /// Nothing is sent. It is dropped when the turn ends.
     end: watch::Sender<()>,
 }
@@ -49,9 +51,14 @@ impl Turns {
         self.nodes.lock().contains_key(&node)
     }
 
-    /// From now on the node's turn is kept. Returns once the raises that began earlier have ended.
-    pub(super) fn begin(&self, node: INodeNo) -> impl Future<Output = ()> {
+    /// From now on the node's turn is kept.
+    pub(super) fn begin(&self, node: INodeNo) {
         self.nodes.lock().entry(node).or_default();
+    }
+
+    /// From now on raises wait for the end of the node's turn. Returns once those that began earlier have ended.
+    pub(super) fn hold_raises(&self, node: INodeNo) -> impl Future<Output = ()> {
+        self.nodes.lock().entry(node).and_modify(|slot| slot.holds_raises = true);
         self.raises.outlast(node)
     }
 
@@ -73,10 +80,10 @@ impl Turns {
         next.is_some_and(|next| next.offset == write.offset)
     }
 
-    /// Waits until the node has no turn. The next one does not begin until the result is dropped.
+    /// Waits until the node has no turn that holds raises. The next one does not go on until the result is dropped.
     pub(crate) async fn admit_raise(&self, node: INodeNo) -> watch::Sender<()> {
         loop {
-            let mut ended = match self.nodes.lock().get(&node) {
+            let mut ended = match self.nodes.lock().get(&node).filter(|slot| slot.holds_raises) {
                 Some(slot) => slot.end.subscribe(),
                 None => return self.raises.begin(node),
             };

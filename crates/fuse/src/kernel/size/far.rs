@@ -94,6 +94,10 @@ impl Files {
         let (told, before) = self.inodes.with(node, |inode| {
             let is_guarded =
                 is_guarded || inode.open.as_ref().is_some_and(|open| open.has_pages || open.has_sized_reads);
+            // The reply to a create makes the kernel's inode, which has no size to keep and no pages to sweep.
+            let is_new = inode.size.likely().is_none()
+                && inode.open.as_ref().is_some_and(|open| open.as_created.is_some() && !open.has_pages);
+            let is_guarded = is_guarded && !is_new;
             let (before, kept) = (inode.size.likely(), &mut inode.size);
             let told = match (kept.far(), own_stat) {
                 (Some(far), _) if size < FAR => Told::Far(far),
