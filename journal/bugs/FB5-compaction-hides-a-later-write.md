@@ -22,4 +22,4 @@ A compacted record counts as another node's later write, if anything in it may b
 
 ## Cost
 
-The page is also lost if the later write was to other bytes of that record, or was this node's own.
+The page is also lost if the later write was to other bytes of that record, or was this node's own: [FD4](FD4-compaction-costs-unwritten-stores.md).

@@ -383,6 +383,11 @@ fn as_root_unwritten_stores_do_not_outlive_the_lock_of_a_lock_file() {
 }
 
 #[test]
+fn as_root_sqlite_goes_on_long_after_a_failed_write_back() {
+    play_up_to(1, "FD3");
+}
+
+#[test]
 fn as_root_a_record_that_is_stored_again_after_an_outage_is_written_whole() {
     play_up_to(1, "FD1");
 }

@@ -85,3 +85,9 @@ fn known_bug_wa3_as_root_an_open_ends_by_two_deadlines_through_several_outages()
 fn known_bug_wa4_as_root_a_listing_outlasts_an_election_however_short_its_deadline() {
     play("WA4");
 }
+
+#[test]
+#[should_panic(expected = "FD4: ")]
+fn known_bug_fd4_as_root_a_nodes_own_writes_cost_it_no_unwritten_stores() {
+    play("FD4");
+}
