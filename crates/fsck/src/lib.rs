@@ -105,7 +105,7 @@ pub async fn check_inode(
                 .extend(unknown.map(|&group| Problem::Unchecked { path: named.path.clone(), group }));
             unknown.is_none()
         });
-        restored::reconcile(client, &members, &mut batch, &mut report).await?;
+        restored::reconcile(client, &members, &mut walk, &mut batch, &mut report).await?;
         report.problems.extend(cuts::check(&members, &batch).await);
         report.problems.extend(suspects::check(client, &members, &batch).await);
         report.problems.extend(batch.dangling);

@@ -7,7 +7,7 @@ use client::{Client, Error, Result};
 use futures::{StreamExt, stream};
 use layout::Layout;
 use protocol::namespace::trash::{FindTrash, ListTrash};
-use protocol::namespace::{Body, Contents, Describe, Inode, Kind, Time};
+use protocol::namespace::{Body, Contents, Describe, Find, Inode, Kind, Time};
 use protocol::{FileId, Generation};
 
 use crate::Problem;
@@ -87,6 +87,15 @@ impl<'a> Walk<'a> {
             }
         }
         Ok(Some(std::mem::take(&mut self.batch)).filter(|it| !it.files.is_empty() || !it.dangling.is_empty()))
+    }
+
+    /// Adds to the next batch whatever has this name now.
+    pub async fn revisit(&mut self, place: &Place, path: &str) -> Result<()> {
+        let found = self.client.meta().call(Find(place.clone())).await?;
+        if let Some(inode) = unless_gone(found.map_err(Error::from))? {
+            self.add(inode, path.into(), Some(place.clone()));
+        }
+        Ok(())
     }
 
     async fn read_names(&mut self, directory: FileId, after: Cookie, path: &str) -> Result<()> {

@@ -32,10 +32,12 @@ pub enum Fate {
     Unknown,
 }
 
-/// Removes the names of deleted files, from the file system and from `batch`, and finishes truncates.
+/// Removes the names of deleted files, from the file system and from `batch`, and finishes truncates. A name that
+/// passes to a migrated copy instead is left to the `walk` to look at again.
 pub async fn reconcile(
     client: &Client,
     members: &Members,
+    walk: &mut Walk<'_>,
     batch: &mut Batch,
     report: &mut Report,
 ) -> Result<()> {
@@ -71,7 +73,10 @@ pub async fn reconcile(
         let mut is_unlinked = false;
         for (_, place, path) in batch.names.iter().filter(|(other, ..)| *other == file) {
             if let Ok(is_removed) = client.meta().call(UnlinkDeleted(place.clone())).await? {
-                report.removed.extend(is_removed.then(|| path.clone()));
+                match is_removed {
+                    true => report.removed.push(path.clone()),
+                    false => walk.revisit(place, path).await?,
+                }
                 is_unlinked = true;
             }
         }

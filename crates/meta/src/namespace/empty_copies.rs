@@ -93,6 +93,18 @@ pub fn pass_name_on(
     edit.attach(place, copy, Kind::File, Some(child.cookie))
 }
 
+/// For a file in the trash that was restored from there and then migrated: gives its heir an inode, unless that has one.
+pub fn revive_trashed(tables: &mut Tables, original: FileId) -> Result<Option<FileId>, Stop> {
+    let Some((copy, note)) = heir_of(tables, original)? else { return Ok(None) };
+    if !cluster::is_buried(tables, original)? || tables.get(INODES, &copy.0)?.is_some() {
+        return Ok(None);
+    }
+    revive(tables, original, copy, note)?.save(tables);
+    allocation::adopt(tables, copy)?;
+    super::usage::recharge(tables, copy)?;
+    Ok(Some(copy))
+}
+
 /// The copy's inode, which is the original's but for its layout and its names.
 fn revive(tables: &mut Tables, original: FileId, copy: FileId, note: EmptyCopy) -> Result<Node, Stop> {
     require(cluster::groups_fit_layout(tables, &note.layout)?, Refusal::Invalid)?;

@@ -155,7 +155,11 @@ pub fn release_old_trash(edit: &mut Edit) -> Result<(), Stop> {
 
 /// Pins an entry, and returns the path that it was deleted from.
 pub fn pin(tables: &mut Tables, entry: TrashId) -> Result<String, Stop> {
-    let file = trash::inode_of(tables, entry)?;
+    let mut file = trash::inode_of(tables, entry)?;
+    if let Some(heir) = empty_copies::revive_trashed(tables, file)? {
+        trash::pass_entry_on(tables, entry, heir)?;
+        file = heir;
+    }
     require(!cluster::is_buried(tables, file)?, Refusal::NotFound)?;
     let path = trash::path_of(tables, entry)?;
     if pinned_up_to(tables, file)? < Some(entry) {

@@ -208,6 +208,16 @@ fn as_root_a_truncated_file_has_a_new_mtime_after_two_restores() {
 }
 
 #[test]
+fn as_root_an_empty_file_that_left_the_trash_and_was_migrated_survives_a_restore() {
+    play_up_to(1, "FC11");
+}
+
+#[test]
+fn as_root_fsck_checks_a_migrated_file_that_it_gives_its_name_back() {
+    play_up_to(1, "FC12");
+}
+
+#[test]
 fn as_root_a_migrated_empty_file_survives_a_restore() {
     play_up_to(1, "OR3");
 }

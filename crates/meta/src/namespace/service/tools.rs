@@ -8,7 +8,7 @@ use protocol::{FileId, wire};
 
 use super::{Asker, Service};
 use crate::NotLeader;
-use crate::namespace::{Change, Command, recode, restored, trash};
+use crate::namespace::{Change, Command, empty_copies, recode, restored, trash};
 
 /// How many entries of the trash are read at a time.
 const PAGE: usize = 1024;
@@ -76,6 +76,7 @@ impl Service {
             for (entry, file) in page {
                 if !written.contains(&file)
                     && self.leader.peek(|tables| restored::pinned_up_to(tables, file))? < Some(entry)
+                    && self.leader.peek(|tables| empty_copies::heir_of(tables, file))?.is_none()
                 {
                     continue;
                 }

@@ -322,7 +322,7 @@ pub fn discard(edit: &mut Edit, DiscardTrash { top, entries }: DiscardTrash) -> 
 /// There is no `cause` if its owner has asked for this.
 fn purge(tables: &mut Tables, id: TrashId, cause: Option<Cause>) -> Result<bool, Stop> {
     let item = Item::load(tables, id)?;
-    let mut node = tables::load(tables, item.inode)?;
+    let node = tables::load(tables, item.inode)?;
     let is_directory = node.attributes.kind == Kind::Directory;
     if restored::is_pinned(tables, id, item.inode)?
         || is_directory && tables::first_in(tables, tables::bin_of(tables, item.inode)?)?.is_some()
@@ -335,7 +335,20 @@ fn purge(tables: &mut Tables, id: TrashId, cause: Option<Cause>) -> Result<bool,
     }
     cause.map_or(Ok(()), |cause| gaps::note(tables, id, &item, cause))?;
     item.remove(tables, id);
+    let_go(tables, node).map(|()| true)
+}
+
+/// Has an entry stand for another inode, which is marked as trashed already.
+pub fn pass_entry_on(tables: &mut Tables, id: TrashId, inode: FileId) -> Result<(), Stop> {
+    let item = Item::load(tables, id)?;
+    let earlier = tables::load(tables, item.inode)?;
+    Item { inode, ..item }.insert(tables, id);
+    let_go(tables, earlier)
+}
+
+/// For an inode that has lost its entry.
+fn let_go(tables: &mut Tables, mut node: Node) -> Result<(), Stop> {
     node.attributes.flags.remove(InodeFlags::TRASHED);
     node.save(tables);
-    remove::bury_if_dead(tables, item.inode).map(|()| true)
+    remove::bury_if_dead(tables, node.attributes.id)
 }

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub use eviction::Evictor;
 pub use keeper::Keeper;
-pub use lifetime::{take_in, take_in_unasked};
+pub use lifetime::{pass_entry_on, take_in, take_in_unasked};
 pub use listing::{find, get, list};
 pub use tables::{clock, entries_from, inode_of, is_in_use, last_id, path_of, span};
 
