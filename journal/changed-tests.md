@@ -170,6 +170,7 @@ The reader wrote none of these changes, and read them without running them.
 | `requests_are_counted_…` stops a member of the file's group. On one seed it stopped the fifth server, so no note was due. | As strict: the workload and the assertions are the same. |
 | OR3's and OR12's scenes take a complaint of `fsck` for a failure. | Stricter, as their reader asked. |
 | OR3's scene also has a directory with a trash, an empty file and one with bytes. OR2's has a second play, `or2_at_once`, which restores at once and judges only the old job. | Stricter, as their reader asked: all that was demanded before still is. Not yet read by another. |
+| `a_restore_says_that_a_tree_has_lost_files` keeps its second file by a setting on a subdirectory, not on the directory of both. | It relied on FC9: that setting gave the first file a day too, and the `rmdir` took it back. With FC9 fixed, the file rightly stayed and the test timed out. Its demands are the same. Not yet read by another. |
 | `known_bug_or17_…` and `known_bug_mp8_…` became passing tests. MP8's scene has six small servers in place of two, with less room. It waits 120 s for health in place of 60, demands that it lasts for 10 s, and reads the files. | The bug now shows in every play, and never ended by itself, so the longer wait hides nothing. Not yet read by another. |
 
 ## With the traces of the promise check

@@ -152,10 +152,10 @@ fn a_restore_says_that_a_tree_has_lost_files() {
     run(
         "gaps",
         r#"
-        mkdir run; touch run/first run/second; trash set . --keep 1s; rm run/first; trash set . --keep 0
-        trash set run --keep 1d; rm -r run
+        mkdir -p run/kept; touch run/first run/kept/second; trash set . --keep 1s; rm run/first; trash set . --keep 0
+        trash set run/kept --keep 1d; rm -r run
         timeout 600 sh -c 'while /proc/self/fd/9 trash list run | grep first; do sleep 0.2; done'
-        refused 'gone for good.*first' trash restore run; test -e run/second
+        refused 'gone for good.*first' trash restore run; test -e run/kept/second
         "#,
     );
 }
