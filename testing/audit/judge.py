@@ -332,6 +332,15 @@ class Judge:
         def is_met(x): return e['op'] != 'read' or any(is_latest(x, at) for at in cuts(e['file']) if e['at'] <= at < e['size'])
         return e.get('error') == 'EIO' and e['op'] in ('read', 'write', 'add', 'append', 'fsync', 'close', 'unlock') and any(is_lost(x) and is_met(x) for x in s.files[e['file']])
 
+    def passes_a_doubted_hole(s, e: dict) -> bool:
+        """Whether `e` was refused bytes that nobody has saved, after a fault of a mount that had buffered writes to the file."""
+        if (e['op'], e['error']) != ('read', 'EIO'): return False
+        calls = s.files[e['file']]
+        def ends_lease(f: dict, mount: int) -> bool: return ends_mount(f, mount) or f'f{mount}' in f['nodes'] and f['t1'] - f['t0'] >= SHORTEST_LAPSE
+        def is_doubted(x: dict) -> bool: return x['buffered'] and any(x['t0'] < f['t1'] and f['t0'] < e['t1'] and ends_lease(f, x['mount']) for f in s.events['fault'])
+        def may_be_hole(at: int) -> bool: return any(y['op'] == 'truncate' for y in possible([EMPTY, *(y for y in calls if covers(y, at))], e))
+        return any(map(is_doubted, calls)) and any(may_be_hole(at) for at in cuts(e['file']) if e['at'] <= at < e['size'])
+
     def readable(s, e):
         s.check('readable', e, e['ok'] or bool(s.cause(e)), lambda: s.beside(e))
 
@@ -454,7 +463,7 @@ class Judge:
         answers = ('race', 'EEXIST'), ('fumble', 'EFAULT')
         if e['error'] == 'killed': return 'killed'
         if (e['op'], e['error']) in answers or e['id'] in s.refused or (e.get('how'), e['error']) == ('chattr +i', 'ETXTBSY'): return 'refused'
-        if s.passes_a_loss(e): return 'buffer_was_lost'
+        if s.passes_a_loss(e) or s.passes_a_doubted_hole(e): return 'buffer_was_lost'
         if s.meets_old_disks(e): return 'disks_were_old'
         if e['error'] in ('ESTALE', 'EIO') and e['t1'] > s.forgotten.get(e['inode'], NEVER): return 'file_was_forgotten'
         if (e['op'] == 'undelete' or e['error'] == 'ENOENT') and s.left_the_trash(e): return 'left_the_trash'

@@ -41,4 +41,6 @@ def play(prepare: Callable[[Path], object], name: str = "checkpoint") -> NoRetur
     cluster.kill("here")
     outcome = Job(publish).outcome()
     found = read(there / name, len(REST), len(HEAD))
-    conclude(found == bytes(len(REST)), f"publishing gave {outcome}, and the checkpoint ends in {show(found)}")
+    head, rest = (read(there / "new", len(HEAD), offset) for offset in (0, len(HEAD)))
+    is_whole = found == REST if outcome == "success" else head == HEAD and rest in (REST, "EIO")
+    conclude(not is_whole, f"publishing gave {outcome}; the checkpoint ends in {show(found)}, and the new file in {show(rest)}")

@@ -131,6 +131,15 @@ impl Excuses {
             Error::Lost(file) => self
                 .first_unsaved_write(history, (call.client, call.machine), file.0, call.began, plan)
                 .is_some_and(|since| self.may_have_failed_a_write(call.machine, since, plan)),
+            // A read-only descriptor is refused a hole, if any client may have lost its buffer.
+            Error::Refused(Refusal::MayLackWrites) => {
+                let has_harmed_a_client =
+                    self.episodes.lock().iter().any(|it| matches!(it.target, Target::Client(_)));
+                plan.buffered
+                    && call.only_looks
+                    && (has_harmed_a_client
+                        || self.may_have_failed_a_write(call.machine, Duration::ZERO, plan))
+            }
             _ => false,
         }
     }

@@ -108,11 +108,11 @@ impl Handle {
     ///
     /// A guest's I/O has no guard. So there is none for a descriptor that holds a lock or has lost one, and none
     /// to write while this client holds any lock on the file, or an exclusive one on any file.
-    /// Nor is there any while this client may buffer the file, or the file lacks buffered writes.
+    /// Nor is there any while this client may buffer the file, or the file lacks buffered writes, or may.
     /// Only root and the file's only owner get one to read.
     pub fn pass(&self, user: u32, right: Right) -> Option<Pass<Credential>> {
         let Opened { client, watch, file, only_owner, .. } = &*self.0;
-        if right == Right::Read && user != ROOT && only_owner.get() != Some(&user) {
+        if right == Right::Read && (self.is_wary() || user != ROOT && only_owner.get() != Some(&user)) {
             return None;
         }
         // The token and the generation are read after this, so that they are no older than its announcement.

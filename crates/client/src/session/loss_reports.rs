@@ -1,10 +1,12 @@
 //! Tells the service which files lack this client's buffered writes, and asks it about other clients': see [`ReportLosses`].
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use protocol::FileId;
+use protocol::allocation::HOLE_BLOCK;
 use protocol::namespace::{
     Body, Contents, Describe, Inode, LeaseId, Refusal, ReportLosses, ReportReuse, Reuse,
 };
@@ -12,7 +14,7 @@ use tokio::time::timeout;
 
 use super::handle::Watch;
 use super::{Handle, Session, State};
-use crate::{MetaLink, Result};
+use crate::{MetaLink, Result, Sought};
 
 /// By the lease under which the writes were buffered.
 pub(super) type LossReports = BTreeMap<LeaseId, LossReport>;
@@ -121,11 +123,31 @@ impl Handle {
         }
     }
 
+    /// Whether this descriptor only reads, and the service has said that the file may lack writes. That may have ended since.
+    pub(super) fn is_wary(&self) -> bool {
+        let watch = &self.0.watch;
+        watch.standing.get().is_none()
+            && watch.session.state.lock().files.get(&watch.id).is_some_and(|open| open.may_lack_writes)
+    }
+
+    /// Fails if a read has passed over a hole that may be a lost write. A writer may read holes, as MPI-IO does before it fills them.
+    ///
+    /// Only whole blocks count, because formats such as HDF5 leave small gaps between the bytes that they have synced.
+    pub(super) async fn check_holes(&self, read: Range<u64>) -> Result<()> {
+        if read.is_empty() || !self.is_wary() {
+            return Ok(());
+        }
+        let blocks = read.start..read.end.next_multiple_of(HOLE_BLOCK);
+        if Box::pin(self.file().seek(Sought::Hole, blocks)).await? < read.end {
+            Box::pin(self.check_others_losses()).await?;
+        }
+        Ok(())
+    }
+
     /// Fails if this descriptor only reads, and the file may lack another node's writes. It asks only if the open has said so.
     pub(super) async fn check_others_losses(&self) -> Result<()> {
         let (session, id) = (&self.0.watch.session, self.id());
-        if self.0.watch.standing.get().is_none()
-            && session.state.lock().files.get(&id).is_some_and(|open| open.may_lack_writes)
+        if self.is_wary()
             && Box::pin(session.meta.call(Describe(id))).await?.is_ok_and(|inode| self.note_losses(&inode))
         {
             return Err(Refusal::MayLackWrites.into());

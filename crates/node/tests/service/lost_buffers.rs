@@ -1,7 +1,7 @@
 //! What other nodes may do with a file whose buffered writes may have been lost.
 
 use client::namespace::{Access, Changes, LEASE_TIME, OpenOptions, ROOT, Refusal, RenameMode, SetTime};
-use client::{Client, Error, Handle, Options};
+use client::{Client, Error, Handle, Options, Sought};
 use tokio::time::{Instant, sleep};
 
 use crate::site::{Site, await_leader, scenario, scenario_without_relays, seconds};
@@ -148,6 +148,38 @@ fn a_file_that_was_synced_through_a_writable_descriptor_gets_no_free_name_either
             other.rename(ROOT, b"aside", ROOT, b"free", RenameMode::Replace).await.unwrap();
         };
         cut_off(site, ALL, write(&file), publish).await;
+    });
+}
+
+#[test]
+fn a_reader_gets_the_stored_bytes_of_a_doubted_file_but_not_its_holes() {
+    const BLOCK: u64 = 4096;
+    scenario(async |site| {
+        let (_writer, file, other) = begin(site).await;
+        file.write(2 * BLOCK + 100, b"end").await.unwrap();
+        file.sync().await.unwrap();
+        let lose = async { file.write(BLOCK, &[7; BLOCK as usize]).await.unwrap() };
+        let read = async {
+            let reader = other.open_for(file.id(), Access::READ).await.unwrap();
+            assert!(reader.read(0, BLOCK as usize).await.unwrap().starts_with(b"saved\0"));
+            assert_eq!(reader.read(2 * BLOCK, 9).await.unwrap(), [0; 9][..]);
+            assert!(reader.read(2 * BLOCK, 1 << 20).await.unwrap().ends_with(b"end"));
+            for (offset, len) in [(0, 1 << 20), (BLOCK - 1, 2), (BLOCK + 9, 1), (2 * BLOCK - 1, 2)] {
+                let outcome = reader.read(offset, len).await;
+                assert!(
+                    matches!(outcome, Err(Error::Refused(Refusal::MayLackWrites))),
+                    "{offset}: {outcome:?}"
+                );
+            }
+            let (size, hole) = reader.seek(Sought::Hole, 0).await.unwrap();
+            assert_eq!(hole, size, "a sparse copy would skip the lost write");
+            let writable = other.open(file.id()).await.unwrap();
+            assert_eq!(writable.read(BLOCK, 9).await.unwrap(), [0; 9][..]);
+            let touch = Changes { mtime: Some(SetTime::Now), ..Changes::default() };
+            other.set_attributes(file.id(), touch).await.unwrap();
+            assert_eq!(reader.read(BLOCK, 9).await.unwrap(), [0; 9][..]);
+        };
+        cut_off(site, ALL, lose, read).await;
     });
 }
 

@@ -18,7 +18,7 @@ impl Handle {
         self.check_end(size).await?;
         // Reading a lost write fails, and a program must not skip that.
         let has_lost = buffer.losses(|losses| losses.unreadable_in(&(offset..u64::MAX)).is_some());
-        let solid = if has_lost { size } else { solid };
+        let solid = if has_lost || self.is_wary() { size } else { solid };
         let found = match sought {
             _ if offset >= size => size,
             Sought::Data if offset < solid => offset,
