@@ -190,3 +190,13 @@ These have had no second reader yet.
 | `gate::as_root_a_debugged_copy_…` | Its caller now has a debugger, and must still be refused once. | No other caller is refused. |
 | `known_bug_pg7_…` | It runs on a mount that is denied `fanotify`, and waits for the mirror's end instead of 30 s. The old case must pass. | [PG7](bugs/PG7-many-readers-set-off-close-write.md) |
 | `d90.py` | Its writers have offsets of their own. The old case must pass, in `appends.rs`. | [D90](bugs/D90-far-size-shows.md) |
+
+## Holes of a doubted file
+
+These have had no second reader yet. A read-only descriptor is now refused the holes of a file that may lack buffered writes ([EX4](bugs/EX4-lost-buffer-is-published.md)).
+
+| change | why |
+|---|---|
+| The simulator accepts that one refusal from a read, in a buffered run in which a client may have lost its buffer. | It is the new right answer. A service test shows that stored bytes are never refused. |
+| The promise check accepts `EIO` from a read that may have met a hole, after a fault of a mount that buffered the file. | The same. Its self-test has a read of saved bytes, which still breaks the rule. |
+| EX4's scenes also read the unpublished file. | Its synced half must be readable, and its lost half must not be zeros. Stricter. |

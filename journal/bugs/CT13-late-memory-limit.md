@@ -14,7 +14,14 @@ A program made a large write, and then lowered its own `RLIMIT_AS`. Its next lar
 
 ## What was tried
 
-Nothing was built. Ending the threads in `setrlimit` would not help, because glibc never unmaps an arena. Nor would an allocator of our own, because a thread that starts calls `malloc` anyway. `M_ARENA_MAX` would make all the program's threads share one lock. The client would have to move to another process.
+Both ways out were tried with a C program that starts four threads, each of which calls `malloc` once.
+
+| option | result |
+|---|---|
+| End the threads, and call `malloc_trim` | 257 MiB stay reserved. |
+| Set `M_ARENA_MAX` to 1 only while they start | 1 MiB. But glibc keeps the first limit: four later threads got no arena after it was raised to 64. |
+
+So ending the threads in `setrlimit` would not help, because glibc never unmaps an arena. Nor would an allocator of our own, because a thread that starts calls `malloc` anyway. `M_ARENA_MAX` would make all the program's threads share one lock. The client would have to move to another process.
 
 ## Test
 

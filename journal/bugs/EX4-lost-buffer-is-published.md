@@ -23,6 +23,9 @@ At first the open was enough, which let through a publisher that opens for writi
 Such a publisher could still give the file a free name, such as `checkpoint.2`, and then delete the older one. So a writer that syncs before it has changed anything reports that too, and the file then gets no new name at all.
 To refuse that after the open alone would stop Python's `RotatingFileHandler`, which opens a full log and then moves it aside.
 
+A reader still got zeros, and `cp` could publish those. A read-only descriptor now gives `EIO` for a block of 4 KiB with no stored byte, and `SEEK_HOLE` calls the file solid, so that a sparse copy meets the error too.
+The price is that true holes are refused as well until `touch`, and that each read of a doubted file asks the servers twice and goes through the mount. That was not timed.
+
 | option | verdict |
 |---|---|
 | Have `fsync` give the permit back, so that the doubt is exact | A healthy `fsync` would need the metadata service. Not built. |
@@ -38,9 +41,11 @@ Nobody knows which bytes were lost, or whether any were, because that was only i
 |---|---|
 | A publisher that writes something first, such as a header | A restarted job that writes its slabs again in place, as MPI-IO does. A file with holes is never written whole. |
 | `fsync` of a descriptor that is open for writing | SQLite, which syncs a dead process's journal before it plays that back |
+| A read of a hole through a writable descriptor | MPI-IO, which reads a range before it writes pieces of it |
+| A read of a lost overwrite, of an end that was lost, or of a gap under one block | A restart that reads a synced file. HDF5 leaves such gaps. |
 | A rename to a free name with no sync, or a rename of the file's directory | Moving the damaged file aside, or rotating a dead node's log. It destroys nothing by itself. |
 
-Refusing them until the file is emptied would close the bug, and would fail those programs after every crash of a buffering node, also when nothing was lost. A local disk lets all three through after a crash.
+Refusing them until the file is emptied would close the bug, and would fail those programs after every crash of a buffering node, also when nothing was lost. A local disk lets all of them through after a crash.
 
 ## Test
 
