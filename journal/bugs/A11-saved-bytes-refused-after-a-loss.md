@@ -46,6 +46,8 @@ What is left is refused as before:
 An `O_TRUNC` or `ftruncate` by a caller that the mount cannot see is refused too, if it names the size that the file has without the lost bytes. It may be the kernel's own ([D1](D1-failed-async-write-truncates.md)),
 and to forget the loss for that would let a later `fsync` succeed. A truncate by name ends the loss, and so does deleting the file.
 
+We tried taking a compaction's epoch for that of its bytes. The overwrite could then be read, but so could what lay beneath a lost write (`a_compaction_does_not_pass_off_…`). That is a wrong answer, so it was undone.
+
 ## Test
 
 In `node/tests/service/losses.rs`, `a_second_attempt_on_another_node_that_overwrites_the_file_can_be_read` and the five tests after it. The two `known_bug_a11_…` have the compaction and the truncate. `lapses` in `testing/audit/runs` showed the bug.

@@ -22,6 +22,8 @@ A process with the latest run's `SLURM_JOB_START_TIME` belongs to that run, and 
 
 One with neither variable that joined before that changer is refused. No rule can let it in: a process of the first run has the same variables, and also began earlier, and it must be refused.
 
+We tried counting every process without a count into the latest run. The first run then got through in three tests, such as `a_later_run_of_a_slurm_job_shuts_out_…`, so that was undone.
+
 ## Test
 
 `slurms_start_time_decides_…` in `crates/node/tests/service/takeovers.rs`. `known_bug_ct1_…` plays [`ct1.py`](../../testing/scenes/tests/ct1.py), which has what is left.

@@ -16,7 +16,7 @@ A job that Slurm has requeued is now told exactly, with or without a lapse (`met
 
 ## What is left
 
-These old jobs get through, if the successor has no higher `SLURM_RESTART_COUNT` or the mount cannot read it:
+These old jobs get through, if the successor has neither a later `SLURM_JOB_START_TIME` nor a higher `SLURM_RESTART_COUNT`, or the mount cannot read it:
 
 - Its node is heard again before its lease lapses.
 - Its successor was running before the silence. The old job may then open the file without `O_TRUNC`. If the two began within 4 s of each other, it may do anything.
@@ -26,6 +26,9 @@ These old jobs get through, if the successor has no higher `SLURM_RESTART_COUNT`
 No rule can stop those and spare live jobs. Take any such history, and call the successor a rank of the same job, a worker that joined it, or in the last case call the old job a new one.
 Every process starts at the same time and makes the same calls, and every message is delayed alike. Only the scheduler's intention differs, and that reaches no node.
 So a rule that refuses the old job's write, or makes it wait for good, does the same to the live job. In the first case that would fail every job which is joined during a pause of a few seconds. A program can state the intention with a lock.
+
+For the standby, we tried refusing a sleeper every file that a running process took in its gap. That stopped a paused rank and a paused script of a live job (`a_paused_rank_joins_…`, `a_paused_script_goes_on_…`), and was undone.
+Under Slurm, start times now tell the runs apart without a count too ([RN2](RN2-run-with-no-count-ends-nothing.md)).
 
 ## Forgotten takeovers
 

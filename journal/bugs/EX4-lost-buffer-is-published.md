@@ -47,6 +47,9 @@ Nobody knows which bytes were lost, or whether any were, because that was only i
 
 Refusing them until the file is emptied would close the bug, and would fail those programs after every crash of a buffering node, also when nothing was lost. A local disk lets all of them through after a crash.
 
+We tried letting no write end the doubt. The publisher with a header was refused, and so was a restarted job that had written its file again (`a_restarted_job_that_opens_before_the_lapse_…`). That was undone.
+Nor would it do to demand that every old byte is written again. A publisher that appends a trailer makes the same calls as a job that goes on with its log, which is later rotated over `log.1`.
+
 ## Test
 
 `crates/node/tests/service/lost_buffers.rs`, where `known_bug_ex4_…` has what is left. [`ex4.py`](../../testing/scenes/tests/ex4.py), [`ex4_free_name.py`](../../testing/scenes/tests/ex4_free_name.py) and [`ex4_writable.py`](../../testing/scenes/tests/ex4_writable.py) run on real processes.

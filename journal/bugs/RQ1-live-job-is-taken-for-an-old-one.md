@@ -22,6 +22,8 @@ The same goes for renaming a directory above such a file ([RQ4](RQ4-old-job-swap
 For example, a new session makes `x` during the gap, and the sleeper then renames `x` to `y` and deletes it. That is a worker that claims a task. It is also an old job that had saved nothing yet, and now rotates its successor's checkpoint away.
 Nothing else in the two histories need differ, even under Slurm, since a job that is submitted again gets a new id. So one of them gets the wrong answer, and we keep the bytes.
 
+We tried letting a sleeper rename what a successor has taken. The task could then be claimed, but an old job moved its successor's checkpoint and its directory away (`an_old_job_can_change_nothing_…`, `an_old_job_cannot_swap_…`). That was undone.
+
 ## Test
 
 `a_mere_open_…`, `a_sleeper_may_append_…` and `known_bug_rq1_…` in `crates/node/tests/service/takeovers.rs`.

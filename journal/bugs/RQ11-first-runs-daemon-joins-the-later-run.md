@@ -22,6 +22,8 @@ Since 23.02, Slurm gives each run a `SLURM_JOB_START_TIME`. If the process and t
 
 With no start time, such a daemon has the same variables, parents and age as a login to the later run's node. To refuse it is to bring back CT1 for every such process. After a lapse it is still judged as any other process of its session.
 
+That was built and undone. The daemon was refused, and so was the login in `an_earlier_run_can_change_nothing_…`. Ordering runs by start time alone ([RN2](RN2-run-with-no-count-ends-nothing.md)) does not reach this case.
+
 ## Test
 
 `slurms_start_time_decides_…` and `known_bug_rq11_…` in `crates/node/tests/service/takeovers.rs`, and [`rq11.py`](../../testing/scenes/tests/rq11.py) on real processes.

@@ -22,7 +22,7 @@ From the lapse until the new lease, its reads, faults and write-backs wait for t
 
 ## What is left
 
-SQLite is still killed if another node has locked the database, or if it held an exclusive lock at the lapse, as it does in a write transaction.
+SQLite is still killed if another node has locked the database or [opened it for writing](FD2-fenced-sqlite-goes-on-with-an-old-index.md), or if it held an exclusive lock at the lapse, as it does in a write transaction.
 
 | option | verdict |
 |---|---|

@@ -19,6 +19,8 @@ Such a caller is checked only on a file that its mount had taken before the gap 
 On those files a new caller still looks like the old job, until the mount restarts. A time limit would let a job with rare checkpoints overwrite its successor, so there is none.
 The kernel gives such a mount only the caller's uid and gid, which a requeue keeps. So the old job's request and the new one's are the same, and we keep the bytes.
 
+We tried letting every such caller through. The new job then worked, and the old one changed its successor's file (`an_unseen_caller_…`). That was undone.
+
 ## Test
 
 `an_unseen_caller_…` and `known_bug_rq3_…` in `crates/node/tests/service/takeovers.rs`.

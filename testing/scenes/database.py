@@ -24,6 +24,9 @@ class Database:
                 self._connection.execute("insert into rows values (?)", (row,))
                 _committed[row] = True
 
+    def close(self) -> None:
+        self._connection.close()
+
     def begin_writing(self) -> None:
         self._connection.executescript("begin immediate; insert into rows values (-1)")
 

@@ -251,10 +251,10 @@ impl Holdings {
             && self.lapsed.iter().any(|&(_, through)| through == descriptor)
     }
 
-    /// Returns whether there was anything left to hold again.
-    pub fn regain(&mut self) -> bool {
+    /// Returns whether there was anything left to hold again. No descriptor recovers if the file's writer `is_fenced`.
+    pub fn regain(&mut self, is_fenced: bool) -> bool {
         let recovered = Vec::from_iter(self.lost.keys().copied().filter(|&it| self.may_recover(it)));
-        self.lost.retain(|descriptor, _| !recovered.contains(descriptor));
+        self.lost.retain(|descriptor, _| is_fenced || !recovered.contains(descriptor));
         self.held = mem::take(&mut self.lapsed);
         !self.held.is_empty()
     }

@@ -4,6 +4,7 @@
 //! them all along. Its own descriptor still fails, so that the holder learns of the lapse.
 //!
 //! A descriptor that held only shared locks goes on. SQLite maps its index through one, and a fault can fail only by `SIGBUS`.
+//! It must not go on if it has been fenced, because its stores are then dropped, and it would read the old pages in their place.
 
 use std::mem;
 
@@ -32,7 +33,9 @@ impl Session {
     /// Call it as the new lease comes into use. A holder may have let go meanwhile, so each claim is declared again.
     pub(super) fn note_regained(&self, state: &mut State, files: Vec<FileId>) {
         for file in files {
-            if state.files.get_mut(&file).is_some_and(|open| open.holdings.regain()) {
+            let is_fenced = state.live_writer(file).is_none()
+                && state.files.get(&file).is_some_and(|open| open.writer.is_some());
+            if state.files.get_mut(&file).is_some_and(|open| open.holdings.regain(is_fenced)) {
                 tracing::info!(%file, "nobody took this file's locks during the lapse, so they are held again");
                 state.evictions.note_regained(file, state.lapsed);
             }

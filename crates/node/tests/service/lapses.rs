@@ -429,6 +429,23 @@ fn a_descriptor_with_a_shared_lock_outlives_a_lapse_unless_the_lock_has_passed_o
     }
 }
 
+/// FD2.
+#[test]
+fn a_fenced_descriptor_reads_nothing_although_its_shared_lock_is_regained() {
+    scenario(async |site| {
+        let (a, b) = clients(site, false).await;
+        let holder = open(&a, "f").await;
+        holder.lock(Lock { mode: LockMode::Shared, ..exclusive() }).await.unwrap();
+        let touch = async {
+            sleep(LEASE_TIME * 2).await;
+            open(&b, "f").await;
+        };
+        assert!(halt(site, Halt::Suspend, touch, holder.read(0, 5)).await.is_err());
+        sleep(LEASE_TIME).await;
+        assert!(holder.read(0, 5).await.is_err());
+    });
+}
+
 #[test]
 fn a_new_leader_knows_whether_anybody_has_had_a_lapsed_lock() {
     for passes_on in [None, Some("before the election"), Some("after it")] {

@@ -38,6 +38,11 @@ fn as_root_an_idle_sqlite_connection_outlives_a_lapse() {
 }
 
 #[test]
+fn as_root_sqlite_loses_no_commit_if_its_index_is_fenced_in_a_lapse() {
+    play_up_to(1, "FD2");
+}
+
+#[test]
 fn as_root_an_old_job_is_refused_after_its_mount_is_restarted() {
     play_up_to(1, "RQ5");
 }
