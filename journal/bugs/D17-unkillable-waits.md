@@ -61,5 +61,14 @@ We judged that by reading, and did not build it, because it fails a live process
 - The list of sleepers does not say which lock each waits for, or even on which file system. A process that is stuck on NFS would fail a checkpoint here.
 - The test above demands that the first appender succeeds once the servers are back, and so it should.
 
-That is no proof that the bug must stay. Two ways would fail nobody, for a holder that the mount can trace, and neither has been tried.
+That is no proof that the bug must stay. Two ways would fail nobody, for a holder that the mount can trace.
 A plain write could be answered early for a lone user too, now that a held writer [outlives its mount](EX9-held-writers-die-with-their-mount.md). And a call that has sent nothing yet could be refused and then restarted with `ptrace`, as a splice is.
+
+## Both were then built, and taken out
+
+**Early answers for a lone user.** The expected failure for `fsync` passed, and so did [S21](S21-stuck-buffer-holds-the-rename-lock.md)'s for a rename. That for an append did not, because the mount cannot answer an append before it knows where the bytes go.
+But it strikes every write that takes a second, whether or not anybody waits behind it. With 64 ranks stalled, all 64 were under `ptrace`, and the mount had 99 threads in place of 25.
+So in any outage no debugger could attach to a rank, `inotify` would report bytes that are not stored, and ranks could [die with their mount](WA2-writer-dies-as-it-is-seized.md). That costs more than the wait.
+
+**Refusing and restarting.** That was built for `fchmod`: see [CO2](CO2-io-uring-waited-for-the-metadata-service.md#an-attempt-that-was-undone). It frees the lock only if the outage began before the call.
+The promise check's run `names` kills processes behind changes that were sent before or during its faults, and those cannot be started again.

@@ -15,9 +15,12 @@ Two nodes rename one directory at once, 300 times. On mounts in containers one c
 The loser's kernel asks for the directory's attributes while it holds the rename's locks. The mount finds the directory moved, and walks to its new place, which needs those locks (`fuse/src/kernel/dentry/moves.rs`).
 It skips the walk only if it sees the caller in a rename. Otherwise it gives `ESTALE` after 5 s, and the kernel tries again.
 
-## What was considered
+## What was tried
 
-Nothing was built. The request is the same as the one before a step to `..`, which would lead to the old parent without the walk. A shorter wait would give `ESTALE` to such a call whenever the node is busy, and the kernel repeats a call only once.
+The request is the same as the one before a step to `..`, which would lead to the old parent without the walk. A shorter wait would give `ESTALE` to such a call whenever the node is busy, and the kernel repeats a call only once.
+
+We cut the wait to 250 ms, once, for a directory that had been looked up in the last second. The slowest rename then took 0.3 to 0.4 s, in three runs.
+But with round trips of 100 ms, an `fstat` of a directory that another node had just moved gave `ESTALE` in 12 tries of 12, against none before. The kernel does not repeat that call. That trades a rare wait for an error, so we took it out.
 
 ## Test
 

@@ -47,6 +47,8 @@ Nor did it close the bug, since a write can begin between the lookup and the loc
 
 Instead the mount could fail a stuck write once a rename has looked its inode up and has not arrived. That would turn a wait into a failed checkpoint, and has not been built.
 
+To answer a lone user's slow write early ends the wait for a plain write that the mount can trace. That was [built, and taken out](D17-unkillable-waits.md#both-were-then-built-and-taken-out) for its cost.
+
 ## Test
 
 `the_rename_of_a_file_with_stuck_buffered_writes_holds_up_no_other_rename` and the test after it, and `a_user_at_a_limit_holds_up_no_other_users_rename`, in `crates/cli/tests/cluster`.
