@@ -141,8 +141,12 @@ impl Sender {
         held_back: &Arc<Mutex<HeldBack>>,
         phase: Phase,
     ) -> Self {
-        let Choice { deferred, outliers, usual_time } =
+        let Choice { mut deferred, mut outliers, usual_time } =
             stragglers::choose(roster, header.stripe.code, phase == Phase::Offer);
+        // A compaction needs every member. One that skipped a slow member would block the next until a new epoch had settled it.
+        if header.compacted {
+            (deferred, outliers) = Default::default();
+        }
         let slot = |(seat, fragment): (Seat, &Bytes)| Slot {
             fragment: fragment.clone(),
             cursor: roster.peer(seat).cursor().map(|(cursor, _)| cursor),
@@ -556,8 +560,9 @@ impl Flight {
         }
     }
 
+    /// The members that the record may be marked without.
     fn outliers(&self) -> Seats {
-        self.roster.outliers(Threshold::TO_LEAVE)
+        if self.header.compacted { Seats::default() } else { self.roster.outliers(Threshold::TO_LEAVE) }
     }
 }
 
