@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by independent testing of the core, by a model, at 9b5a378.
+Found by independent testing of the core, by a model, at 7b02332.
 
 ## How it showed
 

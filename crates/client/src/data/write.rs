@@ -49,6 +49,10 @@ pub(crate) const BAR_GRACE: Duration = BAR_USE_TIMEOUT.saturating_add(SERVER_TER
 /// A member outwaits a silent reader's lease without telling the writer, and that must not fail the write.
 const RECORD_DEADLINE_MIN: Duration = SERVER_TERM.saturating_add(Duration::from_millis(300));
 
+/// A write that floors keep beating draws its version ahead of the clock by this many of its attempts, up to the maximum.
+const LEAD_IN_ATTEMPTS: u32 = 4;
+const LEAD_MAX: Duration = Duration::from_secs(12);
+
 tokio::task_local! {
     static NO_OFFERS: ();
 }
@@ -94,6 +98,23 @@ impl OfferBackoff {
 
     fn note_success(&mut self) {
         self.next /= 2;
+    }
+}
+
+/// Gets a slow writer past a chunk's compactions. Each floor lies just above the latest write, and so near the present time. If
+/// they come more often than a write takes, only a version from the future is still above the floor when its record arrives.
+#[derive(Default)]
+struct Lead {
+    was_beaten: bool,
+    ahead: Duration,
+}
+
+impl Lead {
+    /// One defeat is usual after any compaction.
+    fn note_defeat(&mut self, attempt: Duration) {
+        if mem::replace(&mut self.was_beaten, true) {
+            self.ahead = LEAD_MAX.min(self.ahead.max(attempt * LEAD_IN_ATTEMPTS));
+        }
     }
 }
 
@@ -300,6 +321,7 @@ impl Writer {
         admit: impl Fn(Epoch) -> Admission,
     ) -> Result<()> {
         let (mut attempts, unfinished) = (Attempts::default(), Unfinished(self));
+        let mut lead = Lead::default();
         let mut room_as_of = draft.pinned.as_ref().map(|pinned| pinned.began);
         // An append that has sent a record and failed keeps its turn until the group is fenced, and fences are paced. So
         // those that queued behind such an append ask for room first, and fail with nothing sent.
@@ -317,14 +339,14 @@ impl Writer {
                 (_, Some(floor)) => Ok(Box::pin(self.stage_at(servers, &roster, draft, floor)).await?),
                 (Ok(Offered::Complete(header)), _) => Ok(header),
                 (Ok(Offered::Beneath(above)), _) => {
-                    Box::pin(self.stage(servers, &roster, draft, above)).await
+                    Box::pin(self.stage(servers, &roster, draft, above, &mut lead)).await
                 }
                 (Err(stop), _) => Err(stop),
             };
             let written = match written {
                 Ok(narrow) if draft.needs_wide.load(Relaxed) && Liveness::current().is_alive() => {
                     let wide = draft.recoded(roster.group.code);
-                    Box::pin(self.stage(servers, &roster, &wide, narrow.version)).await
+                    Box::pin(self.stage(servers, &roster, &wide, narrow.version, &mut lead)).await
                 }
                 written => written,
             };
@@ -436,6 +458,7 @@ impl Writer {
         roster: &Arc<GroupConns>,
         draft: &Draft,
         mut above: Version,
+        lead: &mut Lead,
     ) -> std::result::Result<Header, Stop> {
         // The version is fixed before each look, so it owes nothing to what began after the caller's death.
         let check_caller = |is_harmless: bool| match is_harmless || sabotaged(Sabotage::WriteForDeadCaller) {
@@ -457,6 +480,10 @@ impl Writer {
         let (drawn, mut may_redate) = (Instant::now(), true);
         let (mut was_vacant, mut redated) = (false, None);
         loop {
+            let (began, mut floor) = (Instant::now(), Version::default());
+            if !lead.ahead.is_zero() {
+                above.counter = above.counter.max(servers.host().wall_nanos() + lead.ahead.as_nanos() as u64);
+            }
             let header =
                 redated.take().unwrap_or_else(|| self.header(servers, roster, draft, mem::take(&mut above)));
             draft.turn.wait(header.version.generation, self.reach()).await;
@@ -495,6 +522,7 @@ impl Writer {
                     }
                     continue;
                 }
+                floor = heard.floor;
                 (above, is_harmless) =
                     (to_beat(header.version, &heard)?, has_returned && (was_vacant || !heard.overwrites));
             }
@@ -509,13 +537,16 @@ impl Writer {
                     }
                     return Err(Error::Overtaken.into());
                 }
-                above = to_beat(header.version, &heard)?;
+                (above, floor) = (to_beat(header.version, &heard)?, heard.floor);
                 sender.leave_stragglers().await;
                 if above <= header.version {
                     return Ok(header);
                 }
             }
             tracing::debug!(rare = "second round", ?header, ?above);
+            if floor > header.version {
+                lead.note_defeat(began.elapsed());
+            }
             if above.epoch > roster.group.epoch {
                 return Err(Stop::Again);
             }

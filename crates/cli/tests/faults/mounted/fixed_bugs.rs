@@ -481,3 +481,13 @@ fn as_root_a_full_cluster_can_grow() {
 fn as_root_queued_fallocates_end_by_their_deadline() {
     play_up_to(1, "RN5");
 }
+
+#[test]
+fn as_root_a_log_with_a_footer_is_compacted_while_a_server_is_slow() {
+    play_up_to(1, "FA3");
+}
+
+#[test]
+fn as_root_a_far_writer_gets_past_a_chunks_compactions() {
+    play_up_to(1, "FA4");
+}
