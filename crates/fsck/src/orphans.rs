@@ -35,7 +35,7 @@ type Spot = (GroupId, u64);
 
 /// Whether an operator has removed all of a group's servers, and accepted the loss of whatever they had.
 pub fn is_given_up(group: &Group) -> bool {
-    group.suspicion.is_none() && group.vacant_seats() == Seats::all(group.code)
+    group.suspicion.is_none() && group.is_deserted()
 }
 
 /// Links a file that has these chunks and no inode, unless it was deleted. Gives the file back if it now has an inode.

@@ -150,6 +150,11 @@ impl Group {
         self.code.seats().filter(|&seat| self.member(seat).is_vacant()).collect()
     }
 
+    /// Whether every seat is vacant. It then serves nothing, unless one of its servers returns.
+    pub fn is_deserted(&self) -> bool {
+        self.members.iter().all(Member::is_vacant)
+    }
+
     /// The vacant seats whose holders were removed by force. They count toward a fence, as having left every epoch.
     pub fn forced_vacancies(&self) -> Seats {
         let is_forced = |member: &Member| member.forced || member.follows_forced_removal();

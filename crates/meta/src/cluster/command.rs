@@ -92,6 +92,8 @@ pub enum Command {
     Complete(Vec<(FileId, Generation)>),
     /// See [`protocol::namespace::WitnessCut`].
     WitnessCut(FileId, Generation),
+    /// Notes which groups are [deserted](super::deserted) now.
+    NoteDeserted,
 }
 
 /// A group's code, and its members by seat.
@@ -146,6 +148,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<DrainError>
         Command::Suspect(groups) => super::suspicion::declare(tables, &groups)?,
         Command::GiveUpUnreported => super::rollback::restore::give_up_unreported(tables)?,
         Command::AcceptLosses => super::suspicion::accept(tables)?,
+        Command::NoteDeserted => super::deserted::note(tables)?,
         Command::Salvage(request) => super::salvage::begin(tables, request)?,
         Command::RaiseFloors(raises) => {
             return raises.into_iter().try_for_each(|it| positions::raise_floor(tables, it)).map(|()| None);

@@ -9,6 +9,7 @@ use protocol::namespace::Striping;
 use protocol::{Group, ServerId};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::deserted;
 use super::tables::{self, CHARTER, Charter};
 
 /// The smallest stripe unit that a user may choose, unless the cluster's own is smaller. With a unit of one byte, a write
@@ -37,7 +38,8 @@ pub enum BadLayout {
 pub fn choose_layout(tables: &Tables, seed: u64, wish: Striping) -> Result<Result<Layout, BadLayout>, Error> {
     let Some(charter) = tables.get(CHARTER, &())? else { return Ok(Err(BadLayout::Unformatted)) };
     let (seed, code) = (xxh3_64(&seed.to_le_bytes()), wish.code.unwrap_or(charter.code));
-    let mut by_code = tables::group_ids(tables)?;
+    let (mut by_code, deserted) = (tables::group_ids(tables)?, deserted::noted(tables)?);
+    by_code.values_mut().for_each(|groups| deserted::leave_out(groups, &deserted));
     let Some(all) = by_code.remove(&code) else { return Ok(Err(BadLayout::NoSuchCode(code))) };
     let some = match wish.count {
         Some(count @ 1..) => spanning(tables::groups(tables, &all)?, count as usize, seed),
@@ -48,7 +50,7 @@ pub fn choose_layout(tables: &Tables, seed: u64, wish: Striping) -> Result<Resul
 
     let mut layout = shape(&charter, code, wish.unit, groups, seed);
     if let (None, Some(first_code)) = (wish.code, charter.first_code)
-        && let Some(narrow) = by_code.get(&first_code)
+        && let Some(narrow) = by_code.get(&first_code).filter(|narrow| !deserted.contains(&narrow[0]))
     {
         layout = layout.with_first_group(narrow[(seed % narrow.len() as u64) as usize], first_code);
     }

@@ -26,6 +26,8 @@ pub struct ClusterMap {
     /// When each server's planned stop ends, or has ended.
     pub planned_stops: BTreeMap<ServerId, protocol::Timestamp>,
     pub lost_seats: super::returns::LostSeats,
+    /// The groups that new files are kept out of.
+    pub noted_deserted: BTreeSet<GroupId>,
     /// In order of id.
     pub groups: Vec<Group>,
     /// The indexes in `groups` of those that have each code.
@@ -49,6 +51,7 @@ impl ClusterMap {
             trusted_clocks: super::freezes::trusted_clocks(tables)?,
             planned_stops: super::maintenance::load(tables)?,
             lost_seats: super::returns::load(tables)?,
+            noted_deserted: super::deserted::noted(tables)?,
             groups: tables::all_groups(tables)?,
             ..Self::default()
         };

@@ -18,6 +18,7 @@ mod admission;
 mod clock;
 mod code_removal;
 mod command;
+mod deserted;
 mod epochs;
 mod founding;
 mod freezes;

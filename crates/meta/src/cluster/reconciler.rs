@@ -24,7 +24,7 @@ use tokio::time::Instant;
 use super::command::{Command, GroupChange};
 use super::placement::{self, Appetite, Move, Site};
 use super::tables::{AdminState, STAND_INS_MAX, Server};
-use super::{founding, returns};
+use super::{deserted, founding, returns};
 use crate::cluster::rollback::restore;
 use crate::cluster::snapshot::ClusterSnapshot;
 
@@ -78,6 +78,7 @@ impl Reconciler {
         self.overflowed.extend(overflows.iter().map(|&(taker, _)| (taker, survey.now)));
         let mut amendments = BTreeMap::new();
         let mut commands = Vec::from_iter(restore::confirmations(survey));
+        commands.extend(deserted::update(&survey.roster));
 
         if survey.serving().all(|server| survey.is_steady(server.id, ARRIVAL_PAUSE)) {
             let codes = survey.roster.charter.map(|charter| charter.codes()).unwrap_or_default();

@@ -66,6 +66,39 @@ fn a_file_that_has_lost_a_whole_chunk_is_named_until_a_truncate_cuts_that_off() 
     });
 }
 
+#[test]
+fn new_files_are_kept_out_of_a_group_that_has_lost_every_member() {
+    scenario(async |site| {
+        let link = cluster(site, 12).await;
+        let group = group_at(&in_one_group(&site.client("writer").await, b"lost").await, 0);
+        let lost = members(&link, group).await;
+        for name in &lost {
+            site.power_off(name);
+            sleep(seconds(2)).await;
+        }
+        force_out(site, &link, &lost).await;
+        link.call(AcceptLosses).await.unwrap();
+        sleep(seconds(30)).await;
+
+        let client = site.client("user").await;
+        for (nth, count) in [None, Some(1), Some(6)].into_iter().cycle().take(30).enumerate() {
+            let file =
+                save_striped(&client, &format!("new{nth}"), Striping { count, ..Default::default() }, b"new")
+                    .await;
+            assert!(!file.layout().groups.contains(&group));
+            for chunk in 1..=12 {
+                file.write_all(chunk * u64::from(file.layout().chunk), b"more").await.unwrap();
+            }
+        }
+        assert!(load(&client, "state").await.is_err());
+        let findings = link.call(GetStatus).await.unwrap().findings.join("\n");
+        assert!(
+            findings.contains("have lost every member") && !findings.contains("too few members"),
+            "{findings}"
+        );
+    });
+}
+
 /// The file has a stripe count, and loses all that it has in its second group. Nothing then shows that it ever had one.
 #[test]
 fn a_forgotten_file_that_may_have_lost_a_write_is_named_and_gives_no_zeros_until_losses_are_accepted() {

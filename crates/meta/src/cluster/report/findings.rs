@@ -13,7 +13,7 @@ use super::misconfiguration::{broken_routes, crowded_groups};
 use crate::cluster::health::ServerHealth;
 use crate::cluster::snapshot::{ClusterSnapshot, median};
 use crate::cluster::tables::AdminState;
-use crate::cluster::{reconciler, retire};
+use crate::cluster::{deserted, reconciler, retire};
 
 /// A server is slow if its writes take this many times the median, and at least [`NOTICEABLE_MICROS`].
 const LATENCY_FACTOR: u64 = 4;
@@ -119,8 +119,14 @@ pub fn of(status: &Status, survey: &ClusterSnapshot, laggards: &Laggards) -> Vec
             .map(|it| awaited_advice(it.id, &it.address, status.force())),
     );
     findings.extend(crate::cluster::old_disks::finding(survey));
-    if status.unavailable_groups > 0 {
-        let (count, groups) = (status.unavailable_groups, status.groups);
+    let (deserted, groups) = (deserted::among(&survey.roster.groups).len(), status.groups);
+    if deserted > 0 {
+        findings.push(format!(
+            "{deserted} of {groups} groups have lost every member, and are never rebuilt; new files avoid them, but older \
+             files can fail there: copy those that can be read, and delete the originals"
+        ));
+    }
+    if let count @ 1.. = status.unavailable_groups.saturating_sub(deserted) {
         findings.push(format!(
             "{count} of {groups} groups have too few members up: calls wait until servers return; start them, or {}, and add others",
             survey.force_advice()
