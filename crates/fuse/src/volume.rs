@@ -80,6 +80,8 @@ pub(crate) struct Volume {
     pub kernel_queues: Arc<KernelQueues>,
     pub writes: Budget,
     pub reads: Budget,
+    /// For reads that keep failing. They wait for one another, and leave [`Self::reads`] to those that can succeed.
+    pub stalled_reads: Budget,
     pub parked: Budget,
     pub parking: Arc<Parking>,
     pub writebacks: PerUser,
@@ -141,6 +143,7 @@ impl Volume {
             kernel_queues: Arc::default(),
             writes: Budget::shrinking(WRITE_BUDGET, FULL_SHARES),
             reads: Budget::shrinking(READ_BUDGET, FULL_SHARES),
+            stalled_reads: Budget::shrinking(READ_BUDGET, FULL_SHARES),
             writebacks: PerUser::new(WRITEBACKS),
             parked: Budget::new(PARKED_BUDGET, 2),
         }

@@ -21,6 +21,7 @@ pub(crate) mod sending;
 mod settlement;
 pub(crate) mod size_query;
 mod spares;
+pub(crate) mod stalls;
 pub(crate) mod watches;
 pub(crate) mod width;
 pub(crate) mod write;

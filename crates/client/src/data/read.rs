@@ -163,8 +163,12 @@ async fn read_page(
     coverage: &mut Coverage,
 ) -> Result<u32, Error> {
     let (mut attempts, mut resolver) = (Attempts::default(), Resolver::default());
+    let mut stall = None;
     loop {
         let roster = servers.roster(piece.group)?;
+        if attempts.keep_failing() || roster.group.is_deserted() {
+            stall.get_or_insert_with(|| servers.stalls().begin(file, piece.in_file()));
+        }
         let reading = Reading {
             servers,
             roster: &roster,

@@ -306,6 +306,11 @@ impl Attempts {
         self.0.saturating_sub(TRIES_BEFORE_SETTLING)
     }
 
+    /// Whether more have failed than a race or a new epoch explains.
+    pub(crate) fn keep_failing(&self) -> bool {
+        self.0 >= TRIES_BEFORE_SETTLING
+    }
+
     /// Returns at once the first time, and then ever later.
     pub(crate) async fn pause(&mut self, servers: &Servers) {
         if self.0 > 0 {

@@ -23,6 +23,7 @@ use transport::{Credential, Link, Relays, Service};
 use crate::data::exposure::Exposure;
 use crate::data::flight::Tails;
 use crate::data::read_ahead::Memory;
+use crate::data::stalls::Stalls;
 use crate::rpc::deadline::timeout_awake;
 use crate::rpc::health::{Reading, Threshold};
 use crate::rpc::peer::{Lull, Peer, RpcError};
@@ -98,6 +99,7 @@ struct Shared {
     options: Options,
     clock: protocol::file_time::Clock,
     rewinds: crate::data::rewinds::Rewinds,
+    stalls: Stalls,
     /// By name and address. The rosters own the peers, so a server that has left every group is forgotten.
     peers: Mutex<BTreeMap<(ServerId, String), Weak<Peer>>>,
     rosters: RwLock<BTreeMap<GroupId, Arc<GroupConns>>>,
@@ -210,6 +212,7 @@ impl Servers {
             consulting: Arc::default(),
             fetching: Default::default(),
             highest_epoch: AtomicU64::new(0),
+            stalls: Stalls::default(),
             usual_read: AtomicU64::new(100_000),
             skipped: AtomicU64::new(0),
             expects_unsure: false.into(),
@@ -539,6 +542,10 @@ impl Servers {
             }
             Priority::Rescue | Priority::Background => BACKGROUND_HEDGE,
         }
+    }
+
+    pub(crate) fn stalls(&self) -> &Stalls {
+        &self.0.stalls
     }
 
     pub(crate) fn note_read(&self, took: Duration) {

@@ -20,6 +20,7 @@ use crate::kernel::open_files::OpenFile;
 use crate::kernel::pages::mappings::Fault;
 use crate::kernel::size::far::file_size_limit;
 use crate::kernel::write::{Placement, Write, encoded_size};
+use crate::limits::budget::Budget;
 use crate::limits::page_limit::max_request;
 use crate::volume::Volume;
 
@@ -133,10 +134,28 @@ impl Volume {
             self.jobs.count(&file.account, caller.thread, Transfers::new(Right::Read, calls, bytes))
         };
         count(1, 0);
-        let loan = self.reads.borrow_in_time(&self.client, file.user, 2 * length).await?;
-        let read = Loaned { parts: file.handle.read_parts(offset, length).await?, _loan: Some(loan) };
+        let range = offset..offset.saturating_add(length as u64);
+        let read = tokio::select! {
+            biased;
+            read = self.read_within(&self.reads, &file, offset, length) => read?,
+            () = self.client.servers().await_stall(file.handle.id(), range) => {
+                let again = self.read_within(&self.stalled_reads, &file, offset, length);
+                Box::pin(again).await?
+            }
+        };
         count(0, read.len() as u64);
         Ok(read)
+    }
+
+    async fn read_within(
+        &self,
+        budget: &Budget,
+        file: &OpenFile,
+        offset: u64,
+        length: usize,
+    ) -> Result<Loaned> {
+        let loan = budget.borrow_in_time(&self.client, file.user, 2 * length).await?;
+        Ok(Loaned { parts: file.handle.read_parts(offset, length).await?, _loan: Some(loan) })
     }
 
     /// The same for a program's own buffer, which may lie in a mapping.
