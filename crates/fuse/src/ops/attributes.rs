@@ -61,7 +61,7 @@ impl Volume {
         self.files.spare_untouched(caller, node, attributes.size, came);
         if let Some(handle) = handle {
             let file = self.files.opens.get(handle)?;
-            Box::pin(self.files.spare_untouched_during_seek(node)).await;
+            Box::pin(self.files.spare_untouched_during_seek(&file, came)).await;
             self.files.settle_size(caller, &file, attributes.size).await?;
             self.files.settle_if_blind(caller, node);
         } else {

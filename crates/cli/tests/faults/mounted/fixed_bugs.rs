@@ -353,6 +353,16 @@ fn as_root_a_fault_ends_over_a_network_too_slow_for_its_lease() {
 }
 
 #[test]
+fn as_root_a_seek_finds_a_truncated_end_over_a_network_too_slow_for_a_watch() {
+    play_up_to(1, "FA5");
+}
+
+#[test]
+fn as_root_readers_of_a_lost_range_hold_up_no_read_of_a_sound_file() {
+    play_up_to(1, "FC7");
+}
+
+#[test]
 fn as_root_a_mount_finds_a_new_leader_over_a_slow_network() {
     play_up_to(1, "RD4");
 }

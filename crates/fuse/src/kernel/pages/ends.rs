@@ -8,7 +8,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use client::Cause;
 use fuser::INodeNo;
@@ -30,6 +30,9 @@ use crate::kernel::size::bounds::Bounds;
 use crate::kernel::size::resizes::may_be_programs_stat;
 use crate::kernel::size::state::{FAR, Lag};
 use crate::nodes::file_of;
+
+/// A new watch needs two round trips within its term: one begins its session, and one measures under it.
+const WATCHED_TRIP_MAX: Duration = WATCHER_TERM.checked_div(2).unwrap();
 
 impl Files {
     /// If this is the node's first fault, it has the kernel's size follow the file's from now on.
@@ -64,11 +67,20 @@ impl Files {
     }
 
     /// A seek to the end makes that size near again, until the inode's lock has passed on. The end is followed meanwhile.
-    pub(crate) async fn spare_untouched_during_seek(self: &Arc<Self>, node: INodeNo) {
+    ///
+    /// That is left out on a network that is too slow for any mapping. Every later measure would be made under a watch that
+    /// lapses before its answer, the seek's own included. The seek `came` before it measured the file.
+    pub(crate) async fn spare_untouched_during_seek(self: &Arc<Self>, file: &OpenFile, came: Instant) {
+        let node = file.node();
         let is_due = |inode: &mut Inode| {
             inode.open.as_ref().is_some_and(|open| open.was_cut_elsewhere) && inode.size.suits_far()
         };
-        if self.inodes.if_known(node, is_due) == Some(true) {
+        if self.inodes.if_known(node, is_due) != Some(true) {
+            return;
+        }
+        // The first measure may have been slow for another reason, such as an election.
+        if came.elapsed() < WATCHED_TRIP_MAX || timeout(WATCHED_TRIP_MAX, file.handle.measure()).await.is_ok()
+        {
             self.follow_unless_far(node).await;
         }
     }
