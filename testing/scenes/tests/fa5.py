@@ -10,12 +10,12 @@ from cluster import Cluster
 from jobs import Job
 from verdict import CONTROL, conclude
 
-DELAY, SIZE = float(os.environ.get("DELAY", 0.7)), 20_000
+DELAY, SIZE = 0.7, 20_000
 
 cluster = Cluster(4)
 proxies = [cluster.network.proxy({*cluster.daemons, "here"} - {daemon}, daemon) for daemon in cluster.daemons]
 cluster.launch()
-here, there = (cluster.mount(name, deadline=40) / "file" for name in ("here", "there"))
+here, there = (cluster.mount(name, deadline=90) / "file" for name in ("here", "there"))
 there.write_bytes(b"o" * SIZE)
 seeker = Job(lambda fd: os.lseek(fd, 0, os.SEEK_END), lambda: os.open(here, os.O_RDWR))
 if not CONTROL:

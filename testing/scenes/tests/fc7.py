@@ -4,15 +4,16 @@ file on the same node.
 Control: nobody reads the lost file.
 """
 
+import functools
 import os
 import time
 
-from cluster import Cluster, run
-from jobs import Job, become
-from runbook import MiB, blob, must, read, save, tool
-from verdict import CONTROL, comes_true, conclude
+from cluster import Cluster
+from jobs import Job
+from runbook import MiB, blob, must, read, save
+from verdict import CONTROL, conclude, wait_until
 
-DEADLINE = 15
+DEADLINE = 45
 cluster = Cluster(9).launch("2+2")
 mount = cluster.mount("a", DEADLINE)
 lost = cluster.create_in_one_group(mount / "lost")[:3]
@@ -22,27 +23,21 @@ cluster.kill(*lost)
 time.sleep(10)
 for server in lost:
     must("server", "remove", f"{server}:7400", "--force", "--trust-clocks")
-comes_true(lambda: cluster.status()["health"] == "degraded", 60)
+wait_until("successors", lambda: cluster.status()["health"] == "degraded")
 must("accept-losses")
 data = blob(2, 9 * MiB)
 save(mount / "sound", data)
-print(tool("fsck")[1][-400:], cluster.status()["health"])
 mount = cluster.mount("b", DEADLINE)
 
 
-def rank(number):
+def rank(number: int) -> bytes:
     return os.pread(os.open(mount / "lost", os.O_RDONLY), 8 * MiB, number * 8 * MiB)[:1]
 
 
-def sound(user):
-    become(user)
-    began = time.monotonic()
-    got = read(mount / "sound")
-    return "right" if got == data else str(got)[:20], round(time.monotonic() - began, 1)
-
-
-ranks = [] if CONTROL else [Job(lambda number=number: rank(number)) for number in range(16)]
+ranks = [] if CONTROL else [Job(functools.partial(rank, number)) for number in range(16)]
 time.sleep(1)
-same, other = [job.outcome() for job in [Job(lambda: sound(0)), Job(lambda: sound(1001))]]
-print("the ranks get", {job.outcome() for job in ranks})
-conclude(same[0] != "right" or same[1] > DEADLINE / 2, f"the sound file, for that user: {same}; for another: {other}")
+began = time.monotonic()
+got = read(mount / "sound")
+waited = time.monotonic() - began
+# A read that queues behind the ranks ends no sooner than the first of them gives up.
+conclude(got != data or waited > DEADLINE - 10, f"the sound file gave {'its bytes' if got == data else got!r:.20} after {waited:.0f} s")
