@@ -21,6 +21,8 @@ A caller that is still alive once its cut is complete tells the metadata service
 A write-back that leaves stores out notes the cut on the descriptors that may have stored. Their next `msync`, `fsync` or `close` asks for the witness. If none comes within 10 s of the cut, that call and all later ones give `EIO`.
 The store cannot be saved: had the truncate come first, it would have given `SIGBUS`.
 
+[`cut_stores.cc`](../../testing/model/cut_stores.cc) models the rule.
+
 These were weighed, and not built:
 
 | Option | Why not |

@@ -17,7 +17,7 @@ A lookup fails if any one record in its range is undecided (`protocol/src/resolv
 ## Fix
 
 A read remembers which records its first read quorum named. Any other was not complete when the read began, so it is passed over while it is undecided, unless a cut or a compaction may have hidden it from that quorum (`Resolver`).
-A cache stays right, because that quorum granted the watch before it had the record, and the write needs one of its members. The rule is not in the model, which has no read of several attempts.
+A cache stays right, because that quorum granted the watch before it had the record, and the write needs one of its members. [`attempts.cc`](../../testing/model/attempts.cc) models the rule, but for compactions and watches.
 
 ## Cost
 

@@ -34,7 +34,7 @@ These are merged at a floor, as a compaction is (`client/src/data/merge.rs`). Th
 
 Two nodes each overwrote 256 KiB of small numbers, three times, in a debug build on a loaded machine. The flushes took 10, 27 and 33 s before, and 0.24, 0.06 and 0.05 s after.
 
-The rule is not in the model, but for the floor itself. Unlike a compaction, a merge does not keep a settler from filling a failed write in beneath it. So none is made while the group has a former member, from which one could come.
+[`merges.cc`](../../testing/model/merges.cc) models the rule. Unlike a compaction, a merge does not keep a settler from filling a failed write in beneath it. So none is made while the group has a former member, from which one could come.
 
 ## What is left
 
