@@ -14,7 +14,7 @@ OF_MOUNTS = 'client-kill mount-kill mount-pause mount-freeze mount-cutoff hold h
 DISASTERS = 'recover by-hand misplaced late-mount unmounted two-old-disks old-disks fill migrate maintenance shutdown reboot route'.split()  # these, and the next three, only if asked for
 OF_DATA = 'hold-data hold-names mount-kill-held mount-kill-names mount-lapse mount-evict'.split()
 OF_DISKS = 'blackout-step rot'.split()
-LASTING = 'leader-uncalled leader-mute leader-partial leader-half narrow-leader narrow-server delay jitter'.split()
+LASTING = 'leader-uncalled leader-mute leader-partial leader-half narrow-leader narrow-server delay jitter far-mount'.split()
 SHIPPED_DEADLINE = 300
 # A connection is known by both its ends, because all nodes call from one address, and two can have one port for different servers.
 SOURCE, TARGET = 'ip saddr . tcp sport', 'ip daddr . tcp dport'
@@ -45,6 +45,7 @@ p.add_argument('--disk', type=int, help='give each server a disk of so many MiB,
 p.add_argument('--record', default=SCRATCH + '/record', help='a new directory in which to keep the record')
 A = p.parse_args()
 ROLES = A.roles + A.also
+if 'far-mount' in A.faults and {'delay', 'jitter'} & {*A.faults}: p.error('far-mount needs the proxies for itself')
 if A.shipped: A.deadline = SHIPPED_DEADLINE
 os.makedirs(A.record)
 PARITIES, last_loss = int(A.code.split('+')[1]) if A.code else 2, None
@@ -354,16 +355,18 @@ def break_route(kind: str, r: random.Random) -> None:
 
 
 @contextlib.contextmanager
-def delayed(seconds: float, jitter: float) -> Iterator[None]:
-    for proxy in proxies: proxy.delay(seconds, jitter)
+def delayed(seconds: float, jitter: float, step: float = 0) -> Iterator[None]:
+    """Each daemon is one `step` further away than the last."""
+    for n, proxy in enumerate(proxies): proxy.delay(seconds + n * step, jitter)
     yield
     for proxy in proxies: proxy.delay(0)
 
 
 def start_proxies() -> list[Proxy]:
-    """Sends every node's connections through a proxy, because many kernels have no `netem`."""
+    """Sends every node's connections through a proxy, or only the first mount's, because many kernels have no `netem`."""
+    nodes = group('f0') if 'far-mount' in A.faults else f'>= {group("m")}'
     must(sh(f"""ip link set lo up; nft 'add table ip slow; add chain ip slow o {{ type nat hook output priority -100; }};
-        add rule ip slow o meta skgid >= {group('m')} tcp dport {PORT} dnat to :{PORT + 1}'"""))
+        add rule ip slow o meta skgid {nodes} tcp dport {PORT} dnat to :{PORT + 1}'"""))
     return [Proxy(f'127.0.1.{n}', PORT + 1) for n in (200, *range(1, A.servers + 1))]
 
 
@@ -382,6 +385,7 @@ def degrade_network(kind: str, r: random.Random) -> None:
     others, it = [y for y in c.addr if y != x], hosts([x])
     def calls_to(ys: list[str]) -> str: return f'ip daddr {hosts(ys)} tcp dport {PORT} {FROM_DARK} drop'
     if kind in ('delay', 'jitter'): nodes, how = [], delayed(.65, 0) if kind == 'delay' else delayed(0, 1)
+    elif kind == 'far-mount': nodes, how = [], delayed(.04, 0, .04)
     elif kind == 'leader-uncalled': nodes, how = [x], dropping(x, f'ip daddr {it} tcp dport {PORT} drop')
     elif kind == 'leader-mute': nodes, how = [x], dropping(x, calls_to(others))
     elif kind == 'leader-partial': nodes, how = [x], dropping(x, calls_to(r.sample(others, r.randint(2, len(others) - 1))))
@@ -564,11 +568,13 @@ def give_up_losses() -> None:
     note(op='heal', what='health after the losses were accepted', ok=c.until_ok(120), says=c.brief())
 
 
-proxies = start_proxies() if {'delay', 'jitter'} & {*A.faults} else []
+proxies = start_proxies() if {*judge.DELAYS} & {*A.faults} else []
 c = Cluster(A.servers, A.code, A.deadline, A.mounts, lambda **e: note(op='exit', **e), A.disk, A.trust_clocks, A.mount_kinds, A.shipped, A.power_cuts)
 os.mkdir(c.mnt[0] + '/w'), os.chmod(c.mnt[0] + '/w', 0o777)
 if A.buffered: must(sh(f'{BIN} setstripe {c.mnt[0]}/w --buffered'))
 for folder in 'names', 'race', 'slabs', 'moving', 'cached', 'spare', 'late-names', 'jail': os.mkdir(f'{c.mnt[0]}/w/{folder}')
+for m in range(A.mounts) if {*LASTING} & {*A.faults} else []:
+    os.mkdir(f'{c.mnt[0]}/w/mint{m}'), os.mkdir(f'{c.mnt[0]}/w/revisit{m}'), os.mknod(f'{c.mnt[0]}/w/revisit{m}/old')
 os.makedirs(c.mnt[0] + '/w/batons/folder/0'), os.mkdir(c.mnt[0] + '/w/batons/file'), os.mknod(c.mnt[0] + '/w/batons/file/0')
 confined = {name: A.mounts + 2 + i for i, name in enumerate(CONFINEMENTS) if A.confined}
 for name, i in confined.items(): c.mount(i, *CONFINEMENTS[name])

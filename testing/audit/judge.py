@@ -18,7 +18,10 @@ OF_FAULTS = {'wipe': 'old-disk', 'old-disk': 'old-disk', 'old-voter': 'old-disk'
              'rot': 'rot', 'old-disks': 'old-disk'}
 LOOKUP = 5  # seconds that a call may spend on its path, beyond its two deadlines
 LONGEST_PAUSE = 20  # seconds for which a lasting fault of the network may stop a mount's work
-DELAYS, LONGEST_SLOW_CREATE = ('delay', 'jitter'), 60  # there a create by path takes some 25 round trips of 1.3 s
+DELAYS = 'delay', 'jitter', 'far-mount'
+PAUSES = dict.fromkeys(('create', 'open', 'write', 'read'), LONGEST_PAUSE)
+DELAYED_PAUSES = PAUSES | dict(create=40, open=40)  # where a round trip takes up to 1.3 s
+DELAYED_PAUSES_BY_PATH = dict(create=60, write=LONGEST_PAUSE, read=LONGEST_PAUSE)  # for `coin`, whose creates first walk two directories
 CLOCK_SLACK = .02  # seconds by which the clocks that date files may differ
 LIMITS = dict(bytes=16 << 20, files=60)  # of the directories that `spend` fills
 QUOTA_LAG = 10  # seconds for which writes may go on beyond a limit
@@ -426,13 +429,14 @@ class Judge:
             s.refused.add(e['id'])
 
     def progress(s) -> None:
-        """While a fault of the network lasts, each mount keeps making names, writing and reading."""
-        for f, mount, op in itertools.product(s.events['fault'], range(s.run['mounts']), ('create', 'write', 'read')):
-            if not f.get('lasting'): continue
-            ends = sorted(e['t1'] for e in s.calls if e['ok'] and (e['mount'], e['op']) == (mount, op) and f['t0'] < e['t1'] < f['t1'])
-            pause = max(b - a for a, b in zip([f['t0'], *ends], [*ends, f['t1']]))
-            s.judged['progress'].add(key := (f['t0'], mount, op))
-            if pause > (LONGEST_SLOW_CREATE if op == 'create' and f['kind'] in DELAYS else LONGEST_PAUSE): s.broken['progress'][key] = f'no {op} succeeded on mount {mount} for {pause:.1f} s of {f["kind"]} {f["nodes"]}'
+        """While a fault of the network lasts, each mount keeps making names, opening, writing and reading."""
+        delayed = DELAYED_PAUSES_BY_PATH if 'coin' in s.run.get('roles', []) else DELAYED_PAUSES
+        for f in (f for f in s.events['fault'] if f.get('lasting')):
+            for mount, (op, limit) in itertools.product(range(s.run['mounts']), (delayed if f['kind'] in DELAYS else PAUSES).items()):
+                ends = sorted(e['t1'] for e in s.calls if e['ok'] and (e['mount'], e['op']) == (mount, op) and f['t0'] < e['t1'] < f['t1'])
+                pause = max(b - a for a, b in zip([f['t0'], *ends], [*ends, f['t1']]))
+                s.judged['progress'].add(key := (f['t0'], mount, op))
+                if pause > limit: s.broken['progress'][key] = f'no {op} succeeded on mount {mount} for {pause:.1f} s of {f["kind"]} {f["nodes"]}'
 
     def entry(s, rule: str, calls: list[dict]) -> None:
         """A name or an attribute is a register too. A change that failed may appear later, but not after one that began after it.
