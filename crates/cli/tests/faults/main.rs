@@ -25,6 +25,7 @@ mod mounted {
     mod open_bugs;
     mod outage;
     mod pacing;
+    mod power_cuts;
     mod random;
     mod scenes;
     mod stragglers;
