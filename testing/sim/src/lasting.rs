@@ -5,18 +5,21 @@
 
 use std::time::Duration;
 
+use checker::{Call, History};
 use simhost::{Dice, Latency, Node};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, Role};
+use crate::scenario::demand;
 use crate::workload::Workload;
 use crate::{Failure, Plan};
 
 const BURSTS: u32 = 20;
 const BURST_EVERY: Duration = Duration::from_secs(6);
-/// How long calls may wait with none returning, which is some 45 round trips if every message is late. One call can take
-/// longer, because a file's truncates take turns. Under the other faults, each call has 20 s.
-const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// Some 45 round trips if every message is late. Under the other faults, each call has 20 s.
+const LONGEST_DELAYED_CALL: Duration = Duration::from_secs(60);
+/// A file's truncates take turns, and each takes about this long if every message is late.
+const TRUNCATE_TURN: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LastingFault {
@@ -63,6 +66,22 @@ impl Plan {
     }
 }
 
+/// How long a call that begins now may take while messages are late.
+pub(crate) fn longest_delayed_call(history: &History, call: &Call) -> Duration {
+    let (Call::Write { file, .. }
+    | Call::Read { file, .. }
+    | Call::Stat { file }
+    | Call::Truncate { file, .. }
+    | Call::Allocate { file, .. }) = call
+    else {
+        return LONGEST_DELAYED_CALL;
+    };
+    let pending = history.events().iter().filter(|event| event.end == u64::MAX);
+    let ahead =
+        pending.filter(|event| matches!(&event.call, Call::Truncate { file: cut, .. } if cut == file));
+    LONGEST_DELAYED_CALL + TRUNCATE_TURN * ahead.count() as u32
+}
+
 pub(crate) async fn endure(
     cluster: &Cluster,
     workload: &Workload,
@@ -105,9 +124,7 @@ pub(crate) async fn endure(
     for _ in 0..BURSTS {
         workload.burst();
         sleep(BURST_EVERY).await;
-        if !workload.await_calls_in_turn(LONGEST_PAUSE).await {
-            return Err(Failure::Stalled(format!("no call returned for {LONGEST_PAUSE:?} under {fault:?}")));
-        }
+        demand(cluster, &format!("the return of a call under {fault:?}"), workload.await_calls()).await?;
     }
     set(false);
     Ok(())

@@ -39,6 +39,9 @@ struct Options {
     /// In place of a storm, give the network one fault that lasts, and demand that every call succeeds meanwhile.
     #[arg(long, conflicts_with_all = ["sabotage", "bent", "buffered", "code", "restores", "requeues", "trash", "quotas"])]
     lasting: bool,
+    /// In place of a storm, mix restores with `migrate`, the trash, forced removals and changes of code, and judge `fsck`.
+    #[arg(long, conflicts_with_all = ["sabotage", "bent", "buffered", "code", "restores", "requeues", "trash", "quotas", "lasting"])]
+    operations: bool,
     /// Also put old copies of the metadata back, while files are being truncated.
     #[arg(long, conflicts_with_all = ["sabotage", "bent", "buffered", "code"])]
     restores: bool,
@@ -76,6 +79,7 @@ fn main() -> ExitCode {
         None if options.bent => Plan::draw_bent(dice),
         None if options.buffered => Plan::draw_buffered(dice),
         None if options.lasting => Plan::draw_lasting(dice),
+        None if options.operations => Plan::draw_operations(dice),
         None if options.restores => Plan::draw_with_restores(dice),
         None => Plan::draw(dice),
     };

@@ -75,6 +75,8 @@ pub struct Plan {
     pub(crate) bent: bool,
     /// Takes the storm's place: see [`crate::lasting`].
     pub(crate) lasting_fault: Option<LastingFault>,
+    /// Whether an operator's commands take it: see [`crate::scenarios::operations`].
+    pub(crate) operations: bool,
     /// Whether a job is requeued during the storm: see [`crate::scenarios::requeues`].
     pub(crate) requeues: bool,
     /// Whether files pass through the trash during the storm: see [`crate::scenarios::trash`].
@@ -269,6 +271,7 @@ impl Plan {
             gentle: false,
             bent: false,
             lasting_fault: None,
+            operations: false,
             requeues: false,
             trash: false,
             has_quota: false,

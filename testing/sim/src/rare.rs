@@ -20,6 +20,7 @@ const OUT_OF_REACH: &[(&str, &str)] = &[
         "needs hundreds of cuts on a full disk; staged in the node's tests of full disks",
     ),
     ("file extended over a write in doubt", "needs a silent server beside restarts; staged in doubts.rs"),
+    ("files lost beyond the code", "only `--operations` draws it"),
     ("fill refused under a compaction", "needs an old disk during a compaction; staged in traps.rs"),
     ("filled in under a floor", "needs a failed write beneath a compaction: about 1 seed in 400"),
     ("group learnt", "drawn seeds restore no backup; staged in restores.rs"),

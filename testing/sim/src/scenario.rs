@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::cluster::{Cluster, Role};
 use crate::excuses::Target;
 use crate::faults::{self, Fault, Faults};
-use crate::scenarios::{quotas, requeues, restores, trash};
+use crate::scenarios::{operations, quotas, requeues, restores, trash};
 use crate::workload::{Worker, Workload};
 use crate::{Plan, bent, inspection, lasting};
 
@@ -61,6 +61,7 @@ pub fn simulate(seed: u64, tracing: Tracing, plan: impl FnOnce(&Dice) -> Plan) -
     play(seed, tracing, plan, async |cluster, workload| {
         match (cluster.plan.lasting_fault, cluster.plan.has_quota) {
             (Some(fault), _) => Box::pin(lasting::endure(cluster, workload, fault)).await,
+            _ if cluster.plan.operations => Box::pin(operations::operate(cluster, workload)).await,
             (None, true) => Box::pin(quotas::beside(cluster, workload, storms(cluster, workload))).await,
             (None, false) => storms(cluster, workload).await,
         }

@@ -26,9 +26,9 @@ use tokio::time::sleep;
 pub(crate) use self::kills::Kill;
 use self::kills::Process;
 pub(crate) use self::turns::{Edit, LOCKED};
-use crate::Plan;
 use crate::cluster::Cluster;
 use crate::excuses::{Excuses, FailedCall};
+use crate::{Plan, lasting};
 
 /// Well short of how long a gentle run's faults last, so that no call can simply wait one out.
 const LONGEST_GENTLE_CALL: Duration = Duration::from_secs(20);
@@ -179,17 +179,13 @@ impl Workload {
         under_way.closed().await;
     }
 
-    /// The same, but gives up with false if none of them returns for `patience`.
-    pub(crate) async fn await_calls_in_turn(&self, patience: Duration) -> bool {
-        let under_way = std::mem::take(&mut self.0.ledger.lock().under_way);
-        while let left = under_way.receiver_count()
-            && tokio::time::timeout(patience, under_way.closed()).await.is_err()
-        {
-            if under_way.receiver_count() == left {
-                return false;
-            }
+    /// How long a call that begins now may take. A storm sets no limit.
+    fn time_limit(&self, call: &Call) -> Option<Duration> {
+        let Shared { plan, ledger, .. } = &*self.0;
+        if plan.gentle {
+            return Some(LONGEST_GENTLE_CALL);
         }
-        true
+        plan.lasting_fault.map(|_| lasting::longest_delayed_call(&ledger.lock().history, call))
     }
 
     /// Resolves as the next write returns.
@@ -301,7 +297,7 @@ pub(crate) struct Worker {
     descriptor: u64,
     /// Whether it is killed at random, as the plan says.
     is_mortal: bool,
-    /// For a staged scenario: how it is killed in each of its changes to a file.
+    /// For a staged scenario: how it is killed in each of its changes, other than a create.
     pub(crate) kill: Option<Kill>,
 }
 
@@ -487,7 +483,7 @@ impl Worker {
         Some(())
     }
 
-    async fn lookup(&self, name: &str) -> Option<()> {
+    pub(crate) async fn lookup(&self, name: &str) -> Option<()> {
         let find = self.client.find(ROOT, name.as_bytes());
         let found =
             self.record(Call::Lookup { name: name.into() }, find, |found| Outcome::File(found.id.0)).await?;
@@ -514,7 +510,7 @@ impl Worker {
         workload.0.ledger.lock().history.finish(ticket, workload.now(), outcome);
     }
 
-    async fn rename(&self, from: &str, to: &str) -> Option<()> {
+    pub(crate) async fn rename(&self, from: &str, to: &str) -> Option<()> {
         let rename = self.client.rename(ROOT, from.as_bytes(), ROOT, to.as_bytes(), RenameMode::Replace);
         self.record(Call::Rename { from: from.into(), to: to.into() }, rename, done).await
     }
@@ -560,6 +556,7 @@ impl Worker {
     ) -> Option<T> {
         let workload = &self.workload;
         tracing::debug!("{call} ...");
+        let limit = workload.time_limit(&call);
         let ticket = {
             let ledger = &mut *workload.0.ledger.lock();
             ledger.callers.push(self.caller());
@@ -573,8 +570,8 @@ impl Worker {
         };
         let mut ledger = workload.0.ledger.lock();
         let took = workload.0.world.elapsed() - began;
-        if workload.0.plan.gentle && took > LONGEST_GENTLE_CALL {
-            ledger.complain(format!("{call} took {took:?}, with only one fault"));
+        if let Some(limit) = limit.filter(|&limit| took > limit) {
+            ledger.complain(format!("{call} took {took:?} with only one fault, and may take {limit:?}"));
         }
         let outcome = match (&result, &call) {
             (Ok(value), _) => describe(value),

@@ -7,6 +7,8 @@ pub(crate) mod closed_files;
 #[cfg(test)]
 pub(crate) mod compactions;
 #[cfg(test)]
+mod contended_names;
+#[cfg(test)]
 pub(crate) mod crowds;
 pub(crate) mod dead_writers;
 #[cfg(test)]
@@ -28,6 +30,7 @@ pub(crate) mod name_caches;
 pub(crate) mod narrow;
 pub(crate) mod offers;
 pub(crate) mod old_disks;
+pub(crate) mod operations;
 #[cfg(test)]
 pub(crate) mod overwrites;
 pub(crate) mod permissions;

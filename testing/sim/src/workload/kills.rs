@@ -82,7 +82,8 @@ impl Worker {
     pub(super) fn fate_of(&self, call: &Call) -> Option<Kill> {
         let staged = match call {
             Call::Write { .. } | Call::Truncate { .. } | Call::Allocate { .. } => self.kill,
-            Call::Create { .. } | Call::Rename { .. } | Call::Unlink { .. } => None,
+            Call::Rename { .. } | Call::Unlink { .. } => self.kill,
+            Call::Create { .. } => None,
             _ => return None,
         };
         let (share, dice) = (self.workload.0.plan.kill_share, &self.workload.0.dice);
