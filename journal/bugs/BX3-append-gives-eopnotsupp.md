@@ -20,6 +20,7 @@ A raise is noted again just before its store (`begin_raise` in `fuse/src/kernel/
 ## Test
 
 `a_raise_that_has_waited_…` in the same file. It shows this order of events, and not that the one failure had it.
+It fails with the fix undone.
 
 ## Cost
 

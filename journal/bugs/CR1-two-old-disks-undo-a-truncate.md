@@ -26,3 +26,4 @@ One more commit for each batch of truncates, and for each fence. It was not time
 ## Test
 
 [`cr1.py`](../../testing/scenes/tests/cr1.py).
+The scene shows the bug at 0a51b52.

@@ -28,3 +28,4 @@ Such a `close` takes what `fsync` does: after writes in one round, one more roun
 ## Test
 
 [`cr2.py`](../../testing/scenes/tests/cr2.py), and `every_way_to_sync_…` in `cli/tests/cluster/mounted/applications/preload.rs`.
+The scene shows the bug at 0a51b52, and the other test fails with the fix undone.

@@ -25,3 +25,4 @@ One commit of the service, which the file's writes would need anyway.
 ## Test
 
 [`cr3.py`](../../testing/scenes/tests/cr3.py), and `the_sync_of_a_file_that_has_widened_…` in `sim/src/scenarios/old_disks.rs`.
+The scene shows the bug at 0a51b52, and the other test fails with the fix undone.

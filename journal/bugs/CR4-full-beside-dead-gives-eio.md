@@ -26,3 +26,4 @@ None.
 ## Test
 
 [`cr4.py`](../../testing/scenes/tests/cr4.py), and `a_write_that_waits_in_vain_…` in `node/tests/service/busy_writers.rs`.
+The scene shows the bug at 0a51b52, and the other test fails with the fix undone.

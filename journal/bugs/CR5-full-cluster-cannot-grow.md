@@ -26,3 +26,4 @@ None.
 ## Test
 
 [`cr5.py`](../../testing/scenes/tests/cr5.py), and `full_servers_of_unequal_sizes_…` in `node/tests/service/full_disks.rs`.
+The scene shows the bug at 0a51b52, and the other test fails with the fix undone.

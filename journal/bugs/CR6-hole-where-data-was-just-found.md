@@ -25,3 +25,4 @@ None.
 ## Test
 
 `no_hole_is_found_where_a_member_…` in `sim/src/scenarios/holes.rs`.
+It fails with the fix undone.

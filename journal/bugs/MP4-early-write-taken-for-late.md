@@ -19,6 +19,7 @@ It goes by each record's time, which the writer corrects by the servers' clocks.
 ## Test
 
 `other_nodes_writes_are_dated_rightly_whatever_their_clocks_say`.
+It fails with the fix undone.
 
 ## Cost
 

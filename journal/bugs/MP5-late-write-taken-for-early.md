@@ -19,6 +19,7 @@ That of MP4.
 ## Test
 
 `other_nodes_writes_are_dated_rightly_whatever_their_clocks_say`.
+It fails with the fix undone.
 
 ## Cost
 

@@ -32,3 +32,4 @@ The writers of such a chunk pause for each compaction, for 5 s at most. While a 
 ## Test
 
 [`re1.py`](../../testing/scenes/tests/re1.py), and `node/tests/service/busy_writers.rs`.
+The scene shows the bug at 0a51b52, and four tests of that file fail if no chunk counts as bloated.

@@ -28,3 +28,4 @@ Such a server gives room back up to 8 s later, unless a write waits for it. It r
 ## Test
 
 [`re3.py`](../../testing/scenes/tests/re3.py), `a_far_reader_is_not_starved_…` in `node/tests/service/busy_writers.rs`, and `sim/src/scenarios/steady_writers.rs`.
+The scene shows the bug at 0a51b52, and so does the promise check's run `steady`. The other two fail with the fix undone.

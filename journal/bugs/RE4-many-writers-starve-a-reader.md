@@ -26,3 +26,5 @@ None.
 ## Test
 
 [`re4.py`](../../testing/scenes/tests/re4.py), `a_reader_is_not_starved_…` in `node/tests/service/busy_writers.rs`, and `sim/src/scenarios/steady_writers.rs`.
+The scene fails with the fix undone. The other two did not: all their ranks wrote from one machine, whose writes arrive in bunches with gaps between.
+They now write from 48, and the node's test also stops a server. Both then fail without the fix.

@@ -28,3 +28,4 @@ A staged write looks through as many intents as its chunk has writes under way.
 
 [`re6.py`](../../testing/scenes/tests/re6.py), and `thousands_of_writers_in_one_chunk_…` in `store/src/intents.rs`.
 The scene shows the false rival and the second copy of each fragment. It does not show the stall, which takes more writes a second than a busy test machine makes.
+The scene shows the bug at 0a51b52, and the other test fails with the old limit on intents.
