@@ -568,7 +568,11 @@ pub(crate) async fn set_code(cluster: &Cluster, dice: &Dice) {
 }
 
 /// The first `count` of these servers, but with no more voters among them than the metadata service can do without.
-fn sparing_a_majority(servers: Vec<Rc<Daemon>>, voters: &[String], count: usize) -> Vec<Rc<Daemon>> {
+pub(crate) fn sparing_a_majority(
+    servers: Vec<Rc<Daemon>>,
+    voters: &[String],
+    count: usize,
+) -> Vec<Rc<Daemon>> {
     let mut dispensable = 0..voters.len().saturating_sub(1) / 2;
     let may_go = |server: &Rc<Daemon>| !voters.contains(&server.address()) || dispensable.next().is_some();
     servers.into_iter().filter(may_go).take(count).collect()

@@ -17,6 +17,7 @@ use simhost::Dice;
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, Role};
+use crate::faults::sparing_a_majority;
 use crate::scenarios::props::{accept_losses, retire, status};
 use crate::scenarios::restores::{recover, take_backup};
 use crate::traps::SECOND;
@@ -252,14 +253,15 @@ impl Site<'_> {
         Ok(())
     }
 
-    /// Destroys servers that have no vote, forces them out, and adds as many.
+    /// Destroys servers, though no majority of the voters, forces them out, and adds as many.
     async fn force_out(&self, count: usize) {
-        let (cluster, mut servers) = (self.cluster, status(self.cluster).await.servers);
-        servers.retain(|it| !it.votes && !cluster.scrapped.borrow().contains(&it.address));
-        servers.sort_by_cached_key(|_| self.dice().word());
-        servers.truncate(count);
-        let is_lost = |address| servers.iter().any(|server| server.address == address);
-        cluster.daemons().iter().filter(|it| is_lost(it.address())).for_each(|it| cluster.scrap(it));
+        let (cluster, before) = (self.cluster, status(self.cluster).await);
+        let mut daemons = cluster.with_role(Role::Store);
+        daemons.sort_by_cached_key(|_| self.dice().word());
+        let lost = sparing_a_majority(daemons, &before.voters, count);
+        lost.iter().for_each(|daemon| cluster.scrap(daemon));
+        let servers =
+            before.servers.iter().filter(|it| lost.iter().any(|daemon| daemon.address() == it.address));
         sleep(SECOND * 12).await;
         for server in servers {
             assert_eq!(retire(cluster, server.id, Retirement::ForceTrustingClocks).await, Ok(()));
