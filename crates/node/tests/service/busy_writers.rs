@@ -185,20 +185,31 @@ fn a_write_that_waits_in_vain_beside_one_full_server_and_one_that_is_down_names_
 fn reads_end(code: &str, ranks: usize, row: usize, writers_latency: u64) {
     scenario(async |site| {
         cluster(site, code).await;
-        let (near, far) = (site.client("near").await, site.client("far").await);
-        let (written, seen, table) = (open(&near, "f").await, open(&far, "f").await, vec![7; ranks * row]);
-        written.write_all(0, &table).await.unwrap();
-        for (name, usual) in [("near", writers_latency), ("far", 60)] {
-            site.world.node(name).set_link_latency(Some(Latency { usual, ..Latency::QUICK }));
-        }
+        let open_on = async |name: String, usual| {
+            let client = site.client(&name).await;
+            let file = open(&client, "f").await;
+            site.world.node(&name).set_link_latency(Some(Latency { usual, ..Latency::QUICK }));
+            (client, file)
+        };
+        // The writes of one machine arrive in bunches, and a reader finds the gaps between those.
+        let writers =
+            join_all((0..ranks.min(48)).map(|nth| open_on(format!("near{nth}"), writers_latency))).await;
+        let ((_far, seen), table) = (open_on("far".into(), 60).await, vec![7; ranks * row]);
+        writers[0].1.write_all(0, &table).await.unwrap();
         let rank = async |rank: usize| {
+            let (_, written) = &writers[rank % writers.len()];
             loop {
                 written.write_all((rank * row) as u64, &table[1..row]).await.unwrap();
             }
         };
         let read = async {
             sleep(seconds(1) / 2).await;
-            for _ in 0..5 {
+            for nth in 0..10 {
+                // While all answer, an overwrite is seldom undecided.
+                if nth == 5 {
+                    site.world.node("s3").power_off();
+                    sleep(seconds(3)).await;
+                }
                 let read = tokio::time::timeout(seconds(3), seen.read(0, table.len())).await;
                 assert!(read.expect("the read starves").unwrap() == table);
             }

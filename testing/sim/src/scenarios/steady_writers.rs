@@ -28,16 +28,21 @@ fn readers_progress(ranks: u64, writers_latency: u64, place: impl Fn(u64, u64) -
             ..Plan::quiet(dice, code, servers)
         };
         passes(2, plan, async |cluster, workload| {
-            let open_on = async |name, usual| {
+            let open_on = async |name: &str, usual| {
                 let mut worker = workload.worker_on(cluster, &cluster.world.node(name)).await;
                 worker.create("a", false).await.expect("all is well");
                 cluster.world.node(name).set_link_latency(Some(Latency { usual, ..Latency::QUICK }));
                 worker
             };
-            let writer = open_on("writer", writers_latency).await;
+            // The writes of one machine arrive in bunches, and a reader finds the gaps between those.
+            let mut writers = Vec::new();
+            for nth in 0..ranks.div_ceil(4) {
+                writers.push(open_on(&format!("writer{nth}"), writers_latency).await);
+            }
             let (near, far) = (open_on("near", 1).await, open_on("far", 60).await);
             let is_over = Cell::new(false);
             let rank = async |rank| {
+                let writer = &writers[rank as usize % writers.len()];
                 for (offset, len) in (0..).map(|turn| place(rank, turn)).take_while(|_| !is_over.get()) {
                     writer.write(offset, len).await.expect("one server may be down");
                 }
@@ -53,7 +58,7 @@ fn readers_progress(ranks: u64, writers_latency: u64, place: impl Fn(u64, u64) -
             };
             let read = async {
                 look().await;
-                let down = super::props::daemon(cluster, &members_then_spares(cluster, &writer)[1]);
+                let down = super::props::daemon(cluster, &members_then_spares(cluster, &near)[1]);
                 down.node.power_off();
                 cluster.hold_down_while(&down, look()).await;
                 is_over.set(true);
