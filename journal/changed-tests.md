@@ -161,7 +161,7 @@ The reader wrote none of these changes, and read them without running them.
 | change | verdict |
 |---|---|
 | Under delay, the promise check gives a create 60 s in place of 20, and the fault lasts 150 s in place of 45. Reads and writes keep 20 s, with a reader that keeps its file open. | Weaker, and P122's limit was raised with it. The run had never passed: a lone create by path takes 12 to 14 round trips at delays of 50 and 200 ms, and 19 at 650 ms, which is 25 s. EX12, which let none succeed, is still caught, and the longer fault is stricter. But a create twice as slow passes, and the new reader meets the limit for reads whether or not an open returns. To mend it, judge opens too, and give them and creates some 40 s. The old 20 s needs a create with fewer round trips. **Mended**: the run `slow-opens` gives 40 s to an open and to a create, each in a directory that is open. They took up to 27 and 32 s. A create by path keeps its 60 s in `slow`: it takes up to 55 s there, and took 63 s with those two clients beside it. Under the other lasting faults, opens have 20 s. |
-| `--lasting` demands that some waiting call returns every 60 s, in place of each call | Weaker under delay, and more than need be. Four truncates of one file take turns for 15 s each, so the old limit was wrong for them, and it had passed only while the fault never struck. But it found CK3, and now a call of any kind may starve until its deadline while others return. They are counted once a minute, so a standstill of nearly 120 s can pass. No call may fail, under cuts and lost packets each still has 20 s, and CK3 has its own test. To mend it, give each call 60 s again, and 15 s more for each truncate of its file that is ahead of it. **Mended** in that way. |
+| `--lasting` demands that some waiting call returns every 60 s, in place of each call | Weaker under delay, and more than need be. Four truncates of one file take turns for 15 s each, so the old limit was wrong for them, and it had passed only while the fault never struck. But it found CK3, and now a call of any kind may starve until its deadline while others return. They are counted once a minute, so a standstill of nearly 120 s can pass. No call may fail, under cuts and lost packets each still has 20 s, and CK3 has its own test. To mend it, give each call 60 s again, and 15 s more for each truncate of its file that is ahead of it. **Mended** in that way, but that a truncate has 30 s more. A lone one now takes 41 s. With random delays it can miss its bar once, and one then took 67 s. To let bars stand for more round trips might end that, and was not tried. A truncate is ahead if it began or returned first. |
 | `known_bug_us1_…` stored over 100 bytes of data and a hole, which took 13 records, not 512. It now covers a page of data, must pass, and has a twin with a server down. `known_bug_ke9_…` moves to a blind mount, because root's is fixed. | Sound: each expected failure shows what is left, and US1's passing test is harsher, though no page in it is now part data and part hole. KE9's passing test first shows the mount that a seek has ended, and waits for the far size, as its twin with no appender does. A seek that still seems under way is listed as open, and has no expected failure. |
 | The scenes of OR2, OR3 and OR12 became passing tests, and demand more. OR12's accepts a kept file that `trash restore` brings back, where it looked only for a name. | Stricter in what they demand. OR12's is sound: the bug was the freed bytes, the runbook gives that way back, and it checks all the bytes of three files. Weaker in three small ways. OR3's and OR12's now take a failed `fsck` for no verdict and are played again, so one that fails only at times passes: it should be a failure. OR3's no longer has a trash, or a migrated file that had bytes: it should keep both. OR2's waits 6 s more before the restore, for its live job, which gives a late note of the lapse time to arrive: a second play should restore at once, and judge only the old job. |
 | `a_salvage_goes_on_from_two_servers_of_six_…` gives `recover` the flag that a salvage now needs (RS1). The scenes of OR7 and OR8 lost a second code that they never used. | The salvage's is sound: the flag is the runbook's new step, and every demand is the same. RS1's test demands the wait without it. OR7's and OR8's demands are the same too. They also went from six servers to four, on which neither bug depends. |

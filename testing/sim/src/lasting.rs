@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use checker::{Call, History};
+use checker::{Call, Event, History};
 use simhost::{Dice, Latency, Node};
 use tokio::time::sleep;
 
@@ -20,6 +20,8 @@ const BURST_EVERY: Duration = Duration::from_secs(6);
 const LONGEST_DELAYED_CALL: Duration = Duration::from_secs(60);
 /// A file's truncates take turns, and each takes about this long if every message is late.
 const TRUNCATE_TURN: Duration = Duration::from_secs(15);
+/// If delays are random, a truncate can miss its bar once. The next one stands for longer.
+const MISSED_BAR: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LastingFault {
@@ -66,8 +68,8 @@ impl Plan {
     }
 }
 
-/// How long a call that begins now may take while messages are late.
-pub(crate) fn longest_delayed_call(history: &History, call: &Call) -> Duration {
+/// How long a call that has just returned was allowed to take, while messages are late.
+pub(crate) fn longest_delayed_call(history: &History, call: &Call, began: u64) -> Duration {
     let (Call::Write { file, .. }
     | Call::Read { file, .. }
     | Call::Stat { file }
@@ -76,10 +78,14 @@ pub(crate) fn longest_delayed_call(history: &History, call: &Call) -> Duration {
     else {
         return LONGEST_DELAYED_CALL;
     };
-    let pending = history.events().iter().filter(|event| event.end == u64::MAX);
-    let ahead =
-        pending.filter(|event| matches!(&event.call, Call::Truncate { file: cut, .. } if cut == file));
-    LONGEST_DELAYED_CALL + TRUNCATE_TURN * ahead.count() as u32
+    // Turns go by arrival at the service, so one that began a little later may have been served first.
+    let is_ahead = |event: &&Event| {
+        matches!(&event.call, Call::Truncate { file: cut, .. } if cut == file)
+            && event.end > began
+            && (event.start < began || event.end < u64::MAX)
+    };
+    let own = if matches!(call, Call::Truncate { .. }) { MISSED_BAR } else { Duration::ZERO };
+    LONGEST_DELAYED_CALL + own + TRUNCATE_TURN * history.events().iter().filter(is_ahead).count() as u32
 }
 
 pub(crate) async fn endure(

@@ -179,15 +179,6 @@ impl Workload {
         under_way.closed().await;
     }
 
-    /// How long a call that begins now may take. A storm sets no limit.
-    fn time_limit(&self, call: &Call) -> Option<Duration> {
-        let Shared { plan, ledger, .. } = &*self.0;
-        if plan.gentle {
-            return Some(LONGEST_GENTLE_CALL);
-        }
-        plan.lasting_fault.map(|_| lasting::longest_delayed_call(&ledger.lock().history, call))
-    }
-
     /// Resolves as the next write returns.
     pub(crate) async fn next_acknowledgement(&self) {
         self.0.acknowledged.notified().await;
@@ -556,7 +547,6 @@ impl Worker {
     ) -> Option<T> {
         let workload = &self.workload;
         tracing::debug!("{call} ...");
-        let limit = workload.time_limit(&call);
         let ticket = {
             let ledger = &mut *workload.0.ledger.lock();
             ledger.callers.push(self.caller());
@@ -570,6 +560,9 @@ impl Worker {
         };
         let mut ledger = workload.0.ledger.lock();
         let took = workload.0.world.elapsed() - began;
+        let delayed = |_| lasting::longest_delayed_call(&ledger.history, &call, began.as_nanos() as u64);
+        let plan = &workload.0.plan;
+        let limit = if plan.gentle { Some(LONGEST_GENTLE_CALL) } else { plan.lasting_fault.map(delayed) };
         if let Some(limit) = limit.filter(|&limit| took > limit) {
             ledger.complain(format!("{call} took {took:?} with only one fault, and may take {limit:?}"));
         }
