@@ -13,7 +13,7 @@ Independent testing found PW1 to PW6 with drives that drop unflushed writes, and
 | **A drive in Python that speaks to `/dev/fuse`** | Chosen. It needs seven kinds of request. The scene took 65 s on four busy cores. |
 
 A cut waits for the drive's next flush, when its cache is fullest. Writes tear by blocks of 4 KiB, and not by sectors, because a torn superblock would fail the test by chance.
-For the same reason no daemon has ext4 without a journal. So this scene cannot show PW1, which the simulated disk does.
+For the same reason no daemon has ext4 without a journal. With `journal_async_commit`, ext4 could not be mounted after a cut in two runs of seven, so that went too. So this scene shows neither PW1 nor PW4, which have other tests.
 
 No cut should make a file unreadable, so here `fsck` and reading agree that all is sound. Damaged files are compared in the simulator.
 
