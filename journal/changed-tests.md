@@ -198,5 +198,5 @@ These have had no second reader yet. A read-only descriptor is now refused the h
 | change | why |
 |---|---|
 | The simulator accepts that one refusal from a read, in a buffered run in which a client may have lost its buffer. | It is the new right answer. A service test shows that stored bytes are never refused. |
-| The promise check accepts `EIO` from a read that may have met a hole, after a fault of a mount that buffered the file. | The same. Its self-test has a read of saved bytes, which still breaks the rule. |
+| The promise check accepts `EIO` from a read that may have met a hole, after a fault of a mount that may have been buffering the file. | The same. Its self-test has a read of saved bytes, which still breaks the rule. |
 | EX4's scenes also read the unpublished file. | Its synced half must be readable, and its lost half must not be zeros. Stricter. |

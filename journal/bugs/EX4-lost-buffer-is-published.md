@@ -25,6 +25,7 @@ To refuse that after the open alone would stop Python's `RotatingFileHandler`, w
 
 A reader still got zeros, and `cp` could publish those. A read-only descriptor now gives `EIO` for a block of 4 KiB with no stored byte, and `SEEK_HOLE` calls the file solid, so that a sparse copy meets the error too.
 The price is that true holes are refused as well until `touch`, and that each read of a doubted file asks the servers twice and goes through the mount. That was not timed.
+In one run of the promise check's `holes-buffered`, two reads of true holes were refused. That file had been synced, and was open as its mount was killed.
 
 | option | verdict |
 |---|---|
