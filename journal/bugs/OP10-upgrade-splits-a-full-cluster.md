@@ -25,6 +25,11 @@ Neither makes the default safe. A barrier would: a node that has passed its chec
 - It would hold back for good a cluster that has lost its voters, and a directory that is started alone so that `recover` can read it. A recovered node, which waits for the servers ([RS1](RS1-unused-recovery-meets-no-leader.md)), would be waited for in turn.
 - `every_node_may_lose_power_at_any_step_of_its_migration` migrates each node alone, and would have to be replaced.
 
+## What was tried
+
+Asking for less room, so that full nodes would not refuse: twice the rows' weight in place of four times, 32 KiB in place of 128 beside that, and the log's ballast counted too.
+`a_migration_is_refused_beforehand_unless_it_fits` then failed. With 192 KiB to spare the check passed, and the migration met a full disk. That is worse than a refusal that changes nothing, so it was taken out. The three were not tried one by one, and no smaller bound would rule a split out.
+
 ## Test
 
 `known_bug_op10_…` plays [`op10.py`](../../testing/scenes/tests/op10.py). It uses a small recorded cluster, on disks that are shrunk around it.
