@@ -6,12 +6,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
-use protocol::namespace::{CheckRun, JobRun};
+use protocol::namespace::{CheckRun, JobRun, ResumeRuns};
 use protocol::{FencingToken, FileId};
 use tokio::time::Instant;
 
 use super::Session;
-use crate::{Error, Result};
+use super::keepalive::MAX_HOLDS;
+use crate::{Error, MetaLink, Result};
 
 /// The runs that the service has let into one writer.
 #[derive(Default)]
@@ -116,6 +117,28 @@ impl RunStanding {
 }
 
 impl Session {
+    /// After a restore, and before the new lease lets any of them write: tells the service of the open runs, and ends those
+    /// that are over.
+    pub(super) async fn resume_runs(&self, link: &MetaLink) -> Result<()> {
+        let mut runs = Vec::new();
+        for (&file, open) in &self.state.lock().files {
+            let all = open.writer.iter().flat_map(|writer| &writer.runs.0);
+            runs.extend(all.filter(|run| run.check().is_ok()).map(|run| (file, run.clone())));
+        }
+        for page in runs.chunks(MAX_HOLDS) {
+            let jobs = page.iter().map(|(file, run)| {
+                (*file, JobRun { age: run.job.age.saturating_add(run.admitted.elapsed()), ..run.job })
+            });
+            let call = ResumeRuns(jobs.collect());
+            let are_over = link.call(call).await??;
+            page.iter()
+                .zip(are_over)
+                .filter(|&(_, is_over)| is_over)
+                .for_each(|((file, run), _)| run.end(*file));
+        }
+        Ok(())
+    }
+
     /// Ends the runs that have been fenced unawares. Call it before an exclusive permit is used, because reads would then see
     /// their buffered writes, which can never be stored.
     pub(super) async fn review_runs(&self, file: FileId) -> Result<()> {

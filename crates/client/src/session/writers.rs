@@ -138,6 +138,9 @@ impl Session {
                 }
             }
         }
+        if stood_at < era_began {
+            Box::pin(self.resume_runs(link)).await?;
+        }
         Ok(())
     }
 

@@ -229,6 +229,7 @@ enum Change {
     /// See [`empty_copies`].
     DeclareEmpty(FileId),
     PromiseOnce(promises::Proposal),
+    ResumeRuns(protocol::namespace::ResumeRuns),
 }
 
 impl Change {
@@ -437,6 +438,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::EndWriting(call) => encode(writers::end(edit.tables, call, None)),
         Change::EndAndReport(call) => encode(writers::end(edit.tables, call.0, call.1)),
         Change::ResumeWriting(call) => encode(writers::resume(edit.tables, call)),
+        Change::ResumeRuns(call) => encode(runs::resume(edit.tables, call, edit.now).map_err(Stop::from)),
         Change::Revoke(call) => encode(revocations::revoke(edit, call)),
         Change::FenceWriters(file) => encode(writers::fence(edit.tables, file)),
         Change::ExcludeWriters(call) => encode(writers::exclude(edit.tables, call)),

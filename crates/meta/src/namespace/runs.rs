@@ -10,7 +10,7 @@ use std::cmp::Ordering;
 use std::time::Duration;
 
 use engine::{Error, Table, Tables};
-use protocol::namespace::{CheckRun, JobRun, RunRank};
+use protocol::namespace::{CheckRun, JobRun, Process, ResumeRuns, RunRank};
 use protocol::{FencingToken, FileId, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -154,6 +154,21 @@ pub fn note_writer(tables: &mut Tables, file: FileId, actor: &Actor) -> Result<(
         tables.put(WRITING, &key(file, job), &Writing { earliest, ..known.unwrap_or_default() });
     }
     Ok(())
+}
+
+/// Makes up for the rows that a restore may have forgotten. Returns whether each run is over.
+pub fn resume(tables: &mut Tables, ResumeRuns(runs): ResumeRuns, now: Timestamp) -> Result<Vec<bool>, Error> {
+    let resume = |(file, job)| {
+        let mut actor = Actor::new(Process { job: Some(job), ..Process::default() }, now);
+        identify(tables, &mut actor)?;
+        let is_over = is_over(tables, &actor)?;
+        if !is_over && writers::has_live_writer(tables, file)? {
+            begin(tables, &actor, None)?;
+            note_writer(tables, file, &actor)?;
+        }
+        Ok(is_over)
+    };
+    runs.into_iter().map(resume).collect()
 }
 
 pub fn is_fenced(tables: &Tables, &CheckRun { file, job, token }: &CheckRun) -> Result<bool, Error> {

@@ -327,6 +327,7 @@ impl Service {
             Request::GetQuotas(call) => return self.ask(|tables| quota::get(tables, &caller, call.0)).await,
             Request::ListQuotas(call) => return self.ask(|tables| quota::list(tables, &caller, &call)).await,
             Request::GetHeadroom(call) => return Ok(wire::encode(&self.surveyor.answer(call).await?)),
+            Request::ResumeRuns(call) => Change::ResumeRuns(call),
             Request::Revoke(call) => Change::Revoke(call),
             Request::FenceWriters(call) => return fencing.fence_writers(id, call.0, actor).await,
             Request::ResumeWriting(call) => {

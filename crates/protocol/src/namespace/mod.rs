@@ -48,7 +48,7 @@ pub use lock::{
     AppendTurnId, AwaitDoubts, AwaitVerdict, Claim, Declare, Doubt, Fence, Lock, LockFamily, LockMode,
     LockOwner, OpenLockFile, Patience, Ticket, Verdict, Wish,
 };
-pub use origin::{Author, CheckRun, JobRun, Origin, Point, Process, RunRank};
+pub use origin::{Author, CheckRun, JobRun, Origin, Point, Process, ResumeRuns, RunRank};
 pub use permission::{Access, Credentials, MAX_GROUPS, MODE_BITS, Protection, SET_ID_BITS};
 pub use permit::{
     AwaitNotices, AwaitRecall, DateLoss, Exchange, Grant, Intent, Notices, Permit, PermitId, ReportLosses,
@@ -175,6 +175,7 @@ crate::calls! {
         ReportReuse => Answer<()>,
         WitnessCut => (),
         FindUnwitnessedCut => Option<Generation>,
+        ResumeRuns => Answer<Vec<bool>>,
     }
 }
 

@@ -81,6 +81,7 @@ impl Request {
             | Self::RenewLease(_)
             | Self::ReportLosses(_)
             | Self::ReportReuse(_)
+            | Self::ResumeRuns(_)
             | Self::ResumeWriting(_)
             | Self::Retake(_)
             | Self::Revoke(_)

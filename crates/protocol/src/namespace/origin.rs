@@ -118,3 +118,8 @@ pub struct CheckRun {
     /// The last token that the descriptors were allowed.
     pub token: FencingToken,
 }
+
+/// Tells a restored service which runs have these files open for writing, after their writers have been resumed. The reply says
+/// of each whether it is over.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResumeRuns(pub Vec<(FileId, JobRun)>);

@@ -223,6 +223,16 @@ fn as_root_fsck_checks_a_migrated_file_that_it_gives_its_name_back() {
 }
 
 #[test]
+fn as_root_a_requeue_after_a_restore_fences_the_first_runs_descriptors() {
+    play_up_to(1, "FE1");
+}
+
+#[test]
+fn as_root_a_restore_after_a_requeue_revives_none_of_the_first_runs_descriptors() {
+    play_up_to(1, "FE1_BEFORE");
+}
+
+#[test]
 fn as_root_a_migrated_empty_file_survives_a_restore() {
     play_up_to(1, "OR3");
 }

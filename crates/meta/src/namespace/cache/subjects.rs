@@ -80,6 +80,7 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         | Change::Checked(_)
         | Change::ReleaseTrash
         | Change::ResumeWriting(_)
+        | Change::ResumeRuns(_)
         | Change::EndWriting(_)
         | Change::FenceWriters(_)
         | Change::ExcludeWriters(_)
