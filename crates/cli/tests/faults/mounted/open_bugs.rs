@@ -91,3 +91,9 @@ fn known_bug_wa4_as_root_a_listing_outlasts_an_election_however_short_its_deadli
 fn known_bug_fd4_as_root_a_nodes_own_writes_cost_it_no_unwritten_stores() {
     play("FD4");
 }
+
+#[test]
+#[should_panic(expected = "FE3: ")]
+fn known_bug_fe3_as_root_a_directory_in_between_takes_no_time_from_the_trash() {
+    play("FE3");
+}
