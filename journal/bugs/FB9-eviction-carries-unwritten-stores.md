@@ -24,4 +24,4 @@ To ask during an eviction would not do: the write that is evicting the page may 
 
 ## Cost
 
-Stores that an eviction has left out wait for the next write-back or `fsync`. Until then a writer's `close` fails.
+Stores that an eviction has left out wait for the next write-back, `fsync` or [`close`](FF1-eviction-tears-a-record.md).

@@ -200,7 +200,12 @@ impl Volume {
             drained = handle.drain() => drained.map_err(Failure::from),
             () = until_exit_is_stuck(caller, handle) => Err(Errno::EIO.into()),
         };
-        let written_back = self.files.mappings.finish_write_backs(&file).await;
+        let storers = || self.files.opens.read_write(file.node());
+        let repeated = match file.allows(Right::Write) {
+            true => self.files.mappings.repeat_left_out(file.node(), storers).await,
+            false => Ok(()),
+        };
+        let written_back = repeated.and(self.files.mappings.finish_write_backs(&file).await);
         if !ends_call && file.allows(Right::Write) {
             // Another node may be the one to call `fsync`, and it knows nothing of these writes.
             handle.file().sync_changes().await;
@@ -210,7 +215,7 @@ impl Volume {
             return Ok(());
         }
         self.files.mappings.check_written(file.node())?;
-        self.files.mappings.check_cut_stores(&file, || self.files.opens.read_write(file.node())).await
+        self.files.mappings.check_cut_stores(&file, storers).await
     }
 }
 

@@ -418,6 +418,11 @@ fn as_root_unwritten_stores_do_not_outlive_the_lock_of_a_lock_file() {
 }
 
 #[test]
+fn as_root_a_close_writes_the_stores_that_an_eviction_has_left_out() {
+    play_up_to(1, "FF1");
+}
+
+#[test]
 fn as_root_sqlite_goes_on_long_after_a_failed_write_back() {
     play_up_to(1, "FD3");
 }

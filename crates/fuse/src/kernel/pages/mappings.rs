@@ -116,6 +116,8 @@ pub(super) struct State {
     /// The open files whose programs may rely on stores to those pages. While any is left, the pages are not read in again.
     pub(super) robbed: Vec<Weak<OpenFile>>,
     pub(super) unwritten: Unwritten,
+    /// The pages of each eviction that is under way.
+    pub(super) evicting: Vec<Range<u64>>,
     /// How many lapses there have been.
     pub(super) lapses: u64,
 }
@@ -319,6 +321,7 @@ impl Pages {
         }
         let (range, date) = (whole_pages(range), self.state.lock().date);
         let write_backs = self.write_backs.clone();
+        self.state.lock().evicting.push(range.clone());
         let eviction = async move {
             if cause != Cause::Lapse {
                 let _ = timeout(PATIENCE, self.outlast_reads(date, &range)).await;
@@ -331,6 +334,7 @@ impl Pages {
             let mut eviction = pin!(maybe_done(self.evict_served(&range, cause)));
             let _ = timeout(PATIENCE, &mut eviction).await;
             futures::join!(eviction, follow);
+            self.state.lock().evicting.extract_if(.., |it| *it == range).next();
         };
         write_backs.during(eviction).map(drop).boxed()
     }

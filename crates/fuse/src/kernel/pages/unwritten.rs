@@ -35,6 +35,8 @@ pub(super) struct Unwritten {
     cause: Option<Failure>,
     /// Whether a truncate may have dropped some stores, and the open files have not been told.
     pub(super) was_cut: bool,
+    /// Whether a write-back has left some stores out, and no `close` has repeated them since.
+    pub(super) were_left_out: bool,
 }
 
 /// When a page's last write-back failed.

@@ -187,6 +187,19 @@ impl Mappings {
         Ok(())
     }
 
+    /// For a writer's `close`. It repeats only after a write-back has got through, so that it does not wait out an outage again.
+    pub(crate) async fn repeat_left_out(
+        &self,
+        node: INodeNo,
+        storers: impl Fn() -> Vec<Arc<OpenFile>>,
+    ) -> Result<()> {
+        let is_due = |it: Arc<Pages>| std::mem::take(&mut it.state.lock().unwritten.were_left_out);
+        if self.pages(node).is_some_and(is_due) {
+            Box::pin(self.repeat_write_backs(node, storers)).await?;
+        }
+        Ok(())
+    }
+
     /// Fails while any store is unwritten or lost.
     pub(crate) fn check_written(&self, node: INodeNo) -> Result<()> {
         self.pages(node).map_or(Ok(()), |pages| pages.state.lock().unwritten.check())
@@ -248,14 +261,22 @@ impl Mappings {
         let asked = pages.clone();
         let mut twin = self.with_twins(file.node(), move |twins, _| twins.of(offset, &asked)).await?;
         let range = offset..offset + pages.len() as u64;
-        // The write that is evicting a page may be on too few members to be found.
-        let is_evicting = || self.write_backs(file.node()).is_some_and(|it| *it.evictions.borrow() > 0);
         if let Some(cached) = self.pages(file.node()).filter(|it| it.state.lock().unwritten.concerns(&range))
-            && !is_evicting()
         {
-            cached.lay_stores_over(&file.handle, range, &mut []).await?;
+            // The write that is evicting a page may be on too few members to be found.
+            let is_evicting =
+                || cached.state.lock().evicting.iter().any(|it| it.start < range.end && range.start < it.end);
             if !is_evicting() {
-                cached.state.lock().unwritten.mark_in(offset, &pages, &mut twin);
+                cached.lay_stores_over(&file.handle, range.clone(), &mut []).await?;
+            }
+            if cached.state.lock().unwritten.is_lost(&range) {
+                return Err(Failure::because(
+                    "a mapped page that has lost some stores is not written in part",
+                ));
+            }
+            match is_evicting() {
+                true => cached.state.lock().unwritten.were_left_out = true,
+                false => cached.state.lock().unwritten.mark_in(offset, &pages, &mut twin),
             }
         }
         file.handle.write_back_beside(others, offset, &pages, Some(&twin)).await?;
