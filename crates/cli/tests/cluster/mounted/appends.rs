@@ -570,6 +570,19 @@ fn as_root_a_limit_that_is_set_late_or_beside_a_second_open_stops_no_small_appen
     }
 }
 
+/// FF2.
+#[test]
+fn as_root_a_mount_that_may_not_ask_for_a_callers_limit_still_sees_it() {
+    let start = r#"exec setpriv --regid 4711 --keep-groups --bounding-set -sys_resource "$2" mount "$1""#;
+    let mount = OddMount::start(&HEALTHY, start);
+    let script = r#"ulimit -c 0; ulimit -f 100; exec > "$1" 2> "$1"; /bin/echo one
+        echo two | dd oflag=append conv=notrunc status=none"#;
+    let path = mount.join("unasked-limit");
+    let _other_writer = open(&path);
+    succeed(&mut shell(script, &[&path]));
+    assert_eq!(fs::read_to_string(path).unwrap(), "one\ntwo\n");
+}
+
 /// Two writers that have each written a line at the file's start. The second's open has made the size far for a while.
 fn begin_log_twice(path: &Path) -> [File; 2] {
     let writers = [b"one\n", b"two\n"].map(|line| {

@@ -14,7 +14,8 @@ use protocol::guest::Right;
 use crate::caller::apart::apart;
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
 use crate::caller::last_request::Caller;
-use crate::caller::syscall::{Call, can_probably_trace};
+use crate::caller::syscall::{Call, can_probably_trace, is_our_proc};
+use crate::caller::thread::Thread;
 use crate::failure::{Failure, Result};
 use crate::kernel::files::Files;
 use crate::kernel::inodes::Inode;
@@ -487,6 +488,8 @@ pub(crate) fn file_size_limit(caller: &Caller) -> Option<u64> {
             unsafe { libc::prlimit(process as _, libc::RLIMIT_FSIZE, std::ptr::null(), &raw mut limit) };
         (outcome == 0).then_some(limit.rlim_cur)
     };
+    // The call takes `CAP_SYS_RESOURCE` for another user's or group's process. The file is slower, but anyone may read it.
+    let shown = |thread: Thread| is_our_proc().then(|| thread.size_limit().ok())?;
     // A caller that cannot be seen probably has the mount's own limits.
-    caller.thread.and_then(|thread| limit_of(thread.0)).or_else(|| limit_of(0))
+    caller.thread.and_then(|thread| limit_of(thread.0).or_else(|| shown(thread))).or_else(|| limit_of(0))
 }
