@@ -68,6 +68,10 @@ pub(super) fn may_undo_takeover(
     change: &Change,
     gaps: &[Range<Point>],
 ) -> Result<bool, Error> {
+    // A restore from the trash alters its directory only by a new name.
+    if matches!(change, Change::Trash(trash::Change::Restore(_))) {
+        return Ok(false);
+    }
     let Some(era) = last_era_with_forgotten_lapse(tables, gaps)? else { return Ok(false) };
     for item in Footprint::of(tables, change)?.alters {
         if let Item::Inode(file) = item

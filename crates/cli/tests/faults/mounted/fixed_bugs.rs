@@ -233,6 +233,11 @@ fn as_root_a_restore_after_a_requeue_revives_none_of_the_first_runs_descriptors(
 }
 
 #[test]
+fn as_root_an_old_session_can_restore_from_the_trash_after_a_restore() {
+    play_up_to(1, "FE6");
+}
+
+#[test]
 fn as_root_a_migrated_empty_file_survives_a_restore() {
     play_up_to(1, "OR3");
 }

@@ -97,3 +97,9 @@ fn known_bug_fd4_as_root_a_nodes_own_writes_cost_it_no_unwritten_stores() {
 fn known_bug_fe3_as_root_a_directory_in_between_takes_no_time_from_the_trash() {
     play("FE3");
 }
+
+#[test]
+#[should_panic(expected = "FE5: ")]
+fn known_bug_fe5_as_root_an_idle_mapping_stores_nothing_in_an_account_that_has_long_been_full() {
+    play("FE5");
+}
