@@ -169,13 +169,11 @@ The reader wrote none of these changes, and read them without running them.
 | OR7's scene has its mount make a call before the write. It raced with the mount's return, and failed in two plays of four. | Weaker, and it hid a bug. **Mended**: the race is now an expected failure, OR17. |
 | `requests_are_counted_…` stops a member of the file's group. On one seed it stopped the fifth server, so no note was due. | As strict: the workload and the assertions are the same. |
 | OR3's and OR12's scenes take a complaint of `fsck` for a failure. | Stricter, as their reader asked. |
-| OR3's scene also has a directory with a trash, an empty file and one with bytes. OR2's has a second play, `or2_at_once`, which restores at once and judges only the old job. | Stricter, as their reader asked: all that was demanded before still is. Not yet read by another. |
-| `a_restore_says_that_a_tree_has_lost_files` keeps its second file by a setting on a subdirectory, not on the directory of both. | It relied on FC9: that setting gave the first file a day too, and the `rmdir` took it back. With FC9 fixed, the file rightly stayed and the test timed out. Its demands are the same. Not yet read by another. |
-| `known_bug_or17_…` and `known_bug_mp8_…` became passing tests. MP8's scene has six small servers in place of two, with less room. It waits 120 s for health in place of 60, demands that it lasts for 10 s, and reads the files. | The bug now shows in every play, and never ended by itself, so the longer wait hides nothing. Not yet read by another. |
+| OR3's scene also has a directory with a trash, an empty file and one with bytes. OR2's has a second play, `or2_at_once`, which restores at once and judges only the old job. | Stricter, as their reader asked: all that was demanded before still is. |
+| `a_restore_says_that_a_tree_has_lost_files` keeps its second file by a setting on a subdirectory, not on the directory of both. | It relied on FC9: that setting gave the first file a day too, and the `rmdir` took it back. With FC9 fixed, the file rightly stayed and the test timed out. Its demands are the same. |
+| `known_bug_or17_…` and `known_bug_mp8_…` became passing tests. MP8's scene has six small servers in place of two, with less room. It waits 120 s for health in place of 60, demands that it lasts for 10 s, and reads the files. | The bug now shows in every play, and never ended by itself, so the longer wait hides nothing. |
 
 ## With the traces of the promise check
-
-These have had no second reader yet.
 
 | change | why |
 |---|---|
@@ -193,10 +191,37 @@ These have had no second reader yet.
 
 ## Holes of a doubted file
 
-These have had no second reader yet. A read-only descriptor is now refused the holes of a file that may lack buffered writes ([EX4](bugs/EX4-lost-buffer-is-published.md)).
+A read-only descriptor is now refused the holes of a file that may lack buffered writes ([EX4](bugs/EX4-lost-buffer-is-published.md)).
 
 | change | why |
 |---|---|
 | The simulator accepts that one refusal from a read, in a buffered run in which a client may have lost its buffer. | It is the new right answer. A service test shows that stored bytes are never refused. |
 | The promise check accepts `EIO` from a read that may have met a hole, after a fault of a mount that may have been buffering the file. | The same. Its self-test has a read of saved bytes, which still breaks the rule. |
 | EX4's scenes also read the unpublished file. | Its synced half must be readable, and its lost half must not be zeros. Stricter. |
+
+## A second reading of the changes after `7b02332`
+
+The reader, a model, wrote none of these changes, and read them without running them. This covers the three sections above, and the rows on delays, `--lasting`, OR2, OR3, the trash and MP8 before them.
+
+| change | verdict |
+|---|---|
+| `judge.py` accepts `EIO` from a read of a hole | Weaker than the new rule needs. It accepts it through a writable descriptor too, which most roles use and MPI-IO relies on. Any earlier call on the faulted mount makes the file doubted, even a closed reader's, and nothing ends that. Stored bytes are still demanded. To mend it, demand that the read's own open has `writes=False`, count only opens for writing on the faulted mount, and end the doubt at a truncate that began after the lapse. Add a self-test for each. |
+| `excuses.rs` accepts `MayLackWrites` | Weaker, and wider than its row says. After any fault of any client it covers every read and `stat` of every file, on any descriptor and of stored bytes too. So no storm shows a needless refusal. To mend it, give `FailedCall` the descriptor's access and the read's range. Demand a read through `Access::READ`, a harmed client that had opened that file, and a block in the range that no synced write covers since the last truncate. |
+| `--lasting` times each call | Stricter, since no call can starve while others return. Weaker for a lone truncate, which has 90 s for 60. That limit was raised after a truncate took 67 s, with no attempt on the system. Reads and `stat` also gain 15 s for each truncate, though the manual says that reads do not wait. To mend it, drop `MISSED_BAR`, and let the first bar stand longer or keep that seed as an expected failure. Give reads a flat 60 s. |
+| The promise check judges opens, and has `slow-opens` and `steady` | Stricter: `slow` keeps its limits, and the rest is new. An open by path still has no limit under delay. |
+| Its faults know a connection by both ends | As strict. The faulted node loses the same packets. |
+| EX4's scenes | Stricter about the unpublished file. Weaker in one corner: after a refused rename, the old checkpoint is no longer judged. To mend it, demand there that `found` is the end of `GOOD`, or `ENOENT` for a free name. |
+| `d90.py` | Sound as an expected failure. But the old scene does not pass anywhere as it was: the test in `appends.rs` first waits for a near size. To mend it, play the old scene as a passing one. |
+| The copy tests | Stricter: no refusal is allowed. One case was dropped, a copy with no debugger that starts 3 s after another thread's rise. To mend it, run that script without `PTRACE_TRACEME` too, and demand 3 bytes twice. |
+| MP8's scene | Sound. The wait is longer, but health must now last and the files be right, and the bug shows in every play. The layout that first showed it, with two small servers, is no longer played. |
+| OR2's and OR3's scenes | Stricter. OR2's first play is unchanged, and both have what their reader asked for. |
+| `a_restore_says_that_a_tree_has_lost_files` | As strict. `fc9.py` demands what the old set-up contradicted. |
+| `known_bug_pg2_…` | As strict. It takes the most threads of the same five pauses, and counts the watchdog's alone, which are the bug. |
+| `known_bug_pg7_…` | As strict. The kernel sends a close's event before it allows a lease, so the new wait misses none. |
+| `rq12.py` is in a write transaction | Sound. The old case must pass in `rq12_idle.py`, and lose no commit. |
+| OR17's and D50's expected failures, and RN2's, must pass | Stricter. |
+| `reads_end` and `readers_progress` write from up to 48 machines, and the first also stops a server | Stricter, with the same limits. No test now has 192 ranks on one machine, which never showed the bug. |
+| The test of an abort in `endings.rs`, and those of replaced functions and start times | Stricter. |
+| AP1's and AP2's scenes share their outage, and a staged kill also strikes renames and unlinks | The same steps. The two older scenes that stage a kill make neither call. |
+| The new `power_cuts` scene dropped `journal_async_commit` after two failures | Sound if ext4 was at fault, since no daemon had started. That was not shown: a drive that breaks a flush would look the same. |
+| The pins of disk format 12 and wire format 18 were rewritten under the same numbers | Weaker than CONTRIBUTING.md's rule, and that is how [FE4](bugs/FE4-notes-of-an-unreleased-format.md) came about. No older pin changed. To mend it, raise both numbers and refuse the old 12, or have the rule exempt unreleased formats. |
