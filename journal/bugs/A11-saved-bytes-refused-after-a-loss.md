@@ -55,3 +55,5 @@ In `node/tests/service/losses.rs`, `a_second_attempt_on_another_node_that_overwr
 ## Cost
 
 One reading of the clock for each buffered write, and one request to the service for each loss, which may give the file's groups new epochs. `PastEpochs` is new on the wire. A read of lost bytes fetches them twice, and waits up to 5 s for the service's answer.
+
+**Second reading, by a model.** Agreed. The attempt gave a wrong answer. A time for each byte of a compaction, which FD4 needs too, is still to be tried.

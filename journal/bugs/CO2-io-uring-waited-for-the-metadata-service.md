@@ -37,3 +37,5 @@ A hold is checked against the call's descriptor, which `chmod`, `link` and `unli
 ## Cost
 
 A second for each such walk during an outage.
+
+**Second reading, by a model.** Agreed. A change that has been sent can neither be answered nor started again, so the attempt could not close it.

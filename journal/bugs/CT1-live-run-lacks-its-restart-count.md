@@ -27,3 +27,5 @@ We tried counting every process without a count into the latest run. The first r
 ## Test
 
 `slurms_start_time_decides_…` in `crates/node/tests/service/takeovers.rs`. `known_bug_ct1_…` plays [`ct1.py`](../../testing/scenes/tests/ct1.py), which has what is left.
+
+**Second reading, by a model.** Agreed. To let that process in lets the first run in, and the choice keeps the bytes.

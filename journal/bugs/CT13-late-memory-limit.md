@@ -26,3 +26,5 @@ So ending the threads in `setrlimit` would not help, because glibc never unmaps 
 ## Test
 
 `known_bug_ct13_a_limit_that_is_set_after_a_direct_call_leaves_less_memory`.
+
+**Second reading, by a model.** Agreed for the two trials. That a thread calls `malloc` anyway holds for Rust's, and was not tried for a bare `pthread` with an allocator of our own.

@@ -72,3 +72,5 @@ So in any outage no debugger could attach to a rank, `inotify` would report byte
 
 **Refusing and restarting.** That was built for `fchmod`: see [CO2](CO2-io-uring-waited-for-the-metadata-service.md#an-attempt-that-was-undone). It frees the lock only if the outage began before the call.
 The promise check's run `names` kills processes behind changes that were sent before or during its faults, and those cannot be started again.
+
+**Second reading, by a model.** Agreed. Each attempt was built, and made more harm than it ended or closed too little. Only the shared file description is proved to be beyond a fix.

@@ -33,3 +33,5 @@ In `cli/tests/cluster/mounted/gate.rs`: `as_root_a_read_under_a_write_lease_does
 ## Cost
 
 None.
+
+**Second reading, by a model.** Agreed that the read cannot work behind the gate. Not agreed that a second open only changes which call fails: programs expect `EAGAIN` from `F_SETLEASE` and go on, but not `EPERM` from a read.

@@ -57,3 +57,5 @@ Instead a blind mount's size now [follows the file's end](../blind-mounts.md), s
 Those two cases stay, with `io_uring` and an `RWF_APPEND` at a far size. `known_bug_d70_…` in `mounted/blind.rs` shows the last.
 
 We built the refusal of an unseen `RWF_APPEND` at a far size, and took it out. It ended the wrong position, but also refused `pwritev2` with an offset, which moves no position and was right. The mount gets the same request for both.
+
+**Second reading, by a model.** Agreed for races and `io_uring`. Not agreed for `RWF_APPEND` at a far size: the refusal ended a wrong answer at the price of an error, so it should have stayed.

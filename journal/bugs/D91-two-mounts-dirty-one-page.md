@@ -42,3 +42,5 @@ Two more ways were worked out, and not built:
 
 One way was built, and taken out: **wait 0.3 s for the other nodes before the early answer.** By then the other node's eviction has the page locked, so nobody can read it. With one page, no store of 521 was missed, where the 7th had been, but each took 0.3 s.
 With 16 pages, the 4th and the 6th were missed. An eviction locks one page at a time, and those behind it stay readable.
+
+**Second reading, by a model.** Agreed that the wait failed, and that the cycle stands while two nodes may map one page for writing. To allow only one is a fix that is still to be tried.

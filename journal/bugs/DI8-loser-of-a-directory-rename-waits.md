@@ -25,3 +25,5 @@ But with round trips of 100 ms, an `fstat` of a directory that another node had 
 ## Test
 
 `known_bug_di8_…` plays [`di8.py`](../../testing/scenes/tests/di8.py).
+
+**Second reading, by a model.** Agreed. The shorter wait made a worse bug, and was rightly undone.

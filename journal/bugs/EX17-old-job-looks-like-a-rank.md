@@ -46,3 +46,5 @@ In `crates/node/tests/service/takeovers.rs`, `a_later_run_fences_…` and the th
 
 Under Slurm, a file that is being written has one more row. A run's first open of a file that its node writes already costs a commit. Every open for writing reads the caller's environment.
 After a file has been fenced, each job's next write there asks the service once for each node, and so waits during an outage. A busy file's row of takeovers can be four times as long. None of this was measured.
+
+**Second reading, by a model.** Agreed. The two histories differ in nothing that a node sees, and a refusal would fail live jobs in every short pause.

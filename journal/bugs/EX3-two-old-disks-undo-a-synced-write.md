@@ -30,3 +30,5 @@ On real processes, [`ex3.py`](../../testing/scenes/tests/ex3.py), `every_way_to_
 
 A healthy `fsync` after offers takes a round and a disk sync on each server that has them, where it took nothing. Beside a slow member it waits at least 250 ms, until that member is known to be slow.
 While a member is down or slow, each `fsync` takes a commit of the service, which a node's concurrent calls share. A guest's staged write waits for its k + 2nd holder. Nothing was timed.
+
+**Second reading, by a model.** Agreed for four servers, where the brief's checkpoint must go on with nobody left to hold evidence. Not agreed for larger clusters: positions on other servers would narrow it at no cost in availability, and were not tried.

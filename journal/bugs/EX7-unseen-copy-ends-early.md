@@ -43,3 +43,5 @@ A mount that can hold its appenders [now takes the second way](KE9-sigbus-during
 
 We built the second way for blind mounts, and took it out. With the daemon paused, a copy of 2 added bytes gave 2, where it had given 0. But an append to a file of 4 bytes that no other node wrote left its descriptor at 6,917,529,027,641,081,857, where it had left it at 5.
 That trades a rare wrong answer for one that needs no second node: a program that notes `tell()` after each record would store it.
+
+**Second reading, by a model.** Not agreed that refusing cannot close it. A far size with the append refused gives no wrong answer, and only the way without the refusal was built. It was turned down for availability.

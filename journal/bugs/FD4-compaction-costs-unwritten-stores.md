@@ -27,3 +27,5 @@ A fix needs compacted records to keep a time for each writer, which changes thei
 ## Test
 
 [`fd4.py`](../../testing/scenes/tests/fd4.py), played by `known_bug_fd4_…`.
+
+**Second reading, by a model.** Agreed that FB5's fix must stay. A change of format is a cost and no obstacle, so that fix is still to be tried.

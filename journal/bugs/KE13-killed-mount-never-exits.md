@@ -32,3 +32,5 @@ We tried a store that begins at a negative offset, and so names a page that no p
 ## Cost
 
 Not measured. Each eviction and each raise starts one more thread.
+
+**Second reading, by a model.** Agreed. The attempt was real, and what is left needs two deaths and gives no wrong answer.

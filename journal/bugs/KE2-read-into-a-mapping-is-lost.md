@@ -40,3 +40,5 @@ Not measured. While any file on a mount is both mapped and open with `O_RDWR`, e
 
 A direct read from another file system pins the page, and sends this mount nothing but that page's fault, which may have come long before. Any later `mmap` of the file then evicts the page in the kernel, and the mount hears only a write-back.
 It gets the same requests if a program has simply stored to the page. No later request says that the transfer has ended, so it has nothing to wait for. The only refusal that helps is that of every page of an `O_RDWR` file.
+
+**Second reading, by a model.** Agreed that waiting cannot close it. But the entry names a refusal that would, at the price of writable mappings, and none was built, even for a mount in a container. So it is a choice, and no proof.

@@ -52,3 +52,5 @@ A mirror on every open file would refuse every read lease, but each mirror now [
 
 We then built that mirror for every reader, and took it out. It refuses every read lease, so none can outlive a write. But reading a small file took 12 to 16 ms instead of 6.5 to 7.2 (three runs of 300, on a busy machine).
 It also gives every file that is open for reading a writer, for which the kernel refuses `insmod`, and it does nothing for a write lease or a file that the mount may not write.
+
+**Second reading, by a model.** Agreed for write leases and files that the mount may not write. Not agreed for read leases: the mirror on every reader closed that case, and was taken out for speed and `insmod`, which are costs.

@@ -33,3 +33,5 @@ Asking for less room, so that full nodes would not refuse: twice the rows' weigh
 ## Test
 
 `known_bug_op10_…` plays [`op10.py`](../../testing/scenes/tests/op10.py). It uses a small recorded cluster, on disks that are shrunk around it.
+
+**Second reading, by a model.** Agreed that this attempt failed. It was the one that could not close the bug: the check that changes nothing, and the barrier, are still to be tried.

@@ -31,3 +31,5 @@ We tried letting a sleeper rename what a successor has taken. The task could the
 ## Cost
 
 Outside Slurm, an old job can append to its successor's file. It can also reopen a file that it had closed, if a successor in an older session rewrote that in place ([EX17](EX17-old-job-looks-like-a-rank.md)).
+
+**Second reading, by a model.** Agreed. The histories are the same, and the choice keeps the bytes.

@@ -31,3 +31,5 @@ That was built and undone. The daemon was refused, and so was the login in `an_e
 ## Cost
 
 A few bytes in each change that a job makes.
+
+**Second reading, by a model.** Agreed that the daemon and the login look alike. Not agreed with the choice: the undone fix ended a loss of data at the price of `EIO` for a login. RQ1, RQ3 and CT1 keep the bytes in the same dilemma.

@@ -28,3 +28,5 @@ We tried letting every such caller through. The new job then worked, and the old
 ## Cost
 
 An old job on such a mount can change a file that its successor made anew.
+
+**Second reading, by a model.** Agreed. The requests are the same, and the choice keeps the bytes.

@@ -59,3 +59,5 @@ In `cluster/mounted/stalls.rs`, another `known_bug_s21_…` shows the rename tha
 
 The rename of a file with buffered writes walks its paths twice, and so does any directory's while the mount has some.
 One that has used up the kernel's retry waits under the locks ([S30](S30-moved-directory-gives-estale.md)).
+
+**Second reading, by a model.** Agreed. `syncfs` names no file, and the attempts at renames traded a wait for a wrong answer or for D17's costs.

@@ -23,3 +23,5 @@ And a call of several requests would return a short count at a wrong position.
 ## Test
 
 `known_bug_wa2_…` plays [`wa2.py`](../../testing/scenes/tests/wa2.py).
+
+**Second reading, by a model.** Agreed. The death prevents a wrong answer. The other way was only read, so this is no proof.

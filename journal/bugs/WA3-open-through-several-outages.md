@@ -23,3 +23,5 @@ Nor is the mount told where a call begins: each lookup and the open are separate
 ## Test
 
 `known_bug_wa3_…` plays [`wa3.py`](../../testing/scenes/tests/wa3.py).
+
+**Second reading, by a model.** Agreed. The manual already lets a call that keeps advancing take longer, so the check's limit is stricter than the promise.

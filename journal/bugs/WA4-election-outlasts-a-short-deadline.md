@@ -21,3 +21,5 @@ That was not built. The default of five minutes is not affected.
 ## Test
 
 `known_bug_wa4_…` plays [`wa4.py`](../../testing/scenes/tests/wa4.py).
+
+**Second reading, by a model.** Not agreed. The fix is known, changes already have it, and its only cost is a later error under a deadline below 8 s.

@@ -21,3 +21,5 @@ No list finds a patch, which can also be made after the threads have started.
 ## Test
 
 `known_bug_wa7_…` in `cli/tests/cluster/mounted/applications/surroundings.rs`.
+
+**Second reading, by a model.** Agreed that no list finds a patch. Not agreed for replaced functions: the full list would close that case, and costs only the direct path. The bug can spoil a file, and that was not tried.
