@@ -351,8 +351,9 @@ impl Client {
                 });
                 // `tar -S` does not read a file with no blocks, and another node may have bytes that no server has yet.
                 let least = u64::from(contents.closed.is_none() && with_own_writes != Some(0));
-                let allocated =
-                    allocated.or(with_own_writes).map(|bytes| bytes.max(least)).filter(|&bytes| bytes < size);
+                // A file that may lack writes shows no hole to a seek, and `tar` goes wrong if its blocks say otherwise.
+                let is_sparse = |&bytes: &u64| bytes < size && !contents.may_lack_writes;
+                let allocated = allocated.or(with_own_writes).map(|bytes| bytes.max(least)).filter(is_sparse);
                 self.session().with_own_read(Attributes {
                     allocated,
                     ..contents.measured(inode.attributes, size, written)

@@ -423,6 +423,11 @@ fn as_root_unwritten_stores_do_not_outlive_the_lock_of_a_lock_file() {
 }
 
 #[test]
+fn as_root_tar_cuts_no_sparse_file_short_after_its_writer_has_died() {
+    play_up_to(1, "FF4");
+}
+
+#[test]
 fn as_root_a_close_writes_the_stores_that_an_eviction_has_left_out() {
     play_up_to(1, "FF1");
 }

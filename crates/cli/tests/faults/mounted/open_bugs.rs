@@ -103,3 +103,9 @@ fn known_bug_fe3_as_root_a_directory_in_between_takes_no_time_from_the_trash() {
 fn known_bug_fe5_as_root_an_idle_mapping_stores_nothing_in_an_account_that_has_long_been_full() {
     play("FE5");
 }
+
+#[test]
+#[should_panic(expected = "FF3: ")]
+fn known_bug_ff3_as_root_a_copy_ends_under_a_fast_timer() {
+    play("FF3");
+}
