@@ -26,4 +26,4 @@ We did not seat the group afresh, because its older files would read zeros once 
 ## Cost
 
 The group stays listed, so health stays unavailable, and the cluster neither rebalances nor drains, as the runbook says. If a code has no other group, its new files still fail.
-After a restore, `fsck` no longer tries layouts that have that group, so a forgotten older file may fit none. That is from reading.
+At first `fsck` left that group out of its guesses too, which was [FG1](FG1-no-layout-fits-beside-a-lost-group.md).

@@ -164,7 +164,15 @@ async fn find_layout(
                 let first = first.filter(|&(_, first_code)| first_code != code);
                 // A file from disk format 9 has no large chunks. Only bytes can show that, because a bare chunk may fit by chance.
                 let as_old = || infer(&Layout { large_chunk: None, ..usual.clone() }, first, found, &[]);
-                infer(&usual, first, found, bare).or_else(|| bare.is_empty().then(as_old).flatten())
+                // A file that was made after some groups were deserted has only the others.
+                let mut since = usual.clone();
+                since.groups.retain(|&id| !members.knows(id) || !members.group(id).is_deserted());
+                let is_usual = |layout: &Layout| usual.groups.starts_with(&layout.groups);
+                let as_new = || infer(&since, first, found, bare).filter(|it| it.groups == since.groups);
+                match infer(&usual, first, found, bare) {
+                    Some(layout) if !is_usual(&layout) => as_new().or(Some(layout)),
+                    inferred => inferred.or_else(|| bare.is_empty().then(as_old).flatten()),
+                }
             }
             Err(refusal) => {
                 reason = format!("the metadata service has no layout for it: {refusal}");

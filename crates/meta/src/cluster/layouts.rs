@@ -36,10 +36,24 @@ pub enum BadLayout {
 /// A layout over the fewest groups of its code that span `count` servers, or by default over all of them. Unless a code
 /// is asked for, its first chunk may go to a group of a narrower one.
 pub fn choose_layout(tables: &Tables, seed: u64, wish: Striping) -> Result<Result<Layout, BadLayout>, Error> {
+    choose_without(tables, seed, wish, &deserted::noted(tables)?)
+}
+
+/// The same for a file that the tables have forgotten, which may be from before any group was deserted.
+pub fn recall_layout(tables: &Tables, seed: u64, wish: Striping) -> Result<Result<Layout, BadLayout>, Error> {
+    choose_without(tables, seed, wish, &BTreeSet::new())
+}
+
+fn choose_without(
+    tables: &Tables,
+    seed: u64,
+    wish: Striping,
+    deserted: &BTreeSet<GroupId>,
+) -> Result<Result<Layout, BadLayout>, Error> {
     let Some(charter) = tables.get(CHARTER, &())? else { return Ok(Err(BadLayout::Unformatted)) };
     let (seed, code) = (xxh3_64(&seed.to_le_bytes()), wish.code.unwrap_or(charter.code));
-    let (mut by_code, deserted) = (tables::group_ids(tables)?, deserted::noted(tables)?);
-    by_code.values_mut().for_each(|groups| deserted::leave_out(groups, &deserted));
+    let mut by_code = tables::group_ids(tables)?;
+    by_code.values_mut().for_each(|groups| deserted::leave_out(groups, deserted));
     let Some(all) = by_code.remove(&code) else { return Ok(Err(BadLayout::NoSuchCode(code))) };
     let some = match wish.count {
         Some(count @ 1..) => spanning(tables::groups(tables, &all)?, count as usize, seed),

@@ -58,7 +58,7 @@ pub use admission::{Grant, Need};
 pub use clock::LeaderClock;
 pub use code_removal::note_use as note_code_use;
 pub use command::{Command, apply};
-pub use layouts::{choose_layout, default_code, groups_fit_layout};
+pub use layouts::{choose_layout, default_code, groups_fit_layout, recall_layout};
 pub use report::capacity::Capacity;
 pub(crate) use rollback::panel::{Motion, Panel, Polled};
 pub use rollback::restarts::Doubt;

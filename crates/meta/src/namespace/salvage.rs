@@ -21,7 +21,7 @@ const FILE: Permissions = Permissions::new(0o600, 0, 0);
 pub fn plan(tables: &Tables, caller: &Credentials, call: &PlanOrphan) -> Result<Layout, Stop> {
     check_orphan(tables, caller, call.id)?;
     let striping = Striping { unit: call.unit, code: call.code, ..Striping::default() };
-    let layout = cluster::choose_layout(tables, call.id.0, striping)?;
+    let layout = cluster::recall_layout(tables, call.id.0, striping)?;
     Ok(layout.map_err(|reason| Refusal::BadStriping(reason.to_string()))?)
 }
 

@@ -99,6 +99,36 @@ fn new_files_are_kept_out_of_a_group_that_has_lost_every_member() {
     });
 }
 
+/// FG1.
+#[test]
+fn forgotten_files_that_have_lost_nothing_are_linked_beside_a_group_that_has_lost_every_member() {
+    scenario(async |site| {
+        let link = cluster(site, 12).await;
+        let writer = site.client("writer").await;
+        let group = group_at(&in_one_group(&writer, b"lost").await, 0);
+        let (backup, lost) = (download_backup(&link).await, members(&link, group).await);
+        for nth in 0..12 {
+            let file = save_striped(&writer, &format!("new{nth}"), Striping::default(), b"new").await;
+            for chunk in 1..3 {
+                file.write_all(chunk * u64::from(file.layout().chunk), b"more").await.unwrap();
+            }
+            file.sync().await.unwrap();
+        }
+        site.power_off(&format!("writer {}", lost.join(" ")));
+        recover_without(site, &backup, &lost).await;
+        force_out(site, &link, &lost).await;
+        link.call(AcceptLosses).await.unwrap();
+        sleep(seconds(30)).await;
+
+        // It waits in vain for the size of each file that reaches that group.
+        let impatient = client::Options { deadline: seconds(5), ..Default::default() };
+        let report = fsck::check(&site.client_with("checker", impatient).await, "/", |_| {}).await.unwrap();
+        let problems = Vec::from_iter(report.problems.iter().map(ToString::to_string));
+        let misfits = problems.iter().filter(|it| it.contains("no layout fits")).count();
+        assert!(misfits == 0 && !report.linked.is_empty(), "{:?}, {problems:?}", report.linked);
+    });
+}
+
 /// The file has a stripe count, and loses all that it has in its second group. Nothing then shows that it ever had one.
 #[test]
 fn a_forgotten_file_that_may_have_lost_a_write_is_named_and_gives_no_zeros_until_losses_are_accepted() {
