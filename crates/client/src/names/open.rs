@@ -182,7 +182,11 @@ impl Client {
             }
         };
         let Opened { inode, existed, .. } = committed.reply.clone();
-        let handle = self.adopt_or_open(committed, options.access).await?;
+        let handle = match self.adopt_or_open(committed, options.access).await {
+            // The lease has lapsed since the commit, and the file has been deleted. Its directory is not missing.
+            Err(Error::Refused(Refusal::NotFound)) => Err(Refusal::Lapsed)?,
+            adopted => adopted?,
+        };
         let attributes = if existed { self.measured(inode).await? } else { inode.attributes };
         Ok(Created { handle, attributes, existed })
     }

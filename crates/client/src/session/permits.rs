@@ -38,7 +38,8 @@ pub(super) struct FilePermit {
     others_may_buffer: bool,
     /// Whether the service has answered a request for a permit, and has made no offer since.
     has_asked: bool,
-    /// Whether a process has been given a capability. Its reads and writes would go past the buffer.
+    /// Whether a process has been given a capability. Its reads and writes would go past the buffer. Also set by
+    /// [`Handle::end_buffering`].
     has_guests: bool,
     is_exchanging: bool,
 }
@@ -79,7 +80,7 @@ impl FilePermit {
         let has_reader = !self.readers.is_empty();
         let must_announce_reader = has_reader && !self.may_read();
         match self.held {
-            Some((id, _)) => must_announce_reader || recalled.contains(&id),
+            Some((id, _)) => must_announce_reader || recalled.contains(&id) || self.has_guests,
             None => {
                 let has_become_write_only = !has_reader && !self.others_may_buffer;
                 must_announce_reader || self.wants_permit() && (!self.has_asked || has_become_write_only)
@@ -347,6 +348,19 @@ impl Handle {
             permit.has_asked &= !permit.readers.remove(&descriptor) || permit.held.is_some();
         })
         .await
+    }
+
+    /// Gives the file's permit back now, so that no node doubts the file if this one dies before its close is reported.
+    pub async fn end_buffering(&self) {
+        let (session, file) = (&self.0.watch.session, self.id());
+        {
+            let state = &mut *session.state.lock();
+            let Some(permit) = state.permit_of(file) else { return };
+            permit.has_guests = true;
+            session.review_permit(state, file);
+        }
+        let is_over = |permit: &mut FilePermit| permit.held.is_none() && !permit.is_exchanging;
+        session.until(|state| state.permit_of(file).is_none_or(is_over).then_some(())).await;
     }
 
     /// Adds to what this descriptor is used for. Unless it is disjoint, that waits for the buffers of other clients.

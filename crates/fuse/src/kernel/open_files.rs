@@ -38,7 +38,7 @@ pub(crate) struct OpenFile {
     opened: Opened,
     running: Option<Running>,
     /// As it was opened, which is when permissions were checked.
-    flags: OpenFlags,
+    pub flags: OpenFlags,
     pub remainder: Remainder,
     pub drift: Drift,
     pub position: SharedPosition,

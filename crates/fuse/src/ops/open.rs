@@ -211,6 +211,10 @@ impl Volume {
             handle.file().sync_changes().await;
         }
         drained.and(unlocked).and(written_back)?;
+        if is_core_dump(caller, file.flags).await {
+            // Nobody asked for its buffering, and its holes must stay readable if the node dies too.
+            let _is_only_doubted = tokio::time::timeout(EXIT_STALL_MAX, handle.end_buffering()).await;
+        }
         if !file.allows(Right::Write) {
             return Ok(());
         }
