@@ -5,13 +5,15 @@
 //! minute excuses nothing on `client1`, and nothing on `client0` in the third minute.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use checker::{Call, Event, History};
+use checker::{Call, Caller, Event, History};
 use client::Error;
 use client::namespace::{LEASE_TIME, Refusal};
 use parking_lot::Mutex;
+use protocol::allocation::HOLE_BLOCK;
 use simhost::World;
 
 use crate::Plan;
@@ -57,6 +59,16 @@ pub(crate) struct FailedCall<'a> {
     pub(crate) began: Duration,
     /// The file of its descriptor, and when the open of that began.
     pub(crate) open: Option<(u64, Duration)>,
+    pub(crate) read_only: Option<ReadOnly<'a>>,
+}
+
+/// A read through a descriptor that cannot write. No other call is refused a hole.
+pub(crate) struct ReadOnly<'a> {
+    pub(crate) range: Range<u64>,
+    /// One for each event in the history.
+    pub(crate) callers: &'a [Caller],
+    /// The machine of each client, by its number in the history.
+    pub(crate) machines: &'a [Arc<str>],
 }
 
 #[derive(Clone)]
@@ -131,14 +143,12 @@ impl Excuses {
             Error::Lost(file) => self
                 .first_unsaved_write(history, (call.client, call.machine), file.0, call.began, plan)
                 .is_some_and(|since| self.may_have_failed_a_write(call.machine, since, plan)),
-            // A read-only descriptor is refused a hole, if any client may have lost its buffer.
             Error::Refused(Refusal::MayLackWrites) => {
-                let has_harmed_a_client =
-                    self.episodes.lock().iter().any(|it| matches!(it.target, Target::Client(_)));
-                plan.buffered
-                    && call.only_looks
-                    && (has_harmed_a_client
-                        || self.may_have_failed_a_write(call.machine, Duration::ZERO, plan))
+                call.open.zip(call.read_only.as_ref()).is_some_and(|((file, _), read)| {
+                    plan.buffered
+                        && self.has_harmed_an_opener(history, file, read.machines, plan)
+                        && may_meet_a_hole(history, file, read, call.began)
+                })
             }
             _ => false,
         }
@@ -177,6 +187,18 @@ impl Excuses {
         self.may_have_lapsed(machine, since)
             || self.may_have_timed_out(machine, since, plan)
             || self.disturbed_for(&Target::Space, since).is_some()
+    }
+
+    /// Whether a client may have opened the file, and then died or lost a write.
+    fn has_harmed_an_opener(&self, history: &History, file: u64, machines: &[Arc<str>], plan: &Plan) -> bool {
+        let is_open = |it: &&Event| matches!(it.call, Call::Create { .. }) && may_name(it, file);
+        history.events().iter().filter(is_open).any(|open| {
+            let (machine, since) = (&machines[open.client as usize], Duration::from_nanos(open.start));
+            let has_died = machines[open.client as usize + 1..].contains(machine);
+            has_died
+                || self.disturbed_for(&Target::Client(machine.clone()), since).is_some()
+                || self.may_have_failed_a_write(machine, since, plan)
+        })
     }
 
     fn may_have_timed_out(&self, machine: &Arc<str>, since: Duration, plan: &Plan) -> bool {
@@ -275,6 +297,42 @@ fn has_unfinished_write(history: &History, file: u64, byte: u64, now: Duration, 
     events().any(|event| writes_it(event) && !is_stored(event) && event.end >= repaired)
 }
 
+/// Whether a read may have met a block of the file with no byte that was synced before it `began`, and not cut off since.
+fn may_meet_a_hole(history: &History, file: u64, read: &ReadOnly, began: Duration) -> bool {
+    let events = || history.events().iter().zip(read.callers);
+    let is_synced = |write: &Event, writer: &Caller| {
+        let next_sync = events().find(|(it, caller)| {
+            it.call == Call::Sync { file } && caller.descriptor == writer.descriptor && it.start >= write.end
+        });
+        let is_done = |it: &Event| it.outcome == checker::Outcome::Done;
+        is_done(write)
+            && next_sync.is_some_and(|(it, _)| is_done(it) && Duration::from_nanos(it.end) <= began)
+    };
+    let (mut longest, mut stored) = (0, Vec::new());
+    for (event, caller) in events() {
+        match event.call {
+            Call::Write { file: written, offset, len, .. } if written == file => {
+                longest = longest.max(offset + len);
+                let cuts = effective_since(history, Duration::from_nanos(event.start));
+                let end = cuts.fold(offset + len, |end, it| match it.call {
+                    Call::Truncate { file: cut, size } if cut == file => end.min(size),
+                    _ => end,
+                });
+                if offset < end && is_synced(event, caller) {
+                    stored.push(offset / HOLE_BLOCK..end.div_ceil(HOLE_BLOCK));
+                }
+            }
+            Call::Truncate { file: sized, size } | Call::Allocate { file: sized, size } if sized == file => {
+                longest = longest.max(size);
+            }
+            _ => {}
+        }
+    }
+    let Range { start, end } = read.range.start..read.range.end.min(longest);
+    let mut blocks = start / HOLE_BLOCK..end.div_ceil(HOLE_BLOCK);
+    start < end && blocks.any(|block| !stored.iter().any(|it| it.contains(&block)))
+}
+
 /// Whether another client may have truncated or opened the call's file since its descriptor was opened.
 fn may_have_a_successor(history: &History, call: &FailedCall) -> bool {
     let Some((file, opened)) = call.open else { return false };
@@ -353,7 +411,16 @@ mod tests {
             let (error, machine, began) = (&error, &"client0".into(), world.elapsed());
             let open = Some((1, began));
             tokio::time::sleep(plan.deadline).await;
-            let call = FailedCall { error, needs_space: false, only_looks, machine, client: 0, began, open };
+            let call = FailedCall {
+                error,
+                needs_space: false,
+                only_looks,
+                machine,
+                client: 0,
+                began,
+                open,
+                read_only: None,
+            };
             excuses.cover(&call, &plan, &history)
         });
         run.outcome.expect("it runs")
@@ -386,8 +453,16 @@ mod tests {
             let history = [create].into_iter().chain(calls).map(event).collect();
             let (error, machine, began) = (&Error::Fenced, &"client0".into(), Duration::ZERO);
             let open = Some((1, began));
-            let call =
-                FailedCall { error, needs_space: false, only_looks: false, machine, client: 0, began, open };
+            let call = FailedCall {
+                error,
+                needs_space: false,
+                only_looks: false,
+                machine,
+                client: 0,
+                began,
+                open,
+                read_only: None,
+            };
             (may_have_a_successor(&history, &call), may_be_nameless(&history, &call))
         };
         let (cut, unlink) = (Call::Truncate { file: 1, size: 0 }, Call::Unlink { name: "b".into() });
@@ -395,6 +470,60 @@ mod tests {
         assert_eq!(judge(&[(0, cut.clone()), (1, unlink.clone())]), (false, false));
         assert_eq!(judge(&[(1, cut), (1, rename.clone())]), (true, false));
         assert_eq!(judge(&[(1, rename), (1, unlink)]), (false, true));
+    }
+
+    /// Whether client 0 may be refused a read of file 1. Client 1 has opened it and made these calls, each through a descriptor.
+    fn is_refusal_excused(harmed: &str, range: Option<Range<u64>>, calls: &[(u64, Call)]) -> bool {
+        let run = simhost::run(0, Tracing::Off, async |world| {
+            let plan = Plan { buffered: true, ..Plan::quiet(&world.dice().fork(), "2+2", 5) };
+            let create = Call::Create { name: "a".into(), exclusive: false };
+            let calls = calls.iter().map(|(descriptor, call)| (*descriptor, call.clone(), Outcome::Done));
+            let (mut history, mut callers) = (History::default(), Vec::new());
+            for (nth, (descriptor, call, outcome)) in
+                (0..).zip([(1, create, Outcome::File(1))].into_iter().chain(calls))
+            {
+                let ticket = history.begin(1, 2 * nth, call);
+                history.finish(ticket, 2 * nth + 1, outcome);
+                callers.push(Caller {
+                    node: 1,
+                    descriptor,
+                    view: checker::View::Reading,
+                    may_lose_buffer: false,
+                });
+            }
+            let (excuses, machines) = (Excuses::new(&world), &["client0".into(), "client1".into()]);
+            drop(excuses.disturb(Target::Client(harmed.into())));
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let began = world.elapsed();
+            let call = FailedCall {
+                error: &Refusal::MayLackWrites.into(),
+                needs_space: false,
+                only_looks: true,
+                machine: &machines[0],
+                client: 0,
+                began,
+                open: Some((1, began)),
+                read_only: range.map(|range| ReadOnly { range, callers: &callers, machines }),
+            };
+            excuses.cover(&call, &plan, &history)
+        });
+        run.outcome.expect("it runs")
+    }
+
+    #[test]
+    fn a_refused_read_needs_a_read_only_descriptor_a_harmed_opener_and_a_hole() {
+        let (sync, resize) = (Call::Sync { file: 1 }, |size| (1, Call::Truncate { file: 1, size }));
+        assert!(is_refusal_excused("client1", Some(0..1), &[(1, WRITE)]));
+        assert!(!is_refusal_excused("client1", None, &[(1, WRITE)]));
+        assert!(!is_refusal_excused("client0", Some(0..1), &[(1, WRITE)]));
+        assert!(is_refusal_excused("client1", Some(0..1), &[(1, WRITE), (2, sync.clone())]));
+        let is_excused_once_synced = |end, later: &[(u64, Call)]| {
+            is_refusal_excused("client1", Some(0..end), &[&[(1, WRITE), (1, sync.clone())], later].concat())
+        };
+        assert!(!is_excused_once_synced(2 * HOLE_BLOCK, &[]));
+        assert!(!is_excused_once_synced(HOLE_BLOCK, &[resize(2 * HOLE_BLOCK)]));
+        assert!(is_excused_once_synced(HOLE_BLOCK + 1, &[resize(2 * HOLE_BLOCK)]));
+        assert!(is_excused_once_synced(1, &[resize(0), resize(1)]));
     }
 
     #[test]

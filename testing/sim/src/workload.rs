@@ -27,7 +27,7 @@ pub(crate) use self::kills::Kill;
 use self::kills::Process;
 pub(crate) use self::turns::{Edit, LOCKED};
 use crate::cluster::Cluster;
-use crate::excuses::{Excuses, FailedCall};
+use crate::excuses::{Excuses, FailedCall, ReadOnly};
 use crate::{Plan, lasting};
 
 /// Well short of how long a gentle run's faults last, so that no call can simply wait one out.
@@ -533,7 +533,16 @@ impl Worker {
         let only_looks = matches!(call, Some(Call::Read { .. } | Call::Stat { .. }));
         let machine = &ledger.clients[self.number as usize];
         let open = self.file().map(|(_, file)| (file, self.opened.min(began)));
-        let call = FailedCall { error, needs_space, only_looks, machine, client: self.number, began, open };
+        let read_only = match call {
+            Some(&Call::Read { offset, len, .. }) if self.access == Access::READ => Some(ReadOnly {
+                range: offset..offset + len,
+                callers: &ledger.callers,
+                machines: &ledger.clients,
+            }),
+            _ => None,
+        };
+        let client = self.number;
+        let call = FailedCall { error, needs_space, only_looks, machine, client, began, open, read_only };
         if !self.workload.0.excuses.cover(&call, &self.workload.0.plan, &ledger.history) {
             ledger.complain(format!("{what} failed on {machine} without excuse: {error}"));
         }

@@ -76,7 +76,8 @@ impl Worker {
     /// Opens the file once more on this node, to read.
     async fn second_descriptor(&self) -> Option<Self> {
         let mut reader = Self::new(&self.workload, self.client.clone(), self.number);
-        let open = self.client.open_for(self.open.as_ref()?.id(), Access::READ);
+        reader.access = Access::READ;
+        let open = self.client.open_for(self.open.as_ref()?.id(), reader.access);
         reader.open = Some(self.judged("a second open", open).await?);
         reader.opened = self.opened;
         Some(reader)
