@@ -336,11 +336,15 @@ class Judge:
         return e.get('error') == 'EIO' and e['op'] in ('read', 'write', 'add', 'append', 'fsync', 'close', 'unlock') and any(is_lost(x) and is_met(x) for x in s.files[e['file']])
 
     def passes_a_doubted_hole(s, e: dict) -> bool:
-        """Whether `e` was refused bytes that nobody has saved, after a fault of a mount that may have been buffering the file."""
+        """Whether `e` was refused bytes that nobody has saved, through a read-only descriptor. A mount that had opened the file
+        for writing must have had a fault, with no truncate since."""
         if (e['op'], e['error']) != ('read', 'EIO') or not s.run['buffered']: return False
         calls = s.files[e['file']]
+        if not any(x.get('fd') == e['fd'] and x.get('writes') is False for x in calls): return False
         def ends_lease(f: dict, mount: int) -> bool: return ends_mount(f, mount) or f'f{mount}' in f['nodes'] and f['t1'] - f['t0'] >= SHORTEST_LAPSE
-        def is_doubted(x: dict) -> bool: return any(x['t0'] < f['t1'] and f['t0'] < e['t1'] and ends_lease(f, x['mount']) for f in s.events['fault'])
+        def is_over(f: dict) -> bool: return any(y['op'] == 'truncate' and f['t1'] < y['t0'] and y['done'] < e['t0'] for y in calls)
+        def is_doubted(x: dict) -> bool:
+            return bool(x.get('writes')) and any(x['t0'] < f['t1'] and f['t0'] < e['t1'] and ends_lease(f, x['mount']) and not is_over(f) for f in s.events['fault'])
         def may_be_hole(at: int) -> bool: return any(y['op'] == 'truncate' for y in possible([EMPTY, *(y for y in calls if covers(y, at))], e))
         return any(map(is_doubted, calls)) and any(may_be_hole(at) for at in cuts(e['file']) if e['at'] <= at < e['size'])
 
