@@ -42,5 +42,6 @@ def play(prepare: Callable[[Path], object], name: str = "checkpoint") -> NoRetur
     outcome = Job(publish).outcome()
     found = read(there / name, len(REST), len(HEAD))
     head, rest = (read(there / "new", len(HEAD), offset) for offset in (0, len(HEAD)))
-    is_whole = found == REST if outcome == "success" else head == HEAD and rest in (REST, "EIO")
+    is_untouched = found == (GOOD[len(HEAD) :] if name == "checkpoint" else "ENOENT")
+    is_whole = found == REST if outcome == "success" else is_untouched and head == HEAD and rest in (REST, "EIO")
     conclude(not is_whole, f"publishing gave {outcome}; the checkpoint ends in {show(found)}, and the new file in {show(rest)}")
