@@ -205,14 +205,14 @@ The reader, a model, wrote none of these changes, and read them without running 
 
 | change | verdict |
 |---|---|
-| `judge.py` accepts `EIO` from a read of a hole | Weaker than the new rule needs. It accepts it through a writable descriptor too, which most roles use and MPI-IO relies on. Any earlier call on the faulted mount makes the file doubted, even a closed reader's, and nothing ends that. Stored bytes are still demanded. To mend it, demand that the read's own open has `writes=False`, count only opens for writing on the faulted mount, and end the doubt at a truncate that began after the lapse. Add a self-test for each. |
-| `excuses.rs` accepts `MayLackWrites` | Weaker, and wider than its row says. After any fault of any client it covers every read and `stat` of every file, on any descriptor and of stored bytes too. So no storm shows a needless refusal. To mend it, give `FailedCall` the descriptor's access and the read's range. Demand a read through `Access::READ`, a harmed client that had opened that file, and a block in the range that no synced write covers since the last truncate. |
-| `--lasting` times each call | Stricter, since no call can starve while others return. Weaker for a lone truncate, which has 90 s for 60. That limit was raised after a truncate took 67 s, with no attempt on the system. Reads and `stat` also gain 15 s for each truncate, though the manual says that reads do not wait. To mend it, drop `MISSED_BAR`, and let the first bar stand longer or keep that seed as an expected failure. Give reads a flat 60 s. |
+| `judge.py` accepts `EIO` from a read of a hole | Weaker than the new rule needs. It accepts it through a writable descriptor too, which most roles use and MPI-IO relies on. Any earlier call on the faulted mount makes the file doubted, even a closed reader's, and nothing ends that. Stored bytes are still demanded. To mend it, demand that the read's own open has `writes=False`, count only opens for writing on the faulted mount, and end the doubt at a truncate that began after the lapse. Add a self-test for each. **Mended** in that way. The truncate must have begun after the fault's end, and succeeded. A writer that had closed the file still counts. |
+| `excuses.rs` accepts `MayLackWrites` | Weaker, and wider than its row says. After any fault of any client it covers every read and `stat` of every file, on any descriptor and of stored bytes too. So no storm shows a needless refusal. To mend it, give `FailedCall` the descriptor's access and the read's range. Demand a read through `Access::READ`, a harmed client that had opened that file, and a block in the range that no synced write covers since the last truncate. **Mended** in that way, with a test for each demand. A write counts as synced by the next sync of its own descriptor, and a block beyond every size that the file has had is no hole. |
+| `--lasting` times each call | Stricter, since no call can starve while others return. Weaker for a lone truncate, which has 90 s for 60. That limit was raised after a truncate took 67 s, with no attempt on the system. Reads and `stat` also gain 15 s for each truncate, though the manual says that reads do not wait. To mend it, drop `MISSED_BAR`, and let the first bar stand longer or keep that seed as an expected failure. Give reads a flat 60 s. **Mended**: reads and `stat` have 60 s, and `MISSED_BAR` is gone. The seeds that then fail are an open bug, [CK4](bugs/CK4-truncate-misses-its-bar.md), with an expected failure. |
 | The promise check judges opens, and has `slow-opens` and `steady` | Stricter: `slow` keeps its limits, and the rest is new. An open by path still has no limit under delay. |
 | Its faults know a connection by both ends | As strict. The faulted node loses the same packets. |
-| EX4's scenes | Stricter about the unpublished file. Weaker in one corner: after a refused rename, the old checkpoint is no longer judged. To mend it, demand there that `found` is the end of `GOOD`, or `ENOENT` for a free name. |
-| `d90.py` | Sound as an expected failure. But the old scene does not pass anywhere as it was: the test in `appends.rs` first waits for a near size. To mend it, play the old scene as a passing one. |
-| The copy tests | Stricter: no refusal is allowed. One case was dropped, a copy with no debugger that starts 3 s after another thread's rise. To mend it, run that script without `PTRACE_TRACEME` too, and demand 3 bytes twice. |
+| EX4's scenes | Stricter about the unpublished file. Weaker in one corner: after a refused rename, the old checkpoint is no longer judged. To mend it, demand there that `found` is the end of `GOOD`, or `ENOENT` for a free name. **Mended** in that way, for CT9's scene too. |
+| `d90.py` | Sound as an expected failure. But the old scene does not pass anywhere as it was: the test in `appends.rs` first waits for a near size. To mend it, play the old scene as a passing one. **Mended**: it is `d90_log.py`, and demands that the byte is written. |
+| The copy tests | Stricter: no refusal is allowed. One case was dropped, a copy with no debugger that starts 3 s after another thread's rise. To mend it, run that script without `PTRACE_TRACEME` too, and demand 3 bytes twice. **Mended**: `as_root_a_copy_that_starts_late_in_another_threads_rise_is_whole`. |
 | MP8's scene | Sound. The wait is longer, but health must now last and the files be right, and the bug shows in every play. The layout that first showed it, with two small servers, is no longer played. |
 | OR2's and OR3's scenes | Stricter. OR2's first play is unchanged, and both have what their reader asked for. |
 | `a_restore_says_that_a_tree_has_lost_files` | As strict. `fc9.py` demands what the old set-up contradicted. |

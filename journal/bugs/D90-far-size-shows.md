@@ -79,4 +79,4 @@ We also measured a near size for all, by giving the writers a large `ulimit -f`,
 That shows no difference, but nor does it show a checkpoint: the processors were the limit, and a call is held only for its last eight requests, so slabs of 1 GiB would take turns.
 It would also put every write of a checkpoint under `ptrace`, where its caller [can die with the mount](EX9-held-writers-die-with-their-mount.md). We did not make that the default.
 
-`as_root_a_log_that_several_writers_have_begun_…` in `mounted/appends.rs` shows the fix, and `known_bug_d90_…` plays [`d90.py`](../../testing/scenes/tests/d90.py) for what is left.
+`as_root_a_log_that_several_writers_have_begun_…` in `mounted/appends.rs` and the first scene, [`d90_log.py`](../../testing/scenes/tests/d90_log.py), show the fix. `known_bug_d90_…` plays [`d90.py`](../../testing/scenes/tests/d90.py) for what is left.

@@ -3,34 +3,8 @@
 Control: it is the only writer.
 """
 
-import fcntl
 import os
-import resource
-import signal
 
-from cluster import Cluster
-from jobs import Job
-from verdict import CONTROL, conclude
+from late_limit import play
 
-
-def append_under_a_limit(fd):
-    signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
-    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 30, 1 << 30))
-    fcntl.fcntl(fd, fcntl.F_SETFL, os.O_APPEND)
-    return os.write(fd, b"y")
-
-
-def writer(offset):
-    def prepare():
-        fd = os.open(log, os.O_WRONLY | os.O_CREAT)
-        os.pwrite(fd, b"x" * 1000, offset)
-        return fd
-
-    return Job(append_under_a_limit, prepare)
-
-
-log = Cluster(4).launch().mount("mount") / "log"
-writers = [writer(1000 * number) for number in range(1 if CONTROL else 3)]
-outcome = writers[-1].go().outcome()
-conclude(outcome == "SIGXFSZ", f"an append of one byte to a few KB gave {outcome}")
+play(lambda fd, number: os.pwrite(fd, b"x" * 1000, 1000 * number))

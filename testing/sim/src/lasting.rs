@@ -20,8 +20,6 @@ const BURST_EVERY: Duration = Duration::from_secs(6);
 const LONGEST_DELAYED_CALL: Duration = Duration::from_secs(60);
 /// A file's truncates take turns, and each takes about this long if every message is late.
 const TRUNCATE_TURN: Duration = Duration::from_secs(15);
-/// If delays are random, a truncate can miss its bar once. The next one stands for longer.
-const MISSED_BAR: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LastingFault {
@@ -68,14 +66,9 @@ impl Plan {
     }
 }
 
-/// How long a call that has just returned was allowed to take, while messages are late.
+/// How long a call that has just returned was allowed to take, while messages are late. Only changes wait for truncates.
 pub(crate) fn longest_delayed_call(history: &History, call: &Call, began: u64) -> Duration {
-    let (Call::Write { file, .. }
-    | Call::Read { file, .. }
-    | Call::Stat { file }
-    | Call::Truncate { file, .. }
-    | Call::Allocate { file, .. }) = call
-    else {
+    let (Call::Write { file, .. } | Call::Truncate { file, .. } | Call::Allocate { file, .. }) = call else {
         return LONGEST_DELAYED_CALL;
     };
     // Turns go by arrival at the service, so one that began a little later may have been served first.
@@ -84,8 +77,7 @@ pub(crate) fn longest_delayed_call(history: &History, call: &Call, began: u64) -
             && event.end > began
             && (event.start < began || event.end < u64::MAX)
     };
-    let own = if matches!(call, Call::Truncate { .. }) { MISSED_BAR } else { Duration::ZERO };
-    LONGEST_DELAYED_CALL + own + TRUNCATE_TURN * history.events().iter().filter(is_ahead).count() as u32
+    LONGEST_DELAYED_CALL + TRUNCATE_TURN * history.events().iter().filter(is_ahead).count() as u32
 }
 
 pub(crate) async fn endure(
@@ -162,5 +154,18 @@ mod tests {
     #[test]
     fn every_call_succeeds_while_messages_are_late() {
         endures(&DELAYS);
+    }
+
+    #[test]
+    #[should_panic(expected = "CK4: ")]
+    fn known_bug_ck4_a_truncate_returns_in_time_while_messages_are_late() {
+        for seed in [33, 46] {
+            match crate::simulate(seed, Tracing::Off, Plan::draw_lasting).outcome {
+                Err(Failure::Error(why)) if why.starts_with("truncate") && why.contains("may take") => {
+                    panic!("CK4: seed {seed}: {why}")
+                }
+                outcome => drop(outcome.unwrap_or_else(|failure| panic!("seed {seed}: {failure}"))),
+            }
+        }
     }
 }

@@ -202,10 +202,9 @@ fn as_root_a_copy_finds_no_early_end_while_other_threads_raise_the_size() {
     assert_eq!(early, [0; 0]);
 }
 
-/// To the gate, this copy looks the same as one that was cut off before the rise and has stalled since. A caller that has a
-/// debugger cannot be made to start again.
-#[test]
-fn as_root_a_debugged_copy_that_starts_in_another_threads_rise_is_refused_however_late_it_comes() {
+/// What two copies give, if they start 3 s after another thread's rise of the size. To the gate, the first looks the same as
+/// one that was cut off before the rise and has stalled since.
+fn copy_late_in_a_rise(caller: &str) -> String {
     let script = "
 import ctypes, os, sys, time
 here, there = (os.open(path, os.O_CREAT | os.O_RDWR) for path in sys.argv[1:3])
@@ -213,13 +212,25 @@ target = os.open(sys.argv[3], os.O_CREAT | os.O_WRONLY)
 os.write(here, b'new'), os.fstat(there), time.sleep(3)
 if os.fork(): sys.exit(os.wait()[1])
 PTRACE_TRACEME = 0
-assert ctypes.CDLL(None).ptrace(PTRACE_TRACEME, 0, 0, 0) == 0
+if sys.argv[4] == 'debugged': assert ctypes.CDLL(None).ptrace(PTRACE_TRACEME, 0, 0, 0) == 0
 for _ in range(2):
     try: print(os.copy_file_range(there, target, 100, 0))
     except PermissionError: print('refused')";
+    let [_, target] = on_both(&HEALTHY, &format!("risen-{caller}-copy"));
     let mut python = Command::new("python3");
-    python.args(["-c", script]).args(on_both(&HEALTHY, "risen")).arg(&on_both(&HEALTHY, "risen-copy")[1]);
-    assert_eq!(Running::start(&mut python).finish().stdout, "refused\n3\n");
+    python.args(["-c", script]).args(on_both(&HEALTHY, &format!("risen-{caller}"))).arg(target).arg(caller);
+    Running::start(&mut python).finish().stdout
+}
+
+#[test]
+fn as_root_a_copy_that_starts_late_in_another_threads_rise_is_whole() {
+    assert_eq!(copy_late_in_a_rise("plain"), "3\n3\n");
+}
+
+/// A caller that has a debugger cannot be made to start again.
+#[test]
+fn as_root_a_debugged_copy_that_starts_in_another_threads_rise_is_refused_however_late_it_comes() {
+    assert_eq!(copy_late_in_a_rise("debugged"), "refused\n3\n");
 }
 
 /// PG11. The write must end between the kernel's look at its size and the gate's.

@@ -33,6 +33,11 @@ fn as_root_a_later_start_time_alone_ends_a_run_but_no_live_job() {
 }
 
 #[test]
+fn as_root_a_logs_third_writer_appends_under_a_size_limit() {
+    play_up_to(1, "D90_LOG");
+}
+
+#[test]
 fn as_root_an_idle_sqlite_connection_outlives_a_lapse() {
     play_up_to(1, "RQ12_IDLE");
 }
