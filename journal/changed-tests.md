@@ -225,3 +225,16 @@ The reader, a model, wrote none of these changes, and read them without running 
 | AP1's and AP2's scenes share their outage, and a staged kill also strikes renames and unlinks | The same steps. The two older scenes that stage a kill make neither call. |
 | The new `power_cuts` scene dropped `journal_async_commit` after two failures | Sound if ext4 was at fault, since no daemon had started. That was not shown: a drive that breaks a flush would look the same. |
 | The pins of disk format 12 and wire format 18 were rewritten under the same numbers | Weaker than CONTRIBUTING.md's rule, and that is how [FE4](bugs/FE4-notes-of-an-unreleased-format.md) came about. No older pin changed. To mend it, raise both numbers and refuse the old 12, or have the rule exempt unreleased formats. |
+
+## RE4's scene
+
+It gave each read a deadline of 12 s, and failed once in the full tests. We timed 100 s of reads in eleven runs on a busy machine.
+
+| build | longest read of each run, in seconds | reads of over 12 s |
+|---|---|---|
+| `55c2ae1`, without RE4's fix | 10, 15, and over 40 | 0 of 29, 6 of 10, 3 of 6 |
+| `7b02332` | 5, 8, 8, 11 | none |
+| `5e86e6d` | 8, 10, 12, 12 | at most 1 of 15 |
+
+So 12 s lay within what a read that is not starved can take. The scene now fails on any error at a deadline of 24 s, on wrong bytes, or if more than one read, and more than an eighth of them, take over 12 s. That catches the same two of the three runs without the fix.
+The later build's tail may be longer. Four runs cannot tell.

@@ -40,3 +40,21 @@ Each cell is the median of three runs in turn, with the worst in brackets. Every
 | removed | 3,396 (3,241) | **2,436** (2,362) |
 
 The ranges of the data rows overlap. Work on names lost 14 to 28%, and no fix was timed by itself. The later fixes to `close`, truncates and mapped write-backs are not in these figures.
+
+The same four rows at `e16078b` and `5e86e6d`, which has nearly all of those later fixes. The first pair of runs waited long for its processors, and gave most of the worst figures.
+
+| | before | after |
+|---|--:|--:|
+| `1MiB`, write, MiB/s | 1,172 (1,115) | **1,048** (856) |
+| `1MiB`, read | 1,693 (1,584) | 1,597 (1,306) |
+| `overwrite`, write | 1,115 (695) | 970 (936) |
+| `overwrite`, read | 1,328 (1,287) | 1,595 (1,186) |
+| `8KiB`, write | 43.4 (42.3) | 42.6 (37.9) |
+| `8KiB`, read | 107 (88.9) | 101 (95.8) |
+| `names`, files made a second | 1,635 (1,023) | **1,171** (1,023) |
+| listed | 22,578 (15,120) | 19,233 (14,325) |
+| read | 2,910 (2,406) | **2,368** (1,861) |
+| examined again | 42,092 (16,393) | 33,997 (31,096) |
+| removed | 3,203 (2,719) | **2,289** (2,190) |
+
+Large writes were slower in all three pairs, by 8 to 23%. The cause is not traced.

@@ -238,3 +238,14 @@ They were traced later, from their records:
 | `buffered` | Opens met three or four faults in a row, and succeeded: [WA3](bugs/WA3-open-through-several-outages.md). |
 | `failed`, the listing | An election took over 3 s: [WA4](bugs/WA4-election-outlasts-a-short-deadline.md). |
 | `failed`, the write | Probably the check's own doing. While only mount 1 was to be held, mount 0 logged that it had no route to a server, and its writes waited 3.5 s until it had a relay. The check knew a node's packets by their source port, which Linux gives to several connections: 5 ports of 398 were shared in an idle cluster. It now goes by both ends of a connection. In a trial, one lost route held no write for over 0.06 s, and two held them for 5.5 s. The log shows only one. |
+
+## The other long checks, at `7b02332`
+
+They ran beside other work, at loads of 100 to 250.
+
+| check | result |
+|---|---|
+| The scripts of earlier bugs | 256 of 271 cases passed. Six stage scenes that the product has ruled out, and have replacements in `testing/scenes`. KE7's expects an open that is now refused, and D10 is no fault. Three are D17, and one is RE7. The two of EX4 and one of D90 pass since their later fixes. |
+| pjdfstest (`85a8aea`), 7 servers | 8,798 of 8,798 |
+| fsx 0.3.2: 10,000 operations each, plain, mapped, buffered and preloaded | All four passed. |
+| [`main_job`](../testing/scenes/tests/main_job.py): 512 ranks on 64 mounts and 64 servers, 4 GiB, with a node cut off, its job requeued and a server destroyed | All 384 readers got the right bytes. The old run's eight ranks and its script failed. |

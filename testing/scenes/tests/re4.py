@@ -9,11 +9,13 @@ import random
 import time
 
 from cluster import Cluster
-from jobs import Loop, reread
+from jobs import Job, Loop, reread
 from verdict import CONTROL, conclude, wait_until
 
 RANKS = 192
 TABLE = b"x" * 128 * RANKS
+# A read usually takes 5 s here, and on a busy machine a rare one takes this long.
+SLOW = 12
 
 
 def rank(number):
@@ -25,9 +27,18 @@ def rank(number):
     return Loop(update)
 
 
+def time_reads():
+    seconds, end = [], time.monotonic() + 120
+    while (began := time.monotonic()) < end:
+        if os.pread(seen, len(TABLE), len(TABLE) if CONTROL else 0) != TABLE:
+            return "wrong bytes"
+        seconds.append(round(time.monotonic() - began, 1))
+    return seconds
+
+
 cluster = Cluster(6).launch("4+2")
 proxies = [[cluster.network.proxy([node], server) for node in ("writers", "reader")] for server in cluster.servers]
-table = cluster.mount("reader", deadline=12) / "table"
+table = cluster.mount("reader", deadline=24) / "table"
 table.write_bytes(TABLE * 2)
 written, seen = os.open(cluster.mount("writers") / "table", os.O_WRONLY), os.open(table, os.O_RDONLY)
 for number, (of_writers, of_reader) in enumerate(proxies):
@@ -36,7 +47,8 @@ for number, (of_writers, of_reader) in enumerate(proxies):
 ranks = [rank(number) for number in range(RANKS)]
 wait_until("the first writes", lambda: all(loop.successes() > 2 for loop in ranks))
 wait_until("bytes that nobody writes", lambda: reread(seen, TABLE, len(TABLE)) is True)
-outcome, deadline = True, time.monotonic() + 120
-while outcome is True and time.monotonic() < deadline:
-    outcome = reread(seen, TABLE, len(TABLE) if CONTROL else 0)
-conclude(outcome == "EIO", f"reads beside {sum(loop.successes() for loop in ranks)} writes gave {outcome}")
+seconds = Job(time_reads).outcome(180)
+if isinstance(seconds, str):
+    conclude(True, f"a read gave {seconds}")
+slow = sum(it > SLOW for it in seconds)
+conclude(slow > max(1, len(seconds) // 8), f"beside {sum(loop.successes() for loop in ranks)} writes, the reads took {seconds} s")
