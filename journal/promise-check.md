@@ -249,3 +249,8 @@ They ran beside other work, at loads of 100 to 250.
 | pjdfstest (`85a8aea`), 7 servers | 8,798 of 8,798 |
 | fsx 0.3.2: 10,000 operations each, plain, mapped, buffered and preloaded | All four passed. |
 | [`main_job`](../testing/scenes/tests/main_job.py): 512 ranks on 64 mounts and 64 servers, 4 GiB, with a node cut off, its job requeued and a server destroyed | All 384 readers got the right bytes. The old run's eight ranks and its script failed. |
+
+## At `5e86e6d`
+
+A model that wrote none of the code ran the check on seed 8317, eight clusters at a time, at a load of over 100. Of the first 20 runs, 17 passed, among them `quotas`, `all`, `buffered` and `failed`.
+`failed-patient`, `names` and `narrow` broke P19 alone: four killed processes took 13 to 26 s to die, behind the kernel's locks on a directory or on renames. That is D17. No byte, size or name was wrong.

@@ -22,4 +22,4 @@ It tries every group first, and then the list that a file has had since.
 
 ## Cost
 
-None.
+By reading, a small file that was made after the loss can fit the full list by chance. `fsck` may then fail to link it, or its later writes may fail in that group.

@@ -34,4 +34,5 @@ def play(write: Callable[[int, int], object]) -> NoReturn:
 
     writers = [writer(number) for number in range(1 if CONTROL else 3)]
     outcome = writers[-1].go().outcome()
+    assert outcome in (1, "SIGXFSZ"), outcome
     conclude(outcome != 1, f"an append of one byte to a few KB gave {outcome}")

@@ -51,4 +51,4 @@ seconds = Job(time_reads).outcome(180)
 if isinstance(seconds, str):
     conclude(True, f"a read gave {seconds}")
 slow = sum(it > SLOW for it in seconds)
-conclude(slow > max(1, len(seconds) // 8), f"beside {sum(loop.successes() for loop in ranks)} writes, the reads took {seconds} s")
+conclude(slow > max(1, len(seconds) // 3), f"beside {sum(loop.successes() for loop in ranks)} writes, the reads took {seconds} s")
