@@ -252,5 +252,6 @@ They ran beside other work, at loads of 100 to 250.
 
 ## At `5e86e6d`
 
-A model that wrote none of the code ran the check on seed 8317, eight clusters at a time, at a load of over 100. Of the first 20 runs, 17 passed, among them `quotas`, `all`, `buffered` and `failed`.
-`failed-patient`, `names` and `narrow` broke P19 alone: four killed processes took 13 to 26 s to die, behind the kernel's locks on a directory or on renames. That is D17. No byte, size or name was wrong.
+A model that wrote none of the code ran the check on seed 8317, eight clusters at a time, at a load of over 100. It was stopped for want of time after 24 of 54 runs, of which 20 passed, among them `quotas`, `all`, `buffered` and `failed`.
+`failed-patient`, `names` and `narrow` broke P19 alone: four killed processes took 13 to 26 s to die, behind the kernel's locks on a directory or on renames. That is D17.
+`blind` showed D70, and a killed open that lived on for 18 s, because a mount that cannot see its caller abandons no change. No byte, size or name was wrong.
