@@ -1,4 +1,4 @@
-// A merge at a floor, which repeats a byte that it has not changed (client/src/data/merge.rs), beside one write of that byte.
+// A merge at a floor, which repeats a byte that it has not changed (data/src/merge.rs), beside one write of that byte.
 // The write begins below the floor, and may start again above it. It may also have failed, and be left with former members.
 // The merge's read is taken to be right, and sees just the complete records. No member restarts.
 //   M1  A merge never hides a complete write that it has not read.

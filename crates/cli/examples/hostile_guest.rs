@@ -101,7 +101,7 @@ impl Guest {
             },
             epoch: group.epoch,
             time: Timestamp(now),
-            compacted: false,
+            kind: protocol::RecordKind::Write,
             stripe: Stripe { code: group.code, chunk, range, salt: 7 },
         };
         header.version.writer = header.guest_writer();

@@ -44,12 +44,19 @@ impl fmt::Display for Seat {
 pub struct Code {
     k: u8,
     m: u8,
+    spares: u8,
 }
+
+/// A stored code is two bytes. `k` and `m` each take this many low bits of one, and the number of spare seats is split over the
+/// high bits of both. So a code without spare seats is stored as disk formats 9 to 12 stored it.
+const COUNT_BITS: u32 = 5;
+const COUNT_MASK: u8 = (1 << COUNT_BITS) - 1;
+const SPARE_BITS: u32 = u8::BITS - COUNT_BITS;
 
 impl Code {
     /// Three copies: the only code with one data fragment. Clusters that have it go on, but none can be given it any more:
     /// a write returns on two disks, so one that is lost beside a restart stops the group until an operator acts.
-    pub const COPIES: Code = Code { k: 1, m: 2 };
+    pub const COPIES: Code = Code { k: 1, m: 2, spares: 0 };
 
     /// The code `k`+`m`, if the quorum rules hold for it.
     pub fn new(k: usize, m: usize) -> Result<Code, Error> {
@@ -58,7 +65,18 @@ impl Code {
             1 => m == 2,
             _ => (1..=k + 1).contains(&m) && k + m <= MAX_SEATS,
         };
-        if usable { Ok(Code { k: k as u8, m: m as u8 }) } else { Err(Error::Code { k, m }) }
+        if usable { Ok(Code { k: k as u8, m: m as u8, spares: 0 }) } else { Err(Error::Code { k, m }) }
+    }
+
+    /// The same code in a group that has this many more seats than a record fills.
+    pub fn with_spares(self, spares: usize) -> Result<Code, Error> {
+        let fits = spares <= MAX_SEATS - self.k() - self.m();
+        if fits { Ok(Code { spares: spares as u8, ..self }) } else { Err(Error::Spares(spares)) }
+    }
+
+    /// The number of spare seats.
+    pub fn spares(self) -> usize {
+        self.spares.into()
     }
 
     /// The widest usual code that suits so many servers, and leaves a failure domain spare for rebuilding.
@@ -129,13 +147,14 @@ impl TryFrom<(u8, u8)> for Code {
     type Error = Error;
 
     fn try_from((k, m): (u8, u8)) -> Result<Code, Error> {
-        Code::new(k.into(), m.into())
+        let spares = k >> COUNT_BITS | (m >> COUNT_BITS) << SPARE_BITS;
+        Code::new((k & COUNT_MASK).into(), (m & COUNT_MASK).into())?.with_spares(spares.into())
     }
 }
 
 impl From<Code> for (u8, u8) {
     fn from(code: Code) -> (u8, u8) {
-        (code.k, code.m)
+        (code.k | code.spares << COUNT_BITS, code.m | (code.spares >> SPARE_BITS) << COUNT_BITS)
     }
 }
 
@@ -159,5 +178,20 @@ impl fmt::Display for Code {
 impl fmt::Debug for Code {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spare_seats_survive_storing_and_leave_a_dense_code_as_it_was_stored() {
+        let dense = Code::new(2, 2).unwrap();
+        assert_eq!(<(u8, u8)>::from(dense), (2, 2));
+        for code in (0..MAX_SEATS).filter_map(|spares| dense.with_spares(spares).ok()) {
+            assert_eq!(Code::try_from(<(u8, u8)>::from(code)), Ok(code));
+        }
+        assert_eq!(dense.with_spares(29), Err(Error::Spares(29)));
     }
 }

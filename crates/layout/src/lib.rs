@@ -41,6 +41,9 @@ pub enum Error {
         /// Parity fragments asked for.
         m: usize,
     },
+    /// The code has no room for so many spare seats.
+    #[error("{0} spare seats are too many: a group has at most {MAX_SEATS} seats")]
+    Spares(usize),
     /// No code fits so few failure domains.
     #[error("a cluster needs storage servers in at least 4 failure domains, not {0}")]
     TooFewDomains(usize),

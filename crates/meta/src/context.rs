@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use client::MetaLink;
 use host::Host;
+use link::MetaLink;
 use parking_lot::Mutex;
 use protocol::meta::{Answer, Ask, Directory, Greeting, Process, Question, Voter};
 use protocol::wire;

@@ -51,7 +51,7 @@ pub(crate) struct LeaderServices {
     formatted: watch::Sender<bool>,
     views: Views,
     backups: Schedule,
-    summaries: client::Paced<Result<Bytes, NotLeader>>,
+    summaries: link::Paced<Result<Bytes, NotLeader>>,
     opened: Instant,
     /// Whether the whip has made a round since most storage servers were heard.
     has_canvassed: AtomicBool,
@@ -77,7 +77,7 @@ impl LeaderServices {
             volunteers: Arc::default(),
             views: Views::default(),
             backups: Schedule::default(),
-            summaries: client::Paced::new(SUMMARY_INTERVAL),
+            summaries: link::Paced::new(SUMMARY_INTERVAL),
             opened: Instant::now(),
             has_canvassed: AtomicBool::new(false),
             formatted,

@@ -6,9 +6,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::MetaLink;
 use consensus::{Leadership, Replica};
 use host::{Host, Task};
+use link::MetaLink;
 use parking_lot::Mutex;
 use protocol::meta::{Process, Volunteer, Voter};
 use tokio::sync::Notify;

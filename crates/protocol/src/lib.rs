@@ -48,5 +48,7 @@ pub use ids::{
 };
 pub use layout::{GroupId, Seat};
 pub use ranges::{Ranges, overlap};
-pub use record::{FileEvent, Header, Holding, MAX_MARKS, Mark, Sighting, Truncation, Unwritten, Version};
+pub use record::{
+    FileEvent, Header, Holding, MAX_MARKS, Mark, RecordKind, Sighting, Truncation, Unwritten, Version,
+};
 pub use sabotage::*;

@@ -188,7 +188,7 @@ impl Header {
     /// Whether the record may be marked once these members hold it, some of them only tentatively.
     pub fn is_complete_on(&self, holders: Seats, tentative: Seats) -> bool {
         let code = self.stripe.code;
-        match self.compacted {
+        match self.is_compaction() {
             true => holders.len() == code.n(),
             false => {
                 is_complete(code, (holders - tentative).len()) || is_complete_at_once(code, holders.len())
@@ -390,7 +390,7 @@ impl Evidence {
             return Verdict::Complete;
         }
         let mut lacking: Tally = self.lackers(code, heard);
-        let is_absent = if !header.compacted {
+        let is_absent = if !header.is_compaction() {
             lacking.has_witnesses(code.m())
         } else if heard.len() == code.n() && lacking.waiting.is_empty() {
             // Had all n ever held it, k would hold it still.
@@ -503,7 +503,8 @@ mod tests {
         let chunk = layout::Chunk { start: 0, unit: 1, rotation: 0 };
         let stripe = layout::Stripe { code: code(), chunk, range: 0..4, salt: 0 };
         let (file, version, epoch, time) = Default::default();
-        Header { file, user: 0, version, epoch, time, stripe, compacted }
+        let kind = if compacted { crate::RecordKind::Compaction } else { crate::RecordKind::Write };
+        Header { file, user: 0, version, epoch, time, stripe, kind }
     }
 
     #[test]

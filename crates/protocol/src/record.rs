@@ -60,9 +60,21 @@ pub struct Header {
     /// Which bytes it has, and how they are cut into fragments.
     #[serde(deserialize_with = "checked")]
     pub stripe: Stripe,
-    /// Whether a compaction wrote it. It then only repeats what lies below it, and replaces that only once every
-    /// member has it: so background work never leaves a healed chunk less safe, nor in doubt.
-    pub compacted: bool,
+    /// What it does to the bytes in its [range](Self::range).
+    pub kind: RecordKind,
+}
+
+/// What a record does to the bytes in its range. This is disk format, so new kinds go at the end.
+///
+/// Disk formats 9 to 12 stored a boolean here, which encodes as the first two variants do. A kind may carry fields of its own,
+/// and an ordinary write still pays one byte. `journal/record-header.md` shows how each planned kind fits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecordKind {
+    /// It has a program's bytes.
+    Write,
+    /// It only repeats what lies below it, and replaces that only once every member has it. So background work never
+    /// leaves a healed chunk less safe, nor in doubt.
+    Compaction,
 }
 
 /// No header is decoded whose geometry could make arithmetic overflow, in a request, a reply or a table.
@@ -72,6 +84,11 @@ fn checked<'de, D: Deserializer<'de>>(source: D) -> Result<Stripe, D::Error> {
 }
 
 impl Header {
+    /// Whether it is a [`RecordKind::Compaction`].
+    pub fn is_compaction(&self) -> bool {
+        self.kind == RecordKind::Compaction
+    }
+
     /// The bytes that it covers, counted from the start of its chunk.
     pub fn range(&self) -> Range<u32> {
         self.stripe.range.clone()
@@ -240,6 +257,15 @@ mod tests {
     use super::*;
     use crate::samples::header;
     use crate::wire;
+
+    #[test]
+    fn a_header_that_format_12_stored_decodes_as_the_same_kind() {
+        for (compacted, kind) in [(false, RecordKind::Write), (true, RecordKind::Compaction)] {
+            let new = Header { kind, ..header(0, 1, 0..10) };
+            let old = (new.file, new.user, new.version, new.epoch, new.time, &new.stripe, compacted);
+            assert_eq!(wire::decode::<Header>(&wire::encode(&old)).unwrap(), new);
+        }
+    }
 
     #[test]
     fn a_header_whose_geometry_is_impossible_does_not_decode() {

@@ -59,7 +59,7 @@ impl FirstLook {
         let headers = || answers.iter().flat_map(|(_, found)| &found.records).map(|record| &record.header);
         let cuts =
             answers.iter().map(|(_, found)| Version { generation: found.generation, ..Version::default() });
-        let compactions = headers().filter(|header| header.compacted).map(|header| header.version);
+        let compactions = headers().filter(|header| header.is_compaction()).map(|header| header.version);
         Self {
             end: answers.iter().map(|(_, found)| found.end).fold(range.end, u32::min),
             named: headers().map(|header| header.version).collect(),
@@ -125,7 +125,8 @@ fn plan(
                 sources.push(Source { header: header.clone(), spans, holders: evidence.holders });
             }
             Verdict::Absent => {}
-            Verdict::Undecided if header.compacted || first.is_some_and(|first| first.precedes(header)) => {}
+            Verdict::Undecided
+                if header.is_compaction() || first.is_some_and(|first| first.precedes(header)) => {}
             Verdict::Undecided => return Err(Doubt::Undecided(header.clone())),
         }
     }
@@ -226,7 +227,7 @@ mod tests {
     #[test]
     fn an_undecided_record_holds_nobody_up_if_it_is_covered_or_only_a_compaction() {
         let (low, middle) = (header(0, 1, 0..50), header(0, 2, 0..100));
-        let compaction = Header { compacted: true, ..header(0, 3, 0..100) };
+        let compaction = Header { kind: crate::RecordKind::Compaction, ..header(0, 3, 0..100) };
         let holder = found(&[held(&low), marked(&middle), held(&compaction)]);
         assert_eq!(spans(&[holder.clone(), holder, found(&[held(&compaction)])]), Ok(vec![(2, 0..100)]));
     }
@@ -252,7 +253,9 @@ mod tests {
         assert_eq!(with(&|found| found.end = 10), Some(10));
         assert_eq!(with(&|found| found.generation = Generation(1)), None);
         assert_eq!(
-            with(&|found| found.records.push(marked(&Header { compacted: true, ..header(0, 4, 10..20) }))),
+            with(&|found| found
+                .records
+                .push(marked(&Header { kind: crate::RecordKind::Compaction, ..header(0, 4, 10..20) }))),
             None
         );
         assert_eq!(second_look(doubting(&early).map(|it| Found { standing: Blank, ..it }), &late), None);

@@ -18,7 +18,7 @@ pub fn header(generation: u64, counter: u64, range: Range<u32>) -> Header {
         Version { generation: Generation(generation), counter, writer: WriterId(1), ..Version::default() };
     let stripe = Stripe { code: code(), chunk: Chunk { start: CHUNK, unit: 1, rotation: 0 }, range, salt: 0 };
     let (file, epoch, time) = Default::default();
-    Header { file, user: 0, version, epoch, time, stripe, compacted: false }
+    Header { file, user: 0, version, epoch, time, stripe, kind: crate::RecordKind::Write }
 }
 
 pub fn held(header: &Header) -> Sighting {

@@ -139,7 +139,7 @@ pub fn outline(
         match evidence.verdict(header, &heard) {
             Verdict::Complete => outline = outline.merge(Outline::from(header)),
             Verdict::Absent => {}
-            Verdict::Undecided if header.compacted => {}
+            Verdict::Undecided if header.is_compaction() => {}
             Verdict::Undecided if doubted.is_some_and(|doubted| Reach::from(header) > doubted) => {}
             Verdict::Undecided => return Err(Doubt::Undecided(header.clone())),
         }
@@ -231,7 +231,8 @@ mod tests {
 
     #[test]
     fn a_record_with_no_bytes_counts_and_an_unfinished_compaction_does_not() {
-        let (empty, compaction) = (header(0, 1, 20..20), Header { compacted: true, ..header(0, 2, 0..50) });
+        let (empty, compaction) =
+            (header(0, 1, 20..20), Header { kind: crate::RecordKind::Compaction, ..header(0, 2, 0..50) });
         assert_eq!(size(&[0; 3].map(|_| holding(&[&empty, &compaction]))), Ok(Some(CHUNK + 20)));
     }
 }

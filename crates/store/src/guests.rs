@@ -74,7 +74,7 @@ impl Server {
             && (1..latest).contains(&header.version.counter)
             && header.time.shown().0 < latest
             && header.version.epoch == header.epoch
-            && !header.compacted
+            && !header.is_compaction()
             && header.version.writer == header.guest_writer()
             && self.are_proven(marks))
     }

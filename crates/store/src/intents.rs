@@ -117,7 +117,7 @@ mod tests {
         let stripe = Stripe { code: "2+2".parse().unwrap(), chunk, range, salt: 0 };
         let (file, epoch, time) = Default::default();
         let version = Version { counter, ..Version::default() };
-        Header { file, user, version, epoch, time, stripe, compacted: false }
+        Header { file, user, version, epoch, time, stripe, kind: protocol::RecordKind::Write }
     }
 
     fn highest(intents: &Intents, range: Range<u32>) -> Option<u64> {

@@ -43,10 +43,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::MetaLink;
 use engine::Engine;
 pub use engine::Error;
 use host::{Host, Task};
+use link::MetaLink;
 use protocol::meta::AddressError;
 use protocol::{ProcessId, ServerId};
 use tokio::sync::watch;

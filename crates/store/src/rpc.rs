@@ -332,7 +332,7 @@ impl Server {
     pub(crate) fn apply_marks(&self, marks: &[Mark]) {
         for Mark { group, header, holders, .. } in marks {
             let _not_our_group = self.in_group(*group, |member, shard| {
-                let is_late = header.compacted && header.epoch != member.group.epoch;
+                let is_late = header.is_compaction() && header.epoch != member.group.epoch;
                 // Its holders' logs keep a mark that there is no room for.
                 let is_taken =
                     member.check(header).is_ok() && !is_late && shard.has_room_for(header, Growth::Owed)?;
@@ -692,7 +692,7 @@ impl Member {
     /// Refuses a header that no writer in this group could have made.
     pub(crate) fn check(&self, header: &Header) -> Answer<()> {
         let fits = header.stripe.fits(self.group.code)
-            && (!header.compacted || header.stripe.code == self.group.code);
+            && (!header.is_compaction() || header.stripe.code == self.group.code);
         if fits { Ok(()) } else { Err(Refusal::Invalid("the record does not fit its group".into())) }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use client::{Proxy, Servers};
+use data::{Proxy, Servers};
 use engine::{Engine, Lsn, Prefetch};
 use host::Host;
 use parking_lot::Mutex;
@@ -96,7 +96,7 @@ pub(crate) struct Server {
 
 impl Server {
     pub(crate) fn new(host: &Host, config: Config, engine: Engine) -> Result<Self> {
-        let options = client::Options { priority: Priority::Background, ..Default::default() };
+        let options = data::Options { priority: Priority::Background, ..Default::default() };
         let seats = Seats::load(&engine.lock())?;
         let progress = Mutex::new(Progress::load(&engine.lock())?);
         // A disk that has lost commits may have had a later stamp, so its own endorses no leader.

@@ -1,4 +1,4 @@
-//! A member's part in showing that a file's earlier epochs are settled. [`client::Servers::seal`] has the steps.
+//! A member's part in showing that a file's earlier epochs are settled. [`data::Servers::seal`] has the steps.
 
 use engine::Growth;
 use futures::future::join_all;
@@ -91,7 +91,7 @@ impl Server {
             let step = self.in_epoch(at, |member, shard| {
                 for header in some {
                     // A compaction's mark holds only in its own epoch.
-                    if member.check(header).is_err() || header.compacted {
+                    if member.check(header).is_err() || header.is_compaction() {
                         return Ok(Err(Refusal::Invalid("that is no write of this group".into())));
                     }
                     if !shard.has_room_for(header, Growth::Awaited)? {
@@ -111,7 +111,8 @@ impl Server {
 impl Member {
     /// See [`IfSettled::Seal`]. A compaction changes no byte, and is never sealed out.
     pub(crate) fn has_sealed(&self, header: &Header) -> bool {
-        !header.compacted && self.term.sealed.get(&header.file).is_some_and(|&epoch| header.epoch <= epoch)
+        !header.is_compaction()
+            && self.term.sealed.get(&header.file).is_some_and(|&epoch| header.epoch <= epoch)
     }
 
     /// Whether it takes no more of a file's writes from that epoch or before, and has marked all those that it knows.

@@ -172,12 +172,12 @@ impl Server {
         let stops = member.term.quiesced.stops(header.file, header.chunk()).unwrap_or(Stops::Nothing);
         let is_overdrawn = self.bloated.is_overdrawn() && shard.is_bloated(header)?;
         // Only staging is refused. An offer or a record that some members took and others refused would stay unmarked.
-        let may_wait = write.mode == WriteMode::Stage && !header.compacted;
+        let may_wait = write.mode == WriteMode::Stage && !header.is_compaction();
         match write.mode {
             _ if may_wait && stops == Stops::Writes => Err(Refusal::Barred.into()),
             _ if may_wait && is_overdrawn => Err(over_limit(Limit::Overlaps)),
             WriteMode::Offer(cursor) => {
-                if header.compacted || header.range().is_empty() || !takes_offers(member.group.code) {
+                if header.is_compaction() || header.range().is_empty() || !takes_offers(member.group.code) {
                     return Err(Refusal::Invalid("that record cannot be offered".into()).into());
                 }
                 let ack = member.first_ack(shard, header, Kept::Tentative)?;
@@ -212,7 +212,7 @@ impl Server {
                 }
                 self.accept_write(member, shard, write, token, false)?;
                 // A compactor that hears of a higher floor gives up.
-                if !header.compacted || ack.floor <= header.version {
+                if !header.is_compaction() || ack.floor <= header.version {
                     shard.stage(header, fragment)?;
                 }
                 Ok(ack)
@@ -247,7 +247,7 @@ impl Server {
             return Err(Refusal::Fenced(token).into());
         }
         // A compaction changes no byte, so it passes.
-        if !header.compacted && shard.is_barred(header.file)? && !sabotaged(Sabotage::WriteUnderBar) {
+        if !header.is_compaction() && shard.is_barred(header.file)? && !sabotaged(Sabotage::WriteUnderBar) {
             tracing::debug!(rare = "write held back by a bar", file = %header.file);
             return Err(Refusal::Barred.into());
         }
@@ -264,7 +264,7 @@ impl Server {
         token: FencingToken,
         is_at_hand: bool,
     ) -> Result<(), Rejection> {
-        if !write.header.compacted
+        if !write.header.is_compaction()
             && !is_at_hand
             && let Some(file) =
                 member.unfinished.admit(shard, &write.header, self.config.tuning.pile_limit)?

@@ -32,7 +32,7 @@ use crate::{ClusterKey, Credential, Error, MAX_CLAIM, Service};
 
 const MAGIC: [u8; 8] = *b"STRPLINE";
 /// Covers the frames and everything that they carry.
-pub const WIRE_VERSION: u16 = 18;
+pub const WIRE_VERSION: u16 = 19;
 const NOISE_PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 /// A digest of [`Stream::route`].
 const ROUTE: usize = 16;

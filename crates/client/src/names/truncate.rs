@@ -13,9 +13,9 @@ use tokio::time::{Instant, timeout};
 
 use super::open::Committed;
 use super::{Client, Through};
-use crate::data::write::BAR_GRACE;
-use crate::rpc::deadline::shortened;
 use crate::{Error, Liveness, Result};
+use data::BAR_GRACE;
+use link::deadline::shortened;
 
 /// How long to try to measure a file, where a truncate can go on in another way.
 const MEASURE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -8,33 +8,13 @@ use tokio::time::Instant;
 
 use super::buffer::WHOLE_FILE;
 use super::{Change, Handle};
-use crate::data::file::Guard;
-use crate::{Error, Liveness, Result};
+use crate::{Error, Liveness, Result, Sequel};
 
 /// The right to append to a file, which no other append has until this is dropped.
 pub struct AppendTurn {
     handle: Handle,
     /// When it was asked for, until its first piece is written.
     asked: Option<Instant>,
-}
-
-/// Whether a piece goes on with an append whose earlier pieces, in the same turn, have reached so far.
-#[derive(Clone, Copy, Debug)]
-pub enum Sequel {
-    /// It begins an append, and goes to the end.
-    No,
-    /// It may. It is written only if the file still ends there, where it belongs in either case.
-    IfAtEnd(Reach),
-    /// It does, and goes there unless it would replace a write that has come since. A truncate that came between two pieces is
-    /// ordered after the whole append. So this would lose the bytes of a call that began after that truncate.
-    Surely(Reach),
-    /// It may be a plain write at this offset. It is written there if that is the end, or perhaps if it lies in a hole.
-    IfVacant {
-        /// Where it belongs if it is a plain write.
-        offset: u64,
-        /// Whether a hole will do.
-        is_hole_enough: bool,
-    },
 }
 
 impl Handle {

@@ -19,6 +19,7 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use protocol::namespace::{CloseAndReport, Fence, Hold, HoldId, LeaseId, Refusal};
 use protocol::{FileId, GroupId, Sabotage, sabotaged};
@@ -91,19 +92,6 @@ impl Change {
         self.number < other.number
     }
 
-    /// Allows one attempt to write a record, once the attempt has chosen its epoch. An attempt that is allowed chose
-    /// it before the lease could lapse, and so before the fence that precedes any new grant.
-    pub async fn admit(&self, group: GroupId) -> Result<()> {
-        if sabotaged(Sabotage::FlushAfterLapse) {
-            return Ok(());
-        }
-        if !self.session.in_time(self.session.lease_stands(self.lease)).await? {
-            return Err(Refusal::Lapsed.into());
-        }
-        self.sent.lock().groups.insert(group);
-        Ok(())
-    }
-
     /// The hold that a request to the service must name. Closing it, or the end of its lease, cancels the request.
     pub fn hold(&self) -> Hold {
         let id = HoldId(self.session.state.lock().next());
@@ -118,6 +106,36 @@ impl Change {
     /// The call has done all that it will ever do.
     pub fn conclude(self) {
         *self.sent.lock() = InDoubt::default();
+    }
+}
+
+impl data::UnderLease for Change {
+    fn lease(&self) -> LeaseId {
+        self.lease
+    }
+
+    /// An attempt that is allowed chose its epoch before the lease could lapse, and so before the fence that precedes any new grant.
+    fn admit(&self, group: GroupId) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            if sabotaged(Sabotage::FlushAfterLapse) {
+                return Ok(());
+            }
+            if !self.session.in_time(self.session.lease_stands(self.lease)).await? {
+                return Err(Refusal::Lapsed.into());
+            }
+            self.sent.lock().groups.insert(group);
+            Ok(())
+        })
+    }
+
+    fn conclude(self: Box<Self>) {
+        Change::conclude(*self);
+    }
+}
+
+impl From<Change> for data::Change {
+    fn from(change: Change) -> Self {
+        Box::new(change)
     }
 }
 

@@ -2,10 +2,10 @@
 //!
 //! A `flock`, or a lock of an open file description, lasts until the last descriptor and mapping of that description are
 //! gone. The kernel reports that only after the call has returned. But it reports each close of a descriptor in time, and
-//! one of those always comes first. So from then on the claim lists the lock as [`Claim::closing`], and the service asks
+//! one of those always comes first. So from then on the claim lists the lock as [`Declaration::closing`], and the service asks
 //! this client before it refuses a try because of it.
 //!
-//! [`Claim::closing`]: protocol::namespace::Claim::closing
+//! [`Declaration::closing`]: protocol::namespace::Declaration::closing
 
 use std::mem;
 

@@ -15,9 +15,9 @@ use transport::Credential;
 
 use super::writers::Standing;
 use super::{Buffer, Change, Descriptor, Granted, OpenFile, Reservation, Sample, Session, State};
-use crate::data::file::Guard;
 use crate::names::Through;
 use crate::{Client, File, Movers, Result};
+use data::Guard;
 
 /// One descriptor on a regular file. Its reads, writes and sizes go through the file's write buffer, and for the rest
 /// it dereferences to the [`File`].
@@ -154,7 +154,7 @@ impl Handle {
         let descriptors =
             self.0.watch.session.state.lock().files.get(&self.id()).map(|open| open.descriptors.len());
         self.servers().options().read_ahead_after.is_some()
-            && descriptors.is_some_and(crate::data::read_ahead::ReadAhead::has_room_for)
+            && descriptors.is_some_and(data::ReadAhead::has_room_for)
     }
 
     /// Whether this client has lost, or never had, the lease on [`protocol::namespace::Subject::Unwritten`].
@@ -260,7 +260,7 @@ impl Deref for Handle {
 
 impl Drop for Opened {
     fn drop(&mut self) {
-        self.file.gatherer().forget(&self.watch);
+        self.watch.buffer.gatherer.forget(&self.watch);
         let Watch { session, id, descriptor, .. } = &*self.watch;
         let state = &mut *session.state.lock();
         session.end_grant(state, *descriptor);
@@ -307,10 +307,9 @@ impl Watch {
         }
         Ok(state.lease.filter(|_| holdings.is_locked_through(self.descriptor)))
     }
-}
 
-impl Guard for Watch {
-    fn begin_change(&self) -> Result<Option<Change>> {
+    /// Begins a call that changes the file. `None` if it is under no lock.
+    pub fn begin_change(&self) -> Result<Option<Change>> {
         if self.standing.get().is_some_and(|standing| standing.has_ended.load(SeqCst)) {
             return Err(crate::Error::Stale);
         }
@@ -322,6 +321,12 @@ impl Guard for Watch {
         self.check_token(FencingToken::default())?;
         self.note_change();
         Ok(change)
+    }
+}
+
+impl Guard for Watch {
+    fn begin_change(&self) -> Result<Option<data::Change>> {
+        Ok(Watch::begin_change(self)?.map(Into::into))
     }
 
     fn admit_token(&self, token: FencingToken) -> BoxFuture<'_, Result<()>> {

@@ -27,7 +27,7 @@ pub struct Holdings {
     lost: BTreeMap<Descriptor, bool>,
     /// What was held at a lapse, until the next lease begins. An unlock drops all of it.
     pub(super) lapsed: Vec<(Lock, Descriptor)>,
-    /// See [`protocol::namespace::Claim::closing`].
+    /// See [`protocol::namespace::Declaration::closing`].
     pub(super) closing: BTreeSet<(Descriptor, LockOwner)>,
     pub(super) changes: Outstanding,
     /// Locks that have been released, oldest first, each with how many changes had begun by then. They stay in the

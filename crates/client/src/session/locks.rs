@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use futures::FutureExt;
 use protocol::FileId;
 use protocol::namespace::{
-    AwaitVerdict, Claim, Declare, LeaseError, LeaseId, Lock, LockFamily, LockMode, LockOwner, Patience,
+    AwaitVerdict, Declaration, Declare, LeaseError, LeaseId, Lock, LockFamily, LockMode, LockOwner, Patience,
     Refusal, Term, Ticket, Verdict, Wish,
 };
 
@@ -114,7 +114,7 @@ impl Watch {
             holdings.len() + if self.user == 0 { 0 } else { holdings.len_of_user(self.user) }
         };
         let in_all: usize = state.files.values().map(|open| weigh(&open.holdings)).sum();
-        if in_all < Claim::MAX_LOCKS_IN_ALL && weigh(self.holdings(state)?) < Claim::MAX_LOCKS {
+        if in_all < Declaration::MAX_LOCKS_IN_ALL && weigh(self.holdings(state)?) < Declaration::MAX_LOCKS {
             return Ok(());
         }
         tracing::warn!(user = self.user, file = %self.id, "refused a lock, because the user or the mount has too many");

@@ -40,18 +40,17 @@ use std::time::Duration;
 use host::Host;
 use parking_lot::Mutex;
 use protocol::allocation::WriterReport;
-use protocol::namespace::{Claim, Hold, HoldId, LeaseId, Refusal, Term};
+use protocol::namespace::{Declaration, Hold, HoldId, LeaseId, Refusal, Term};
 use protocol::{FencingToken, FileId, GroupId};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-pub use append::{AppendTurn, Sequel};
+pub use append::AppendTurn;
 pub use buffer::Buffering;
 use buffer::{Buffer, Bypass, Sample};
 pub(crate) use changes::Change;
 use eviction::Evictions;
 pub use eviction::LockHolder;
-pub(crate) use gather::Gatherer;
 pub use handle::Handle;
 pub use inode_leases::InodeLeases;
 use lock_table::Holdings;
@@ -182,12 +181,12 @@ impl State {
     }
 
     /// This client's claim on a file as it is now, which supersedes all earlier ones.
-    fn claim(&mut self, file: FileId) -> Claim {
+    fn claim(&mut self, file: FileId) -> Declaration {
         let serial = self.next();
         let (held, wishes) = self.files.get(&file).map(|open| open.holdings.lists()).unwrap_or_default();
         let closing =
             self.files.get(&file).map(|open| open.holdings.closing.iter().map(|&(_, owner)| owner).collect());
-        Claim { file, serial, held, wishes, closing: closing.unwrap_or_default() }
+        Declaration { file, serial, held, wishes, closing: closing.unwrap_or_default() }
     }
 
     fn add_descriptor(&mut self, id: FileId) -> Option<(Descriptor, File, Arc<Buffer>)> {
@@ -294,8 +293,7 @@ impl Session {
     /// Waits if there is none. The keeper is then asking for one, so only the service can be at fault.
     pub async fn lease(&self) -> Result<LeaseId> {
         self.meta.identity().check()?;
-        let lease =
-            timeout(crate::rpc::deadline::shortened(self.deadline), self.until(|state| state.lease)).await;
+        let lease = timeout(link::deadline::shortened(self.deadline), self.until(|state| state.lease)).await;
         Ok(lease.map_err(|_| self.meta.unreachable())?)
     }
 
@@ -311,9 +309,7 @@ impl Session {
     }
 
     async fn in_time<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
-        Ok(timeout(crate::rpc::deadline::shortened(self.deadline), wait)
-            .await
-            .map_err(|_| Refusal::Lapsed)?)
+        Ok(timeout(link::deadline::shortened(self.deadline), wait).await.map_err(|_| Refusal::Lapsed)?)
     }
 
     fn close_later(&self, state: &mut State, hold: HoldId, written: Option<WriterReport>) {

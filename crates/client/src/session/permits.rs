@@ -159,7 +159,7 @@ impl Session {
     pub async fn despite_a_lapse<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
         let lapse = LEASE_TIME * 2;
         let limit = self.deadline.saturating_add(self.deadline.min(lapse)).max(lapse);
-        timeout(crate::rpc::deadline::shortened(limit), wait).await.map_err(|_| {
+        timeout(link::deadline::shortened(limit), wait).await.map_err(|_| {
             tracing::warn!("gave up waiting for other nodes to answer a recall");
             Error::Unavailable
         })

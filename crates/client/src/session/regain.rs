@@ -9,7 +9,7 @@
 use std::mem;
 
 use protocol::FileId;
-use protocol::namespace::{Claim, LeaseId, RegainLocks};
+use protocol::namespace::{Declaration, LeaseId, RegainLocks};
 
 use super::handle::Watch;
 use super::{Session, State};
@@ -22,7 +22,8 @@ impl Session {
             let state = &mut *self.state.lock();
             let serial = state.next();
             let lapsed = state.files.iter().map(|(&file, open)| (file, open.holdings.regainable()));
-            let claim = |(file, held)| Claim { file, serial, held, wishes: Vec::new(), closing: Vec::new() };
+            let claim =
+                |(file, held)| Declaration { file, serial, held, wishes: Vec::new(), closing: Vec::new() };
             let claims = Vec::from_iter(lapsed.filter(|(_, held)| !held.is_empty()).map(claim));
             state.lapsed.filter(|_| !claims.is_empty()).map(|lapsed| RegainLocks { lapsed, lease, claims })
         };

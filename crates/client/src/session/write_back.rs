@@ -9,7 +9,7 @@
 //!
 //! Other writers cannot be kept out while they have the file open. Runs with only zeros between them are then merged on condition
 //! that the range is vacant, as a buffered write is once its caller has gone. Every other write then lands above the merge.
-//! What is left is [merged at a floor](crate::data::merge), if it is worth that and every member is up.
+//! What is left is [merged at a floor](data::merge), if it is worth that and every member is up.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -28,8 +28,8 @@ use super::handle::Watch;
 use super::keepalive::PAUSE;
 use super::programs::RunHold;
 use super::{Change, Handle, Session};
-use crate::data::file::Guard;
 use crate::{Error, File, Liveness, MetaLink, Result};
+use data::Guard;
 
 /// Up to this many runs are cheaper than a hold and a read.
 const RUNS_MAX: usize = 16;
@@ -205,7 +205,7 @@ impl Handle {
             BTreeSet::from_iter(self.layout().pieces(start..start + length as u64).map(|it| it.group));
         let change = Change::under_lease(session, self.id(), hold.1.lease);
         let merge = Merge::begin(session, hold, Fence { file: self.id(), groups: Vec::from_iter(groups) });
-        match file.write_within(reach, start, &merged[..length], Some(change)).await {
+        match file.write_within(reach, start, &merged[..length], Some(change.into())).await {
             Ok(()) => merge.conclude(),
             Err(Error::Refused(Refusal::Lapsed)) => return Ok(false),
             Err(error) => return Err(error),
@@ -221,8 +221,8 @@ struct Storers {
 }
 
 impl Guard for Storers {
-    fn begin_change(&self) -> Result<Option<Change>> {
-        self.own.begin_change()
+    fn begin_change(&self) -> Result<Option<data::Change>> {
+        Guard::begin_change(&*self.own)
     }
 
     fn admit_token(&self, token: FencingToken) -> BoxFuture<'_, Result<()>> {

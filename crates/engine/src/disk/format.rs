@@ -25,7 +25,7 @@ const VOID: &str = "void";
 const MAGIC: u64 = u64::from_be_bytes(*b"SLVAULT\n");
 /// The version of everything in a node's directory: these files, and all that is stored in their tables. A test
 /// fails if any of that changes and this does not.
-pub const DISK_VERSION: u32 = 12;
+pub const DISK_VERSION: u32 = 13;
 /// The oldest version that this build opens. [`crate::upgrade`] rewrites it. Each later one has only added tables and
 /// variants to the one before, and so needs no more than the new number.
 pub const PREVIOUS_DISK_VERSION: u32 = 9;

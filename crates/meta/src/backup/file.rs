@@ -10,7 +10,7 @@
 
 use std::io::{self, Read};
 
-use client::{MetaError, MetaLink};
+use link::{MetaError, MetaLink};
 use protocol::backup::{BackupView, CopyInfo, ReadBackup, Row};
 use protocol::wire;
 use serde::de::DeserializeOwned;

@@ -6,7 +6,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use client::MetaLink;
+use link::MetaLink;
 use protocol::backup::{BackupKept, LogPage, LogPlace, ReadLog, RenewBackup};
 use tokio::time::{Instant, sleep, sleep_until};
 

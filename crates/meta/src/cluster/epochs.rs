@@ -117,7 +117,7 @@ impl Service {
             };
             let files = BTreeSet::from_iter(files.iter().map(|(file, _)| file.0).take(MAX_FILES_LOGGED));
             tracing::warn!(%error, ?files, "locks wait until their last holder's writes are settled");
-            sleep(if matches!(error, client::Error::Full) { FULL_RETRY } else { RETRY }).await;
+            sleep(if matches!(error, data::Error::Full) { FULL_RETRY } else { RETRY }).await;
         }
     }
 

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::Servers;
+use data::Servers;
 use parking_lot::Mutex;
 use protocol::ServerId;
 use protocol::cluster::{FetchGroups, Request};
@@ -58,7 +58,7 @@ pub struct Service {
     pub(super) deliveries: Arc<crate::cluster::truncate::agenda::Agenda>,
     pub(super) bars: Mutex<crate::cluster::truncate::bars::Bars>,
     pub(super) server_lists: Mutex<crate::cluster::rollback::server_lists::ServerLists>,
-    pub(super) stamp_keepers: super::Panel<client::Contact>,
+    pub(super) stamp_keepers: super::Panel<data::Contact>,
     /// For each [`super::Doubt`].
     pub(super) is_sure: [AtomicBool; 2],
     /// When this tenure began.
@@ -68,7 +68,7 @@ pub struct Service {
     /// For each [`super::Quorum`], the turn to wait for one.
     pub(super) testifying: [tokio::sync::Mutex<()>; 4],
     /// Keeps each user's proposals of bars as few as that user's other requests.
-    pub(super) raising: client::PerUser,
+    pub(super) raising: link::PerUser,
     /// Held by each truncate that must go slowly, because a server is full.
     pub(super) cramped_truncates: tokio::sync::Mutex<()>,
     /// Held while a drain is checked and committed.
@@ -83,7 +83,7 @@ pub struct Service {
 impl Service {
     /// Takes over as leader. The caller must then drive [`Service::run`].
     pub fn start(leader: Leader, tuning: Tuning) -> Result<Arc<Self>, NotLeader> {
-        let options = client::Options { deadline: delivery::ATTEMPT, ..client::Options::default() };
+        let options = data::Options { deadline: delivery::ATTEMPT, ..data::Options::default() };
         Ok(Arc::new(Self {
             roster: Mutex::new(Arc::new(leader.peek(ClusterMap::load)?)),
             servers: Servers::new(leader.host(), leader.key().clone().into(), options),
@@ -107,7 +107,7 @@ impl Service {
             began: tokio::time::Instant::now(),
             doubting: Default::default(),
             testifying: Default::default(),
-            raising: client::PerUser::new(protocol::namespace::MAX_REQUESTS_PER_USER),
+            raising: link::PerUser::new(protocol::namespace::MAX_REQUESTS_PER_USER),
             cramped_truncates: Default::default(),
             draining: Default::default(),
             planning_stops: Default::default(),

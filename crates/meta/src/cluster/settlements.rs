@@ -65,8 +65,8 @@ fn notes(tables: &Tables, keys: impl RangeBounds<(u32, u64)>) -> Result<Vec<Item
 }
 
 impl Service {
-    /// Once this has succeeded, the members may be [told](client::Servers::announce_settled) that the items are settled.
-    pub(super) async fn seal(&self, items: &[Item]) -> Result<client::Result<()>, NotLeader> {
+    /// Once this has succeeded, the members may be [told](data::Servers::announce_settled) that the items are settled.
+    pub(super) async fn seal(&self, items: &[Item]) -> Result<data::Result<()>, NotLeader> {
         for batch in items.chunks(MAX_ITEMS) {
             let mut left = batch.to_vec();
             while !left.is_empty() {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::Allocated;
+use data::Allocated;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use layout::{Layout, MAX_FILE_SIZE, Width};
@@ -24,7 +24,7 @@ const ESTIMATES_AT_ONCE: usize = 16;
 const COUNT_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Service {
-    /// See [`client::Servers::count_allocated`].
+    /// See [`data::Servers::count_allocated`].
     pub async fn count_allocated(
         &self,
         files: &BTreeMap<FileId, (Layout, Width)>,

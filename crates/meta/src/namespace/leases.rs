@@ -28,7 +28,7 @@ use futures::stream::FuturesUnordered;
 use layout::GroupId;
 use parking_lot::Mutex;
 use protocol::namespace::{
-    AppendTurnId, AwaitDoubts, AwaitVerdict, Claim, Declare, Doubt, LEASE_TIME, LeaseError, LeaseId,
+    AppendTurnId, AwaitDoubts, AwaitVerdict, Declaration, Declare, Doubt, LEASE_TIME, LeaseError, LeaseId,
     Patience, RenewLease, Term, Ticket, Verdict,
 };
 use protocol::revocation::Revoke;
@@ -180,7 +180,7 @@ impl Leases {
         lease: LeaseId,
         term: Term,
         file: FileId,
-        claim: Option<Claim>,
+        claim: Option<Declaration>,
         awaited: Option<Ticket>,
     ) -> Result<Result<Option<Verdict>, LeaseError>, NotLeader> {
         if awaited.is_some() {
@@ -500,7 +500,7 @@ impl Leases {
 }
 
 impl Memory {
-    fn declare(&mut self, lease: LeaseId, claim: Claim) {
+    fn declare(&mut self, lease: LeaseId, claim: Declaration) {
         self.files.entry(claim.file).or_default().declare(lease, claim);
     }
 

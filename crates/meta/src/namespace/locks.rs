@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::namespace::{
-    AppendTurnId, Claim, LeaseId, Lock, LockFamily, LockOwner, Patience, Ticket, Verdict, Wish,
+    AppendTurnId, Declaration, LeaseId, Lock, LockFamily, LockOwner, Patience, Ticket, Verdict, Wish,
 };
 use tokio::sync::watch;
 
@@ -107,8 +107,8 @@ impl FileLocks {
     }
 
     /// Replaces a client's claim, unless it has made a later one.
-    pub fn declare(&mut self, lease: LeaseId, claim: Claim) {
-        let Claim { serial, held, mut wishes, closing, .. } = claim;
+    pub fn declare(&mut self, lease: LeaseId, claim: Declaration) {
+        let Declaration { serial, held, mut wishes, closing, .. } = claim;
         if self.claims.get(&lease).is_some_and(|declared| declared.serial >= serial) {
             return;
         }
@@ -298,14 +298,14 @@ mod tests {
         Lock { family: LockFamily::Range, owner: LockOwner(7), mode, range, pid: 0, uid: 0 }
     }
 
-    fn holding(serial: u64, held: &[Lock]) -> Claim {
-        Claim { file: FileId(2), serial, held: held.to_vec(), wishes: Vec::new(), closing: Vec::new() }
+    fn holding(serial: u64, held: &[Lock]) -> Declaration {
+        Declaration { file: FileId(2), serial, held: held.to_vec(), wishes: Vec::new(), closing: Vec::new() }
     }
 
     fn ask(
         locks: &mut FileLocks,
         lease: LeaseId,
-        mut claim: Claim,
+        mut claim: Declaration,
         lock: Lock,
         patience: Patience,
     ) -> Decision {
@@ -346,7 +346,8 @@ mod tests {
     /// A has a closing lock, which B tries to take.
     fn try_closing_lock() -> (FileLocks, Lock, Decision) {
         let (mut locks, held) = (FileLocks::default(), lock(Exclusive, Lock::EVERYTHING));
-        locks.declare(A, Claim { closing: vec![held.owner], ..holding(1, std::slice::from_ref(&held)) });
+        locks
+            .declare(A, Declaration { closing: vec![held.owner], ..holding(1, std::slice::from_ref(&held)) });
         let tried = ask(&mut locks, B, holding(1, &[]), held.clone(), Patience::Try);
         assert_eq!((tried.borrow().clone(), locks.doubted()), (None, [A].into()));
         (locks, held, tried)

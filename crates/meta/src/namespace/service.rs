@@ -10,10 +10,10 @@ mod tools;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use client::PerUser;
 use engine::Tables;
 use futures::TryFutureExt;
 use host::Task;
+use link::PerUser;
 use protocol::meta::RequestId;
 use protocol::namespace::{
     Answer, AppendTurnId, BeginLease, CacheErrand, Capacity, Credentials, Exchange, Fence, Inode, LeaseError,

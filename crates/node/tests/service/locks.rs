@@ -4,7 +4,9 @@ use std::ops::RangeInclusive;
 use std::pin::pin;
 
 use client::namespace::LockMode::{self, Exclusive, Shared};
-use client::namespace::{Changes, Claim, LEASE_TIME, Lock, LockFamily, LockOwner, OpenOptions, Refusal};
+use client::namespace::{
+    Changes, Declaration, LEASE_TIME, Lock, LockFamily, LockOwner, OpenOptions, Refusal,
+};
 use client::{Error, Handle};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
@@ -249,10 +251,13 @@ fn unlocks_cannot_split_a_lock_into_more_than_the_limit() {
         let [a, ..] = shared_file(site).await;
         a.lock(everything()).await.unwrap();
         let unlock_byte = |nth: usize| a.unlock(LockFamily::Range, OWNER, 2 * nth as u64..=2 * nth as u64);
-        for nth in 1..Claim::MAX_LOCKS {
+        for nth in 1..Declaration::MAX_LOCKS {
             unlock_byte(nth).await.unwrap();
         }
-        assert!(matches!(unlock_byte(Claim::MAX_LOCKS).await, Err(Error::Refused(Refusal::TooManyLocks))));
+        assert!(matches!(
+            unlock_byte(Declaration::MAX_LOCKS).await,
+            Err(Error::Refused(Refusal::TooManyLocks))
+        ));
         unlock(&a).await;
     });
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Access, Claim, Intent};
+use super::{Access, Declaration, Intent};
 use crate::FileId;
 
 /// A lease lasts at least this long from the sending of a renewal that succeeds, whoever leads.
@@ -66,7 +66,7 @@ pub struct RenewLease {
     /// The latest position that the client has been given. The reply comes early if a file that it writes has a later token.
     pub stood_at: crate::FencingToken,
     /// All the client's claims, until a renewal has succeeded in this term.
-    pub reclaim: Option<Vec<Claim>>,
+    pub reclaim: Option<Vec<Declaration>>,
     /// News of its leases on inodes. The reply has the recalls of those, and comes early if there are any.
     pub report: super::LeaseReport,
     /// For `client list` and `top`, if the client is a mount.
@@ -86,7 +86,7 @@ pub struct RegainLocks {
     /// The new one.
     pub lease: LeaseId,
     /// What the client held.
-    pub claims: Vec<Claim>,
+    pub claims: Vec<Declaration>,
 }
 
 /// What a client must put right before it can renew or lock.

@@ -1,6 +1,6 @@
 //! Advisory locks.
 //!
-//! A client never sends "lock" or "unlock". It declares its whole [`Claim`] on a file, what it holds and what
+//! A client never sends "lock" or "unlock". It declares its whole [`Declaration`] on a file, what it holds and what
 //! it wishes for, and the claim with the highest serial stands. So a message may be repeated or overtaken, and
 //! unlocking, cancelling a wait and reclaiming after a failover are all the same request.
 
@@ -128,7 +128,7 @@ pub enum Verdict {
 
 /// All that one client holds and wants on one file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claim {
+pub struct Declaration {
     /// The file.
     pub file: FileId,
     /// Rises with each claim that the client makes.
@@ -142,7 +142,7 @@ pub struct Claim {
     pub closing: Vec<LockOwner>,
 }
 
-impl Claim {
+impl Declaration {
     /// The most locks and wishes that one client may have on one file.
     pub const MAX_LOCKS: usize = 4096;
     /// The most that it may have on all its files. A new leader is told of them all in one request.
@@ -167,7 +167,7 @@ pub struct Declare {
     /// The leader that it believes in.
     pub term: Term,
     /// Its claim.
-    pub claim: Claim,
+    pub claim: Declaration,
     /// The wish whose verdict the reply waits for. There is none if a later claim withdraws it, or if it is a try that
     /// has waited a while for the answer to a [`Doubt`]. The client then asks again.
     pub awaited: Option<Ticket>,
@@ -186,7 +186,7 @@ pub struct AwaitVerdict {
     pub ticket: Ticket,
 }
 
-/// The leader's question whether a client still has its [`Claim::closing`] locks on a file.
+/// The leader's question whether a client still has its [`Declaration::closing`] locks on a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Doubt {
     /// The file.
@@ -195,7 +195,7 @@ pub struct Doubt {
     pub date: u64,
 }
 
-/// Waits, for a few seconds at most, until a try has met one of the client's [`Claim::closing`] locks.
+/// Waits, for a few seconds at most, until a try has met one of the client's [`Declaration::closing`] locks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitDoubts {
     /// The client.

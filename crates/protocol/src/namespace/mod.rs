@@ -45,7 +45,7 @@ pub use lease::{
     RegainLocks, RenewLease, Retake, Run, Term,
 };
 pub use lock::{
-    AppendTurnId, AwaitDoubts, AwaitVerdict, Claim, Declare, Doubt, Fence, Lock, LockFamily, LockMode,
+    AppendTurnId, AwaitDoubts, AwaitVerdict, Declaration, Declare, Doubt, Fence, Lock, LockFamily, LockMode,
     LockOwner, OpenLockFile, Patience, Ticket, Verdict, Wish,
 };
 pub use origin::{Author, CheckRun, JobRun, Origin, Point, Process, ResumeRuns, RunRank};

@@ -169,7 +169,7 @@ impl Watches {
     /// Call it in the step that stores the record. `written` is its version, if it comes from its writer. A compaction
     /// changes no byte.
     pub(crate) fn tell_of_record(&mut self, header: &Header, written: Option<Version>) -> Told {
-        if header.compacted {
+        if header.is_compaction() {
             return Told::default();
         }
         self.tell((header.file, Kind::ToldAfterwards), (bytes_of(header), Cause::Write), written, |end| {
@@ -300,7 +300,7 @@ impl Server {
 
     /// The result must be finished before the step that stores the record. `written` is as for [`Watches::tell_of_record`].
     pub(crate) fn recall_record(&self, header: &Header, written: Option<Version>) -> Option<Recall> {
-        (!header.compacted && !sabotaged(Sabotage::WriteUnderLease))
+        (!header.is_compaction() && !sabotaged(Sabotage::WriteUnderLease))
             .then(|| self.recall(header.file, (bytes_of(header), Cause::Write), written))
     }
 

@@ -6,7 +6,7 @@
 use engine::{Blob, Value};
 use layout::{Chunk, Code, Stripe};
 use protocol::store::Cursor;
-use protocol::{Epoch, FileId, Header, Timestamp};
+use protocol::{Epoch, FileId, Header, RecordKind, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::shard::schema::{Entry, MissingReason, RecordKey};
@@ -17,7 +17,7 @@ struct StoredEntry {
     salt: [u8; 4],
     rotation: u8,
     code: Code,
-    compacted: bool,
+    kind: RecordKind,
     time: Timestamp,
     lack: MissingReason,
     unit: u32,
@@ -32,14 +32,14 @@ struct StoredEntry {
 impl Value<RecordKey> for Entry {
     fn encode(&self, out: Vec<u8>) -> Vec<u8> {
         let &Self { ref header, fragment, damaged, lack, logged } = self;
-        let &Header { file: _, user, version: _, epoch, time, ref stripe, compacted } = header;
+        let &Header { file: _, user, version: _, epoch, time, ref stripe, ref kind } = header;
         let &Stripe { code, chunk: Chunk { start: _, unit, rotation }, ref range, salt } = stripe;
         let (salt, length) = (salt.to_le_bytes(), range.len() as u32);
         let stored = StoredEntry {
             salt,
             rotation,
             code,
-            compacted,
+            kind: kind.clone(),
             time,
             lack,
             unit,
@@ -59,7 +59,7 @@ impl Value<RecordKey> for Entry {
             salt,
             rotation,
             code,
-            compacted,
+            kind,
             time,
             lack,
             unit,
@@ -73,7 +73,7 @@ impl Value<RecordKey> for Entry {
         let (chunk, range) = (Chunk { start: chunk, unit, rotation }, start..start.checked_add(length)?);
         let stripe = Stripe { code, chunk, range, salt: u32::from_le_bytes(salt) };
         stripe.check().ok()?;
-        let header = Header { file: FileId(file), user, version, epoch, time, stripe, compacted };
+        let header = Header { file: FileId(file), user, version, epoch, time, stripe, kind };
         Some(Self { header, fragment, damaged, lack, logged })
     }
 }

@@ -93,7 +93,7 @@ impl Shard<'_, '_> {
     /// Whether a [`FileEvent::Settled`] applies to the record. None applies to a compaction, which changes no byte.
     pub(crate) fn is_settled(&self, header: &Header) -> Result<bool> {
         let settled = self.object(header.file)?.settled;
-        Ok(!header.compacted && settled.is_some_and(|(epoch, _)| header.epoch <= epoch))
+        Ok(!header.is_compaction() && settled.is_some_and(|(epoch, _)| header.epoch <= epoch))
     }
 
     /// The latest epoch that the shard knows to be settled for a file. For a deleted file, every epoch is.
@@ -118,7 +118,7 @@ impl Shard<'_, '_> {
 
     /// Whether the note of [`Self::clear_settled`] applies to the record.
     pub(super) fn is_cleared(&self, header: &Header) -> Result<bool> {
-        let applies = !header.compacted && Some(header.epoch) <= self.object(header.file)?.cleared;
+        let applies = !header.is_compaction() && Some(header.epoch) <= self.object(header.file)?.cleared;
         Ok(applies && !sabotaged(Sabotage::FillSettledEpoch))
     }
 

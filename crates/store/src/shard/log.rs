@@ -39,7 +39,7 @@ pub(crate) fn inherited_blank(tables: &Tables, shard_id: ShardId) -> Result<Vec<
 pub(crate) fn has_marked_before(tables: &Tables, shard_id: ShardId, epoch: Epoch) -> Result<bool> {
     for (nth, row) in tables.range(UNMARKED, RecordKey::of_files(shard_id, 0..=u64::MAX)).enumerate() {
         let entry = tables.get(RECORDS, &row?.0)?;
-        if nth == MOST_READ || entry.is_some_and(|it| it.header.epoch < epoch && !it.header.compacted) {
+        if nth == MOST_READ || entry.is_some_and(|it| it.header.epoch < epoch && !it.header.is_compaction()) {
             return Ok(false);
         }
     }
@@ -53,7 +53,7 @@ pub(crate) fn oldest_unfinished(tables: &Tables, shard_id: ShardId) -> Result<Op
         tables.range(STAGED, RecordKey::of_files(shard_id, 0..=u64::MAX)).map(|row| Ok(row?.1.header));
     let headers: Vec<Header> =
         unmarked.take(MOST_READ).chain(staged.take(MOST_READ)).collect::<Result<_>>()?;
-    Ok(headers.iter().filter(|header| !header.compacted).map(|header| header.epoch).min())
+    Ok(headers.iter().filter(|header| !header.is_compaction()).map(|header| header.epoch).min())
 }
 
 /// How many of the server's first `most` unmarked or staged records each user has in each file.
@@ -148,7 +148,7 @@ impl Shard<'_, '_> {
         }
         for row in self.tables.range(UNMARKED, RecordKey::of_files(self.shard_id, file.0..=file.0)) {
             let entry = self.tables.get(RECORDS, &row?.0)?;
-            if entry.is_some_and(|entry| entry.header.epoch <= epoch && !entry.header.compacted) {
+            if entry.is_some_and(|entry| entry.header.epoch <= epoch && !entry.header.is_compaction()) {
                 return Ok(true);
             }
         }
@@ -179,7 +179,7 @@ impl Shard<'_, '_> {
                 return Ok((marks, Some(RecordCursor { chunk, class, start, version })));
             }
             let is_unsettled = Some(entry.header.epoch) > settled && entry.header.epoch <= epoch;
-            if is_unsettled && !entry.header.compacted && entry.logged > Some(logged) {
+            if is_unsettled && !entry.header.is_compaction() && entry.logged > Some(logged) {
                 marks.push(entry.header);
             }
         }

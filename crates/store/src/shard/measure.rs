@@ -59,7 +59,7 @@ fn records(call: u32) -> impl Iterator<Item = (ShardId, Header)> {
             epoch,
             time: Timestamp(now - mix(now) % 9000),
             stripe,
-            compacted: false,
+            kind: protocol::RecordKind::Write,
         };
         Some((ShardId { group: GroupId(group as u32), since: epoch, seat: Seat(group as u8) }, header))
     })

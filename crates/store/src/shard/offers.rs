@@ -50,9 +50,9 @@ impl Shard<'_, '_> {
     /// Of the writes whose fragments it has copied from its formers, the seat has held none firmly but these.
     pub(crate) fn note_never_firm_but(&mut self, firm: &BTreeSet<Version>) -> Result<()> {
         let entries = inherited(self.tables, self.shard_id)?;
-        let mut copied = entries
-            .iter()
-            .filter(|it| it.is_entrusted() && !it.header.compacted && !firm.contains(&it.header.version));
+        let mut copied = entries.iter().filter(|it| {
+            it.is_entrusted() && !it.header.is_compaction() && !firm.contains(&it.header.version)
+        });
         copied.try_for_each(|entry| self.set_lack(entry, MissingReason::EntrustedTentative))
     }
 

@@ -77,7 +77,7 @@ impl Surroundings {
 
     /// The compactions that would hide some of the record.
     fn compactions(&self, header: &Header) -> impl Iterator<Item = &Entry> {
-        self.overlapping.iter().filter(|it| it.header.compacted && it.header.version > header.version)
+        self.overlapping.iter().filter(|it| it.header.is_compaction() && it.header.version > header.version)
     }
 }
 
@@ -94,7 +94,7 @@ impl Shard<'_, '_> {
     ) -> Result<std::result::Result<(Version, Version), Limit>> {
         let summary = self.summary_for(header)?;
         match self.exceeded(&summary, header)? {
-            Some(limit) if !header.compacted && self.entry(header)?.is_none() => Ok(Err(limit)),
+            Some(limit) if !header.is_compaction() && self.entry(header)?.is_none() => Ok(Err(limit)),
             _ => self.write_in(&summary, header, fragment).map(Ok),
         }
     }
@@ -277,7 +277,7 @@ impl Shard<'_, '_> {
     /// Stores a former's fragment of an unmarked record, unless that has been decided meanwhile, and the former's mark.
     pub(crate) fn entrust(&mut self, header: &Header, fragment: Bytes, is_marked: bool) -> Result<()> {
         // A compaction's mark holds only in its own epoch.
-        if is_marked && !header.compacted {
+        if is_marked && !header.is_compaction() {
             self.mark(header, Seats::default())?;
             return self.restore(header, fragment).map(drop);
         }
@@ -289,7 +289,7 @@ impl Shard<'_, '_> {
 
     /// Drops the unmarked records that a compaction overlaps. Those that it was made from were marked on every member.
     fn sweep_under(&mut self, header: &Header) -> Result<()> {
-        if !header.compacted {
+        if !header.is_compaction() {
             return Ok(());
         }
         let chunk = RecordKey::of(self.shard_id, header).chunk;
@@ -399,7 +399,7 @@ impl Shard<'_, '_> {
     /// misses this decision may bring the record to a later settler.
     pub(crate) fn discard(&mut self, header: &Header) -> Result<()> {
         let Some(mut entry) = self.entry(header)?.filter(|entry| !entry.is_marked()) else { return Ok(()) };
-        if (!header.compacted || stages_compactions(header.stripe.code))
+        if (!header.is_compaction() || stages_compactions(header.stripe.code))
             && let Some(fragment) = entry.fragment.take()
         {
             self.keep_staged(&entry.header, fragment)?;

@@ -146,7 +146,7 @@ const _: () = assert!(layout::MAX_CHUNK <= 1 << ((COMPACTIONS as u32 - 1) * CLAS
 impl RecordKey {
     pub(super) fn class_of(header: &Header) -> u8 {
         let class = (header.range().len() as u32).next_power_of_two().ilog2().div_ceil(CLASS_BITS) as u8;
-        if header.compacted { COMPACTIONS } else { class }
+        if header.is_compaction() { COMPACTIONS } else { class }
     }
 
     pub(crate) fn of(shard_id: ShardId, header: &Header) -> Self {
@@ -396,7 +396,7 @@ impl Entry {
 
     /// Whether what the member says of this record changes once it no longer waits for its formers.
     pub(crate) fn hangs_on_the_wait(&self) -> bool {
-        self.may_be_with_former() || self.header.compacted && self.is_entrusted()
+        self.may_be_with_former() || self.header.is_compaction() && self.is_entrusted()
     }
 }
 

@@ -100,7 +100,7 @@ impl Shard<'_, '_> {
     pub(crate) fn staged_up_to(&self, file: FileId, epoch: Epoch) -> Result<Vec<Header>> {
         let rows = self.tables.range(STAGED, RecordKey::of_files(self.shard_id, file.0..=file.0));
         let mut headers = rows.map(|row| Ok(row?.1.header)).collect::<Result<Vec<_>>>()?;
-        headers.retain(|header| header.epoch <= epoch && !header.compacted);
+        headers.retain(|header| header.epoch <= epoch && !header.is_compaction());
         Ok(headers)
     }
 

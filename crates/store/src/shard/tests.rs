@@ -39,13 +39,13 @@ fn header(counter: u64, range: Range<u32>) -> Header {
         epoch,
         time,
         stripe,
-        compacted: false,
+        kind: protocol::RecordKind::Write,
     }
 }
 
 /// A failed write, and a compaction that would hide half of it.
 fn rivals() -> (Header, Header) {
-    (header(1, 2..6), Header { compacted: true, ..header(2, 0..4) })
+    (header(1, 2..6), Header { kind: protocol::RecordKind::Compaction, ..header(2, 0..4) })
 }
 
 fn knows(shard: &Shard, header: &Header) -> bool {
@@ -177,7 +177,7 @@ fn a_write_under_a_crowd_hears_of_the_highest_version_and_of_a_compaction_that_i
         let (highest, _) = shard.write(&header(1000, 0..2), FRAGMENT).unwrap();
         assert_eq!(highest.counter, 9 + u64::from(CROWD));
 
-        let compaction = Header { compacted: true, ..header(5, 1..2) };
+        let compaction = Header { kind: protocol::RecordKind::Compaction, ..header(5, 1..2) };
         shard.fill(&compaction, FRAGMENT).unwrap();
         let (_, floor) = shard.write(&header(1, 0..2), FRAGMENT).unwrap();
         assert_eq!(floor, compaction.version);
@@ -287,7 +287,10 @@ fn a_chunk_takes_no_more_nested_records_than_a_lookup_can_return_but_takes_its_c
         );
         assert!(
             shard
-                .write_if_room(&Header { compacted: true, ..nested(depth) }, Supply::Sent(FRAGMENT))
+                .write_if_room(
+                    &Header { kind: protocol::RecordKind::Compaction, ..nested(depth) },
+                    Supply::Sent(FRAGMENT)
+                )
                 .unwrap()
                 .is_ok()
         );
@@ -466,7 +469,10 @@ fn a_formers_mark_comes_with_its_fragment_unless_it_is_a_compactions() {
         };
         assert_eq!(hand_over(header(1, 0..4), true), (true, true, false));
         assert_eq!(hand_over(header(2, 4..8), false), (false, false, true));
-        assert_eq!(hand_over(Header { compacted: true, ..header(3, 8..12) }, true), (false, false, true));
+        assert_eq!(
+            hand_over(Header { kind: protocol::RecordKind::Compaction, ..header(3, 8..12) }, true),
+            (false, false, true)
+        );
     });
 }
 
@@ -525,7 +531,7 @@ fn a_member_inherits_no_write_of_a_settled_epoch_once_it_has_noted_that_it_has_n
         assert!(!inherits(shard, write(3), false));
         assert!(inherits(shard, write(4), true), "a blank member may have lost anything");
         assert!(inherits(shard, Header { epoch: epoch.next(), ..write(5) }, false));
-        assert!(inherits(shard, Header { compacted: true, ..write(6) }, false));
+        assert!(inherits(shard, Header { kind: protocol::RecordKind::Compaction, ..write(6) }, false));
     });
 }
 

@@ -192,7 +192,9 @@ impl Shard<'_, '_> {
             MissingReason::EntrustedTentative => Holding::EntrustedTentative,
             MissingReason::Inherited => Holding::Inherited(MemberState::Joining),
             // One source cannot keep a record undecided for good, unless it is a compaction, which needs all n.
-            MissingReason::Entrusted if !entry.header.compacted => Holding::Inherited(MemberState::Waiting),
+            MissingReason::Entrusted if !entry.header.is_compaction() => {
+                Holding::Inherited(MemberState::Waiting)
+            }
             MissingReason::InheritedBlank | MissingReason::Entrusted if self.awaits_formers => {
                 Holding::Inherited(MemberState::Waiting)
             }

@@ -223,7 +223,9 @@ impl Shard<'_, '_> {
     /// Stores the bytes of a new fragment. A compaction that will free more than it takes may use the reserve, or a disk that
     /// is full of waste would stay so.
     pub(super) fn append_fragment(&mut self, header: &Header, fragment: Bytes) -> Result<Blob> {
-        if header.compacted && self.bloat_around(header)?.is_some_and(|it| it.here > fragment.len() as u64) {
+        if header.is_compaction()
+            && self.bloat_around(header)?.is_some_and(|it| it.here > fragment.len() as u64)
+        {
             self.tables.append_urgent_blob(fragment)
         } else {
             self.tables.append_blob(fragment)

@@ -103,7 +103,7 @@ impl Finding {
     }
 
     pub(super) fn is_undecided_write(&self) -> bool {
-        self.verdict == Some(Verdict::Undecided) && !self.header.compacted
+        self.verdict == Some(Verdict::Undecided) && !self.header.is_compaction()
     }
 
     /// Whether it is a compaction that can be filled in with no danger of hiding a write.
@@ -127,7 +127,7 @@ impl Finding {
     /// Whether every member has answered, and only a former's word could decide the record.
     fn needs_a_former(&self, heard: Seats) -> bool {
         let code = self.header.stripe.code;
-        let is_stuck_compaction = self.header.compacted
+        let is_stuck_compaction = self.header.is_compaction()
             && self.verdict == Some(Verdict::Undecided)
             && heard.len() == code.n()
             && !self.may_fill_compaction();
@@ -137,7 +137,7 @@ impl Finding {
 
 /// Whether it is a compaction beneath which a write may have been filled in, as a higher floor shows.
 fn may_hide_a_write(header: &Header, floor: Version) -> bool {
-    header.compacted && floor > header.version && floor_stops_compactions(header.stripe.code)
+    header.is_compaction() && floor > header.version && floor_stops_compactions(header.stripe.code)
 }
 
 /// The page of unmarked records that is being watched. It turns, for a page can be full of records that only
@@ -435,7 +435,8 @@ pub(super) async fn count_holders(context: &ShardContext, headers: Vec<Header>) 
 
 /// Sends the marks of complete writes to their holders, as their writers would have. That spares those members a poll each.
 fn share_marks(context: &ShardContext, complete: &[Finding]) {
-    let writes = complete.iter().filter(|it| !it.header.compacted && it.header.epoch == context.group.epoch);
+    let writes =
+        complete.iter().filter(|it| !it.header.is_compaction() && it.header.epoch == context.group.epoch);
     let mark = |Finding { header, evidence, .. }: &Finding| Mark {
         group: context.group.id,
         header: header.clone(),
@@ -533,7 +534,9 @@ pub(super) fn judge(
         && !meets_full_disk
         && floor <= header.version;
     let verdict = match verdict {
-        Verdict::Undecided if !is_fillable && evidence.is_outvoted(code, &counted) && !header.compacted => {
+        Verdict::Undecided
+            if !is_fillable && evidence.is_outvoted(code, &counted) && !header.is_compaction() =>
+        {
             tracing::debug!(rare = "offer outvoted", ?header);
             Verdict::Absent
         }
@@ -624,7 +627,8 @@ mod tests {
         let chunk = Chunk { start: 0, unit: 16, rotation: 0 };
         let stripe = Stripe { code: "1+2".parse().unwrap(), chunk, range: 0..16, salt: 0 };
         let (file, version, epoch, time) = Default::default();
-        let header = Header { file, user: 0, version, epoch, time, stripe, compacted: false };
+        let header =
+            Header { file, user: 0, version, epoch, time, stripe, kind: protocol::RecordKind::Write };
         let polled = |(holding, is_entrusted): (Option<Holding>, bool)| Polled {
             standing: MemberState::CaughtUp,
             votes: vec![holding.map_or(Vote::Lacks, |holding| Vote::Knows { holding, marked: false })],
@@ -659,7 +663,8 @@ mod tests {
         let chunk = Chunk { start: 0, unit: 16, rotation: 0 };
         let stripe = Stripe { code: code.parse().unwrap(), chunk, range: 0..16, salt: 0 };
         let (file, version, epoch, time) = Default::default();
-        let header = Header { file, user: 0, version, epoch, time, stripe, compacted: true };
+        let header =
+            Header { file, user: 0, version, epoch, time, stripe, kind: protocol::RecordKind::Compaction };
         let polled = |lack: Option<MemberState>| Polled {
             standing: MemberState::CaughtUp,
             votes: vec![Vote::Knows {

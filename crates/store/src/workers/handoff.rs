@@ -19,9 +19,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::RpcError;
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
+use link::RpcError;
 use protocol::quorum::{MemberState, takes_offers};
 use protocol::store::{Answer, Cursor, Follow, HandOver, LogEntry, Page, Refusal, Start};
 use protocol::{FormerMember, Header, Holding, Sabotage, Version, sabotaged};

@@ -14,9 +14,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::RpcError;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use link::RpcError;
 use parking_lot::Mutex;
 use protocol::quorum::MemberState;
 use protocol::store::{

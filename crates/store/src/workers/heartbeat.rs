@@ -298,7 +298,7 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
     let inherited =
         if member.has_formers() { shard::inherited(tables, member.shard_id)? } else { Vec::new() };
     // To let the formers go would end the wait, on which the word for a compaction hangs even if it has been copied.
-    let leans = |entry: &Entry| match entry.header.compacted {
+    let leans = |entry: &Entry| match entry.header.is_compaction() {
         true => member.awaits_formers() && entry.hangs_on_the_wait(),
         false => entry.may_be_with_former(),
     };
@@ -323,7 +323,9 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
         },
         lacks_cut: shard::lacks_cut(tables, member.shard_id),
         leans_on_formers: inherited.iter().any(leans),
-        lacks_compaction: inherited.iter().any(|entry| entry.header.compacted && entry.may_be_with_former()),
+        lacks_compaction: inherited
+            .iter()
+            .any(|entry| entry.header.is_compaction() && entry.may_be_with_former()),
         silent: term.silent,
         uninformed: peers.filter(|seat| term.collected[seat.index()] < term.owed[seat.index()]).collect(),
     })

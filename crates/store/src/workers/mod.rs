@@ -19,8 +19,8 @@ mod staged;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use client::RpcError;
 use host::Task;
+use link::RpcError;
 use protocol::store::{Answer, Refusal, Request};
 use protocol::wire::Call;
 use protocol::{Group, Header, Seat};

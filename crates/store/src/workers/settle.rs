@@ -126,7 +126,7 @@ impl Server {
                 return Ok(Err(refusal));
             }
             match step {
-                FillStep::Stage if header.compacted => return Ok(Err(Refusal::Denied)),
+                FillStep::Stage if header.is_compaction() => return Ok(Err(Refusal::Denied)),
                 FillStep::Stage => {
                     return Ok(shard
                         .stage_for_fill(&header, fragment)?
@@ -209,7 +209,7 @@ fn decide(context: &ShardContext, finding: &Finding) -> Answer<Option<Decision>>
     let fitting = match verdict {
         None => return Ok(None),
         Some(Verdict::Absent) => Some(Decision::Drop),
-        Some(_) if header.compacted && !finding.may_fill_compaction() => None,
+        Some(_) if header.is_compaction() && !finding.may_fill_compaction() => None,
         Some(_) => (*may_fill && sources >= header.stripe.code.k()).then_some(Decision::Fill(finding.floor)),
     };
     context.step(|member, _| {
@@ -277,7 +277,8 @@ async fn fill_in(context: &ShardContext, finding: &Finding, heard: Seats) {
     }
     let firm = finding.evidence.holders - finding.evidence.tentative;
     // With no firm holder, it may be an offer of which there have never been k + 1 fragments.
-    if firm.is_empty() && !header.compacted && takes_offers(code) && !sabotaged(Sabotage::FillUnstaged) {
+    if firm.is_empty() && !header.is_compaction() && takes_offers(code) && !sabotaged(Sabotage::FillUnstaged)
+    {
         for seat in (heard - keepers).iter() {
             if !may_confirm(code, keepers.len())
                 && send_fill(context, finding, heard, seat, FillStep::Stage).await

@@ -38,8 +38,15 @@ fn a_pile_of_unfinished_writes_is_settled_and_never_sent() {
         for counter in 1..=PILE_LIMIT as u64 + 1 {
             let (version, epoch, time) =
                 (Version { counter, ..Version::default() }, group.epoch, Default::default());
-            let header =
-                Header { file, user: 0, version, epoch, time, stripe: stripe.clone(), compacted: false };
+            let header = Header {
+                file,
+                user: 0,
+                version,
+                epoch,
+                time,
+                stripe: stripe.clone(),
+                kind: protocol::RecordKind::Write,
+            };
             let write = Write {
                 group: group.id,
                 header,

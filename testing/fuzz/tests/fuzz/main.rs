@@ -8,8 +8,17 @@ mod seeds;
 mod wire_format;
 
 /// The released formats. Users have these, so their golden files never change.
-const RELEASED: [(&str, u32); 7] =
-    [("wire", 17), ("disk", 9), ("disks", 9), ("disk", 10), ("disks", 10), ("disk", 11), ("disks", 11)];
+const RELEASED: [(&str, u32); 9] = [
+    ("wire", 18),
+    ("disk", 12),
+    ("disks", 12),
+    ("disk", 9),
+    ("disks", 9),
+    ("disk", 10),
+    ("disks", 10),
+    ("disk", 11),
+    ("disks", 11),
+];
 
 /// What `golden/NAME-VERSION.EXTENSION` holds. With `BLESS=1` the file is written first, unless that version has been
 /// released. So the first change of a format after a release must raise its version, and later ones share that number.

@@ -180,8 +180,15 @@ fn a_replacement_takes_no_fill_while_it_is_fenced() {
         let stripe = Stripe { code: group.code, chunk: piece.chunk, range: 0..1, salt: 0 };
         let fragment = stripe.encode(&[1]).remove(seat.index());
         let (version, time) = Default::default();
-        let header =
-            Header { file: file.id(), user: 0, version, epoch: Epoch::FIRST, time, stripe, compacted: false };
+        let header = Header {
+            file: file.id(),
+            user: 0,
+            version,
+            epoch: Epoch::FIRST,
+            time,
+            stripe,
+            kind: protocol::RecordKind::Write,
+        };
         let fill = Fill {
             at: group.at(),
             header,

@@ -138,7 +138,10 @@ mod tests {
             worker.read(0, cluster.plan.span).await.expect("all is well");
             sleep(SECOND * 300).await;
             for held in records(cluster, &worker).await {
-                assert!(matches!(&held[..], [one] if one.compacted && one.stripe.code.n() == 10), "{held:?}");
+                assert!(
+                    matches!(&held[..], [one] if one.is_compaction() && one.stripe.code.n() == 10),
+                    "{held:?}"
+                );
             }
             worker.read(0, cluster.plan.span).await.expect("all is well");
             Ok(())

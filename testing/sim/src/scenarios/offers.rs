@@ -374,8 +374,15 @@ async fn blank_member_adopts(scene: Scene<'_>) -> Outcome {
     let (fragment, (time, floor)) = (stripe.encode(&[1]).remove(seat.index()), Default::default());
     // The scene's truncates must not cover it.
     let version = Version { generation: Generation(u64::MAX), ..Version::default() };
-    let header =
-        Header { file: file.id(), user: 0, version, epoch: Epoch::FIRST, time, stripe, compacted: false };
+    let header = Header {
+        file: file.id(),
+        user: 0,
+        version,
+        epoch: Epoch::FIRST,
+        time,
+        stripe,
+        kind: protocol::RecordKind::Write,
+    };
     let fill = Fill { at: group.at(), header: header.clone(), floor, step: FillStep::Stage };
     let _old_connection = servers.ask_at(&group, &address, Learn(group.clone()), Bytes::new()).await;
     servers.ask_at(&group, &address, fill, fragment).await.expect("it takes fills");

@@ -72,6 +72,8 @@ pub(crate) struct Buffer {
     work: Notify,
     /// Wakes those who wait for writes to leave the buffer.
     progress: Notify,
+    /// The synchronous writes that wait for their neighbours.
+    pub(super) gatherer: super::gather::Gatherer,
 }
 
 #[derive(Default)]

@@ -14,10 +14,10 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::runs::Waiting;
 use super::{Buffer, Cache, Memory, State};
-use crate::data::file::Guard;
 use crate::session::job_runs::RunStanding;
 use crate::session::{Change, Session};
 use crate::{Error, File, Liveness, Result};
+use data::Guard;
 
 /// How long a run may wait to grow. It leaves time to be on disk within a second.
 const RUN_AGE_MAX: Duration = Duration::from_millis(500);
@@ -205,8 +205,8 @@ struct Begun {
 }
 
 impl Guard for Begun {
-    fn begin_change(&self) -> Result<Option<Change>> {
-        Ok(Some(self.change.lock().take().expect("a record is written once")))
+    fn begin_change(&self) -> Result<Option<data::Change>> {
+        Ok(Some(self.change.lock().take().expect("a record is written once").into()))
     }
 
     /// The change then fails unless that was the lease under which the bytes were accepted.

@@ -24,10 +24,9 @@ use protocol::FencingToken;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
-use super::Change;
 use super::handle::Watch;
-use crate::data::file::Guard;
 use crate::{Error, File, Liveness, Result};
+use data::Guard;
 
 /// A larger write would gain less than the two extra copies cost.
 const GATHERED_WRITE_MAX: usize = 512 << 10;
@@ -96,7 +95,7 @@ pub(super) fn write(
     {
         return file.write(offset, bytes).boxed();
     }
-    let has_neighbour = file.gatherer().0.lock().neighbours.begin(watch.descriptor.0, range);
+    let has_neighbour = watch.buffer.gatherer.0.lock().neighbours.begin(watch.descriptor.0, range);
     let copy = if has_neighbour { bytes.to_vec() } else { Vec::new() };
     let call =
         Call { file: file.clone(), watch: watch.clone(), offset, bytes: copy.into(), has_joined: false };
@@ -142,7 +141,7 @@ impl Call {
             since: Instant::now(),
             outcome,
         };
-        self.file.gatherer().0.lock().waiting.entry(self.offset).or_insert(part);
+        self.watch.buffer.gatherer.0.lock().waiting.entry(self.offset).or_insert(part);
         receiver
     }
 
@@ -151,7 +150,7 @@ impl Call {
     }
 
     fn next_step(&self) -> Step {
-        let state = &mut *self.file.gatherer().0.lock();
+        let state = &mut *self.watch.buffer.gatherer.0.lock();
         let Some(own) = self.own_part(state) else { return Step::Follow };
         let (first, last) = state.chain_around(own);
         let (range, ends) = (first.range.start..last.range.end, [first.writer, last.writer]);
@@ -188,14 +187,14 @@ impl Call {
 
     async fn timed(&self, write: impl Future<Output = Result<()>>) -> Result<()> {
         let (began, outcome) = (Instant::now(), write.await);
-        self.file.gatherer().0.lock().neighbours.note_write_time(began.elapsed());
+        self.watch.buffer.gatherer.0.lock().neighbours.note_write_time(began.elapsed());
         outcome
     }
 }
 
 impl Drop for Call {
     fn drop(&mut self) {
-        let state = &mut *self.file.gatherer().0.lock();
+        let state = &mut *self.watch.buffer.gatherer.0.lock();
         state.neighbours.end(self.watch.descriptor.0, Instant::now());
         if self.own_part(state).is_some() {
             state.waiting.remove(&self.offset);
@@ -226,7 +225,7 @@ impl State {
 struct AllOf(Vec<Arc<Watch>>);
 
 impl Guard for AllOf {
-    fn begin_change(&self) -> Result<Option<Change>> {
+    fn begin_change(&self) -> Result<Option<data::Change>> {
         Ok(None)
     }
 

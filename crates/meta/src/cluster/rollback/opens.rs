@@ -4,7 +4,7 @@
 //! would not know that it had forgotten the open, and could let another client buffer the file. So a leader gives no permit
 //! until it has [heard](super::restarts) so many servers that one of those few is among them.
 
-use client::Contact;
+use data::Contact;
 use protocol::ServerId;
 use protocol::history::KeepStamp;
 

@@ -193,7 +193,7 @@ impl Service {
         let reveal = async {
             match !must_reveal || timeout(ATTEMPT, self.reveal_opens()).await == Ok(Ok(())) {
                 true => Ok(()),
-                false => Err(client::Error::Unavailable),
+                false => Err(data::Error::Unavailable),
             }
         };
         match futures::try_join!(self.send(&parcel, widenings), reveal) {
@@ -239,7 +239,7 @@ impl Service {
         &self,
         parcel @ Parcel { stamp, groups, steps }: &Parcel,
         widenings: Vec<(GroupId, FileId, FileEvent)>,
-    ) -> client::Result<(BTreeMap<FileId, FileState>, RaiseFloors)> {
+    ) -> data::Result<(BTreeMap<FileId, FileState>, RaiseFloors)> {
         if let Some((&anchor, &(file, _))) = groups.first().zip(steps.first())
             && (parcel.has_cut() || !self.bars.lock().stamped.contains(&anchor))
         {
@@ -247,7 +247,7 @@ impl Service {
             // A member that has joined since may lack the stamp, but then the group is in an epoch that was forgotten too.
             let committed = self.roster().ok().and_then(|roster| Some(roster.group(anchor)?.epoch));
             if self.servers.group(anchor).map(|group| group.epoch) > committed {
-                return Err(client::Error::Unavailable);
+                return Err(data::Error::Unavailable);
             }
             self.bars.lock().stamped.insert(anchor);
         }

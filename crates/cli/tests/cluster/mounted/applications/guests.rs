@@ -114,7 +114,7 @@ impl Guest {
             },
             epoch: self.group.epoch,
             time: Timestamp(now),
-            compacted: false,
+            kind: protocol::RecordKind::Write,
             stripe: Stripe {
                 code: self.layout.code,
                 chunk: self.layout.piece_at(0).chunk,
@@ -369,7 +369,7 @@ async fn a_writer_cannot_reach_another_file_or_make_records_that_nobody_could_ou
         &|header| header.version.counter = u64::MAX,
         &|header| header.time = Timestamp(u64::MAX),
         &|header| header.stripe.chunk.unit = 1,
-        &|header| header.compacted = true,
+        &|header| header.kind = protocol::RecordKind::Compaction,
     ];
     for twist in twists {
         assert_eq!(guest.write(Seat(0), &guest.header(twist)).await.err(), DENIED);

@@ -122,7 +122,7 @@ impl User {
             },
             epoch: self.group.epoch,
             time: Timestamp(now),
-            compacted: false,
+            kind: protocol::RecordKind::Write,
             stripe: Stripe { code: self.layout.code, chunk: piece.chunk, range: start..start + 10, salt: 7 },
         };
         twist(&mut header);

@@ -1,0 +1,55 @@
+//! Keeps the queues of slow servers short, by making their fragments wait in the client.
+//!
+//! A write needs k + 1 members, so it can do without m - 1. But a large cluster always has some slow servers, and a
+//! few groups have more than that. A write to such a group waits behind all that every client has sent to a slow
+//! server, and every rank passes through every group. So a fragment that its write can do without is *deferred* while
+//! its server misses a latency [`Target`]. It is sent when its turn comes, usually after the write has
+//! returned, or at once if the write turns out to need it.
+//!
+//! Deferring a fragment loses nothing, so it needs no proof that the server is slow, and it works from a mount's
+//! first writes. Giving a fragment up is a separate decision, which `flight.rs` makes on much more evidence.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use protocol::{Seat, Seats};
+
+use crate::servers::GroupConns;
+use link::health::{Reading, Threshold};
+use link::target::Target;
+
+/// How one record treats a group's slow members.
+pub(crate) struct Choice {
+    /// The members whose fragments it defers, the slowest first.
+    pub(crate) deferred: Vec<(Seat, Target)>,
+    pub(crate) outliers: Seats,
+    /// The group's median write time.
+    pub(crate) usual_time: Duration,
+}
+
+/// An offer needs k + 2 members to spare itself a second round, so it defers one fewer.
+pub(crate) fn choose(roster: &GroupConns, code: layout::Code, is_offer: bool) -> Choice {
+    let now = tokio::time::Instant::now();
+    let readings = Vec::from_iter(code.seats().map(|seat| roster.peer(seat).reading(now)));
+    let (usual_time, usual_rate) = (median_write_time(&readings), Reading::median(&readings));
+    let outliers: Seats = code
+        .seats()
+        .filter(|seat| readings[seat.index()].is_outlier(usual_rate, Threshold::TO_AVOID))
+        .collect();
+    let straggler = |(seat, reading): (Seat, &Reading)| {
+        let target = Target::new(usual_time, outliers.contains(seat));
+        (roster.peer(seat).has_deferred() || !target.delay(reading).is_zero()).then_some((seat, target))
+    };
+    let mut deferred: Vec<_> = code.seats().zip(&readings).filter_map(straggler).collect();
+    deferred.sort_by_key(|(seat, _)| {
+        let reading = readings[seat.index()];
+        Reverse((reading.down, reading.write_time()))
+    });
+    deferred.truncate(code.m() - 1 - usize::from(is_offer));
+    Choice { deferred, outliers, usual_time }
+}
+
+fn median_write_time(readings: &[Reading]) -> Duration {
+    let mut times: Vec<_> = readings.iter().map(Reading::write_time).collect();
+    *times.select_nth_unstable((readings.len() - 1) / 2).1
+}
