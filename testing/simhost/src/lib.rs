@@ -23,6 +23,7 @@ mod network;
 mod node;
 mod pipe;
 mod process;
+mod throttle;
 mod trace;
 mod world;
 

@@ -15,10 +15,11 @@ use futures::future::BoxFuture;
 use host::{Listener, Stream};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::pipe::Wire;
 use crate::process::Process;
+use crate::throttle::Throttle;
 use crate::{Dice, Latency};
 
 const BACKLOG: usize = 4096;
@@ -55,6 +56,8 @@ struct Link {
     is_firewalled: bool,
     latency: Option<Latency>,
     delay: Duration,
+    /// What leaves the machine, and what enters it, if its link has a byte rate.
+    throttles: Option<[Throttle; 2]>,
 }
 
 impl Network {
@@ -65,7 +68,8 @@ impl Network {
     pub(crate) fn attach(&self, name: &str) -> Station {
         let mut state = self.state.lock();
         let station = Station(state.links.len());
-        state.links.push(Link { powered: true, is_firewalled: false, latency: None, delay: Duration::ZERO });
+        let (latency, delay, throttles) = (None, Duration::ZERO, None);
+        state.links.push(Link { powered: true, is_firewalled: false, latency, delay, throttles });
         state.names.insert(name.to_owned(), vec![station]);
         station
     }
@@ -88,6 +92,23 @@ impl Network {
 
     pub(crate) fn set_link_delay(&self, station: Station, delay: Duration) {
         self.state.lock().links[station.0].delay = delay;
+    }
+
+    pub(crate) fn set_link_rate(&self, station: Station, bytes_per_second: Option<u64>) {
+        self.state.lock().links[station.0].throttles = bytes_per_second.map(|rate| [Throttle::new(rate); 2]);
+    }
+
+    /// Books the links of a path for the first few of `length` bytes. Returns how many, and when they have crossed. `None` if
+    /// neither link has a byte rate.
+    pub(crate) fn book(&self, (from, to): (Station, Station), length: usize) -> Option<(usize, Instant)> {
+        let links = &mut self.state.lock().links;
+        let [sender, receiver] = links.get_disjoint_mut([from.0, to.0]).ok()?;
+        let mut throttles = [
+            sender.throttles.as_mut().map(|it| &mut it[0]),
+            receiver.throttles.as_mut().map(|it| &mut it[1]),
+        ];
+        let length = throttles.iter().flatten().map(|throttle| throttle.turn()).min()?.min(length);
+        Some((length, throttles.iter_mut().flatten().map(|throttle| throttle.book(length)).max()?))
     }
 
     pub(crate) fn set_powered(&self, station: Station, powered: bool) {

@@ -246,6 +246,11 @@ impl Node {
         self.0.network.set_link_delay(self.0.station, delay);
     }
 
+    /// Caps this machine's link at so many bytes a second each way, which its busy connections share equally. `None` lifts the cap.
+    pub fn set_link_rate(&self, bytes_per_second: Option<u64>) {
+        self.0.network.set_link_rate(self.0.station, bytes_per_second);
+    }
+
     /// Puts its wall clock ahead of the truth, or behind.
     pub fn set_clock_error(&self, millis: i64) {
         self.0.state.lock().clock_error_ms = millis;

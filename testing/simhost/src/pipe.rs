@@ -44,7 +44,7 @@ impl Wire {
             peer: wire.ends[1 - end].node.name().to_string(),
             // A simulated relay stands for someone on the network's path, which neither end can notice.
             route: String::new(),
-            reader: Box::new(Reader { wire: wire.clone(), sender: 1 - end, timer: None }),
+            reader: Box::new(Reader { wire: wire.clone(), sender: 1 - end, timer: None, booked: None }),
             writer: Box::new(Writer { wire: wire.clone(), sender: end }),
         });
         (Arc::downgrade(&wire), streams)
@@ -98,6 +98,8 @@ struct Reader {
     wire: Arc<Wire>,
     sender: usize,
     timer: Option<Pin<Box<Sleep>>>,
+    /// How many of the next bytes have booked the links' byte rates, and when they have crossed.
+    booked: Option<(usize, Instant)>,
 }
 
 impl AsyncRead for Reader {
@@ -106,7 +108,7 @@ impl AsyncRead for Reader {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { wire, sender, timer } = self.get_mut();
+        let Self { wire, sender, timer, booked } = self.get_mut();
         let pipe = &mut wire.pipes.lock()[*sender];
         if pipe.is_reset {
             return Poll::Ready(Err(io::ErrorKind::ConnectionReset.into()));
@@ -121,7 +123,14 @@ impl AsyncRead for Reader {
         *timer = None;
         let path = (wire.station(*sender), wire.station(1 - *sender));
         ready!(wire.network().poll_path(context, path, wire.station(1), bytes.len()));
-        let taken = bytes.len().min(buffer.remaining());
+        *booked = booked.or_else(|| wire.network().book(path, bytes.len()));
+        let (allowed, crossed) = booked.unwrap_or((bytes.len(), *arrival));
+        if crossed > Instant::now() {
+            ready!(timer.insert(Box::pin(sleep_until(crossed))).as_mut().poll(context));
+            *timer = None;
+        }
+        let taken = bytes.len().min(allowed).min(buffer.remaining());
+        *booked = booked.filter(|_| taken < allowed).map(|_| (allowed - taken, crossed));
         buffer.put_slice(&bytes[..taken]);
         bytes.advance(taken);
         if taken > 0 && bytes.is_empty() {

@@ -160,3 +160,33 @@ fn a_suspend_stops_a_machines_timers_and_a_freeze_its_uptime_too() {
         assert_eq!(seen, [((10, expected_uptime), 70)].into());
     }
 }
+
+/// Seconds until each of these messages has arrived, if each has its own sender and all go to a link of 1 MB/s.
+async fn arrivals(world: &World, lengths: [usize; 3]) -> [f64; 3] {
+    let server = world.node("server");
+    server.set_link_rate(Some(1_000_000));
+    let mut listener = server.boot().listen("server:1").await.unwrap();
+    let mut transfers = Vec::new();
+    for (nth, length) in lengths.into_iter().enumerate() {
+        let mut near = world.node(&format!("client{nth}")).boot().connect("server:1").await.unwrap();
+        let mut far = listener.accept().await.unwrap();
+        transfers.push(async move {
+            let (began, sent, mut received) = (world.elapsed(), vec![7; length], vec![0; length]);
+            tokio::try_join!(near.writer.write_all(&sent), far.reader.read_exact(&mut received)).unwrap();
+            assert_eq!(sent, received);
+            (world.elapsed() - began).as_secs_f64()
+        });
+    }
+    futures::future::join_all(transfers).await.try_into().unwrap()
+}
+
+#[test]
+fn connections_share_a_links_byte_rate_and_a_short_message_overtakes_bulk() {
+    let [short, half, whole] =
+        run(0, Tracing::Off, async |world| arrivals(&world, [100, 1_000_000, 2_000_000]).await)
+            .outcome
+            .unwrap();
+    assert!(short < 0.02, "{short}");
+    assert!((1.95..2.05).contains(&half), "{half}");
+    assert!((2.99..3.05).contains(&whole), "{whole}");
+}
