@@ -93,6 +93,7 @@ impl Leadership {
 
     /// Commits and applies a command, and gives its answer: the first answer, if `request` has had one.
     pub async fn propose(&self, request: Option<RequestId>, command: Bytes) -> Result<Bytes, NotLeader> {
+        let _timer = timing::Stage::LeaderCommit.begin();
         let step = Step::Command { tenure: self.number(), request, command };
         // Raft refuses a write either before logging it, or because this tenure is over. So none is doubled.
         let written = self.persist(|| async {
@@ -105,7 +106,7 @@ impl Leadership {
     /// Returns once a majority has shown, after the call began, that this node leads. No clock is trusted.
     /// The tables then hold every command that has been answered, for a command is applied before that.
     pub async fn confirm(&self) -> Result<(), NotLeader> {
-        let asked = self.network().host.uptime();
+        let (asked, _timer) = (self.network().host.uptime(), timing::Stage::LeaderConfirm.begin());
         if !self.0.muster.proves_lead(&Witnesses::NONE).await {
             self.persist(|| self.0.raft.ensure_linearizable(ReadPolicy::ReadIndex)).await?;
         }

@@ -802,6 +802,7 @@ impl File {
         let salt = self.shared.servers.host().random() as u32;
         let code = self.shared.habits.code_for(&self.shared.servers, &self.shared.layout, piece);
         let stripe = Stripe { code, chunk: piece.chunk, range: piece.range.clone(), salt };
+        let _timer = timing::Stage::RecordEncode.begin();
         let fragments = stripe.encode_in(bytes, allocate);
         Draft {
             user: self.user,
@@ -910,6 +911,7 @@ impl File {
         let (draft, Stripe { chunk, range, .. }) = (&draft, &draft.stripe);
         let _writing =
             read_ahead.begin_write(chunk.start + u64::from(range.start)..chunk.start + u64::from(range.end));
+        let timer = timing::Stage::RecordTurn.begin();
         // Each record has a deadline of its own, which begins with its turn.
         draft.turn.wait(writer.learnt().0, writer.reach()).await;
         let end = draft.stripe.chunk.start + u64::from(draft.stripe.range.end);
@@ -942,6 +944,7 @@ impl File {
             };
             writer.write(servers, draft, admit).await
         };
+        let _timer = timer.then(timing::Stage::RecordQuorum);
         draft.in_time(servers, write).await.inspect(|()| self.note_change_returned())
     }
 

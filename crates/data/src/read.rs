@@ -218,7 +218,9 @@ impl Reading<'_> {
         out: &mut (impl AsMut<[u8]> + ?Sized),
         coverage: &mut Coverage,
     ) -> Result<u32, Stop> {
+        let timer = timing::Stage::ChunkLookup.begin();
         let (plan, answers) = self.look_up(start..self.piece.range.end, resolver).await?;
+        let _timer = timer.then(timing::Stage::ChunkAssemble);
         let out = &mut out.as_mut()[(start - self.piece.range.start) as usize..];
         self.assemble(&plan, &answers, start, out).await?;
         self.note_coverage(&plan, start, out, coverage);

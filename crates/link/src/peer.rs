@@ -357,6 +357,7 @@ impl SentWrite {
         let decode = || Ok(wire::decode::<Answer<Ack>>(&reply?.head)??);
         let ack = decode().inspect_err(|miss| log_miss::<Write>(self.peer.server, miss));
         self.gauged.iter().for_each(|waiting| waiting.conclude(self.bytes, ack.as_ref().map(|_| 0), now));
+        self.gauged.iter().for_each(|waiting| timing::Stage::FragmentWrite.record(now - waiting.began));
         if let Ok(Ack { cursor: Some(cursor), .. }) = ack {
             self.peer.note_cursor(cursor, now);
         }

@@ -95,6 +95,14 @@ fn waits_for_others(ask: &Ask) -> bool {
     )
 }
 
+fn is_part_of_an_open(request: &Request) -> bool {
+    use protocol::namespace::Request::{Cached, Create, Describe, Find, FindLeased, Open};
+    matches!(
+        request,
+        Request::Namespace(_, Find(_) | FindLeased(_) | Cached(_) | Describe(_) | Create(_) | Open(_), _)
+    )
+}
+
 impl RpcHandler {
     /// Notes that a node of some cluster is about.
     pub fn met_member(&self, address: &str, directory: Directory) {
@@ -252,6 +260,7 @@ impl RpcHandler {
     ) -> Option<(Reply, Option<Stamp>)> {
         let is_farewell = matches!(request, Request::Service(ServiceRequest::AcknowledgeEviction(_)));
         let (office, is_about_names) = (self.office()?, matches!(request, Request::Namespace(..)));
+        let _timer = is_part_of_an_open(&request).then(|| timing::Stage::LeaderRequest.begin());
         let serve = async {
             office.check(seen).await?;
             let reply = office.serve(id, request).await?;

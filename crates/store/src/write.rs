@@ -77,11 +77,19 @@ impl Server {
 
     fn write_now(self: &Arc<Self>, call: Admitted, write: Write, fragment: Bytes) {
         let bytes = fragment.len();
+        timing::Stage::StoreAdmit.record(call.began.elapsed());
+        let timer = timing::Stage::StoreApply.begin();
         match self.apply_write(&call.share, call.caller().claim.is_some(), &write, fragment) {
-            Ok(seen) => self.when_durable(seen, move |server, taken| match taken.flatten() {
-                Ok((ack, told)) => server.acknowledge(call, &write, bytes, ack, told),
-                Err(refusal) => call.reply::<Ack>(server, Err(refusal)),
-            }),
+            Ok(seen) => {
+                let timer = timer.then(timing::Stage::StoreCommit);
+                self.when_durable(seen, move |server, taken| {
+                    drop(timer);
+                    match taken.flatten() {
+                        Ok((ack, told)) => server.acknowledge(call, &write, bytes, ack, told),
+                        Err(refusal) => call.reply::<Ack>(server, Err(refusal)),
+                    }
+                })
+            }
             Err(refusal) => call.reply::<Ack>(self, Err(refusal)),
         }
     }

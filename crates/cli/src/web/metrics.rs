@@ -2,6 +2,8 @@
 
 use std::sync::atomic::AtomicU64;
 
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -31,6 +33,7 @@ impl Metrics {
         let statm = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
         let pages = statm.split(' ').nth(1).and_then(|pages| pages.parse::<usize>().ok()).unwrap_or(0);
         metrics.gauge("resident_bytes", "Memory in use", (pages * rustix::param::page_size()) as f64);
+        metrics.0.register("stage_seconds", "How long each stage of a write, a read or an open took", Stages);
         metrics
     }
 
@@ -89,6 +92,33 @@ impl Metrics {
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &self.0).expect("a string has room");
         text
+    }
+}
+
+/// A histogram for each stage that this process has been through.
+#[derive(Debug)]
+struct Stages;
+
+impl EncodeMetric for Stages {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        let all = timing::Stage::ALL.iter().map(|stage| (stage.name(), stage.times()));
+        for (name, times) in all.filter(|(_, times)| times.count() > 0) {
+            // The encoder spells this bound `+Inf`.
+            let seconds = |bound: Option<std::time::Duration>| bound.map_or(f64::MAX, |it| it.as_secs_f64());
+            let buckets = Vec::from_iter(times.buckets.iter().map(|&(bound, count)| (seconds(bound), count)));
+            let (labels, sum) = ([("stage", name)], times.total.as_secs_f64());
+            encoder.encode_family(&labels)?.encode_histogram::<NoLabelSet>(
+                sum,
+                times.count(),
+                &buckets,
+                None,
+            )?;
+        }
+        Ok(())
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
     }
 }
 

@@ -360,11 +360,12 @@ impl Filesystem for Dispatcher {
         let length = length as usize;
         // Only reads for the page cache have no owner.
         if owner.is_some() {
-            let _entered = self.runtime.enter();
+            let (_entered, came) = (self.runtime.enter(), Instant::now());
             if let Some(bytes) = self.volume.read_at_once(&Caller::of(request), file, offset, length) {
                 self.volume.trails.caller(request);
                 reply.data(&bytes);
                 drop(bytes);
+                timing::Stage::MountRead.record(came.elapsed());
                 return self.volume.connection.readers.rest(request.pid());
             }
             return self.answer_question(("read", node, request), reply, async move |volume, caller| volume.read_for_caller(&caller, (node, file), offset, length).await);

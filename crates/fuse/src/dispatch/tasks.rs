@@ -123,7 +123,9 @@ impl Dispatcher {
         }
         let (work, span) = (work(self.volume.clone(), caller), span(asked));
         let (volume, work, operation) = (self.volume.clone(), Box::pin(work), (asked.0, asked.1));
+        let timer = stage_of(asked.0).map(timing::Stage::begin);
         Box::pin(async move {
+            let _timer = timer;
             let work = volume
                 .kernel_queues
                 .within_deadline(volume.files.deadline(), operation, caller.thread, work)
@@ -160,7 +162,7 @@ impl Dispatcher {
 
     /// Answers a write, whose bytes must leave their buffer before this thread takes another request.
     pub(crate) fn answer_write(&self, asked: Asked, reply: ReplyWrite, mut write: Write, bytes: &[u8]) {
-        let _entered = self.runtime.enter();
+        let (_entered, timer) = (self.runtime.enter(), timing::Stage::MountWrite.begin());
         let (file, length) = (write.file.clone(), write.length as u32);
         let caller = self.volume.trails.caller(asked.2);
         self.volume.recent_users.note(file.user);
@@ -189,7 +191,10 @@ impl Dispatcher {
                 volume.files.settle_soon(caller.uid, node);
             }
             let has_drifted = placement != Placement::AtOffset && outcome.is_ok() && appended.drift.exists();
-            let answer = move || reply.send(outcome.map(|()| length));
+            let answer = move || {
+                drop(timer);
+                reply.send(outcome.map(|()| length))
+            };
             let eviction = changed.and_then(|range| {
                 volume.files.show_written(
                     caller.uid,
@@ -270,6 +275,17 @@ impl Dispatcher {
 
 fn span((operation, node, request): Asked) -> Span {
     failure::span(operation, file_of(node), request.uid())
+}
+
+/// The histogram that has an operation's times, if one does.
+fn stage_of(operation: &str) -> Option<timing::Stage> {
+    match operation {
+        "read" => Some(timing::Stage::MountRead),
+        "lookup" => Some(timing::Stage::MountLookup),
+        "open" | "create" => Some(timing::Stage::MountOpen),
+        "fsync" | "flush" => Some(timing::Stage::MountSync),
+        _ => None,
+    }
 }
 
 fn on_death(caller: &Caller) -> GiveUpOn {

@@ -63,7 +63,9 @@ impl Server {
     }
 
     pub(crate) fn count_read(&self, caller: &Caller, share: &Share, bytes: usize, began: Instant) {
-        let (read_bytes, read_micros) = (bytes as u64, began.elapsed().as_micros() as u64);
+        let took = began.elapsed();
+        timing::Stage::StoreRead.record(took);
+        let (read_bytes, read_micros) = (bytes as u64, took.as_micros() as u64);
         self.count(caller, share, Traffic { reads: 1, read_bytes, read_micros, ..Traffic::default() });
     }
 

@@ -93,6 +93,13 @@ fn daemons_serve_their_own_metrics_and_all_that_the_alert_rules_use() {
         sample(&request(&meta, "GET /metrics"), "stripeline_meta_requests_total{kind=\"Heartbeat\"}")
             > Some(0.0)
     );
+    for (daemon, stage) in [(&store, "store_commit"), (&meta, "leader_commit"), (&meta, "leader_request")] {
+        let metrics = request(daemon, "GET /metrics");
+        let count = sample(&metrics, &format!("stripeline_stage_seconds_count{{stage=\"{stage}\"}}"));
+        let all =
+            sample(&metrics, &format!("stripeline_stage_seconds_bucket{{le=\"+Inf\",stage=\"{stage}\"}}"));
+        assert!(count > Some(0.0) && count == all, "{stage} is not in {metrics}");
+    }
 
     cluster.kill(Node::Store(3)).unwrap();
     let metrics = request(&store, "GET /metrics/cluster");
