@@ -1,0 +1,76 @@
+"""The steps that move a job's bytes with no file system, to show what the machines can do."""
+
+import os
+import socket
+import subprocess
+import threading
+import time
+from collections.abc import Iterable
+
+from machines import MIB, ROUNDS_PORT, TCP_PORT, Machines, sleep_until
+from table import Rank, measure
+
+
+def tcp(site: Machines, step: str, way: str, mib: str) -> None:
+    """Each client moves `mib` for each server. A write sends each MiB to whichever server is free. A read takes equal
+    shares, because a file's bytes are where they are."""
+    is_write, count = way == "write", int(mib)
+
+    def serve(link: socket.socket) -> None:
+        block = bytearray(MIB)
+        with link:
+            while link.recv_into(block, MIB, socket.MSG_WAITALL) if is_write else link.recv(1):
+                link.sendall(b"." if is_write else block)
+
+    def move(link: socket.socket, tickets: Iterable[int]) -> None:
+        block, owed, depth = bytearray(MIB), 0, 1 if is_write else 4
+
+        def take_answer() -> None:
+            link.recv_into(block, 1 if is_write else MIB, socket.MSG_WAITALL)
+
+        with link:
+            for _ in tickets:
+                link.sendall(block if is_write else b".")
+                owed += 1
+                if owed == depth:
+                    take_answer()
+                    owed -= 1
+            for _ in range(owed):
+                take_answer()
+
+    def work(start: float) -> list[Rank]:
+        pool = iter(range(count * len(links)))
+        threads = [threading.Thread(target=move, args=(link, pool if is_write else range(count))) for link in links]
+        sleep_until(start)
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join()
+        return [{"close": time.time() - start, "bytes": count * len(links) * MIB}] if links else []
+
+    if site.me in site.servers:
+        with socket.create_server((site.listen, TCP_PORT), backlog=2048) as door:
+            for _ in site.clients:
+                threading.Thread(target=serve, args=(door.accept()[0],), daemon=True).start()
+    links = [site.dial(index, TCP_PORT) for index in site.servers if site.me in site.clients]
+    measure(site, step, work, [os.getpid()])
+
+
+def rounds(site: Machines, step: str, ranks: str, calls: str) -> None:
+    """The bare probe of a synchronous write, with its disk: see rounds.c."""
+    program, file = str(site.programs / "rounds"), site.state / "probe"
+
+    def work(start: float) -> list[Rank]:
+        if site.me not in site.clients:
+            return []
+        sleep_until(start)
+        took = subprocess.check_output([program, "write", str(ROUNDS_PORT), ranks, calls, *map(site.host, site.servers)])
+        return [{"close": float(took), "bytes": int(ranks) * int(calls) * MIB}]
+
+    if site.me not in site.servers:
+        return measure(site, step, work, [])
+    with subprocess.Popen([program, "serve", site.listen, str(ROUNDS_PORT), file]) as server:
+        measure(site, step, work, [server.pid])
+        server.kill()
+    file.unlink()
+    os.sync()
