@@ -1,7 +1,7 @@
 //! How long each job takes, and how many cores it keeps busy.
 //!
 //! The figures decide only when a job starts, never whether it runs. A missing or stale line costs time.
-//! To renew them, copy `target/test-logs/costs.txt` here after `./test` has passed on an idle machine.
+//! Nobody edits `costs.txt`: `BLESS=1 ./test` replaces it with what a passing run has measured, so run that on an idle machine.
 
 use std::collections::BTreeMap;
 

@@ -20,9 +20,11 @@ use crate::jobs::{self, Job, Success};
 const HEADROOM: f64 = 1.25;
 /// Even a job that only waits reserves this many cores, because its cluster has to start and to answer in time.
 const RESERVED_CORES_MIN: f64 = 0.5;
-/// No more jobs than this run at once, however many cores there are, because all clusters sync to one disk.
+/// No more jobs with real clusters than this run at once, however many cores there are, because they all sync to one disk.
 /// It also keeps their mounts, up to four for a test, below the 128 `fanotify` groups that the kernel allows.
-const RUNNING_JOBS_MAX: usize = 16;
+const RUNNING_CLUSTERS_MAX: usize = 24;
+/// The names of those jobs begin with this. The others need only cores.
+const WITH_CLUSTERS: &str = "cli/";
 /// A test that has no recorded cost may be a long one with a busy cluster.
 const UNKNOWN_COST: Cost = Cost { seconds: 30.0, cores: 1.5 };
 /// These tests compare rates, which other tests would set by taking the client's core or by filling the disk's queue. They
@@ -50,6 +52,9 @@ pub struct Options {
     /// Likewise for all tests of this binary, such as `cli/faults`.
     #[arg(long)]
     skip_binary: Vec<String>,
+    /// Leave out every test unless its binary and name, such as `cli/cluster checkpoint::x`, begin with one of these.
+    #[arg(long)]
+    only: Vec<String>,
     /// Seconds after which a job is killed, and fails. The longest test takes about 400.
     #[arg(long, default_value_t = 1200)]
     time_limit: u64,
@@ -70,7 +75,12 @@ pub fn run_tests(options: &Options) -> Result<ExitCode> {
         let tests = binary.list().with_context(|| format!("cannot list the tests of {}", binary.name))?;
         listed += tests.len();
         let (skipped, wanted): (Vec<_>, _) = tests.into_iter().partition(|test| {
-            options.skip_binary.contains(&binary.name) || options.skip.iter().any(|word| test.contains(word))
+            let name = format!("{} {test}", binary.name);
+            let is_chosen =
+                options.only.is_empty() || options.only.iter().any(|start| name.starts_with(start));
+            !is_chosen
+                || options.skip_binary.contains(&binary.name)
+                || options.skip.iter().any(|word| test.contains(word))
         });
         not_run.extend(skipped.iter().map(|test| format!("{} {test}\n", binary.name)));
         jobs.extend(binary.jobs(wanted));
@@ -143,7 +153,11 @@ fn run_all(mut waiting: Vec<Planned>, options: &Options) -> Vec<(Job, Result<Suc
     let mut outcomes = Vec::new();
     while outcomes.len() < total {
         let free = f64::from(options.cores) - running.iter().map(|(_, cores)| cores).sum::<f64>();
-        let fits = |planned: &Planned| running.len() < RUNNING_JOBS_MAX && planned.reserved_cores <= free;
+        let clusters = running.iter().filter(|(name, _)| name.starts_with(WITH_CLUSTERS)).count();
+        let fits = |Planned { job, reserved_cores, .. }: &Planned| {
+            *reserved_cores <= free
+                && (clusters < RUNNING_CLUSTERS_MAX || !job.name.starts_with(WITH_CLUSTERS))
+        };
         if let Some(index) = waiting.iter().position(fits) {
             let Planned { job, threads, reserved_cores, .. } = waiting.remove(index);
             running.push((job.name.clone(), reserved_cores));

@@ -32,12 +32,34 @@ fn the_manual_lists_each_open_bug() {
     assert_eq!(BTreeSet::from_iter(listed.map(String::from)), open_in_journal());
 }
 
+/// A line for each entry in the manual's sections on lost data and wrong answers. An entry begins `**What happens** ([ID](...`.
+fn readme_list() -> String {
+    let page = fs::read_to_string(Path::new(REPOSITORY).join("docs/KNOWN-ISSUES.md")).unwrap();
+    let mut list = String::new();
+    for title in ["Data that can be lost", "Answers that can be wrong"] {
+        let section = page.split("\n## ").find(|section| section.starts_with(title)).unwrap();
+        let anchor = title.to_lowercase().replace(' ', "-");
+        for entry in section.split("\n\n").skip(1) {
+            let parts = entry.strip_prefix("**").and_then(|entry| entry.split_once("** (["));
+            let (summary, rest) = parts.unwrap_or_else(|| panic!("this entry has no summary or id: {entry}"));
+            let id = rest.split(']').next().unwrap();
+            list += &format!("- {summary} ([{id}](docs/KNOWN-ISSUES.md#{anchor})).\n");
+        }
+    }
+    list
+}
+
 #[test]
-fn the_readme_links_each_open_bug_to_the_manual() {
-    let readme = fs::read_to_string(Path::new(REPOSITORY).join("README.md")).unwrap();
-    let label = |(end, _)| readme[..end].rsplit('[').next().unwrap().to_owned();
-    let listed = readme.match_indices("](docs/KNOWN-ISSUES.md#").map(label);
-    assert_eq!(BTreeSet::from_iter(listed), open_in_journal());
+fn the_readme_lists_each_open_bug_that_loses_data_or_answers_wrongly() {
+    const MARKER: &str = "<!-- Generated from docs/KNOWN-ISSUES.md: BLESS=1 cargo test -p xtask -->\n";
+    let path = Path::new(REPOSITORY).join("README.md");
+    let readme = fs::read_to_string(&path).unwrap();
+    let (before, rest) = readme.split_once(MARKER).unwrap();
+    let fresh = format!("{before}{MARKER}{}\n{}", readme_list(), rest.split_once("\n\n").unwrap().1);
+    if std::env::var_os("BLESS").is_some() {
+        return fs::write(path, fresh).unwrap();
+    }
+    assert!(readme == fresh, "the README's known issues are out of date: run this test with BLESS=1");
 }
 
 #[test]

@@ -11,8 +11,10 @@ use serde_json::json;
 /// Runs a binary that lists these tests, each of which behaves as its name says.
 /// Returns whether the run succeeded, what it printed, and its list of tests that were left out.
 fn run(tests: &[&str], flags: &[&str]) -> (bool, String, String) {
-    let directory = tempfile::tempdir().unwrap();
-    let path = |name| directory.path().join(name);
+    let scratch = tempfile::tempdir().unwrap();
+    let directory = scratch.path().join("crate");
+    fs::create_dir(&directory).unwrap();
+    let path = |name| directory.join(name);
     fs::write(path("list"), String::from_iter(tests.iter().map(|test| format!("{test}: test\n")))).unwrap();
     symlink(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fake_test_binary"), path("binary")).unwrap();
     let built = json!({
@@ -36,6 +38,16 @@ fn every_test_is_counted_and_those_left_out_are_named() {
     assert!(output.contains("1 passed; 0 failed; 1 ignored; 0 measured; 1 filtered out"), "{output}");
     assert!(output.contains("test is_ignored ... ignored, too long"), "{output}");
     assert!(not_run.ends_with("/fake fails\n"), "{not_run}");
+}
+
+#[test]
+fn only_the_chosen_tests_run_and_a_choice_that_matches_none_fails() {
+    let (succeeded, output, _) = run(&["passes", "fails"], &["--only=crate/fake pass"]);
+    assert!(
+        succeeded && output.contains("1 passed; 0 failed; 0 ignored; 0 measured; 1 filtered"),
+        "{output}"
+    );
+    assert!(!run(&["passes"], &["--only=other/fake"]).0);
 }
 
 #[test]
