@@ -162,6 +162,7 @@ fn a_suspend_stops_a_machines_timers_and_a_freeze_its_uptime_too() {
 }
 
 /// Seconds until each of these messages has arrived, if each has its own sender and all go to a link of 1 MB/s.
+#[allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 async fn arrivals(world: &World, lengths: [usize; 3]) -> [f64; 3] {
     let server = world.node("server");
     server.set_link_rate(Some(1_000_000));
