@@ -103,8 +103,8 @@ impl EncodeMetric for Stages {
     fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
         let all = timing::Stage::ALL.iter().map(|stage| (stage.name(), stage.times()));
         for (name, times) in all.filter(|(_, times)| times.count() > 0) {
-            // The encoder spells this bound `+Inf`.
-            let seconds = |bound: Option<std::time::Duration>| bound.map_or(f64::MAX, |it| it.as_secs_f64());
+            let seconds =
+                |bound: Option<std::time::Duration>| bound.map_or(f64::INFINITY, |it| it.as_secs_f64());
             let buckets = Vec::from_iter(times.buckets.iter().map(|&(bound, count)| (seconds(bound), count)));
             let (labels, sum) = ([("stage", name)], times.total.as_secs_f64());
             encoder.encode_family(&labels)?.encode_histogram::<NoLabelSet>(
