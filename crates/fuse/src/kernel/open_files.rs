@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
 use client::{Handle, PerUser, Running};
 use fuser::{Errno, FileHandle, INodeNo, OpenAccMode, OpenFlags};
@@ -47,6 +47,8 @@ pub(crate) struct OpenFile {
     /// Whether it counts among [`KernelSize::appenders`], and among [`KernelSize::truncators`].
     appends: AtomicBool,
     is_truncating: AtomicBool,
+    /// The thread that last wrote through it, or zero.
+    last_writer: AtomicU32,
 }
 
 impl Drop for OpenFile {
@@ -80,7 +82,13 @@ impl OpenFile {
             deputies: Deputies::default(),
             appends: AtomicBool::new(false),
             is_truncating: AtomicBool::new(false),
+            last_writer: AtomicU32::new(0),
         }
+    }
+
+    /// Takes note of who writes through it. Returns whether the same thread did last time.
+    pub(crate) fn note_writer(&self, thread: Option<Thread>) -> bool {
+        thread.is_some_and(|Thread(id)| self.last_writer.swap(id, Ordering::Relaxed) == id)
     }
 
     pub(crate) fn is_running(&self) -> bool {

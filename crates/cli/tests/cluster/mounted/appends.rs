@@ -583,6 +583,31 @@ fn as_root_a_mount_that_may_not_ask_for_a_callers_limit_still_sees_it() {
     assert_eq!(fs::read_to_string(path).unwrap(), "one\ntwo\n");
 }
 
+#[test]
+fn as_root_ranks_that_write_in_turn_do_not_have_their_limits_read_at_each_write() {
+    const TURNS: u64 = 200;
+    let start = r#"exec setpriv --regid 4711 --keep-groups --bounding-set -sys_resource "$2" mount "$1""#;
+    let mount = OddMount::start(&HEALTHY, start);
+    let (path, barrier) = (mount.join("ranks-in-turn"), std::sync::Barrier::new(2));
+    let traffic = |ranks: u64| {
+        let before = super::applications::kernel_traffic(mount.pid());
+        let write = |rank: u64| {
+            let file = open(&path);
+            for turn in 0..TURNS {
+                if turn % ranks == rank {
+                    file.write_all_at(b"x", ((ranks * 2 + rank) << 16) + turn * 2).unwrap();
+                }
+                barrier.wait();
+            }
+        };
+        thread::scope(|scope| [0, 1].map(|rank| scope.spawn(move || write(rank))).map(drop));
+        super::applications::kernel_traffic(mount.pid()) - before
+    };
+    let (alone, in_turn, limits) =
+        (traffic(1), traffic(2), fs::read("/proc/self/limits").unwrap().len() as u64);
+    assert!(in_turn < alone + TURNS * limits / 2, "{alone} bytes for one rank, and {in_turn} for two");
+}
+
 /// Two writers that have each written a line at the file's start. The second's open has made the size far for a while.
 fn begin_log_twice(path: &Path) -> [File; 2] {
     let writers = [b"one\n", b"two\n"].map(|line| {

@@ -80,6 +80,10 @@ impl OddMount {
         std::fs::read_to_string(children).unwrap().trim().parse().unwrap()
     }
 
+    pub fn pid(&self) -> u32 {
+        self.process.id()
+    }
+
     pub fn join(&self, name: &str) -> PathBuf {
         self.directory.path().join("mount").join(name)
     }

@@ -147,7 +147,7 @@ impl Files {
                 size.is_lone_and_limited = is_wanted && size.writers == 1 && is_limited(caller);
             }
             if may_write && !is_wanted {
-                note_writer(size, caller, 0..=u64::MAX);
+                note_writer(size, caller, file, 0..=u64::MAX);
             }
             self.rise(file.node(), size, size.writers == usize::from(may_write));
             size.must_fall()
@@ -174,7 +174,7 @@ impl Files {
                 size.has_blind_caller = true;
                 size.is_far_wanted |= size.appenders == 0;
             } else {
-                note_writer(size, caller, *offset..=end);
+                note_writer(size, caller, file, *offset..=end);
             }
             self.rise(file.node(), size, true);
             (kind, size.pattern == Pattern::Log && before != Pattern::Log && size.must_fall())
@@ -463,10 +463,14 @@ enum Told {
 
 /// For an open or a write by a caller that the mount can see. Only writers that could run side by side need the far size.
 /// Processes that share one position, as a script's commands do, take turns anyway.
-fn note_writer(size: &mut KernelSize, caller: &Caller, offsets: RangeInclusive<u64>) {
+///
+/// A writer's limit is looked at when it takes over from another. Parallel ranks do that at almost every write, so each of those
+/// is looked at only when it is new to its descriptor, as a lone writer is.
+fn note_writer(size: &mut KernelSize, caller: &Caller, file: &OpenFile, offsets: RangeInclusive<u64>) {
+    let is_known = file.note_writer(caller.thread) && size.has_had_parallel_writers;
     let last = size.last_writer.replace((caller.thread, offsets.clone()));
     if last.as_ref().is_none_or(|(thread, _)| *thread != caller.thread) {
-        size.is_limited |= is_limited(caller);
+        size.is_limited |= !is_known && is_limited(caller);
         size.has_had_parallel_writers |= size.appenders == 0
             && last.is_some_and(|(_, last)| size.writers > 1 || !last.contains(offsets.start()));
     }

@@ -106,7 +106,7 @@ fn cue(program: &mut Command, before: impl FnOnce(), after: impl FnOnce(&mut dyn
 /// All that a mount has written, and what it has read on the threads that take the kernel's requests.
 ///
 /// Its other threads read tables of the whole machine, such as `/proc/locks`, whose length depends on the other tests.
-fn kernel_traffic(mount: u32) -> u64 {
+pub(super) fn kernel_traffic(mount: u32) -> u64 {
     let process = PathBuf::from(format!("/proc/{mount}"));
     let counter = |task: &Path, name: &str| -> u64 {
         let counters = fs::read_to_string(task.join("io")).unwrap();
