@@ -9,7 +9,7 @@ And after a node's death [nobody knew which bytes were lost](bugs/EX4-lost-buffe
 A *claim* is a stored record with no bytes, which says: "these vacant bytes may be in my memory". Its *holder* later covers it with *flushes*, and with *releases* for the bytes that it never wrote.
 What is left of it is *open*. An open claim whose holder is gone is *lost*.
 
-This entry is about the rules, and how the [models](../testing/model/README.md#write-behind-under-claims) shaped them. It has no timings. Names in the last column of a table are configurations, less the prefix `claims-`:
+This entry is about the rules, whether or not the code has each yet, and how the [models](../testing/model/README.md#write-behind-under-claims) shaped them. It has no timings. Names in the last column of a table are configurations, less the prefix `claims-`:
 `TRACE=1 testing/model/check claims-NAME` prints the shortest counter-example.
 
 ## Where a claim is kept
@@ -33,7 +33,8 @@ We hoped that a claim, a flush and a release would need no rule that other recor
 | A claim takes a write's quorum: k + 2 at once, or k + 1 in a second round. | Three readers miss three grants at 4+2. With k + 1 unconfirmed, a settler drops the claim. | `quorums-few-grants`, `-unconfirmed` |
 | Where the code takes no offers, it is staged, and goes on only if its whole first quorum found the bytes vacant. | At 1+2 one member that missed a write takes the claim, and a settler fills it in. | `quorums-offered-at-1+2` |
 | It recalls watches on its bytes and on the file's end, as data does. | A reader keeps cached zeros. | `stream-without-watches` |
-| In the step that grants it, which is its first round, the member notes a watch for the holder. | A rival stages between the claim's two rounds, and nobody tells the holder. | `quorums-late-watch` |
+| A round before the record's *reserves* the bytes: in one step, a member finds them vacant and notes a watch for the holder. | If the record brings the watch, a rival stages between a staged claim's two rounds, and nobody tells the holder. | `quorums-late-watch` |
+| The record's first round finds them vacant again. | An offer has come between, and offers wait for no watch. | `quorums-without-second-look` |
 
 The file is widened before a chunk is claimed, as before a write.
 
@@ -42,7 +43,7 @@ The file is widened before a chunk is claimed, as before a write.
 | Rule | Without it | Shown by |
 |---|---|---|
 | A write is buffered only under a complete claim. | Readers see a hole. | `stream-without-grant` |
-| The holder must have watch sessions with m + 1 granters in the core, by its own clock. | It buffers beneath a rival. With spare seats, a rival's quorum meets those m + 1 in just one member. | `stream-without-session`, `quorums-few-sessions`, `-outer-sessions` |
+| The holder must have watch sessions with m + 1 of the members that reserved, in the core, by its own clock. | It buffers beneath a rival. With spare seats, a rival's quorum meets those m + 1 in just one member. | `stream-without-session`, `quorums-few-sessions`, `-outer-sessions` |
 | A member acknowledges a rival's **first** round only once the holder has given those bytes up, or its session has lapsed. | The rival's caller dies with its record in the network. A later write is buffered, and the record lands over it. | `stream-recall-at-record` |
 | Likewise for a truncate's **bar**, which takes the whole claim. | The same, with a committed cut. | `stream-recall-at-cut` |
 | A restarted member acknowledges neither for one session's term. | It has forgotten the watch. | `quorums-without-start-wait` |
@@ -102,27 +103,31 @@ After the first history b must not read as zero, and after the second it must. `
 | A successor's first sync turns all lost bytes into holes | It is the old buffer's rule. A program that patches a header publishes zeros. | `rerun-whole-file` |
 | It ends a claim whose first lost byte it has rewritten | The holder may die after its last flush, and then that byte is past the end. | `rerun-after-overwrites` |
 | It ends the claim in which it stops | The next chunk's claim stays. | `rerun-within-chunk` |
-| Each claim names a byte that its stream had written, and falls when that is rewritten | Not modelled. A rerun that dies early would drop claims that it never reached. |  |
+| A claim falls once some earlier byte of its stream is rewritten | Not modelled. A rerun that stops early would drop claims with no look at what lies between. |  |
 | Claim only the bytes of the call in hand | Not modelled. No holes are claimed, but each call waits for a round, which is the cost that we set out to remove. |  |
-| **It releases the lost bytes that directly follow each run that it has written** | Chosen. | `rerun-slabs`, `-interleaved` |
+| It releases the lost bytes that directly follow each run that it has written | Sound, if a stream makes its claims one after the other, and releases them in reverse. That is two or three round trips a chunk, in series. | `rerun-one-by-one`, `-detached-claim`, `-holder-near-first` |
+| **The same, and it looks on past holes, for claims that a hole proves empty** | Chosen. A stream can make and release many claims at once. | `rerun-slabs`, `-interleaved` |
 
-The chosen rule needs no link between claims. It rests on an invariant: **every run of lost bytes begins at, or directly after, a byte that the job writes.** A rerun writes that byte too, whatever its number of ranks.
-So once it has finished, each lost byte that is left follows the end of some rank's run.
+Both rest on this: **a stream's claims follow a byte that the job writes.** A rerun writes that byte too, whatever its number of ranks. So once it has finished, each lost byte that is left lies after the end of some rank's run.
+
+When claims are made at once, a death can leave the third without the second. So each claim names its *anchor*, which is how far its stream had come when it asked. A stream leaves no gap, so a hole between the anchor and the claim proves that the claim took no write.
+For example, a stream ends at 15 MiB, and its node dies when the release of 15 to 16 MiB has landed and that of 16 to 32 has not. The rerun's run ends at 15 MiB too. It finds a hole there, looks at 16 MiB, and releases that claim, whose anchor is 12 MiB.
 
 | Rule | Without it | Shown by |
 |---|---|---|
-| A forecast begins directly after its stream's last write, or its complete claim. | A lost claim that no write touches. | `rerun-detached-claim` |
-| Holders and successors release the furthest bytes first. | The same, after a death between two releases. | `rerun-holder-near-first`, `-successor-near-first` |
-| A *successor* is a descriptor whose fencing token, at its open, was above the claim's. | A surviving rank of an interleaved job closes, and zeroes its dead neighbour's writes. | `rerun-without-token`, `-adopted-token` |
+| A *successor* is a descriptor whose fencing token, at its open, was above the claim's. | A surviving rank that has written inside a dead neighbour's claim closes, and zeroes the rest. | `rerun-without-token`, `-adopted-token` |
 | It spares a claim whose holder still has a session. | A truncate raises the token beside live holders. | `rerun-live-holder` |
-| It stops at *certain* bytes, which the very call that writes them has claimed. | The rank to the left finishes, and the dead rank's slab becomes a hole. | `rerun-without-certain` |
+| From a hole it looks on, at the start of each later chunk. A claim of its own run counts as a hole. | A lost claim stays past the end. | `rerun-stops-at-holes`, `-stops-at-peers` |
+| There it releases a claim only if the hole is at or after the anchor. A stream leaves no gap. | It zeroes another stream's writes. | `rerun-ignoring-anchor`, `-with-gaps` |
+| It releases the furthest bytes first. | It dies between two releases, and the next rerun misses the rest. | `rerun-successor-near-first` |
+| If a call may claim its own bytes, the claim calls those *certain*, and a successor stops there. Otherwise a stream's first write is stored, which does as well. | The rank to the left finishes, and the dead rank's slab becomes a hole. | `rerun-without-certain` |
 | While it has an `fcntl` write lock on lost bytes, it reads them as zeros. | MPI-IO's data sieving reads before it writes, and fails. | `rerun-sieving` |
 
 Programs that create with HDF5 or netCDF truncate or replace the file, and so need none of this.
 
 ### What is given up
 
-- **If a successor writes up to or into a run of lost bytes, stops there and syncs, the rest of that run becomes a hole.** It may have held writes that had returned. That takes a second failure, or a rerun that writes less.
+- **If a successor writes up to or into a run of lost bytes, stops there and syncs, the rest of that stream's lost bytes become a hole.** They may have held writes that had returned. That takes a second failure, or a rerun that writes less.
   The file is then what the rerun would have left if the first run had never written those bytes. It is narrower still if a killed program's close releases nothing, which the model also allows.
 - A successor's read under a write lock gives zeros for lost bytes.
 - A size that included a silent holder's claim can shrink with no truncate, by bytes that nobody could read.
@@ -152,7 +157,9 @@ The other opens beside a live writer, so that nobody is fenced and it is no succ
 
 ## Wrong guesses
 
-- We thought that the token was what protects a dead rank's slab from its left neighbour. With slabs the model passes without tokens: a stream's first byte is stored or certain, and that stops the neighbour. The token is for interleaved ranks.
+- We thought that the token was what protects a dead rank's slab from its left neighbour. With slabs the model passes without tokens: a stream's first byte is stored or certain, and that stops the neighbour. It fails only where streams may skip bytes, and ranks interleave.
+  The token stays, because ranks may also overlap, which the model leaves out.
+- We first made claims and releases one after the other, to need no anchor. A stream then waits for its claims.
 - We thought that an offered claim was unsafe at 2+2. The model finds no fault there, only at 1+2. We stage both, because `model.cc` shows that offers at k = m can land over a failed write, which these models leave out.
 - A holder with m sessions, or no wait after a restart, passes at 2+2 and 2+1, where a rival's quorum meets the m + 1 twice. Both fail with spare seats.
 - The first model of the rerun looked for lost bytes again before each release, and so failed "nearest first" with no crash at all. It now looks once, as code would.

@@ -24,7 +24,8 @@ int needsWriteQuorum = 1;    // With 0, m + 1 grants are enough.
 int confirms = 1;            // An offered claim needs k + 2 takers, or a second round.
 int seesRecords = 1;         // A member grants no claim over a record.
 int seesIntents = 1;         // Nor over an intent.
-int watchesFirstRound = 1;   // A staged claim gets its watch in its first round.
+int reservesFirst = 1;       // A round before the record's finds the byte vacant and notes the watch. With 0 the record brings the watch.
+int checksAgain = 1;         // The record's own first round finds the byte vacant too, because an offer may have come between.
 int needsReadQuorum = 1;     // The holder buffers only while it has sessions with a read quorum of granters. With 0, one fewer will do.
 int countsCoreOnly = 1;      // Those must be in the core.
 int waitsAfterStart = 1;     // A restarted member acknowledges no first round or bar for a session's term.
@@ -33,7 +34,7 @@ int needsCoreMajority = 1;   // A wide quorum includes a majority of the core. O
 constexpr int SEATS_MAX = 8;
 enum Trace : u8 { NOTHING, INTENT, TENTATIVE, FIRM, INHERITED };
 enum Ack : u8 { NO_ACK, ACK, ACK_WHILE_JOINING };
-enum Phase : u8 { IDLE, FIRST_ROUND, SECOND_ROUND, COMPLETE };
+enum Phase : u8 { IDLE, RESERVING, FIRST_ROUND, SECOND_ROUND, COMPLETE };
 
 struct Member {
   u8 epoch, isJoining;
@@ -128,32 +129,37 @@ void claimSteps(Model& model, const State& now) {
     const Member& it = now.member[i];
     if (it.claimAck || it.epoch != now.claimEpoch || (rival == BAR && knows(it.rival))) continue;
     bool isVacant = !(seesRecords && knows(it.rival)) && !(seesIntents && it.rival == INTENT);
-    if (now.claimPhase == FIRST_ROUND && isVacant && !(isClaimOffered() && it.isJoining))
+    if (now.claimPhase == RESERVING && isVacant) model.step(0, "a member reserves the byte (in the core: %d)", i < coreSeats(), [&](State& s) {
+      s.member[i].hasSession = s.member[i].hasWatch = 1, s.member[i].claimAck = ackOf(it);
+    });
+    if (now.claimPhase == FIRST_ROUND && (isVacant || !checksAgain) && !(isClaimOffered() && it.isJoining))
       model.step(0, "a member grants the claim (in the core: %d)", i < coreSeats(), [&](State& s) {
         s.member[i].claim = isClaimOffered() ? TENTATIVE : INTENT, s.member[i].claimAck = ackOf(it);
-        s.member[i].hasSession = s.member[i].hasWatch = isClaimOffered() || watchesFirstRound;
+        if (!reservesFirst && isClaimOffered()) s.member[i].hasSession = s.member[i].hasWatch = 1;
       });
     if (now.claimPhase == SECOND_ROUND) model.step(0, "a member takes the claim's second round", [&](State& s) {
       s.member[i].claim = FIRM, s.member[i].claimAck = ackOf(it);
-      if (!isClaimOffered() && !watchesFirstRound) s.member[i].hasSession = s.member[i].hasWatch = 1;
+      if (!reservesFirst && !isClaimOffered()) s.member[i].hasSession = s.member[i].hasWatch = 1;
     });
   }
   Tally tally = acks(now, &Member::claimAck);
   if (!tally.isQuorum(needsWriteQuorum ? claimK + 1 : m + 1) || !tally.witnessesAll()) return;
   bool isAtOnce = isClaimOffered() && (tally.all > claimK + 1 || !confirms);
-  if (now.claimPhase == SECOND_ROUND || isAtOnce)
-    model.step(0, "the claim is complete", [](State& s) { enterRound(s, &State::claimPhase, COMPLETE, &Member::claimAck); });
-  else model.step(0, "the claim begins its second round", [](State& s) { enterRound(s, &State::claimPhase, SECOND_ROUND, &Member::claimAck); });
+  Phase next = now.claimPhase == FIRST_ROUND && isAtOnce ? COMPLETE : Phase(now.claimPhase + 1);
+  model.step(0, next == COMPLETE ? "the claim is complete" : "the claim begins its next round", [&](State& s) {
+    enterRound(s, &State::claimPhase, next, &Member::claimAck);
+  });
 }
 
-// A rival that hears of a higher version starts again above it, which the model takes as another rival.
+// An offer waits for no watch, since it takes only vacant bytes. A rival that hears of a higher version starts again above it,
+// which the model takes as another rival.
 void rivalSteps(Model& model, const State& now) {
   for (int i = 0; i < seatsOf(isRivalWide()); i++) {
     const Member& it = now.member[i];
     if (it.rivalAck || it.epoch != now.rivalEpoch) continue;
     bool mustBeVacant = rival == WIDE_OFFER || (rival != BAR && !now.isRivalHigher);
     bool isDeclined = (mustBeVacant && it.claim != NOTHING) || (rival == WIDE_OFFER && it.isJoining);
-    if (now.rivalPhase == FIRST_ROUND && !it.hasWatch && !isDeclined)
+    if (now.rivalPhase == FIRST_ROUND && (!it.hasWatch || rival == WIDE_OFFER) && !isDeclined)
       model.step(0, "a member acknowledges the rival's first round (in the core: %d)", i < coreSeats(), [&](State& s) {
         s.member[i].rival = rival == BAR || rival == WIDE_OFFER ? FIRM : INTENT, s.member[i].rivalAck = ackOf(it);
       });
@@ -175,7 +181,7 @@ void beginningSteps(Model& model, const State& now) {
     auto begin = [&](const char* what, u8 State::*phase, u8 State::*ownEpoch) {
       for (int isHigher : {0, 1}) {
         State next = now;
-        next.*phase = FIRST_ROUND, next.*ownEpoch = epoch;
+        next.*phase = phase == &State::claimPhase && reservesFirst ? RESERVING : FIRST_ROUND, next.*ownEpoch = epoch;
         if (!now.claimPhase && !now.rivalPhase) next.isRivalHigher = isHigher && rival != BAR;
         bool fitsEpochs = next.claimEpoch == next.rivalEpoch || next.isRivalHigher == (next.rivalEpoch > next.claimEpoch);
         if (!next.claimPhase || !next.rivalPhase || rival == BAR || fitsEpochs)
@@ -234,7 +240,7 @@ void memberSteps(Model& model, const State& now, int i) {
 int main(int argc, char** argv) {
   configure(argc, argv, {SETTING(k), SETTING(m), SETTING(spares), SETTING(hasCore), SETTING(rival), SETTING(isClaimWide),
       SETTING(restarts), SETTING(stagesAtSmallK), SETTING(needsWriteQuorum), SETTING(confirms), SETTING(seesRecords),
-      SETTING(seesIntents), SETTING(watchesFirstRound), SETTING(needsReadQuorum), SETTING(countsCoreOnly),
+      SETTING(seesIntents), SETTING(reservesFirst), SETTING(checksAgain), SETTING(needsReadQuorum), SETTING(countsCoreOnly),
       SETTING(waitsAfterStart), SETTING(needsCoreMajority)});
   if (seats() > SEATS_MAX || coreSeats() > seats() || (spares && !hasCore) || (isClaimWide && !spares)) return puts("no such shape"), 2;
 

@@ -6,7 +6,8 @@
 // A byte is *lost* if a dead node's claim is open on it. A *successor* is a writer that opened the file after that node was fenced.
 //
 //   C2  A returned write reads back or gives EIO, with one exception. A successor has written up to or into a run of lost bytes,
-//       stopped there and synced, and no claim calls the byte certain. With `isStrict` there is no exception, and no rule passes.
+//       stopped there and synced. The rest of that run, and of its stream, may then be a hole, but for bytes that a claim calls
+//       certain. With `isStrict` there is no exception, and no rule passes.
 //   C4  Once both ranks of a run have finished, no byte gives EIO and the size is right. No rank is stuck before that.
 //
 // Usage: rerun [setting=value ...]
@@ -17,7 +18,11 @@ int bytes = 5, chunk = 2, runs = 2;
 int interleaves = 0;  // The ranks may share the bytes in any way, and not just as two slabs.
 int sieves = 0;       // A rank reads each byte under a write lock before it writes it, as MPI-IO's data sieving does.
 int survivors = 0;    // A truncate may raise the token beside a rank that goes on running.
+int claimsOwnCall = 0;  // A call may claim its own bytes, which the claim then calls certain.
 int isStrict = 0;
+// With 1, a stream makes and releases many claims at once, and leaves no gap. Each claim names its anchor, which is how far the
+// stream had come. With 0 it makes and releases them one after the other, and may skip bytes.
+int hasAnchors = 1;
 int killedTakesOver = 1;  // With 0, the close of a killed program releases nothing. That narrows C2's exception further.
 
 // What a successor's sync releases.
@@ -36,8 +41,12 @@ int usesTokenAtOpen = 1;       // That is the token at its open, not one that it
 int sparesAttended = 1;        // It leaves a claim whose holder still has a session.
 int sparesCertain = 1;         // It stops at a byte that was claimed by the very call that writes it.
 int successorEndsFarFirst = 1; // It releases the furthest byte first.
-int holderEndsFarFirst = 1;    // So does a holder.
-int claimsAdjoin = 1;          // A forecast begins directly after a byte that its stream has written or claimed.
+int holderEndsFarFirst = 1;    // Without anchors, so does a holder.
+int walksOverHoles = 1;        // With anchors, a successor looks on from a hole, at the start of each later chunk.
+int checksAnchor = 1;          // There it releases a claim only if the hole lies at or after that claim's anchor.
+int walksOverPeers = 1;        // A claim of its own run counts as a hole, since those bytes were vacant when it was granted.
+int leavesNoGap = 1;           // With anchors, a write is buffered only where its stream has got to.
+int claimsAdjoin = 1;          // Without anchors, a forecast begins directly after a byte that its stream has written or claimed.
 int lockedReadsZeros = 1;      // A successor reads lost bytes as zeros while it has a write lock on them.
 
 constexpr int BYTES_MAX = 6, RUNS_MAX = 3;
@@ -59,7 +68,7 @@ struct State {
   u8 stored, claimed, certain, dirty;
   u8 returned;    // A write to them has returned.
   u8 excused;     // C2's exception applies.
-  u8 holder[BYTES_MAX];
+  u8 holder[BYTES_MAX], anchor[BYTES_MAX];
   u8 isStuck;
 };
 using Model = Search<State>;
@@ -71,12 +80,12 @@ bool isLost(const State& s, int b) { return has(s.claimed, b) && !isAlive(s, s.h
 bool isVacant(const State& s, int b) { return b < bytes && !has(s.stored | s.claimed, b); }
 int chunkEnd(int b) { return std::min(bytes, (b / chunk + 1) * chunk); }
 
-void closeClaim(State& s, int b) { s.claimed &= ~bit(b), s.certain &= ~bit(b), s.dirty &= ~bit(b), s.holder[b] = 0; }
+void closeClaim(State& s, int b) { s.claimed &= ~bit(b), s.certain &= ~bit(b), s.dirty &= ~bit(b), s.holder[b] = s.anchor[b] = 0; }
 void store(State& s, int b) { closeClaim(s, b), s.stored |= bit(b), s.excused &= ~bit(b); }
 
 // Claims the vacant prefix of the rest of a chunk.
-void claimFrom(State& s, int rank, int from) {
-  for (int b = from; b < chunkEnd(from) && isVacant(s, b); b++) s.claimed |= bit(b), s.holder[b] = rank;
+void claimFrom(State& s, int rank, int from, int anchor) {
+  for (int b = from; b < chunkEnd(from) && isVacant(s, b); b++) s.claimed |= bit(b), s.holder[b] = rank, s.anchor[b] = hasAnchors ? anchor : 0;
 }
 
 int nextByte(const State& s, int rank) {
@@ -90,15 +99,26 @@ bool isSuccessor(const State& s, int rank, int b) {
   return !needsHigherToken || token > tokenOf(s.holder[b]);
 }
 
+// The lost bytes that a successor finds from the end of one of its runs.
+u8 lostFrom(const State& s, int rank, int from) {
+  u8 found = 0;
+  for (int b = from, hole = -1; b < (takeover == WITHIN_CHUNK ? chunkEnd(from) : bytes);) {
+    bool isPeers = has(s.claimed, b) && tokenOf(s.holder[b]) >= tokenOf(rank) && needsHigherToken && usesTokenAtOpen;
+    bool isEmpty = hole < 0 || s.anchor[b] <= hole || !checksAnchor;
+    if (hasAnchors && walksOverHoles && (isVacant(s, b) || (isPeers && walksOverPeers))) hole = b, b = chunkEnd(b);
+    else if (isSuccessor(s, rank, b) && isEmpty && !(sparesCertain && has(s.certain, b))) found |= bit(b++);
+    else break;
+  }
+  return found;
+}
+
 // The bytes that this rank's sync must release.
 u8 toTakeOver(const State& s, int rank) {
   const Rank& it = s.rank[rank];
   u8 found = 0;
   for (int last = 0; last < bytes && takeover != NOTHING; last++) {
     if (takeover == WHOLE_FILE && it.written && isSuccessor(s, rank, last)) found |= bit(last);
-    if (!has(takeover == AFTER_OVERWRITES ? it.overwroteLost : it.written, last)) continue;
-    int end = takeover == WITHIN_CHUNK ? chunkEnd(last + 1) : bytes;
-    for (int b = last + 1; b < end && isSuccessor(s, rank, b) && !(sparesCertain && has(s.certain, b)); b++) found |= bit(b);
+    if (has(takeover == AFTER_OVERWRITES ? it.overwroteLost : it.written, last)) found |= lostFrom(s, rank, last + 1);
   }
   return found;
 }
@@ -107,7 +127,8 @@ u8 toTakeOver(const State& s, int rank) {
 bool isExcused(const State& s, int rank, int b) {
   int last = b;
   while (last >= 0 && isLost(s, last) && !has(s.certain, last) && tokenOf(rank) > tokenOf(s.holder[last])) last--;
-  return !isStrict && last >= 0 && last < b && has(s.rank[rank].written, last);
+  bool isStreamEnded = hasAnchors && s.excused & s.returned & span(s.anchor[b], b);
+  return !isStrict && (isStreamEnded || (last >= 0 && last < b && has(s.rank[rank].written, last)));
 }
 
 const char* broken(const State& s) {
@@ -128,19 +149,19 @@ void writeSteps(Model& model, const State& now, int rank) {
     if (takeover == AFTER_OVERWRITES && isLost(s, b)) s.rank[rank].overwroteLost |= bit(b);
     noteWrite(s), store(s, b);
   });
-  if (holds(now, rank, b)) model.step(0, "rank %d buffers byte %d", rank, b, [&](State& s) { noteWrite(s), s.dirty |= bit(b); });
-  if (isVacant(now, b)) model.step(0, "rank %d claims from byte %d, which its call writes", rank, b, [&](State& s) {
-    claimFrom(s, rank, b), s.certain |= bit(b);
+  bool hasGap = hasAnchors && leavesNoGap && span(now.anchor[b], b) & ~now.rank[rank].written;
+  if (holds(now, rank, b) && !hasGap) model.step(0, "rank %d buffers byte %d", rank, b, [&](State& s) { noteWrite(s), s.dirty |= bit(b); });
+  if (claimsOwnCall && isVacant(now, b)) model.step(0, "rank %d claims from byte %d, which its call writes", rank, b, [&](State& s) {
+    claimFrom(s, rank, b, b), s.certain |= bit(b);
   });
 }
 
 void forecastSteps(Model& model, const State& now, int rank) {
-  for (int b = 1; b < bytes; b++) {
-    bool followsWrite = b == endOf(now.rank[rank].written);
-    bool followsClaim = b % chunk == 0 && holds(now, rank, b - 1);
-    bool isAhead = b % chunk == 0 && b >= endOf(now.rank[rank].written);
-    if (isVacant(now, b) && (followsWrite || followsClaim || (isAhead && !claimsAdjoin)))
-      model.step(0, "rank %d claims from byte %d", rank, b, [&](State& s) { claimFrom(s, rank, b); });
+  int frontier = endOf(now.rank[rank].written);
+  for (int b = frontier; frontier && b < bytes; b++) {
+    bool isAhead = b % chunk == 0 && (hasAnchors || !claimsAdjoin || holds(now, rank, b - 1));
+    if (isVacant(now, b) && (b == frontier || isAhead))
+      model.step(0, "rank %d claims from byte %d", rank, b, [&](State& s) { claimFrom(s, rank, b, frontier); });
   }
 }
 
@@ -148,7 +169,8 @@ void holderSteps(Model& model, const State& now, int rank) {
   auto isUnwritten = [&](int b) { return b < bytes && holds(now, rank, b) && !has(now.dirty, b); };
   for (int b = 0; b < bytes; b++) {
     if (holds(now, rank, b) && has(now.dirty, b)) model.step(0, "rank %d flushes byte %d", rank, b, [&](State& s) { store(s, b); });
-    if (isUnwritten(b) && !(holderEndsFarFirst && isUnwritten(b + 1)))
+    bool mustWait = isUnwritten(b + 1) && (hasAnchors ? b + 1 < chunkEnd(b) : holderEndsFarFirst);
+    if (isUnwritten(b) && !mustWait)
       model.step(0, "rank %d releases byte %d", rank, b, [&](State& s) { closeClaim(s, b); });
   }
 }
@@ -209,7 +231,8 @@ int main(int argc, char** argv) {
   configure(argc, argv, {SETTING(bytes), SETTING(chunk), SETTING(runs), SETTING(interleaves), SETTING(sieves), SETTING(survivors),
       SETTING(isStrict), SETTING(takeover), SETTING(needsHigherToken), SETTING(usesTokenAtOpen), SETTING(sparesAttended),
       SETTING(sparesCertain), SETTING(successorEndsFarFirst), SETTING(holderEndsFarFirst), SETTING(claimsAdjoin),
-      SETTING(lockedReadsZeros), SETTING(killedTakesOver)});
+      SETTING(lockedReadsZeros), SETTING(killedTakesOver), SETTING(claimsOwnCall), SETTING(hasAnchors), SETTING(walksOverHoles),
+      SETTING(checksAnchor), SETTING(walksOverPeers), SETTING(leavesNoGap)});
   if (bytes > BYTES_MAX || runs > RUNS_MAX) return puts("a bound is too high"), 2;
 
   Model model;
