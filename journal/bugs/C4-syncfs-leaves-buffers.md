@@ -25,6 +25,8 @@ Its user can turn buffering back on with `--ignore-syncfs`, which says what is g
 That fix took a loop device as proof, and so **lost confirmed writes on every kernel before 6.18**, which sends a `fuseblk` mount no request either. The mount now starts with buffering off, and calls `syncfs` on itself
 (`fuse/src/kernel/support.rs`). Only the arrival of such a request turns buffering on. `as_root_a_mount_that_syncfs_does_not_reach_…` stands in for an old kernel with a seccomp filter.
 
+Older kernels now reach the mount [through the loop device itself](../sync-on-old-kernels.md).
+
 ## Test
 
 `cli/tests/cluster/mounted/unasked.rs`: `as_root_syncfs_saves_buffered_writes_or_fails`, the kill, and `as_root_what_syncfs_confirms_…` for a mount with no device. `own_mount.rs` has a user's own. `applications/unasked.rs` has the preload library,

@@ -2,6 +2,7 @@
 //
 //   checks HERE THERE PID           HERE and THERE are two mounts of one cluster, and PID is the daemon of HERE
 //   checks HERE THERE PID syncfs    HERE is --buffered, and is killed after syncfs (or sync)
+//   checks HERE THERE PID loss      HERE is --buffered, and loses a write
 //   checks PATH                     succeeds if PATH has an ACL, and unlike getfacl calls no stat first
 //
 // Each check runs in a child, with a time limit, on a name of its own.
@@ -353,11 +354,19 @@ static void covered_mount_reaches_itself(void) {
     IS(outcome, 0);
 }
 
+// Only a buffered write returns. The permit to buffer comes a little after the open.
+static void write_while_cut_off(int file) {
+    sleep(1);
+    IS(system("ip link set eth0 down"), 0);
+    fill(file, 'n', 100, 0);
+}
+
 static void survives(int by_syncfs) {
     int file = opened(here_path, O_WRONLY | O_CREAT);
     fill(file, 'o', 100, 0);
     IS(fsync(file), 0);
-    fill(file, 'n', 100, 0);
+    write_while_cut_off(file);
+    IS(system("(sleep 1; ip link set eth0 up) &"), 0);
     if (by_syncfs) IS(syncfs(file), 0);
     else sync();
     IS(kill(here_daemon, SIGKILL), 0);
@@ -367,6 +376,24 @@ static void survives(int by_syncfs) {
 
 static void syncfs_saves_buffers(void) { survives(1); }
 static void sync_saves_buffers(void) { survives(0); }
+
+// The mount has a short deadline. Four processes then call at once, and none may succeed.
+static void syncfs_reports_a_loss(void) {
+    int file = opened(here_path, O_WRONLY | O_CREAT), status;
+    fill(file, 'o', 100, 0);
+    IS(syncfs(file), 0);
+    write_while_cut_off(file);
+    int outcome = syncfs(file);
+    IS(system("ip link set eth0 up"), 0);
+    IS(outcome, -1);
+    *strrchr(here_path, '/') = 0;
+    for (int caller = 0; caller < 4; caller++) {
+        if (fork()) continue;
+        for (int round = 0; round < 10; round++) IS(syncfs(opened(here_path, O_RDONLY)), -1);
+        exit(0);
+    }
+    while (wait(&status) > 0) IS(status, 0);
+}
 
 static int fails(char **mounts, const char *name, void (*body)(void)) {
     here_path = joined(mounts[0], name), there_path = joined(mounts[1], name);
@@ -395,6 +422,7 @@ int main(int count, char **words) {
     setbuf(stdout, 0);
     umask(0);
     here_daemon = atoi(words[3]);
+    if (count > 4 && !strcmp(words[4], "loss")) return FAILS(syncfs_reports_a_loss);
     if (count > 4) return strcmp(words[4], "sync") ? FAILS(syncfs_saves_buffers) : FAILS(sync_saves_buffers);
 
     int failures = FAILS(plain_calls);

@@ -26,6 +26,11 @@ for call in syncfs sync; do
     umount -l "/$call"
 done
 
+start loss --buffered --deadline 3s
+checks /loss /b "$daemon" loss || failed=1
+# The loop device is dirty after a loss, which must not keep the daemon from ending.
+umount /loss && wait "$daemon" && echo "ok unmount_after_a_loss" || failed=1
+
 mkdir /a/project
 start confined --subdir /project --read-only --root-squash
 dash -e /access.sh && echo "ok access" || failed=1

@@ -140,6 +140,9 @@ enum Command {
     /// Watch over the mount that starts this
     #[command(hide = true)]
     Watchdog,
+    /// Have `syncfs` fail on the mount that starts this
+    #[command(hide = true)]
+    FailWriteBack,
 }
 
 impl Command {
@@ -178,6 +181,7 @@ impl Command {
             Command::Soak(soak) => soak.run(),
             Command::Manuals(manuals) => manuals.run(),
             Command::Watchdog => Ok(fuse::run_watchdog()?),
+            Command::FailWriteBack => Ok(fuse::fail_write_back()?),
         }
     }
 }

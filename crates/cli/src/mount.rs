@@ -56,10 +56,12 @@ pub struct Mount {
     /// other nodes' writes
     #[arg(long)]
     no_read_gate: bool,
-    /// Buffer writes even where `sync` and `syncfs` do not save them: before Linux 6.18, or with no loop device, as on a
-    /// user's own mount
+    /// Buffer writes even where `sync` and `syncfs` do not save them: with no loop device, as on a user's own mount
     #[arg(long, env = "STRIPELINE_IGNORE_SYNCFS")]
     ignore_syncfs: bool,
+    /// Hear of `syncfs` only as on Linux before 6.18. For tests
+    #[arg(long, hide = true)]
+    old_syncfs: bool,
     /// Let no process go straight to the servers: `stripeline run` and the C API then go through the kernel
     #[arg(long)]
     no_capabilities: bool,
@@ -162,6 +164,7 @@ impl Mount {
             no_block_device: self.no_block_device,
             no_read_gate: self.no_read_gate,
             ignore_syncfs: self.ignore_syncfs,
+            old_syncfs: self.old_syncfs,
             is_never_suspended: self.trust_clocks,
             no_capabilities: self.no_capabilities,
             no_atime: self.noatime,

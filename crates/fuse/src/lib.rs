@@ -41,6 +41,7 @@ use std::io;
 use std::path::PathBuf;
 
 pub use confinement::Subdirectory;
+pub use kernel::sync_errors::fail_write_back;
 pub use mount::{Mount, mount, unmount};
 pub use unmounted::Unmounted;
 pub use watchdog::process::run_watchdog;
@@ -62,6 +63,8 @@ pub struct Options {
     pub no_read_gate: bool,
     /// Buffers writes even if `syncfs` and `sync` do not reach the mount, and so return without waiting for them.
     pub ignore_syncfs: bool,
+    /// Refuses the kernel's requests for `syncfs`, so that a new kernel acts as one before Linux 6.18. It is for tests.
+    pub old_syncfs: bool,
     /// Lets the kernel keep attributes even if this machine could be suspended, which stops their time-outs.
     pub is_never_suspended: bool,
     /// Reading a file leaves its `atime` alone. A read-only client implies it.

@@ -5,7 +5,7 @@
 //! set-id bits and devices have no effect.
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -31,7 +31,7 @@ use crate::kernel::block_device::{self, LoopDevice};
 use crate::kernel::notices::Notices;
 use crate::kernel::pages::fanotify;
 use crate::kernel::root::{Place, Superblock};
-use crate::kernel::support;
+use crate::kernel::{support, sync_bell};
 use crate::limits::dirty_limit;
 use crate::limits::page_limit::RaisedLimit;
 use crate::volume::Volume;
@@ -54,7 +54,7 @@ pub struct Mount {
 /// Mounts the cluster, or a subdirectory of it, on `directory`, in place of any dead or evicted mount there.
 ///
 /// Requests run as tasks on the caller's tokio runtime, which must have worker threads. The caller's program must call
-/// [`crate::run_watchdog`] if its only argument is `watchdog`.
+/// [`crate::run_watchdog`] if its only argument is `watchdog`, and [`crate::fail_write_back`] if that is `fail-write-back`.
 pub fn mount(
     client: Client,
     subdirectory: Option<&Subdirectory>,
@@ -85,7 +85,7 @@ pub fn mount(
     let (dispatcher, config) =
         (Dispatcher::new(volume.clone()), config(&name, flags, volume.connection.readers.count));
     let on_device = (config.acl == SessionACL::All && !options.no_block_device)
-        .then(|| block_device::mount(&name, &mount_point, flags));
+        .then(|| mount_on_device(&volume, &name, &mount_point, flags));
     let refused = |error: &_| tracing::warn!("the mount has no loop device: {error}");
     let (connection, loop_device) = on_device.and_then(|mounted| mounted.inspect_err(refused).ok()).unzip();
     let is_on_device = connection.is_some();
@@ -171,6 +171,25 @@ pub fn mount(
     };
     std::thread::Builder::new().spawn(finish_starting).map_err(failed)?;
     Ok(Mount { directory: directory.to_owned(), device, _loop_device: loop_device, unmounter, serving })
+}
+
+/// Returns the connection to the kernel.
+fn mount_on_device(
+    volume: &Arc<Volume>,
+    name: &str,
+    mount_point: &Path,
+    flags: MountFlags,
+) -> io::Result<(OwnedFd, LoopDevice)> {
+    if !sync_bell::is_kernel_old() && !volume.options.old_syncfs {
+        return block_device::mount(name, mount_point, flags, None);
+    }
+    let (bell, volume) = (&volume.connection.bell, Arc::downgrade(volume));
+    let backing = bell.serve(move || {
+        let answer = OptionFuture::from(volume.upgrade().map(async |volume| volume.answer_bell().await));
+        answer.map(|is_answered| is_answered == Some(true)).boxed()
+    })?;
+    block_device::mount(name, mount_point, flags, Some(backing))
+        .inspect(|(_, device)| bell.attach(&device.file))
 }
 
 impl Mount {

@@ -17,7 +17,9 @@ use crate::caller::syscall::can_trace_everyone;
 use crate::dispatch::replies::{Reply, Xattr};
 use crate::dispatch::tasks::Dispatcher;
 use crate::failure::Failure;
-use crate::kernel::aliases::{HIDDEN_DIRECTORY, echo_root_if_slow, hidden_attributes};
+use crate::kernel::aliases::{
+    HIDDEN_DIRECTORY, UNWRITABLE, echo_root_if_slow, hidden_attributes, unwritable_attributes,
+};
 use crate::kernel::claims::outlast_any_claim;
 use crate::kernel::file_leases::keep_if_mirror;
 use crate::kernel::pages::read_gate::{EVENT_FILE, open_quietly};
@@ -259,6 +261,9 @@ impl Filesystem for Dispatcher {
         if node == HIDDEN_DIRECTORY {
             return reply.send(Ok(hidden_attributes()));
         }
+        if node == UNWRITABLE {
+            return reply.send(Ok(unwritable_attributes()));
+        }
         if let Some(echo) = self.volume.open_directories.echo(&Caller::of(request), file_of(node)) {
             return reply.send(Ok(echo));
         }
@@ -329,6 +334,9 @@ impl Filesystem for Dispatcher {
     // Open files.
 
     fn open(&self, request: &Request, node: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        if node == UNWRITABLE {
+            return reply.opened(EVENT_FILE, FopenFlags::FOPEN_NOFLUSH);
+        }
         let Some(reply) = keep_if_mirror(Caller::of(request).thread, reply) else { return };
         if self.volume.gate.listeners.note_open(Caller::of(request).thread, node) {
             self.volume.gate.exemptions.count_held_read(node).into_iter().for_each(|work| drop(self.runtime.spawn(work)));
@@ -357,6 +365,9 @@ impl Filesystem for Dispatcher {
         &self, request: &Request, node: INodeNo, file: FileHandle, offset: u64, length: u32, _: OpenFlags,
         owner: Option<LockOwner>, reply: ReplyData,
     ) {
+        if node == UNWRITABLE {
+            return reply.data(&[0]);
+        }
         let length = length as usize;
         // Only reads for the page cache have no owner.
         if owner.is_some() {
@@ -379,6 +390,9 @@ impl Filesystem for Dispatcher {
         &self, request: &Request, node: INodeNo, file: FileHandle, offset: u64, bytes: &[u8],
         write_flags: WriteFlags, open_flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
+        if node == UNWRITABLE {
+            return reply.error(Errno::EIO);
+        }
         let (caller, placement) = (Caller::of(request), Placement::Undecided);
         let unbuffered = if self.volume.connection.may_buffer.load(Ordering::Relaxed) { 0 } else { libc::O_DSYNC };
         let syncs = open_flags.0 & libc::O_DSYNC != 0;
@@ -464,6 +478,9 @@ impl Filesystem for Dispatcher {
     }
 
     fn syncfs(&self, request: &Request, node: INodeNo, reply: ReplyEmpty) {
+        if self.volume.options.old_syncfs {
+            return reply.error(Errno::ENOSYS);
+        }
         self.volume.connection.may_buffer.store(true, Ordering::Relaxed);
         self.answer(("syncfs", node, request), reply, async |volume, _| Ok(volume.client.sync_all().await?));
     }

@@ -179,6 +179,7 @@ impl Dispatcher {
         let (offset, is_far, appended) = (write.offset, write.offset_is == Offset::Far, file);
         let target = write.target();
         let conclude = move |outcome: std::result::Result<(), Errno>| {
+            let outcome = outcome.and_then(|()| end.map_or(Ok(()), |_| volume.arm_bell()));
             // A failure is noted with its caller's system call, and a look at that can take a wait.
             let (failure, success) = if outcome.is_err() { (target, None) } else { (None, target) };
             if let Some(target) = success {

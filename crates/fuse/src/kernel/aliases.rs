@@ -31,6 +31,9 @@ pub(crate) const HIDDEN_DIRECTORY: INodeNo = INodeNo(1 << FileId::BITS | ROOT.0)
 /// An empty file in the hidden directory, on which the mount tries the kernel's behaviour.
 pub(crate) const SPECIMEN: INodeNo = INodeNo(2 << FileId::BITS | ROOT.0);
 
+/// A file of one byte in the hidden directory. Every write to it fails: see [`super::sync_errors`].
+pub(crate) const UNWRITABLE: INodeNo = INodeNo(3 << FileId::BITS | ROOT.0);
+
 /// How long a walk to an alias waits for the metadata service.
 const ROOT_MODE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -100,6 +103,9 @@ impl Files {
     /// The kernel is made to drop the reply's attributes, so they need not be true.
     fn look_up_alias(&self, name: &OsStr) -> Option<Found> {
         let node = INodeNo(name.to_str()?.parse().ok()?);
+        if node == UNWRITABLE {
+            return Some(Found { node, attributes: unwritable_attributes() });
+        }
         if node != SPECIMEN {
             self.connection
                 .notifier
@@ -129,6 +135,10 @@ pub(crate) async fn echo_root_if_slow(
         }
     }
     std::future::pending().await
+}
+
+pub(crate) fn unwritable_attributes() -> Attributes {
+    Attributes { kind: Kind::File, mode: 0o600, size: 1, ..hidden_attributes() }
 }
 
 /// The hidden directory's.

@@ -2,6 +2,7 @@
 //!
 //! For a plain FUSE mount the kernel answers those calls by itself, and so confirms writes that are only in a buffer.
 //! From Linux 6.18 on, it passes them on if the mount has a block device. This one is an empty loop device, which nothing ever reads.
+//! On older kernels it is backed by the [bell](super::sync_bell).
 
 use std::ffi::{CString, c_int};
 use std::fs::{self, File};
@@ -9,7 +10,7 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::mount::MountFlags;
@@ -37,18 +38,24 @@ const _: () = assert!(size_of::<LoopConfig>() == 304);
 /// Its number is not given to another mount for as long as this is kept.
 pub(crate) struct LoopDevice {
     pub path: String,
-    _open: File,
+    pub file: Arc<File>,
 }
 
 /// Returns the connection to the kernel. That takes root, and the right to make a loop device. `directory` must be absolute.
-pub(crate) fn mount(source: &str, directory: &Path, flags: MountFlags) -> io::Result<(OwnedFd, LoopDevice)> {
+pub(crate) fn mount(
+    source: &str,
+    directory: &Path,
+    flags: MountFlags,
+    backing: Option<File>,
+) -> io::Result<(OwnedFd, LoopDevice)> {
     // The last holder of such a mount waits for this process to answer. That would be this process itself, for ever, if
     // it were killed as the last in its mount namespace. Held by a descriptor, the namespace ends after the connection.
     static NAMESPACE: OnceLock<File> = OnceLock::new();
     let namespace = File::open("/proc/self/ns/mnt")?;
     NAMESPACE.get_or_init(|| namespace);
 
-    let device = empty_device()?;
+    let nothing = || memfd_create("stripeline", MemfdFlags::CLOEXEC).map(File::from);
+    let device = loop_device(&backing.map_or_else(nothing, Ok)?)?;
     let connection = File::options().read(true).write(true).open("/dev/fuse")?;
     let options = format!(
         "fd={},rootmode=40000,user_id=0,group_id=0,default_permissions,allow_other",
@@ -85,12 +92,11 @@ fn under_name(device: &str, name: &str, work: impl FnOnce() -> io::Result<()> + 
 
 /// The device is freed once it is neither open nor mounted.
 #[allow(unsafe_code, reason = "no library of ours wraps these calls")]
-fn empty_device() -> io::Result<LoopDevice> {
+fn loop_device(backing: &File) -> io::Result<LoopDevice> {
     let check = |result: c_int| if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result) };
-    let (control, nothing) =
-        (File::open("/dev/loop-control")?, memfd_create("stripeline", MemfdFlags::CLOEXEC)?);
+    let control = File::open("/dev/loop-control")?;
     let config = LoopConfig {
-        backing_file: nothing.as_raw_fd(),
+        backing_file: backing.as_raw_fd(),
         before_flags: [0; 14],
         flags: LO_FLAGS_AUTOCLEAR,
         after_flags: [0; 30],
@@ -106,7 +112,7 @@ fn empty_device() -> io::Result<LoopDevice> {
         });
         match configured {
             Err(error) if matches!(error.raw_os_error(), Some(libc::EBUSY | libc::ENXIO)) => {}
-            configured => return configured.map(|_open| LoopDevice { path, _open }),
+            configured => return configured.map(|file| LoopDevice { path, file: Arc::new(file) }),
         }
     }
     Err(io::ErrorKind::ResourceBusy.into())

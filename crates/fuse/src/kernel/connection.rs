@@ -19,6 +19,7 @@ use crate::kernel::dentry::flock_guards::GuardThread;
 use crate::kernel::notices::{NO_PAGES, Notices, untold};
 use crate::kernel::readers::Readers;
 use crate::kernel::root::{Alias, Root};
+use crate::kernel::sync_bell::Bell;
 use crate::limits::page_limit::least_full_request;
 use crate::nodes::file_of;
 
@@ -39,6 +40,8 @@ pub(crate) struct Connection {
     pub guards: Arc<GuardThread>,
     /// False until a `syncfs` has arrived, because the kernel may let that succeed without the buffers.
     pub may_buffer: AtomicBool,
+    /// How `syncfs` arrives on old kernels.
+    pub bell: Arc<Bell>,
     /// Whether the kernel may answer by itself under a lease, which it may not if the machine can be suspended.
     pub may_use_leases: bool,
     /// Whether this kernel lets the mount raise a size. Unset until that has been tried.

@@ -23,4 +23,6 @@ pub(crate) mod root;
 pub(crate) mod size;
 pub(crate) mod split_writes;
 pub(crate) mod support;
+pub(crate) mod sync_bell;
+pub(crate) mod sync_errors;
 pub(crate) mod write;

@@ -62,7 +62,12 @@ impl Root {
         })
     }
 
-    /// The same for a job that takes the kernel's locks by pretending to write, which a read-only mount point would refuse.
+    /// The same, but only through the mount point.
+    pub(crate) fn open_mount_point(&self) -> io::Result<OwnedFd> {
+        self.0.get().ok_or(rustix::io::Errno::AGAIN)?.open_mount_point()
+    }
+
+    /// As [`Self::open`], for a job that takes the kernel's locks by pretending to write, which a read-only mount point would refuse.
     pub(crate) fn open_writable(&self) -> io::Result<OwnedFd> {
         let read_only = self.0.get().filter(|place| place.is_read_only);
         read_only.and_then(|place| place.superblock.mount().ok()).map_or_else(|| self.open(), Ok)

@@ -27,9 +27,10 @@ pub(crate) fn check_system_calls() -> Result<(), Error> {
 }
 
 impl Connection {
-    /// Calls `syncfs` on the mount, which allows buffering if the request arrives. This waits for the cluster.
+    /// Calls `syncfs` on the mount, which allows buffering if it arrives, as a request or through the [bell](super::sync_bell).
+    /// This waits for the cluster.
     ///
-    /// Before Linux 6.18, and for a mount with no block device, the kernel reports success without asking.
+    /// For a mount with no block device, the kernel reports success without asking.
     pub(crate) fn try_syncfs(&self) {
         let root = self.root.clone();
         let sync = move || loop {
@@ -38,13 +39,15 @@ impl Connection {
                 top => return io::Result::Ok(rustix::fs::syncfs(top?)?),
             }
         };
-        if let Err(error) = run_apart(sync) {
-            tracing::debug!("cannot try syncfs: {error}");
+        // The first call has waited for the cluster, so the second is too brief to take periodic write-back for its own.
+        match run_apart(sync.clone()).and_then(|()| self.bell.holds_up(|| run_apart(sync))) {
+            Ok(has_rung) => _ = self.may_buffer.fetch_or(has_rung, Ordering::Relaxed),
+            Err(error) => tracing::debug!("cannot try syncfs: {error}"),
         }
         if !self.may_buffer.load(Ordering::Relaxed) {
             tracing::warn!(
-                "no write will be buffered, because `sync` and `syncfs` do not reach this mount; that takes Linux 6.18, \
-                 root and a loop device, or give --ignore-syncfs"
+                "no write will be buffered, because `sync` and `syncfs` do not reach this mount; that takes root \
+                 and a loop device, or give --ignore-syncfs"
             );
         }
     }

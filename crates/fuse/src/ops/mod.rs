@@ -14,5 +14,6 @@ pub(crate) mod open;
 pub(crate) mod permissions;
 pub(crate) mod recalls;
 pub(crate) mod seeks;
+mod syncs;
 pub(crate) mod write_admission;
 pub(crate) mod xattrs;

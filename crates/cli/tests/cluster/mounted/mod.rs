@@ -25,6 +25,7 @@ mod mappings;
 mod migration;
 mod odd_mounts;
 mod old_kernel;
+mod old_syncs;
 mod own_mount;
 mod permissions;
 mod posix;

@@ -243,6 +243,11 @@ pub fn wait_until_in_or_at_gate(call: i64, thread: u32) {
     wait_until_asleep(call, thread, &["request_wait_answer", "fuse", "fanotify"]);
 }
 
+/// The same for a call that waits for a page to be written back.
+pub fn wait_until_in_write_back(call: i64, thread: u32) {
+    wait_until_asleep(call, thread, &["folio_wait", "wait_on_page"]);
+}
+
 fn wait_until_asleep(call: i64, thread: u32, places: &[&str]) {
     let is_in_call = || {
         let [doing, place] = ["syscall", "wchan"]
