@@ -57,6 +57,7 @@ pub use state::Usage;
 pub use tables::{FIRST_PRIVATE_TABLE, Table, Tables, Value};
 pub use wal::batch::Blob;
 pub use wal::ids::Lsn;
+pub use wal::payload::Payload;
 
 /// A handle on an open engine. Dropping the last one without [`Engine::close`] is like a crash.
 #[derive(Clone)]

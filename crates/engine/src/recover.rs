@@ -109,7 +109,7 @@ fn load(
         set_rest_aside(directory, &segments, end.next)?;
     }
     let shared =
-        Shared::new(host.clone(), options.clone(), identity, directory.clone(), segments, state, writer);
+        Shared::new(host.clone(), options.clone(), identity, directory.clone(), segments, state, writer)?;
     resume(&shared, end)?;
     crate::anchoring::begin(&shared);
     Ok(shared)

@@ -150,6 +150,8 @@ pub(crate) struct Shared {
     pub identity: Identity,
     pub directory: Arc<Directory>,
     pub segments: Segments,
+    /// What the disk needs of the parts of a write. See [`host::DiskFile::alignment`].
+    pub alignment: usize,
     pub state: Mutex<State>,
     /// Held while the index changes. Taken before `state`.
     pub indexing: Mutex<IndexWriter>,
@@ -182,8 +184,9 @@ impl Shared {
         segments: Segments,
         state: State,
         index: IndexWriter,
-    ) -> Self {
-        Self {
+    ) -> Result<Self> {
+        Ok(Self {
+            alignment: segments.reader(state.head().next.segment)?.alignment(),
             host,
             options,
             identity,
@@ -202,7 +205,7 @@ impl Shared {
             commit_due: Signal::default(),
             checkpoint_due: Signal::default(),
             sweep_due: Signal::default(),
-        }
+        })
     }
 
     pub(crate) fn committed(&self) -> Boundary {

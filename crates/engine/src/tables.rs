@@ -6,7 +6,6 @@ use std::cell::RefCell;
 use std::marker::PhantomData;
 use std::ops::{Bound, RangeBounds};
 
-use bytes::Bytes;
 use parking_lot::MutexGuard;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -20,6 +19,7 @@ use crate::space::headroom::Growth;
 use crate::state::{Shared, State};
 use crate::wal::batch::{Blob, Change};
 use crate::wal::ids::Lsn;
+use crate::wal::payload::Payload;
 use crate::wal::segments::Position;
 
 /// Tables from this number on are the engine's own.
@@ -210,17 +210,17 @@ impl<'a> Tables<'a> {
     }
 
     /// Stores bytes until they are freed. [`Error::Full`] leaves room for table changes.
-    pub fn append_blob(&mut self, bytes: Bytes) -> Result<Blob> {
-        self.append_blob_within(bytes, |shared, state| shared.usage(state).free)
+    pub fn append_blob(&mut self, bytes: impl Into<Payload>) -> Result<Blob> {
+        self.append_blob_within(bytes.into(), |shared, state| shared.usage(state).free)
     }
 
     /// Like [`Self::append_blob`], but may use half of the reserve. It is for the few bytes that must be stored before
     /// others can be deleted.
-    pub fn append_urgent_blob(&mut self, bytes: Bytes) -> Result<Blob> {
-        self.append_blob_within(bytes, Shared::room_for_urgent_blobs)
+    pub fn append_urgent_blob(&mut self, bytes: impl Into<Payload>) -> Result<Blob> {
+        self.append_blob_within(bytes.into(), Shared::room_for_urgent_blobs)
     }
 
-    fn append_blob_within(&mut self, bytes: Bytes, room: impl Fn(&Shared, &State) -> u64) -> Result<Blob> {
+    fn append_blob_within(&mut self, bytes: Payload, room: impl Fn(&Shared, &State) -> u64) -> Result<Blob> {
         self.shared.directory.check()?;
         if bytes.is_empty() {
             return Ok(Blob { at: Position::default(), len: 0 });
@@ -232,7 +232,7 @@ impl<'a> Tables<'a> {
                 return Err(Error::Full);
             }
         }
-        let blob = self.state.filling.push_blob(bytes);
+        let blob = self.state.filling.push_blob(bytes, self.shared.alignment);
         self.put(BLOBS, &blob.at, &blob.len);
         Ok(blob)
     }

@@ -1,6 +1,6 @@
 //! A directory of files. Every call that returns no future may block: make it through [`crate::Host::unblock`].
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,6 +9,8 @@ use futures::future::{BoxFuture, ready};
 
 /// The alignment that [`Access::Direct`] needs, and the unit in which space is freed.
 pub const BLOCK: usize = 4096;
+/// The smallest unit that a disk transfers.
+pub const SECTOR: usize = 512;
 
 /// Whether a file's bytes pass through the kernel's cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +74,11 @@ pub trait DiskFile: Send + Sync {
     }
     /// Writes all of `bytes`.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Writes all of `parts`, one after another, from where they lie. With [`Access::Direct`], the offset and the whole length
+    /// must be multiples of [`BLOCK`], but each part's address and length need only be multiples of [`Self::alignment`].
+    fn write_gathered(&self, offset: u64, parts: &[IoSlice<'_>]) -> io::Result<()>;
+    /// A power of two from [`SECTOR`] to [`BLOCK`].
+    fn alignment(&self) -> usize;
     /// Makes the contents and the length durable. A failure is final: what was lost cannot be known.
     fn sync(&self) -> io::Result<()>;
     /// The length in bytes.

@@ -7,6 +7,7 @@ mod budget;
 mod disk;
 mod elastic;
 pub mod expendable;
+mod gathered;
 mod hypervisor;
 mod real;
 mod resolver;
@@ -26,7 +27,7 @@ use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use budget::{Budget, Charge};
-pub use disk::{Access, BLOCK, Disk, DiskFile, Space};
+pub use disk::{Access, BLOCK, Disk, DiskFile, SECTOR, Space};
 pub use hypervisor::may_be_frozen;
 pub use runner::start_runner;
 pub use stopwatch::Stopwatch;

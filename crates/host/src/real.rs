@@ -1,7 +1,7 @@
 //! The computer that this process runs on.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, IoSlice};
 use std::net::SocketAddr;
 use std::ops::{ControlFlow, Range};
 use std::os::fd::AsFd;
@@ -417,6 +417,14 @@ impl DiskFile for OpenFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.file.write_all_at(bytes, offset)
+    }
+
+    fn write_gathered(&self, offset: u64, parts: &[IoSlice<'_>]) -> io::Result<()> {
+        crate::gathered::write_all(&self.file, offset, parts)
+    }
+
+    fn alignment(&self) -> usize {
+        if self.direct { crate::gathered::direct_alignment(&self.file) } else { crate::SECTOR }
     }
 
     fn sync(&self) -> io::Result<()> {

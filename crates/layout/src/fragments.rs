@@ -48,6 +48,12 @@ impl Stripe {
         blocks.zip(sealed.chunks(SEALED_BLOCK)).try_for_each(|(block, bytes)| seal.verify(block, bytes))
     }
 
+    /// Checks a seat's whole fragment, and returns its CRC-32C, which takes no second pass over the bytes.
+    pub fn verify_and_sum(&self, seat: Seat, sealed: &[u8]) -> Result<u32, Corrupt> {
+        self.verify(seat, self.all_blocks(seat), sealed)?;
+        Ok(Seal { salt: self.salt, seat }.crc_if_sound(sealed.len()))
+    }
+
     /// Copies whatever these verified blocks of a seat hold of `wanted`, a range of the chunk, to its
     /// place in `out`, which starts at `wanted.start`. The rest of `out` is left alone.
     pub fn scatter(&self, seat: Seat, blocks: Range<u32>, sealed: &[u8], wanted: Range<u32>, out: &mut [u8]) {

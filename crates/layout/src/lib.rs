@@ -9,6 +9,7 @@
 
 mod chunks;
 mod code;
+pub mod crc;
 mod erasure;
 mod fingerprint;
 mod fragments;

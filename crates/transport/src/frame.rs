@@ -94,10 +94,15 @@ impl Prefix {
         (SEGMENT.min(end - offset), protection)
     }
 
-    /// Turns what followed this prefix into the message.
-    pub(crate) fn open_body(&self, mut bytes: Vec<u8>, cipher: &mut Cipher) -> io::Result<Message> {
-        assert_eq!(bytes.len(), self.body_and_tags(), "every segment has its tag");
-        let (body, tags) = bytes.split_at_mut(self.body());
+    /// Turns what followed this prefix, which lies in `bytes` from `start` on, into the message.
+    pub(crate) fn open_body(
+        &self,
+        mut bytes: Vec<u8>,
+        start: usize,
+        cipher: &mut Cipher,
+    ) -> io::Result<Message> {
+        assert_eq!(bytes.len() - start, self.body_and_tags(), "every segment has its tag");
+        let (body, tags) = bytes[start..].split_at_mut(self.body());
         let mut offset = 0;
         for tag in tags.chunks(TAG) {
             let (length, protection) = self.segment_at(offset, cipher.bulk);
@@ -105,8 +110,9 @@ impl Prefix {
             offset += length;
         }
         assert_eq!(offset, self.body(), "every byte was checked");
-        bytes.truncate(self.body());
+        bytes.truncate(start + self.body());
         let mut head = Bytes::from(bytes);
+        head.advance(start);
         let bulk = if self.bulk == 0 { Vec::new() } else { vec![head.split_off(self.head)] };
         Ok(Message { head, bulk })
     }

@@ -5,6 +5,8 @@
 //! the next prefix: a stream of large frames takes one read each. A body is allocated only once the
 //! owner has accepted its prefix, and the read-ahead is given up whenever the socket runs dry.
 //! The thread keeps it for its next connection, so that all of them read into the same cached memory.
+//!
+//! A long bulk is received onto a block of memory, so that a storage server can write it to its disk from there.
 
 use std::cell::Cell;
 use std::io;
@@ -12,6 +14,7 @@ use std::pin::pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::BufMut;
+use host::BLOCK;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::Message;
@@ -22,6 +25,8 @@ const READ_AHEAD: usize = 32 << 10;
 const SPARE: usize = 256;
 /// Up to this length, copying a body from the read-ahead is cheaper than a read of its own.
 const SMALL: usize = READ_AHEAD / 2;
+/// A bulk of this length or more is aligned. The log copies shorter ones in any case.
+const ALIGNED_BULK_MIN: usize = 32 << 10;
 
 thread_local! {
     /// An empty read-ahead buffer that no connection is using.
@@ -42,7 +47,23 @@ pub(crate) struct Inbox {
 
 struct Body {
     prefix: Prefix,
+    /// Padding up to `start`, and then what has arrived.
     bytes: Vec<u8>,
+    start: usize,
+}
+
+impl Body {
+    fn new(prefix: Prefix, spare: usize) -> Self {
+        let alignment = if prefix.bulk >= ALIGNED_BULK_MIN { BLOCK } else { 1 };
+        let mut bytes = Vec::<u8>::with_capacity(alignment - 1 + prefix.body_and_tags() + spare);
+        let start = (bytes.as_ptr().addr() + prefix.head).wrapping_neg() % alignment;
+        bytes.resize(start, 0);
+        Self { prefix, bytes, start }
+    }
+
+    fn end(&self) -> usize {
+        self.start + self.prefix.body_and_tags()
+    }
 }
 
 impl Inbox {
@@ -75,29 +96,32 @@ impl Inbox {
         self.offered = None;
         self.expects_small = prefix.body_and_tags() <= SMALL;
         let spare = if self.expects_small { 0 } else { SPARE };
-        self.arriving = Some(Body { prefix, bytes: Vec::with_capacity(prefix.body_and_tags() + spare) });
+        self.arriving = Some(Body::new(prefix, spare));
     }
 
     /// The frame that was accepted, once it is whole.
     pub(crate) fn take(&mut self) -> io::Result<Option<(CallId, Message)>> {
-        if let Some(Body { prefix, bytes }) = &mut self.arriving {
+        if let Some(body) = &mut self.arriving {
             let ahead = &self.ahead[self.taken..];
-            let wanted = ahead.len().min(prefix.body_and_tags() - bytes.len());
-            bytes.extend_from_slice(&ahead[..wanted]);
+            let wanted = ahead.len().min(body.end() - body.bytes.len());
+            body.bytes.extend_from_slice(&ahead[..wanted]);
             self.taken += wanted;
         }
-        let whole = self.arriving.take_if(|body| body.bytes.len() == body.prefix.body_and_tags());
-        let Some(Body { prefix, bytes }) = whole else { return Ok(None) };
-        Ok(Some((prefix.call, prefix.open_body(bytes, &mut self.cipher)?)))
+        let whole = self.arriving.take_if(|body| body.bytes.len() == body.end());
+        let Some(Body { prefix, bytes, start }) = whole else { return Ok(None) };
+        Ok(Some((prefix.call, prefix.open_body(bytes, start, &mut self.cipher)?)))
     }
 
     /// Reads once, and says how much. Call it only when nothing is offered and nothing can be taken.
     pub(crate) fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
         self.ahead.drain(..std::mem::take(&mut self.taken));
         let read = match &mut self.arriving {
-            Some(Body { prefix, bytes }) if !self.expects_small => {
-                let read = pin!(self.reader.read_buf(bytes)).poll(context);
-                self.ahead.extend(bytes.drain(prefix.body_and_tags().min(bytes.len())..));
+            Some(body) if !self.expects_small => {
+                // What is left of the padding is not used, or a simulation would depend on addresses.
+                let (end, bytes) = (body.end(), &mut body.bytes);
+                let wanted = end + SPARE - bytes.len();
+                let read = pin!(self.reader.read_buf(&mut bytes.limit(wanted))).poll(context);
+                self.ahead.extend(bytes.drain(end.min(bytes.len())..));
                 read
             }
             _ => {

@@ -287,6 +287,25 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_long_bulk_arrives_on_a_block_of_memory_whatever_its_head() {
+        let (mut wire, context) =
+            (Wire::new(1 << 20, Protection::Encrypted), &mut Context::from_waker(Waker::noop()));
+        for head in [0, 1, 300, 4097] {
+            let sent = Message { head: vec![1; head].into(), bulk: vec![vec![2; 65_600].into()] };
+            wire.outbox.push(CallId(1), sent.clone());
+            assert!(wire.outbox.poll_write(context).is_ready());
+            let received = loop {
+                assert!(wire.inbox.poll_read(context).is_ready());
+                wire.inbox.offered().unwrap().into_iter().for_each(|prefix| wire.inbox.accept(prefix));
+                if let Some((_, message)) = wire.inbox.take().unwrap() {
+                    break message;
+                }
+            };
+            assert!(received == sent && received.bulk[0].as_ptr().addr().is_multiple_of(host::BLOCK));
+        }
+    }
+
     /// The wires take turns, so they also hand the thread's buffers to one another in the middle of frames.
     #[test]
     fn frames_arrive_whole_at_whichever_byte_the_socket_fills() {

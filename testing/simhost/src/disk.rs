@@ -86,6 +86,13 @@ struct OpenFile {
 }
 
 impl OpenFile {
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let is_ordered = self.stores_data_before_length();
+        let mut drive = self.process.change_disk()?;
+        drive.file(self.inode).is_ordered = is_ordered;
+        drive.write(self.inode, offset, bytes)
+    }
+
     fn assert_aligned(&self, offset: u64, buffer: &[u8]) {
         let aligned = (offset as usize | buffer.len() | buffer.as_ptr().addr()).is_multiple_of(BLOCK);
         assert!(self.access == Access::Cached || buffer.is_empty() || aligned, "direct I/O is not aligned");
@@ -100,10 +107,20 @@ impl DiskFile for OpenFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.assert_aligned(offset, bytes);
-        let is_ordered = self.stores_data_before_length();
-        let mut drive = self.process.change_disk()?;
-        drive.file(self.inode).is_ordered = is_ordered;
-        drive.write(self.inode, offset, bytes)
+        self.write(offset, bytes)
+    }
+
+    /// The parts are joined, so a power cut tears them as it does any other write.
+    fn write_gathered(&self, offset: u64, parts: &[io::IoSlice<'_>]) -> io::Result<()> {
+        let bytes = Vec::from_iter(parts.iter().map(|part| &**part)).concat();
+        let is_aligned = (offset as usize | bytes.len()).is_multiple_of(BLOCK)
+            && parts.iter().all(|part| (part.as_ptr().addr() | part.len()).is_multiple_of(self.alignment()));
+        assert!(self.access == Access::Cached || is_aligned, "direct I/O is not aligned");
+        self.write(offset, &bytes)
+    }
+
+    fn alignment(&self) -> usize {
+        host::SECTOR
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -4,7 +4,7 @@
 //! [`HUNG_AFTER`]. Time spent queueing for a thread does not count, so load alone cannot make a disk look hung,
 //! however long the backlog. An idle engine makes no calls, so its owner runs a probe that makes a few.
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -147,6 +147,14 @@ impl DiskFile for Timed<dyn DiskFile> {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.watchdog.time("write", || self.inner.write_at(offset, bytes))
+    }
+
+    fn write_gathered(&self, offset: u64, parts: &[IoSlice<'_>]) -> io::Result<()> {
+        self.watchdog.time("write", || self.inner.write_gathered(offset, parts))
+    }
+
+    fn alignment(&self) -> usize {
+        self.watchdog.time("stat", || self.inner.alignment())
     }
 
     fn sync(&self) -> io::Result<()> {

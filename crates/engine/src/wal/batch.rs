@@ -13,28 +13,31 @@
 //! So the copy costs one more block of writing, but only its own length in space. A batch with blobs is followed by
 //! a block of their `parity`, which the next batch overwrites.
 //!
+//! A long blob begins on a sector of the disk, after a gap of zeros, so that it can be written from the memory in which it
+//! arrived. A reader needs no rule for that: a blob's address is in its row, and the gaps are summed with the blobs.
+//!
 //! A batch's second block always begins with its header too, in a gap between the blobs if need be. So if one block is
 //! spoilt, the other either says where the batch ends or shows that it is [torn](super::stamps).
 
+use std::io::IoSlice;
 use std::ops::Range;
 
-use bytes::Bytes;
-use crc_fast::{CrcAlgorithm, Digest};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::blocks::{BLOCK_BYTES, block_ceiling, block_floor};
 use crate::key::Key;
 use crate::wal::buffer::BatchBuffer;
 use crate::wal::ids::{Boundary, Identity, Lsn, checksum};
-use crate::wal::parity::{Displaced, Parity};
+use crate::wal::parity::Displaced;
+use crate::wal::payload::{BlobSums, Payload};
 use crate::wal::segments::{Position, SegmentId};
 use crate::wal::stamps::{self, SECTOR};
 
 pub(crate) const HEADER_BYTES: u64 = 73 + size_of::<Displaced>() as u64;
 /// Room for the changes of about eight fragments, so that most batches allocate it once.
 const CHANGE_BYTES_EXPECTED: usize = 8 << 10;
-/// A blob is summed and copied in pieces that stay in the processor's cache meanwhile.
-const RENDER_PIECE: usize = 128 << 10;
+/// A blob is aligned if it is at least this many times as long as the alignment, which bounds the share of the log in gaps.
+const ALIGNED_FROM: usize = 64;
 
 /// The address of some bytes in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -227,8 +230,8 @@ impl Header {
 /// A batch in memory.
 pub(crate) struct Batch {
     pub outline: Outline,
-    /// By their offsets. They are copied only once, by [`Self::render`], which runs under no lock.
-    blobs: Vec<(u64, Bytes)>,
+    /// By their offsets. Nothing reads them before [`Self::render`], which runs under no lock.
+    blobs: Vec<(u64, Payload)>,
     changes: Vec<u8>,
 }
 
@@ -246,8 +249,13 @@ impl Batch {
         self.changes.is_empty()
     }
 
-    pub(crate) fn push_blob(&mut self, bytes: Bytes) -> Blob {
+    /// `alignment` is the disk's: see [`host::DiskFile::alignment`].
+    pub(crate) fn push_blob(&mut self, bytes: Payload, alignment: usize) -> Blob {
         self.outline.make_room(bytes.len() as u64);
+        if bytes.len() >= ALIGNED_FROM * alignment {
+            let blobs = self.outline.blobs();
+            self.outline.blob_bytes = blobs.end.next_multiple_of(alignment as u64) - blobs.start;
+        }
         let blob = Blob { at: self.outline.segment().at(self.outline.blobs().end), len: bytes.len() as u64 };
         self.blobs.push((blob.at.offset, bytes));
         self.outline.blob_bytes += blob.len;
@@ -262,44 +270,75 @@ impl Batch {
     }
 
     /// Lays out the batch's whole blocks, as they go to disk. `lead` is what its first block holds before it.
+    ///
+    /// The whole sectors of a blob that is aligned, both in the log and in memory, stay where they are. All the rest is
+    /// packed into `buffer`, with those stretches left out. What reaches the disk is the same either way.
     pub(crate) fn render<'a>(
-        &self,
-        identity: Identity,
-        indexed: Lsn,
+        &'a self,
+        (identity, indexed): (Identity, Lsn),
         lead: &[u8],
+        alignment: usize,
         buffer: &'a mut BatchBuffer,
-    ) -> &'a [u8] {
+    ) -> Rendered<'a> {
         let (outline, changes) = (self.outline, &self.changes[..]);
-        let within = |range: Range<u64>| outline.in_buffer(range.start)..outline.in_buffer(range.end);
-        let bytes = buffer.get(outline.in_buffer(outline.parity().end));
-        let (mut sum, mut parity) = (Digest::new(CrcAlgorithm::Crc32Iscsi), Parity::default());
-        let mut done = outline.blobs().start;
-        for (offset, blob) in self.blobs.iter().chain([&(outline.blobs().end, Bytes::new())]) {
-            let gap = &mut bytes[within(done..*offset)];
-            gap.fill(0);
-            sum.update(gap);
-            done = *offset;
-            for piece in blob.chunks(RENDER_PIECE) {
-                sum.update(piece);
-                parity.add(done, piece);
-                bytes[outline.in_buffer(done)..][..piece.len()].copy_from_slice(piece);
-                done += piece.len() as u64;
+        let in_place = |(offset, blob): &(u64, Payload)| {
+            let is_aligned = (*offset as usize | blob.as_ptr().addr()).is_multiple_of(alignment);
+            if is_aligned && blob.len() >= ALIGNED_FROM * alignment {
+                blob.len() - blob.len() % alignment
+            } else {
+                0
             }
-        }
-        let (blob_sum, change_sum) = (sum.finalize() as u32, checksum(changes));
-        let header = Header { outline, indexed, blob_sum, change_sum, displaced: parity.under_stamps() }
-            .encode(identity);
+        };
+        let left_out = self.blobs.iter().map(in_place).sum::<usize>();
+        let bytes = buffer.get(outline.in_buffer(outline.parity().end) - left_out);
 
+        // `cuts` has each stretch that is left out, with the place in the buffer at which it belongs.
+        let (mut sums, mut cuts) = (BlobSums::starting_at(outline.blobs().start), Vec::new());
+        let mut packed = outline.in_buffer(outline.blobs().start);
+        for entry @ (offset, blob) in &self.blobs {
+            packed += sums.add_gap_until(*offset, &mut bytes[packed..]);
+            sums.add(blob);
+            let (stretch, rest) = blob.split_at(in_place(entry));
+            cuts.extend((!stretch.is_empty()).then_some((packed, stretch)));
+            bytes[packed..][..rest.len()].copy_from_slice(rest);
+            packed += rest.len();
+        }
+        sums.add_gap_until(outline.blobs().end, &mut bytes[packed..]);
+        let (blob_sum, parity) = sums.finish();
+        let (change_sum, displaced) = (checksum(changes), parity.under_stamps());
+        let header = Header { outline, indexed, blob_sum, change_sum, displaced }.encode(identity);
+
+        // A long blob never begins before the second header, so nothing is left out before that.
         assert_eq!(lead.len(), outline.in_buffer(outline.start.next.offset));
         fill(&mut bytes[..outline.in_buffer(outline.blobs().start)], &[lead, &header]);
-        bytes[within(outline.second_header())].copy_from_slice(&header);
-        fill(&mut bytes[within(outline.changes().start..outline.copy_offset())], &[changes]);
-        fill(&mut bytes[within(outline.copy_offset()..outline.parity().start)], &[&header, changes]);
-        bytes[within(outline.parity())].copy_from_slice(&parity.0[..within(outline.parity()).len()]);
+        bytes[outline.in_buffer(outline.second_header().start)..][..header.len()].copy_from_slice(&header);
+
+        let place = |offset| outline.in_buffer(offset) - left_out;
+        fill(&mut bytes[place(outline.changes().start)..place(outline.copy_offset())], &[changes]);
+        fill(&mut bytes[place(outline.copy_offset())..place(outline.parity().start)], &[&header, changes]);
+        let parity_block = &mut bytes[place(outline.parity().start)..];
+        parity_block.copy_from_slice(&parity.0[..parity_block.len()]);
         let end = outline.segment().at(outline.end_offset());
-        stamps::apply(&mut bytes[outline.in_buffer(end.offset)..], identity, end, outline.end().lsn);
-        bytes
+        stamps::apply(&mut bytes[place(end.offset)..], identity, end, outline.end().lsn);
+
+        let (mut parts, mut listed) = (Vec::with_capacity(2 * cuts.len() + 1), 0);
+        for (cut, stretch) in cuts {
+            parts.extend(
+                [&bytes[listed..cut], stretch].into_iter().filter(|it| !it.is_empty()).map(IoSlice::new),
+            );
+            listed = cut;
+        }
+        parts.push(IoSlice::new(&bytes[listed..]));
+        let lead_bytes = (outline.end().next.offset % BLOCK_BYTES) as usize;
+        Rendered { parts, next_lead: &bytes[place(block_floor(end.offset))..][..lead_bytes] }
     }
+}
+
+/// A batch that is ready for the disk.
+pub(crate) struct Rendered<'a> {
+    pub parts: Vec<IoSlice<'a>>,
+    /// What the next batch's first block holds before that batch.
+    pub next_lead: &'a [u8],
 }
 
 /// Writes `parts` one after another, and then zeros.
@@ -324,5 +363,55 @@ pub(crate) fn take_change<'a>(input: &mut &'a [u8]) -> Option<Change<'a>> {
     match value_length.checked_sub(1) {
         Some(length) => Some((key, Some(input.split_off(..length as usize)?))),
         None => Some((key, None)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use host::BLOCK;
+
+    use super::*;
+    use crate::disk::aligned::AlignedBuffer;
+
+    const LENGTHS: [usize; 7] = [100, 65_600, 262_400, 5000, 256 << 10, 256 << 10, 300_001];
+
+    /// The bytes for the disk, the next lead, and how many bytes were not copied. The blobs begin `skew` bytes into a block
+    /// of memory.
+    fn render(alignment: usize, skew: usize, payload: fn(Bytes) -> Payload) -> (Vec<u8>, Vec<u8>, usize) {
+        let mut batch = Batch::after(Boundary { next: SegmentId(1).at(1536), ..Boundary::default() });
+        for length in LENGTHS {
+            let mut memory = AlignedBuffer::default();
+            let bytes = &mut memory.get(skew + length)[skew..];
+            bytes.iter_mut().enumerate().for_each(|(at, byte)| *byte = ((at + length) % 251) as u8);
+            batch.push_blob(payload(memory.into_bytes().slice(skew..skew + length)), alignment);
+            batch.push_change((b"key", Some(b"value")));
+        }
+        let mut buffer = BatchBuffer::default();
+        buffer.get(4 << 20).fill(0xee);
+        let Rendered { parts, next_lead } =
+            batch.render((Identity(7), Lsn(0)), &[9; 1536], alignment, &mut buffer);
+        assert!(parts.iter().all(|part| (part.as_ptr().addr() | part.len()).is_multiple_of(alignment)));
+
+        let bytes = Vec::from_iter(parts.iter().map(|part| &**part)).concat();
+        assert!(batch.blobs.iter().all(|(offset, blob)| bytes[*offset as usize..].starts_with(blob)));
+        let is_blob = |part: &&IoSlice| batch.blobs.iter().any(|(_, blob)| blob.as_ptr() == part.as_ptr());
+        (bytes, next_lead.to_vec(), parts.iter().filter(is_blob).map(|part| part.len()).sum())
+    }
+
+    #[test]
+    fn long_blobs_are_not_copied_or_summed_again_and_the_disk_gets_the_same_bytes() {
+        let summed = |bytes: Bytes| Payload::summed(bytes.clone(), checksum(&bytes));
+        for (alignment, expected) in
+            [(SECTOR, 65_536 + 3 * 262_144 + 299_520), (BLOCK, 3 * 262_144 + 299_008)]
+        {
+            let (copied, lead, in_place) = render(alignment, 1, Payload::from);
+            assert_eq!(in_place, 0);
+            for payload in [Payload::from, summed] {
+                let gathered = render(alignment, 0, payload);
+                assert_eq!(gathered.2, expected);
+                assert!(gathered.0 == copied && gathered.1 == lead, "with sectors of {alignment}");
+            }
+        }
     }
 }

@@ -14,11 +14,11 @@ use host::{BLOCK, DiskFile};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::disk::aligned::AlignedBuffer;
-use crate::disk::blocks::{BLOCK_BYTES, block_floor, read_or_zeros};
+use crate::disk::blocks::{block_floor, read_or_zeros};
 use crate::error::{Error, Result};
 use crate::signal::Urgency;
 use crate::state::Shared;
-use crate::wal::batch::{Batch, Header, fill};
+use crate::wal::batch::{Batch, Header, Rendered, fill};
 use crate::wal::buffer::BatchBuffer;
 use crate::wal::coalescing::Coalescing;
 use crate::wal::ids::Lsn;
@@ -203,8 +203,10 @@ impl Writer {
         if outline.ends_segment {
             shared.segments.create(outline.segment().next())?;
         }
-        let bytes = batch.render(shared.identity, indexed, &self.lead, &mut self.buffer);
-        shared.directory.with_last_room(|| file.write_at(block_floor(outline.start.next.offset), bytes))?;
+        let Rendered { parts, next_lead } =
+            batch.render((shared.identity, indexed), &self.lead, shared.alignment, &mut self.buffer);
+        let start = block_floor(outline.start.next.offset);
+        shared.directory.with_last_room(|| file.write_gathered(start, &parts))?;
         let written_until = self.prealloc.extend(shared, &*file, &outline)?;
         file.sync().map_err(Error::failed_sync)?;
         if written_until > self.receipts.latest.exempt_until {
@@ -212,10 +214,7 @@ impl Writer {
                 .issue(&shared.directory, Receipt { lsn: outline.end().lsn, exempt_until: written_until })?;
             self.receipts.sync()?;
         }
-        let lead_bytes = (outline.end().next.offset % BLOCK_BYTES) as usize;
-        let last_block =
-            (block_floor(outline.end_offset()) - block_floor(outline.start.next.offset)) as usize;
-        bytes[last_block..][..lead_bytes].clone_into(&mut self.lead);
+        next_lead.clone_into(&mut self.lead);
         self.file = (!outline.ends_segment).then_some(file);
         shared.directory.check()
     }

@@ -8,6 +8,7 @@ pub(crate) mod dead_ranges;
 pub(crate) mod gc;
 pub(crate) mod ids;
 pub(crate) mod parity;
+pub(crate) mod payload;
 pub(crate) mod prealloc;
 pub(crate) mod receipts;
 pub(crate) mod replay;

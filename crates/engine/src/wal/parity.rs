@@ -5,7 +5,6 @@
 //!
 //! The parity is written with its batch, just past it. The next batch overwrites it, so it takes no space.
 
-use crc_fast::{CrcAlgorithm, checksum_combine};
 use host::BLOCK;
 
 use crate::wal::ids::checksum;
@@ -97,6 +96,5 @@ fn sum_of(bytes: &[u8]) -> Sum {
 }
 
 fn concatenate(first: Sum, second: Sum) -> Sum {
-    let sum = checksum_combine(CrcAlgorithm::Crc32Iscsi, first.0.into(), second.0.into(), second.1);
-    (sum as u32, first.1 + second.1)
+    (layout::crc::concatenate(first.0, second.0, second.1), first.1 + second.1)
 }

@@ -9,7 +9,7 @@ use crate::wal::ids::{Identity, Lsn, checksum};
 use crate::wal::segments::Position;
 
 /// What a disk writes whole or not at all.
-pub(crate) const SECTOR: usize = 512;
+pub(crate) const SECTOR: usize = host::SECTOR;
 pub(crate) const STAMP: usize = 8;
 /// No more batches than this lie between the writing of a stamp and its overwriting.
 const AGE_MAX: u32 = 1 << 20;
