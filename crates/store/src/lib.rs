@@ -12,6 +12,7 @@
 
 mod appends;
 mod arrivals;
+mod bulk;
 mod chased;
 mod commit_queue;
 mod decoding;

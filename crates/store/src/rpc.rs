@@ -31,6 +31,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use transport::{Caller, Endpoint, Message, Progress, Responder};
 
+use crate::bulk::Bulk;
 use crate::fragments::READ_COST_MIN;
 use crate::leases::serving;
 use crate::membership::Member;
@@ -63,21 +64,13 @@ impl Endpoint for Server {
                 self.serve_guest(share, message, responder)
             });
         }
-        let opened = self.open(&message.head).and_then(|Envelope { user, mount, body, .. }| {
-            self.check_mount(mount)?;
-            Ok((user, mount, within_limits(body)?))
-        });
-        let (user, mount, request) = match opened {
-            Ok((_, mount, Request::Write(write))) => (write.header.user, mount, Request::Write(write)),
-            Ok(opened) => opened,
-            Err(refusal) => return responder.send(refuse(refusal)),
-        };
-        let (share, file) = (self.shares.of(user), file_of_user_request(&request));
-        share.note_file(file);
-        let serve = move |share, responder| {
-            self.dispatch(share, mount, file.is_some(), request, message.into_bulk(), responder)
-        };
-        if file.is_some() { in_turn(share, (bytes, file), responder, serve) } else { serve(share, responder) }
+        match self.open(&message.head) {
+            Ok(envelope) => {
+                let bulk = self.check_on_arrival(&envelope.body, message.into_bulk());
+                self.serve_key_holder(envelope, bulk, bytes, responder)
+            }
+            Err(refusal) => responder.send(refuse(refusal)),
+        }
     }
 
     fn permit_tunnel(&self, caller: &Caller, target: &str) -> Option<Arc<dyn transport::TunnelPermit>> {
@@ -162,6 +155,27 @@ impl Server {
         if envelope.to == self.config.server { Ok(envelope) } else { Err(Refusal::Stranger) }
     }
 
+    /// For a request of so many `bytes` from a mount or a daemon.
+    fn serve_key_holder(
+        self: Arc<Self>,
+        envelope: Envelope<Request>,
+        bulk: Bulk,
+        bytes: usize,
+        responder: Responder,
+    ) {
+        let Envelope { user, mount, body, .. } = envelope;
+        let (user, request) = match self.check_mount(mount).and_then(|()| within_limits(body)) {
+            Ok(Request::Write(write)) => (write.header.user, Request::Write(write)),
+            Ok(request) => (user, request),
+            Err(refusal) => return responder.send(refuse(refusal)),
+        };
+        let (share, file) = (self.shares.of(user), file_of_user_request(&request));
+        share.note_file(file);
+        let serve =
+            move |share, responder| self.dispatch(share, mount, file.is_some(), request, bulk, responder);
+        if file.is_some() { in_turn(share, (bytes, file), responder, serve) } else { serve(share, responder) }
+    }
+
     fn serve_guest(self: Arc<Self>, share: Arc<Share>, message: Message, responder: Responder) {
         let claim = responder.caller().claim.as_deref().unwrap_or_default();
         let mount = ClientId::of_claim(claim);
@@ -170,7 +184,7 @@ impl Server {
         let file = visit.as_ref().ok().and_then(|visit| Some(visit.capability.as_ref()?.terms.file));
         share.note_file(file);
         match visit.and_then(|visit| self.admit(claim, visit)).and_then(within_limits) {
-            Ok(request) => self.dispatch(share, mount, true, request, message.into_bulk(), responder),
+            Ok(request) => self.dispatch(share, mount, true, request, message.into_bulk().into(), responder),
             Err(refusal) => {
                 if refusal == Refusal::Denied && self.takes_capabilities() {
                     share.count_refusal(Limit::Denied, file);
@@ -187,7 +201,7 @@ impl Server {
         mount: Option<ClientId>,
         is_charged: bool,
         request: Request,
-        bulk: Bytes,
+        bulk: Bulk,
         responder: Responder,
     ) {
         // A client's read needs no commit, and users who compete take turns in rounds that are shorter than one.
@@ -205,7 +219,7 @@ impl Server {
         self.apply_queued_marks();
         let is_long_poll = matches!(request, Request::Follow(Follow { from: Start::LogEntry(_), .. }));
         let needs_lease = serving::is_needed_for(&request);
-        let mut serve = self.clone().route(responder.caller().clone(), share.clone(), request, bulk);
+        let mut serve = self.clone().route(responder.caller().clone(), share.clone(), request, bulk.bytes);
         if needs_lease {
             serve = async move { self.under_lease(serve).await.unwrap_or_else(refuse) }.boxed();
         }
@@ -667,13 +681,14 @@ impl Server {
     }
 
     /// Checks that `fragment` is this server's fragment of the record. No lock is held while it is summed.
-    pub(crate) fn check_fragment(&self, at: At, header: &Header, fragment: &[u8]) -> Answer<()> {
+    /// Returns the fragment's CRC-32C.
+    pub(crate) fn check_fragment(&self, at: At, header: &Header, fragment: &[u8]) -> Answer<u32> {
         let seat = self
             .seats
             .lock()
             .member_at(at)
             .and_then(|member| member.check_own(header).map(|()| member.shard_id.seat))?;
-        header.stripe.verify(seat, header.stripe.all_blocks(seat), fragment).map_err(|error| {
+        header.stripe.verify_and_sum(seat, fragment).map_err(|error| {
             tracing::warn!(group = %at.group, file = %header.file, %error, "refused a fragment that arrived damaged");
             Refusal::Damaged
         })

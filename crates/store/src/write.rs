@@ -3,8 +3,7 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use engine::{Growth, Prefetch};
+use engine::{Growth, Payload, Prefetch};
 use futures::future::OptionFuture;
 use protocol::position::SignedPosition;
 use protocol::quiesce::Stops;
@@ -13,6 +12,7 @@ use protocol::store::{Ack, Answer, Kept, Prime, Primed, Priority, Refusal, Write
 use protocol::users::Limit;
 use protocol::{At, FencingToken, FileEvent, FileId, Header, Sabotage, Timestamp, sabotaged};
 
+use crate::bulk::Bulk;
 use crate::leases::watches::{Recall, Told};
 use crate::membership::Member;
 use crate::qos::gate::Admitted;
@@ -58,7 +58,7 @@ impl Server {
         })
     }
 
-    pub(crate) fn write(self: &Arc<Self>, call: Admitted, write: Write, fragment: Bytes) {
+    pub(crate) fn write(self: &Arc<Self>, call: Admitted, write: Write, fragment: Bulk) {
         let recall = match write.mode {
             WriteMode::Stage => None,
             _ => self.recall_record(&write.header, Some(write.header.version)),
@@ -75,8 +75,8 @@ impl Server {
         });
     }
 
-    fn write_now(self: &Arc<Self>, call: Admitted, write: Write, fragment: Bytes) {
-        let bytes = fragment.len();
+    fn write_now(self: &Arc<Self>, call: Admitted, write: Write, fragment: Bulk) {
+        let bytes = fragment.bytes.len();
         timing::Stage::StoreAdmit.record(call.began.elapsed());
         let timer = timing::Stage::StoreApply.begin();
         match self.apply_write(&call.share, call.caller().claim.is_some(), &write, fragment) {
@@ -122,12 +122,10 @@ impl Server {
         share: &Share,
         is_guest: bool,
         write: &Write,
-        fragment: Bytes,
+        fragment: Bulk,
     ) -> Answer<Seen<Answer<(Ack, Told)>>> {
         let (at, header) = (At { group: write.group, epoch: write.header.epoch }, &write.header);
-        if write.mode.has_bulk() {
-            self.check_fragment(at, header, &fragment)?;
-        }
+        let fragment = self.payload(write, fragment)?;
         self.on_file(at, header.file, |member, shard| {
             let mut ack = match self.take_write(member, shard, write, fragment) {
                 Ok(ack) => Ack { cursor: shard.offer_cursor(), ..ack },
@@ -173,7 +171,7 @@ impl Server {
         member: &mut Member,
         shard: &mut Shard,
         write: &Write,
-        fragment: Bytes,
+        fragment: Payload,
     ) -> Result<Ack, Rejection> {
         let (header, token) = (&write.header, self.admit_write(member, shard, write)?);
         let over_limit = |limit| Rejection::OverLimit(limit, header.file);

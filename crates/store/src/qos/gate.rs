@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use host::Charge;
 use protocol::store::{Answer, Priority, Write, WriteMode};
 use protocol::{At, ClientId};
@@ -14,6 +13,7 @@ use serde::Serialize;
 use tokio::time::Instant;
 use transport::{Caller, Responder};
 
+use crate::bulk::Bulk;
 use crate::qos::shares::Share;
 use crate::rpc::{MARKS_PER_TURN, refuse, reply};
 use crate::server::Server;
@@ -57,13 +57,13 @@ impl Server {
         share: Arc<Share>,
         mount: Option<ClientId>,
         mut write: Write,
-        fragment: Bytes,
+        fragment: Bulk,
         responder: Responder,
     ) {
         let began = Instant::now();
         self.engine.note_latency(write.usual_time);
         // The mount was checked when the write arrived, but the server may have got its lease only since.
-        if let Some(pass) = self.try_pass(&share, &write, fragment.len()) {
+        if let Some(pass) = self.try_pass(&share, &write, fragment.bytes.len()) {
             if let Err(refusal) = self.check_mount(mount) {
                 return responder.send(refuse(refusal));
             }
@@ -78,7 +78,7 @@ impl Server {
         }
         responder.later(async move |responder| {
             let serve = async {
-                let pass = self.await_pass(&share, &write, fragment.len()).await;
+                let pass = self.await_pass(&share, &write, fragment.bytes.len()).await;
                 match self.check_mount(mount).and(pass) {
                     Ok(pass) => {
                         self.write(Admitted { share: share.clone(), began, responder, pass }, write, fragment)

@@ -49,9 +49,9 @@ pub(super) struct Scan {
 
 /// Where the fragment of a record comes from.
 pub(crate) enum Supply {
-    Sent(Bytes),
+    Sent(engine::Payload),
     /// The member then holds it only tentatively.
-    Offered(Bytes),
+    Offered(engine::Payload),
     /// The caller has seen that it is staged, or stored already.
     Staged,
 }
@@ -165,7 +165,7 @@ impl Shard<'_, '_> {
 
     #[cfg(test)]
     pub(crate) fn write(&mut self, header: &Header, fragment: Bytes) -> Result<(Version, Version)> {
-        Ok(self.write_if_room(header, Supply::Sent(fragment))?.expect("the chunk has room"))
+        Ok(self.write_if_room(header, Supply::Sent(fragment.into()))?.expect("the chunk has room"))
     }
 
     fn write_in(
@@ -196,7 +196,8 @@ impl Shard<'_, '_> {
             tracing::debug!(?header, "fill refused in a settled epoch");
             return Ok(());
         }
-        let fragment = if self.staged(header)?.is_some() { Supply::Staged } else { Supply::Sent(fragment) };
+        let fragment =
+            if self.staged(header)?.is_some() { Supply::Staged } else { Supply::Sent(fragment.into()) };
         let around = self.above(&self.summary_for(header)?, header)?;
         if sabotaged(Sabotage::FillUnderCompaction) && !around.covered {
             return self.keep(header, self.entry(header)?, fragment, Arrival::Supplied);

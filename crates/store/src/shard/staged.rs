@@ -7,7 +7,6 @@
 
 use std::ops::RangeInclusive;
 
-use bytes::Bytes;
 use engine::{Blob, Tables};
 use protocol::{Epoch, FileId, Header, Sabotage, overlap, sabotaged};
 
@@ -42,11 +41,11 @@ impl Shard<'_, '_> {
     }
 
     /// Keeps a fragment aside, unless the shard has it already.
-    pub(crate) fn stage(&mut self, header: &Header, fragment: Bytes) -> Result<()> {
+    pub(crate) fn stage(&mut self, header: &Header, fragment: impl Into<engine::Payload>) -> Result<()> {
         if self.has_fragment(header)? {
             return Ok(());
         }
-        let fragment = self.append_fragment(header, fragment)?;
+        let fragment = self.append_fragment(header, fragment.into())?;
         self.keep_staged(header, fragment)
     }
 

@@ -282,14 +282,14 @@ fn a_chunk_takes_no_more_nested_records_than_a_lookup_can_return_but_takes_its_c
             shard.replace(None, Some(&entry)).unwrap();
         }
         assert_eq!(
-            shard.write_if_room(&nested(depth), Supply::Sent(FRAGMENT)).unwrap(),
+            shard.write_if_room(&nested(depth), Supply::Sent(FRAGMENT.into())).unwrap(),
             Err(Limit::Overlaps)
         );
         assert!(
             shard
                 .write_if_room(
                     &Header { kind: protocol::RecordKind::Compaction, ..nested(depth) },
-                    Supply::Sent(FRAGMENT)
+                    Supply::Sent(FRAGMENT.into())
                 )
                 .unwrap()
                 .is_ok()

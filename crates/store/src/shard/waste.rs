@@ -5,7 +5,6 @@
 
 use std::ops::Bound;
 
-use bytes::Bytes;
 use engine::{Blob, Tables};
 use layout::{MAX_CHUNK, Piece, Stripe};
 use protocol::users::ROOT;
@@ -222,7 +221,7 @@ impl Shard<'_, '_> {
 
     /// Stores the bytes of a new fragment. A compaction that will free more than it takes may use the reserve, or a disk that
     /// is full of waste would stay so.
-    pub(super) fn append_fragment(&mut self, header: &Header, fragment: Bytes) -> Result<Blob> {
+    pub(super) fn append_fragment(&mut self, header: &Header, fragment: engine::Payload) -> Result<Blob> {
         if header.is_compaction()
             && self.bloat_around(header)?.is_some_and(|it| it.here > fragment.len() as u64)
         {

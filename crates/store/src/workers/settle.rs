@@ -112,7 +112,7 @@ impl Server {
     ) -> Answer<()> {
         match step {
             FillStep::Confirm => self.seats.lock().member_at(at)?.check(&header)?,
-            FillStep::Stage | FillStep::Store => self.check_fragment(at, &header, &fragment)?,
+            FillStep::Stage | FillStep::Store => _ = self.check_fragment(at, &header, &fragment)?,
         }
         self.engine.room().await;
         let _recalled = self.finish_recall(self.recall_record(&header, None)).await;
