@@ -13,9 +13,9 @@ use crate::process::{self, Threads};
 use crate::web::Web;
 use crate::{Usage, values};
 
-/// Nearly all that a storage server does is under one lock, and disk work has threads of its own. More threads cost a
-/// third more CPU for small writes, in waking one another. They help only large reads (journal/server-cpu.md).
-const STORE_THREADS: usize = 1;
+/// A storage server uses a thread for each core while it is busy, up to this many. Beyond that the steps that it must take
+/// one at a time are the limit (journal/lanes.md).
+const STORE_LANES: usize = 8;
 /// A leader spends half its time in sockets, and a job's nodes all call it at once.
 const META_THREADS: usize = 4;
 
@@ -81,31 +81,30 @@ pub struct Store {
 impl Daemon {
     /// Runs a metadata node.
     pub fn run(self) -> Result<()> {
-        self.serve(META_THREADS, self.config()?, node::Daemon::metadata)
+        let config = self.config()?;
+        self.threads
+            .serve(META_THREADS, async { self.serve(Host::real(), config, node::Daemon::metadata).await })
     }
 
-    fn serve(
+    async fn serve(
         &self,
-        threads: usize,
+        host: Host,
         config: Config,
         start: impl AsyncFnOnce(&Host, Config) -> Result<node::Daemon, node::Error>,
     ) -> Result<()> {
-        self.threads.serve(threads, async {
-            let mut terminated = std::pin::pin!(process::termination()?);
-            let site = self.web.listen().await?;
-            let host = Host::real();
-            // A recovered node can wait for the others for a long time.
-            let mut node = tokio::select! {
-                node = start(&host, config) => node?,
-                () = &mut terminated => return Ok(()),
-            };
-            site.serve_node(node.meta_link(), node.meter());
-            tokio::select! {
-                error = node.failed() => return Err(error.into()),
-                () = terminated => node.stop().await,
-            }
-            Ok(())
-        })
+        let mut terminated = std::pin::pin!(process::termination()?);
+        let site = self.web.listen().await?;
+        // A recovered node can wait for the others for a long time.
+        let mut node = tokio::select! {
+            node = start(&host, config) => node?,
+            () = &mut terminated => return Ok(()),
+        };
+        site.serve_node(node.meta_link(), node.meter());
+        tokio::select! {
+            error = node.failed() => return Err(error.into()),
+            () = terminated => node.stop().await,
+        }
+        Ok(())
     }
 
     fn config(&self) -> Result<Config> {
@@ -145,8 +144,9 @@ impl Store {
         config.tuning.store.scrub_period = self.scrub_period.unwrap_or(config.tuning.store.scrub_period);
         config.tuning.store.scrub_rest = self.scrub_rest.unwrap_or(config.tuning.store.scrub_rest);
         config.tuning.store.takes_capabilities = !self.no_capabilities;
-        self.daemon.serve(STORE_THREADS, config, async |host, config| {
-            node::Daemon::storage(host, config, self.domain).await
-        })
+        let start = async |host: &Host, config| node::Daemon::storage(host, config, self.domain).await;
+        self.daemon
+            .threads
+            .serve_on_lanes(STORE_LANES, async |host| self.daemon.serve(host, config, start).await)
     }
 }

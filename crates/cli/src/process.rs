@@ -49,6 +49,12 @@ impl Threads {
         outcome
     }
 
+    /// Runs a daemon on one thread, whose connections spread over these threads while it is busy.
+    pub fn serve_on_lanes(self, usual: usize, daemon: impl AsyncFnOnce(Host) -> Result<()>) -> Result<()> {
+        let lanes = self.threads.map_or(cores().min(usual), usize::from);
+        Self::default().serve(1, async { daemon(Host::real_with_lanes(lanes)).await })
+    }
+
     /// Runs a daemon: in the foreground, logging to stderr, and ending at its first panic.
     pub fn serve(self, usual: usize, daemon: impl Future<Output = Result<()>>) -> Result<()> {
         log_to_stderr("info,openraft=off,fuser=error");

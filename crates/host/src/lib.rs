@@ -9,10 +9,12 @@ mod elastic;
 pub mod expendable;
 mod gathered;
 mod hypervisor;
+mod lanes;
 mod real;
 mod resolver;
 mod ring;
 mod runner;
+mod socket;
 mod stopwatch;
 mod task;
 mod window;
@@ -37,6 +39,14 @@ pub use task::Task;
 pub trait Machine: Send + Sync + 'static {
     /// Runs a task until it ends or the machine stops.
     fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// See [`Host::spawn_on_lane`].
+    fn spawn_on_lane(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
+    /// See [`Host::serially`].
+    fn serially(&self, step: &mut dyn FnMut()) {
+        step();
+    }
     /// Runs a job that may block, away from the tasks.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
     /// See [`Host::block_briefly`].
@@ -130,6 +140,11 @@ impl Host {
         Self::new(Arc::new(real::Computer::with_pool(pool)))
     }
 
+    /// The same, with up to `most` threads for [`Host::spawn_on_lane`]. The caller's runtime must have one thread.
+    pub fn real_with_lanes(most: usize) -> Self {
+        Self::new(Arc::new(real::Computer::with_lanes(most)))
+    }
+
     /// The host that spawned the running task, for libraries whose hooks take no argument.
     pub fn current() -> Option<Self> {
         CURRENT.try_with(Self::clone).ok()
@@ -140,6 +155,24 @@ impl Host {
         let (task, running) = Task::new(work);
         self.detach(running);
         task
+    }
+
+    /// Like [`Host::spawn`], for a task that serves a connection. It may run at the same time as any other task, so it must
+    /// reach their state only through [`Host::serially`].
+    pub fn spawn_on_lane<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let (task, running) = Task::new(work);
+        self.0.spawn_on_lane(Box::pin(CURRENT.scope(self.clone(), running)));
+        task
+    }
+
+    /// Takes a step as an ordinary task would: on a host with lanes, while no such task and no other step runs. Calls may nest.
+    pub fn serially<T>(&self, step: impl FnOnce() -> T) -> T {
+        let (mut step, mut outcome) = (Some(step), None);
+        self.0.serially(&mut || outcome = step.take().map(|step| step()));
+        outcome.expect("a machine takes the step once")
     }
 
     /// Starts a task that runs to its end.

@@ -27,8 +27,10 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
 use crate::elastic::Elastic;
+use crate::lanes::Lanes;
 use crate::resolver::Resolver;
 use crate::ring::Ring;
+use crate::socket::Socket;
 use crate::window::Windowed;
 use crate::{Access, BLOCK, Disk, DiskFile, Listener, Machine, Space, Stream};
 
@@ -49,6 +51,7 @@ type Job = Box<dyn FnOnce() + Send>;
 pub(crate) struct Computer {
     runtime: Handle,
     elastic: Option<Arc<Elastic>>,
+    lanes: Option<Arc<Lanes>>,
     /// Where blocking jobs go, if not to the runtime's pool. Each caller waits for its own, which bounds them.
     own_thread: Option<mpsc::Sender<Job>>,
     /// If the runtime was made for this handle, it stops when the last of these is dropped.
@@ -61,10 +64,15 @@ impl Computer {
         Self { elastic: Some(Elastic::new(Handle::current(), pool)), ..Self::new() }
     }
 
+    pub(crate) fn with_lanes(most: usize) -> Self {
+        Self { lanes: (most > 1).then(|| Lanes::new(Handle::current(), most)), ..Self::new() }
+    }
+
     pub(crate) fn new() -> Self {
         Self {
             runtime: Handle::current(),
             elastic: None,
+            lanes: None,
             own_thread: None,
             keep_runtime: None,
             resolver: Resolver::system(),
@@ -79,9 +87,24 @@ pub(crate) fn uptime() -> std::time::Duration {
 
 impl Machine for Computer {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        match &self.elastic {
-            Some(elastic) => elastic.spawn(task),
-            None => drop(self.runtime.spawn(task)),
+        match (&self.elastic, &self.lanes) {
+            (Some(elastic), _) => elastic.spawn(task),
+            (_, Some(lanes)) => lanes.spawn_serial(task),
+            (None, None) => drop(self.runtime.spawn(task)),
+        }
+    }
+
+    fn spawn_on_lane(&self, task: BoxFuture<'static, ()>) {
+        match &self.lanes {
+            Some(lanes) => lanes.spawn(task),
+            None => self.spawn(task),
+        }
+    }
+
+    fn serially(&self, step: &mut dyn FnMut()) {
+        match &self.lanes {
+            Some(lanes) => lanes.serially(step),
+            None => step(),
         }
     }
 
@@ -97,7 +120,10 @@ impl Machine for Computer {
     }
 
     fn sleep_thread(&self, time: Duration) {
-        thread::sleep(time);
+        // The caller holds the state lock, and the lanes must go on.
+        if !self.lanes.as_ref().is_some_and(|lanes| lanes.are_in_use()) {
+            thread::sleep(time);
+        }
     }
 
     fn with_own_thread(&self) -> Option<Arc<dyn Machine>> {
@@ -106,6 +132,7 @@ impl Machine for Computer {
         Some(Arc::new(Self {
             runtime: self.runtime.clone(),
             elastic: self.elastic.clone(),
+            lanes: self.lanes.clone(),
             own_thread: Some(jobs),
             keep_runtime: self.keep_runtime.clone(),
             resolver: self.resolver.clone(),
@@ -130,6 +157,7 @@ impl Machine for Computer {
         Some(Arc::new(Self {
             runtime,
             elastic: None,
+            lanes: None,
             own_thread: None,
             keep_runtime: Some(Arc::new(keep)),
             resolver: self.resolver.clone(),
@@ -244,7 +272,8 @@ fn stream(socket: TcpStream, peer: SocketAddr) -> io::Result<Stream> {
     sockopt::set_tcp_keepidle(&socket, KEEP_ALIVE)?;
     let mut ends = [socket.local_addr()?, peer].map(|end| (end.ip().to_canonical(), end.port()));
     ends.sort();
-    let (reader, writer) = socket.into_split();
+    let reader = Socket::new(socket);
+    let writer = reader.clone();
     Ok(Stream {
         peer: peer.to_string(),
         route: format!("{ends:?}"),

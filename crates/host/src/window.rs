@@ -20,7 +20,8 @@ use std::time::{Duration, Instant};
 use rustix::net::sockopt;
 use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
-use tokio::net::tcp::OwnedWriteHalf;
+
+use crate::socket::Socket;
 
 /// How often a connection that is being written to is looked at.
 const REVIEW: Duration = Duration::from_millis(100);
@@ -45,7 +46,7 @@ const UNTUNED: usize = 4 << 20;
 
 /// The sending half of a socket.
 pub(crate) struct Windowed {
-    socket: OwnedWriteHalf,
+    socket: Socket,
     reviewed: Instant,
     offered_since_review: usize,
     window: Window,
@@ -95,7 +96,7 @@ impl Window {
 }
 
 impl Windowed {
-    pub(crate) fn new(socket: OwnedWriteHalf) -> Self {
+    pub(crate) fn new(socket: Socket) -> Self {
         Self {
             socket,
             reviewed: Instant::now(),
@@ -106,7 +107,7 @@ impl Windowed {
     }
 
     /// The socket, with its buffer up to date. Any size is correct, so a kernel that refuses is no matter.
-    fn reviewed(&mut self, offered: usize) -> Pin<&mut OwnedWriteHalf> {
+    fn reviewed(&mut self, offered: usize) -> Pin<&mut Socket> {
         let now = Instant::now();
         self.offered_since_review += offered;
         let is_quiet = self.displaced.is_none() && self.offered_since_review < QUIET_REVIEW_BYTES;
@@ -120,7 +121,7 @@ impl Windowed {
     }
 
     fn resize(&mut self, now: Instant) -> io::Result<()> {
-        let socket = self.socket.as_ref();
+        let socket = &*self.socket.here()?;
         match (self.window.review(totals(socket)?, now), self.displaced) {
             (Some(bytes), Some(_)) => set_buffer(socket, bytes),
             (Some(bytes), None) => {
@@ -136,6 +137,12 @@ impl Windowed {
             }
             (None, None) => Ok(()),
         }
+    }
+}
+
+impl Drop for Windowed {
+    fn drop(&mut self) {
+        self.socket.end_writing();
     }
 }
 

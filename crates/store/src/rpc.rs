@@ -51,6 +51,7 @@ const LONG_ANSWER: usize = 1024;
 const STAT_MAP_ROWS: usize = 256;
 
 impl Endpoint for Server {
+    /// Runs on a lane. Decoding and checking change nothing, so lanes do those side by side.
     fn receive(self: Arc<Self>, message: Message, responder: Responder) {
         // A request would only wait for the disk, and hold its memory and its caller meanwhile.
         if self.engine.is_hung() {
@@ -59,15 +60,17 @@ impl Endpoint for Server {
         let bytes = message.head.len() + message.bulk_len();
         if let Some(user) = responder.caller().user() {
             // Even decoding and checking a guest's request wait for its turn, because a hostile one can make those costly.
-            let share = self.shares.of_guest(user);
-            return in_turn(share, (bytes, None), responder, |share, responder| {
-                self.serve_guest(share, message, responder)
+            return self.host.serially(|| {
+                let server = self.clone();
+                in_turn(self.shares.of_guest(user), (bytes, None), responder, |share, responder| {
+                    server.serve_guest(share, message, responder)
+                })
             });
         }
         match self.open(&message.head) {
             Ok(envelope) => {
                 let bulk = self.check_on_arrival(&envelope.body, message.into_bulk());
-                self.serve_key_holder(envelope, bulk, bytes, responder)
+                self.host.serially(|| self.clone().serve_key_holder(envelope, bulk, bytes, responder))
             }
             Err(refusal) => responder.send(refuse(refusal)),
         }

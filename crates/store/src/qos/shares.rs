@@ -1,7 +1,7 @@
 //! Divides a server's time and disk among its users, and counts what each takes.
 //!
-//! **Time** is shared by deficit round robin. A server does nearly all its work on one thread, so each request is
-//! charged the time for which it held that thread. A user who has spent a quantum waits until the runtime has polled
+//! **Time** is shared by deficit round robin. A server takes one step at a time, whichever thread takes it, so each request is
+//! charged the time for which it kept the others out. A user who has spent a quantum waits until the runtime has polled
 //! its sockets and run everybody else. So a user with a thousand connections gets no more than a user with one, and
 //! nobody waits while the server has nothing else to do.
 //!

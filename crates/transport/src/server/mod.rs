@@ -45,6 +45,9 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(200);
 /// Takes one service's requests.
 pub trait Endpoint: Send + Sync + 'static {
     /// Called in the order of a connection's requests, on the connection's task, so it must not block.
+    ///
+    /// For [`Service::Store`] that task is on a lane, so this must reach the service's state through [`Host::serially`].
+    /// The futures that it gives to the responder are always run and dropped in that way.
     fn receive(self: Arc<Self>, request: Message, responder: Responder);
 
     /// Told each time a guest of `user` runs into one of the port's limits, so that the service can count it.
@@ -178,6 +181,7 @@ struct Admitted {
     handler: Arc<dyn Endpoint>,
     caller: Caller,
     is_tunnel: bool,
+    service: Service,
     _connection: Charge,
 }
 
@@ -261,14 +265,21 @@ impl Port {
             account,
             mailbox: Mailbox::default(),
         };
-        Ok(Admitted { handler: offer.handler.clone(), caller, is_tunnel, _connection: connection })
+        Ok(Admitted {
+            handler: offer.handler.clone(),
+            caller,
+            is_tunnel,
+            service: offer.service,
+            _connection: connection,
+        })
     }
 }
 
 async fn converse(host: &Host, stream: Stream, ciphers: Ciphers, admitted: Admitted) {
-    let Admitted { handler, caller, _connection, .. } = admitted;
+    let Admitted { handler, caller, service, _connection, .. } = admitted;
     let (peer, user) = (stream.peer.clone(), caller.user());
-    let error = Session::new(host, stream, ciphers, handler.clone(), caller).run().await;
+    let session = Session::new(host, stream, ciphers, handler.clone(), caller).run();
+    let error = if service == Service::Store { host.spawn_on_lane(session).await } else { session.await };
     match error.kind() {
         TOO_SLOW => {
             tracing::warn!(peer, user, "dropped a connection: {error}");

@@ -4,6 +4,9 @@
 //! admitted the socket is not read, and TCP pushes back on the caller. Handlers are always polled, whatever
 //! the caller does, for they may hold what others need. A caller that stops or crawls in the middle of a
 //! frame, or in reading, is dropped: sooner, if others wait for the budget that it holds.
+//!
+//! A session may run on a lane, beside other tasks. Its sockets, ciphers and budgets need no lock for that. The service's
+//! futures are polled and dropped only through [`Host::serially`].
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -39,6 +42,7 @@ pub(super) const TOO_SLOW: io::ErrorKind = io::ErrorKind::QuotaExceeded;
 type Parked = FuturesUnordered<Join<BoxFuture<'static, Message>, Ready<CallId>>>;
 
 pub(crate) struct Session {
+    host: Host,
     handler: Arc<dyn Endpoint>,
     caller: Arc<Caller>,
     inbox: Inbox,
@@ -71,6 +75,7 @@ impl Session {
         Self {
             ledger: Ledger::new(caller.account.requests.clone()),
             unsent: Unsent::new(caller.account.clone()),
+            host: host.clone(),
             handler,
             caller: Arc::new(caller),
             inbox: Inbox::new(stream.reader, ciphers.receiving),
@@ -133,7 +138,19 @@ impl Session {
     }
 
     fn collect_replies(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
-        let mut any = self.read_mail()?;
+        let has_mail = self.read_mail()?;
+        if self.waiting.is_empty()
+            && self.running.is_empty()
+            && self.parked.is_empty()
+            && self.long_polls.is_empty()
+        {
+            return Ok(has_mail);
+        }
+        Ok(self.host.clone().serially(|| self.poll_handlers(context))? || has_mail)
+    }
+
+    fn poll_handlers(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
+        let mut any = false;
         while !self.waiting.is_empty() && self.waiting.poll_next_unpin(context).is_ready() {}
         while !self.running.is_empty()
             && let Poll::Ready(Some((progress, admission))) = self.running.poll_next_unpin(context)
@@ -165,10 +182,11 @@ impl Session {
     }
 
     fn read_mail(&mut self) -> io::Result<bool> {
-        let mut events = std::mem::take(&mut self.events);
-        self.caller.mailbox.take(&mut events);
-        let any = !events.is_empty();
-        for event in events.drain(..) {
+        self.caller.mailbox.take(&mut self.events);
+        let any = !self.events.is_empty();
+        // After a failure, the rest are dropped with the session.
+        self.events.reverse();
+        while let Some(event) = self.events.pop() {
             match event {
                 Event::Reply(admission, reply) => {
                     self.send(admission.call, reply)?;
@@ -183,7 +201,6 @@ impl Session {
                 }
             }
         }
-        self.events = events;
         Ok(any)
     }
 
@@ -263,6 +280,13 @@ fn next_reply(parked: &mut Parked, context: &mut Context<'_>) -> Option<(Message
 
 impl Drop for Session {
     fn drop(&mut self) {
-        self.caller.mailbox.close();
+        self.host.serially(|| {
+            self.caller.mailbox.close();
+            self.running.clear();
+            self.parked.clear();
+            self.long_polls.clear();
+            self.waiting.clear();
+            self.events.clear();
+        });
     }
 }
