@@ -35,7 +35,7 @@ use crate::bulk::Bulk;
 use crate::fragments::READ_COST_MIN;
 use crate::leases::serving;
 use crate::membership::Member;
-use crate::qos::shares::Share;
+use crate::qos::shares::{Queued, Share};
 use crate::server::{Seen, Server};
 use crate::shard::{self, Shard, SizeBudget};
 
@@ -60,12 +60,10 @@ impl Endpoint for Server {
         let bytes = message.head.len() + message.bulk_len();
         if let Some(user) = responder.caller().user() {
             // Even decoding and checking a guest's request wait for its turn, because a hostile one can make those costly.
-            return self.host.serially(|| {
-                let server = self.clone();
-                in_turn(self.shares.of_guest(user), (bytes, None), responder, |share, responder| {
-                    server.serve_guest(share, message, responder)
-                })
-            });
+            let server = self.clone();
+            let start = |share, responder| server.serve_guest(share, message, responder);
+            let arrived = Box::new(Arrived { bytes, file: None, responder, start });
+            return self.host.serially(|| self.shares.of_guest(user).start_in_turn(&self.host, arrived));
         }
         match self.open(&message.head) {
             Ok(envelope) => {
@@ -89,23 +87,31 @@ impl Endpoint for Server {
     }
 }
 
-/// Starts a request of so many bytes once its user has the turn, which is usually at once.
-fn in_turn(
-    share: Arc<Share>,
-    (bytes, file): (usize, Option<FileId>),
+/// A user's request, and the first step that it takes in the user's turn.
+struct Arrived<F> {
+    bytes: usize,
+    file: Option<FileId>,
     responder: Responder,
-    start: impl FnOnce(Arc<Share>, Responder) + Send + 'static,
-) {
-    if share.has_turn() {
-        return share.begin_request(|| start(share.clone(), responder));
+    start: F,
+}
+
+impl<F: FnOnce(Arc<Share>, Responder) + Send + 'static> Queued for Arrived<F> {
+    fn bytes(&self) -> usize {
+        self.bytes
     }
-    responder.later(async move |responder| {
-        if share.await_turn_unless_backlogged(bytes).await {
-            return share.begin_request(|| start(share.clone(), responder));
-        }
-        share.count_refusal(Limit::Backlog, file);
-        responder.send(refuse(Refusal::OverLimit(Limit::Backlog)))
-    });
+
+    fn is_abandoned(&self) -> bool {
+        self.responder.is_abandoned()
+    }
+
+    fn start(self: Box<Self>, share: Arc<Share>) {
+        (self.start)(share, self.responder)
+    }
+
+    fn refuse(self: Box<Self>, share: &Share) {
+        share.count_refusal(Limit::Backlog, self.file);
+        self.responder.send(refuse(Refusal::OverLimit(Limit::Backlog)))
+    }
 }
 
 /// The file that a request reads, writes or measures for a user. The servers' own traffic is paced instead.
@@ -174,9 +180,12 @@ impl Server {
         };
         let (share, file) = (self.shares.of(user), file_of_user_request(&request));
         share.note_file(file);
-        let serve =
-            move |share, responder| self.dispatch(share, mount, file.is_some(), request, bulk, responder);
-        if file.is_some() { in_turn(share, (bytes, file), responder, serve) } else { serve(share, responder) }
+        if file.is_none() {
+            return self.dispatch(share, mount, false, request, bulk, responder);
+        }
+        let server = self.clone();
+        let start = move |share, responder| server.dispatch(share, mount, true, request, bulk, responder);
+        share.start_in_turn(&self.host, Box::new(Arrived { bytes, file, responder, start }))
     }
 
     fn serve_guest(self: Arc<Self>, share: Arc<Share>, message: Message, responder: Responder) {

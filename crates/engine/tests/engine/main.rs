@@ -6,6 +6,7 @@ mod backups;
 mod bursts;
 mod crashes;
 mod damage;
+mod gathered;
 mod last_batch;
 mod machine;
 mod model;

@@ -13,6 +13,8 @@
 //! **Memory** for a request from a mount comes out of budgets that all users share. So such a request never stands in a
 //! line behind its user's guests, and one that would wait long for its turn is refused.
 
+mod line;
+
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -29,7 +31,10 @@ use protocol::{FileId, Sighting};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::task::coop::consume_budget;
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
+
+use line::Line;
+pub(crate) use line::Queued;
 
 /// A user counts as active for this long after a read or a write.
 const ACTIVE_FOR: Duration = Duration::from_secs(2);
@@ -57,10 +62,6 @@ const DISK_WINDOW: usize = 4 << 20;
 const DISK_COST_MIN: usize = 4 << 10;
 /// The memory that the lists of records in one user's answers may take, until they are encoded.
 const LISTS_BUDGET: usize = 16 << 20;
-/// A request from a mount that has waited this long for its turn is *late*.
-const LATE_AFTER: Duration = Duration::from_millis(500);
-/// The bytes of one user's late requests that may go on waiting. Each counts for at least [`DISK_COST_MIN`].
-const LATE_BUDGET: usize = 2 << 20;
 /// `status` names a user once the server has been healing that user's new writes for this long, with no gap as long.
 const WITHHELD_NOTABLE_AFTER: Duration = Duration::from_secs(10);
 /// The most users that one heartbeat names.
@@ -99,7 +100,7 @@ pub(crate) struct Share {
     /// Held from before a list of records is built until it has been charged to `lists`.
     listing: tokio::sync::Mutex<()>,
     lists: Semaphore,
-    late: Semaphore,
+    line: Mutex<Line>,
     account: Arc<Mutex<Account>>,
 }
 
@@ -183,7 +184,7 @@ impl Shares {
                 disk_window: Budget::new(DISK_WINDOW),
                 listing: Default::default(),
                 lists: Semaphore::new(LISTS_BUDGET),
-                late: Semaphore::new(LATE_BUDGET),
+                line: Mutex::default(),
                 account: Arc::clone(&account),
             })
         });
@@ -225,30 +226,10 @@ impl Shares {
 }
 
 impl Share {
-    /// Whether [`Self::await_turn`] would neither wait nor overtake anybody.
-    pub(crate) fn has_turn(&self) -> bool {
+    /// Whether [`Self::await_turn`] would neither wait nor overtake anybody, for a caller that is `own` of the waiters itself.
+    fn has_turn(&self, own: usize) -> bool {
         let (quantum, account) = (self.quantum(), self.account.lock());
-        account.waiting == 0 && account.deficit < quantum && account.rest < REST_MIN
-    }
-
-    /// Waits for the turn of a request of `bytes`. False if it is from a mount, and is late while another user is active,
-    /// and too much of this user's is late already. The mount sends it again.
-    pub(crate) async fn await_turn_unless_backlogged(&self, bytes: usize) -> bool {
-        let (mut turn, mut late) = (pin!(self.await_turn()), None);
-        if self.guest_line.is_some() {
-            turn.await;
-            return true;
-        }
-        while timeout(LATE_AFTER, &mut turn).await.is_err() {
-            if late.is_none() && self.is_contended() {
-                let Ok(room) = self.late.try_acquire_many(bytes.clamp(DISK_COST_MIN, LATE_BUDGET) as u32)
-                else {
-                    return false;
-                };
-                late = Some(room);
-            }
-        }
-        true
+        account.waiting == own && account.deficit < quantum && account.rest < REST_MIN
     }
 
     /// Calls `build`, which returns lists of records and their length. They count against the user until the permit is
@@ -268,7 +249,7 @@ impl Share {
     }
 
     /// Takes a request's first step, and charges the user for it.
-    pub(crate) fn begin_request<T>(&self, step: impl FnOnce() -> T) -> T {
+    fn begin_request<T>(&self, step: impl FnOnce() -> T) -> T {
         self.step(REQUEST_OVERHEAD, step)
     }
 
@@ -398,16 +379,16 @@ impl Share {
 }
 
 /// Counts in [`Account::waiting`] until it is dropped.
-struct Waiting<'a>(&'a Mutex<Account>);
+struct Waiting(Arc<Mutex<Account>>);
 
-impl<'a> Waiting<'a> {
-    fn begin(account: &'a Mutex<Account>) -> Self {
+impl Waiting {
+    fn begin(account: &Arc<Mutex<Account>>) -> Self {
         account.lock().waiting += 1;
-        Self(account)
+        Self(account.clone())
     }
 }
 
-impl Drop for Waiting<'_> {
+impl Drop for Waiting {
     fn drop(&mut self) {
         self.0.lock().waiting -= 1;
     }
@@ -420,13 +401,56 @@ mod tests {
     use futures::future::join_all;
     use futures::stream::FuturesUnordered;
     use futures::{FutureExt, StreamExt};
+    use host::Host;
     use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
     use rustix::time::{ClockId, clock_gettime};
+    use tokio::sync::oneshot;
 
     use super::*;
 
-    async fn earn_longest_rest(share: &Share) -> Option<()> {
-        share.await_turn_unless_backlogged(1 << 20).await.then(|| share.account.lock().charge(REST_MAX))
+    /// A request that costs so much time, and says whether it was served.
+    struct Costly(usize, Duration, oneshot::Sender<()>);
+
+    impl Queued for Costly {
+        fn bytes(&self) -> usize {
+            self.0
+        }
+
+        fn is_abandoned(&self) -> bool {
+            self.2.is_closed()
+        }
+
+        fn start(self: Box<Self>, share: Arc<Share>) {
+            share.account.lock().charge(self.1);
+            self.2.send(()).unwrap();
+        }
+
+        fn refuse(self: Box<Self>, _: &Share) {}
+    }
+
+    fn send(share: &Arc<Share>, bytes: usize, cost: Duration) -> oneshot::Receiver<()> {
+        let (served, outcome) = oneshot::channel();
+        share.clone().start_in_turn(&Host::real(), Box::new(Costly(bytes, cost, served)));
+        outcome
+    }
+
+    async fn earn_longest_rest(share: &Arc<Share>) -> Option<()> {
+        send(share, 1 << 20, REST_MAX).await.ok()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_line_is_served_in_one_turn_and_without_those_whose_callers_have_gone() {
+        let (share, cost) = (Shares::default().of(1), Duration::from_micros(1));
+        share.account.lock().deficit = LONE_QUANTUM;
+        let mut outcomes = Vec::from_iter((0..20).map(|_| send(&share, 0, cost)));
+        // `Costly::start` would panic for this one.
+        outcomes.remove(7);
+        assert!(outcomes.iter_mut().all(|it| it.try_recv().is_err()), "none overtakes the turn");
+        assert_eq!(tokio::runtime::Handle::current().metrics().num_alive_tasks(), 1);
+
+        assert!(join_all(outcomes).await.iter().all(Result::is_ok));
+        share.account.lock().deficit = Duration::ZERO;
+        assert!(send(&share, 0, cost).try_recv().is_ok(), "the line has ended");
     }
 
     /// Has a user's guest queue requests that each earn the longest rest, beside another user who is active.
@@ -477,8 +501,7 @@ mod tests {
                     while served.lock().iter().sum::<Duration>() < Duration::from_secs(1) {
                         // One read of a socket brings this many requests.
                         for _ in 0..32 {
-                            assert!(share.has_turn() || share.await_turn_unless_backlogged(0).await);
-                            share.begin_request(|| share.account.lock().charge(cost));
+                            send(&share, 0, cost).await.unwrap();
                             served.lock()[user] += cost;
                         }
                         yield_now().await;

@@ -47,6 +47,11 @@ impl Responder {
         &self.caller
     }
 
+    /// Whether the connection has gone, so that no reply can reach the caller.
+    pub fn is_abandoned(&self) -> bool {
+        self.caller.mailbox.0.lock().is_closed
+    }
+
     /// Queues the reply. Those that are queued in one step leave in one write.
     pub fn send(self, reply: Message) {
         self.finish(|admission| Event::Reply(admission, reply));
