@@ -7,6 +7,10 @@
 //! Everything else runs under the *state lock*: each poll of an ordinary task, and each step that a lane makes through
 //! [`crate::Host::serially`]. So the code between two `await`s is atomic, exactly as it is on one thread and in the simulator.
 //!
+//! A lane does not wait for that lock to start a request. If it is taken, the lane leaves the step for the holder, and goes on
+//! receiving. (This is known as combining.) A lane that slept there would be woken for nearly every request, and would be
+//! idle whenever the holder had lost its core.
+//!
 //! Threads that are mostly idle cost wake-ups, and one thread can commit small batches itself (see `runner.rs`). So connections
 //! stay on the *home* thread, with the ordinary tasks, until they have more work than it can do. `journal/lanes.md` has the
 //! measurements.
@@ -24,6 +28,8 @@ use parking_lot::{Mutex, ReentrantMutex};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 
+use crate::Step;
+
 /// The load is measured over at least this long.
 const LOAD_PERIOD: Duration = Duration::from_millis(25);
 /// The threads double when each has more load than this, in cores...
@@ -33,6 +39,8 @@ const SHRINK_BELOW: f64 = 0.35;
 /// The load is the process's CPU time, but at most this many times the time that connections spend outside the state lock.
 /// More threads cannot help with work that is mostly under that lock.
 const LOAD_PER_UNLOCKED_TIME: f64 = 2.0;
+/// A holder of the state lock takes the steps that others have left this many times over, and then has the home thread go on.
+const COMBINING_ROUNDS: usize = 4;
 
 const _: () =
     assert!(2.0 * SHRINK_BELOW <= GROW_ABOVE, "a steady load must not make the threads come and go");
@@ -47,7 +55,7 @@ pub(crate) enum Place {
 
 thread_local! {
     static PLACE: Cell<Place> = const { Cell::new(Place::Home) };
-    /// How long this thread has held the state lock, or waited for it, in [`Lanes::serially`].
+    /// How long this thread has held the state lock, or waited for it, since its task was polled.
     static LOCKED_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
@@ -61,6 +69,8 @@ pub(crate) struct Lanes {
     /// Each is started when it is first needed. `None` if it could not be.
     runtimes: Box<[OnceLock<Option<Handle>>]>,
     state_lock: ReentrantMutex<()>,
+    /// Oldest first. Whoever releases the state lock looks here afterwards, so no step is forgotten.
+    left_steps: Mutex<Vec<Step>>,
     /// How many threads serve the connections. One means home, and more mean that many lanes.
     width: AtomicUsize,
     /// How many tasks have been dealt to lanes.
@@ -77,6 +87,7 @@ impl Lanes {
             home,
             runtimes: (0..most).map(|_| OnceLock::new()).collect(),
             state_lock: ReentrantMutex::new(()),
+            left_steps: Mutex::default(),
             width: AtomicUsize::new(1),
             dealt: AtomicUsize::new(0),
             measured: Mutex::new((Instant::now(), cpu_time())),
@@ -91,18 +102,39 @@ impl Lanes {
     /// Runs an ordinary task: at home, and under the state lock.
     pub(crate) fn spawn_serial(self: &Arc<Self>, mut task: BoxFuture<'static, ()>) {
         let this = self.clone();
-        self.home.spawn(poll_fn(move |context| {
-            let _state = this.state_lock.lock();
-            task.as_mut().poll(context)
-        }));
+        self.home.spawn(poll_fn(move |context| this.with_state(|| task.as_mut().poll(context))));
     }
 
-    pub(crate) fn serially(&self, step: &mut dyn FnMut()) {
-        let (began, before) = (Instant::now(), LOCKED_TIME.get());
+    pub(crate) fn serially(self: &Arc<Self>, step: &mut dyn FnMut()) {
+        count_as_locked(|| self.with_state(step));
+    }
+
+    pub(crate) fn serially_soon(self: &Arc<Self>, step: Step) {
+        self.left_steps.lock().push(step);
+        count_as_locked(|| self.take_left_steps());
+    }
+
+    fn with_state<T>(self: &Arc<Self>, step: impl FnOnce() -> T) -> T {
         let state = self.state_lock.lock();
-        step();
+        let outcome = step();
         drop(state);
-        LOCKED_TIME.set(before + began.elapsed());
+        self.take_left_steps();
+        outcome
+    }
+
+    /// Does nothing while any thread holds the state lock, this one included: that thread will come here itself.
+    fn take_left_steps(self: &Arc<Self>) {
+        for round in 0.. {
+            if self.left_steps.lock().is_empty() || self.state_lock.is_owned_by_current_thread() {
+                return;
+            }
+            if round == COMBINING_ROUNDS {
+                return self.spawn_serial(Box::pin(async {}));
+            }
+            let Some(_state) = self.state_lock.try_lock() else { return };
+            let steps = std::mem::take(&mut *self.left_steps.lock());
+            steps.into_iter().for_each(|step| step());
+        }
     }
 
     /// Runs a connection's task. Whenever the width has changed, the task is dealt afresh at its next poll. So the connections
@@ -148,6 +180,12 @@ impl Lanes {
             .div_duration_f64(now - then);
         self.width.store(next_width(self.width.load(Relaxed), load).min(self.runtimes.len()), Relaxed);
     }
+}
+
+fn count_as_locked(work: impl FnOnce()) {
+    let (began, before) = (Instant::now(), LOCKED_TIME.get());
+    work();
+    LOCKED_TIME.set(before + began.elapsed());
 }
 
 fn next_width(width: usize, load: f64) -> usize {
@@ -214,7 +252,11 @@ mod tests {
                 (lanes.clone(), count.clone(), all_begun.clone(), done.clone());
             lanes.spawn(Box::pin(async move {
                 all_begun.wait();
-                (0..STEPS).for_each(|_| this.serially(&mut || step(&count)));
+                for _ in 0..STEPS / 2 {
+                    this.serially(&mut || step(&count));
+                    let (count, done) = (count.clone(), done.clone());
+                    this.serially_soon(Box::new(move || (step(&count), drop(done)).0));
+                }
                 drop(done);
             }));
         }
@@ -228,6 +270,24 @@ mod tests {
         }));
         assert!(ended.recv().is_err());
         assert_eq!(count.load(Relaxed), 4 * STEPS);
+    }
+
+    #[test]
+    fn steps_are_left_for_the_holder_of_the_lock_who_takes_them_in_order() {
+        let home = home();
+        let (lanes, (report, taken)) = (Lanes::new(home.handle().clone(), 2), mpsc::channel());
+        let leave = |nth| {
+            let report = report.clone();
+            lanes.serially_soon(Box::new(move || report.send((nth, std::thread::current().id())).unwrap()));
+        };
+        lanes.serially(&mut || {
+            std::thread::scope(|scope| drop(scope.spawn(|| (0..3).for_each(leave))));
+            leave(3);
+            assert!(taken.try_recv().is_err(), "no step is taken within another");
+        });
+        leave(4);
+        let holder = std::thread::current().id();
+        assert_eq!(Vec::from_iter(taken.try_iter()), [0, 1, 2, 3, 4].map(|nth| (nth, holder)));
     }
 
     #[test]

@@ -35,6 +35,9 @@ pub use runner::start_runner;
 pub use stopwatch::Stopwatch;
 pub use task::Task;
 
+/// A short piece of work that must not overlap with any task.
+pub type Step = Box<dyn FnOnce() + Send>;
+
 /// What a real or a simulated machine provides. Node code uses [`Host`].
 pub trait Machine: Send + Sync + 'static {
     /// Runs a task until it ends or the machine stops.
@@ -45,6 +48,10 @@ pub trait Machine: Send + Sync + 'static {
     }
     /// See [`Host::serially`].
     fn serially(&self, step: &mut dyn FnMut()) {
+        step();
+    }
+    /// See [`Host::serially_soon`].
+    fn serially_soon(&self, step: Step) {
         step();
     }
     /// Runs a job that may block, away from the tasks.
@@ -173,6 +180,11 @@ impl Host {
         let (mut step, mut outcome) = (Some(step), None);
         self.0.serially(&mut || outcome = step.take().map(|step| step()));
         outcome.expect("a machine takes the step once")
+    }
+
+    /// Like [`Host::serially`], but never waits. The step is taken now, or shortly and by another thread. Such steps keep their order.
+    pub fn serially_soon(&self, step: impl FnOnce() + Send + 'static) {
+        self.0.serially_soon(Box::new(step));
     }
 
     /// Starts a task that runs to its end.

@@ -108,6 +108,13 @@ impl Machine for Computer {
         }
     }
 
+    fn serially_soon(&self, step: Job) {
+        match &self.lanes {
+            Some(lanes) => lanes.serially_soon(step),
+            None => step(),
+        }
+    }
+
     fn spawn_blocking(&self, job: Job) {
         match &self.own_thread {
             Some(thread) => drop(thread.send(job)),

@@ -1,16 +1,19 @@
 //! The bytes that came with a request, and what is known about them.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use engine::Payload;
-use protocol::At;
+use parking_lot::Mutex;
 use protocol::store::{Answer, Request, Write};
+use protocol::{At, GroupId, Seat};
 
 use crate::server::Server;
 
 pub(crate) struct Bulk {
     pub(crate) bytes: Bytes,
-    /// Set if the bytes are a write's fragment, and have been found sound.
-    checked: Option<Payload>,
+    /// Set if the bytes are a write's fragment, and have been found sound for that seat.
+    checked: Option<(Seat, Payload)>,
 }
 
 impl From<Bytes> for Bulk {
@@ -19,28 +22,39 @@ impl From<Bytes> for Bulk {
     }
 }
 
+/// The seat that this server had in each group at its last write. A lane reads this, and not the membership, whose lock
+/// is held during every step.
+#[derive(Default)]
+pub(crate) struct LikelySeats(Mutex<BTreeMap<GroupId, Seat>>);
+
 impl Server {
-    /// Checks and sums a write's fragment as it arrives, while it is still in the processor's cache.
-    ///
-    /// The verdict depends only on the header and on this server's seat in the header's epoch, so it holds however long the
-    /// write then waits. A fragment that does not pass is checked again in its turn, because the server may know the epoch by then.
+    /// Checks and sums a write's fragment as it arrives, while it is still in the processor's cache. It is only a head start:
+    /// a fragment that fails, or turns out to be for another seat, is checked in its turn.
     pub(crate) fn check_on_arrival(&self, request: &Request, bytes: Bytes) -> Bulk {
+        let check = |Write { group, header, .. }: &Write| {
+            let seat =
+                *self.likely_seats.0.lock().get(group).filter(|&&seat| header.stripe.code.has_seat(seat))?;
+            let crc = header.stripe.verify_and_sum(seat, &bytes).ok()?;
+            Some((seat, Payload::summed(bytes.clone(), crc)))
+        };
         let checked = match request {
-            Request::Write(write) => self.payload(write, bytes.clone().into()).ok(),
+            Request::Write(write) if write.mode.has_bulk() => check(write),
             _ => None,
         };
         Bulk { bytes, checked }
     }
 
-    /// A write's fragment, if it is sound.
+    /// A write's fragment, if it is sound and is this server's.
     pub(crate) fn payload(&self, write: &Write, Bulk { bytes, checked }: Bulk) -> Answer<Payload> {
-        match checked {
-            Some(payload) => Ok(payload),
-            None if write.mode.has_bulk() => {
-                let at = At { group: write.group, epoch: write.header.epoch };
-                self.check_fragment(at, &write.header, &bytes).map(|crc| Payload::summed(bytes, crc))
-            }
-            None => Ok(bytes.into()),
+        if !write.mode.has_bulk() {
+            return Ok(bytes.into());
         }
+        let at = At { group: write.group, epoch: write.header.epoch };
+        let seat = self.own_seat(at, &write.header)?;
+        if let Some((_, payload)) = checked.filter(|(checked_for, _)| *checked_for == seat) {
+            return Ok(payload);
+        }
+        self.likely_seats.0.lock().insert(write.group, seat);
+        self.check_fragment(at, &write.header, &bytes).map(|crc| Payload::summed(bytes, crc))
     }
 }

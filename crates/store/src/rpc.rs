@@ -24,7 +24,7 @@ use protocol::store::{
 use protocol::users::Limit;
 use protocol::watch::Wanted;
 use protocol::{
-    At, ClientId, FileEvent, FileId, Header, Mark, Sabotage, Timestamp, Truncation, sabotaged, wire,
+    At, ClientId, FileEvent, FileId, Header, Mark, Sabotage, Seat, Timestamp, Truncation, sabotaged, wire,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -63,12 +63,16 @@ impl Endpoint for Server {
             let server = self.clone();
             let start = |share, responder| server.serve_guest(share, message, responder);
             let arrived = Box::new(Arrived { bytes, file: None, responder, start });
-            return self.host.serially(|| self.shares.of_guest(user).start_in_turn(&self.host, arrived));
+            let server = self.clone();
+            return self
+                .host
+                .serially_soon(move || server.shares.of_guest(user).start_in_turn(&server.host, arrived));
         }
         match self.open(&message.head) {
             Ok(envelope) => {
                 let bulk = self.check_on_arrival(&envelope.body, message.into_bulk());
-                self.host.serially(|| self.clone().serve_key_holder(envelope, bulk, bytes, responder))
+                let server = self.clone();
+                self.host.serially_soon(move || server.serve_key_holder(envelope, bulk, bytes, responder))
             }
             Err(refusal) => responder.send(refuse(refusal)),
         }
@@ -692,14 +696,17 @@ impl Server {
         self.durable(step?).await?
     }
 
-    /// Checks that `fragment` is this server's fragment of the record. No lock is held while it is summed.
-    /// Returns the fragment's CRC-32C.
-    pub(crate) fn check_fragment(&self, at: At, header: &Header, fragment: &[u8]) -> Answer<u32> {
-        let seat = self
-            .seats
+    /// The seat whose fragment of the record this server must have.
+    pub(crate) fn own_seat(&self, at: At, header: &Header) -> Answer<Seat> {
+        self.seats
             .lock()
             .member_at(at)
-            .and_then(|member| member.check_own(header).map(|()| member.shard_id.seat))?;
+            .and_then(|member| member.check_own(header).map(|()| member.shard_id.seat))
+    }
+
+    /// Checks that `fragment` is this server's fragment of the record, and returns its CRC-32C.
+    pub(crate) fn check_fragment(&self, at: At, header: &Header, fragment: &[u8]) -> Answer<u32> {
+        let seat = self.own_seat(at, header)?;
         header.stripe.verify_and_sum(seat, fragment).map_err(|error| {
             tracing::warn!(group = %at.group, file = %header.file, %error, "refused a fragment that arrived damaged");
             Refusal::Damaged

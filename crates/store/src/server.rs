@@ -41,6 +41,7 @@ pub(crate) struct Server {
     pub(crate) boot: Boot,
     /// Locked before the engine.
     pub(crate) seats: Mutex<Seats>,
+    pub(crate) likely_seats: crate::bulk::LikelySeats,
     pub(crate) engine: Engine,
     pub(crate) commit_queue: CommitQueue,
     pub(crate) mark_queue: MarkQueue,
@@ -109,6 +110,7 @@ impl Server {
             boot,
             frontiers: Mutex::new(FrontierSearches::new(boot)),
             seats: Mutex::new(seats),
+            likely_seats: Default::default(),
             engine,
             commit_queue: CommitQueue::default(),
             mark_queue: MarkQueue::default(),

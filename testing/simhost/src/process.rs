@@ -24,12 +24,16 @@ use crate::{Abort, Node, disk, trace};
 
 /// How often a task that could run goes to the back of the line instead, to vary the order.
 const YIELD_CHANCE: f64 = 0.1;
+/// How often a lane finds the state lock taken, and leaves its step for later.
+const LEAVE_STEP_CHANCE: f64 = 0.1;
 
 pub(crate) struct Process {
     pub(crate) node: Node,
     this: Weak<Self>,
     alive: AtomicBool,
     tasks: Mutex<Tasks>,
+    /// They belong to the task that will take them, and so go when the process is killed.
+    left_steps: Mutex<Weak<Mutex<Vec<host::Step>>>>,
 }
 
 #[derive(Default)]
@@ -42,7 +46,13 @@ struct Tasks {
 
 impl Process {
     pub(crate) fn new(node: Node) -> Arc<Self> {
-        Arc::new_cyclic(|this| Self { node, this: this.clone(), alive: true.into(), tasks: Mutex::default() })
+        Arc::new_cyclic(|this| Self {
+            node,
+            this: this.clone(),
+            alive: true.into(),
+            tasks: Mutex::default(),
+            left_steps: Mutex::default(),
+        })
     }
 
     pub(crate) fn is_alive(&self) -> bool {
@@ -100,6 +110,23 @@ impl Machine for Process {
             this.tasks.lock().running.remove(&tokio::task::id());
         });
         self.tasks.lock().running.insert(handle.id(), handle.abort_handle());
+    }
+
+    /// Each connection is as if on a lane of its own: other tasks may run between a request's arrival and its first step.
+    fn serially_soon(&self, step: host::Step) {
+        let left = self.left_steps.lock().upgrade();
+        if let Some(left) = left {
+            return left.lock().push(step);
+        }
+        if !self.node.dice().chance(LEAVE_STEP_CHANCE) {
+            return step();
+        }
+        let left = Arc::new(Mutex::new(vec![step]));
+        *self.left_steps.lock() = Arc::downgrade(&left);
+        self.spawn(Box::pin(async move {
+            let steps = Arc::into_inner(left).expect("nobody else holds them between polls");
+            steps.into_inner().into_iter().for_each(|step| step());
+        }));
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {

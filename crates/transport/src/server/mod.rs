@@ -46,8 +46,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(200);
 pub trait Endpoint: Send + Sync + 'static {
     /// Called in the order of a connection's requests, on the connection's task, so it must not block.
     ///
-    /// For [`Service::Store`] that task is on a lane, so this must reach the service's state through [`Host::serially`].
-    /// The futures that it gives to the responder are always run and dropped in that way.
+    /// For [`Service::Store`] that task is on a lane, so this must reach the service's state through [`Host::serially_soon`].
+    /// The futures that it gives to the responder never overlap with other tasks.
     fn receive(self: Arc<Self>, request: Message, responder: Responder);
 
     /// Told each time a guest of `user` runs into one of the port's limits, so that the service can count it.
