@@ -28,7 +28,7 @@ use parking_lot::{Mutex, ReentrantMutex};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 
-use crate::Step;
+use crate::task::Step;
 
 /// The load is measured over at least this long.
 const LOAD_PERIOD: Duration = Duration::from_millis(25);

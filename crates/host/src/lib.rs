@@ -33,10 +33,7 @@ pub use disk::{Access, BLOCK, Disk, DiskFile, SECTOR, Space};
 pub use hypervisor::may_be_frozen;
 pub use runner::start_runner;
 pub use stopwatch::Stopwatch;
-pub use task::Task;
-
-/// A short piece of work that must not overlap with any task.
-pub type Step = Box<dyn FnOnce() + Send>;
+pub use task::{Step, Task};
 
 /// What a real or a simulated machine provides. Node code uses [`Host`].
 pub trait Machine: Send + Sync + 'static {

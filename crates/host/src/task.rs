@@ -6,6 +6,9 @@ use std::task::{Context, Poll};
 use futures::FutureExt;
 use tokio::sync::oneshot;
 
+/// A short piece of work that must not overlap with any task.
+pub type Step = Box<dyn FnOnce() + Send>;
+
 /// A running task. Awaiting it gives its result, and dropping it cancels it.
 #[must_use = "dropping a task cancels it"]
 pub struct Task<T = ()>(oneshot::Receiver<T>);

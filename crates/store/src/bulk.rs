@@ -1,12 +1,9 @@
 //! The bytes that came with a request, and what is known about them.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use engine::Payload;
-use parking_lot::Mutex;
 use protocol::store::{Answer, Request, Write};
-use protocol::{At, GroupId, Seat};
+use protocol::{At, Seat};
 
 use crate::server::Server;
 
@@ -22,18 +19,13 @@ impl From<Bytes> for Bulk {
     }
 }
 
-/// The seat that this server had in each group at its last write. A lane reads this, and not the membership, whose lock
-/// is held during every step.
-#[derive(Default)]
-pub(crate) struct LikelySeats(Mutex<BTreeMap<GroupId, Seat>>);
-
 impl Server {
     /// Checks and sums a write's fragment as it arrives, while it is still in the processor's cache. It is only a head start:
     /// a fragment that fails, or turns out to be for another seat, is checked in its turn.
     pub(crate) fn check_on_arrival(&self, request: &Request, bytes: Bytes) -> Bulk {
         let check = |Write { group, header, .. }: &Write| {
             let seat =
-                *self.likely_seats.0.lock().get(group).filter(|&&seat| header.stripe.code.has_seat(seat))?;
+                *self.likely_seats.lock().get(group).filter(|&&seat| header.stripe.code.has_seat(seat))?;
             let crc = header.stripe.verify_and_sum(seat, &bytes).ok()?;
             Some((seat, Payload::summed(bytes.clone(), crc)))
         };
@@ -54,7 +46,7 @@ impl Server {
         if let Some((_, payload)) = checked.filter(|(checked_for, _)| *checked_for == seat) {
             return Ok(payload);
         }
-        self.likely_seats.0.lock().insert(write.group, seat);
+        self.likely_seats.lock().insert(write.group, seat);
         self.check_fragment(at, &write.header, &bytes).map(|crc| Payload::summed(bytes, crc))
     }
 }

@@ -35,7 +35,8 @@ use crate::bulk::Bulk;
 use crate::fragments::READ_COST_MIN;
 use crate::leases::serving;
 use crate::membership::Member;
-use crate::qos::shares::{Queued, Share};
+use crate::qos::line::Queued;
+use crate::qos::shares::Share;
 use crate::server::{Seen, Server};
 use crate::shard::{self, Shard, SizeBudget};
 
@@ -99,7 +100,7 @@ struct Arrived<F> {
     start: F,
 }
 
-impl<F: FnOnce(Arc<Share>, Responder) + Send + 'static> Queued for Arrived<F> {
+impl<F: FnOnce(Arc<Share>, Responder) + Send + 'static> Queued<Share> for Arrived<F> {
     fn bytes(&self) -> usize {
         self.bytes
     }

@@ -41,7 +41,9 @@ pub(crate) struct Server {
     pub(crate) boot: Boot,
     /// Locked before the engine.
     pub(crate) seats: Mutex<Seats>,
-    pub(crate) likely_seats: crate::bulk::LikelySeats,
+    /// The seat that this server had in each group at its last write. A lane reads this, because `seats` is locked during
+    /// every step.
+    pub(crate) likely_seats: Mutex<std::collections::BTreeMap<GroupId, protocol::Seat>>,
     pub(crate) engine: Engine,
     pub(crate) commit_queue: CommitQueue,
     pub(crate) mark_queue: MarkQueue,

@@ -1,6 +1,7 @@
 //! Sharing a server among users, and between clients and repair.
 
 pub(crate) mod gate;
+pub(crate) mod line;
 pub(crate) mod meter;
 pub(crate) mod pace;
 pub(crate) mod shares;

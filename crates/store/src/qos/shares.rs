@@ -13,8 +13,6 @@
 //! **Memory** for a request from a mount comes out of budgets that all users share. So such a request never stands in a
 //! line behind its user's guests, and one that would wait long for its turn is refused.
 
-mod line;
-
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -23,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use host::{Budget, Charge, Stopwatch};
+use host::{Budget, Charge, Host, Stopwatch};
 use parking_lot::Mutex;
 use protocol::cluster::Traffic;
 use protocol::users::{Limit, LimitHit, UserLoad};
@@ -31,10 +29,9 @@ use protocol::{FileId, Sighting};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::task::coop::consume_budget;
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use line::Line;
-pub(crate) use line::Queued;
+use crate::qos::line::{Line, PRUNE_PERIOD, Queued};
 
 /// A user counts as active for this long after a read or a write.
 const ACTIVE_FOR: Duration = Duration::from_secs(2);
@@ -108,7 +105,7 @@ pub(crate) struct Share {
     /// Held from before a list of records is built until it has been charged to `lists`.
     listing: tokio::sync::Mutex<()>,
     lists: Semaphore,
-    line: Mutex<Line>,
+    line: Mutex<Line<Self>>,
     account: Arc<Mutex<Account>>,
 }
 
@@ -192,7 +189,7 @@ impl Shares {
                 disk_window: Budget::new(DISK_WINDOW),
                 listing: Default::default(),
                 lists: Semaphore::new(LISTS_BUDGET),
-                line: Mutex::default(),
+                line: Mutex::new(Line::new()),
                 account: Arc::clone(&account),
             })
         });
@@ -238,6 +235,40 @@ impl Share {
     fn has_turn(&self, own: usize) -> bool {
         let (quantum, account) = (self.quantum(), self.account.lock());
         account.waiting == own && account.deficit < quantum && account.rest < REST_MIN
+    }
+
+    /// Starts a request once its user has the turn, which is usually at once.
+    pub(crate) fn start_in_turn(self: Arc<Self>, host: &Host, request: Box<dyn Queued<Self>>) {
+        if self.has_turn(0) {
+            self.begin_request(|| request.start(self.clone()));
+        } else if self.line.lock().join(request) {
+            host.detach(self.clone().serve_line(Waiting::begin(&self.account)));
+        }
+    }
+
+    async fn serve_line(self: Arc<Self>, _waiting: Waiting) {
+        let mut pruned = Instant::now();
+        loop {
+            let (mut turn, mut has_turn) = (pin!(self.await_turn()), false);
+            while !has_turn {
+                has_turn = timeout(PRUNE_PERIOD, &mut turn).await.is_ok();
+                if pruned.elapsed() >= PRUNE_PERIOD {
+                    pruned = Instant::now();
+                    // A guest's requests take only its own user's memory.
+                    let has_limit = self.guest_line.is_none() && self.is_contended();
+                    let refused = self.line.lock().prune(has_limit);
+                    refused.into_iter().for_each(|request| request.refuse(&self));
+                }
+            }
+            while has_turn {
+                let first = self.line.lock().take_first();
+                first.into_iter().for_each(|request| self.begin_request(|| request.start(self.clone())));
+                if self.line.lock().end_if_empty() {
+                    return;
+                }
+                has_turn = self.has_turn(1);
+            }
+        }
     }
 
     /// Calls `build`, which returns lists of records and their length. They count against the user until the permit is
@@ -409,7 +440,6 @@ mod tests {
     use futures::future::join_all;
     use futures::stream::FuturesUnordered;
     use futures::{FutureExt, StreamExt};
-    use host::Host;
     use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
     use rustix::time::{ClockId, clock_gettime};
     use tokio::sync::oneshot;
@@ -419,7 +449,7 @@ mod tests {
     /// A request that costs so much time, and says whether it was served.
     struct Costly(usize, Duration, oneshot::Sender<()>);
 
-    impl Queued for Costly {
+    impl Queued<Share> for Costly {
         fn bytes(&self) -> usize {
             self.0
         }
