@@ -49,9 +49,10 @@ impl Threads {
         outcome
     }
 
-    /// Runs a daemon on one thread, whose connections spread over these threads while it is busy.
+    /// Runs a daemon on one thread, but for its connections. They get the threads asked for, or else as many as their load
+    /// needs: up to one for each core, and up to `usual`.
     pub fn serve_on_lanes(self, usual: usize, daemon: impl AsyncFnOnce(Host) -> Result<()>) -> Result<()> {
-        let lanes = self.threads.map_or(cores().min(usual), usize::from);
+        let lanes = self.threads.map_or(1..=cores().min(usual), |threads| threads.get()..=threads.get());
         Self::default().serve(1, async { daemon(Host::real_with_lanes(lanes)).await })
     }
 

@@ -18,6 +18,7 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
@@ -73,6 +74,7 @@ pub(crate) struct Lanes {
     left_steps: Mutex<Vec<Step>>,
     /// How many threads serve the connections. One means home, and more mean that many lanes.
     width: AtomicUsize,
+    width_min: usize,
     /// How many tasks have been dealt to lanes.
     dealt: AtomicUsize,
     /// When the load was last measured, and the process's CPU time then.
@@ -82,13 +84,14 @@ pub(crate) struct Lanes {
 }
 
 impl Lanes {
-    pub(crate) fn new(home: Handle, most: usize) -> Arc<Self> {
+    pub(crate) fn new(home: Handle, widths: RangeInclusive<usize>) -> Arc<Self> {
         Arc::new(Self {
             home,
-            runtimes: (0..most).map(|_| OnceLock::new()).collect(),
+            runtimes: (0..*widths.end()).map(|_| OnceLock::new()).collect(),
             state_lock: ReentrantMutex::new(()),
             left_steps: Mutex::default(),
-            width: AtomicUsize::new(1),
+            width: AtomicUsize::new(*widths.start()),
+            width_min: *widths.start(),
             dealt: AtomicUsize::new(0),
             measured: Mutex::new((Instant::now(), cpu_time())),
             unlocked_nanos: AtomicU64::new(0),
@@ -178,7 +181,10 @@ impl Lanes {
         let load = (measured.1 - cpu_then)
             .min(unlocked.mul_f64(LOAD_PER_UNLOCKED_TIME))
             .div_duration_f64(now - then);
-        self.width.store(next_width(self.width.load(Relaxed), load).min(self.runtimes.len()), Relaxed);
+        self.width.store(
+            next_width(self.width.load(Relaxed), load).clamp(self.width_min, self.runtimes.len()),
+            Relaxed,
+        );
     }
 }
 
@@ -236,7 +242,7 @@ mod tests {
     fn lanes_run_side_by_side_but_their_steps_and_ordinary_tasks_never_do() {
         const STEPS: usize = 2000;
         let home = home();
-        let lanes = Lanes::new(home.handle().clone(), 3);
+        let lanes = Lanes::new(home.handle().clone(), 1..=3);
         let _no_measuring = lanes.measured.lock();
         lanes.width.store(3, Relaxed);
         let (count, all_begun, (done, ended)) =
@@ -275,7 +281,7 @@ mod tests {
     #[test]
     fn steps_are_left_for_the_holder_of_the_lock_who_takes_them_in_order() {
         let home = home();
-        let (lanes, (report, taken)) = (Lanes::new(home.handle().clone(), 2), mpsc::channel());
+        let (lanes, (report, taken)) = (Lanes::new(home.handle().clone(), 1..=2), mpsc::channel());
         let leave = |nth| {
             let report = report.clone();
             lanes.serially_soon(Box::new(move || report.send((nth, std::thread::current().id())).unwrap()));
@@ -293,7 +299,7 @@ mod tests {
     #[test]
     fn a_connection_takes_its_socket_along_and_then_needs_no_other_thread() {
         let home = home();
-        let lanes = Lanes::new(home.handle().clone(), 2);
+        let lanes = Lanes::new(home.handle().clone(), 1..=2);
         let _no_measuring = lanes.measured.lock();
         let listener = home.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let mut caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();

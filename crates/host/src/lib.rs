@@ -20,7 +20,7 @@ mod task;
 mod window;
 
 use std::io;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -144,9 +144,9 @@ impl Host {
         Self::new(Arc::new(real::Computer::with_pool(pool)))
     }
 
-    /// The same, with up to `most` threads for [`Host::spawn_on_lane`]. The caller's runtime must have one thread.
-    pub fn real_with_lanes(most: usize) -> Self {
-        Self::new(Arc::new(real::Computer::with_lanes(most)))
+    /// The same, with so many threads for [`Host::spawn_on_lane`], as the load asks. The caller's runtime must have one thread.
+    pub fn real_with_lanes(threads: RangeInclusive<usize>) -> Self {
+        Self::new(Arc::new(real::Computer::with_lanes(threads)))
     }
 
     /// The host that spawned the running task, for libraries whose hooks take no argument.

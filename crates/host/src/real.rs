@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
-use std::ops::{ControlFlow, Range};
+use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -64,8 +64,8 @@ impl Computer {
         Self { elastic: Some(Elastic::new(Handle::current(), pool)), ..Self::new() }
     }
 
-    pub(crate) fn with_lanes(most: usize) -> Self {
-        Self { lanes: (most > 1).then(|| Lanes::new(Handle::current(), most)), ..Self::new() }
+    pub(crate) fn with_lanes(widths: RangeInclusive<usize>) -> Self {
+        Self { lanes: (*widths.end() > 1).then(|| Lanes::new(Handle::current(), widths)), ..Self::new() }
     }
 
     pub(crate) fn new() -> Self {
