@@ -4,7 +4,7 @@
 //! adds the checksum of the new bytes. `crc_fast::checksum_combine` does that with matrices, which takes longer than
 //! summing a fragment afresh.
 
-use crate::seal::SEALED_BLOCK;
+use crate::seal::{SEALED_BLOCK, Seal};
 
 /// In reflected form, as the checksums are: the highest bit is the coefficient of x^0.
 const POLYNOMIAL: u32 = 0x82f6_3b78;
@@ -56,11 +56,25 @@ pub fn concatenate(first: u32, second: u32, second_bytes: u64) -> u32 {
     shift(first, second_bytes) ^ second
 }
 
+impl Seal {
+    /// The CRC-32C of a whole fragment of `sealed_len` bytes whose blocks are all sound.
+    ///
+    /// It does not depend on the data. Bytes that are followed by their own CRC always have the same CRC, and a mask changes
+    /// that in a way that depends on the mask alone. So each sealed block sums as an empty one would.
+    pub(crate) fn crc_if_sound(self, sealed_len: usize) -> u32 {
+        (0..sealed_len).step_by(SEALED_BLOCK).zip(0..).fold(0, |crc, (start, block)| {
+            let own = crc_fast::crc32_iscsi(&self.checksum(block, &[]));
+            concatenate(crc, own, SEALED_BLOCK.min(sealed_len - start) as u64)
+        })
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use crc_fast::crc32_iscsi;
 
     use super::*;
+    use crate::{BLOCK, Seat};
 
     #[test]
     fn two_checksums_combine_to_that_of_the_whole() {
@@ -69,6 +83,18 @@ mod tests {
             let (before, after) = bytes[..first + second].split_at(first);
             let combined = concatenate(crc32_iscsi(before), crc32_iscsi(after), second as u64);
             assert_eq!(combined, crc32_iscsi(&bytes[..first + second]), "{first} and {second} bytes");
+        }
+    }
+
+    #[test]
+    fn a_sound_fragments_crc_follows_from_its_seal_and_its_length() {
+        let seal = Seal { salt: 0x1234_5678, seat: Seat(11) };
+        for len in [0, 1, BLOCK - 1, BLOCK, BLOCK + 1, 64 * BLOCK, 70 * BLOCK + 9] {
+            let bytes = Vec::from_iter((0..len).map(|at| (at % 251) as u8));
+            let blocks = bytes.chunks(BLOCK).zip(0..);
+            let sealed =
+                Vec::from_iter(blocks.flat_map(|(it, block)| [it, &seal.checksum(block, it)].concat()));
+            assert_eq!(seal.crc_if_sound(sealed.len()), crc_fast::crc32_iscsi(&sealed), "{len} bytes");
         }
     }
 }

@@ -46,17 +46,6 @@ impl Seal {
         (crc_fast::crc32_iscsi(bytes) ^ self.salt ^ place).to_le_bytes()
     }
 
-    /// The CRC-32C of a whole fragment of `sealed_len` bytes whose blocks are all sound.
-    ///
-    /// It does not depend on the data. Bytes that are followed by their own CRC always have the same CRC, and a mask changes
-    /// that in a way that depends on the mask alone. So each sealed block sums as an empty one would.
-    pub fn crc_if_sound(self, sealed_len: usize) -> u32 {
-        (0..sealed_len).step_by(SEALED_BLOCK).zip(0..).fold(0, |crc, (start, block)| {
-            let own = crc_fast::crc32_iscsi(&self.checksum(block, &[]));
-            crate::crc::concatenate(crc, own, SEALED_BLOCK.min(sealed_len - start) as u64)
-        })
-    }
-
     pub fn verify(self, block: u32, sealed_block: &[u8]) -> Result<(), Corrupt> {
         match sealed_block.split_last_chunk() {
             Some((bytes, stored)) if *stored == self.checksum(block, bytes) => Ok(()),
@@ -79,21 +68,4 @@ pub(crate) fn block_len(len: usize, block: u32) -> usize {
 pub(crate) fn unseal(sealed: &[u8], nth: usize) -> &[u8] {
     let block = sealed.chunks(SEALED_BLOCK).nth(nth).unwrap_or_default();
     &block[..block.len().saturating_sub(CHECKSUM)]
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_sound_fragments_crc_follows_from_its_seal_and_its_length() {
-        let seal = Seal { salt: 0x1234_5678, seat: Seat(11) };
-        for len in [0, 1, BLOCK - 1, BLOCK, BLOCK + 1, 64 * BLOCK, 70 * BLOCK + 9] {
-            let bytes = Vec::from_iter((0..len).map(|at| (at % 251) as u8));
-            let blocks = bytes.chunks(BLOCK).zip(0..);
-            let sealed =
-                Vec::from_iter(blocks.flat_map(|(it, block)| [it, &seal.checksum(block, it)].concat()));
-            assert_eq!(seal.crc_if_sound(sealed.len()), crc_fast::crc32_iscsi(&sealed), "{len} bytes");
-        }
-    }
 }

@@ -10,6 +10,7 @@ mod checkpoint;
 mod coherence;
 mod fixture;
 mod hostile_peers;
+mod lanes;
 mod lifecycle;
 mod metadata_load;
 mod mounted;

@@ -7,11 +7,16 @@ use host::{BLOCK, Host};
 use simhost::{Spoil, Stop};
 use stripeline_engine::{Engine, Error, Options, Payload};
 
-use crate::machine::{DIRECTORY, commit, open, simulate, while_running};
+use crate::machine::{DIRECTORY, commit, open_with, simulate, while_running};
 use crate::model::{FILES, noise};
 
 /// Long blobs that end anywhere in a sector, with a short one between them.
 const LENGTHS: [usize; 4] = [65_600, 700, 32 << 10, 262_400];
+
+/// One batch must not start a checkpoint, after which it would not be replayed.
+fn options() -> Options {
+    Options { replay_bytes: 4 << 20, ..Options::tiny() }
+}
 
 /// As a storage server has it: on a block of memory, and summed.
 fn received(bytes: &[u8]) -> Payload {
@@ -50,12 +55,12 @@ fn a_power_cut_keeps_a_gathered_batch_whole_or_drops_it_as_torn() {
     let keeps = |seed: &u64| {
         simulate(*seed, async |node| {
             node.set_ordered(seed % 2 == 0);
-            let engine = open(&node).await.unwrap();
+            let engine = open_with(&node, options()).await.unwrap();
             add(&engine, 0).await.unwrap();
             node.stop_after_disk_changes((seed / 2 % 8) as u32, Stop::PowerOff);
             let is_durable = matches!(while_running(&node, add(&engine, 1)).await, Some(Ok(())));
             node.power_off();
-            let engine = Engine::salvage(&node.boot(), Path::new(DIRECTORY), Options::tiny()).await.unwrap();
+            let engine = Engine::salvage(&node.boot(), Path::new(DIRECTORY), options()).await.unwrap();
             assert!(!engine.is_incomplete().await.unwrap() && has(&engine, 0).await, "seed {seed}");
             let is_kept = has(&engine, 1).await;
             assert!(is_kept || !is_durable, "seed {seed}");
@@ -70,11 +75,11 @@ fn the_sums_that_were_made_on_arrival_repair_a_bad_block_of_the_last_batch() {
     simulate(0, async |node| {
         for block in (2..90).step_by(3) {
             node.wipe();
-            let engine = open(&node).await.unwrap();
+            let engine = open_with(&node, options()).await.unwrap();
             add(&engine, 0).await.unwrap();
             node.kill();
             node.spoil("vault/0000000000.log", block * BLOCK as u64, Spoil::Garbage);
-            assert!(has(&open(&node).await.unwrap(), 0).await, "block {block}");
+            assert!(has(&open_with(&node, options()).await.unwrap(), 0).await, "block {block}");
         }
     });
 }
