@@ -217,11 +217,6 @@ impl Engine {
         self.shared.state.lock().freed_wanted_at = Some(tokio::time::Instant::now());
     }
 
-    /// The bytes a second that recent commits have written, while they were under way.
-    pub fn write_rate(&self) -> u64 {
-        self.shared.write_rate.lock().bytes_per_second()
-    }
-
     /// How far the changes are on disk.
     pub fn on_disk(&self) -> Lsn {
         self.shared.committed().lsn

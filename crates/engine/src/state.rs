@@ -166,7 +166,6 @@ pub(crate) struct Shared {
     waiters: AtomicU64,
     /// The sum and the number of the latencies that writers have named since the last commit began.
     pub latencies: Mutex<(std::time::Duration, u32)>,
-    pub write_rate: Mutex<crate::wal::rate::WriteRate>,
     /// Wake-ups are not coalesced before the batch with this number is committed.
     responsive_until: AtomicU64,
     /// Raised after each commit and checkpoint.
@@ -201,7 +200,6 @@ impl Shared {
             wanted: AtomicU64::default(),
             waiters: AtomicU64::default(),
             latencies: Mutex::default(),
-            write_rate: Mutex::default(),
             responsive_until: AtomicU64::default(),
             progress: Signal::default(),
             commit_due: Signal::default(),

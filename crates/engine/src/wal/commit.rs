@@ -88,10 +88,9 @@ async fn keep_committing(shared: &Arc<Shared>) -> Result<Infallible> {
 async fn commit_patiently(shared: &Arc<Shared>, mut writer: Writer) -> Result<Writer> {
     let mut stalled = (shared.committed().lsn, Instant::now());
     loop {
-        let (began, logged) = (Instant::now(), shared.committed().logged_bytes);
+        let began = Instant::now();
         let outcome;
         (outcome, writer) = writer.run(shared, Writer::commit).await;
-        shared.write_rate.lock().note(shared.committed().logged_bytes - logged, began.elapsed());
         if let batches @ 1.. = shared.committed().lsn.0 - stalled.0.0 {
             writer.coalescing.note_commit_time(began.elapsed() / batches as u32);
             stalled = (shared.committed().lsn, Instant::now());

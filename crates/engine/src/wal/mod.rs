@@ -10,7 +10,6 @@ pub(crate) mod ids;
 pub(crate) mod parity;
 pub(crate) mod payload;
 pub(crate) mod prealloc;
-pub(crate) mod rate;
 pub(crate) mod receipts;
 pub(crate) mod replay;
 pub(crate) mod salvage;

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use transport::{Caller, Responder};
 
 use crate::bulk::Bulk;
-use crate::qos::shares::{Share, write_cost};
+use crate::qos::shares::Share;
 use crate::rpc::{MARKS_PER_TURN, refuse, reply};
 use crate::server::Server;
 
@@ -95,10 +95,7 @@ impl Server {
         if write.priority != Priority::Client || is_long || self.engine.is_crowded() {
             return None;
         }
-        let pass = Pass {
-            registration: self.leased_registration()?,
-            disk_window: share.try_disk(write_cost(bytes, self.engine.write_rate()))?,
-        };
+        let pass = Pass { registration: self.leased_registration()?, disk_window: share.try_disk(bytes)? };
         self.pace.count_client(bytes);
         share.note_active();
         Some(pass)
@@ -112,7 +109,7 @@ impl Server {
         let mut disk_window = None;
         if write.priority == Priority::Client {
             share.note_active();
-            disk_window = share.await_disk(write_cost(bytes, self.engine.write_rate())).await;
+            disk_window = share.await_disk(bytes).await;
         }
         if disk_window.is_some() {
             // One sync lets many waiting writes through at once.

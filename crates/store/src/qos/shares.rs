@@ -55,9 +55,6 @@ const THROTTLED_FOR: Duration = Duration::from_secs(3);
 const THROTTLED_REST_FACTOR: u32 = 9;
 /// The bytes that one user may have in the disk's queue, while another user is active.
 const DISK_WINDOW: usize = 4 << 20;
-/// That is 4 ms of a disk with this many bytes a second. On a faster one, a write counts for less, so that the window still
-/// takes 4 ms and does not leave the disk idle.
-const DISK_WINDOW_RATE: u64 = 1 << 30;
 /// The least that one write or read counts for in that window.
 const DISK_COST_MIN: usize = 4 << 10;
 /// The memory that the lists of records in one user's answers may take, until they are encoded.
@@ -66,11 +63,6 @@ const LISTS_BUDGET: usize = 16 << 20;
 const WITHHELD_NOTABLE_AFTER: Duration = Duration::from_secs(10);
 /// The most users that one heartbeat names.
 const MOST_REPORTED: usize = 64;
-
-/// What a write counts for in the disk's window, if the log is being written at `rate` bytes a second.
-pub(crate) fn write_cost(bytes: usize, rate: u64) -> usize {
-    (bytes as u64 * DISK_WINDOW_RATE / rate.max(DISK_WINDOW_RATE)) as usize
-}
 
 /// Every user that has lately used this server.
 #[derive(Default)]
@@ -508,17 +500,6 @@ mod tests {
             _ = backlog.count() => panic!("the work waited for the whole backlog"),
             done = async { sleep(REST_MAX).await; work.await } => done,
         }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn beside_another_user_a_faster_disk_is_given_more_writes_at_once() {
-        let shares = Shares::default();
-        shares.of(2).note_active();
-        let admitted = |rate| {
-            let share = shares.of(1);
-            Vec::from_iter(std::iter::from_fn(|| share.try_disk(write_cost(256 << 10, rate)).flatten())).len()
-        };
-        assert_eq!([0, 100 << 20, 1 << 30, 4 << 30].map(admitted), [16, 16, 16, 64]);
     }
 
     /// S6.
