@@ -54,7 +54,7 @@ async fn has(engine: &Engine, batch: u16) -> bool {
 fn a_power_cut_keeps_a_gathered_batch_whole_or_drops_it_as_torn() {
     let keeps = |seed: &u64| {
         simulate(*seed, async |node| {
-            node.set_ordered(seed % 2 == 0);
+            node.set_ordered(seed.is_multiple_of(2));
             let engine = open_with(&node, options()).await.unwrap();
             add(&engine, 0).await.unwrap();
             node.stop_after_disk_changes((seed / 2 % 8) as u32, Stop::PowerOff);
