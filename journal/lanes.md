@@ -46,7 +46,7 @@ short blobs, headers and changes are still packed into one buffer.
 | Align every long blob to 4 KiB | A fragment of 64 KiB has 64 bytes of checksums more, so 6% of the log would be gaps. |
 | **Align to the disk's own sector, from 64 sectors on** | Gaps are under 1.6%, and 0.1% at 256 KiB with sectors of 512. Where the kernel does not say (before Linux 6.1, tmpfs, btrfs), the sector is taken to be 4 KiB, so only fragments from 256 KiB on are spared the copy. |
 | Place a blob to match its address in memory | It wastes half a block on average, and a simulation would depend on addresses. |
-| A pool of receive buffers | Not built. Page faults were 7% of a short run, probably its first use of memory, and were gone from the top of longer profiles. The C library's allocator is about 2%. Huge pages would make pinning cheaper on a real drive, which the stand-in does not show. |
+| A pool of receive buffers | Not built. Page faults were 7% of a short run, and gone from the top of longer profiles under a steady flood. On separate machines, clearing new pages was 6% of a server, so a pool is still worth trying. The C library's allocator is about 2%. Huge pages would make pinning cheaper on a real drive, which the stand-in does not show. |
 
 The format did not change. Gaps between blobs were always legal and summed as zeros, so replay, the stamps and `testing/model/tears.cc` stand as they were. A unit test shows that the disk gets the same bytes whether a blob is copied or not.
 
@@ -81,6 +81,14 @@ Beside another user, a writer could have 4 MiB in the disk's queue. With 64 MiB 
 
 **Wrong guess: that the window could follow the disk.** [`disk-window.patch`](disk-window.patch) sizes it to 4 ms of the log's measured rate. It gave 1,662 and 1,193, which is no clear gain, so it was taken out. Probably a small window makes small commits, which
 make the disk seem slow. And a write that has waited for the window then waits for its turn in its own task (`gate.rs`), which is the line that never ends. Sending it through `line.rs` is the next thing to try.
+
+## What it may cost small writes
+
+Ten servers at 8+2 and two mounts shared four cores, with their data in memory, and eight ranks wrote. No server started a lane. In calls of 1 MiB, the medians of four runs were 0.37 s before and 0.35 now.
+**In calls of 8 KiB, the medians were 5%, 21% and 6% longer** in three sittings of 4, 14 and 12 runs, and in the last the servers took 12% more CPU.
+
+The cause was not found. The new binary was built incrementally and the old one was not, which may explain some of it. Otherwise the suspects are what a request now pays even at home: two boxes, the state lock, and four readings of the clock.
+`--threads 1` leaves out the lock and the clock, so a comparison of two like builds, with and without it, would tell.
 
 ## What stands in the way
 
