@@ -49,6 +49,13 @@ impl Threads {
         outcome
     }
 
+    /// Runs a daemon on one thread, but for its connections. They get the threads asked for, or else as many as their load
+    /// needs: up to one for each core, and up to `usual`.
+    pub fn serve_on_lanes(self, usual: usize, daemon: impl AsyncFnOnce(Host) -> Result<()>) -> Result<()> {
+        let lanes = self.threads.map_or(1..=cores().min(usual), |threads| threads.get()..=threads.get());
+        Self::default().serve(1, async { daemon(Host::real_with_lanes(lanes)).await })
+    }
+
     /// Runs a daemon: in the foreground, logging to stderr, and ending at its first panic.
     pub fn serve(self, usual: usize, daemon: impl Future<Output = Result<()>>) -> Result<()> {
         log_to_stderr("info,openraft=off,fuser=error");

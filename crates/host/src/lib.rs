@@ -7,17 +7,20 @@ mod budget;
 mod disk;
 mod elastic;
 pub mod expendable;
+mod gathered;
 mod hypervisor;
+mod lanes;
 mod real;
 mod resolver;
 mod ring;
 mod runner;
+mod socket;
 mod stopwatch;
 mod task;
 mod window;
 
 use std::io;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -26,16 +29,28 @@ use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use budget::{Budget, Charge};
-pub use disk::{Access, BLOCK, Disk, DiskFile, Space};
+pub use disk::{Access, BLOCK, Disk, DiskFile, SECTOR, Space};
 pub use hypervisor::may_be_frozen;
 pub use runner::start_runner;
 pub use stopwatch::Stopwatch;
-pub use task::Task;
+pub use task::{Step, Task};
 
 /// What a real or a simulated machine provides. Node code uses [`Host`].
 pub trait Machine: Send + Sync + 'static {
     /// Runs a task until it ends or the machine stops.
     fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// See [`Host::spawn_on_lane`].
+    fn spawn_on_lane(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
+    /// See [`Host::serially`].
+    fn serially(&self, step: &mut dyn FnMut()) {
+        step();
+    }
+    /// See [`Host::serially_soon`].
+    fn serially_soon(&self, step: Step) {
+        step();
+    }
     /// Runs a job that may block, away from the tasks.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
     /// See [`Host::block_briefly`].
@@ -129,6 +144,11 @@ impl Host {
         Self::new(Arc::new(real::Computer::with_pool(pool)))
     }
 
+    /// The same, with so many threads for [`Host::spawn_on_lane`], as the load asks. The caller's runtime must have one thread.
+    pub fn real_with_lanes(threads: RangeInclusive<usize>) -> Self {
+        Self::new(Arc::new(real::Computer::with_lanes(threads)))
+    }
+
     /// The host that spawned the running task, for libraries whose hooks take no argument.
     pub fn current() -> Option<Self> {
         CURRENT.try_with(Self::clone).ok()
@@ -139,6 +159,29 @@ impl Host {
         let (task, running) = Task::new(work);
         self.detach(running);
         task
+    }
+
+    /// Like [`Host::spawn`], for a task that serves a connection. It may run at the same time as any other task, so it must
+    /// reach their state only through [`Host::serially`].
+    pub fn spawn_on_lane<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let (task, running) = Task::new(work);
+        self.0.spawn_on_lane(Box::pin(CURRENT.scope(self.clone(), running)));
+        task
+    }
+
+    /// Takes a step as an ordinary task would: on a host with lanes, while no such task and no other step runs. Calls may nest.
+    pub fn serially<T>(&self, step: impl FnOnce() -> T) -> T {
+        let (mut step, mut outcome) = (Some(step), None);
+        self.0.serially(&mut || outcome = step.take().map(|step| step()));
+        outcome.expect("a machine takes the step once")
+    }
+
+    /// Like [`Host::serially`], but never waits. The step is taken now, or shortly and by another thread. Such steps keep their order.
+    pub fn serially_soon(&self, step: impl FnOnce() + Send + 'static) {
+        self.0.serially_soon(Box::new(step));
     }
 
     /// Starts a task that runs to its end.

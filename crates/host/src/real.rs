@@ -1,9 +1,9 @@
 //! The computer that this process runs on.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, IoSlice};
 use std::net::SocketAddr;
-use std::ops::{ControlFlow, Range};
+use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -27,8 +27,10 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
 use crate::elastic::Elastic;
+use crate::lanes::Lanes;
 use crate::resolver::Resolver;
 use crate::ring::Ring;
+use crate::socket::Socket;
 use crate::window::Windowed;
 use crate::{Access, BLOCK, Disk, DiskFile, Listener, Machine, Space, Stream};
 
@@ -49,6 +51,7 @@ type Job = Box<dyn FnOnce() + Send>;
 pub(crate) struct Computer {
     runtime: Handle,
     elastic: Option<Arc<Elastic>>,
+    lanes: Option<Arc<Lanes>>,
     /// Where blocking jobs go, if not to the runtime's pool. Each caller waits for its own, which bounds them.
     own_thread: Option<mpsc::Sender<Job>>,
     /// If the runtime was made for this handle, it stops when the last of these is dropped.
@@ -61,10 +64,15 @@ impl Computer {
         Self { elastic: Some(Elastic::new(Handle::current(), pool)), ..Self::new() }
     }
 
+    pub(crate) fn with_lanes(widths: RangeInclusive<usize>) -> Self {
+        Self { lanes: (*widths.end() > 1).then(|| Lanes::new(Handle::current(), widths)), ..Self::new() }
+    }
+
     pub(crate) fn new() -> Self {
         Self {
             runtime: Handle::current(),
             elastic: None,
+            lanes: None,
             own_thread: None,
             keep_runtime: None,
             resolver: Resolver::system(),
@@ -79,9 +87,31 @@ pub(crate) fn uptime() -> std::time::Duration {
 
 impl Machine for Computer {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        match &self.elastic {
-            Some(elastic) => elastic.spawn(task),
-            None => drop(self.runtime.spawn(task)),
+        match (&self.elastic, &self.lanes) {
+            (Some(elastic), _) => elastic.spawn(task),
+            (_, Some(lanes)) => lanes.spawn_serial(task),
+            (None, None) => drop(self.runtime.spawn(task)),
+        }
+    }
+
+    fn spawn_on_lane(&self, task: BoxFuture<'static, ()>) {
+        match &self.lanes {
+            Some(lanes) => lanes.spawn(task),
+            None => self.spawn(task),
+        }
+    }
+
+    fn serially(&self, step: &mut dyn FnMut()) {
+        match &self.lanes {
+            Some(lanes) => lanes.serially(step),
+            None => step(),
+        }
+    }
+
+    fn serially_soon(&self, step: Job) {
+        match &self.lanes {
+            Some(lanes) => lanes.serially_soon(step),
+            None => step(),
         }
     }
 
@@ -97,7 +127,10 @@ impl Machine for Computer {
     }
 
     fn sleep_thread(&self, time: Duration) {
-        thread::sleep(time);
+        // The caller holds the state lock, and the lanes must go on.
+        if !self.lanes.as_ref().is_some_and(|lanes| lanes.are_in_use()) {
+            thread::sleep(time);
+        }
     }
 
     fn with_own_thread(&self) -> Option<Arc<dyn Machine>> {
@@ -106,6 +139,7 @@ impl Machine for Computer {
         Some(Arc::new(Self {
             runtime: self.runtime.clone(),
             elastic: self.elastic.clone(),
+            lanes: self.lanes.clone(),
             own_thread: Some(jobs),
             keep_runtime: self.keep_runtime.clone(),
             resolver: self.resolver.clone(),
@@ -130,6 +164,7 @@ impl Machine for Computer {
         Some(Arc::new(Self {
             runtime,
             elastic: None,
+            lanes: None,
             own_thread: None,
             keep_runtime: Some(Arc::new(keep)),
             resolver: self.resolver.clone(),
@@ -244,7 +279,8 @@ fn stream(socket: TcpStream, peer: SocketAddr) -> io::Result<Stream> {
     sockopt::set_tcp_keepidle(&socket, KEEP_ALIVE)?;
     let mut ends = [socket.local_addr()?, peer].map(|end| (end.ip().to_canonical(), end.port()));
     ends.sort();
-    let (reader, writer) = socket.into_split();
+    let reader = Socket::new(socket);
+    let writer = reader.clone();
     Ok(Stream {
         peer: peer.to_string(),
         route: format!("{ends:?}"),
@@ -417,6 +453,14 @@ impl DiskFile for OpenFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.file.write_all_at(bytes, offset)
+    }
+
+    fn write_gathered(&self, offset: u64, parts: &[IoSlice<'_>]) -> io::Result<()> {
+        crate::gathered::write_all(&self.file, offset, parts)
+    }
+
+    fn alignment(&self) -> usize {
+        if self.direct { crate::gathered::direct_alignment(&self.file) } else { crate::SECTOR }
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -24,16 +24,18 @@ use protocol::store::{
 use protocol::users::Limit;
 use protocol::watch::Wanted;
 use protocol::{
-    At, ClientId, FileEvent, FileId, Header, Mark, Sabotage, Timestamp, Truncation, sabotaged, wire,
+    At, ClientId, FileEvent, FileId, Header, Mark, Sabotage, Seat, Timestamp, Truncation, sabotaged, wire,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use transport::{Caller, Endpoint, Message, Progress, Responder};
 
+use crate::bulk::Bulk;
 use crate::fragments::READ_COST_MIN;
 use crate::leases::serving;
 use crate::membership::Member;
+use crate::qos::line::Queued;
 use crate::qos::shares::Share;
 use crate::server::{Seen, Server};
 use crate::shard::{self, Shard, SizeBudget};
@@ -50,6 +52,7 @@ const LONG_ANSWER: usize = 1024;
 const STAT_MAP_ROWS: usize = 256;
 
 impl Endpoint for Server {
+    /// Runs on a lane. Decoding and checking change nothing, so lanes do those side by side.
     fn receive(self: Arc<Self>, message: Message, responder: Responder) {
         // A request would only wait for the disk, and hold its memory and its caller meanwhile.
         if self.engine.is_hung() {
@@ -58,26 +61,22 @@ impl Endpoint for Server {
         let bytes = message.head.len() + message.bulk_len();
         if let Some(user) = responder.caller().user() {
             // Even decoding and checking a guest's request wait for its turn, because a hostile one can make those costly.
-            let share = self.shares.of_guest(user);
-            return in_turn(share, (bytes, None), responder, |share, responder| {
-                self.serve_guest(share, message, responder)
-            });
+            let server = self.clone();
+            let start = |share, responder| server.serve_guest(share, message, responder);
+            let arrived = Box::new(Arrived { bytes, file: None, responder, start });
+            let server = self.clone();
+            return self
+                .host
+                .serially_soon(move || server.shares.of_guest(user).start_in_turn(&server.host, arrived));
         }
-        let opened = self.open(&message.head).and_then(|Envelope { user, mount, body, .. }| {
-            self.check_mount(mount)?;
-            Ok((user, mount, within_limits(body)?))
-        });
-        let (user, mount, request) = match opened {
-            Ok((_, mount, Request::Write(write))) => (write.header.user, mount, Request::Write(write)),
-            Ok(opened) => opened,
-            Err(refusal) => return responder.send(refuse(refusal)),
-        };
-        let (share, file) = (self.shares.of(user), file_of_user_request(&request));
-        share.note_file(file);
-        let serve = move |share, responder| {
-            self.dispatch(share, mount, file.is_some(), request, message.into_bulk(), responder)
-        };
-        if file.is_some() { in_turn(share, (bytes, file), responder, serve) } else { serve(share, responder) }
+        match self.open(&message.head) {
+            Ok(envelope) => {
+                let bulk = self.check_on_arrival(&envelope.body, message.into_bulk());
+                let server = self.clone();
+                self.host.serially_soon(move || server.serve_key_holder(envelope, bulk, bytes, responder))
+            }
+            Err(refusal) => responder.send(refuse(refusal)),
+        }
     }
 
     fn permit_tunnel(&self, caller: &Caller, target: &str) -> Option<Arc<dyn transport::TunnelPermit>> {
@@ -93,23 +92,31 @@ impl Endpoint for Server {
     }
 }
 
-/// Starts a request of so many bytes once its user has the turn, which is usually at once.
-fn in_turn(
-    share: Arc<Share>,
-    (bytes, file): (usize, Option<FileId>),
+/// A user's request, and the first step that it takes in the user's turn.
+struct Arrived<F> {
+    bytes: usize,
+    file: Option<FileId>,
     responder: Responder,
-    start: impl FnOnce(Arc<Share>, Responder) + Send + 'static,
-) {
-    if share.has_turn() {
-        return share.begin_request(|| start(share.clone(), responder));
+    start: F,
+}
+
+impl<F: FnOnce(Arc<Share>, Responder) + Send + 'static> Queued<Share> for Arrived<F> {
+    fn bytes(&self) -> usize {
+        self.bytes
     }
-    responder.later(async move |responder| {
-        if share.await_turn_unless_backlogged(bytes).await {
-            return share.begin_request(|| start(share.clone(), responder));
-        }
-        share.count_refusal(Limit::Backlog, file);
-        responder.send(refuse(Refusal::OverLimit(Limit::Backlog)))
-    });
+
+    fn is_abandoned(&self) -> bool {
+        self.responder.is_abandoned()
+    }
+
+    fn start(self: Box<Self>, share: Arc<Share>) {
+        (self.start)(share, self.responder)
+    }
+
+    fn refuse(self: Box<Self>, share: &Share) {
+        share.count_refusal(Limit::Backlog, self.file);
+        self.responder.send(refuse(Refusal::OverLimit(Limit::Backlog)))
+    }
 }
 
 /// The file that a request reads, writes or measures for a user. The servers' own traffic is paced instead.
@@ -162,6 +169,30 @@ impl Server {
         if envelope.to == self.config.server { Ok(envelope) } else { Err(Refusal::Stranger) }
     }
 
+    /// For a request of so many `bytes` from a mount or a daemon.
+    fn serve_key_holder(
+        self: Arc<Self>,
+        envelope: Envelope<Request>,
+        bulk: Bulk,
+        bytes: usize,
+        responder: Responder,
+    ) {
+        let Envelope { user, mount, body, .. } = envelope;
+        let (user, request) = match self.check_mount(mount).and_then(|()| within_limits(body)) {
+            Ok(Request::Write(write)) => (write.header.user, Request::Write(write)),
+            Ok(request) => (user, request),
+            Err(refusal) => return responder.send(refuse(refusal)),
+        };
+        let (share, file) = (self.shares.of(user), file_of_user_request(&request));
+        share.note_file(file);
+        if file.is_none() {
+            return self.dispatch(share, mount, false, request, bulk, responder);
+        }
+        let server = self.clone();
+        let start = move |share, responder| server.dispatch(share, mount, true, request, bulk, responder);
+        share.start_in_turn(&self.host, Box::new(Arrived { bytes, file, responder, start }))
+    }
+
     fn serve_guest(self: Arc<Self>, share: Arc<Share>, message: Message, responder: Responder) {
         let claim = responder.caller().claim.as_deref().unwrap_or_default();
         let mount = ClientId::of_claim(claim);
@@ -170,7 +201,7 @@ impl Server {
         let file = visit.as_ref().ok().and_then(|visit| Some(visit.capability.as_ref()?.terms.file));
         share.note_file(file);
         match visit.and_then(|visit| self.admit(claim, visit)).and_then(within_limits) {
-            Ok(request) => self.dispatch(share, mount, true, request, message.into_bulk(), responder),
+            Ok(request) => self.dispatch(share, mount, true, request, message.into_bulk().into(), responder),
             Err(refusal) => {
                 if refusal == Refusal::Denied && self.takes_capabilities() {
                     share.count_refusal(Limit::Denied, file);
@@ -187,7 +218,7 @@ impl Server {
         mount: Option<ClientId>,
         is_charged: bool,
         request: Request,
-        bulk: Bytes,
+        bulk: Bulk,
         responder: Responder,
     ) {
         // A client's read needs no commit, and users who compete take turns in rounds that are shorter than one.
@@ -205,7 +236,7 @@ impl Server {
         self.apply_queued_marks();
         let is_long_poll = matches!(request, Request::Follow(Follow { from: Start::LogEntry(_), .. }));
         let needs_lease = serving::is_needed_for(&request);
-        let mut serve = self.clone().route(responder.caller().clone(), share.clone(), request, bulk);
+        let mut serve = self.clone().route(responder.caller().clone(), share.clone(), request, bulk.bytes);
         if needs_lease {
             serve = async move { self.under_lease(serve).await.unwrap_or_else(refuse) }.boxed();
         }
@@ -666,14 +697,18 @@ impl Server {
         self.durable(step?).await?
     }
 
-    /// Checks that `fragment` is this server's fragment of the record. No lock is held while it is summed.
-    pub(crate) fn check_fragment(&self, at: At, header: &Header, fragment: &[u8]) -> Answer<()> {
-        let seat = self
-            .seats
+    /// The seat whose fragment of the record this server must have.
+    pub(crate) fn own_seat(&self, at: At, header: &Header) -> Answer<Seat> {
+        self.seats
             .lock()
             .member_at(at)
-            .and_then(|member| member.check_own(header).map(|()| member.shard_id.seat))?;
-        header.stripe.verify(seat, header.stripe.all_blocks(seat), fragment).map_err(|error| {
+            .and_then(|member| member.check_own(header).map(|()| member.shard_id.seat))
+    }
+
+    /// Checks that `fragment` is this server's fragment of the record, and returns its CRC-32C.
+    pub(crate) fn check_fragment(&self, at: At, header: &Header, fragment: &[u8]) -> Answer<u32> {
+        let seat = self.own_seat(at, header)?;
+        header.stripe.verify_and_sum(seat, fragment).map_err(|error| {
             tracing::warn!(group = %at.group, file = %header.file, %error, "refused a fragment that arrived damaged");
             Refusal::Damaged
         })

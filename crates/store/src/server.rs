@@ -41,6 +41,9 @@ pub(crate) struct Server {
     pub(crate) boot: Boot,
     /// Locked before the engine.
     pub(crate) seats: Mutex<Seats>,
+    /// The seat that this server had in each group at its last write. A lane reads this, because `seats` is locked during
+    /// every step.
+    pub(crate) likely_seats: Mutex<std::collections::BTreeMap<GroupId, protocol::Seat>>,
     pub(crate) engine: Engine,
     pub(crate) commit_queue: CommitQueue,
     pub(crate) mark_queue: MarkQueue,
@@ -109,6 +112,7 @@ impl Server {
             boot,
             frontiers: Mutex::new(FrontierSearches::new(boot)),
             seats: Mutex::new(seats),
+            likely_seats: Default::default(),
             engine,
             commit_queue: CommitQueue::default(),
             mark_queue: MarkQueue::default(),
