@@ -45,6 +45,9 @@ pub enum Error {
     /// The calling process has died, so the rest of its change was not sent.
     #[error("the process that made the call has died")]
     CallerGone,
+    /// The calling process could not be looked at, and it may be part of a batch job's run that is over.
+    #[error("the mount could not find out which batch job the caller belongs to; see its log")]
+    UnknownCaller,
     /// The descriptor was open while its node's lease lapsed, and the file has had a new writer or a truncate since.
     #[error("another job took over the file while this node was out of reach; open it again to change it")]
     Fenced,
@@ -77,6 +80,7 @@ impl Error {
             | Self::StoresCutOff
             | Self::UnknownGroup(_)
             | Self::Meta(_)
+            | Self::UnknownCaller
             | Self::CallerGone => libc::EIO,
             Self::Refused(refusal) => refusal.errno(),
             Self::Fenced | Self::Lost(_) | Self::Unwritten(_) | Self::Suspect(_) => libc::EIO,

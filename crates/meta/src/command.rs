@@ -49,6 +49,10 @@ macro_rules! commands {
     };
 }
 
+mod signed {
+    pub use crate::namespace::old_sessions::{SignedCommand as Command, apply_signed as apply};
+}
+
 commands! {
     Format(format),
     Cluster(cluster),
@@ -57,4 +61,5 @@ commands! {
     Mounts(mounts),
     Silences(silences),
     Authored(old_sessions),
+    Signed(signed),
 }

@@ -43,8 +43,9 @@ impl Runs {
         run
     }
 
+    /// Each step is admitted by itself, because the service judges a silent writer by its step.
     pub fn find(&self, job: JobRun) -> Option<Arc<RunStanding>> {
-        self.0.iter().rfind(|run| run.is_run(job) && run.check().is_ok()).cloned()
+        self.0.iter().rfind(|run| run.is_run(job) && run.job.step == job.step && run.check().is_ok()).cloned()
     }
 }
 
@@ -111,7 +112,7 @@ impl RunStanding {
 
     fn end(&self, file: FileId) {
         if !self.is_over.swap(true, SeqCst) {
-            tracing::warn!(%file, "a later run of a job has taken this file over; the earlier run's descriptors can no longer change it");
+            tracing::warn!(%file, "a run of a job is over, or a later run has taken this file over; its descriptors can no longer change the file");
         }
     }
 }
@@ -160,6 +161,6 @@ impl Session {
     /// The same for the current caller's job.
     pub(crate) async fn end_callers_earlier_runs(&self, file: FileId) -> bool {
         self.written_file(file).is_some()
-            && super::origin::callers_job().await.is_some_and(|job| self.end_earlier_runs(file, job))
+            && matches!(super::origin::callers_job().await, Ok(Some(job)) if self.end_earlier_runs(file, job))
     }
 }

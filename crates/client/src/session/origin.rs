@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use protocol::history::Era;
 use protocol::namespace::{
@@ -14,7 +15,7 @@ use protocol::{ClientId, FencingToken, FileId};
 use serde::{Deserialize, Serialize};
 
 use super::{Session, State};
-use crate::{Liveness, Result};
+use crate::{Error, Liveness, Result};
 
 /// Beyond this many, the two oldest gaps count as one.
 const GAPS_MAX: usize = 32;
@@ -25,36 +26,43 @@ tokio::task_local! {
 }
 
 struct Caller {
-    describe: Box<dyn Fn() -> BoxFuture<'static, Process> + Send + Sync>,
-    /// From the first description.
-    job: OnceLock<Option<JobRun>>,
+    describe: Box<dyn Fn() -> BoxFuture<'static, Option<Process>> + Send + Sync>,
+    /// The first description. If that has failed, so does every later step of the call.
+    first: OnceLock<Option<Process>>,
 }
 
 /// Runs `work` on behalf of a process. `describe` is called only if the work changes a name or an attribute, or opens a file
 /// for writing. Work outside such a scope counts as that of a process which has just begun.
-pub fn on_behalf_of<F: Future>(
-    describe: impl Fn() -> BoxFuture<'static, Process> + Send + Sync + 'static,
+///
+/// `describe` may give `None` if it cannot tell who the caller is. The change then fails.
+pub fn on_behalf_of<F: Future, P: Into<Option<Process>> + 'static>(
+    describe: impl Fn() -> BoxFuture<'static, P> + Send + Sync + 'static,
     work: F,
 ) -> impl Future<Output = F::Output> {
-    CALLER.scope(Caller { describe: Box::new(describe), job: OnceLock::new() }, work)
+    let describe = Box::new(move || describe().map(Into::into).boxed());
+    CALLER.scope(Caller { describe, first: OnceLock::new() }, work)
 }
 
-/// Runs an open that does not truncate. One that only `appends` undoes nobody's work, so its caller's gaps do not count.
+/// Runs an open that does not truncate. One that only `appends` undoes nobody's work, so its caller's gaps do not count,
+/// and it fences nobody.
 pub fn opening<F: Future>(appends: bool, open: F) -> impl Future<Output = F::Output> {
     APPENDS.scope(appends, open)
 }
 
-async fn caller() -> Process {
-    let Ok(process) = CALLER.try_with(|caller| (caller.describe)()) else { return Process::default() };
-    let process = process.await;
-    CALLER.with(|caller| _ = caller.job.get_or_init(|| process.job));
-    process
+pub(super) fn only_appends() -> bool {
+    APPENDS.try_with(|&appends| appends).unwrap_or(false)
 }
 
-pub(super) async fn callers_job() -> Option<JobRun> {
-    match CALLER.try_with(|caller| caller.job.get().copied()).ok()? {
-        Some(known) => known,
-        None => caller().await.job,
+async fn caller() -> Result<Process> {
+    let Ok(process) = CALLER.try_with(|caller| (caller.describe)()) else { return Ok(Process::default()) };
+    let process = process.await;
+    CALLER.with(|caller| caller.first.get_or_init(|| process).and(process)).ok_or(Error::UnknownCaller)
+}
+
+pub(super) async fn callers_job() -> Result<Option<JobRun>> {
+    match CALLER.try_with(|caller| caller.first.get().copied()).ok().flatten() {
+        Some(first) => Ok(first.ok_or(Error::UnknownCaller)?.job),
+        None => Ok(caller().await?.job),
     }
 }
 
@@ -168,15 +176,15 @@ impl Session {
         Contact { point: self.meta.last_heard(), uptime: self.host.uptime() }
     }
 
-    /// Whether the current caller's session has slept through a gap.
+    /// Whether the current caller's session may have slept through a gap.
     pub(crate) async fn has_caller_slept(&self) -> bool {
         let has_gaps = !self.state.lock().gaps.ended.is_empty();
-        has_gaps && !self.gaps_of(caller().await).is_empty()
+        has_gaps && !caller().await.is_ok_and(|process| self.gaps_of(process).is_empty())
     }
 
     /// For a session that began within a gap, the gap's time starts then. The other ranks of its job are no older.
     fn gaps_of(&self, process: Process) -> Vec<Range<Point>> {
-        if APPENDS.try_with(|&appends| appends).unwrap_or(false) {
+        if only_appends() {
             return Vec::new();
         }
         let (began, state) = (self.host.uptime().saturating_sub(process.session_age), self.state.lock());
@@ -210,9 +218,9 @@ impl Session {
         doomed: Option<(Place, FileId)>,
     ) -> Result<Origin> {
         let lease = self.lease().await?;
-        let mut process = caller().await;
+        let mut process = caller().await?;
         process.session ^= self.state.lock().gaps.salt;
-        let author = Author { lease, process, gaps: self.gaps_of(process), doomed };
+        let author = Author { lease, process, gaps: self.gaps_of(process), doomed, appends: only_appends() };
         let (call, attempt) =
             last.map_or_else(|| (self.state.lock().next(), 0), |it| (it.call, it.attempt + 1));
         // In this order, whatever begins after the caller's end has a later position.

@@ -32,6 +32,8 @@ pub(super) struct Writer {
     descriptors: BTreeSet<Descriptor>,
     pub standing: Arc<Standing>,
     pub runs: super::job_runs::Runs,
+    /// Whether the service has admitted an open that can do more than append. Until then nobody has been fenced for this writer.
+    may_overwrite: bool,
 }
 
 /// Whether a writer has been fenced. Its descriptors keep this after the file has got a new writer.
@@ -214,8 +216,9 @@ let end = EndAndReport(EndWriting { file, writer: Hold { lease, id }, written },
         let Some(open) = state.files.get_mut(&file) else { return };
         open.file.learn_token(token);
         open.has_had_writer = true;
+        let (descriptors, standing, runs) = Default::default();
         let writer =
-            Writer { hold, descriptors: BTreeSet::new(), standing: Arc::default(), runs: Default::default() };
+            Writer { hold, descriptors, standing, runs, may_overwrite: !super::origin::only_appends() };
         writer.standing.set_id.lock().learn(attributes);
         if let (own, Some(fenced)) = (open.hold, open.writer.replace(writer)) {
             self.end_writer(state, file, own, fenced.hold.id, None);
@@ -228,14 +231,15 @@ impl Handle {
     /// Makes this descriptor one of its file's writer, and registers that first if need be. With `must_ask` it asks the
     /// service even if there is a writer to join, so that the service can refuse this caller.
     ///
-    /// It also asks for the first descriptor of a job's run, unless the service has just `admitted` the caller with that token.
+    /// It also asks for the first descriptor of a job's step, and for the first that can do more than append, unless the service
+    /// has just `admitted` the caller with that token.
     pub(crate) async fn become_writer(
         &self,
         mut must_ask: bool,
         mut admitted: Option<FencingToken>,
     ) -> Result<()> {
         let (session, file) = (&self.0.watch.session, self.id());
-        let job = Box::pin(super::origin::callers_job()).await;
+        let job = Box::pin(super::origin::callers_job()).await?;
         if job
             .is_some_and(|job| session.end_earlier_runs(file, job) || self.0.watch.buffer.has_run_before(job))
         {
@@ -284,6 +288,12 @@ impl Handle {
 
     fn join_writer(&self, state: &mut State, job: Option<JobRun>, admitted: Option<FencingToken>) -> bool {
         let Some(writer) = state.live_writer(self.id()) else { return false };
+        if !writer.may_overwrite && !super::origin::only_appends() {
+            if admitted.is_none() {
+                return false;
+            }
+            writer.may_overwrite = true;
+        }
         if let Some(job) = job {
             let admitted = admitted.map(|token| writer.runs.admit(job, token));
             let Some(run) = admitted.or_else(|| writer.runs.find(job)) else { return false };

@@ -10,19 +10,25 @@
 //! The file's live writers hear first that they have outlasted the token. One that met it on a storage server would have to
 //! ask the service, which may be down by then.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use engine::Tables;
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use protocol::meta::RequestId;
-use protocol::namespace::{Answer, Attributes, BeginWriting, ExcludeWriters, Headrooms, LeaseId};
+use protocol::namespace::{
+    Answer, Attributes, BeginWriting, EndRuns, ExcludeWriters, Headrooms, LeaseId, Refusal,
+};
 use protocol::{FencingToken, FileId, Sabotage, sabotaged, wire};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{sleep, timeout};
 
+use super::ended_runs::Ending;
+use super::openers::{self, Relation};
 use super::takeovers::{self, Actor};
 use super::{Change, Command, layout_of, runs, sizes, writers};
 use crate::{Leader, NotLeader, cluster};
@@ -38,6 +44,8 @@ const ROLL_CALL_WAIT_IN_OPEN: Duration = Duration::from_millis(500);
 const ROLL_CALL_DELAY_PER_WRITER: Duration = Duration::from_micros(250);
 /// How often a wait for a silent writer looks whether that has ended.
 const WRITER_POLL: Duration = Duration::from_millis(250);
+/// An [`EndRuns`] has no more commits in the log at once than one user's other requests can have.
+const FILES_FENCED_AT_ONCE: usize = protocol::namespace::MAX_REQUESTS_PER_USER;
 
 /// Has live writers renew their leases early, which shows that they live and takes them past a new token.
 #[derive(Default)]
@@ -126,6 +134,8 @@ pub struct Fencing<'a> {
     pub announcements: &'a Announcements,
     pub leader: &'a Leader,
     pub cluster: &'a cluster::Service,
+    /// See [`protocol::namespace::Author::appends`].
+    pub appends: bool,
 }
 
 impl Fencing<'_> {
@@ -140,30 +150,29 @@ impl Fencing<'_> {
         Ok(called.ok().transpose()?.is_some())
     }
 
-    /// A rank that joins the others of its job takes nothing over, and so waits for nobody.
+    /// A rank that joins the others of its job takes nothing over, and so does not wait for them: see [`openers`].
     async fn call_roll(
         &self,
         file: FileId,
         caller: Option<LeaseId>,
         actor: Option<Actor>,
     ) -> Result<(), NotLeader> {
-        if let Some(actor) = actor
-            && self.leader.peek(|tables| takeovers::is_owned_by_job(tables, file, &actor))?
-        {
+        if self.appends {
             return Ok(());
         }
+        let leases = self.leader.peek(|tables| roll(tables, file, actor))?;
         let hear = |lease, writers| self.announcements.hear(lease, ROLL_CALL_DELAY_PER_WRITER * writers);
-        self.with_each_writer(file, caller, hear).await
+        self.with_each_writer(file, leases, caller, hear).await
     }
 
-    /// Runs `wait` for each lease that writes the file, until it ends or the lease no longer does. `wait` also gets their number.
+    /// Runs `wait` for each of these leases that write the file, until it ends or the lease no longer does. `wait` also gets their number.
     async fn with_each_writer<F: Future<Output = ()>>(
         &self,
         file: FileId,
+        mut leases: BTreeSet<LeaseId>,
         except: Option<LeaseId>,
         wait: impl Fn(LeaseId, u32) -> F,
     ) -> Result<(), NotLeader> {
-        let mut leases = self.leader.peek(|tables| writers::live_leases(tables, file))?;
         leases.retain(|&lease| Some(lease) != except);
         let waits = Vec::from_iter(leases.iter().map(|&lease| {
             let mut wait = Box::pin(wait(lease, leases.len() as u32));
@@ -185,7 +194,9 @@ impl Fencing<'_> {
         actor: Option<Actor>,
     ) -> Result<Bytes, NotLeader> {
         self.call_roll(file, Some(writer.lease), actor).await?;
-        if self.leader.peek(|tables| writers::is_spared_by_others(tables, file, writer.lease))? {
+        if !self.appends
+            && self.leader.peek(|tables| writers::is_spared_by_others(tables, file, writer.lease))?
+        {
             sleep(CLOSE_ALLOWANCE).await;
         }
         let outcome = commit.await?;
@@ -209,6 +220,34 @@ impl Fencing<'_> {
         }
         let outcome = self.propose(Some(id), Change::FenceWriters(file)).await?;
         self.deliver(file, None).await.map(|()| outcome)
+    }
+
+    /// Commits an [`EndRuns`], and then fences the job's files.
+    pub async fn end_runs(
+        &self,
+        commit: impl Future<Output = Result<Bytes, NotLeader>>,
+        call: EndRuns,
+    ) -> Result<Bytes, NotLeader> {
+        let ending = match wire::decode(&commit.await?).unwrap_or(Err(Refusal::Invalid)) {
+            Answer::<Ending>::Ok(ending) => ending,
+            Err(refusal) => return Ok(wire::encode(&Answer::<u64>::Err(refusal))),
+        };
+        let call = EndRuns { before: ending.before, ..call };
+        let (mut files, mut next) = (Vec::new(), Some(runs::Cursor::default()));
+        while let Some(from) = next {
+            next = self.leader.peek(|tables| runs::list_files(tables, call, from, &mut files))?;
+            tokio::task::yield_now().await;
+        }
+        let count = files.len() as u64;
+        let fence = |(file, token)| async move {
+            // The prologs of a job's nodes all make the same call, and the first one's token serves the others.
+            if token < ending.position {
+                self.propose(None, Change::FenceEndedRuns(file, call)).await?;
+            }
+            self.deliver(file, None).await
+        };
+        futures::stream::iter(files).map(Ok).try_for_each_concurrent(FILES_FENCED_AT_ONCE, fence).await?;
+        Ok(wire::encode(&Answer::Ok(count)))
     }
 
     /// Fences a file's lapsed writers, unless a live one will keep the program from starting anyway.
@@ -252,8 +291,11 @@ impl Fencing<'_> {
         token: FencingToken,
         opener: Option<LeaseId>,
     ) -> Result<(), NotLeader> {
-        let announce =
-            || self.with_each_writer(file, opener, |lease, _| self.announcements.tell(lease, token));
+        let announce = || async {
+            let leases = self.leader.peek(|tables| writers::live_leases(tables, file))?;
+            self.with_each_writer(file, leases, opener, |lease, _| self.announcements.tell(lease, token))
+                .await
+        };
         let once = Shared::get(&self.announcements.tokens, (file, token));
         once.value.get_or_try_init(announce).await.copied()
     }
@@ -261,4 +303,26 @@ impl Fencing<'_> {
     async fn propose(&self, id: Option<RequestId>, change: Change) -> Result<Bytes, NotLeader> {
         self.leader.propose(id, Command::new(self.leader, change)).await
     }
+}
+
+/// The leases that a caller must hear from, or see lapse, before it opens the file for writing or truncates it.
+fn roll(tables: &Tables, file: FileId, caller: Option<Actor>) -> Result<BTreeSet<LeaseId>, engine::Error> {
+    let Some(mut caller) = caller else { return writers::live_leases(tables, file) };
+    let is_owned = takeovers::is_owned_by_job(tables, file, &caller)?;
+    let mut roll = if is_owned { BTreeSet::new() } else { writers::live_leases(tables, file)? };
+    if caller.is_in_job() {
+        runs::identify(tables, &mut caller)?;
+        for (lease, relation) in openers::relations(tables, file, &caller, is_owned)? {
+            match relation {
+                Relation::SameLaunch => _ = roll.remove(&lease),
+                Relation::LaterStep | Relation::SameRun
+                    if writers::is_written_under(tables, file, lease)? =>
+                {
+                    roll.insert(lease);
+                }
+                _ => {}
+            }
+        }
+    }
+    Ok(roll)
 }

@@ -6,12 +6,14 @@
 //! An inode lives while it has a name, a hold, or a place in `limbo` or the `trash`. The command that takes the last buries it.
 
 mod acl;
+mod actor;
 mod allocation;
 mod atimes;
 mod attributes;
 pub mod authored;
 mod cache;
 mod empty_copies;
+mod ended_runs;
 mod entries;
 mod fencing;
 mod find;
@@ -33,6 +35,7 @@ mod merges;
 mod mount_service;
 pub mod mounts;
 pub mod old_sessions;
+mod openers;
 mod order;
 mod paths;
 mod permits;
@@ -230,6 +233,9 @@ enum Change {
     DeclareEmpty(FileId),
     PromiseOnce(promises::Proposal),
     ResumeRuns(protocol::namespace::ResumeRuns),
+    /// See [`ended_runs`].
+    EndRuns(protocol::namespace::EndRuns),
+    FenceEndedRuns(FileId, protocol::namespace::EndRuns),
 }
 
 impl Change {
@@ -468,6 +474,10 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::ReportLosses(call) => encode(lost_buffers::report(edit.tables, call)),
         Change::FenceEarlierRuns(file, actor) => {
             encode(runs::begin(edit.tables, &actor, Some(file)).map_err(Stop::from))
+        }
+        Change::EndRuns(call) => encode(runs::end(edit, call)),
+        Change::FenceEndedRuns(file, call) => {
+            encode(runs::fence_ended(edit.tables, file, call).map_err(Stop::from))
         }
         Change::TakenOver => encode::<()>(Err(Refusal::TakenOver.into())),
         Change::DeclareEmpty(copy) => encode(empty_copies::declare(edit, copy)),

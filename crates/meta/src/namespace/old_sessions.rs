@@ -16,7 +16,7 @@ use protocol::history::Era;
 use protocol::namespace::{JobRun, Kind, LeaseId, Point, Process, ROOT};
 use protocol::{FencingToken, FileId, Timestamp};
 
-pub use super::authored::Command;
+pub use super::authored::{Command, SignedCommand};
 use super::footprint::{Footprint, Item};
 use super::schema::INODES;
 use super::takeovers::Actor;
@@ -35,6 +35,11 @@ const RESTARTS: Table<(u64, u64, u64), JobRun> = Table::new(234);
 
 /// A lapse or a restart waits this long for the servers to note it. [`super::restored::spread_notes`] goes on trying.
 const NOTE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Applies a committed command.
+pub fn apply_signed(tables: &mut Tables, command: SignedCommand) -> Result<Outcome, Error> {
+    apply(tables, command.into())
+}
 
 /// Applies a committed change that has an author, and keeps the older file whose last name it takes.
 pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, Error> {

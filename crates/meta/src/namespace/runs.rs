@@ -7,15 +7,14 @@
 //! `testing/model/successors.cc` checks both.
 
 use std::cmp::Ordering;
-use std::time::Duration;
 
 use engine::{Error, Table, Tables};
-use protocol::namespace::{CheckRun, JobRun, Process, ResumeRuns, RunRank};
+use protocol::namespace::{CheckRun, EndRuns, JobRun, Process, Refusal, ResumeRuns, RunRank};
 use protocol::{FencingToken, FileId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::takeovers::Actor;
-use super::writers;
+use super::actor::{Actor, may_be_reused};
+use super::{Edit, Stop, ended_runs, require, writers};
 
 /// By user and job, if it has been restarted.
 const LATEST: Table<(u64, u64), Latest> = Table::new(213);
@@ -28,8 +27,8 @@ const WRITING: Table<(u64, u64, u64), Writing> = Table::new(214);
 const JOBS_PER_USER_MAX: usize = 4096;
 /// The same for [`FIRST`]. A job that is still running gets its row back with its next change.
 const FIRST_RUNS_PER_USER_MAX: usize = 1024;
-/// Slurm uses ids again. A job that begins this long after a restart takes that restart's row, whatever its count.
-const ID_REUSE_AGE: Duration = Duration::from_hours(24);
+/// How many rows of [`WRITING`] are searched at a time.
+const PAGE: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
 struct Latest {
@@ -62,7 +61,7 @@ impl Latest {
     }
 
     fn has_had_its_id_reused_by(&self, actor: &Actor) -> bool {
-        Duration::from_nanos(actor.job_began.0.saturating_sub(self.began.0)) >= ID_REUSE_AGE
+        may_be_reused(self.began, actor.job_began)
     }
 }
 
@@ -156,12 +155,56 @@ pub fn note_writer(tables: &mut Tables, file: FileId, actor: &Actor) -> Result<(
     Ok(())
 }
 
+/// Applies the scheduler's word, if that comes from the job's user or from root.
+pub fn end(edit: &mut Edit, call: EndRuns) -> Result<ended_runs::Ending, Stop> {
+    require(edit.caller.is_root() || edit.caller.uid == call.user, Refusal::NotPermitted)?;
+    let position = writers::position(edit.tables)?;
+    Ok(ended_runs::add(edit.tables, call, position, edit.now)?)
+}
+
+/// A place among all the files that jobs are writing.
+pub type Cursor = (u64, u64, u64);
+
+/// Searches one page for the files that a job may have open for writing, and adds each with the last token that fenced these runs.
+/// Returns where the next page begins.
+pub fn list_files(
+    tables: &Tables,
+    job: EndRuns,
+    from: Cursor,
+    files: &mut Vec<(FileId, FencingToken)>,
+) -> Result<Option<Cursor>, Error> {
+    let mut rows = tables.range(WRITING, from..);
+    for row in rows.by_ref().take(PAGE) {
+        let ((file, user, id), writing) = row?;
+        if (user, id) == (job.user.into(), job.id) {
+            let token = if writing.fenced_by.covers(job.before) { writing.token } else { Default::default() };
+            files.push((FileId(file), token));
+        }
+    }
+    Ok(rows.next().transpose()?.map(|(key, _)| key))
+}
+
+/// Fences the descriptors of the runs that have been [ended](ended_runs).
+pub fn fence_ended(
+    tables: &mut Tables,
+    file: FileId,
+    EndRuns { user, id, before }: EndRuns,
+) -> Result<(), Error> {
+    let key = (file.0, user.into(), id);
+    let Some(writing) = tables.get(WRITING, &key)? else { return Ok(()) };
+    let fenced_by = if writing.fenced_by.covers(before) { writing.fenced_by } else { before };
+    let token = writers::renew_token(tables, file, false)?;
+    tables.put(WRITING, &key, &Writing { fenced_by, token, ..writing });
+    Ok(())
+}
+
 /// Makes up for the rows that a restore may have forgotten. Returns whether each run is over.
 pub fn resume(tables: &mut Tables, ResumeRuns(runs): ResumeRuns, now: Timestamp) -> Result<Vec<bool>, Error> {
     let resume = |(file, job)| {
         let mut actor = Actor::new(Process { job: Some(job), ..Process::default() }, now);
+        let is_ended = ended_runs::contains(tables, &actor)?;
         identify(tables, &mut actor)?;
-        let is_over = is_over(tables, &actor)?;
+        let is_over = is_ended || is_over(tables, &actor)?;
         if !is_over && writers::has_live_writer(tables, file)? {
             begin(tables, &actor, None)?;
             note_writer(tables, file, &actor)?;

@@ -87,8 +87,10 @@ pub struct Asker {
 
 impl Asker {
     fn signature(&self, has_room: bool) -> Option<Signature> {
-        let protocol::namespace::Author { lease, process, gaps, doomed } = self.origin.clone()?.author;
-        Some(Signature { lease, actor: Actor::new(process, self.arrived), gaps, doomed, has_room })
+        let protocol::namespace::Author { lease, process, gaps, doomed, appends } =
+            self.origin.clone()?.author;
+        let actor = Actor::new(process, self.arrived);
+        Some(Signature { lease, actor, gaps, doomed, has_room, appends: Some(appends) })
     }
 }
 
@@ -233,8 +235,12 @@ impl Service {
         }
         // Root has no limit, because leases, locks and closes are sent as root, and some of those wait for long.
         let _permit = if caller.is_root() { None } else { Some(self.in_progress.acquire(caller.uid).await) };
-        let fencing =
-            Fencing { announcements: &self.announcements, leader: &self.leader, cluster: &self.cluster };
+        let fencing = Fencing {
+            announcements: &self.announcements,
+            leader: &self.leader,
+            cluster: &self.cluster,
+            appends: asker.origin.as_ref().is_some_and(|it| it.author.appends),
+        };
         let knows_all_opens = self.cluster.is_sure(cluster::Doubt::Opens)?;
         let change = match request {
             Request::Find(call) => {
@@ -327,6 +333,9 @@ impl Service {
             Request::GetQuotas(call) => return self.ask(|tables| quota::get(tables, &caller, call.0)).await,
             Request::ListQuotas(call) => return self.ask(|tables| quota::list(tables, &caller, &call)).await,
             Request::GetHeadroom(call) => return Ok(wire::encode(&self.surveyor.answer(call).await?)),
+            Request::EndRuns(call) => {
+                return Box::pin(fencing.end_runs(self.commit(asker, Change::EndRuns(call)), call)).await;
+            }
             Request::ResumeRuns(call) => Change::ResumeRuns(call),
             Request::Revoke(call) => Change::Revoke(call),
             Request::FenceWriters(call) => return fencing.fence_writers(id, call.0, actor).await,

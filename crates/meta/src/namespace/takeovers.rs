@@ -23,10 +23,12 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use engine::{Error, Table, Tables};
-use protocol::namespace::{JobRun, LEASE_TIME, Point, Process, Refusal};
+use protocol::namespace::{LEASE_TIME, Point, Refusal};
 use protocol::{FileId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+pub use super::actor::Actor;
+use super::actor::{START_ALLOWANCE, before};
 use super::{Stop, lapses, writers};
 
 /// By inode, oldest first.
@@ -36,25 +38,8 @@ const TAKEOVERS: Table<u64, Vec<Takeover>> = Table::new(100);
 const TAKEOVERS_MAX: usize = 6;
 /// It keeps up to this many more that [may be a successor's](may_succeed_a_lapse).
 const SUCCESSORS_MAX: usize = 18;
-/// A process that began within this time of a gap's start was running already. An idle client hears from the service only so
-/// often, and the ranks of a job do not all start at once.
-const START_ALLOWANCE: Duration = Duration::from_secs(4);
-/// One rank can open a file this long before another has begun.
-const LAUNCH_SKEW: Duration = Duration::from_secs(2);
 /// Nodes that one outage has cut off are back within this time of one another.
 const RETURN_SKEW: Duration = Duration::from_secs(60);
-
-/// A process, by the service's clock.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Actor {
-    /// None in a takeover that has refused a sleeper, and so is known to matter.
-    session: Option<u64>,
-    session_began: Timestamp,
-    began: Timestamp,
-    /// Without its age, so that the ranks of a step have equal ones.
-    pub(super) job: Option<JobRun>,
-    pub(super) job_began: Timestamp,
-}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Takeover {
@@ -89,43 +74,6 @@ enum Taker {
     /// Perhaps a rank of the same job.
     Contemporary,
     Successor,
-}
-
-impl Actor {
-    pub fn new(process: Process, now: Timestamp) -> Self {
-        let [session_began, began] = [process.session_age, process.age].map(|age| before(now, age));
-        let job_began = process.job.map_or(Timestamp(0), |job| before(now, job.age));
-        let job = process.job.map(|job| JobRun { age: Duration::ZERO, ..job });
-        Self { session: Some(process.session), session_began, began, job, job_began }
-    }
-
-    fn is_in_job(&self) -> bool {
-        self.job.is_some()
-    }
-
-    /// Whether it began together with `other`, as the ranks of one job do, and was running at that time.
-    fn is_sibling_of(&self, other: &Self, time: Timestamp) -> bool {
-        Duration::from_nanos(self.began.0.abs_diff(other.began.0)) <= START_ALLOWANCE
-            && before(self.began, LAUNCH_SKEW) <= time
-    }
-
-    fn is_unseen(&self) -> bool {
-        self.session_began == Timestamp(0)
-    }
-
-    /// Whether it is in another part of the same run as `sleeper`, and cannot be a step that was launched to replace that.
-    fn works_with(&self, sleeper: &Self) -> bool {
-        self.job.zip(sleeper.job).is_some_and(|(own, other)| {
-            (own.id, own.restarts) == (other.id, other.restarts)
-                && (own.step < other.step || own.step.is_some() && other.step.is_none())
-        })
-    }
-
-    /// Whether it is in the same step as `other`, and its session was running at that time. A launcher that copies its own
-    /// environment to the ranks gives a second launch the first one's step, but new sessions.
-    fn is_in_step_with(&self, other: &Self, time: Timestamp) -> bool {
-        self.job.is_some() && self.job == other.job && before(self.session_began, START_ALLOWANCE) <= time
-    }
 }
 
 impl Takeover {
@@ -352,7 +300,8 @@ pub fn lineage(tables: &Tables, id: FileId) -> Result<Lineage, Error> {
     load(tables, id).map(Lineage)
 }
 
-/// Whether the actor's own step has taken the file from all earlier writers. A silent writer is then one of its paused ranks.
+/// Whether the actor's own step has taken the file from all earlier writers. A silent writer is then taken for one of its paused
+/// ranks, unless its [opener](super::openers) shows otherwise.
 pub fn is_owned_by_step(tables: &Tables, file: FileId, actor: &Actor) -> Result<bool, Error> {
     Ok(owner(tables, file)?.is_some_and(|(owner, since)| actor.is_in_step_with(&owner, since)))
 }
@@ -393,10 +342,6 @@ pub fn forget(tables: &mut Tables, id: FileId) -> Result<(), Error> {
 
 fn load(tables: &Tables, id: FileId) -> Result<Vec<Takeover>, Error> {
     Ok(tables.get(TAKEOVERS, &id.0)?.unwrap_or_default())
-}
-
-fn before(time: Timestamp, by: Duration) -> Timestamp {
-    Timestamp(time.0.saturating_sub(by.as_nanos().try_into().unwrap_or(u64::MAX)))
 }
 
 fn after(time: Timestamp, by: Duration) -> Timestamp {

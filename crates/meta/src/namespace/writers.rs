@@ -16,7 +16,7 @@ use protocol::{FencingToken, FileId, Sabotage, sabotaged};
 use serde::{Deserialize, Serialize};
 
 use super::schema::{Detail, INODES, Node};
-use super::{Stop, allocation, holds, require, sizes};
+use super::{Stop, allocation, holds, openers, require, sizes};
 use crate::rollback::history;
 
 /// By file, whether it has lapsed, lease and hold.
@@ -105,9 +105,11 @@ pub fn resume(tables: &mut Tables, call: ResumeWriting) -> Result<FencedWriters,
     require(holds::exists(tables, call.lease)?, Refusal::Lapsed)?;
     let mut fenced = Vec::new();
     for (earlier, file) in call.writers {
+        let opener = openers::get(tables, file, earlier.lease)?;
         // The earlier lease may not have been revoked yet.
-        take(tables, file, earlier, None)?;
+        take_live(tables, file, earlier, None)?;
         tables.delete(WRITERS, &key(file, true, earlier));
+        openers::remove(tables, file, earlier.lease)?;
         let node = tables.get(INODES, &file.0)?;
         // A restore can bring back a set-id bit or an immutable flag that the writer believes to be cleared.
         let has_unknown_bits = !history::era(tables)?.contains(earlier.lease.0)
@@ -123,6 +125,7 @@ pub fn resume(tables: &mut Tables, call: ResumeWriting) -> Result<FencedWriters,
             sizes::note_end(tables, file, None)?;
             allocation::note_end(tables, file, None)?;
             register(tables, file, Hold { lease: call.lease, ..earlier })?;
+            opener.map_or(Ok(()), |opener| openers::replace(tables, file, call.lease, opener))?;
         }
     }
     Ok(fenced)
@@ -130,6 +133,20 @@ pub fn resume(tables: &mut Tables, call: ResumeWriting) -> Result<FencedWriters,
 
 /// Has a hold cease to be a live writer. Returns whether it was one.
 pub fn take(
+    tables: &mut Tables,
+    file: FileId,
+    hold: Hold,
+    report: Option<(Written, Option<Footprint>)>,
+) -> Result<bool, Error> {
+    let was_writer = take_live(tables, file, hold, report)?;
+    if was_writer && !is_written_under(tables, file, hold.lease)? {
+        openers::remove(tables, file, hold.lease)?;
+    }
+    Ok(was_writer)
+}
+
+/// The same, but its opener is remembered.
+fn take_live(
     tables: &mut Tables,
     file: FileId,
     hold: Hold,
@@ -154,7 +171,7 @@ pub fn is_written_under(tables: &Tables, file: FileId, lease: LeaseId) -> Result
 
 /// Marks a hold as a lapsed writer, if it is a writer.
 pub fn lapse(tables: &mut Tables, file: FileId, hold: Hold) -> Result<(), Error> {
-    if take(tables, file, hold, None)? {
+    if take_live(tables, file, hold, None)? {
         tables.put(WRITERS, &key(file, true, hold), &());
     }
     Ok(())
@@ -259,6 +276,10 @@ pub fn live_leases(tables: &Tables, file: FileId) -> Result<BTreeSet<LeaseId>, E
     writers(tables, file, false).map(|writer| Ok(writer?.lease)).collect()
 }
 
+pub fn lapsed_leases(tables: &Tables, file: FileId) -> Result<BTreeSet<LeaseId>, Error> {
+    writers(tables, file, true).map(|writer| Ok(writer?.lease)).collect()
+}
+
 pub fn has_lapsed_writer(tables: &Tables, file: FileId) -> Result<bool, Error> {
     Ok(writers(tables, file, true).next().transpose()?.is_some())
 }
@@ -284,7 +305,10 @@ fn writers<'a>(
 
 fn drop_lapsed(tables: &mut Tables, file: FileId) -> Result<(), Error> {
     let lapsed = writers(tables, file, true).collect::<Result<Vec<_>, _>>()?;
-    lapsed.into_iter().for_each(|writer| tables.delete(WRITERS, &key(file, true, writer)));
+    for writer in lapsed {
+        tables.delete(WRITERS, &key(file, true, writer));
+        openers::remove(tables, file, writer.lease)?;
+    }
     sizes::note_end(tables, file, None)
 }
 

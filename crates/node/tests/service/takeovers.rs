@@ -12,15 +12,15 @@ use crate::late_names::act;
 use crate::site::{Site, await_leader, scenario, seconds};
 
 /// A process that leads a session of its own.
-struct Job {
-    client: Client,
-    session: u64,
-    began: Instant,
-    run: Option<JobRun>,
+pub struct Job {
+    pub client: Client,
+    pub session: u64,
+    pub began: Instant,
+    pub run: Option<JobRun>,
 }
 
 impl Job {
-    fn start(site: &Site, client: &Client, restarts: Option<u64>) -> Self {
+    pub fn start(site: &Site, client: &Client, restarts: Option<u64>) -> Self {
         let run = restarts.map(|restarts| JobRun {
             user: 0,
             id: 7,
@@ -37,7 +37,7 @@ impl Job {
         }
     }
 
-    fn scope<F: Future>(&self, work: F) -> impl Future<Output = F::Output> {
+    pub fn scope<F: Future>(&self, work: F) -> impl Future<Output = F::Output> {
         let &Self { session, began, run, .. } = self;
         let process = move || {
             let age = began.elapsed();
@@ -46,16 +46,16 @@ impl Job {
         client::on_behalf_of(move || std::future::ready(process()).boxed(), work)
     }
 
-    async fn act(&self, script: &str) -> Result<()> {
+    pub async fn act(&self, script: &str) -> Result<()> {
         self.scope(act(&self.client, "run", script)).await
     }
 
-    async fn open(&self, name: &str) -> Result<client::Handle> {
+    pub async fn open(&self, name: &str) -> Result<client::Handle> {
         self.scope(self.client.open_path(&format!("run/{name}"))).await
     }
 
     /// Acts through a new process, as a shell does.
-    async fn spawn(&self, script: &str) -> Result<()> {
+    pub async fn spawn(&self, script: &str) -> Result<()> {
         let (session, session_age, age) = (self.session, self.began.elapsed(), seconds(1) / 100);
         let child = Process {
             session,
@@ -66,7 +66,7 @@ impl Job {
         act_as(child, &self.client, script).await
     }
 
-    async fn assert_refused(&self, calls: &str) {
+    pub async fn assert_refused(&self, calls: &str) {
         for call in calls.split("; ") {
             let outcome = self.act(call).await;
             assert!(matches!(outcome, Err(Error::Refused(Refusal::TakenOver))), "{call}: {outcome:?}");
@@ -79,7 +79,7 @@ async fn act_as(process: Process, client: &Client, script: &str) -> Result<()> {
 }
 
 /// Starts a job on the machine `old`, and a client on another.
-async fn begin(site: &mut Site, restarts: Option<u64>) -> (Job, Client) {
+pub async fn begin(site: &mut Site, restarts: Option<u64>) -> (Job, Client) {
     await_leader(&site.cluster(5).await, "m0").await;
     let (old, other) = (Job::start(site, &site.client("old").await, restarts), site.client("other").await);
     other.mkdir_path("run").await.unwrap();
@@ -89,7 +89,7 @@ async fn begin(site: &mut Site, restarts: Option<u64>) -> (Job, Client) {
 }
 
 /// Suspends the machine `old` past its lease. `meanwhile` runs five seconds into that.
-async fn in_gap<T>(site: &Site, meanwhile: impl Future<Output = T>) -> T {
+pub async fn in_gap<T>(site: &Site, meanwhile: impl Future<Output = T>) -> T {
     let gap = async {
         sleep(seconds(5)).await;
         let outcome = meanwhile.await;
@@ -99,7 +99,7 @@ async fn in_gap<T>(site: &Site, meanwhile: impl Future<Output = T>) -> T {
     site.world.node("old").suspend(gap).await
 }
 
-const UNDOING: &str = "rename tmp ckpt; empty ckpt; unlink ckpt; chmod ckpt 1; date ckpt 1; xattr ckpt 1";
+pub const UNDOING: &str = "rename tmp ckpt; empty ckpt; unlink ckpt; chmod ckpt 1; date ckpt 1; xattr ckpt 1";
 
 #[test]
 fn an_old_job_can_change_nothing_that_its_successor_took_but_a_new_session_on_its_node_can() {

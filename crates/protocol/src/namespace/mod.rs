@@ -48,7 +48,7 @@ pub use lock::{
     AppendTurnId, AwaitDoubts, AwaitVerdict, Declaration, Declare, Doubt, Fence, Lock, LockFamily, LockMode,
     LockOwner, OpenLockFile, Patience, Ticket, Verdict, Wish,
 };
-pub use origin::{Author, CheckRun, JobRun, Origin, Point, Process, ResumeRuns, RunRank};
+pub use origin::{Author, CheckRun, EndRuns, JobRun, Origin, Point, Process, ResumeRuns, RunRank};
 pub use permission::{Access, Credentials, MAX_GROUPS, MODE_BITS, Protection, SET_ID_BITS};
 pub use permit::{
     AwaitNotices, AwaitRecall, DateLoss, Exchange, Grant, Intent, Notices, Permit, PermitId, ReportLosses,
@@ -172,6 +172,7 @@ crate::calls! {
         RegainLocks => Vec<FileId>,
         ReportLosses => Answer<()>,
         CheckRun => bool,
+        EndRuns => Answer<u64>,
         ReportReuse => Answer<()>,
         WitnessCut => (),
         FindUnwitnessedCut => Option<Generation>,

@@ -15,6 +15,7 @@ impl Request {
             | Self::Create(_)
             | Self::DeclareEmpty(_)
             | Self::DiscardTrash(_)
+            | Self::EndRuns(_)
             | Self::ExcludeWriters(_)
             | Self::FenceWriters(_)
             | Self::FinishRecode(_)

@@ -39,6 +39,8 @@ pub struct Author {
     pub gaps: Vec<Range<Point>>,
     /// The directory that the caller's kernel will take for deleted, if the change succeeds, and where it believes that to be.
     pub doomed: Option<(Place, FileId)>,
+    /// Whether the change is an open through which the caller can only append. That undoes nobody's work, and so takes nothing over.
+    pub appends: bool,
 }
 
 /// A moment in the service's history.
@@ -68,7 +70,7 @@ impl Process {
     pub const UNSEEN: Self = Self { session: 0, session_age: Duration::MAX, age: Duration::ZERO, job: None };
 }
 
-/// One run of a Slurm job.
+/// One run of a Slurm job, or a run that has been [given a name](Self::NAME_VARIABLE).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobRun {
     /// The caller's uid. Anybody can set these variables, so one user's job says nothing of another's.
@@ -86,6 +88,26 @@ pub struct JobRun {
 }
 
 impl JobRun {
+    /// The environment variable that names a run outside Slurm, so that [`EndRuns`] can end it.
+    pub const NAME_VARIABLE: &str = "STRIPELINE_RUN";
+
+    /// The [`id`](Self::id) of a Slurm job. Two clusters can share the file system, and each counts its own jobs.
+    pub fn slurm_id(number: u64, cluster: Option<&[u8]>) -> u64 {
+        number ^ cluster.filter(|name| !name.is_empty()).map_or(0, layout::fingerprint) << 32
+    }
+
+    /// The [`id`](Self::id) of a named run.
+    pub fn named_id(name: &[u8]) -> u64 {
+        layout::fingerprint(name)
+    }
+
+    /// Whether both belong to one job, and neither is known to be of an earlier run.
+    pub fn is_same_run(&self, other: &Self) -> bool {
+        (self.user, self.id) == (other.user, other.id)
+            && !self.rank().precedes(other.rank())
+            && !other.rank().precedes(self.rank())
+    }
+
     /// Its place among its job's runs.
     pub fn rank(&self) -> RunRank {
         RunRank { restarts: self.restarts, started: self.started }
@@ -106,6 +128,11 @@ impl RunRank {
     pub fn precedes(self, other: Self) -> bool {
         self.started.zip(other.started).map_or(self.restarts < other.restarts, |(own, other)| own < other)
     }
+
+    /// Whether the runs before this one include those before `other`.
+    pub fn covers(self, other: Self) -> bool {
+        other == self || other.precedes(self)
+    }
 }
 
 /// Asks whether a later run of a job has fenced this run's descriptors on a file. They ask once for each new fencing token.
@@ -123,3 +150,17 @@ pub struct CheckRun {
 /// of each whether it is over.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ResumeRuns(pub Vec<(FileId, JobRun)>);
+
+/// The scheduler's word that some runs of a job are over. Only the job's user and root may send it.
+///
+/// The service refuses those runs' changes from then on, and fences their descriptors. The reply comes once none of their writes
+/// can land, and says how many files it has fenced. It is idempotent, and a repetition finishes what a lost request has begun.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct EndRuns {
+    /// See [`JobRun::user`].
+    pub user: u32,
+    /// See [`JobRun::id`].
+    pub id: u64,
+    /// The runs that [precede](RunRank::precedes) this are over.
+    pub before: RunRank,
+}

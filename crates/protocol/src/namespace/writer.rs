@@ -10,6 +10,7 @@
 //! every write that carries a lower one.
 //!
 //! A writer that is silent may be about to lapse. So such a call first waits until each has been heard from, or has lapsed.
+//! `namespace/openers.rs` in the `meta` crate has the exceptions, for appends and for the steps of a Slurm job.
 //!
 //! A token is a position in the service's history, and each renewal of a lease tells its client the present position. A client
 //! may use any token up to the last position at which its lease stood. So the live ranks of a job go on without asking the

@@ -150,7 +150,7 @@ impl Caches {
         };
         match signature {
             Some(signature) => {
-                self.leader.propose_then(id, authored::Command { signature, inner: command }, duties).await
+                self.leader.propose_then(id, authored::SignedCommand::new(signature, command), duties).await
             }
             None => self.leader.propose_then(id, command, duties).await,
         }

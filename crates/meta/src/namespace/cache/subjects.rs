@@ -81,6 +81,8 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         | Change::ReleaseTrash
         | Change::ResumeWriting(_)
         | Change::ResumeRuns(_)
+        | Change::EndRuns(_)
+        | Change::FenceEndedRuns(..)
         | Change::EndWriting(_)
         | Change::FenceWriters(_)
         | Change::ExcludeWriters(_)
