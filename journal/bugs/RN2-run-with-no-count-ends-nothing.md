@@ -17,7 +17,7 @@ The service kept a row only for a job that had shown a restart count, so it had 
 Start times now order the runs wherever both have one (`RunRank` in `protocol/src/namespace/origin.rs`). Every job with a start time gets a row at its first change.
 First runs have a table of their own, with 1,024 rows a user, so that a job array cannot push out the restarted jobs. A job that has lost its row gets it back with its next change. A file's row has the start time too, so its fence needs neither table.
 
-That rule reaches jobs that were never requeued, so we read Slurm's source for live runs that show two start times. There are two, and the mount ignores the variable in both (`fuse/src/caller/process.rs`):
+That rule reaches jobs that were never requeued, so we read Slurm's source for live runs that show two start times. There are two, and the mount ignores the variable in both (`fuse/src/caller/run_bindings.rs`):
 
 | case | how the mount knows |
 |---|---|

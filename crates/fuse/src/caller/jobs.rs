@@ -6,8 +6,6 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
-use std::fs::File;
-use std::io::Read;
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
@@ -15,12 +13,11 @@ use parking_lot::Mutex;
 use protocol::mounts::{Job, JobLoad, MAX_JOB_ID, MAX_JOBS_REPORTED, Transfers};
 
 use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
+use crate::caller::environment::Environment;
 use crate::caller::last_request::Caller;
+use crate::caller::run_bindings::JOB_ID;
 use crate::caller::thread::Thread;
 
-pub(crate) const JOB_ID: &str = "SLURM_JOB_ID";
-/// No more of an environment is searched. It is what Linux allows a program under the usual limit on stacks.
-const MAX_ENVIRONMENT: u64 = 2 << 20;
 /// Rates are taken over at least this long.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 /// While the metadata service is down nobody asks for samples, so an open takes one when this many threads have opened files.
@@ -119,33 +116,18 @@ impl Ledger {
 }
 
 fn job_of(thread: Thread) -> Option<Vec<u8>> {
-    job_in(&environment_of(thread)?)
-}
-
-fn job_in(environment: &[u8]) -> Option<Vec<u8>> {
-    Some(variable_in(environment, JOB_ID)?.iter().copied().take(MAX_JOB_ID).collect())
-}
-
-/// This can wait for a page fault.
-pub(crate) fn environment_of(thread: Thread) -> Option<Vec<u8>> {
-    let mut environment = Vec::new();
-    File::open(format!("/proc/{}/environ", thread.0))
-        .ok()?
-        .take(MAX_ENVIRONMENT)
-        .read_to_end(&mut environment)
-        .ok()?;
-    Some(environment)
-}
-
-pub(crate) fn variable_in<'a>(environment: &'a [u8], name: &str) -> Option<&'a [u8]> {
-    environment
-        .split(|&byte| byte == 0)
-        .find_map(|entry| entry.strip_prefix(name.as_bytes())?.strip_prefix(b"="))
+    Some(Environment::of(thread).ok()?.get(JOB_ID)?.iter().copied().take(MAX_JOB_ID).collect())
 }
 
 #[test]
-fn only_the_whole_variable_names_the_job_and_a_long_id_is_cut() {
-    assert_eq!(job_in(&b"OLD_SLURM_JOB_ID=1\0X=SLURM_JOB_ID=2\0SLURM_JOB_ID=3\xff\0"[..]).unwrap(), b"3\xff");
-    assert_eq!(job_in(&b"SLURM_JOB_IDS=1\0"[..]), None);
-    assert_eq!(job_in(format!("{JOB_ID}={}", "7".repeat(1000)).as_bytes()).unwrap(), [b'7'; MAX_JOB_ID]);
+fn a_long_job_id_is_cut() {
+    use std::io::Read;
+    use std::process::{Command, Stdio};
+    let mut shell = Command::new("sh");
+    shell.args(["-c", "echo; read line"]).env(JOB_ID, "7".repeat(1000));
+    let mut child = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    child.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+    let job = job_of(Thread(child.id()));
+    child.wait().unwrap();
+    assert_eq!(job.unwrap(), [b'7'; MAX_JOB_ID]);
 }

@@ -120,10 +120,14 @@ impl Thread {
 
     /// A number from its `stat` file, counted from the field after its name.
     pub(crate) fn stat_field(self, place: usize) -> Option<u64> {
-        let shown = fs::read(format!("/proc/{0}/task/{0}/stat", self.0)).ok()?;
-        let after_name = str::from_utf8(shown.rsplit(|&byte| byte == b')').next()?).ok()?;
-        after_name.split_whitespace().nth(place)?.parse().ok()
+        stat_field(&fs::read(format!("/proc/{0}/task/{0}/stat", self.0)).ok()?, place)
     }
+}
+
+/// A number from the text of a `stat` file, counted from the field after the thread's name.
+pub(crate) fn stat_field(shown: &[u8], place: usize) -> Option<u64> {
+    let after_name = str::from_utf8(shown.rsplit(|&byte| byte == b')').next()?).ok()?;
+    after_name.split_whitespace().nth(place)?.parse().ok()
 }
 
 /// The rest of the line that starts with `name`, in a file of `/proc`.
