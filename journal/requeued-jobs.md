@@ -81,6 +81,8 @@ An append has a descriptor of its own, which at first had no run. Only a trial o
 
 No such rule exists without a restart count: [EX17](bugs/EX17-old-job-looks-like-a-rank.md#what-is-left) and [RQ1](bugs/RQ1-live-job-is-taken-for-an-old-one.md#what-is-left) have the arguments. So the cases by age stay.
 
+Later work: [how the mount finds a caller's run](finding-a-callers-run.md), [fences by the silent writer's step](fencing-by-step.md), and [a command that ends a run](ending-runs.md).
+
 ## What is left
 
 - A node that returns before its lapse is a live writer, and its descriptors go on, unless Slurm has requeued their job.

@@ -14,6 +14,8 @@ A paused rank of a live job must carry on, and some old jobs send the same reque
 
 A job that Slurm has requeued is now told exactly, with or without a lapse (`meta/src/namespace/runs.rs`). The later run's first change ends the earlier runs for every inode, and its open or truncate of a file fences their descriptors on it. Other jobs' descriptors on the same node go on.
 
+A scheduler or a script can also say that a run is over, with [`end-run`](../ending-runs.md). That stops the first three cases below. The bug stays open for jobs that do not use it, and for one step of a run.
+
 ## What is left
 
 These old jobs get through, if the successor has neither a later `SLURM_JOB_START_TIME` nor a higher `SLURM_RESTART_COUNT`, or the mount cannot read it:

@@ -1,6 +1,6 @@
 # RQ11. A first run's daemon counts as part of the requeued run
 
-Status: partly fixed. It is left where Slurm gives no start time
+Status: partly fixed. It is left where Slurm gives no start time, and its prolog does not run `end-run`
 
 ## Who found it
 
@@ -17,6 +17,8 @@ A first run has no `SLURM_RESTART_COUNT`. A process without one was dated by its
 ## Fix
 
 Since 23.02, Slurm gives each run a `SLURM_JOB_START_TIME`. If the process and the latest run both have one, that decides (`meta/src/namespace/runs.rs`). It was tested with the variables set by hand, and not under Slurm.
+
+[`end-run --earlier`](../ending-runs.md) stops the daemon with no start time too, at the price of `EIO` for a login that looks the same.
 
 ## What is left
 

@@ -11,6 +11,7 @@ mod benchmark;
 mod check;
 mod daemon;
 mod demo;
+mod end_run;
 mod format;
 mod gap_file;
 mod huge_pages;
@@ -19,6 +20,7 @@ mod local;
 mod log_limit;
 mod manuals;
 mod migrate;
+mod mistake;
 mod mount;
 mod output;
 mod preload_library;
@@ -35,6 +37,8 @@ use std::process::ExitCode;
 
 use clap::error::ErrorKind;
 use clap::{Parser, Subcommand};
+
+use mistake::Usage;
 
 pub use access::Config;
 pub use allocator::Allocator;
@@ -86,6 +90,8 @@ enum Command {
     Status(admin::status::ShowStatus),
     /// Succeed only if a mount is live and can be written, for a node's health check. Needs no key
     Check(check::Check),
+    /// Stop all changes by a batch job's old runs, for Slurm's prolog or a job script. Needs no key
+    EndRun(end_run::EndRun),
     /// Show a file's layout, down to its servers
     Getstripe(stripes::GetStripe),
     /// Create a file with a chosen layout, or set a directory's default
@@ -155,6 +161,7 @@ impl Command {
             Command::Run(run) => run.run(),
             Command::Status(status) => status.run(),
             Command::Check(check) => check.run(),
+            Command::EndRun(end) => end.run(),
             Command::Getstripe(get) => get.run(),
             Command::Setstripe(set) => set.run(),
             Command::Migrate(migrate) => migrate.run(),
@@ -179,22 +186,6 @@ impl Command {
             Command::Manuals(manuals) => manuals.run(),
             Command::Watchdog => Ok(fuse::run_watchdog()?),
         }
-    }
-}
-
-/// A mistake in what the user asked for.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-struct Usage(String);
-
-/// Keeps clap's complaint and its tips, on one line.
-impl From<clap::Error> for Usage {
-    fn from(error: clap::Error) -> Self {
-        let text = error.to_string();
-        let paragraphs = text.trim_start_matches("error: ").split("\n\n");
-        let said = paragraphs.take_while(|it| !it.starts_with("Usage:") && !it.starts_with("For more"));
-        let said = said.map(|it| Vec::from_iter(it.split_whitespace()).join(" "));
-        Self(format!("{}; see --help", Vec::from_iter(said).join("; ")))
     }
 }
 

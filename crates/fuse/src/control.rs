@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use protocol::namespace::trash::{
     self, DiscardTrash, FindTrash, GetTrash, ListTrash, RestoreTrash, SetTrash,
 };
-use protocol::namespace::{GetPaths, GetQuotas, GetUsage, ListQuotas, SetQuota};
+use protocol::namespace::{EndRuns, GetPaths, GetQuotas, GetUsage, ListQuotas, SetQuota};
 use protocol::status::{GetSummary, Status};
 use protocol::{FileId, wire};
 use rustix::fs::{Mode, OFlags};
@@ -87,12 +87,20 @@ requests! {
     FindTrash(FindTrash) => trash::TrashPlaces,
     RestoreTrash(RestoreTrash) => Vec<protocol::namespace::Answer<FileId>>,
     DiscardTrash(DiscardTrash) => usize,
+    EndRuns(EndRuns) => u64,
 }
 
 impl Request {
     /// Whether a read-only mount refuses it.
     pub(crate) fn is_change(&self) -> bool {
-        matches!(self, Self::SetQuota(_) | Self::SetTrash(_) | Self::RestoreTrash(_) | Self::DiscardTrash(_))
+        matches!(
+            self,
+            Self::SetQuota(_)
+                | Self::SetTrash(_)
+                | Self::RestoreTrash(_)
+                | Self::DiscardTrash(_)
+                | Self::EndRuns(_)
+        )
     }
 }
 

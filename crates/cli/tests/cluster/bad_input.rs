@@ -279,3 +279,33 @@ fn a_new_key_has_file_data_encrypted_unless_that_is_turned_off() {
     assert!(encrypts("plain", &[]) && encrypts("asked", &["--encrypt-data"]));
     assert!(!encrypts("clear", &["--no-encrypt-data"]));
 }
+
+#[test]
+fn end_run_refuses_what_would_end_nothing_or_the_wrong_job() {
+    let cases = [
+        ("", &[][..], 2, "--earlier|--job <ID>|--name <NAME>"),
+        ("--earlier --job 7", &[], 2, "cannot be used with"),
+        ("--earlier", &[], 2, "needs SLURM_JOB_ID"),
+        (
+            "--earlier",
+            &[("SLURM_JOB_ID", "7"), ("SLURM_RESTART_COUNT", "x")],
+            2,
+            "SLURM_RESTART_COUNT is \"x\"",
+        ),
+        ("--job 7_3", &[], 2, "for an array's task"),
+        ("--job 7", &[], 2, "give --cluster"),
+        ("--job 7 --cluster ocean --user no-such-user", &[], 2, "no-such-user"),
+        ("--name=", &[], 2, "cannot be empty"),
+        ("--name a", &[("SLURM_JOB_ID", "7")], 2, "no effect in a Slurm job"),
+        ("--job 7 --cluster ocean", &[], 1, "Stripeline mount"),
+    ];
+    for (flags, variables, status, complaint) in cases {
+        let mut command = Command::new(BINARY);
+        command
+            .env_clear()
+            .envs(variables.iter().copied())
+            .args(["end-run", "/"])
+            .args(flags.split_whitespace());
+        assert_refused(&mut command, status, complaint);
+    }
+}

@@ -45,6 +45,12 @@ impl Volume {
                 }
                 wire::encode(&client.ask(call).await?)
             }
+            Request::EndRuns(call) => {
+                if call.user != client.credentials().uid {
+                    crate::confinement::require_whole()?;
+                }
+                wire::encode(&client.ask(call).await?)
+            }
             Request::GetQuotas(_) => wire::encode(&client.ask(GetQuotas(directory)).await?),
             Request::ListQuotas(call) => wire::encode(&client.ask(ListQuotas { directory, ..call }).await?),
             Request::GetUsage(call) => wire::encode(&client.ask(GetUsage { directory, ..call }).await?),

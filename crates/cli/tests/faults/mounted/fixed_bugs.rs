@@ -68,6 +68,26 @@ fn as_root_an_earlier_run_cannot_escape_into_a_new_session() {
 }
 
 #[test]
+fn as_root_an_earlier_run_that_has_set_its_title_is_refused() {
+    play_up_to(1, "PC1");
+}
+
+#[test]
+fn as_root_an_earlier_run_that_is_forking_is_refused() {
+    play_up_to(1, "PC2");
+}
+
+#[test]
+fn as_root_a_batch_script_that_inherited_a_step_publishes_its_checkpoint() {
+    play_up_to(1, "PC7");
+}
+
+#[test]
+fn as_root_end_run_stops_an_old_job_from_a_prolog_or_a_script() {
+    play_up_to(1, "END_RUN");
+}
+
+#[test]
 fn as_root_a_rename_over_a_file_waits_for_a_dead_nodes_buffer() {
     play_up_to(1, "CT9");
 }
