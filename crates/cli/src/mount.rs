@@ -39,6 +39,10 @@ pub struct Mount {
     /// Buffer writes to all files. If this node dies, it loses what was not yet synced
     #[arg(long)]
     buffered: bool,
+    /// Let sequential writes return before they are stored. Other nodes still read them. If this node dies, reading what was
+    /// not yet synced fails
+    #[arg(long)]
+    write_behind: bool,
     /// Like --buffered, and beside other such nodes too. You promise that no node reads or overwrites another's bytes
     /// before a sync. Not for MPI-IO
     #[arg(long)]
@@ -132,6 +136,7 @@ impl Mount {
         let mut options = client::Options {
             buffered,
             disjoint,
+            write_behind: self.write_behind.then(write_behind_memory),
             read_only: self.read_only,
             trusts_clocks: self.trust_clocks || !host::may_be_frozen(),
             mount: Some(self.name()),
@@ -190,4 +195,10 @@ async fn connect(host: &host::Host, entrance: &Entrance, options: client::Option
     client.servers().fetch_all(client.meta()).await?;
     client.servers().connect_all().await;
     Ok(client)
+}
+
+/// An eighth of the node's memory. Streams take only what they need of it: about 35 MiB each.
+fn write_behind_memory() -> usize {
+    let node = rustix::system::sysinfo();
+    node.totalram as usize * node.mem_unit as usize / 8
 }

@@ -54,6 +54,11 @@ pub enum Error {
     /// The file was extended over a write to these bytes, which was then ruled out: see [`protocol::Unwritten`].
     #[error("a write to bytes {0:?} never finished; write them again, or truncate the file")]
     Unwritten(std::ops::Range<u64>),
+    /// The node that had claimed this byte is silent, and may have buffered a write to it: see [`protocol::claim`].
+    #[error(
+        "a node that was writing at byte {0} went silent before it synced; write those bytes again, or truncate the file"
+    )]
+    ClaimLost(u64),
     /// The last write at this offset may have been lost in a forced removal: see [`protocol::suspicion`].
     #[error(
         "a write at byte {0} may have been lost with its servers; write the file again, or see `stripeline status`"
@@ -79,7 +84,9 @@ impl Error {
             | Self::Meta(_)
             | Self::CallerGone => libc::EIO,
             Self::Refused(refusal) => refusal.errno(),
-            Self::Fenced | Self::Lost(_) | Self::Unwritten(_) | Self::Suspect(_) => libc::EIO,
+            Self::ClaimLost(_) | Self::Fenced | Self::Lost(_) | Self::Unwritten(_) | Self::Suspect(_) => {
+                libc::EIO
+            }
             Self::Stale => libc::ESTALE,
             Self::Full | Self::OverLimit(protocol::users::Limit::Overlaps) => libc::ENOSPC,
             Self::OverLimit(_) => libc::EDQUOT,

@@ -29,6 +29,7 @@ use protocol::{
 };
 use tokio::time::{Instant, timeout};
 
+use crate::recalls::ClaimsMet;
 use crate::round::{Attempts, Event, Round, Stop};
 use crate::servers::GroupConns;
 use crate::watches::Watching;
@@ -112,11 +113,25 @@ struct HowLong<'a> {
     /// Whether it is enough to hear that the file is wider than its first group, since more must then be asked.
     stops_if_wide: bool,
     count: Option<&'a StatCount>,
+    claims: &'a ClaimsMet,
 }
 
 impl<'a> HowLong<'a> {
-    fn of(file: FileId, watch: Option<Watching<'a>>, count: Option<&'a StatCount>) -> Self {
-        Self { file, watch, count, known: Mutex::default(), doubted: Mutex::default(), stops_if_wide: false }
+    fn of(
+        file: FileId,
+        watch: Option<Watching<'a>>,
+        count: Option<&'a StatCount>,
+        claims: &'a ClaimsMet,
+    ) -> Self {
+        Self {
+            file,
+            watch,
+            count,
+            claims,
+            known: Mutex::default(),
+            doubted: Mutex::default(),
+            stops_if_wide: false,
+        }
     }
 
     /// Asks a read quorum and one spare. Returns whether that was enough, as it is once the last record is marked.
@@ -174,6 +189,7 @@ impl Question for HowLong<'_> {
             doubted.insert(group.id, Reach::from(header));
         }
         *known = outline?;
+        self.claims.note(group, answers);
         self.count.inspect(|count| count.note(group.id, answers));
         Ok(())
     }
@@ -498,9 +514,9 @@ impl Servers {
         Ok(question.1.into_inner())
     }
 
-    /// What these groups together know of a file's size.
+    /// What these groups together know of a file's size, going by what is stored. It leaves claims out.
     pub async fn outline(&self, file: FileId, groups: &[GroupId]) -> Result<Outline, Error> {
-        self.outline_under(file, groups, None, None).await
+        self.outline_under(file, groups, None, None, &ClaimsMet::default()).await
     }
 
     pub(crate) async fn outline_under(
@@ -509,8 +525,9 @@ impl Servers {
         groups: &[GroupId],
         watch: Option<Watching<'_>>,
         count: Option<&StatCount>,
+        claims: &ClaimsMet,
     ) -> Result<Outline, Error> {
-        let question = HowLong::of(file, watch, count);
+        let question = HowLong::of(file, watch, count, claims);
         self.canvass(&question, groups).await?;
         Ok(question.known.into_inner())
     }
@@ -522,8 +539,9 @@ impl Servers {
         first: GroupId,
         watch: Option<Watching<'_>>,
         count: Option<&StatCount>,
+        claims: &ClaimsMet,
     ) -> Result<Outline, Error> {
-        let question = HowLong { stops_if_wide: true, ..HowLong::of(file, watch, count) };
+        let question = HowLong { stops_if_wide: true, ..HowLong::of(file, watch, count, claims) };
         let roster = self.roster(first)?;
         let is_at_rest = !roster.group.code.seats().any(|seat| roster.peer(seat).may_lack_marks(file));
         if !is_at_rest || !timeout(self.hedge(), question.sample(self, &roster)).await.unwrap_or(false) {

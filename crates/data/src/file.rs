@@ -1,5 +1,8 @@
 //! An open file: cuts calls into records, and knows where the file ends. Only its read-ahead holds data.
 
+pub(crate) mod claim;
+mod takeover;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
@@ -29,6 +32,7 @@ use crate::fan_out::StatCount;
 use crate::guard::{Change, Guard};
 use crate::read::{self, Coverage, ReadOptions};
 use crate::read_ahead::{ReadAhead, Reader};
+use crate::recalls::ClaimsMet;
 use crate::round::Attempts;
 use crate::size_query::Surveys;
 use crate::watches::Watching;
@@ -116,7 +120,7 @@ struct Shared {
     /// The epochs for which that was last waited for in vain.
     unsettled: Mutex<Vec<At>>,
     /// For each route, so that a read never waits for a proxy.
-    surveys: [Surveys<(Outline, Option<u64>)>; 2],
+    surveys: [Surveys<Surveyed>; 2],
     /// The generation in which the file has proved too large for a `stat` to count its data.
     uncountable_in: Mutex<Option<Generation>>,
     /// See [`File::doubtful_data`].
@@ -151,6 +155,17 @@ pub enum Sequel {
         /// Whether a hole will do.
         is_hole_enough: bool,
     },
+}
+
+/// What a survey has found.
+#[derive(Clone, Copy, Default)]
+struct Surveyed {
+    stored: Outline,
+    /// See [`Measure::allocated`].
+    allocated: Option<u64>,
+    /// How far lost claims reach, if that is further. They may have writes that had returned, so the size must cover them. But
+    /// they may yet be released, so that size is never remembered.
+    lost: Option<Reach>,
 }
 
 /// How a survey reaches the groups.
@@ -640,10 +655,15 @@ impl File {
     pub(crate) async fn read_block(&self, range: Range<u64>, out: &mut impl AsMut<[u8]>) -> Result<bool> {
         let known = *self.shared.reach.lock();
         let piece = self.layout().pieces(range.clone()).next().filter(|piece| piece.in_file() == range);
-        let coverage = self.read_each(range, vec![(piece.expect("a block lies in one chunk"), out)]).await?;
+        let pieces = vec![(piece.expect("a block lies in one chunk"), out)];
+        // Nobody has asked for these bytes yet, so they must not end another node's stream.
+        let coverage = self.read_each(range, pieces, true).await?;
         // A truncate need not reach a group that has no record of the file, so nothing would recall a hole there.
         let is_final = coverage.holes.is_none() || coverage.records > 0 && coverage.is_inside(known);
-        Ok(is_final && coverage.unwritten.is_none() && coverage.suspect.is_none())
+        Ok(is_final
+            && coverage.claimed.is_empty()
+            && coverage.unwritten.is_none()
+            && coverage.suspect.is_none())
     }
 
     async fn read_from_servers(&self, offset: u64, out: &mut [u8]) -> Result<usize> {
@@ -790,7 +810,8 @@ impl File {
     /// The size. The watch is told of every later write and truncate.
     pub async fn size_under(&self, watch: &Watch) -> Result<u64> {
         let asking = READER.scope(self.user, self.ask_groups(Route::Direct, Some(watch), None));
-        Ok(self.servers().in_time(asking).await?.reach.end)
+        let (outline, lost) = self.servers().in_time(asking).await?;
+        Ok(lost.unwrap_or(outline.reach).end)
     }
 
     fn pipeline(&self, call_end: u64) -> usize {
@@ -966,7 +987,7 @@ impl File {
             let out = out.split_off_mut(..piece.range.len()).expect("the pieces make up the range");
             (piece, out)
         });
-        self.read_each(range, pieces.collect()).await
+        self.read_each(range, pieces.collect(), false).await
     }
 
     /// Reads each piece of a range into its own memory.
@@ -974,6 +995,7 @@ impl File {
         &self,
         range: Range<u64>,
         pieces: Vec<(Piece, &mut (impl AsMut<[u8]> + ?Sized))>,
+        stops_at_claims: bool,
     ) -> Result<Coverage> {
         let Shared { servers, id, layout, has_small_records, .. } = &*self.shared;
         let expects_small_records = has_small_records.load(SeqCst);
@@ -983,6 +1005,7 @@ impl File {
             expects_small_records,
             expects: *self.shared.habits.last_read.lock(),
             lists_origins: false,
+            stops_at_claims,
         };
         let rows = (range.end - range.start) as usize / (layout.code.k() * layout.unit as usize);
         let (mut reads, pipeline) = (Vec::with_capacity(pieces.len()), self.pipeline(range.end));
@@ -1022,26 +1045,41 @@ impl File {
             let watch = self.shared.end_watch.lock().upgrade();
             let counts = matches!(route, Route::ByProxy) && *uncountable_in.lock() != Some(self.learnt().0);
             let count = counts.then(StatCount::default);
-            let outline = self.ask_groups(route, watch.as_deref(), count.as_ref()).await?;
+            let (outline, lost) = self.ask_groups(route, watch.as_deref(), count.as_ref()).await?;
             let allocated = count.and_then(|count| count.total(&layout.groups_within(outline.width)));
             if counts && allocated.is_none() {
                 *uncountable_in.lock() = Some(outline.generation);
             }
-            Ok((outline, allocated))
+            Ok(Surveyed { stored: outline, allocated, lost })
         });
-        let (outline, allocated) = servers.in_time(surveys[route as usize].share(asking)).await?;
+        let Surveyed { stored: outline, allocated, lost } =
+            servers.in_time(surveys[route as usize].share(asking)).await?;
         self.check_layout().await?;
         self.note_size(outline.into());
         servers.rewinds().note(self.id(), outline.reach.generation, outline.written, servers.now());
-        Ok((outline, allocated))
+        Ok((Outline { reach: lost.unwrap_or(outline.reach), ..outline }, allocated))
     }
 
-    /// Asks the groups within the file's width, until the first names no greater one.
+    /// See [`Servers::survey_past_claims`].
     async fn ask_groups(
         &self,
         route: Route,
         watch: Option<&Watch>,
         count: Option<&StatCount>,
+    ) -> Result<(Outline, Option<Reach>)> {
+        let claims = ClaimsMet::default();
+        self.servers()
+            .survey_past_claims(&claims, || self.ask_within_width(route, watch, count, &claims))
+            .await
+    }
+
+    /// Asks the groups within the file's width, until the first names no greater one.
+    async fn ask_within_width(
+        &self,
+        route: Route,
+        watch: Option<&Watch>,
+        count: Option<&StatCount>,
+        claims: &ClaimsMet,
     ) -> Result<Outline> {
         let Shared { layout, width, .. } = &*self.shared;
         let mut attempts = Attempts::default();
@@ -1050,9 +1088,11 @@ impl File {
             let asked = width.seen();
             let outline = match asked {
                 Width::First => {
-                    self.servers().outline_if_small(self.id(), layout.first_group(), watch, count).await?
+                    self.servers()
+                        .outline_if_small(self.id(), layout.first_group(), watch, count, claims)
+                        .await?
                 }
-                _ => self.ask_all(route, &layout.groups_within(asked), watch, count).await?,
+                _ => self.ask_all(route, &layout.groups_within(asked), watch, count, claims).await?,
             };
             match outline.size() {
                 _ if outline.width > asked => width.note_seen(outline.width),
@@ -1068,6 +1108,7 @@ impl File {
         groups: &[GroupId],
         watch: Option<Watching<'_>>,
         count: Option<&StatCount>,
+        claims: &ClaimsMet,
     ) -> Result<Outline> {
         let Shared { servers, id, .. } = &*self.shared;
         if matches!((route, watch), (Route::ByProxy, None)) && groups.len() > servers.options().proxy_above {
@@ -1076,7 +1117,7 @@ impl File {
                 None => tracing::debug!(rare = "no proxy answered", file = %id),
             }
         }
-        servers.outline_under(*id, groups, watch, count).await
+        servers.outline_under(*id, groups, watch, count, claims).await
     }
 }
 

@@ -43,6 +43,11 @@ impl WrittenRuns {
         generation == self.generation && next.is_some_and(|run| run.start < range.end)
     }
 
+    /// Where each run ends.
+    pub(crate) fn ends(&self) -> Vec<u64> {
+        self.runs.iter().map(|run| run.end).collect()
+    }
+
     /// For a report that names this generation.
     pub(crate) fn footprint(&self, generation: Generation) -> Footprint {
         let run = self.runs.first().filter(|_| generation == self.generation);

@@ -68,6 +68,8 @@ pub(crate) struct Coverage {
     pub(crate) sources: Vec<(Range<u64>, protocol::Header)>,
     /// With the same option, the cuts that cover any byte.
     pub(crate) cuts: Vec<protocol::Truncation>,
+    /// If [`ReadOptions::stops_at_claims`], the claims at which the read has stopped. The bytes are then not all there.
+    pub(crate) claimed: Vec<Source>,
 }
 
 /// How a read is made.
@@ -81,12 +83,15 @@ pub(crate) struct ReadOptions<'a> {
     pub(crate) expects: Kinds,
     /// See [`Coverage::origins`].
     pub(crate) lists_origins: bool,
+    /// Whether to stop at a claim with open bytes, and not recall it.
+    pub(crate) stops_at_claims: bool,
 }
 
 impl Coverage {
     /// Takes in another piece's records, holes and generations.
     pub(crate) fn include(&mut self, other: Self) {
         self.records += other.records;
+        self.claimed.extend(other.claimed);
         self.kinds.include(other.kinds);
         self.cut_off_in = self.cut_off_in.max(other.cut_off_in);
         self.cut_into_in = self.cut_into_in.max(other.cut_into_in);
@@ -180,7 +185,15 @@ async fn read_page(
         };
         match reading.read_page(start, &mut resolver, out, coverage).await {
             Ok(end) => return Ok(end),
-            Err(stop) => attempts.after(stop, servers, &roster).await?,
+            Err(_) if options.stops_at_claims && !coverage.claimed.is_empty() => return Ok(piece.range.end),
+            Err(stop) => {
+                for Source { header, spans, .. } in std::mem::take(&mut coverage.claimed) {
+                    if Box::pin(servers.recall(piece.group, &header)).await {
+                        return Err(Error::ClaimLost(header.chunk() + u64::from(spans[0].start)));
+                    }
+                }
+                attempts.after(stop, servers, &roster).await?
+            }
         }
     }
 }
@@ -220,6 +233,11 @@ impl Reading<'_> {
     ) -> Result<u32, Stop> {
         let timer = timing::Stage::ChunkLookup.begin();
         let (plan, answers) = self.look_up(start..self.piece.range.end, resolver).await?;
+        if !plan.claimed.is_empty() {
+            // A compaction gives up here, because it would store zeros above the claim's flushes.
+            coverage.claimed = plan.claimed;
+            return Err(Stop::Again);
+        }
         let _timer = timer.then(timing::Stage::ChunkAssemble);
         let out = &mut out.as_mut()[(start - self.piece.range.start) as usize..];
         self.assemble(&plan, &answers, start, out).await?;

@@ -57,6 +57,14 @@ pub struct Options {
     pub proxy_above: usize,
     /// Whether to buffer writes to all files, and not only to those that were made in a buffered directory.
     pub buffered: bool,
+    /// The memory for sequential writes that return before they are stored, under [claims](protocol::claim). With `None`, every
+    /// write is on the servers when it returns.
+    ///
+    /// It spares a stream the wait for each call, and sends it in records of 4 MiB. It is off by default because a rename or a
+    /// link on another node does not yet fail on a lost claim, a frozen virtual machine is not yet told of writes that a rival has
+    /// overtaken, and only a group's core checks its room. Turn it on for jobs that sync their files before they rely on them.
+    /// See `journal/write-behind.md`.
+    pub write_behind: Option<usize>,
     /// Whether the user promises, of every buffered file, that no node reads or overwrites another's bytes before a sync.
     pub disjoint: bool,
     /// Read-ahead begins once a descriptor has read this many bytes in sequence. `None` switches it off.
@@ -78,6 +86,7 @@ impl Default for Options {
             priority: Priority::Client,
             proxy_above: 64,
             buffered: false,
+            write_behind: None,
             disjoint: false,
             read_ahead_after: Some(64 << 10),
             trusts_clocks: false,
@@ -101,6 +110,7 @@ struct Shared {
     clock: protocol::file_time::Clock,
     rewinds: crate::rewinds::Rewinds,
     stalls: Stalls,
+    silent_holders: crate::recalls::SilentHolders,
     /// By name and address. The rosters own the peers, so a server that has left every group is forgotten.
     peers: Mutex<BTreeMap<(ServerId, String), Weak<Peer>>>,
     rosters: RwLock<BTreeMap<GroupId, Arc<GroupConns>>>,
@@ -215,6 +225,7 @@ impl Servers {
             fetching: Default::default(),
             highest_epoch: AtomicU64::new(0),
             stalls: Stalls::default(),
+            silent_holders: Default::default(),
             usual_read: AtomicU64::new(100_000),
             skipped: AtomicU64::new(0),
             expects_unsure: false.into(),
@@ -545,6 +556,10 @@ impl Servers {
 
     pub(crate) fn stalls(&self) -> &Stalls {
         &self.0.stalls
+    }
+
+    pub(crate) fn silent_holders(&self) -> &crate::recalls::SilentHolders {
+        &self.0.silent_holders
     }
 
     pub(crate) fn note_read(&self, took: Duration) {

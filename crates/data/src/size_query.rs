@@ -22,6 +22,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use transport::ClusterKey;
 
+use crate::recalls::ClaimsMet;
 use crate::{Error, Options, Result, Servers};
 use link::MetaLink;
 use link::deadline::timeout_awake;
@@ -92,7 +93,12 @@ impl Proxy {
         let survey = async {
             tracing::debug!(rare = "survey by a proxy", %file);
             self.servers.fetch_unknown(&self.meta, groups).await?;
-            let outline = self.servers.outline(*file, groups).await?;
+            let claims = ClaimsMet::default();
+            let ask = || self.servers.outline_under(*file, groups, None, None, &claims);
+            let (outline, None) = self.servers.survey_past_claims(&claims, ask).await? else {
+                // An outline cannot say that a size is provisional, so the client must ask the groups itself.
+                return Err(Error::Unavailable);
+            };
             // The client must then ask the groups itself, and so hear of their suspicion.
             let is_suspect = self.servers.suspects_size(groups, *file, outline.reach.generation);
             if is_suspect { Err(Error::Suspect(outline.reach.end)) } else { Ok(outline) }

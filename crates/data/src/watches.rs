@@ -11,13 +11,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{BoxFuture, Either, join_all};
 use parking_lot::Mutex;
+use protocol::claim::{Reserve, Vacancy};
 use protocol::size::Reach;
 use protocol::store::{Lookup, Measure, Refusal, Release, WatchedLookup, WatchedMeasure};
 use protocol::watch::{
-    DROP_TIME_MAX, HolderId, Kind, Notice, OwnWrites, RENEWAL_WAIT, Renew, SERVER_TERM, WATCHER_TERM, Wanted,
-    WatchId,
+    DROP_TIME_MAX, HolderId, Kind, Notice, OwnWrites, READER_TERM, RENEWAL_WAIT, Renew, SERVER_TERM,
+    WATCHER_TERM, Wanted, WatchId,
 };
-use protocol::{FileId, ServerId};
+use protocol::{FileId, GroupId, Header, ServerId};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -54,6 +55,18 @@ struct Session {
     has_begun: watch::Receiver<bool>,
     watches: BTreeMap<WatchId, Asker>,
     ended: Vec<WatchId>,
+    term: SessionTerm,
+}
+
+/// Until when a server is certain to keep a session, by this client's clock.
+#[derive(Clone)]
+pub(crate) struct SessionTerm(Arc<Mutex<Option<Instant>>>);
+
+impl SessionTerm {
+    /// `None` once the session is over. Otherwise a renewal may still move it, even if it has passed.
+    pub(crate) fn end(&self) -> Option<Instant> {
+        *self.0.lock()
+    }
 }
 
 /// A watch that has asked a server.
@@ -110,11 +123,13 @@ impl Watcher {
 
     /// Runs a session until it fails or has no watch left.
     async fn keep(self, key: SessionKey, peer: Arc<Peer>, id: HolderId, begun: watch::Sender<bool>) {
-        let (_, kind) = key;
+        let ((_, kind), certain) = (key, self.0.lock().sessions[&key].term.clone());
         // Only mapped pages rest on the session's term. For read-ahead it is a time-out.
         let (term, backstop) = match kind {
             Kind::ToldAfterwards => (WATCHER_TERM, self.0.lock().backstop),
             Kind::RecalledFirst => (2 * kind.renewal_wait() + WATCHER_TERM, None),
+            // A holder goes by the session's certain term, and only pauses while a renewal is late.
+            Kind::Claim => (2 * SERVER_TERM, None),
         };
         let (mut ends, backstop) = (Instant::now() + WATCHER_TERM, backstop.unwrap_or(|_, _| {}));
         let mut leaving = self.0.lock().keepers.subscribe();
@@ -151,6 +166,7 @@ impl Watcher {
             };
             if let Some(Ok((notices, _))) = renewed {
                 ends = sent + term;
+                *certain.0.lock() = Some(sent + READER_TERM);
                 backstop(id, Some(ends));
                 begun.send_replace(true);
                 let (mut evictions, limit) = dropping
@@ -166,6 +182,7 @@ impl Watcher {
             break self.0.lock().sessions.remove(&key).expect("only this task ends the session");
         };
         drop(begun);
+        *certain.0.lock() = None;
         let relying = session.watches.into_values().filter(|asker| asker.has_relied);
         let mut evictions = join_all(relying.map(|asker| asker.cache.evict(0..u64::MAX, Cause::Lapse)));
         // A dirty page can hold an eviction up without limit. The backstop has had its turn by the end of this wait.
@@ -255,6 +272,25 @@ impl Watching<'_> {
         })
     }
 
+    /// The answer comes with the term of the session in which it was given.
+    pub(crate) fn reserve(
+        self,
+        servers: &Servers,
+        peer: &Arc<Peer>,
+        group: GroupId,
+        header: Header,
+    ) -> BoxFuture<'static, Result<((Vacancy, Bytes), SessionTerm), RpcError>> {
+        let (watcher, key) = (self.watch.watcher.clone(), (peer.server(), self.watch.kind));
+        self.ask(servers, peer, move |peer, watch| {
+            let session = watcher.0.lock().sessions.get(&key).map(|it| (it.id, it.term.clone()));
+            let reply = peer.call(Reserve { group, header, watch }, Bytes::new());
+            async move {
+                let (_, term) = session.filter(|(id, _)| *id == watch.session).ok_or(Refusal::NotReady)?;
+                Ok((reply.await?, term))
+            }
+        })
+    }
+
     /// Makes a call in a session, which is begun if there is none. If it gives an answer, the end of that session will empty
     /// the cache.
     fn ask<T, F: Future<Output = Result<T, RpcError>> + Send>(
@@ -269,7 +305,8 @@ impl Watching<'_> {
         let session = state.sessions.entry(key).or_insert_with(|| {
             let (id, (begun, has_begun)) = (HolderId(servers.host().random()), watch::channel(false));
             servers.host().detach(watcher.clone().keep(key, peer.clone(), id, begun));
-            Session { id, has_begun, watches: BTreeMap::new(), ended: Vec::new() }
+            let term = SessionTerm(Arc::new(Mutex::new(Some(Instant::now()))));
+            Session { id, has_begun, watches: BTreeMap::new(), ended: Vec::new(), term }
         });
         session
             .watches

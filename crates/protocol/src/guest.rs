@@ -102,6 +102,7 @@ impl Need {
             | Request::ProveLease(_)
             | Request::AskRoom(_) => Self::Nothing,
             Request::Measure(call) => Self::Any(call.file),
+            Request::Recall(call) => Self::Any(call.file),
             Request::Decide(call) => Self::Any(call.header.file),
             Request::Lookup(call) if call.floor.is_none() => Self::Right(call.file, Right::Read),
             Request::Fetch(call) if call.priority == Client => Self::Right(call.header.file, Right::Read),

@@ -5,6 +5,7 @@
 
 pub mod allocation;
 pub mod backup;
+pub mod claim;
 pub mod cluster;
 pub mod extents;
 pub mod file_notes;

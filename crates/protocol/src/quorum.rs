@@ -182,7 +182,7 @@ impl Header {
     /// A narrow record covers no wide one, which is left to compaction. Otherwise a seat outside the core could catch up from
     /// members that have reclaimed the wide one, and then say that it lacks that, with no mark to show for it.
     pub fn may_cover(&self, lower: &Header) -> bool {
-        self.stripe.code.n() >= lower.stripe.code.n()
+        self.stripe.code.n() >= lower.stripe.code.n() && !self.is_claim_or_release()
     }
 
     /// Whether the record may be marked once these members hold it, some of them only tentatively.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use layout::{GroupId, Stripe};
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::claim::ClaimTerms;
 use crate::quorum::MemberState;
 use crate::rights::Receipt;
 use crate::{Epoch, FencingToken, FileId, Generation, Seats, Timestamp, WriterId};
@@ -75,6 +76,15 @@ pub enum RecordKind {
     /// It only repeats what lies below it, and replaces that only once every member has it. So background work never
     /// leaves a healed chunk less safe, nor in doubt.
     Compaction,
+    /// It reserves vacant bytes for writes that its holder buffers: see [`crate::claim`]. Its stripe is empty.
+    Claim(ClaimTerms),
+    /// It has a program's bytes, which were buffered under the claim in whose band its version lies.
+    Flush,
+    /// It says that these bytes were never written under the claim in whose band its version lies. Its stripe is empty.
+    Release {
+        /// Where it ends in its chunk.
+        end: u32,
+    },
 }
 
 /// No header is decoded whose geometry could make arithmetic overflow, in a request, a reply or a table.
@@ -91,7 +101,14 @@ impl Header {
 
     /// The bytes that it covers, counted from the start of its chunk.
     pub fn range(&self) -> Range<u32> {
-        self.stripe.range.clone()
+        let Range { start, end } = self.stripe.range;
+        match self.kind {
+            RecordKind::Write | RecordKind::Compaction | RecordKind::Flush => start..end,
+            // Only the stripe is checked when a header is decoded.
+            RecordKind::Claim(ClaimTerms { end, .. }) | RecordKind::Release { end } => {
+                start..end.min(layout::MAX_CHUNK).max(start)
+            }
+        }
     }
 
     /// The file offset of its chunk.
@@ -101,7 +118,7 @@ impl Header {
 
     /// The file offset at which it ends.
     pub fn end(&self) -> u64 {
-        self.chunk() + u64::from(self.stripe.range.end)
+        self.chunk() + u64::from(self.range().end)
     }
 }
 

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use layout::{Code, Seat};
 
+use crate::claim::Releases;
 use crate::quorum::{Doubt, Verdict, serve_read, weigh};
 use crate::store::Found;
 use crate::{Generation, Header, Ranges, Seats, Sighting, Version};
@@ -21,6 +22,8 @@ pub struct Plan {
     pub sources: Vec<Source>,
     /// The parts of what they leave that are no hole, in order: see [`crate::Unwritten`].
     pub unwritten: Vec<Range<u32>>,
+    /// The claims with open bytes in the range. Those bytes are no hole, and cannot be read yet: see [`crate::claim`].
+    pub claimed: Vec<Source>,
 }
 
 /// A complete record, and the bytes for which it is the highest.
@@ -84,7 +87,8 @@ impl Resolver {
     ) -> Result<Plan, Doubt> {
         let range = range.start..self.0.as_ref().map_or(range.end, |first| first.end);
         let outcome = plan(code, chunk, range.clone(), answers, self.0.as_ref());
-        if let Err(Doubt::Undecided(_)) = outcome {
+        let must_wait = |plan: &Plan| !plan.claimed.is_empty();
+        if outcome.as_ref().map_or_else(|doubt| *doubt != Doubt::TooFew, must_wait) {
             self.0.get_or_insert_with(|| FirstLook::of(&range, answers));
         }
         outcome
@@ -111,7 +115,8 @@ fn plan(
         answers.iter().flat_map(|(seat, found)| found.records.iter().map(|record| (*seat, record)));
 
     let mut left = Ranges::new(range.start..end);
-    let mut sources = Vec::new();
+    let (mut sources, mut claimed) = (Vec::new(), Vec::new());
+    let releases = Releases::from_iter(sightings.clone().map(|(_, record)| &record.header));
     for (header, evidence) in weigh(sightings).into_values().rev() {
         while let Some(cut) = cuts.next_if(|cut| cut.version() > header.version) {
             left.take(&cut.range_in(chunk));
@@ -119,7 +124,18 @@ fn plan(
         if !left.meets(&header.range()) {
             continue;
         }
+        let open = header.is_claim_or_release().then(|| releases.occupied_by(header));
+        if let Some(open) = &open
+            && (!open.iter().any(|part| left.meets(part))
+                || first.is_some_and(|first| first.precedes(header)))
+        {
+            continue;
+        }
         match evidence.verdict(header, &heard) {
+            Verdict::Complete if open.is_some() => {
+                let spans = open.iter().flatten().flat_map(|part| left.take(part)).collect();
+                claimed.push(Source { header: header.clone(), spans, holders: evidence.holders });
+            }
             Verdict::Complete => {
                 let spans = left.take(&header.range());
                 sources.push(Source { header: header.clone(), spans, holders: evidence.holders });
@@ -131,7 +147,7 @@ fn plan(
         }
     }
     let unwritten = unwritten(chunk, range.start..end, answers, &sources);
-    Ok(Plan { end, generation, sources, unwritten })
+    Ok(Plan { end, generation, sources, unwritten, claimed })
 }
 
 fn unwritten(

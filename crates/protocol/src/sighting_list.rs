@@ -34,12 +34,12 @@ impl Delta {
     fn between(before: &Sighting, after: &Sighting) -> Option<Self> {
         let (old, new) = (&before.header, &after.header);
         let counter = new.version.counter.wrapping_sub(old.version.counter) as i64;
-        let start = new.range().start.wrapping_sub(old.range().start) as i32;
+        let start = new.stripe.range.start.wrapping_sub(old.stripe.range.start) as i32;
         let delta = Self {
             counter,
             time: (new.time.0.wrapping_sub(old.time.0) as i64).wrapping_sub(counter),
             start,
-            end: (new.range().end.wrapping_sub(old.range().end) as i32).wrapping_sub(start),
+            end: (new.stripe.range.end.wrapping_sub(old.stripe.range.end) as i32).wrapping_sub(start),
             new_salt: new.stripe.salt,
         };
         (delta.applied_to(before) == *after).then_some(delta)
@@ -47,7 +47,7 @@ impl Delta {
 
     fn applied_to(self, before: &Sighting) -> Sighting {
         let mut after = before.clone();
-        let (header, range) = (&mut after.header, before.header.range());
+        let (header, range) = (&mut after.header, &before.header.stripe.range);
         header.version.counter = header.version.counter.wrapping_add_signed(self.counter);
         header.time.0 = header.time.0.wrapping_add_signed(self.counter).wrapping_add_signed(self.time);
         header.stripe.range.start = range.start.wrapping_add_signed(self.start);

@@ -65,6 +65,8 @@ pub struct Extent {
     pub outline: Outline,
     /// Its unmarked records that reach further.
     pub beyond: Vec<Sighting>,
+    /// Its claims and releases that reach further, marked or not. They are not among `beyond`.
+    pub claims: Vec<Sighting>,
     /// Whether a [`crate::FileEvent::WriteBarrier`] stands, so that a truncate may be about to change the size.
     pub is_barred: bool,
     /// The map of the whole file, for `st_blocks`, if that was asked for and takes only a few rows.
@@ -87,6 +89,9 @@ pub struct Outline {
 impl From<&Header> for Outline {
     /// What a complete record shows.
     fn from(header: &Header) -> Self {
+        if header.is_claim_or_release() {
+            return Self::default();
+        }
         Self { reach: Reach::from(header), written: header.time, ..Self::default() }
     }
 }
@@ -163,6 +168,7 @@ mod tests {
             is_unsure: false,
             outline,
             beyond: Vec::new(),
+            claims: Vec::new(),
             is_barred: false,
             data: None,
         }

@@ -8,6 +8,7 @@ use std::ops::Range;
 use layout::{Code, GroupId, Seat};
 use serde::{Deserialize, Serialize};
 
+use crate::claim::{Recall, Reserve, Vacancy};
 use crate::extents::{ListData, Listed};
 use crate::file_notes::KeepNotes;
 use crate::history::{KeepStamp, Stamp};
@@ -73,6 +74,8 @@ crate::calls! {
         ListData => Vec<Answer<Listed>>,
         SyncMarks => Position,
         Quiesce => bool,
+        Reserve => Vacancy,
+        Recall => bool,
     }
 }
 

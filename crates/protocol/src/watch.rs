@@ -26,7 +26,8 @@ use crate::{At, FileId, Version, WriterId};
 /// that run at different rates.
 pub const SERVER_TERM: Duration = Duration::from_millis(2200);
 
-/// How long a client may use the bytes that it has read ahead, counted from before its first question.
+/// How long a client may use the bytes that it has read ahead, counted from before its first question. A holder may buffer
+/// under its claims for as long, counted from before the last renewal that was answered.
 pub const READER_TERM: Duration = Duration::from_secs(2);
 
 /// A watcher starts to drop its bytes this long after it sent the last renewal that was answered. The rest of
@@ -59,6 +60,10 @@ pub enum Kind {
     /// After the member has stored it, and before its writer is answered. This is for mapped pages, which cannot be read
     /// with no watch. It is never denied, so a busy writer cannot starve a fault.
     ToldAfterwards,
+    /// After the member has staged a write, or stored a bar or a fence, and before it acknowledges that. This is for the holder
+    /// of a [claim](crate::claim), which then accepts no more writes to those bytes. It need not flush first, so no holder
+    /// ever waits for another.
+    Claim,
 }
 
 impl Kind {
@@ -66,7 +71,7 @@ impl Kind {
     pub fn renewal_wait(self) -> Duration {
         match self {
             Self::RecalledFirst => READ_AHEAD_RENEWAL_WAIT,
-            Self::ToldAfterwards => RENEWAL_WAIT,
+            Self::ToldAfterwards | Self::Claim => RENEWAL_WAIT,
         }
     }
 }

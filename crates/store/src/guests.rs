@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use protocol::guest::{Capability, Need, Receipt, Terms, Visit};
 use protocol::store::{Answer, Learn, Marks, Measure, Refusal, Request, Write};
-use protocol::{GroupId, Header, MAX_MARKS, Mark, Seat, wire};
+use protocol::{GroupId, Header, MAX_MARKS, Mark, RecordKind, Seat, wire};
 
 use crate::server::Server;
 
@@ -74,7 +74,7 @@ impl Server {
             && (1..latest).contains(&header.version.counter)
             && header.time.shown().0 < latest
             && header.version.epoch == header.epoch
-            && !header.is_compaction()
+            && header.kind == RecordKind::Write
             && header.version.writer == header.guest_writer()
             && self.are_proven(marks))
     }

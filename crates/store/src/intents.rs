@@ -32,7 +32,12 @@ impl Intent {
     fn is_implied_by(&self, header: &Header) -> bool {
         let range = header.range();
         let is_as_high = self.version.upper_bound(header.version) == header.version;
-        is_as_high && range.start <= self.range.start && self.range.end <= range.end
+        // A released claim leaves its bytes vacant, so neither it nor its release can stand for a rival.
+        let is_in_band = self.version.claim() == header.version.claim() && !self.is_merged;
+        is_as_high
+            && (is_in_band || !header.is_claim_or_release())
+            && range.start <= self.range.start
+            && self.range.end <= range.end
     }
 }
 
@@ -56,6 +61,12 @@ impl Intents {
         let (intents, range) = (self.by_chunk.get(&(header.file, header.chunk())), header.range());
         let is_own = |it: &Intent| it.version == header.version && !it.is_merged;
         intents.into_iter().flatten().any(|it| overlap(&it.range, &range).is_some() && !is_own(it))
+    }
+
+    /// The first byte of a record's range that has an intent.
+    pub(crate) fn first_within(&self, header: &Header) -> Option<u32> {
+        let (intents, range) = (self.by_chunk.get(&(header.file, header.chunk()))?, header.range());
+        intents.iter().filter_map(|it| Some(overlap(&it.range, &range)?.start)).min()
     }
 
     /// Remembers an intent, unless its user has `limit` of them already.

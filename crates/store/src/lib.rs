@@ -13,6 +13,7 @@
 mod appends;
 mod arrivals;
 mod chased;
+mod claims;
 mod commit_queue;
 mod decoding;
 mod extents;

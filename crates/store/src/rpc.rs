@@ -117,6 +117,7 @@ fn file_of_user_request(request: &Request) -> Option<FileId> {
     match (request, Need::of(request)) {
         (Request::WatchedLookup(call), _) => Some(call.lookup.file),
         (Request::WatchedMeasure(call), _) => Some(call.measure.file),
+        (Request::Reserve(call), _) => Some(call.header.file),
         (Request::ListData(call), _) => call.items.first().map(|(_, file, _)| *file),
         (_, Need::Any(file) | Need::Right(file, _)) => Some(file),
         (_, Need::Nothing | Need::Key) => None,
@@ -243,6 +244,8 @@ impl Server {
                 async move { reply(Ok(self.measure(&share, measure, Some((watch, known))).await)) }.boxed()
             }
             Request::TellWatchers(call) => async move { reply(Ok(self.tell_watchers(call).await)) }.boxed(),
+            Request::Reserve(call) => ready(reply(self.reserve(call))).boxed(),
+            Request::Recall(call) => ready(reply(Ok(self.watches.lock().recall_claims(call)))).boxed(),
             Request::Renew(call) => async move { reply(self.renew(call).await) }.boxed(),
             // At once, so that a write behind it does not find the leases.
             Request::Release(Release(holder)) => {
@@ -462,7 +465,11 @@ impl Server {
         room.map_rows = if wants_data { STAT_MAP_ROWS } else { 0 };
         let listed = share.list(|| {
             let seen = Vec::from_iter(groups.iter().map(|&at| self.extent(at, file, watch, &mut room)));
-            let beyond = seen.iter().flatten().flat_map(|seen| &seen.value).map(|extent| extent.beyond.len());
+            let beyond = seen
+                .iter()
+                .flatten()
+                .flat_map(|seen| &seen.value)
+                .map(|it| it.beyond.len() + it.claims.len());
             // Each group's answer takes memory too.
             let records = beyond.sum::<usize>() + 4 * seen.len();
             (seen, records)
@@ -554,7 +561,7 @@ impl Server {
                 if let Err(refusal) = admitted {
                     return Ok(Err(refusal));
                 }
-                if let FileEvent::Truncation(_) = fact
+                if let FileEvent::Truncation(_) | FileEvent::WriteBarrier(_) = fact
                     && let Err(refusal) = member.admit_change()
                 {
                     return Ok(Err(refusal));
@@ -692,6 +699,7 @@ impl Member {
     /// Refuses a header that no writer in this group could have made.
     pub(crate) fn check(&self, header: &Header) -> Answer<()> {
         let fits = header.stripe.fits(self.group.code)
+            && header.suits_its_kind()
             && (!header.is_compaction() || header.stripe.code == self.group.code);
         if fits { Ok(()) } else { Err(Refusal::Invalid("the record does not fit its group".into())) }
     }

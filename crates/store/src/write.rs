@@ -146,7 +146,10 @@ impl Server {
             ack.needs_wide = header.stripe.code != member.group.code
                 && (member.undecided > 0 || member.has_formers())
                 && shard.hides_unhealed_wide_record(header)?;
-            let mut told = Told::default();
+            let mut told = match ack.kept {
+                Kept::Intent => self.watches.lock().tell_holders_of(header),
+                _ => Told::default(),
+            };
             if ack.holds(header) {
                 member.term.intents.forget_implied(header);
                 let is_chased = self.chased.lock().wants(header);
@@ -180,7 +183,7 @@ impl Server {
         let stops = member.term.quiesced.stops(header.file, header.chunk()).unwrap_or(Stops::Nothing);
         let is_overdrawn = self.bloated.is_overdrawn() && shard.is_bloated(header)?;
         // Only staging is refused. An offer or a record that some members took and others refused would stay unmarked.
-        let may_wait = write.mode == WriteMode::Stage && !header.is_compaction();
+        let may_wait = write.mode == WriteMode::Stage && !header.is_compaction() && !header.is_under_claim();
         match write.mode {
             _ if may_wait && stops == Stops::Writes => Err(Refusal::Barred.into()),
             _ if may_wait && is_overdrawn => Err(over_limit(Limit::Overlaps)),
@@ -190,12 +193,11 @@ impl Server {
                 }
                 let ack = member.first_ack(shard, header, Kept::Tentative)?;
                 let is_highest = ack.highest <= header.version || sabotaged(Sabotage::OfferBeneathHigher);
-                let may_take = ack.standing == MemberState::CaughtUp
-                    && is_highest
-                    && ack.floor <= header.version
-                    && stops == Stops::Nothing
-                    && !is_overdrawn;
-                if !may_take || !shard.is_vacant_for(header, cursor)? {
+                let may_take =
+                    is_highest && ack.floor <= header.version && stops == Stops::Nothing && !is_overdrawn;
+                let takes = ack.standing == MemberState::CaughtUp
+                    && (header.is_under_claim() || may_take && shard.is_vacant_for(header, cursor)?);
+                if !takes {
                     if sabotaged(Sabotage::StageDeclinedOffer) {
                         shard.stage(header, fragment)?;
                     }
@@ -254,8 +256,9 @@ impl Server {
         if carried.is_some_and(|carried| carried < token) {
             return Err(Refusal::Fenced(token).into());
         }
-        // A compaction changes no byte, so it passes.
-        if !header.is_compaction() && shard.is_barred(header.file)? && !sabotaged(Sabotage::WriteUnderBar) {
+        // A compaction changes no byte, so it passes. So do writes that returned before the bar, under a claim.
+        let passes_bars = header.is_compaction() || header.is_under_claim();
+        if !passes_bars && shard.is_barred(header.file)? && !sabotaged(Sabotage::WriteUnderBar) {
             tracing::debug!(rare = "write held back by a bar", file = %header.file);
             return Err(Refusal::Barred.into());
         }
@@ -273,6 +276,7 @@ impl Server {
         is_at_hand: bool,
     ) -> Result<(), Rejection> {
         if !write.header.is_compaction()
+            && !write.header.is_under_claim()
             && !is_at_hand
             && let Some(file) =
                 member.unfinished.admit(shard, &write.header, self.config.tuning.pile_limit)?
@@ -281,7 +285,8 @@ impl Server {
         }
         // A record takes rows, even if its fragment is empty. The servers' own must pass: they compact, or extend a file over
         // a write in doubt.
-        let growth = if is_at_hand { Growth::Owed } else { Growth::Refusable };
+        let growth =
+            if is_at_hand || write.header.is_under_claim() { Growth::Owed } else { Growth::Refusable };
         if write.priority == Priority::Client && !shard.has_room_for(&write.header, growth)? {
             return Err(Refusal::Full.into());
         }
@@ -297,7 +302,12 @@ impl Server {
 
 impl Member {
     /// What the writer must hear in its first round.
-    fn first_ack(&self, shard: &mut Shard, header: &Header, kept: Kept) -> Result<Ack, engine::Error> {
+    pub(crate) fn first_ack(
+        &self,
+        shard: &mut Shard,
+        header: &Header,
+        kept: Kept,
+    ) -> Result<Ack, engine::Error> {
         let rival = self.term.intents.highest_beside(header).filter(|_| !sabotaged(Sabotage::ForgetIntents));
         let (highest, floor) = shard.versions_around(header)?;
         let highest = header.version.highest_of(rival.into_iter().chain([highest]));

@@ -29,6 +29,7 @@ mod quota;
 mod regain;
 mod set_id;
 mod spare_holds;
+mod stream;
 mod validity;
 mod write_back;
 mod writers;
@@ -96,6 +97,8 @@ pub(crate) struct Session {
     quotas: quota::Quotas,
     atimes: atimes::Atimes,
     buffer_memory: Arc<buffer::Memory>,
+    /// `None` unless [`crate::Options::write_behind`] is set.
+    stream_memory: Option<PerUser>,
     /// Raised when the request for notices lacks a file on which a permit is wanted.
     notices_due: Notify,
     recall_slots: PerUser,
@@ -250,6 +253,7 @@ impl Session {
             quotas: Default::default(),
             atimes: Default::default(),
             buffer_memory: Arc::default(),
+            stream_memory: servers.options().write_behind.map(stream::memory),
             notices_due: Notify::new(),
             recall_slots: PerUser::new(permits::RECALLS_PER_USER_MAX),
             loss_reporter: Default::default(),

@@ -48,6 +48,8 @@ pub(super) struct Standing {
     pub owes_rewrite_report: AtomicBool,
     /// Whether it has been synced in that state.
     pub has_synced_unchanged: AtomicBool,
+    /// The file's token when the writer began. A truncate may raise the one that its writes carry.
+    pub first_token: FencingToken,
 }
 
 impl Writer {
@@ -214,8 +216,8 @@ let end = EndAndReport(EndWriting { file, writer: Hold { lease, id }, written },
         let Some(open) = state.files.get_mut(&file) else { return };
         open.file.learn_token(token);
         open.has_had_writer = true;
-        let writer =
-            Writer { hold, descriptors: BTreeSet::new(), standing: Arc::default(), runs: Default::default() };
+        let standing = Arc::new(Standing { first_token: token, ..Standing::default() });
+        let writer = Writer { hold, descriptors: BTreeSet::new(), standing, runs: Default::default() };
         writer.standing.set_id.lock().learn(attributes);
         if let (own, Some(fenced)) = (open.hold, open.writer.replace(writer)) {
             self.end_writer(state, file, own, fenced.hold.id, None);

@@ -54,8 +54,8 @@ impl Write {
 
     /// The memory that it will hold until it is answered.
     pub(crate) fn cost(&self) -> usize {
-        let copied = if self.placement != Placement::AtOffset || self.may_buffer() { self.length } else { 0 };
-        copied + encoded_size(&self.file, self.offset, self.length)
+        let is_copied = self.placement != Placement::AtOffset || self.may_buffer() || self.may_stream();
+        usize::from(is_copied) * self.length + encoded_size(&self.file, self.offset, self.length)
     }
 
     /// Counts it against its file's quotas, if that needs no waiting. Mapped pages are never refused, because that would lose them.
@@ -71,10 +71,18 @@ impl Write {
 
     /// The kernel gives each write the descriptor's flags as they are now, with those of `pwritev2`. What it writes
     /// back from a mapping has waited in its own cache already, and `msync` expects it to be on disk.
+    fn may_return_early(&self) -> bool {
+        !has(self.open_flags, libc::O_SYNC | libc::O_DSYNC | libc::O_DIRECT) && !self.is_of_mapped_pages()
+    }
+
+    /// Whether it may be buffered under a permit.
     pub(crate) fn may_buffer(&self) -> bool {
-        !has(self.open_flags, libc::O_SYNC | libc::O_DSYNC | libc::O_DIRECT)
-            && !self.is_of_mapped_pages()
-            && self.file.handle.buffering() != Buffering::None
+        self.may_return_early() && self.file.handle.buffering() != Buffering::None
+    }
+
+    /// Whether it may be buffered under a claim, if it is no append.
+    pub(crate) fn may_stream(&self) -> bool {
+        self.may_return_early() && self.file.handle.writes_behind()
     }
 
     /// Such pages are the file's, and hold the stores of every process that has mapped them. The kernel does not send

@@ -31,10 +31,14 @@ impl Volume {
         if write.placement == Placement::Undecided
             || must_take_turn
             || write.admitted.is_none()
-            || !write.may_buffer()
+            || !write.may_buffer() && !write.may_stream()
             || self.drops_privileges(write)
         {
             return Ok(false);
+        }
+        if write.may_stream() {
+            return Ok(write.placement == Placement::AtOffset
+                && write.file.handle.try_stream(write.offset, bytes)?);
         }
         if write.placement == Placement::AtOffset {
             return write.file.handle.try_buffer(Some(write.offset), bytes);
@@ -77,7 +81,9 @@ impl Volume {
         }
         let handle = &write.file.handle;
         let (drops_privileges, may_buffer) = (self.drops_privileges(write), write.may_buffer());
+        let awaits_stream = write.may_stream() && handle.has_stream_at(write.offset);
         if write.placement == Placement::AtOffset
+            && !awaits_stream
             && !drops_privileges
             && write.admitted.is_some()
             && !may_buffer
@@ -99,6 +105,9 @@ impl Volume {
                 Intent::Append(append) => append,
                 Intent::Either => return volume.appends.write_if_vacant(&write, &bytes).await,
                 Intent::Plain if may_buffer => return Ok(handle.write_all(write.offset, &bytes).await?),
+                Intent::Plain if write.may_stream() && handle.stream(write.offset, &bytes).await? => {
+                    return Ok(());
+                }
                 Intent::Plain => {
                     return volume.files.write_with_next_pieces(&write, &bytes, &volume.writes).await;
                 }

@@ -105,6 +105,7 @@ pub(crate) fn is_needed_for(request: &Request) -> bool {
             | WatchedLookup(_)
             | WatchedMeasure(_)
             | Renew(_)
+            | Reserve(_)
             | TellWatchers(_)
             | Measure(_)
             | FindFrontier(_)

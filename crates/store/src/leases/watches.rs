@@ -13,7 +13,7 @@ use protocol::size::Reach;
 use protocol::store::{Answer, Lookup, Refusal};
 use protocol::watch::{Cause, Kind, Notice, OwnWrites, READER_TERM, Renew, Wanted, WatchId};
 use protocol::watch::{HolderId, SERVER_TERM, TellWatchers, WrittenBack};
-use protocol::{At, FileEvent, FileId, Header, Sabotage, Version, sabotaged};
+use protocol::{At, FileEvent, FileId, Header, RecordKind, Sabotage, Version, claim, overlap, sabotaged};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
@@ -167,9 +167,9 @@ impl Watches {
     }
 
     /// Call it in the step that stores the record. `written` is its version, if it comes from its writer. A compaction
-    /// changes no byte.
+    /// changes no byte. Watchers heard of a flush with its claim, and may be waiting for it.
     pub(crate) fn tell_of_record(&mut self, header: &Header, written: Option<Version>) -> Told {
-        if header.is_compaction() {
+        if header.is_compaction() || header.is_under_claim() {
             return Told::default();
         }
         self.tell((header.file, Kind::ToldAfterwards), (bytes_of(header), Cause::Write), written, |end| {
@@ -179,6 +179,9 @@ impl Watches {
 
     /// Call it in the step that stores the event. After a widening, the end must be watched in more groups.
     pub(crate) fn tell_of_event(&mut self, file: FileId, event: &FileEvent) -> Told {
+        if let FileEvent::WriteBarrier(_) | FileEvent::Fenced(_) = event {
+            return self.tell((file, Kind::Claim), (0..u64::MAX, Cause::Truncation), None, |_| false);
+        }
         let file = (file, Kind::ToldAfterwards);
         match event {
             FileEvent::Truncation(cut) => {
@@ -187,6 +190,50 @@ impl Watches {
             FileEvent::Widened(_) => self.tell(file, (0..0, Cause::Growth), None, |_| true),
             _ => Told::default(),
         }
+    }
+
+    /// Call it in the step that finds the bytes vacant.
+    pub(crate) fn watch_claim(
+        &mut self,
+        wanted: Wanted,
+        at: At,
+        file: FileId,
+        range: Range<u64>,
+    ) -> Answer<()> {
+        self.watch(Wanted { kind: Kind::Claim, ..wanted }, at, file)?.range = Some(range);
+        Ok(())
+    }
+
+    /// Call it in the step that stages the record. Only a program's synchronous write takes bytes from a claim.
+    pub(crate) fn tell_holders_of(&mut self, header: &Header) -> Told {
+        if header.kind != RecordKind::Write {
+            return Told::default();
+        }
+        self.tell((header.file, Kind::Claim), (bytes_of(header), Cause::Write), None, |_| false)
+    }
+
+    /// See [`claim::Recall`]. A holder is told to give up its whole claim, and only once until it has fetched that notice.
+    pub(crate) fn recall_claims(&mut self, claim::Recall { file, range, is_probe }: claim::Recall) -> bool {
+        self.sweep();
+        let mut has_holder = false;
+        for (&(id, session), watch) in self.watches.range(keys_of(file)) {
+            let is_wanted =
+                |claimed: &Range<u64>| watch.kind == Kind::Claim && overlap(claimed, &range).is_some();
+            let claimed = watch.range.clone().filter(is_wanted);
+            let Some((range, session)) = claimed.zip(self.sessions.get_mut(&session)) else { continue };
+            let notice = Notice { watch: id, range, cause: Cause::Write };
+            if !is_probe && session.unsent.iter().all(|(unsent, _)| *unsent != notice) {
+                session.unsent.push((notice, oneshot::channel().0));
+                session.has_notice.notify_one();
+            }
+            has_holder = true;
+        }
+        has_holder
+    }
+
+    /// No more claims than this are open through this server.
+    pub(crate) fn claims_max(&self) -> usize {
+        self.watches.len()
     }
 
     /// Every file that is watched.
@@ -300,7 +347,7 @@ impl Server {
 
     /// The result must be finished before the step that stores the record. `written` is as for [`Watches::tell_of_record`].
     pub(crate) fn recall_record(&self, header: &Header, written: Option<Version>) -> Option<Recall> {
-        (!header.is_compaction() && !sabotaged(Sabotage::WriteUnderLease))
+        (!header.is_compaction() && !header.is_under_claim() && !sabotaged(Sabotage::WriteUnderLease))
             .then(|| self.recall(header.file, (bytes_of(header), Cause::Write), written))
     }
 

@@ -6,9 +6,11 @@
 use std::ops::Range;
 
 use layout::{MAX_CHUNK, Width};
+use protocol::claim::Releases;
 use protocol::extents::DataMap;
 use protocol::{FileId, Generation, overlap};
 
+use super::claims::is_flushed;
 use super::records::Scan;
 use super::schema::{CHUNKS, CUTS, ChunkKey, Summary, TRIMS, UNWRITTEN, object_key};
 use super::{Result, Shard, unwritten};
@@ -121,9 +123,14 @@ impl Shard<'_, '_> {
         if end < part.end {
             map.end = chunk + u64::from(end);
         }
+        let releases = Releases::from_iter(entries.iter().map(|entry| &entry.header));
         for header in entries.iter().map(|entry| &entry.header) {
-            let range = overlap(&header.range(), part).unwrap_or_default();
-            map.data.push(in_file(chunk, self.uncut(key, range, header.version.generation)?));
+            for range in releases.occupied_by(header).iter().filter_map(|range| overlap(range, part)) {
+                map.data.push(in_file(chunk, self.uncut(key, range, header.version.generation)?));
+                // A claim's bytes may be buffered, so they count as data until they are released.
+                map.is_provisional |=
+                    header.claim_terms().is_some() && !is_flushed(header, &entries, &releases);
+            }
         }
         Ok(true)
     }

@@ -4,6 +4,7 @@
 //! `facts` change them; `view`, `votes` and `log` answer from them; `waste`, `reclaim` and `garbage` find what can go.
 
 mod bars;
+mod claims;
 mod earlier;
 mod encoding;
 mod extents;

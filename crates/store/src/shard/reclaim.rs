@@ -78,7 +78,8 @@ impl Reclamation {
         let mut rows = shard.tables.range(RECORDS, from..RecordKey::of_chunk(self.chunk).end);
         for row in rows.by_ref().take(shard.tuning.scan_limit) {
             let (key, entry) = row?;
-            let (version, end, covers) = (entry.header.version, entry.header.range().end, entry.is_marked());
+            let (version, end) = (entry.header.version, entry.header.range().end);
+            let covers = entry.is_marked() && !entry.header.is_claim_or_release();
             // Only a cut ends a record with no bytes, and trimming sees to that.
             if key.start < end {
                 self.layers.push(Layer {

@@ -17,6 +17,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use engine::Blob;
 use layout::MAX_CHUNK;
+use protocol::claim::Releases;
 use protocol::quorum::stages_compactions;
 use protocol::store::LogEntry;
 use protocol::users::Limit;
@@ -76,8 +77,10 @@ impl Surroundings {
     }
 
     /// The compactions that would hide some of the record.
-    fn compactions(&self, header: &Header) -> impl Iterator<Item = &Entry> {
-        self.overlapping.iter().filter(|it| it.header.is_compaction() && it.header.version > header.version)
+    fn compactions<'a>(&'a self, header: &'a Header) -> impl Iterator<Item = &'a Entry> {
+        // No compaction is made over open bytes of a claim, so none hides anything that a flush could still change.
+        let is_above = move |other: &Header| other.version > header.version && !header.is_under_claim();
+        self.overlapping.iter().filter(move |it| it.header.is_compaction() && is_above(&it.header))
     }
 }
 
@@ -94,7 +97,11 @@ impl Shard<'_, '_> {
     ) -> Result<std::result::Result<(Version, Version), Limit>> {
         let summary = self.summary_for(header)?;
         match self.exceeded(&summary, header)? {
-            Some(limit) if !header.is_compaction() && self.entry(header)?.is_none() => Ok(Err(limit)),
+            Some(limit)
+                if !header.is_compaction() && !header.is_under_claim() && self.entry(header)?.is_none() =>
+            {
+                Ok(Err(limit))
+            }
             _ => self.write_in(&summary, header, fragment).map(Ok),
         }
     }
@@ -137,20 +144,34 @@ impl Shard<'_, '_> {
     /// Whether another record may have some of this one's bytes. Those that a truncate has cut off do not count, so a
     /// file that is rewritten after `O_TRUNC` is vacant even before its old records are freed. Nor do those that are `exempt`.
     pub(crate) fn is_occupied(&self, header: &Header, exempt: impl Fn(&Entry) -> bool) -> Result<bool> {
+        Ok(self.first_occupied(header, exempt)?.is_some())
+    }
+
+    /// The first byte for which [`Self::is_occupied`] holds. Released claims do not count either.
+    pub(super) fn first_occupied(
+        &self,
+        header: &Header,
+        exempt: impl Fn(&Entry) -> bool,
+    ) -> Result<Option<u32>> {
         let (summary, range) = (self.summary_for(header)?, header.range());
         if overlap(&summary.bounds, &range).is_none() {
-            return Ok(false);
+            return Ok(None);
         }
         let cut = self.cuts(header.file, header.chunk(), &(range.start..range.start + 1))?.pop();
         let uncut_from = cut.map(|cut| cut.version()).unwrap_or_default();
         if summary.highest < uncut_from {
-            return Ok(false);
+            return Ok(None);
         }
         let (chunk, mut budget) = (RecordKey::of(self.shard_id, header).chunk, self.tuning.scan_limit);
-        let scan = self.overlapping(chunk, &summary, range, usize::MAX, &mut budget)?;
-        let mut versions =
-            scan.entries.iter().filter(|entry| !exempt(entry)).map(|entry| entry.header.version);
-        Ok(scan.is_partial || versions.any(|version| version != header.version && version > uncut_from))
+        let scan = self.overlapping(chunk, &summary, range.clone(), usize::MAX, &mut budget)?;
+        if scan.is_partial {
+            return Ok(Some(range.start));
+        }
+        let releases = Releases::from_iter(scan.entries.iter().map(|entry| &entry.header));
+        let rivals = scan.entries.iter().filter(|entry| !exempt(entry)).map(|entry| &entry.header);
+        let rivals = rivals.filter(|rival| rival.version != header.version && rival.version > uncut_from);
+        let parts = rivals.flat_map(|rival| releases.occupied_by(rival));
+        Ok(parts.filter_map(|part| Some(overlap(&part, &range)?.start)).min())
     }
 
     /// Whether this record overlaps one that it cannot cover, and that is left from an earlier epoch unmarked or with no fragment here.
@@ -160,7 +181,8 @@ impl Shard<'_, '_> {
         let is_unhealed =
             |it: &Entry| it.header.epoch < self.epoch && !(it.is_marked() && it.fragment.is_some());
         let scan = self.overlapping(chunk, &summary, header.range(), usize::MAX, &mut budget)?;
-        Ok(scan.entries.iter().any(|it| !header.may_cover(&it.header) && is_unhealed(it)))
+        let is_wider = |it: &Entry| !header.may_cover(&it.header) && !header.is_claim_or_release();
+        Ok(scan.entries.iter().any(|it| is_wider(it) && is_unhealed(it)))
     }
 
     #[cfg(test)]
@@ -186,7 +208,7 @@ impl Shard<'_, '_> {
 
     /// The floor of a record's chunk, if the record lies beneath it.
     pub(crate) fn floor_above(&self, header: &Header) -> Result<Option<Version>> {
-        Ok(self.summary_for(header)?.floor.map(|(floor, _)| floor).filter(|&floor| floor > header.version))
+        Ok(Some(self.summary_for(header)?.floor_for(header)).filter(|&floor| floor > header.version))
     }
 
     /// Stores a settler's fragment, unless a compaction's record has come first. One that is still on its way
@@ -298,7 +320,8 @@ impl Shard<'_, '_> {
         {
             if key.version < header.version && overlap(&(key.start..unmarked.end), &header.range()).is_some()
             {
-                self.replace(self.tables.get(RECORDS, &key)?.as_ref(), None)?;
+                let swept = self.tables.get(RECORDS, &key)?.filter(|entry| !entry.header.is_under_claim());
+                self.replace(swept.as_ref(), None)?;
             }
         }
         Ok(())
@@ -511,7 +534,7 @@ impl Shard<'_, '_> {
         Ok(Surroundings {
             is_partial,
             highest: header.version.highest_of(versions.chain(unseen)),
-            floor: summary.floor.map(|(version, _)| version).unwrap_or_default(),
+            floor: summary.floor_for(header),
             // A record with no bytes only sets the size, and the next cut sets it anew.
             covered: if part.is_empty() { was_cut } else { left.is_empty() },
             overlapping,
@@ -598,6 +621,9 @@ impl Shard<'_, '_> {
             self.count(&mut ledger.damaged, damaged, 1)?;
             self.tables.put(LEDGERS, &self.shard_id, &ledger);
         }
+        if let Some(exists) = change(|entry| entry.header.is_claim_or_release()) {
+            self.index_claim(header, exists)?;
+        }
         if let Some(entry) = new {
             self.note_in_object(entry)?;
         }
@@ -644,7 +670,7 @@ impl Shard<'_, '_> {
         }
         if let Some(marked) = marked {
             self.count(&mut summary.marked, marked, 1)?;
-            self.count(&mut summary.marked_length, marked, header.range().len() as u64)?;
+            self.count(&mut summary.marked_length, marked, header.stripe.range.len() as u64)?;
             self.account(key.chunk, &mut summary, header, marked)?;
         }
         self.assert(summary.marked <= summary.records, "a chunk has no more marks than records")?;
@@ -660,6 +686,11 @@ impl Shard<'_, '_> {
 }
 
 impl Summary {
+    /// A compaction that has only tried leaves its floor behind, so a floor must not keep out a claim's flushes.
+    fn floor_for(&self, header: &Header) -> Version {
+        self.floor.filter(|_| !header.is_under_claim()).map(|(floor, _)| floor).unwrap_or_default()
+    }
+
     /// The same chunk, for a scan that is known to find nothing.
     fn without_records(&self) -> Self {
         Self { floor: self.floor, ..Self::default() }

@@ -67,6 +67,9 @@ pub(super) const TOKENS: Table<ObjectKey, (FencingToken, Cursor)> = Table::new(7
 pub(super) const UNWRITTEN: Table<UnwrittenKey, (Unwritten, Cursor)> = Table::new(60);
 /// Fragments that have come ahead of their records.
 pub(super) const STAGED: Table<RecordKey, Staged> = Table::new(63);
+/// The claims and releases among `RECORDS`, by how far they reach, and then by version.
+pub(super) const CLAIMS: Table<ClaimKey, Header> = Table::new(64);
+pub(super) type ClaimKey = (ObjectKey, (u64, u64), (u32, u64), (u64, u64));
 /// See [`crate::position`].
 pub(super) const POSITION: Table<(), protocol::position::Position> = Table::new(43);
 pub(super) type UnwrittenKey = (ObjectKey, (u64, u64, u64));

@@ -7,7 +7,7 @@ use std::ops::Range;
 use engine::Blob;
 use layout::{MAX_CHUNK, MAX_FILE_SIZE};
 use protocol::quorum::MemberState;
-use protocol::size::Reach;
+use protocol::size::{Outline, Reach};
 use protocol::store::{Answer, Chunks, Extent, Found, Frontier, Lookup, Refusal};
 use protocol::{FileEvent, FileId, Header, Holding, Ranges, Seats, Sighting};
 
@@ -126,10 +126,14 @@ impl Shard<'_, '_> {
         let Some(records) = room.records.checked_sub(beyond.len()) else { return Ok(Err(Refusal::NotReady)) };
         room.records = records;
         let entries = beyond.iter().filter_map(|key| self.tables.get(RECORDS, key).transpose());
-        let beyond = entries.map(|entry| Ok(self.sighting(&entry?))).collect::<Result<_>>()?;
+        let mut beyond = entries.map(|entry| Ok(self.sighting(&entry?))).collect::<Result<Vec<_>>>()?;
+        beyond.retain(|sighting| !sighting.header.is_claim_or_release());
+        let claims = self.claims_beyond(file, outline.reach, left_out, room.rows + 1)?;
+        let Some(rows) = room.rows.checked_sub(claims.len()) else { return Ok(Err(Refusal::NotReady)) };
+        room.rows = rows;
         let data = (room.map_rows > 0).then(|| self.data_map(file, 0..MAX_FILE_SIZE, &mut room.map_rows));
         let data = data.transpose()?.filter(|map| map.end == MAX_FILE_SIZE);
-        Ok(Ok(Extent { standing, is_unsure: false, outline, beyond, is_barred, data }))
+        Ok(Ok(Extent { standing, is_unsure: false, outline, beyond, claims, is_barred, data }))
     }
 
     /// How far a file would reach if all that is unmarked or staged took effect. Those rows are taken from `room`.
@@ -141,8 +145,13 @@ impl Shard<'_, '_> {
     ) -> Result<Frontier> {
         let (outline, keys) =
             (self.object(file)?.outline, || RecordKey::of_files(self.shard_id, file.0..=file.0));
-        let unmarked = self.tables.range(UNMARKED, keys()).map(|row| row.map(|(key, it)| it.reach(&key)));
-        let staged = self.tables.range(STAGED, keys()).map(|row| row.map(|(_, it)| Reach::from(&it.header)));
+        // A claim adds nothing by itself, and the measure that follows recalls it.
+        let reach_of = |header: &Header| Outline::from(header).reach;
+        let unmarked = self.tables.range(UNMARKED, keys()).map(|row| match row? {
+            (key, it) if it.reach(&key) <= outline.reach => Ok(outline.reach),
+            (key, _) => Ok(self.tables.get(RECORDS, &key)?.map_or(outline.reach, |it| reach_of(&it.header))),
+        });
+        let staged = self.tables.range(STAGED, keys()).map(|row| row.map(|(_, it)| reach_of(&it.header)));
         let mut reach = outline.reach;
         for other in unmarked.chain(staged) {
             let Some(rows) = room.rows.checked_sub(1) else {
@@ -204,7 +213,7 @@ impl Shard<'_, '_> {
         }
     }
 
-    fn sighting(&self, entry: &Entry) -> Sighting {
+    pub(super) fn sighting(&self, entry: &Entry) -> Sighting {
         Sighting { header: entry.header.clone(), holding: self.holding(entry), marked: entry.is_marked() }
     }
 
@@ -214,7 +223,7 @@ impl Shard<'_, '_> {
         let mut cuts = found.cuts.iter().peekable();
         let mut room = MAX_CHUNK as usize;
         let mut wanted = Vec::new();
-        for (index, entry) in entries.iter().enumerate() {
+        for (index, entry) in entries.iter().enumerate().filter(|(_, it)| !it.header.is_claim_or_release()) {
             while let Some(cut) = cuts.next_if(|cut| cut.version() > entry.header.version) {
                 left.take(&cut.range_in(lookup.chunk));
             }

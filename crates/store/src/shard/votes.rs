@@ -119,7 +119,7 @@ impl Shard<'_, '_> {
         let cuts = self.cuts(first.file, first.chunk(), &page)?;
         let marks = entries
             .iter()
-            .filter(|it| it.is_marked())
+            .filter(|it| it.is_marked() && !it.header.is_claim_or_release())
             .map(|it| (it.header.version, it.header.range(), Some(it.header.stripe.code)));
         let mut covers = Vec::from_iter(
             marks.chain(cuts.iter().map(|cut| (cut.version(), cut.range_in(first.chunk()), None))),

@@ -173,6 +173,10 @@ impl Shard<'_, '_> {
             let bytes = stripe.sealed_len(self.shard_id.seat) as i64;
             self.effects.narrow_bytes += if marked { bytes } else { -bytes };
         }
+        if marked && header.is_claim_or_release() {
+            // A mark above the floor would turn every compaction away.
+            cost.highest_counter = cost.highest_counter.max(header.version.counter);
+        }
         if marked && room > 0 {
             let hull = if cost.hull.is_empty() { &stripe.range } else { &cost.hull };
             cost.hull = hull.start.min(stripe.range.start)..hull.end.max(stripe.range.end);
@@ -221,10 +225,11 @@ impl Shard<'_, '_> {
     }
 
     /// Stores the bytes of a new fragment. A compaction that will free more than it takes may use the reserve, or a disk that
-    /// is full of waste would stay so.
+    /// is full of waste would stay so. So may a release, which has no bytes.
     pub(super) fn append_fragment(&mut self, header: &Header, fragment: Bytes) -> Result<Blob> {
-        if header.is_compaction()
-            && self.bloat_around(header)?.is_some_and(|it| it.here > fragment.len() as u64)
+        if header.is_release()
+            || header.is_compaction()
+                && self.bloat_around(header)?.is_some_and(|it| it.here > fragment.len() as u64)
         {
             self.tables.append_urgent_blob(fragment)
         } else {

@@ -329,8 +329,9 @@ async fn confirm_offers(context: &ShardContext, open: &mut Vec<Finding>) {
 /// the poll, and only if the write may still be filled in. So none begins once the write's epoch is known to be settled,
 /// and the service then fences those that have begun. For the same reason an extension is never extended over.
 async fn keep_sizes(context: &ShardContext, stuck: impl Iterator<Item = &Finding>) {
-    let is_extensible =
-        |it: &&Finding| it.header.epoch < context.group.epoch && it.may_fill && !it.header.range().is_empty();
+    let is_extensible = |it: &&Finding| {
+        it.header.epoch < context.group.epoch && it.may_fill && !it.header.stripe.range.is_empty()
+    };
     for Finding { header, .. } in stuck.filter(is_extensible) {
         let Ok(reach) = context.step(|_, shard| shard.reach(header.file)) else { return };
         if reach >= Reach::from(header) {

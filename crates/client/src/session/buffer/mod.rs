@@ -74,6 +74,8 @@ pub(crate) struct Buffer {
     progress: Notify,
     /// The synchronous writes that wait for their neighbours.
     pub(super) gatherer: super::gather::Gatherer,
+    /// The writes that are buffered under claims, and need no permit.
+    pub(super) streams: super::stream::Streams,
 }
 
 #[derive(Default)]
@@ -228,7 +230,7 @@ impl Buffer {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.state.lock().runs.is_empty()
+        self.state.lock().runs.is_empty() && self.streams.is_empty()
     }
 
     /// Whether it may hold writes of an earlier run of this job.
@@ -238,6 +240,12 @@ impl Buffer {
 
     /// Returns once every write that has been accepted so far is on the servers, or has failed.
     pub async fn drain(&self) {
+        self.streams.end_all().await;
+        self.drain_runs().await;
+    }
+
+    /// The same, but streams go on. The servers order a synchronous write after those.
+    async fn drain_runs(&self) {
         let count = {
             let mut state = self.state.lock();
             if state.runs.is_empty() {

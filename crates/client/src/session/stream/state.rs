@@ -1,0 +1,246 @@
+//! One stream's claims, and the record that it is filling.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use data::{Claim, Right};
+use host::Charge;
+use layout::Layout;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use crate::session::{Descriptor, Handle};
+
+/// A record is about this long, unless its claim or its stream ends first.
+const RECORD_BYTES: u64 = 4 << 20;
+/// A stream accepts a write only within this distance of the end of its furthest record that has landed. A record that later
+/// ones have overtaken no longer counts. So this must exceed the largest chunk, or one slow group would stop the stream.
+const WINDOW_BYTES: u64 = 24 << 20;
+
+/// What became of a write that was offered to a stream.
+#[derive(PartialEq, Eq)]
+pub(super) enum Offer {
+    Accepted,
+    /// Offer it again after [`Stream::progress`].
+    Wait,
+    /// The stream no longer goes on at the write's offset.
+    Refused,
+}
+
+pub(super) struct Stream {
+    pub descriptor: Descriptor,
+    pub state: Mutex<State>,
+    /// Wakes its task.
+    pub news: Arc<Notify>,
+    /// Wakes the writes and the syncs that wait for it.
+    pub progress: Notify,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Phase {
+    Accepting,
+    /// It is releasing its claims. A write at its frontier waits for that, because no other claim could be had there.
+    Releasing,
+    /// Only its last flushes are left.
+    Retired,
+    Ended,
+}
+
+pub(super) struct State {
+    pub phase: Phase,
+    pub start: u64,
+    pub frontier: u64,
+    /// How far the last write that was offered reaches, and when that was.
+    pub wanted: u64,
+    pub last_offer: Instant,
+    /// Those with bytes beyond the frontier, in order and with no gap.
+    pub claims: VecDeque<Arc<Claim>>,
+    /// Whether the bytes after the last claim cannot be had.
+    pub is_blocked: bool,
+    pub filling: Option<Record>,
+    pub in_flight: usize,
+    /// The end of the furthest record that has landed.
+    pub landed: u64,
+    /// When a record last landed, or was sent while none was in flight.
+    pub last_progress: Instant,
+    writes: u32,
+}
+
+/// The bytes of one flush.
+pub(super) struct Record {
+    pub claim: Arc<Claim>,
+    /// The file offsets that it has when it is full.
+    pub room: Range<u64>,
+    pub bytes: Vec<u8>,
+    pub began: Instant,
+    pub charge: Charge,
+}
+
+impl State {
+    pub fn claimed_until(&self) -> u64 {
+        self.claims.back().map_or(self.frontier, |claim| claim.range().end)
+    }
+
+    /// Whether a rival, a recall or a lapse has taken any bytes from the frontier on.
+    pub fn has_lost_a_claim(&self) -> bool {
+        self.claims.iter().any(|claim| claim.right(self.frontier) == Right::Ended)
+    }
+
+    /// The least right that the claims give to a write from the frontier up to `end`.
+    fn right_until(&self, end: u64) -> Right {
+        let claims = self.claims.iter().take_while(|claim| claim.range().start < end);
+        let beyond = match self.claimed_until() >= end {
+            true => Right::Stands,
+            false if self.is_blocked => Right::Ended,
+            false => Right::Pending,
+        };
+        claims.map(|claim| claim.right(self.frontier)).fold(beyond, Right::min)
+    }
+
+    /// The records that a write up to `end` needs after the one that is being filled. `None` if memory is short.
+    fn next_records(&self, handle: &Handle, end: u64) -> Option<VecDeque<Record>> {
+        let (watch, mut records) = (&handle.0.watch, VecDeque::new());
+        let mut start = self.filling.as_ref().map_or(self.frontier, |record| record.room.end);
+        while start < end {
+            let claim = self.claims.iter().find(|claim| claim.range().contains(&start));
+            let claim = claim.expect("the claims cover the write").clone();
+            let (room, code) =
+                (record_at(handle.layout(), start..claim.range().end), handle.layout().code_at(start));
+            let length = (room.end - room.start) as usize;
+            // The bytes are dropped once they are encoded, and the fragments are kept until the record has landed.
+            let encoded = length / code.k() * (code.k() + code.m());
+            let charge = watch.session.stream_memory.as_ref()?.of(watch.user).0.try_charge(encoded)?;
+            start = room.end;
+            records.push_back(Record {
+                claim,
+                room,
+                bytes: Vec::with_capacity(length),
+                began: Instant::now(),
+                charge,
+            });
+        }
+        Some(records)
+    }
+}
+
+/// The first record of the rest of a claim. It ends at a whole row of units, and leaves no short record behind it.
+fn record_at(layout: &Layout, rest: Range<u64>) -> Range<u64> {
+    let (chunk, row) =
+        (layout.chunk_at(rest.start).start, layout.code_at(rest.start).k() as u64 * u64::from(layout.unit));
+    let end = chunk + (rest.start - chunk + RECORD_BYTES).next_multiple_of(row);
+    rest.start..if end + RECORD_BYTES / 2 > rest.end { rest.end } else { end }
+}
+
+impl Stream {
+    pub fn new(descriptor: Descriptor, start: u64) -> Self {
+        let state = State {
+            phase: Phase::Accepting,
+            start,
+            frontier: start,
+            wanted: start + 1,
+            last_offer: Instant::now(),
+            claims: VecDeque::new(),
+            is_blocked: false,
+            filling: None,
+            in_flight: 0,
+            landed: start,
+            last_progress: Instant::now(),
+            writes: 0,
+        };
+        Self { descriptor, state: Mutex::new(state), news: Arc::default(), progress: Notify::new() }
+    }
+
+    pub fn goes_on_at(&self, offset: u64) -> bool {
+        let state = self.state.lock();
+        state.phase < Phase::Retired && state.frontier == offset
+    }
+
+    pub fn stalled_for(&self) -> Duration {
+        let state = self.state.lock();
+        if state.in_flight > 0 || state.phase > Phase::Accepting {
+            state.last_progress.elapsed()
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    pub fn offer(self: &Arc<Self>, handle: &Handle, offset: u64, mut bytes: &[u8]) -> Offer {
+        let (state, end) = (&mut *self.state.lock(), offset + bytes.len() as u64);
+        match state.phase {
+            _ if state.frontier != offset => return Offer::Refused,
+            Phase::Accepting => (state.wanted, state.last_offer) = (end, Instant::now()),
+            Phase::Releasing => return Offer::Wait,
+            Phase::Retired | Phase::Ended => return Offer::Refused,
+        }
+        let records = match state.right_until(end) {
+            Right::Stands if offset - state.landed >= WINDOW_BYTES => return Offer::Wait,
+            Right::Stands => state.next_records(handle, end),
+            Right::Pending => {
+                self.news.notify_one();
+                return Offer::Wait;
+            }
+            Right::Ended => {
+                self.stop_accepting(state);
+                return Offer::Wait;
+            }
+        };
+        let Some(mut records) = records else {
+            // With none of its own records to wait for, the stream would depend on others for memory.
+            if state.in_flight == 0 {
+                self.stop_accepting(state);
+            }
+            return Offer::Wait;
+        };
+        while !bytes.is_empty() {
+            let mut record =
+                state.filling.take().or_else(|| records.pop_front()).expect("the records have room");
+            let part = bytes.split_off(..bytes.len().min((record.room.end - state.frontier) as usize));
+            let part = part.expect("it is no longer than the rest");
+            record.bytes.extend_from_slice(part);
+            state.frontier += part.len() as u64;
+            if state.frontier < record.room.end {
+                state.filling = Some(record);
+            } else {
+                state.claims.pop_front_if(|claim| claim.range().end == record.room.end);
+                self.flush(state, handle, record);
+                self.news.notify_one();
+            }
+        }
+        state.writes = state.writes.saturating_add(1);
+        Offer::Accepted
+    }
+
+    pub fn stop_accepting(&self, state: &mut State) {
+        if state.phase == Phase::Accepting && state.in_flight == 0 {
+            state.last_progress = Instant::now();
+        }
+        state.phase = state.phase.max(Phase::Releasing);
+        self.news.notify_one();
+    }
+
+    /// Returns its frontier, and how many writes it has accepted.
+    pub fn retire(&self) -> (u64, u32) {
+        let state = &mut *self.state.lock();
+        state.phase = Phase::Retired;
+        (state.frontier, state.writes)
+    }
+
+    /// Returns once it has flushed and released everything, or has failed to.
+    pub async fn end(&self) {
+        self.stop_accepting(&mut self.state.lock());
+        self.until(|state| state.phase == Phase::Ended).await;
+    }
+
+    pub async fn until(&self, condition: impl Fn(&State) -> bool) {
+        loop {
+            let progress = self.progress.notified();
+            if condition(&self.state.lock()) {
+                return;
+            }
+            progress.await;
+        }
+    }
+}

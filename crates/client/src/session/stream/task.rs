@@ -1,0 +1,180 @@
+//! The background work of one stream: it claims chunks before the writes reach them, flushes, and ends the stream.
+
+use std::iter::successors;
+use std::mem;
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use data::Claim;
+use futures::FutureExt;
+use futures::StreamExt;
+use futures::future::{BoxFuture, OptionFuture, join_all};
+use futures::stream::FuturesUnordered;
+use layout::{Layout, MAX_FILE_SIZE};
+use protocol::claim::CHUNKS_AHEAD_MAX;
+use tokio::time::{Instant, sleep};
+
+use super::state::{Phase, Record, State, Stream};
+use crate::session::Handle;
+use crate::session::handle::Watch;
+use crate::{Error, File};
+
+/// A stream claims twice as far ahead as it has come, up to this. Under load a claim waits behind the stream's own records,
+/// so this is more than the stream's window.
+const AHEAD_BYTES_MAX: u64 = 48 << 20;
+/// A stream ends once it has had no write for this long.
+const IDLE_MAX: Duration = Duration::from_secs(2);
+/// A record is flushed after this long, even if it is not full.
+const RECORD_AGE_MAX: Duration = Duration::from_secs(5);
+/// How often those two are checked.
+const TICK: Duration = Duration::from_millis(500);
+
+impl State {
+    /// Where the claims that it should ask for now begin.
+    fn next_claims(&self, layout: &Layout) -> Vec<u64> {
+        let ahead = AHEAD_BYTES_MAX.min(2 * (self.frontier - self.start));
+        let goal = self.wanted.max(self.frontier + ahead).min(MAX_FILE_SIZE);
+        let starts = successors(Some(self.claimed_until()), |&start| Some(layout.chunk_at(start).end));
+        let most = if self.is_blocked { 0 } else { (CHUNKS_AHEAD_MAX + 1).saturating_sub(self.claims.len()) };
+        starts.take(most).take_while(|&start| start < goal).collect()
+    }
+
+    /// Whether a write waits for more claims than a stream may have, as it can if the file's chunks are very small.
+    fn wants_too_many_claims(&self) -> bool {
+        self.claims.len() > CHUNKS_AHEAD_MAX && self.wanted > self.claimed_until()
+    }
+}
+
+impl Stream {
+    /// Runs until the stream has ended, and keeps its descriptor open until then.
+    pub(super) async fn run(self: Arc<Self>, handle: Handle) {
+        let (mut storing, mut reserving) = (FuturesUnordered::<BoxFuture<bool>>::new(), None);
+        let mut tick = pin!(sleep(TICK));
+        loop {
+            {
+                let state = &mut *self.state.lock();
+                if state.phase > Phase::Accepting || state.has_lost_a_claim() || state.wants_too_many_claims()
+                {
+                    break;
+                }
+                let starts =
+                    if reserving.is_none() { state.next_claims(handle.layout()) } else { Vec::new() };
+                if !starts.is_empty() {
+                    reserving = Some(Box::pin(self.reserve(handle.file(), starts, state.frontier)));
+                }
+            }
+            tokio::select! {
+                biased;
+                Some(is_complete) = storing.next() => if !is_complete { break },
+                Some((claims, is_blocked)) = OptionFuture::from(reserving.as_mut()) => {
+                    storing.extend(claims.iter().map(|claim| claim.store().boxed()));
+                    let state = &mut *self.state.lock();
+                    state.claims.extend(claims);
+                    (state.is_blocked, reserving) = (is_blocked, None);
+                }
+                () = self.news.notified() => continue,
+                () = &mut tick => {
+                    tick.as_mut().reset(Instant::now() + TICK);
+                    let state = &mut *self.state.lock();
+                    if state.last_offer.elapsed() >= IDLE_MAX {
+                        break;
+                    }
+                    if let Some(old) = state.filling.take_if(|record| record.began.elapsed() >= RECORD_AGE_MAX) {
+                        self.flush(state, &handle, old);
+                    }
+                }
+            }
+            self.progress.notify_waiters();
+        }
+        drop(reserving);
+        // A claim that is still on its way is finished, because a record on only some members would need a settler. Its release
+        // cannot wait for that: a member may be waiting for a watcher, who is waiting for the release.
+        futures::join!(storing.count(), self.release(&handle));
+        let streams = &handle.0.watch.buffer.streams;
+        streams.retire(&self);
+        self.progress.notify_waiters();
+        self.until(|state| state.in_flight == 0).await;
+        streams.remove(&self);
+        drop(handle);
+        self.state.lock().phase = Phase::Ended;
+        self.progress.notify_waiters();
+    }
+
+    /// Reserves chunks from these offsets on, all at once. Returns the claims up to the first gap, and whether there was one.
+    async fn reserve(&self, file: &File, starts: Vec<u64>, anchor: u64) -> (Vec<Arc<Claim>>, bool) {
+        let mut claims = Vec::new();
+        for claim in
+            join_all(starts.into_iter().map(|start| file.reserve(start, anchor, self.news.clone()))).await
+        {
+            let Some(claim) = claim else { return (claims, true) };
+            let Range { start, end } = claim.range();
+            claims.push(Arc::new(claim));
+            if end < file.layout().chunk_at(start).end {
+                return (claims, true);
+            }
+        }
+        (claims, false)
+    }
+
+    /// Accepts no more, flushes the last record, and releases the rest.
+    async fn release(self: &Arc<Self>, handle: &Handle) {
+        let (frontier, claims) = {
+            let state = &mut *self.state.lock();
+            self.stop_accepting(state);
+            if let Some(last) = state.filling.take() {
+                self.flush(state, handle, last);
+            }
+            (state.frontier, mem::take(&mut state.claims))
+        };
+        let release = async |claim: Arc<Claim>| {
+            if let Err(error) = claim.release_from(frontier).await {
+                // No write is lost, but readers cannot tell that.
+                note_loss(
+                    &handle.0.watch,
+                    handle.file(),
+                    error,
+                    frontier.max(claim.range().start)..claim.range().end,
+                );
+            }
+        };
+        join_all(claims.into_iter().map(release)).await;
+    }
+
+    /// Gives a record a task of its own, so that several are encoded at once.
+    pub(super) fn flush(self: &Arc<Self>, state: &mut State, handle: &Handle, record: Record) {
+        if state.in_flight == 0 {
+            state.last_progress = Instant::now();
+        }
+        state.in_flight += 1;
+        let (stream, watch, file) = (self.clone(), handle.0.watch.clone(), handle.file().clone());
+        handle.0.watch.session.host.detach(async move {
+            let Record { claim, room, bytes, charge, .. } = record;
+            let range = room.start..room.start + bytes.len() as u64;
+            let outcome = claim.flush(range.start, bytes).await;
+            drop((claim, charge));
+            let has_failed = outcome.map_err(|error| note_loss(&watch, &file, error, range.clone())).is_err();
+            let state = &mut *stream.state.lock();
+            if has_failed {
+                stream.stop_accepting(state);
+            }
+            (state.in_flight, state.landed) = (state.in_flight - 1, state.landed.max(range.end));
+            state.last_progress = Instant::now();
+            stream.progress.notify_waiters();
+        });
+    }
+}
+
+/// Makes this client's syncs fail. Other nodes need no word, because they find the bytes still claimed.
+fn note_loss(watch: &Watch, file: &File, error: Error, range: Range<u64>) {
+    tracing::warn!(%error, file = %watch.id, ?range, "could not close a claim, so its bytes are lost");
+    let state = &mut *watch.session.state.lock();
+    // The file's later runs on this node go on.
+    let ended_run = watch.run.get().filter(|_| matches!(error, Error::Fenced));
+    let error = Some(error).filter(|_| ended_run.inspect(|run| run.lose_writes()).is_none());
+    let moment = state.lease.map(|lease| (watch.session.host.uptime(), lease));
+    watch.buffer.losses(|losses| losses.add(error, std::iter::once(range), file.learnt().0, moment));
+    state.note_spoilt(watch.id);
+    watch.session.lease_news.notify_waiters();
+}

@@ -1,0 +1,366 @@
+//! The holder's side of a [claim](protocol::claim): reserve it, store it, flush under it, and release the rest.
+//!
+//! The holder may accept a write only while every rival must wait for it. A rival needs a write quorum, so that takes standing
+//! watch sessions with a read quorum of the members that found the range vacant. The metadata service plays no part.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::time::Duration;
+
+use bytes::BytesMut;
+use futures::future::{BoxFuture, ready};
+use futures::{FutureExt, StreamExt};
+use layout::{Piece, Stripe};
+use parking_lot::Mutex;
+use protocol::claim::{ClaimTerms, Reserve, Vacancy};
+use protocol::quorum::{Tally, read_quorum, takes_offers};
+use protocol::size::Reach;
+use protocol::watch::Kind;
+use protocol::{Epoch, GroupId, Header, RecordKind, Timestamp, Version, WriterId};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+use super::File;
+use crate::flight::{HeldBack, RETRY, Sender};
+use crate::round::{Attempts, Event, Round, Stop};
+use crate::sending::{Outcome, Phase};
+use crate::servers::GroupConns;
+use crate::watches::SessionTerm;
+use crate::write::Draft;
+use crate::{Cache, Cause, Error, Result, Watch, WriteOrder};
+
+/// The longest that each of a claim's two steps may take. The stream's writes then go to the servers one by one.
+const CLAIM_STEP_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A range of one chunk that this client has reserved. Once [`Self::store`] has been called, each of its bytes must be flushed
+/// or released. Those that are not are lost when it is dropped.
+pub struct Claim {
+    file: File,
+    roster: Arc<GroupConns>,
+    header: Header,
+    grant: Arc<Grant>,
+    _watch: Arc<Watch>,
+    /// The last number of its band that has been used.
+    band: AtomicU32,
+    /// How many of its bytes have been neither flushed nor released.
+    open: AtomicU64,
+}
+
+/// Whether a claim lets its holder accept a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Right {
+    /// It never will again.
+    Ended,
+    /// It may soon: the claim is not complete yet, or a renewal is late.
+    Pending,
+    /// It does.
+    Stands,
+}
+
+/// What the members have granted, and what they have taken back.
+struct Grant {
+    is_complete: AtomicBool,
+    /// No write may begin before this file offset, because a notice has named the byte before it.
+    taken_until: AtomicU64,
+    /// The sessions with the members that found the range vacant.
+    sessions: Mutex<Vec<SessionTerm>>,
+    news: Arc<Notify>,
+}
+
+impl Cache for Grant {
+    fn evict(self: Arc<Self>, range: Range<u64>, cause: Cause) -> BoxFuture<'static, ()> {
+        // A session's term shows that it has lapsed, and the other sessions may be enough.
+        if cause != Cause::Lapse {
+            self.taken_until.fetch_max(range.end, SeqCst);
+        }
+        self.news.notify_one();
+        ready(()).boxed()
+    }
+}
+
+impl File {
+    /// Reserves the vacant bytes from `start` up to the end of its chunk. `None` if there are none, or the group cannot grant them
+    /// just now. Nothing is stored yet. `news` rings when [`Claim::right`] may have ended. For `anchor`, see [`ClaimTerms`].
+    pub async fn reserve(&self, start: u64, anchor: u64, news: Arc<Notify>) -> Option<Claim> {
+        let reserving = async {
+            let end = self.layout().chunk_at(start).end.min(layout::MAX_FILE_SIZE);
+            let piece = self.layout().pieces(start..end).next().ok_or(Error::TooLarge)?;
+            if self.layout().width_for(end) > self.announced_width().0 {
+                self.widen(end).await?;
+            }
+            self.servers().check_clock(piece.group).await?;
+            let mut attempts = Attempts::default();
+            loop {
+                let roster = self.servers().roster(piece.group)?;
+                match self.reserve_in(&roster, &piece, anchor, news.clone()).await {
+                    Ok(claim) => return Ok::<_, Error>(claim),
+                    Err(stop) => attempts.after(stop, self.servers(), &roster).await?,
+                }
+            }
+        };
+        let outcome = timeout(CLAIM_STEP_TIMEOUT, reserving).await.unwrap_or(Err(Error::Unavailable));
+        outcome.inspect_err(|error| tracing::debug!(%error, file = %self.id(), start, "no claim")).ok()?
+    }
+
+    async fn reserve_in(
+        &self,
+        roster: &Arc<GroupConns>,
+        piece: &Piece,
+        anchor: u64,
+        news: Arc<Notify>,
+    ) -> std::result::Result<Option<Claim>, Stop> {
+        let (servers, code, start) = (self.servers(), roster.group.code.core(), piece.range.start);
+        let stripe = Stripe { code, chunk: piece.chunk, range: start..start, salt: 0 };
+        let terms = ClaimTerms { end: piece.range.end, token: self.token(), anchor };
+        let wanted = self.claim_header(roster.group.epoch, stripe.clone(), terms, Version::default());
+        let (is_complete, taken_until, sessions) = Default::default();
+        let grant = Arc::new(Grant { is_complete, taken_until, sessions, news });
+        let watch = Arc::new(servers.watcher().watch(self.id(), Kind::Claim, grant.clone()));
+
+        let mut round = Round::<Reserve>::new(servers, roster, RETRY);
+        // A session is counted only once its member's answer is known to cover the claim.
+        let sessions = Arc::new(Mutex::new(vec![None; code.n()]));
+        let ask = |round: &mut Round<Reserve>, seat: protocol::Seat| {
+            let (group, header, sessions) = (roster.group.id, wanted.clone(), sessions.clone());
+            let reply = watch.for_read(self).reserve(servers, roster.peer(seat), group, header);
+            round.expect(seat, async move {
+                let (reply, term) = reply.await?;
+                sessions.lock()[seat.index()] = Some(term);
+                Ok(reply)
+            });
+        };
+        code.seats().for_each(|seat| ask(&mut round, seat));
+        let (mut vacant, mut end, mut highest) = (Tally::default(), terms.end, Version::default());
+        while !vacant.completes_write(code) {
+            if vacant.size() + round.waiting().len() <= code.k() || round.waiting().is_empty() {
+                return Ok(None);
+            }
+            match round.next().await? {
+                Event::Answer(seat, vacancy, _) if vacancy.end > start => {
+                    vacant.add(seat, vacancy.standing);
+                    (end, highest) = (end.min(vacancy.end), highest.upper_bound(vacancy.highest));
+                    grant.sessions.lock().extend(sessions.lock()[seat.index()].take());
+                }
+                Event::Told(seat) => ask(&mut round, seat),
+                Event::Answer(..) | Event::Missed | Event::Tick => {}
+            }
+        }
+        let late = grant.clone();
+        let stragglers = round.into_stragglers().for_each(move |(seat, reply)| {
+            if matches!(reply, Ok((Vacancy { end: vacant_until, .. }, _)) if vacant_until >= end) {
+                late.sessions.lock().extend(sessions.lock()[seat.index()].take());
+            }
+            ready(())
+        });
+        servers.host().detach(timeout(CLAIM_STEP_TIMEOUT, stragglers).map(drop));
+
+        self.learn(highest.generation, Timestamp::default());
+        let token = self.admit_token(None).await?;
+        let header =
+            self.claim_header(roster.group.epoch, stripe, ClaimTerms { end, token, anchor }, highest);
+        let (file, roster, band, open) = (self.clone(), roster.clone(), 0.into(), 0.into());
+        Ok(Some(Claim { file, roster, header, grant, _watch: watch, band, open }))
+    }
+
+    fn claim_header(&self, epoch: Epoch, stripe: Stripe, terms: ClaimTerms, above: Version) -> Header {
+        let (host, generation) = (self.servers().host(), self.learnt().0);
+        let drawn =
+            self.versions().draw(generation, epoch, host.wall_nanos().max(above.counter.saturating_add(2)));
+        let writer = WriterId(u128::from(host.random()) << u64::BITS | u128::from(host.random()));
+        let (version, kind) = (Version { writer, ..drawn }.claim(), RecordKind::Claim(terms));
+        Header { file: self.id(), user: self.user, version, epoch, time: Timestamp::default(), stripe, kind }
+    }
+
+    /// Says that a claim has no write in `range`. Each attempt takes the number in the claim's band that `number` gives it.
+    pub(super) async fn release(
+        &self,
+        group: GroupId,
+        claim: &Header,
+        range: Range<u32>,
+        number: impl Fn() -> u32 + Sync,
+    ) -> Result<()> {
+        let stripe = Stripe { range: range.start..range.start, ..claim.stripe.clone() };
+        let draft = Draft {
+            user: self.user,
+            group,
+            fragments: stripe.encode(&[]),
+            stripe,
+            held_back: Arc::default(),
+            pinned: None,
+            needs_wide: false.into(),
+            turn: WriteOrder::default().next(0..0),
+        };
+        self.store_under(claim, &draft, RecordKind::Release { end: range.end }, number).await.map(drop)
+    }
+
+    /// Stores a flush or a release. Each attempt needs a version of its own, because a settler may drop an earlier one.
+    async fn store_under(
+        &self,
+        claim: &Header,
+        draft: &Draft,
+        kind: RecordKind,
+        number: impl Fn() -> u32 + Sync,
+    ) -> Result<()> {
+        let (servers, writer, generation) = (self.servers(), self.versions(), claim.version.generation);
+        let attempt = async |roster: &Arc<GroupConns>, may_offer: bool| {
+            self.shared.layout_check.admit(self.id(), self.layout(), roster.group.epoch).await?;
+            let mut time = Timestamp::default();
+            // A release is true whoever says it, so no fence stops one.
+            if kind == RecordKind::Flush {
+                let named = draft.held_back.lock().token;
+                let token = self.admit_token(named).await?;
+                (draft.held_back.lock().token, time) = (Some(token), writer.next_stamp(servers, generation));
+            }
+            let (version, epoch) = (claim.version.in_band(number()), roster.group.epoch);
+            let (stripe, kind) = (draft.stripe.clone(), kind.clone());
+            let header = Header { file: self.id(), user: self.user, version, epoch, time, stripe, kind };
+            let is_stored =
+                self.send_once(roster, &header, &draft.fragments, &draft.held_back, may_offer).await?;
+            Ok::<_, Stop>(is_stored.then_some(header))
+        };
+        let attempts = async {
+            let (mut attempts, mut may_offer, began) = (Attempts::default(), true, Instant::now());
+            loop {
+                let roster = servers.roster(draft.group)?;
+                match attempt(&roster, may_offer).await {
+                    Ok(Some(header)) if header.is_release() => return Ok(()),
+                    Ok(Some(header)) => {
+                        writer.note_reach(Reach::from(&header));
+                        writer.runs.lock().note(generation, bytes_of(&header));
+                        writer.note_stamp(generation, header.time);
+                        return Ok(());
+                    }
+                    Ok(None) => may_offer = false,
+                    Err(Stop::Failed(Error::Full)) => {
+                        let bytes = |seat: protocol::Seat| draft.stripe.sealed_len(seat);
+                        servers.await_room(draft.group, draft.stripe.code, began, bytes).await?;
+                        attempts.pause(servers).await;
+                    }
+                    Err(stop) => attempts.after(stop, servers, &roster).await?,
+                }
+            }
+        };
+        draft.in_time(servers, attempts.boxed()).await.inspect(|()| self.note_change_returned())
+    }
+
+    /// Sends one version of a record, in one round if the group allows that. False if it is declined, or is a claim that has
+    /// met a rival.
+    async fn send_once(
+        &self,
+        roster: &Arc<GroupConns>,
+        header: &Header,
+        fragments: &[bytes::Bytes],
+        held_back: &Arc<Mutex<HeldBack>>,
+        may_offer: bool,
+    ) -> std::result::Result<bool, Stop> {
+        let servers = self.servers();
+        let begin = |phase| Sender::new(servers, roster, header.clone(), fragments, held_back, phase);
+        let may_offer =
+            may_offer && takes_offers(roster.group.code) && servers.prime(roster, header.stripe.code).await?;
+        let offer = may_offer.then(|| begin(Phase::Offer)).filter(Sender::expects_one_round);
+        let is_offer = offer.is_some();
+        let sender = offer.unwrap_or_else(|| begin(Phase::Stage));
+        let (outcome, mut heard) = sender.send().await?;
+        self.versions().note_stamp(header.version.generation, heard.written);
+        let has_rival = heard.overwrites || heard.highest.max(heard.floor) > header.version;
+        if outcome == Outcome::Declined || !is_offer && has_rival && !header.is_under_claim() {
+            return Ok(false);
+        }
+        if !is_offer {
+            heard = sender.store().await?;
+        }
+        sender.leave_stragglers().await;
+        Ok(heard.floor <= header.version)
+    }
+}
+
+impl Claim {
+    /// Its file offsets.
+    pub fn range(&self) -> Range<u64> {
+        bytes_of(&self.header)
+    }
+
+    /// Makes one attempt to store the claim's record, and tells whether that is complete. If not, it may still land.
+    pub fn store(self: &Arc<Self>) -> impl Future<Output = bool> + Send + use<> {
+        self.open.store(self.header.range().len() as u64, SeqCst);
+        self.file.shared.unfinished.fetch_add(1, SeqCst);
+        let claim = self.clone();
+        async move {
+            let Self { file, roster, header, grant, .. } = &*claim;
+            let (token, cut) = (header.claim_terms().map(|terms| terms.token), file.announced_width().1);
+            let held_back = Arc::new(Mutex::new(HeldBack { token, cut, ..HeldBack::default() }));
+            let storing = async {
+                file.shared.layout_check.admit(file.id(), file.layout(), header.epoch).await?;
+                file.send_once(roster, header, &header.stripe.encode(&[]), &held_back, true).await
+            };
+            let is_complete = matches!(timeout(CLAIM_STEP_TIMEOUT, storing).await, Ok(Ok(true)));
+            grant.is_complete.store(is_complete, SeqCst);
+            is_complete
+        }
+    }
+
+    /// Whether a write may be accepted at this file offset, or anywhere after it in the claim.
+    pub fn right(&self, offset: u64) -> Right {
+        let (quorum, now) = (read_quorum(self.roster.group.code), Instant::now());
+        let (mut open, mut standing) = (0, 0);
+        for end in self.grant.sessions.lock().iter().filter_map(SessionTerm::end) {
+            (open, standing) = (open + 1, standing + usize::from(now < end));
+        }
+        if open < quorum || self.grant.taken_until.load(SeqCst) > offset.max(self.range().start) {
+            Right::Ended
+        } else if standing < quorum || !self.grant.is_complete.load(SeqCst) {
+            Right::Pending
+        } else {
+            Right::Stands
+        }
+    }
+
+    /// Stores bytes that were accepted under the claim. No byte may be given twice. They are dropped once they are encoded.
+    pub async fn flush(&self, offset: u64, bytes: Vec<u8>) -> Result<()> {
+        let range = offset..offset + bytes.len() as u64;
+        assert!(
+            self.range().start <= range.start && range.end <= self.range().end,
+            "a flush lies in its claim"
+        );
+        let piece = self.file.layout().pieces(range.clone()).next().expect("a flush has bytes");
+        let draft =
+            self.file.draft(&piece, &bytes, &BytesMut::with_capacity, WriteOrder::default().next(0..0));
+        drop(bytes);
+        draft.held_back.lock().cut = self.file.announced_width().1;
+        self.file.store_under(&self.header, &draft, RecordKind::Flush, || self.next_number()).await?;
+        self.close(range);
+        Ok(())
+    }
+
+    /// Gives back its bytes from this file offset on, none of which may have been accepted.
+    pub async fn release_from(&self, offset: u64) -> Result<()> {
+        let (range, chunk) = (offset.max(self.range().start)..self.range().end, self.header.chunk());
+        if range.is_empty() {
+            return Ok(());
+        }
+        let in_chunk = (range.start - chunk) as u32..(range.end - chunk) as u32;
+        self.file.release(self.roster.group.id, &self.header, in_chunk, || self.next_number()).await?;
+        self.close(range);
+        Ok(())
+    }
+
+    fn next_number(&self) -> u32 {
+        self.band.fetch_add(1, SeqCst) + 1
+    }
+
+    /// While any byte is open, the file has an unfinished change, so this client reports no size for it.
+    fn close(&self, range: Range<u64>) {
+        let length = range.end - range.start;
+        let open = self.open.fetch_sub(length, SeqCst);
+        assert!(open >= length, "each byte of a stored claim is flushed or released once");
+        if open == length {
+            self.file.conclude(None);
+        }
+    }
+}
+
+pub(super) fn bytes_of(header: &Header) -> Range<u64> {
+    header.chunk() + u64::from(header.range().start)..header.end()
+}

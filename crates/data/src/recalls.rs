@@ -1,0 +1,115 @@
+//! What a reader or a `stat` does when it meets a [claim](protocol::claim): it has the holder told, and looks again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use layout::Seat;
+use parking_lot::Mutex;
+use protocol::claim::{Recall, unreleased_claims};
+use protocol::quorum::read_quorum;
+use protocol::size::{Extent, Outline, Reach};
+use protocol::{Group, GroupId, Header, Version};
+use tokio::time::{Instant, timeout_at};
+
+use crate::round::Attempts;
+use crate::{Result, Servers};
+
+/// A claim counts as lost once no member has had a session with its holder for this long. A new epoch ends a live holder's
+/// sessions too, and this is its time to flush.
+const HOLDER_SILENCE_MAX: Duration = Duration::from_secs(4);
+/// How long a recall waits for the members that have not answered.
+const RECALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// [`SilentHolders`] starts over when it has this many, which costs only time.
+const SILENT_HOLDERS_MAX: usize = 4096;
+
+/// When each claim's holder was first found silent, so that only the first call that meets a lost claim waits.
+#[derive(Default)]
+pub(crate) struct SilentHolders(Mutex<BTreeMap<Version, Instant>>);
+
+/// The claims that one survey has met in each group, with how far their unreleased bytes reach.
+#[derive(Default)]
+pub(crate) struct ClaimsMet(Mutex<BTreeMap<GroupId, Vec<(Header, Reach)>>>);
+
+impl ClaimsMet {
+    /// Takes answers that are enough for a read.
+    pub(crate) fn note(&self, group: &Group, answers: &[(Seat, &Extent)]) {
+        if answers.iter().any(|(_, extent)| !extent.claims.is_empty()) {
+            self.0.lock().insert(group.id, unreleased_claims(group.code, answers));
+        }
+    }
+
+    fn take_beyond(&self, stored: Reach) -> Vec<(GroupId, Header, Reach)> {
+        let met = std::mem::take(&mut *self.0.lock()).into_iter();
+        let met =
+            met.flat_map(|(group, claims)| claims.into_iter().map(move |(claim, end)| (group, claim, end)));
+        met.filter(|(.., end)| *end > stored).collect()
+    }
+}
+
+impl Servers {
+    /// Has a claim's holder told to flush and release it, and does not wait for that. Returns whether the claim is lost.
+    pub(crate) async fn recall(&self, group: GroupId, claim: &Header) -> bool {
+        let has_holder = self.find_holder(group, claim, false).await;
+        let mut silent = self.silent_holders().0.lock();
+        match has_holder {
+            Some(true) => {
+                silent.remove(&claim.version);
+                false
+            }
+            Some(false) => {
+                if silent.len() >= SILENT_HOLDERS_MAX {
+                    silent.clear();
+                }
+                let since = silent.entry(claim.version).or_insert_with(Instant::now);
+                since.elapsed() >= self.fit_to_deadline(HOLDER_SILENCE_MAX)
+            }
+            None => false,
+        }
+    }
+
+    /// Whether any member has a session with a claim's holder. `None` if too few answer. See [`Recall::is_probe`].
+    pub async fn find_holder(&self, group: GroupId, claim: &Header, is_probe: bool) -> Option<bool> {
+        let (roster, deadline) = (self.roster(group).ok()?, Instant::now() + RECALL_TIMEOUT);
+        let range = claim.chunk() + u64::from(claim.range().start)..claim.end();
+        let (recall, code) = (Recall { file: claim.file, range, is_probe }, roster.group.code);
+        let ask = |seat| roster.peer(seat).call(recall.clone(), Bytes::new());
+        let (mut replies, mut denials) = (FuturesUnordered::from_iter(code.core().seats().map(ask)), 0);
+        while let Ok(Some(reply)) = timeout_at(deadline, replies.next()).await {
+            match reply {
+                Ok((true, _)) => {
+                    self.host().detach(async move { _ = timeout_at(deadline, replies.count()).await });
+                    return Some(true);
+                }
+                Ok((false, _)) => denials += 1,
+                Err(_) => {}
+            }
+        }
+        (denials >= read_quorum(code)).then_some(false)
+    }
+
+    /// Repeats a survey until no claim that its first run met is open past the stored end, except lost ones. Returns the last
+    /// outline, and how far those lost claims reach. Later claims have no write that had returned when the caller asked.
+    pub(crate) async fn survey_past_claims<F: Future<Output = Result<Outline>>>(
+        &self,
+        met: &ClaimsMet,
+        survey: impl Fn() -> F,
+    ) -> Result<(Outline, Option<Reach>)> {
+        let (mut attempts, mut first_look) = (Attempts::default(), None);
+        loop {
+            let outline = survey().await?;
+            let mut open = met.take_beyond(outline.reach);
+            let named =
+                first_look.get_or_insert_with(|| BTreeSet::from_iter(open.iter().map(|it| it.1.version)));
+            open.retain(|(_, claim, _)| named.contains(&claim.version));
+            let are_lost = join_all(open.iter().map(|(group, claim, _)| self.recall(*group, claim))).await;
+            if are_lost.into_iter().all(|is_lost| is_lost) {
+                return Ok((outline, open.into_iter().map(|(.., end)| end).max()));
+            }
+            attempts.pause(self).await;
+        }
+    }
+}

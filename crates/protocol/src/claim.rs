@@ -1,0 +1,166 @@
+//! Claims: the records that let a writer buffer a stream without any other node seeing stale bytes.
+//!
+//! A *claim* is a record with no bytes that reserves a vacant range of one chunk for its *holder*. The holder's writes there
+//! return from memory. Later it stores them as *flushes*, and gives back what it never wrote with a *release*. The bytes of a
+//! claim that no release, higher record or cut covers are *open*.
+//!
+//! | Who meets open bytes | What happens |
+//! |---|---|
+//! | A read, or a `stat` if they lie past the end | It sends a [`Recall`] and looks again. If the holder is gone, the claim is *lost*: the read fails, and the size covers the claim. |
+//! | A write | It is staged, and goes above the claim. Its first round waits until the holder accepts no more writes there. |
+//! | A truncate or a fence | It waits in the same way. |
+//! | A compaction | It gives up. |
+//!
+//! Flushes and releases take their versions from the claim's [band](Version::claim), which lies below every later write. So a
+//! flush cannot land over a later change, however late it arrives, and may pass bars and floors.
+//!
+//! A release hides only its own claim, and is true as soon as anyone has sent it. Neither a claim nor a release lets a member
+//! free another record, and neither adds to the size or the mtime. `journal/write-behind.md` has the reasons.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use layout::{Code, GroupId, MAX_CHUNK, Seat};
+use serde::{Deserialize, Serialize};
+
+use crate::quorum::{MemberState, Verdict, weigh};
+use crate::size::{Extent, Reach};
+use crate::watch::Wanted;
+use crate::{FencingToken, FileId, Header, Ranges, RecordKind, Version, WriterId};
+
+/// The most chunks that one stream claims beyond the one that it is writing.
+pub const CHUNKS_AHEAD_MAX: usize = 16;
+
+/// What a claim's header says beyond where it starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimTerms {
+    /// Where it ends in its chunk.
+    pub end: u32,
+    /// The holder's token. Only a writer that opened the file with a higher one may release the claim for it.
+    pub token: FencingToken,
+    /// The file offset that its stream had reached when the claim was made. A stream leaves no gap, so a hole between here
+    /// and the claim proves that the claim has no write.
+    pub anchor: u64,
+}
+
+impl Version {
+    /// The version of the claim in whose band this one lies. A claim's writer is random but for its low 32 bits, which are
+    /// zero. Its flushes and releases differ from it only in those.
+    pub fn claim(self) -> Self {
+        self.in_band(0)
+    }
+
+    /// The version with this number in the same band.
+    pub fn in_band(self, number: u32) -> Self {
+        Self { writer: WriterId(self.writer.0 >> u32::BITS << u32::BITS | u128::from(number)), ..self }
+    }
+}
+
+impl Header {
+    /// Its terms, if it is a claim.
+    pub fn claim_terms(&self) -> Option<ClaimTerms> {
+        if let RecordKind::Claim(terms) = self.kind { Some(terms) } else { None }
+    }
+
+    /// Whether it is a release.
+    pub fn is_release(&self) -> bool {
+        matches!(self.kind, RecordKind::Release { .. })
+    }
+
+    /// Whether it is a claim or a release, and so has a range but supplies no bytes.
+    pub fn is_claim_or_release(&self) -> bool {
+        self.claim_terms().is_some() || self.is_release()
+    }
+
+    /// Whether it is a flush or a release. Its claim has fixed its place in the order of changes already.
+    pub fn is_under_claim(&self) -> bool {
+        self.kind == RecordKind::Flush || self.is_release()
+    }
+
+    /// Whether its stripe and its version suit its kind.
+    pub fn suits_its_kind(&self) -> bool {
+        let (stripe, is_first_in_band) = (&self.stripe.range, self.version == self.version.claim());
+        let is_bare_until = |end: u32| stripe.is_empty() && stripe.start < end && end <= MAX_CHUNK;
+        match self.kind {
+            RecordKind::Write | RecordKind::Compaction => true,
+            RecordKind::Claim(terms) => is_bare_until(terms.end) && is_first_in_band,
+            RecordKind::Flush => !stripe.is_empty() && !is_first_in_band,
+            RecordKind::Release { end } => is_bare_until(end) && !is_first_in_band,
+        }
+    }
+}
+
+/// The releases among some records of one file, by the version of their claim.
+#[derive(Default)]
+pub struct Releases(BTreeMap<Version, Vec<Range<u32>>>);
+
+impl<'a> FromIterator<&'a Header> for Releases {
+    fn from_iter<I: IntoIterator<Item = &'a Header>>(headers: I) -> Self {
+        let mut releases = Self::default();
+        for release in headers.into_iter().filter(|header| header.is_release()) {
+            releases.0.entry(release.version.claim()).or_default().push(release.range());
+        }
+        releases
+    }
+}
+
+impl Releases {
+    /// The parts of a record's range that it still occupies, in order. A release occupies none, and a claim those that have
+    /// not been released.
+    pub fn occupied_by(&self, header: &Header) -> Vec<Range<u32>> {
+        let mut left = Ranges::new(if header.is_release() { 0..0 } else { header.range() });
+        let released = header.claim_terms().and_then(|_| self.0.get(&header.version));
+        released.into_iter().flatten().for_each(|range| drop(left.take(range)));
+        left.take(&header.range())
+    }
+}
+
+/// The claims in these answers that may be complete, each with how far its unreleased bytes reach.
+pub fn unreleased_claims(code: Code, answers: &[(Seat, &Extent)]) -> Vec<(Header, Reach)> {
+    let sightings = || answers.iter().flat_map(|(seat, extent)| extent.claims.iter().map(|it| (*seat, it)));
+    let releases = Releases::from_iter(sightings().map(|(_, sighting)| &sighting.header));
+    let heard = || Vec::from_iter(answers.iter().map(|(seat, extent)| (*seat, extent.standing)));
+    let claims = weigh(sightings()).into_values().filter(|(header, evidence)| {
+        header.stripe.fits(code) && evidence.verdict(header, &heard()) != Verdict::Absent
+    });
+    let with_reach = |claim: &Header| {
+        let end = claim.chunk() + u64::from(releases.occupied_by(claim).last()?.end);
+        Some((claim.clone(), Reach { generation: claim.version.generation, end }))
+    };
+    claims.filter_map(|(claim, _)| with_reach(claim)).collect()
+}
+
+/// The first round of a claim. The member finds how much of the range is vacant, and watches that for the holder in the same
+/// step. So each rival either shortens the answer, or waits for the holder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reserve {
+    /// The chunk's group.
+    pub group: GroupId,
+    /// The claim that is wanted. Its version will be drawn again.
+    pub header: Header,
+    /// The holder's watch, of [`crate::watch::Kind::Claim`].
+    pub watch: Wanted,
+}
+
+/// The answer to a [`Reserve`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Vacancy {
+    /// The member's standing.
+    pub standing: MemberState,
+    /// The range is vacant up to here. This is its start if the file is barred, or the disk has too little room.
+    pub end: u32,
+    /// The claim must lie above this version.
+    pub highest: Version,
+}
+
+/// Asks a member to have the holders of claims on these bytes flush and release them. It answers at once, with whether it has
+/// a session with any such holder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recall {
+    /// The file.
+    pub file: FileId,
+    /// Its offsets.
+    pub range: Range<u64>,
+    /// Whether the asker wants only the answer, and no holder is to be told.
+    pub is_probe: bool,
+}
