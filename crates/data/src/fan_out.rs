@@ -173,7 +173,12 @@ impl Question for HowLong<'_> {
 
     fn call(&self, items: &[(usize, At)]) -> Measure {
         let groups = items.iter().map(|(_, at)| *at).collect();
-        Measure { file: self.file, groups, wants_data: self.count.is_some() }
+        Measure {
+            file: self.file,
+            groups,
+            wants_data: self.count.is_some(),
+            wants_open_claims: self.claims.wants_all,
+        }
     }
 
     fn judge(&self, group: &Group, answers: &[(Seat, &Extent)]) -> Result<(), Doubt> {

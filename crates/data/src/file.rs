@@ -1,6 +1,7 @@
 //! An open file: cuts calls into records, and knows where the file ends. Only its read-ahead holds data.
 
 pub(crate) mod claim;
+mod publish;
 mod takeover;
 
 use std::collections::BTreeMap;

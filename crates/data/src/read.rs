@@ -12,7 +12,7 @@ use protocol::quorum::Doubt;
 use protocol::resolve::{Plan, Resolver, Source};
 use protocol::size::Reach;
 use protocol::store::{Found, Lookup};
-use protocol::{FileId, Generation, Ranges, Seat, Seats, Timestamp, Version};
+use protocol::{FileId, Generation, Ranges, Sabotage, Seat, Seats, Timestamp, Version, sabotaged};
 use tokio::time::Instant;
 
 use crate::degraded_read::{Blocks, Gathering};
@@ -233,7 +233,7 @@ impl Reading<'_> {
     ) -> Result<u32, Stop> {
         let timer = timing::Stage::ChunkLookup.begin();
         let (plan, answers) = self.look_up(start..self.piece.range.end, resolver).await?;
-        if !plan.claimed.is_empty() {
+        if !plan.claimed.is_empty() && !sabotaged(Sabotage::ReadClaimAsHole) {
             // A compaction gives up here, because it would store zeros above the claim's flushes.
             coverage.claimed = plan.claimed;
             return Err(Stop::Again);

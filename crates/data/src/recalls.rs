@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use protocol::claim::{Recall, unreleased_claims};
 use protocol::quorum::read_quorum;
 use protocol::size::{Extent, Outline, Reach};
-use protocol::{Group, GroupId, Header, Version};
+use protocol::{Group, GroupId, Header, Sabotage, Version, sabotaged};
 use tokio::time::{Instant, timeout_at};
 
 use crate::round::Attempts;
@@ -32,18 +32,26 @@ pub(crate) struct SilentHolders(Mutex<BTreeMap<Version, Instant>>);
 
 /// The claims that one survey has met in each group, with how far their unreleased bytes reach.
 #[derive(Default)]
-pub(crate) struct ClaimsMet(Mutex<BTreeMap<GroupId, Vec<(Header, Reach)>>>);
+pub(crate) struct ClaimsMet {
+    by_group: Mutex<BTreeMap<GroupId, Vec<(Header, Reach)>>>,
+    /// Whether the survey asks for all open claims, and not only for those past the end.
+    pub(crate) wants_all: bool,
+}
 
 impl ClaimsMet {
+    pub(crate) fn anywhere() -> Self {
+        Self { wants_all: true, ..Self::default() }
+    }
+
     /// Takes answers that are enough for a read.
     pub(crate) fn note(&self, group: &Group, answers: &[(Seat, &Extent)]) {
         if answers.iter().any(|(_, extent)| !extent.claims.is_empty()) {
-            self.0.lock().insert(group.id, unreleased_claims(group.code, answers));
+            self.by_group.lock().insert(group.id, unreleased_claims(group.code, answers));
         }
     }
 
-    fn take_beyond(&self, stored: Reach) -> Vec<(GroupId, Header, Reach)> {
-        let met = std::mem::take(&mut *self.0.lock()).into_iter();
+    pub(crate) fn take_beyond(&self, stored: Reach) -> Vec<(GroupId, Header, Reach)> {
+        let met = std::mem::take(&mut *self.by_group.lock()).into_iter();
         let met =
             met.flat_map(|(group, claims)| claims.into_iter().map(move |(claim, end)| (group, claim, end)));
         met.filter(|(.., end)| *end > stored).collect()
@@ -53,7 +61,7 @@ impl ClaimsMet {
 impl Servers {
     /// Has a claim's holder told to flush and release it, and does not wait for that. Returns whether the claim is lost.
     pub(crate) async fn recall(&self, group: GroupId, claim: &Header) -> bool {
-        let has_holder = self.find_holder(group, claim, false).await;
+        let has_holder = self.find_holder(group, claim).await;
         let mut silent = self.silent_holders().0.lock();
         match has_holder {
             Some(true) => {
@@ -71,11 +79,11 @@ impl Servers {
         }
     }
 
-    /// Whether any member has a session with a claim's holder. `None` if too few answer. See [`Recall::is_probe`].
-    pub async fn find_holder(&self, group: GroupId, claim: &Header, is_probe: bool) -> Option<bool> {
+    /// Sends the recall. Returns whether any member has a session with the holder. `None` if too few answer.
+    async fn find_holder(&self, group: GroupId, claim: &Header) -> Option<bool> {
         let (roster, deadline) = (self.roster(group).ok()?, Instant::now() + RECALL_TIMEOUT);
         let range = claim.chunk() + u64::from(claim.range().start)..claim.end();
-        let (recall, code) = (Recall { file: claim.file, range, is_probe }, roster.group.code);
+        let (recall, code) = (Recall { file: claim.file, range, is_probe: false }, roster.group.code);
         let ask = |seat| roster.peer(seat).call(recall.clone(), Bytes::new());
         let (mut replies, mut denials) = (FuturesUnordered::from_iter(code.core().seats().map(ask)), 0);
         while let Ok(Some(reply)) = timeout_at(deadline, replies.next()).await {
@@ -104,7 +112,9 @@ impl Servers {
             let mut open = met.take_beyond(outline.reach);
             let named =
                 first_look.get_or_insert_with(|| BTreeSet::from_iter(open.iter().map(|it| it.1.version)));
-            open.retain(|(_, claim, _)| named.contains(&claim.version));
+            open.retain(|(_, claim, _)| {
+                named.contains(&claim.version) && !sabotaged(Sabotage::SizeWithoutClaims)
+            });
             let are_lost = join_all(open.iter().map(|(group, claim, _)| self.recall(*group, claim))).await;
             if are_lost.into_iter().all(|is_lost| is_lost) {
                 return Ok((outline, open.into_iter().map(|(.., end)| end).max()));

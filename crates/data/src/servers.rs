@@ -60,10 +60,14 @@ pub struct Options {
     /// The memory for sequential writes that return before they are stored, under [claims](protocol::claim). With `None`, every
     /// write is on the servers when it returns.
     ///
-    /// It spares a stream the wait for each call, and sends it in records of 4 MiB. It is off by default because a rename or a
-    /// link on another node does not yet fail on a lost claim, a frozen virtual machine is not yet told of writes that a rival has
-    /// overtaken, and only a group's core checks its room. Turn it on for jobs that sync their files before they rely on them.
-    /// See `journal/write-behind.md`.
+    /// It spares a stream the wait for each call, and sends it in records of 4 MiB. It is off by default until these are mended:
+    ///
+    /// - Only a client that has it on refuses to publish a file with a lost claim, and not in a directory that it renames.
+    /// - A virtual machine that was frozen can accept writes that a rival has overtaken, and its `fsync` does not say so.
+    /// - Only a group's core checks its room, so a disk outside it that fills up can fail the sync instead of the write.
+    /// - A rerun that reads before it writes, as MPI-IO's data sieving does, gets `EIO` from a lost claim.
+    ///
+    /// Turn it on, on every node of a job, for checkpoints that are synced before they are relied on. See `journal/write-behind.md`.
     pub write_behind: Option<usize>,
     /// Whether the user promises, of every buffered file, that no node reads or overwrites another's bytes before a sync.
     pub disjoint: bool,

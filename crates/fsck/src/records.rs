@@ -237,6 +237,13 @@ async fn look_up_in(members: &Members, group: Group, object: &Object, range: Ran
     let unwritten = unwritten.map(|span| Problem::Unwritten { path: object.path(), range: in_file(span) });
     let unwritten = Vec::from_iter(unwritten);
     problems.extend(unwritten);
+    for Source { spans, .. } in &plan.claimed {
+        for range in spans.iter().map(in_file) {
+            if !has_holder(members, &group, file, range.clone()).await {
+                problems.push(Problem::Unwritten { path: object.path(), range });
+            }
+        }
+    }
     let mut is_cut_off = false;
     if let Some(suspicion) = &group.suspicion {
         let mut cuts = answers.iter().flat_map(|(_, it)| &it.cuts);
@@ -255,6 +262,14 @@ async fn look_up_in(members: &Members, group: Group, object: &Object, range: Ran
     };
     let undecided = passed_over.into_iter().map(describe).collect();
     Some(Resolved { epoch: group.epoch, plan, problems, undecided, is_cut_off })
+}
+
+/// Whether a node is still writing these claimed bytes. It is not disturbed.
+async fn has_holder(members: &Members, group: &Group, file: FileId, range: Range<u64>) -> bool {
+    let probe = protocol::claim::Recall { file, range, is_probe: true };
+    let answers =
+        join_all(group.members.iter().map(|member| members.ask(group, &member.address, probe.clone())));
+    answers.await.into_iter().flatten().any(|(has_holder, _)| has_holder)
 }
 
 fn count(answers: &[(Seat, Found)], header: &Header, test: fn(Holding) -> bool) -> usize {

@@ -56,7 +56,8 @@ pub enum Problem {
     Stranded { path: String, range: Range<u64> },
     /// The same, but a server that has been replaced may know whether it did. Reads wait for its return or removal.
     InDoubt { path: String, range: Range<u64> },
-    /// The file was extended over a write in doubt, which was then ruled out. Reads of this range fail.
+    /// The file was extended over a write in doubt, which was then ruled out. Or a node went silent while it had
+    /// [claimed](protocol::claim) this range. Reads of it fail.
     Unwritten { path: String, range: Range<u64> },
     /// A write to the file may have been lost in a forced removal. Reads of its older bytes and of its end fail.
     Suspect { path: String },

@@ -44,6 +44,18 @@ rules! {
     SizeAfterLookup,
     /// A member stores a record under a read lease.
     WriteUnderLease,
+    /// A member acknowledges a rival's staged write without telling the holder of a claim.
+    StageUnderClaim,
+    /// A member acknowledges a bar without telling the holders of claims.
+    BarUnderClaim,
+    /// A holder goes on accepting writes while its sessions' renewals are overdue.
+    BufferAfterTerm,
+    /// Readers and compactions take a claim's open bytes for a hole.
+    ReadClaimAsHole,
+    /// A size leaves out the claims past the stored end.
+    SizeWithoutClaims,
+    /// A writer releases a lost claim although it had the file open beside the holder.
+    ReleaseForNeighbour,
     /// A member stores a write while a truncate's bar stands.
     WriteUnderBar,
     /// A member does not tell the watchers of mapped pages of a record.

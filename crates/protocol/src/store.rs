@@ -481,12 +481,14 @@ pub struct Measure {
     pub groups: Vec<At>,
     /// Whether to fill in [`Extent::data`].
     pub wants_data: bool,
+    /// Whether [`Extent::claims`] is to list every claim that the member does not know to be closed, wherever it lies.
+    pub wants_open_claims: bool,
 }
 
 impl Measure {
     /// Asks only for the size.
     pub fn size(file: FileId, groups: Vec<At>) -> Self {
-        Self { file, groups, wants_data: false }
+        Self { file, groups, wants_data: false, wants_open_claims: false }
     }
 }
 

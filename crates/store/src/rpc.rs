@@ -458,10 +458,11 @@ impl Server {
     async fn measure(
         &self,
         share: &Share,
-        Measure { file, groups, wants_data }: Measure,
+        Measure { file, groups, wants_data, wants_open_claims }: Measure,
         watch: Option<(Wanted, Reach)>,
     ) -> Vec<Answer<Extent>> {
         let mut room = SizeBudget::new(self.config.tuning.pile_limit);
+        room.lists_open_claims = wants_open_claims;
         room.map_rows = if wants_data { STAT_MAP_ROWS } else { 0 };
         let listed = share.list(|| {
             let seen = Vec::from_iter(groups.iter().map(|&at| self.extent(at, file, watch, &mut room)));

@@ -216,8 +216,8 @@ impl Server {
                 let overwrites =
                     member.term.intents.has_rival(header) || shard.is_occupied(header, is_own_offer)?;
                 let ack = Ack { overwrites, ..member.first_ack(shard, header, Kept::Intent)? };
-                // An intent can arrive after its record, which then stands for it.
-                if shard.entry(header)?.is_none() {
+                // An intent can arrive after its record, which then stands for it. A claim stands for its whole band.
+                if shard.entry(header)?.is_none() && !header.is_under_claim() {
                     member.term.intents.note(header, self.config.tuning.pile_limit).map_err(over_limit)?;
                 }
                 self.accept_write(member, shard, write, token, false)?;

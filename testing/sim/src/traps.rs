@@ -28,6 +28,9 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
     if let Some(report) = crate::scenarios::offers::spring(rule, seed) {
         return report;
     }
+    if let Some(report) = crate::scenarios::claims::spring(rule, seed) {
+        return report;
+    }
     match rule {
         Sabotage::WaitForNoFormer | Sabotage::TrustOldDisk => {
             let trouble =

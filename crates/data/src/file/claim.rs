@@ -18,7 +18,7 @@ use protocol::claim::{ClaimTerms, Reserve, Vacancy};
 use protocol::quorum::{Tally, read_quorum, takes_offers};
 use protocol::size::Reach;
 use protocol::watch::Kind;
-use protocol::{Epoch, GroupId, Header, RecordKind, Timestamp, Version, WriterId};
+use protocol::{Epoch, GroupId, Header, RecordKind, Sabotage, Timestamp, Version, WriterId, sabotaged};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
@@ -306,7 +306,8 @@ impl Claim {
         let (quorum, now) = (read_quorum(self.roster.group.code), Instant::now());
         let (mut open, mut standing) = (0, 0);
         for end in self.grant.sessions.lock().iter().filter_map(SessionTerm::end) {
-            (open, standing) = (open + 1, standing + usize::from(now < end));
+            (open, standing) =
+                (open + 1, standing + usize::from(now < end || sabotaged(Sabotage::BufferAfterTerm)));
         }
         if open < quorum || self.grant.taken_until.load(SeqCst) > offset.max(self.range().start) {
             Right::Ended

@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use futures::future::{join_all, try_join_all};
 use protocol::claim::CHUNKS_AHEAD_MAX;
-use protocol::{FencingToken, GroupId, Header};
+use protocol::{FencingToken, GroupId, Header, Sabotage, sabotaged};
 
 use super::File;
 use crate::read::{self, Coverage, ReadOptions};
@@ -30,6 +30,8 @@ impl File {
     /// Releases the lost bytes that directly follow what this client has written, if their claims have a token below
     /// `opened_with`. That must be the file's token when the caller opened it. So a dead rank's neighbour releases nothing.
     pub async fn end_lost_streams(&self, opened_with: FencingToken) -> Result<()> {
+        let opened_with =
+            if sabotaged(Sabotage::ReleaseForNeighbour) { FencingToken(u64::MAX) } else { opened_with };
         if opened_with == FencingToken::default() {
             return Ok(());
         }

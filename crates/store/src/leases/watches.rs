@@ -179,7 +179,9 @@ impl Watches {
 
     /// Call it in the step that stores the event. After a widening, the end must be watched in more groups.
     pub(crate) fn tell_of_event(&mut self, file: FileId, event: &FileEvent) -> Told {
-        if let FileEvent::WriteBarrier(_) | FileEvent::Fenced(_) = event {
+        if let FileEvent::WriteBarrier(_) | FileEvent::Fenced(_) = event
+            && !sabotaged(Sabotage::BarUnderClaim)
+        {
             return self.tell((file, Kind::Claim), (0..u64::MAX, Cause::Truncation), None, |_| false);
         }
         let file = (file, Kind::ToldAfterwards);
@@ -206,7 +208,7 @@ impl Watches {
 
     /// Call it in the step that stages the record. Only a program's synchronous write takes bytes from a claim.
     pub(crate) fn tell_holders_of(&mut self, header: &Header) -> Told {
-        if header.kind != RecordKind::Write {
+        if header.kind != RecordKind::Write || sabotaged(Sabotage::StageUnderClaim) {
             return Told::default();
         }
         self.tell((header.file, Kind::Claim), (bytes_of(header), Cause::Write), None, |_| false)

@@ -69,11 +69,35 @@ impl Shard<'_, '_> {
         }
         Ok(claims)
     }
-}
 
-/// Whether the records among `entries` that have bytes cover all of a claim that has not been released.
-pub(super) fn is_flushed(claim: &Header, entries: &[Entry], releases: &Releases) -> bool {
-    let mut bare = Ranges::new(claim.range());
-    entries.iter().for_each(|entry| drop(bare.take(&entry.header.stripe.range)));
-    !releases.occupied_by(claim).iter().any(|part| bare.meets(part))
+    /// The claims among these records that this member does not know to be closed.
+    pub(super) fn only_open(&self, sightings: Vec<Sighting>) -> Result<Vec<Sighting>> {
+        let mut open = Vec::new();
+        for sighting in sightings.into_iter().filter(|it| it.header.claim_terms().is_some()) {
+            let (claim, mut budget) = (&sighting.header, self.tuning.scan_limit);
+            let chunk = RecordKey::of(self.shard_id, claim).chunk;
+            let scan =
+                self.overlapping(chunk, &self.summary(chunk)?, claim.range(), usize::MAX, &mut budget)?;
+            if self.has_open_bytes(claim, &scan.entries)? {
+                open.push(sighting);
+            }
+        }
+        Ok(open)
+    }
+
+    /// Whether a claim has bytes that no cut covers, and no release or higher mark among `around`.
+    pub(super) fn has_open_bytes(&self, claim: &Header, around: &[Entry]) -> Result<bool> {
+        let mut left = Ranges::new(claim.range());
+        for cut in self.cuts_over(claim.file, claim.chunk(), &claim.range(), claim.version.generation)? {
+            if cut.version() > claim.version {
+                left.take(&cut.range_in(claim.chunk()));
+            }
+        }
+        // The stripe of a claim or a release is empty.
+        for above in around.iter().filter(|entry| entry.is_marked() && entry.header.version > claim.version) {
+            left.take(&above.header.stripe.range);
+        }
+        let releases = Releases::from_iter(around.iter().map(|entry| &entry.header));
+        Ok(releases.occupied_by(claim).iter().any(|part| left.meets(part)))
+    }
 }

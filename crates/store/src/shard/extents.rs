@@ -10,7 +10,6 @@ use protocol::claim::Releases;
 use protocol::extents::DataMap;
 use protocol::{FileId, Generation, overlap};
 
-use super::claims::is_flushed;
 use super::records::Scan;
 use super::schema::{CHUNKS, CUTS, ChunkKey, Summary, TRIMS, UNWRITTEN, object_key};
 use super::{Result, Shard, unwritten};
@@ -129,7 +128,7 @@ impl Shard<'_, '_> {
                 map.data.push(in_file(chunk, self.uncut(key, range, header.version.generation)?));
                 // A claim's bytes may be buffered, so they count as data until they are released.
                 map.is_provisional |=
-                    header.claim_terms().is_some() && !is_flushed(header, &entries, &releases);
+                    header.claim_terms().is_some() && self.has_open_bytes(header, &entries)?;
             }
         }
         Ok(true)

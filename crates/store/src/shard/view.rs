@@ -27,11 +27,13 @@ pub(crate) struct SizeBudget {
     records: usize,
     /// The rows for [`Extent::data`].
     pub(crate) map_rows: usize,
+    /// See [`protocol::store::Measure::wants_open_claims`].
+    pub(crate) lists_open_claims: bool,
 }
 
 impl SizeBudget {
     pub(crate) fn new(pile_limit: usize) -> Self {
-        Self { rows: LOOKUP_PILES * pile_limit, records: pile_limit, map_rows: 0 }
+        Self { rows: LOOKUP_PILES * pile_limit, records: pile_limit, map_rows: 0, lists_open_claims: false }
     }
 }
 
@@ -128,9 +130,13 @@ impl Shard<'_, '_> {
         let entries = beyond.iter().filter_map(|key| self.tables.get(RECORDS, key).transpose());
         let mut beyond = entries.map(|entry| Ok(self.sighting(&entry?))).collect::<Result<Vec<_>>>()?;
         beyond.retain(|sighting| !sighting.header.is_claim_or_release());
-        let claims = self.claims_beyond(file, outline.reach, left_out, room.rows + 1)?;
+        let from = if room.lists_open_claims { Reach::default() } else { outline.reach };
+        let mut claims = self.claims_beyond(file, from, left_out, room.rows + 1)?;
         let Some(rows) = room.rows.checked_sub(claims.len()) else { return Ok(Err(Refusal::NotReady)) };
         room.rows = rows;
+        if room.lists_open_claims {
+            claims = self.only_open(claims)?;
+        }
         let data = (room.map_rows > 0).then(|| self.data_map(file, 0..MAX_FILE_SIZE, &mut room.map_rows));
         let data = data.transpose()?.filter(|map| map.end == MAX_FILE_SIZE);
         Ok(Ok(Extent { standing, is_unsure: false, outline, beyond, claims, is_barred, data }))

@@ -3,6 +3,7 @@
 pub(crate) mod anchors;
 #[cfg(test)]
 pub(crate) mod checking;
+pub(crate) mod claims;
 pub(crate) mod closed_files;
 #[cfg(test)]
 pub(crate) mod compactions;

@@ -43,6 +43,7 @@ mod unreachable;
 mod usage;
 mod walks;
 mod watchdog;
+mod write_behind;
 mod writers;
 
 use std::fs::{self, File};

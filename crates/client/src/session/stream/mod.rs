@@ -46,9 +46,21 @@ const WRITE_MAX: usize = 16 << 20;
 /// Nothing wakes a write when a late renewal is answered, so a write that waits looks again this often.
 const RECHECK: Duration = Duration::from_millis(20);
 
-/// The budget for all of a client's streams. One user gets half of it at most.
-pub(super) fn memory(total: usize) -> PerUser {
-    PerUser::sharing(host::Budget::new(total), total / 2)
+/// The memory that all of a client's streams share. One user gets half of it at most.
+pub(super) struct Memory {
+    users: PerUser,
+    each: usize,
+}
+
+impl Memory {
+    pub fn new(total: usize) -> Self {
+        Self { users: PerUser::sharing(host::Budget::new(total), total / 2), each: total / 2 }
+    }
+
+    /// A budget by itself would let one charge exceed it.
+    fn try_charge(&self, user: u32, bytes: usize) -> Option<host::Charge> {
+        (bytes <= self.each).then(|| self.users.of(user).0.try_charge(bytes))?
+    }
 }
 
 /// The streams of one open file.

@@ -112,7 +112,7 @@ impl State {
             let length = (room.end - room.start) as usize;
             // The bytes are dropped once they are encoded, and the fragments are kept until the record has landed.
             let encoded = length / code.k() * (code.k() + code.m());
-            let charge = watch.session.stream_memory.as_ref()?.of(watch.user).0.try_charge(encoded)?;
+            let charge = watch.session.stream_memory.as_ref()?.try_charge(watch.user, encoded)?;
             start = room.end;
             records.push_back(Record {
                 claim,

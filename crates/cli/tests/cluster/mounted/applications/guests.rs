@@ -364,7 +364,13 @@ async fn there_is_soon_room_above_the_highest_counter_and_time_that_a_server_tak
 #[tokio::test]
 async fn a_writer_cannot_reach_another_file_or_make_records_that_nobody_could_outrank() {
     let guest = Guest::new(Right::Write);
-    let twists: [&dyn Fn(&mut Header); 5] = [
+    let twists: [&dyn Fn(&mut Header); 8] = [
+        &|header| header.kind = protocol::RecordKind::Flush,
+        &|header| header.kind = protocol::RecordKind::Release { end: 4096 },
+        &|header| {
+            let terms = protocol::claim::ClaimTerms { end: 4096, token: Default::default(), anchor: 0 };
+            header.kind = protocol::RecordKind::Claim(terms)
+        },
         &|header| header.file = guest.other,
         &|header| header.version.counter = u64::MAX,
         &|header| header.time = Timestamp(u64::MAX),

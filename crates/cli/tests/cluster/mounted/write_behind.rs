@@ -1,0 +1,77 @@
+//! What programs see of `--write-behind`. A write that gives `EIO` elsewhere once its mount is killed was buffered.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+
+use harness::{Cluster, Node};
+
+use super::{errno, launch, noise, on_both, open};
+
+const CALL: usize = 8192;
+
+fn write_in_calls(file: &File, start: usize, bytes: &[u8]) {
+    for (nth, call) in bytes.chunks(CALL).enumerate() {
+        file.write_all_at(call, (start + nth * CALL) as u64).unwrap();
+    }
+}
+
+fn launch_behind() -> Cluster {
+    launch(&["--write-behind", "--ignore-syncfs"])
+}
+
+#[test]
+fn slabs_that_two_nodes_write_in_small_calls_are_read_before_any_sync() {
+    let (cluster, bytes) = (launch_behind(), noise((10 << 20) + 2 * 4099));
+    let paths = on_both(&cluster, "checkpoint");
+    let (files, slab) = (paths.each_ref().map(|path| open(path)), bytes.len() / 2);
+    std::thread::scope(|ranks| {
+        for (rank, file) in files.iter().enumerate() {
+            let bytes = &bytes[rank * slab..][..slab];
+            ranks.spawn(move || write_in_calls(file, rank * slab, bytes));
+        }
+    });
+    for path in paths {
+        assert_eq!(fs::metadata(&path).unwrap().len(), bytes.len() as u64);
+        assert!(fs::read(path).unwrap() == bytes);
+    }
+}
+
+#[test]
+fn a_killed_mount_loses_only_what_was_not_synced_and_never_gives_zeros_for_it() {
+    let (cluster, bytes) = (launch_behind(), noise(1 << 20));
+    let path = |name: &str, mount: usize| on_both(&cluster, name)[mount].clone();
+    let endings: [(&str, i32, &dyn Fn(&File)); 6] = [
+        ("dsync", libc::O_DSYNC, &|_| {}),
+        ("direct", libc::O_DIRECT, &|_| {}),
+        ("fsync", 0, &|file| file.sync_all().unwrap()),
+        ("close", 0, &|file| drop(file.try_clone().unwrap())),
+        ("unlock", 0, &|file| file.unlock().unwrap()),
+        ("rename", 0, &|_| fs::rename(path("rename", 0), path("renamed", 0)).unwrap()),
+    ];
+    let mut files = Vec::new();
+    for (name, flags, end) in endings {
+        let file =
+            File::options().read(true).write(true).create_new(true).custom_flags(flags).open(path(name, 0));
+        let file = file.unwrap();
+        file.lock().unwrap();
+        write_in_calls(&file, 0, &bytes);
+        end(&file);
+        files.push(file);
+    }
+    let saved = ["dsync", "direct", "fsync", "close", "unlock", "renamed"].map(|name| path(name, 1));
+    let (unsynced, elsewhere) = (open(&path("unsynced", 0)), open(&path("unsynced", 1)));
+    unsynced.lock().unwrap();
+    write_in_calls(&unsynced, 0, &bytes);
+    cluster.kill(Node::Mount(0)).unwrap();
+
+    for path in saved {
+        assert!(fs::read(&path).unwrap() == bytes, "{path:?}");
+    }
+    // A stream that is left alone is flushed, so on a slow machine only the last byte that was claimed may be lost, or none.
+    let (mut last, size) = ([0], elsewhere.metadata().unwrap().len());
+    assert!(size >= bytes.len() as u64);
+    match errno(elsewhere.read_exact_at(&mut last, bytes.len() as u64 - 1)) {
+        None => assert_eq!(last[0], bytes[bytes.len() - 1]),
+        failure => assert_eq!(failure, Some(libc::EIO)),
+    }
+}

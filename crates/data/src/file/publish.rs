@@ -1,0 +1,39 @@
+//! Before a file is published, by a rename or a reader's `fsync`, every node's claims on it must be closed.
+
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use protocol::size::Reach;
+use protocol::{GroupId, Header};
+
+use super::claim::bytes_of;
+use super::{File, PIPELINE, Route};
+use crate::Result;
+use crate::recalls::ClaimsMet;
+use link::peer::READER;
+
+impl File {
+    /// Whether [`Self::close_claims`] may have anything to wait for, or to refuse.
+    pub async fn has_open_claims(&self) -> Result<bool> {
+        Ok(!self.open_claims().await?.is_empty())
+    }
+
+    /// Returns once every write that had returned on any node is stored. Fails if a claim is lost.
+    pub async fn close_claims(&self) -> Result<()> {
+        let claims = self.open_claims().await?;
+        join_all(claims.iter().map(|(group, claim)| self.servers().recall(*group, claim))).await;
+        // A member may only have missed a mark or a release. A read can tell, and waits for the holder.
+        let read = |range: std::ops::Range<u64>| async move {
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            self.without_descriptor().read_pieces(range.start, &mut bytes).await.map(drop)
+        };
+        let reads = Vec::from_iter(claims.iter().map(|(_, claim)| read(bytes_of(claim))));
+        stream::iter(reads).buffer_unordered(PIPELINE / 2).try_collect().await
+    }
+
+    async fn open_claims(&self) -> Result<Vec<(GroupId, Header)>> {
+        let met = ClaimsMet::anywhere();
+        let asking = READER.scope(self.user, self.ask_within_width(Route::Direct, None, None, &met));
+        self.servers().in_time(Box::pin(asking)).await?;
+        Ok(met.take_beyond(Reach::default()).into_iter().map(|(group, claim, _)| (group, claim)).collect())
+    }
+}

@@ -1,0 +1,154 @@
+//! Streams whose holder dies, pauses or is cut off, and whose groups change beneath them.
+
+use client::Error;
+use client::namespace::LEASE_TIME;
+
+use super::*;
+
+/// Leaves half a MiB buffered after `start`, and kills its holder.
+async fn die_while_buffering(site: &Site, holder: &Client, start: u64) -> Handle {
+    let file = open(holder).await;
+    buffer(&file, start..start + MIB / 2).await;
+    site.world.node("holder").kill();
+    file
+}
+
+#[test]
+fn a_dead_holders_buffered_bytes_fail_to_read_and_the_size_covers_them() {
+    with_two_clients(async |site, holder, other| {
+        let file = die_while_buffering(site, &holder, 0).await;
+        for _before_and_after_its_lease in 0..2 {
+            let reader = other.open_for(file.id(), Access::READ).await.unwrap();
+            assert_same(&reader.read(0, WARM_UP as usize).await.unwrap(), &pattern(0, 0..WARM_UP));
+            assert!(matches!(reader.read(MIB / 4, 1).await, Err(Error::ClaimLost(at)) if at == MIB / 4));
+            assert!(other.stat(file.id()).await.unwrap().size >= MIB / 2);
+            assert!(matches!(reader.sync().await, Err(Error::ClaimLost(_))));
+            other.link(file.id(), ROOT, b"checkpoint").await.unwrap_err();
+            other.rename(ROOT, b"f", ROOT, b"checkpoint", RenameMode::Replace).await.unwrap_err();
+            sleep(2 * LEASE_TIME).await;
+        }
+        let problems = check(site).await.problems;
+        assert!(matches!(&problems[..], [fsck::Problem::Unwritten { range, .. }] if range.start == WARM_UP));
+        other.truncate(file.id(), 0).await.unwrap();
+        assert!(read_all(&open(&other).await).await.is_empty());
+        other.rename(ROOT, b"f", ROOT, b"checkpoint", RenameMode::Replace).await.unwrap();
+    });
+}
+
+#[test]
+fn a_rerun_in_place_ends_with_a_sound_file_of_the_right_size() {
+    with_two_clients(async |site, holder, other| {
+        let (file, end) = (open(&holder).await, 5 * MIB + 4099);
+        write(&file, 0, 0..end, MIB / 4).await;
+        sleep(seconds(1)).await;
+        site.world.node("holder").kill();
+        let rerun = open(&other).await;
+        assert!(rerun.measure().await.unwrap().size > 9 * MIB, "a claim was made ahead of need");
+        write(&rerun, 2, 0..end, MIB / 4).await;
+        rerun.sync().await.unwrap();
+        assert_same(&read_all(&rerun).await, &pattern(2, 0..end));
+        assert_eq!(check(site).await.problems, []);
+        other.rename(ROOT, b"f", ROOT, b"checkpoint", RenameMode::Replace).await.unwrap();
+    });
+}
+
+#[test]
+fn a_surviving_rank_does_not_turn_a_dead_ranks_writes_into_a_hole() {
+    with_two_clients(async |site, holder, other| {
+        let survivor = open(&other).await;
+        die_while_buffering(site, &holder, 0).await;
+        sleep(2 * LEASE_TIME).await;
+        // This open fences the dead rank, and the survivor adopts the new token.
+        open(&site.client("third").await).await;
+        survivor.write(MIB / 8, b"between").await.unwrap();
+        survivor.sync().await.unwrap();
+        assert!(matches!(survivor.read(MIB / 4, 1).await, Err(Error::ClaimLost(_))));
+    });
+}
+
+#[test]
+fn a_paused_holder_lands_its_bytes_beneath_a_rivals_and_accepts_none_under_its_old_claim() {
+    with_two_clients(async |site, holder, other| {
+        let (file, rival) = (open(&holder).await, open(&other).await);
+        buffer(&file, 0..MIB / 2).await;
+        site.world.node("holder").pause();
+        rival.write(MIB / 4, b"kept").await.unwrap();
+        rival.write(MIB / 2, b"gone").await.unwrap();
+        assert_eq!(write(&file, 0, MIB / 2..MIB / 2 + CALL, CALL).now_or_never(), None);
+        site.world.node("holder").resume();
+        write(&file, 0, MIB / 2..MIB, CALL).await;
+        file.sync().await.unwrap();
+        let mut expected = pattern(0, 0..MIB);
+        expected[MIB as usize / 4..][..4].copy_from_slice(b"kept");
+        assert_same(&read_all(&rival).await, &expected);
+    });
+}
+
+#[test]
+fn a_paused_holder_holds_up_no_call_on_other_bytes() {
+    with_two_clients(async |site, holder, other| {
+        let (file, elsewhere) = (open(&holder).await, open(&other).await);
+        elsewhere.write(64 * MIB, b"end").await.unwrap();
+        buffer(&file, 0..MIB / 2).await;
+        site.world.node("holder").pause();
+        let began = site.world.elapsed();
+        elsewhere.write(32 * MIB, b"far").await.unwrap();
+        elsewhere.sync().await.unwrap();
+        assert_eq!(elsewhere.measure().await.unwrap().size, 64 * MIB + 3);
+        assert_same(&elsewhere.read(0, 9).await.unwrap(), &pattern(0, 0..9));
+        assert!(site.world.elapsed() - began < seconds(1));
+    });
+}
+
+#[test]
+fn buffered_bytes_are_flushed_in_a_later_epoch_and_the_stream_goes_on() {
+    with_two_clients(async |site, holder, other| {
+        let file = open(&holder).await;
+        buffer(&file, 0..MIB / 2).await;
+        site.world.node("holder").pause();
+        site.power_off("s0 s1");
+        site.start("s0 s1").await;
+        sleep(seconds(8)).await;
+        site.world.node("holder").resume();
+        sleep(seconds(1)).await;
+        assert!(write(&file, 0, MIB / 2..MIB, CALL).await > 48);
+        assert_same(&read_all(&open(&other).await).await, &pattern(0, 0..MIB));
+    });
+}
+
+#[test]
+fn a_compaction_waits_for_a_claim_and_its_floor_keeps_no_flush_out() {
+    with_two_clients(async |site, holder, other| {
+        let (file, churner) = (open(&holder).await, open(&other).await);
+        churner.write(MIB / 2, b"end").await.unwrap();
+        buffer(&file, MIB / 4..MIB / 2).await;
+        site.world.node("holder").pause();
+        for start in 0..32 {
+            churner.write(start, &pattern(0, start..start + MIB / 8)).await.unwrap();
+        }
+        sleep(seconds(12)).await;
+        assert!(site.world.count_rare("floor set") > 0);
+        assert_eq!(site.world.count_rare("compaction sent"), 0);
+        site.world.node("holder").resume();
+        file.sync().await.unwrap();
+        site.world.next_rare("compaction").await;
+        assert_same(&churner.read(MIB / 4, MIB as usize / 4).await.unwrap(), &pattern(0, MIB / 4..MIB / 2));
+    });
+}
+
+#[test]
+fn a_flush_that_fails_fails_the_sync_and_leaves_its_bytes_unreadable() {
+    with_two_clients(async |site, _, other| {
+        let file =
+            open(&site.client_with("hasty", Options { deadline: seconds(5), ..write_behind() }).await).await;
+        buffer(&file, 0..MIB / 2).await;
+        let (hasty, daemons) =
+            (site.world.node("hasty"), site.nodes.keys().map(|name| site.world.node(name)));
+        daemons.clone().for_each(|daemon| site.world.cut(&hasty, &daemon));
+        file.sync().await.unwrap_err();
+        site.world.node("hasty").reset_connections(1.0);
+        daemons.for_each(|daemon| site.world.mend(&hasty, &daemon));
+        file.write(MIB / 2, b"more").await.unwrap_err();
+        assert!(matches!(open(&other).await.read(MIB / 4, 1).await, Err(Error::ClaimLost(_))));
+    });
+}
