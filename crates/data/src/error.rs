@@ -59,6 +59,11 @@ pub enum Error {
         "a node that was writing at byte {0} went silent before it synced; write those bytes again, or truncate the file"
     )]
     ClaimLost(u64),
+    /// Another node has changed this byte while this one may have been frozen, so a buffered write may lie beneath an earlier one.
+    #[error(
+        "another node changed byte {0} while this one was stopped, so a buffered write may not have replaced it"
+    )]
+    ClaimOvertaken(u64),
     /// The last write at this offset may have been lost in a forced removal: see [`protocol::suspicion`].
     #[error(
         "a write at byte {0} may have been lost with its servers; write the file again, or see `stripeline status`"
@@ -84,9 +89,12 @@ impl Error {
             | Self::Meta(_)
             | Self::CallerGone => libc::EIO,
             Self::Refused(refusal) => refusal.errno(),
-            Self::ClaimLost(_) | Self::Fenced | Self::Lost(_) | Self::Unwritten(_) | Self::Suspect(_) => {
-                libc::EIO
-            }
+            Self::ClaimOvertaken(_)
+            | Self::ClaimLost(_)
+            | Self::Fenced
+            | Self::Lost(_)
+            | Self::Unwritten(_)
+            | Self::Suspect(_) => libc::EIO,
             Self::Stale => libc::ESTALE,
             Self::Full | Self::OverLimit(protocol::users::Limit::Overlaps) => libc::ENOSPC,
             Self::OverLimit(_) => libc::EDQUOT,

@@ -3,6 +3,7 @@
 pub(crate) mod claim;
 mod publish;
 mod takeover;
+pub(crate) mod thaw;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

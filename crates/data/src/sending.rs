@@ -41,6 +41,8 @@ pub(crate) struct Heard {
     /// The highest versions that any acknowledgement of this phase named.
     pub(crate) highest: Version,
     pub(crate) floor: Version,
+    /// The same over all phases, for a flush: it is complete whatever lies above it.
+    pub(crate) highest_ever: Version,
     /// For a record that cannot rise to `highest`: see [`Version::highest_of`].
     pub(crate) highest_counter: u64,
     /// Whether any of them knows another record or intent in the range. Only staging asks that.
@@ -334,6 +336,7 @@ impl Heard {
     fn add(&mut self, ack: &Ack) {
         self.highest = self.highest.max(ack.highest);
         self.floor = self.floor.max(ack.floor);
+        self.highest_ever = self.highest_ever.max(ack.highest);
         self.highest_counter = self.highest_counter.max(ack.highest.counter);
         self.overwrites |= ack.overwrites;
         self.prefers_wide |= ack.prefers_wide;

@@ -63,7 +63,7 @@ pub struct Options {
     /// It spares a stream the wait for each call, and sends it in records of 4 MiB. It is off by default until these are mended:
     ///
     /// - Only a client that has it on refuses to publish a file with a lost claim, and not in a directory that it renames.
-    /// - A virtual machine that was frozen can accept writes that a rival has overtaken, and its `fsync` does not say so.
+    /// - The `fsync` of a virtual machine that was frozen notices rival writes and cuts, but not a bar whose cut is yet to come.
     /// - Only a group's core checks its room, so a disk outside it that fills up can fail the sync instead of the write.
     /// - A rerun that reads before it writes, as MPI-IO's data sieving does, gets `EIO` from a lost claim.
     ///

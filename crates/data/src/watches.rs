@@ -7,16 +7,18 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, Either, join_all};
+use host::Host;
 use parking_lot::Mutex;
 use protocol::claim::{Reserve, Vacancy};
 use protocol::size::Reach;
 use protocol::store::{Lookup, Measure, Refusal, Release, WatchedLookup, WatchedMeasure};
 use protocol::watch::{
-    DROP_TIME_MAX, HolderId, Kind, Notice, OwnWrites, READER_TERM, RENEWAL_WAIT, Renew, SERVER_TERM,
-    WATCHER_TERM, Wanted, WatchId,
+    DROP_TIME_MAX, HolderId, Kind, Notice, OwnWrites, RENEWAL_WAIT, Renew, SERVER_TERM, WATCHER_TERM, Wanted,
+    WatchId,
 };
 use protocol::{FileId, GroupId, Header, ServerId};
 use tokio::sync::watch;
@@ -58,15 +60,16 @@ struct Session {
     term: SessionTerm,
 }
 
-/// Until when a server is certain to keep a session, by this client's clock.
-#[derive(Clone)]
-pub(crate) struct SessionTerm(Arc<Mutex<Option<Instant>>>);
+/// What a session's task has last heard, for a claim that rests on the session.
+pub(crate) type SessionTerm = Arc<Mutex<Renewed>>;
 
-impl SessionTerm {
-    /// `None` once the session is over. Otherwise a renewal may still move it, even if it has passed.
-    pub(crate) fn end(&self) -> Option<Instant> {
-        *self.0.lock()
-    }
+/// See [`SessionTerm`].
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Renewed {
+    /// The host's uptime when it sent the last renewal that was answered. That clock runs while the machine is suspended.
+    pub(crate) at: Duration,
+    /// Whether no renewal will follow, and the server may have been told to forget the session.
+    pub(crate) is_over: bool,
 }
 
 /// A watch that has asked a server.
@@ -122,7 +125,14 @@ impl Watcher {
     }
 
     /// Runs a session until it fails or has no watch left.
-    async fn keep(self, key: SessionKey, peer: Arc<Peer>, id: HolderId, begun: watch::Sender<bool>) {
+    async fn keep(
+        self,
+        host: Host,
+        key: SessionKey,
+        peer: Arc<Peer>,
+        id: HolderId,
+        begun: watch::Sender<bool>,
+    ) {
         let ((_, kind), certain) = (key, self.0.lock().sessions[&key].term.clone());
         // Only mapped pages rest on the session's term. For read-ahead it is a time-out.
         let (term, backstop) = match kind {
@@ -150,7 +160,7 @@ impl Watcher {
                 }
                 Entry::Vacant(_) => unreachable!("only this task ends the session"),
             };
-            let sent = Instant::now();
+            let (sent, uptime) = (Instant::now(), host.uptime());
             // Lookups wait for the first, so it must show that a server is slow or down.
             let renewal = match renew.is_first {
                 true => Either::Left(peer.gauged(renew, Bytes::new())),
@@ -166,7 +176,7 @@ impl Watcher {
             };
             if let Some(Ok((notices, _))) = renewed {
                 ends = sent + term;
-                *certain.0.lock() = Some(sent + READER_TERM);
+                certain.lock().at = uptime;
                 backstop(id, Some(ends));
                 begun.send_replace(true);
                 let (mut evictions, limit) = dropping
@@ -182,7 +192,7 @@ impl Watcher {
             break self.0.lock().sessions.remove(&key).expect("only this task ends the session");
         };
         drop(begun);
-        *certain.0.lock() = None;
+        certain.lock().is_over = true;
         let relying = session.watches.into_values().filter(|asker| asker.has_relied);
         let mut evictions = join_all(relying.map(|asker| asker.cache.evict(0..u64::MAX, Cause::Lapse)));
         // A dirty page can hold an eviction up without limit. The backstop has had its turn by the end of this wait.
@@ -304,9 +314,8 @@ impl Watching<'_> {
         let mut state = self.watch.watcher.0.lock();
         let session = state.sessions.entry(key).or_insert_with(|| {
             let (id, (begun, has_begun)) = (HolderId(servers.host().random()), watch::channel(false));
-            servers.host().detach(watcher.clone().keep(key, peer.clone(), id, begun));
-            let term = SessionTerm(Arc::new(Mutex::new(Some(Instant::now()))));
-            Session { id, has_begun, watches: BTreeMap::new(), ended: Vec::new(), term }
+            servers.host().detach(watcher.clone().keep(servers.host().clone(), key, peer.clone(), id, begun));
+            Session { id, has_begun, watches: BTreeMap::new(), ended: Vec::new(), term: Arc::default() }
         });
         session
             .watches

@@ -213,11 +213,11 @@ impl Draft {
     /// Runs the record's write until the deadline. Waiting for a reader's lease or a truncate is no fault, so a write
     /// that has met one gets that much longer. A write that ran out of time while it waited at a limit names
     /// the limit.
-    pub(crate) async fn in_time(
+    pub(crate) async fn in_time<T>(
         &self,
         servers: &Servers,
-        write: impl Future<Output = Result<()>>,
-    ) -> Result<()> {
+        write: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let mut write = pin!(write);
         let deadline = servers.options().deadline.max(RECORD_DEADLINE_MIN);
         let mut outcome = link::deadline::timeout_awake(deadline, &mut write).await;

@@ -90,7 +90,7 @@ impl Server {
     }
 }
 
-/// An answer is far larger than its question, so no group may be named twice.
-fn is_modest(Measure { groups, .. }: &Measure) -> bool {
-    BTreeSet::from_iter(groups.iter().map(|at| at.group)).len() == groups.len()
+/// An answer is far larger than its question, so no group may be named twice. Only a mount publishes files, and so lists claims.
+fn is_modest(Measure { groups, wants_open_claims, .. }: &Measure) -> bool {
+    !wants_open_claims && BTreeSet::from_iter(groups.iter().map(|at| at.group)).len() == groups.len()
 }

@@ -17,12 +17,13 @@ use parking_lot::Mutex;
 use protocol::claim::{ClaimTerms, Reserve, Vacancy};
 use protocol::quorum::{Tally, read_quorum, takes_offers};
 use protocol::size::Reach;
-use protocol::watch::Kind;
+use protocol::watch::{Kind, READER_TERM};
 use protocol::{Epoch, GroupId, Header, RecordKind, Sabotage, Timestamp, Version, WriterId, sabotaged};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use super::File;
+use super::thaw::AcceptTimes;
 use crate::flight::{HeldBack, RETRY, Sender};
 use crate::round::{Attempts, Event, Round, Stop};
 use crate::sending::{Outcome, Phase};
@@ -195,14 +196,15 @@ impl File {
         self.store_under(claim, &draft, RecordKind::Release { end: range.end }, number).await.map(drop)
     }
 
-    /// Stores a flush or a release. Each attempt needs a version of its own, because a settler may drop an earlier one.
+    /// Stores a flush or a release, and returns the highest version that a member knew on its bytes. Each attempt needs a
+    /// version of its own, because a settler may drop an earlier one.
     async fn store_under(
         &self,
         claim: &Header,
         draft: &Draft,
         kind: RecordKind,
         number: impl Fn() -> u32 + Sync,
-    ) -> Result<()> {
+    ) -> Result<Version> {
         let (servers, writer, generation) = (self.servers(), self.versions(), claim.version.generation);
         let attempt = async |roster: &Arc<GroupConns>, may_offer: bool| {
             self.shared.layout_check.admit(self.id(), self.layout(), roster.group.epoch).await?;
@@ -216,21 +218,21 @@ impl File {
             let (version, epoch) = (claim.version.in_band(number()), roster.group.epoch);
             let (stripe, kind) = (draft.stripe.clone(), kind.clone());
             let header = Header { file: self.id(), user: self.user, version, epoch, time, stripe, kind };
-            let is_stored =
+            let highest =
                 self.send_once(roster, &header, &draft.fragments, &draft.held_back, may_offer).await?;
-            Ok::<_, Stop>(is_stored.then_some(header))
+            Ok::<_, Stop>(highest.map(|highest| (header, highest)))
         };
         let attempts = async {
             let (mut attempts, mut may_offer, began) = (Attempts::default(), true, Instant::now());
             loop {
                 let roster = servers.roster(draft.group)?;
                 match attempt(&roster, may_offer).await {
-                    Ok(Some(header)) if header.is_release() => return Ok(()),
-                    Ok(Some(header)) => {
+                    Ok(Some((header, highest))) if header.is_release() => return Ok(highest),
+                    Ok(Some((header, highest))) => {
                         writer.note_reach(Reach::from(&header));
                         writer.runs.lock().note(generation, bytes_of(&header));
                         writer.note_stamp(generation, header.time);
-                        return Ok(());
+                        return Ok(highest);
                     }
                     Ok(None) => may_offer = false,
                     Err(Stop::Failed(Error::Full)) => {
@@ -242,11 +244,11 @@ impl File {
                 }
             }
         };
-        draft.in_time(servers, attempts.boxed()).await.inspect(|()| self.note_change_returned())
+        draft.in_time(servers, attempts.boxed()).await.inspect(|_| self.note_change_returned())
     }
 
-    /// Sends one version of a record, in one round if the group allows that. False if it is declined, or is a claim that has
-    /// met a rival.
+    /// Sends one version of a record, in one round if the group allows that. `None` if it is declined, or is a claim that has
+    /// met a rival. Otherwise it returns the highest version that a member named.
     async fn send_once(
         &self,
         roster: &Arc<GroupConns>,
@@ -254,7 +256,7 @@ impl File {
         fragments: &[bytes::Bytes],
         held_back: &Arc<Mutex<HeldBack>>,
         may_offer: bool,
-    ) -> std::result::Result<bool, Stop> {
+    ) -> std::result::Result<Option<Version>, Stop> {
         let servers = self.servers();
         let begin = |phase| Sender::new(servers, roster, header.clone(), fragments, held_back, phase);
         let may_offer =
@@ -266,13 +268,13 @@ impl File {
         self.versions().note_stamp(header.version.generation, heard.written);
         let has_rival = heard.overwrites || heard.highest.max(heard.floor) > header.version;
         if outcome == Outcome::Declined || !is_offer && has_rival && !header.is_under_claim() {
-            return Ok(false);
+            return Ok(None);
         }
         if !is_offer {
             heard = sender.store().await?;
         }
         sender.leave_stragglers().await;
-        Ok(heard.floor <= header.version)
+        Ok((heard.floor <= header.version).then_some(heard.highest_ever))
     }
 }
 
@@ -295,7 +297,7 @@ impl Claim {
                 file.shared.layout_check.admit(file.id(), file.layout(), header.epoch).await?;
                 file.send_once(roster, header, &header.stripe.encode(&[]), &held_back, true).await
             };
-            let is_complete = matches!(timeout(CLAIM_STEP_TIMEOUT, storing).await, Ok(Ok(true)));
+            let is_complete = matches!(timeout(CLAIM_STEP_TIMEOUT, storing).await, Ok(Ok(Some(_))));
             grant.is_complete.store(is_complete, SeqCst);
             is_complete
         }
@@ -303,11 +305,11 @@ impl Claim {
 
     /// Whether a write may be accepted at this file offset, or anywhere after it in the claim.
     pub fn right(&self, offset: u64) -> Right {
-        let (quorum, now) = (read_quorum(self.roster.group.code), Instant::now());
+        let (quorum, now) = (read_quorum(self.roster.group.code), self.file.servers().host().uptime());
         let (mut open, mut standing) = (0, 0);
-        for end in self.grant.sessions.lock().iter().filter_map(SessionTerm::end) {
-            (open, standing) =
-                (open + 1, standing + usize::from(now < end || sabotaged(Sabotage::BufferAfterTerm)));
+        for renewed in self.grant.sessions.lock().iter().map(|term| *term.lock()).filter(|it| !it.is_over) {
+            let stands = now < renewed.at + READER_TERM || sabotaged(Sabotage::BufferAfterTerm);
+            (open, standing) = (open + 1, standing + usize::from(stands));
         }
         if open < quorum || self.grant.taken_until.load(SeqCst) > offset.max(self.range().start) {
             Right::Ended
@@ -319,7 +321,7 @@ impl Claim {
     }
 
     /// Stores bytes that were accepted under the claim. No byte may be given twice. They are dropped once they are encoded.
-    pub async fn flush(&self, offset: u64, bytes: Vec<u8>) -> Result<()> {
+    pub async fn flush(&self, offset: u64, bytes: Vec<u8>, accepted: AcceptTimes) -> Result<()> {
         let range = offset..offset + bytes.len() as u64;
         assert!(
             self.range().start <= range.start && range.end <= self.range().end,
@@ -330,7 +332,15 @@ impl Claim {
             self.file.draft(&piece, &bytes, &BytesMut::with_capacity, WriteOrder::default().next(0..0));
         drop(bytes);
         draft.held_back.lock().cut = self.file.announced_width().1;
-        self.file.store_under(&self.header, &draft, RecordKind::Flush, || self.next_number()).await?;
+        let highest =
+            self.file.store_under(&self.header, &draft, RecordKind::Flush, || self.next_number()).await?;
+        if highest.claim() > self.header.version && !self.file.servers().options().trusts_clocks {
+            let sessions = self.grant.sessions.lock().clone();
+            let quorum = read_quorum(self.roster.group.code);
+            if let Some(doubted) = accepted.first_unconfirmed(&sessions, quorum).await {
+                self.file.check_not_overtaken(&self.header, doubted..range.end).await?;
+            }
+        }
         self.close(range);
         Ok(())
     }

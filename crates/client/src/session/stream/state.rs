@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use data::{Claim, Right};
+use data::{AcceptTimes, Claim, Right};
 use host::Charge;
 use layout::Layout;
 use parking_lot::Mutex;
@@ -76,6 +76,7 @@ pub(super) struct Record {
     pub room: Range<u64>,
     pub bytes: Vec<u8>,
     pub began: Instant,
+    pub accepted: AcceptTimes,
     pub charge: Charge,
 }
 
@@ -119,6 +120,7 @@ impl State {
                 room,
                 bytes: Vec::with_capacity(length),
                 began: Instant::now(),
+                accepted: AcceptTimes::default(),
                 charge,
             });
         }
@@ -194,11 +196,13 @@ impl Stream {
             }
             return Offer::Wait;
         };
+        let uptime = handle.0.watch.session.host.uptime();
         while !bytes.is_empty() {
             let mut record =
                 state.filling.take().or_else(|| records.pop_front()).expect("the records have room");
             let part = bytes.split_off(..bytes.len().min((record.room.end - state.frontier) as usize));
             let part = part.expect("it is no longer than the rest");
+            record.accepted.note(state.frontier, uptime);
             record.bytes.extend_from_slice(part);
             state.frontier += part.len() as u64;
             if state.frontier < record.room.end {

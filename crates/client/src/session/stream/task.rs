@@ -150,9 +150,9 @@ impl Stream {
         state.in_flight += 1;
         let (stream, watch, file) = (self.clone(), handle.0.watch.clone(), handle.file().clone());
         handle.0.watch.session.host.detach(async move {
-            let Record { claim, room, bytes, charge, .. } = record;
+            let Record { claim, room, bytes, charge, accepted, .. } = record;
             let range = room.start..room.start + bytes.len() as u64;
-            let outcome = claim.flush(range.start, bytes).await;
+            let outcome = claim.flush(range.start, bytes, accepted).await;
             drop((claim, charge));
             let has_failed = outcome.map_err(|error| note_loss(&watch, &file, error, range.clone())).is_err();
             let state = &mut *stream.state.lock();

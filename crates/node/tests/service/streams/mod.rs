@@ -20,7 +20,7 @@ const CALL: u64 = 8192;
 const WARM_UP: u64 = 64 << 10;
 
 fn write_behind() -> Options {
-    Options { write_behind: Some(256 << 20), ..Options::default() }
+    Options { write_behind: Some(256 << 20), trusts_clocks: true, ..Options::default() }
 }
 
 /// Starts a cluster with this code, and one server to spare.

@@ -1,0 +1,63 @@
+//! Finds the buffered writes that a frozen machine has accepted too late.
+//!
+//! A virtual machine can be frozen with its clocks stopped. Its sessions then run out, and a rival goes ahead, while the machine
+//! still believes in its claim. A write that it accepts after the thaw lies beneath that rival, though it came later. That cannot be
+//! undone, but `fsync` must say so.
+//!
+//! An answered renewal proves that the session stood at every earlier write. So the check is needed only if a flush meets a higher
+//! version, and then only for the bytes that were accepted after the last such renewal.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use protocol::{Header, Ranges};
+use tokio::time::sleep;
+
+use super::File;
+use crate::watches::SessionTerm;
+use crate::{Error, Result};
+
+/// Writes that are this close in time are remembered together. It is also how often a flush looks for a renewal.
+const RESOLUTION: Duration = Duration::from_millis(50);
+
+/// When the bytes of one flush were accepted, in batches: each has its first file offset, and the uptime at its first write.
+#[derive(Default)]
+pub struct AcceptTimes(Vec<(u64, Duration)>);
+
+impl AcceptTimes {
+    /// Takes note of a write that begins at `offset`, where the last one ended.
+    pub fn note(&mut self, offset: u64, uptime: Duration) {
+        if self.0.last().is_none_or(|&(_, began)| uptime >= began + RESOLUTION) {
+            self.0.push((offset, uptime));
+        }
+    }
+
+    /// Waits for renewals that confirm every write. If too many sessions end first, returns the first offset that is left in doubt.
+    pub(super) async fn first_unconfirmed(&self, sessions: &[SessionTerm], quorum: usize) -> Option<u64> {
+        loop {
+            let renewals = Vec::from_iter(sessions.iter().map(|term| *term.lock()));
+            let count = |began: Duration, or_may_yet: bool| {
+                renewals.iter().filter(|it| it.at >= began + RESOLUTION || or_may_yet && !it.is_over).count()
+            };
+            let &(offset, began) = self.0.iter().find(|&&(_, began)| count(began, false) < quorum)?;
+            if count(began, true) < quorum {
+                return Some(offset);
+            }
+            sleep(RESOLUTION).await;
+        }
+    }
+}
+
+impl File {
+    /// Fails unless each of these flushed bytes is still the claim's, or is from a later write of this client.
+    pub(super) async fn check_not_overtaken(&self, claim: &Header, range: Range<u64>) -> Result<()> {
+        let piece = self.layout().pieces(range.clone()).next().expect("a flush has bytes");
+        let mut others = Ranges::new(range.clone());
+        for (span, version) in self.origins(&piece).await? {
+            if version.claim() == claim.version || version.writer == self.writer() {
+                others.take(&span);
+            }
+        }
+        others.take(&range).first().map_or(Ok(()), |span| Err(Error::ClaimOvertaken(span.start)))
+    }
+}
